@@ -1,0 +1,4 @@
+# Each folder depends only on folders above it.
+add_subdirectory(base)
+add_subdirectory(model)
+add_subdirectory(protocol)

@@ -1,0 +1,1 @@
+strake_library(strake_base Boost::headers fmt::fmt)

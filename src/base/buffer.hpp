@@ -1,0 +1,57 @@
+#pragma once
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <memory>
+#include <utility>
+
+#include <strake/ids.hpp>
+
+namespace strake {
+
+static_assert(std::endian::native == std::endian::little, "formats are stored as they lie");
+
+template <class T>
+[[nodiscard]] T load(const std::byte* from) {
+  T value;
+  std::memcpy(&value, from, sizeof value);
+  return value;
+}
+
+template <class T>
+void store(std::byte* to, const T& value) {
+  std::memcpy(to, &value, sizeof value);
+}
+
+// Immutable bytes, shared by copies and by threads.
+class Buffer {
+ public:
+  Buffer() = default;
+  // Shares bytes that `owner` keeps alive.
+  template <class Owner>
+  Buffer(std::shared_ptr<Owner> owner, Bytes bytes)
+      : data_(std::move(owner), bytes.data()), size_(bytes.size()) {}
+
+  // Allocates `size` bytes, 8-byte aligned, for `fill(std::byte*)` to write.
+  template <class Fill>
+  [[nodiscard]] static Buffer build(std::size_t size, Fill fill) {
+    auto words = std::make_shared_for_overwrite<std::uint64_t[]>(size / 8 + 1);
+    auto* data = reinterpret_cast<std::byte*>(words.get());
+    fill(data);
+    return {std::move(words), {data, size}};
+  }
+
+  [[nodiscard]] static Buffer copy(Bytes bytes) {
+    return build(bytes.size(), [&](std::byte* to) { std::ranges::copy(bytes, to); });
+  }
+
+  [[nodiscard]] const std::byte* data() const { return data_.get(); }
+  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] Bytes bytes() const { return {data(), size_}; }
+
+ private:
+  std::shared_ptr<const std::byte> data_;
+  std::size_t size_ = 0;
+};
+
+}  // namespace strake

@@ -1,0 +1,167 @@
+#pragma once
+#include <chrono>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <type_traits>
+#include <variant>
+#include <vector>
+
+#include <boost/mp11/algorithm.hpp>
+#include <boost/pfr/core.hpp>
+
+#include "base/buffer.hpp"
+
+// Turns plain structs into bytes and back, field by field in the order of declaration.
+//
+//   integer, enum, time   little-endian, at its own width; a bool is one byte, 0 or 1
+//   string, Buffer, list  a 32-bit count, then the elements
+//   optional              a bool, then the value if it is true
+//   variant               the alternative's index in one byte, then the alternative
+//   class                 what its encoded() returns, read back through its parse()
+namespace strake {
+
+// Bytes from outside that are not in the format they claim.
+class Malformed : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+template <class T>
+concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T> || requires(T value) {
+  value.count();
+} || requires(T value) { value.time_since_epoch(); };
+template <class T>
+concept List = requires(T list) { list.resize(0); };
+template <class T>
+concept SelfChecking = requires(const T value) { T::parse(value.encoded()); };
+
+// Hands a value's encoding, piece by piece, to `sink(Bytes)`.
+template <class Sink>
+class Encoder {
+ public:
+  explicit Encoder(Sink sink) : sink_(std::move(sink)) {}
+
+  template <class T>
+  void put(const T& value) {
+    if constexpr (Scalar<T>) {
+      sink_(std::as_bytes(std::span(&value, 1)));
+    } else if constexpr (SelfChecking<T>) {
+      put(value.encoded());
+    } else if constexpr (List<T>) {
+      put(static_cast<std::uint32_t>(value.size()));
+      for (const auto& element : value) put(element);
+    } else {
+      boost::pfr::for_each_field(value, [this](const auto& field) { this->put(field); });
+    }
+  }
+
+  void put(const Buffer& buffer) {
+    put(static_cast<std::uint32_t>(buffer.size()));
+    sink_(buffer.bytes());
+  }
+
+  template <class T>
+  void put(const std::optional<T>& value) {
+    put(value.has_value());
+    if (value) put(*value);
+  }
+
+  template <class... T>
+  void put(const std::variant<T...>& value) {
+    put(static_cast<std::uint8_t>(value.index()));
+    std::visit([this](const auto& alternative) { this->put(alternative); }, value);
+  }
+
+ private:
+  Sink sink_;
+};
+
+// Reads values from untrusted bytes, allocating in proportion to what it has read.
+class Decoder {
+ public:
+  explicit Decoder(Bytes bytes) : rest_(bytes) {}
+  [[nodiscard]] bool done() const { return rest_.empty(); }
+
+  template <class T>
+  [[nodiscard]] T get() {
+    T value{};
+    get(value);
+    return value;
+  }
+
+  [[nodiscard]] Bytes take(std::size_t size) {
+    if (size > rest_.size()) throw Malformed("it ends too soon");
+    const Bytes taken = rest_.first(size);
+    rest_ = rest_.subspan(size);
+    return taken;
+  }
+
+ private:
+  template <class T>
+  void get(T& value) {
+    if constexpr (Scalar<T>) {
+      value = load<T>(take(sizeof value).data());
+    } else if constexpr (SelfChecking<T>) {
+      value = T::parse(get<std::remove_cvref_t<decltype(value.encoded())>>());
+    } else if constexpr (List<T>) {
+      const auto count = get<std::uint32_t>();
+      value.reserve(std::min<std::size_t>({count, rest_.size(), 256}));
+      for (std::uint32_t i = 0; i < count; ++i) value.push_back(get<typename T::value_type>());
+    } else {
+      boost::pfr::for_each_field(value, [this](auto& field) { this->get(field); });
+    }
+  }
+
+  void get(bool& value) {
+    const auto byte = get<std::uint8_t>();
+    if (byte > 1) throw Malformed("a flag is neither 0 nor 1");
+    value = byte == 1;
+  }
+
+  void get(Buffer& buffer) { buffer = Buffer::copy(take(get<std::uint32_t>())); }
+
+  template <class T>
+  void get(std::optional<T>& value) {
+    if (get<bool>()) value = get<T>();
+  }
+
+  template <class... T>
+  void get(std::variant<T...>& value) {
+    const auto index = get<std::uint8_t>();
+    if (index >= sizeof...(T)) throw Malformed("it is of an unknown type");
+    boost::mp11::mp_with_index<sizeof...(T)>(
+        index, [&](auto known) { this->get(value.template emplace<known>()); });
+  }
+
+  Bytes rest_;
+};
+
+template <class T>
+[[nodiscard]] std::size_t encoded_size(const T& value) {
+  std::size_t size = 0;
+  Encoder([&](Bytes piece) { size += piece.size(); }).put(value);
+  return size;
+}
+
+// Writes encoded_size(value) bytes at `to`.
+template <class T>
+void encode_into(std::byte* to, const T& value) {
+  Encoder([&](Bytes piece) { to = std::ranges::copy(piece, to).out; }).put(value);
+}
+
+template <class T>
+[[nodiscard]] Buffer encode(const T& value) {
+  return Buffer::build(encoded_size(value), [&](std::byte* to) { encode_into(to, value); });
+}
+
+// Throws Malformed unless `bytes` are exactly one T.
+template <class T>
+[[nodiscard]] T decode(Bytes bytes) {
+  Decoder decoder(bytes);
+  T value = decoder.get<T>();
+  if (!decoder.done()) throw Malformed("it has bytes left over");
+  return value;
+}
+
+}  // namespace strake

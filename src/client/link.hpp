@@ -1,0 +1,46 @@
+#pragma once
+#include <mutex>
+
+#include "base/buffer.hpp"
+#include "base/time.hpp"
+#include "protocol/failure.hpp"
+
+namespace strake::client {
+
+// All that a client needs from outside: a connection, a clock and a way to wait.
+class Link {
+ public:
+  // Numbers the attempts to connect, so that a late event from an old one can be ignored.
+  using Attempt = std::uint64_t;
+
+  // Called one at a time, never from inside a call to the Link, and with none of its locks held.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_connected(Attempt attempt) = 0;
+    virtual void on_frame(Attempt attempt, Bytes frame) = 0;
+    // The cause is `denied` if the server is not the one that the URL names, else `unavailable`.
+    virtual void on_closed(Attempt attempt, const protocol::Failure& why) = 0;
+    // About every 50 ms.
+    virtual void on_tick() = 0;
+  };
+
+  virtual ~Link() = default;
+  virtual void start(Listener& listener) = 0;
+  // Makes a brief attempt to send what is queued. Once it returns, the listener is not called.
+  virtual void stop() = 0;
+
+  // These are called with the client's mutex held, and never block.
+  virtual void connect(Attempt attempt) = 0;
+  virtual void send(Buffer frame) = 0;
+  virtual void disconnect() = 0;
+
+  [[nodiscard]] virtual Time now() = 0;
+  [[nodiscard]] virtual std::uint64_t random() = 0;
+  // Unlocks until wake() or `deadline`, or for less.
+  virtual void wait(std::unique_lock<std::mutex>& lock, Time deadline) = 0;
+  // Ends every wait. The client's mutex may or may not be held.
+  virtual void wake() = 0;
+};
+
+}  // namespace strake::client

@@ -1,0 +1,33 @@
+#pragma once
+#include <memory>
+#include <string_view>
+
+#include "core/host.hpp"
+#include "core/settings.hpp"
+
+namespace strake::core {
+
+// The server's protocol logic: events in, effects out through the Host. It has no I/O, clock or
+// thread of its own, and is called from one thread at a time.
+class Core {
+ public:
+  Core(Settings settings, Store& store, Host& host, Time now);
+  ~Core();
+
+  // The host has checked the Hello's version and account.
+  void on_open(ConnectionId connection, Peer peer, const protocol::Hello& hello, Time now);
+  void on_message(ConnectionId connection, protocol::ClientMessage message, Time now);
+  void on_close(ConnectionId connection, Time now);
+  void on_forced(Forced forced, Time now);
+  // Ends the account's sessions.
+  void on_revoked(std::string_view account, Time now);
+  // Due at next_timer(), which any event may move.
+  void on_timer(Time now);
+  [[nodiscard]] Time next_timer() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace strake::core

@@ -1,0 +1,23 @@
+#pragma once
+#include <optional>
+
+#include "protocol/replies.hpp"
+#include "store/store.hpp"
+
+namespace strake::core {
+
+// A frame that the core has decided on. Whatever it needs from the store is filled in afterwards,
+// on another thread. A connection sends its frames in the order that the core decided them.
+struct Outgoing {
+  protocol::ServerFrame frame;
+  std::optional<Snapshot> pages_from;
+  bool bulk = false;  // Other connections' frames may go first.
+  std::optional<TransactionId> verdict_of;
+
+  // Completes `frame` if that needs no wait for the disk.
+  [[nodiscard]] bool try_complete(Store& store);
+  // Completes `frame`. A page that cannot be read turns the reply into a Failure.
+  void complete(Store& store);
+};
+
+}  // namespace strake::core

@@ -1,0 +1,1 @@
+strake_library(strake_model strake_base)

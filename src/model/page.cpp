@@ -1,0 +1,79 @@
+#include "model/page.hpp"
+
+#include <algorithm>
+
+#include "base/check.hpp"
+#include "base/codec.hpp"
+
+namespace strake {
+
+Page Page::build(std::span<const Object> objects) {
+  if (objects.empty()) return {};
+  std::size_t size = slot_offset(0);
+  for (const Object& object : objects) size += footprint(object.bytes.size());
+  check(size >> Slot::kind_shift == 0, "a page's offsets fit their slots");
+
+  const auto fill = [&](std::byte* image) {
+    store<std::uint64_t>(image, objects.size());
+    std::size_t begin = slot_offset(objects.size());
+    for (std::size_t index = 0; const Object& object : objects) {
+      const auto end = static_cast<std::uint32_t>(begin + object.bytes.size());
+      const auto kind = static_cast<std::uint32_t>(object.kind) << Slot::kind_shift;
+      store(image + slot_offset(index++), Slot{object.serial, kind | end});
+      if (end % 8 != 0) store<std::uint64_t>(image + padded(end) - 8, 0);
+      std::ranges::copy(object.bytes, image + begin);
+      begin = padded(end);
+    }
+  };
+  return {Buffer::build(size, fill), objects.size()};
+}
+
+Page Page::parse(Buffer image) {
+  if (image.size() == 0) return {};
+  const auto count = Decoder(image.bytes()).get<std::uint64_t>();
+  if (count == 0 || count >= image.size() / sizeof(Slot)) {
+    throw Malformed("a page's slots overrun it");
+  }
+  Page page(std::move(image), count);
+  std::size_t begin = slot_offset(count);
+  for (std::size_t index = 0; index < count; ++index) {
+    const Slot slot = page.slot(index);
+    const bool ascends = index == 0 || page.serial(index - 1) < slot.serial;
+    if (!ascends || slot.end() < begin || slot.kind() > Kind::internal) {
+      throw Malformed("a page has a bad slot");
+    }
+    begin = padded(slot.end());
+  }
+  if (begin != page.size()) throw Malformed("a page's objects do not end where it does");
+  return page;
+}
+
+std::vector<Object> Page::objects() const {
+  std::vector<Object> all;
+  all.reserve(count_);
+  for (std::size_t index = 0; index < count_; ++index) all.push_back((*this)[index]);
+  return all;
+}
+
+Page Page::select(const ObjectSet& serials) const {
+  std::vector<Object> chosen;
+  for (const auto [first, last] : serials.ranges()) {
+    for (std::size_t index = lower_bound(first); index < count_ && serial(index) <= last; ++index) {
+      chosen.push_back((*this)[index]);
+    }
+  }
+  return build(chosen);
+}
+
+Page Page::replace(const ObjectSet& serials, const Page& newer) const {
+  std::vector<Object> merged = objects();
+  std::erase_if(merged, [&](const Object& object) { return serials.contains(object.serial); });
+  const auto kept = std::ssize(merged);
+  for (std::size_t index = 0; index < newer.count(); ++index) {
+    if (serials.contains(newer.serial(index))) merged.push_back(newer[index]);
+  }
+  std::ranges::inplace_merge(merged, merged.begin() + kept, {}, &Object::serial);
+  return build(merged);
+}
+
+}  // namespace strake

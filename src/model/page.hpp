@@ -1,0 +1,95 @@
+#pragma once
+#include <optional>
+#include <vector>
+
+#include "base/buffer.hpp"
+#include "model/object_set.hpp"
+
+namespace strake {
+
+enum class Kind : std::uint8_t {
+  plain,     // A user's bytes.
+  stub,      // Stands for a user's object whose bytes are in chunks on other pages.
+  internal,  // A chunk or a tree node, which users never see.
+};
+
+struct Object {
+  Serial serial = 0;
+  Kind kind = Kind::plain;
+  Bytes bytes;
+};
+
+// An immutable image of a page's objects, the same in memory, on the wire and on disk.
+//
+//   u64 count
+//   count x { u32 serial, ascending; u32 kind << 30 | offset of the object's end }
+//   the objects, each padded with zeros to a multiple of 8 bytes
+//
+// A page with no objects is no bytes at all.
+class Page {
+ public:
+  Page() = default;
+  // `objects` ascend by serial.
+  [[nodiscard]] static Page build(std::span<const Object> objects);
+  // `image` is 8-byte aligned. Throws Malformed.
+  [[nodiscard]] static Page parse(Buffer image);
+  [[nodiscard]] const Buffer& encoded() const { return image_; }
+
+  // What an object of `size` bytes adds to an image.
+  [[nodiscard]] static constexpr std::size_t footprint(std::size_t size) {
+    return sizeof(Slot) + padded(size);
+  }
+  [[nodiscard]] std::size_t size() const { return image_.size(); }
+  [[nodiscard]] std::size_t count() const { return count_; }
+  [[nodiscard]] Serial serial(std::size_t index) const { return slot(index).serial; }
+
+  [[nodiscard]] Object operator[](std::size_t index) const {
+    const Slot here = slot(index);
+    const std::size_t begin = index == 0 ? slot_offset(count_) : padded(slot(index - 1).end());
+    return {here.serial, here.kind(), {image_.data() + begin, here.end() - begin}};
+  }
+
+  // The index of the first object whose serial is at least `wanted`, or count().
+  [[nodiscard]] std::size_t lower_bound(Serial wanted) const {
+    std::size_t low = 0;
+    for (std::size_t span = count_; span > 0;) {
+      const std::size_t half = span / 2;
+      low += serial(low + half) < wanted ? span - half : 0;
+      span = half;
+    }
+    return low;
+  }
+
+  [[nodiscard]] std::optional<Object> find(Serial wanted) const {
+    const std::size_t index = lower_bound(wanted);
+    if (index == count_ || serial(index) != wanted) return std::nullopt;
+    return (*this)[index];
+  }
+
+  [[nodiscard]] std::vector<Object> objects() const;
+  // Only the objects in `serials`.
+  [[nodiscard]] Page select(const ObjectSet& serials) const;
+  // This page with all that it has in `serials` replaced by what `newer` has there.
+  [[nodiscard]] Page replace(const ObjectSet& serials, const Page& newer) const;
+
+ private:
+  struct Slot {
+    static constexpr int kind_shift = 30;
+    Serial serial;
+    std::uint32_t kind_and_end;
+    [[nodiscard]] Kind kind() const { return static_cast<Kind>(kind_and_end >> kind_shift); }
+    [[nodiscard]] std::size_t end() const { return kind_and_end & ((1U << kind_shift) - 1); }
+  };
+
+  Page(Buffer image, std::size_t count) : image_(std::move(image)), count_(count) {}
+  static constexpr std::size_t padded(std::size_t size) { return (size + 7) & ~std::size_t{7}; }
+  static constexpr std::size_t slot_offset(std::size_t index) { return 8 + index * sizeof(Slot); }
+  [[nodiscard]] Slot slot(std::size_t index) const {
+    return load<Slot>(image_.data() + slot_offset(index));
+  }
+
+  Buffer image_;
+  std::size_t count_ = 0;
+};
+
+}  // namespace strake

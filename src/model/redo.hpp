@@ -1,0 +1,58 @@
+#pragma once
+#include <vector>
+
+#include "model/page.hpp"
+
+namespace strake {
+
+// One transaction's changes to one page.
+struct PageRedo {
+  PageId page = 0;
+  Bytes records;           // Points into the Redo.
+  ObjectSet objects;       // The serials that the records name.
+  std::size_t growth = 0;  // The most that the records can add to the page's image.
+};
+
+// Redo records, as a client builds them and the log stores them.
+//
+//   for each page, ascending:     u32 page, u32 size of its records
+//     for each serial, ascending: u32 serial, u32 operation << 30 | kind << 28 | size,
+//                                 u32 offset (patch only), `size` bytes
+//
+// The operations are put (0), patch (1) and erase (2). Redo that parses applies to any page: a
+// patch that misses its object, like an erase of nothing, changes nothing.
+class Redo {
+ public:
+  Redo() = default;
+  [[nodiscard]] static Redo parse(Buffer bytes);  // Throws Malformed.
+  [[nodiscard]] const Buffer& encoded() const { return bytes_; }
+  [[nodiscard]] std::size_t size() const { return bytes_.size(); }
+  [[nodiscard]] const std::vector<PageRedo>& pages() const { return pages_; }
+
+ private:
+  Buffer bytes_;
+  std::vector<PageRedo> pages_;
+};
+
+// Takes changes in ascending order of id, at most one for each object.
+class RedoBuilder {
+ public:
+  void put(ObjectId id, Kind kind, Bytes bytes);
+  void patch(ObjectId id, std::uint32_t offset, Bytes bytes);
+  void erase(ObjectId id);
+  void reserve(std::size_t size) { bytes_.reserve(size); }
+  [[nodiscard]] std::size_t size() const { return bytes_.size(); }
+  // Leaves the builder empty.
+  [[nodiscard]] Redo finish();
+
+ private:
+  void add(ObjectId id, std::span<const std::uint32_t> header, Bytes bytes);
+
+  std::vector<std::byte> bytes_;
+  std::size_t section_ = 0;  // Where the newest page's header is.
+};
+
+// `base` after each of `changes`, the `records` of its PageRedos, oldest first.
+[[nodiscard]] Page apply_redo(const Page& base, std::span<const Bytes> changes);
+
+}  // namespace strake

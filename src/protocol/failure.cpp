@@ -1,0 +1,24 @@
+#include "protocol/failure.hpp"
+
+#include <strake/errors.hpp>
+
+namespace strake::protocol {
+
+void Failure::raise() const {
+  switch (cause) {
+    case Cause::conflict: throw Conflict(message, object);
+    case Cause::claimed: throw Claimed(message, object, holder);
+    case Cause::unavailable: throw Unavailable(message);
+    case Cause::snapshot_expired: throw SnapshotExpired(message);
+    case Cause::not_found: throw NotFound(message, object);
+    case Cause::limit_exceeded: throw LimitExceeded(message);
+    case Cause::storage_full: throw StorageFull(message);
+    case Cause::corrupt: throw Corrupt(message);
+    case Cause::denied: throw Denied(message);
+    case Cause::history_discarded: throw HistoryDiscarded(message);
+    case Cause::misuse: throw Misuse(message);
+  }
+  throw Error(message);
+}
+
+}  // namespace strake::protocol

@@ -1,0 +1,35 @@
+#pragma once
+#include <cstdint>
+#include <string>
+
+#include <strake/ids.hpp>
+
+namespace strake::protocol {
+
+// An error as data. Each cause is thrown as the public error of the same name.
+struct Failure {
+  enum class Cause : std::uint8_t {
+    conflict,
+    claimed,
+    unavailable,
+    snapshot_expired,
+    not_found,
+    limit_exceeded,
+    storage_full,
+    corrupt,
+    denied,
+    history_discarded,
+    misuse,
+  };
+
+  Cause cause = Cause::misuse;
+  std::string message;
+  ObjectId object{};
+  std::string holder;
+
+  [[noreturn]] void raise() const;
+};
+
+using Cause = Failure::Cause;
+
+}  // namespace strake::protocol

@@ -1,0 +1,127 @@
+#pragma once
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/time.hpp"
+#include "model/redo.hpp"
+
+// What a client sends after its Hello. docs/protocol.md tells how the pieces work together.
+namespace strake::protocol {
+
+// Names a view, one attempt at an update, or a claim, within its session.
+using Key = std::uint64_t;
+// Each end counts its messages from 1, after the handshake.
+using MessageNumber = std::uint64_t;
+
+struct PageObjects {
+  PageId page = 0;
+  ObjectSet objects;
+};
+
+// Makes an update transaction known to the server.
+struct Begin {
+  Key key = 0;
+  Duration age{};  // Since its first attempt began.
+  std::uint32_t retries = 0;
+  std::string label;
+};
+
+// What an update transaction has done on its own since the client's last message.
+struct Progress {
+  Key key = 0;
+  std::vector<PageObjects> read;     // Under retained locks. These become S locks.
+  std::vector<PageObjects> written;  // Asks for X locks.
+};
+
+// Every message discloses all that the client has done since its last one.
+struct Disclosure {
+  std::vector<Key> anchored;  // Views that now need a snapshot.
+  std::vector<Begin> begun;
+  std::vector<Progress> progress;
+  std::vector<Key> ended;
+  std::vector<PageId> evicted;
+};
+
+// A copy that the client has, and a commit in whose state it was the newest version.
+struct Copy {
+  PageId page = 0;
+  CommitNumber current_at = 0;
+};
+
+struct PageRequest {
+  PageId page = 0;
+  std::optional<CommitNumber> current_at;  // Of the client's copy, if it has one.
+  ObjectSet objects;                       // To lock, for an update transaction.
+  bool again = false;                      // The transaction has already locked part of the page.
+};
+
+// Pages as transaction `key` must see them. Answered by Pages.
+struct Fetch {
+  Key key = 0;
+  bool bulk = false;        // The client will not cache them.
+  bool for_update = false;  // Lock in X mode as well as S.
+  std::vector<PageRequest> pages;
+  std::vector<Copy> confirm;  // Copies from an earlier session.
+};
+
+// The pages of a file, which an update transaction thereby locks. Answered by PageList.
+struct ListPages {
+  Key key = 0;
+  FileId file{};
+};
+
+// Fresh pages of `file`, or the first of a new file. Answered by PageList.
+struct TakePages {
+  std::optional<FileId> file;
+  std::uint32_t count = 0;
+};
+
+// Serials that only this session may use, on any page of an extent. Answered by Serials.
+struct TakeSerials {
+  ExtentIndex extent = 0;
+};
+
+// A leading part of a large commit. Answered by Done.
+struct Upload {
+  Key key = 0;
+  Redo part;
+};
+
+// Answered by Committed once it is forced.
+struct Commit {
+  Key key = 0;
+  std::uint64_t sequence = 0;  // Of its TransactionId.
+  Redo last_part;
+};
+
+// Aborts the transaction unless it is in the log. Answered by a Verdict.
+struct AskOutcome {
+  TransactionId id;
+};
+
+// Keeps other sessions from writing the objects until `key` ends. Answered by Done.
+struct TakeClaim {
+  Key key = 0;
+  std::string label;
+  std::vector<PageObjects> objects;
+};
+
+struct AskStatus {};  // Answered by Status.
+struct Ping {};       // Answered by Done.
+struct Goodbye {};    // The client no longer trusts its cache. Not answered.
+
+// No request at all just delivers the disclosure, and is not answered.
+using Request = std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, Upload,
+                             Commit, AskOutcome, TakeClaim, AskStatus, Ping, Goodbye>;
+
+struct ClientMessage {
+  MessageNumber seen = 0;     // Answers the callbacks in the server's messages up to this one.
+  CommitNumber horizon = 0;   // That message's `visible`: the disclosed reads were current then.
+  std::optional<Time> renew;  // Renews the read lease from this moment on the client's clock.
+  Disclosure disclosure;
+  Request request;
+};
+
+}  // namespace strake::protocol

@@ -1,0 +1,117 @@
+#pragma once
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "model/redo.hpp"
+
+namespace strake {
+
+class Disk;
+
+// One committed state, readable for as long as any copy of this handle lives. Cheap to copy, and
+// safe to drop on any thread.
+class Snapshot {
+ public:
+  struct Pin;
+  Snapshot() = default;
+  Snapshot(CommitNumber commit, std::shared_ptr<Pin> pin) : commit_(commit), pin_(std::move(pin)) {}
+  [[nodiscard]] CommitNumber commit() const { return commit_; }
+  // Whether the store has given the state up to keep old versions within their limit.
+  [[nodiscard]] bool expired() const;
+
+ private:
+  CommitNumber commit_ = 0;
+  std::shared_ptr<Pin> pin_;
+};
+
+// One run of the server. The id is random, so that two runs from one old disk differ.
+struct Epoch {
+  std::uint64_t id = 0;
+  CommitNumber after = 0;  // The newest commit when it began.
+};
+
+// Counts this epoch's appends, from 1.
+using LogPosition = std::uint64_t;
+
+struct Forced {
+  LogPosition through = 0;
+  Snapshot state;  // Holds exactly the commits up to `through`.
+};
+
+enum class Admission : std::uint8_t {
+  granted,  // Room is reserved: append all of the parts.
+  later,    // The log or the cleaner is behind.
+  disk_full,
+  page_too_large,  // A page might outgrow limits::spilled_page.
+};
+
+struct StoreOptions {
+  std::size_t memory_bytes = std::size_t{8} << 30;
+};
+
+struct StoreStatus {
+  std::uint64_t log_bytes = 0;  // Not yet covered by a checkpoint.
+  CommitNumber checkpoint = 0;
+  std::uint64_t checkpoints = 0;
+  std::uint64_t flushes = 0;
+  std::uint64_t log_bytes_written = 0;
+  std::uint64_t page_bytes_written = 0;
+  std::uint64_t live_bytes = 0;
+  std::uint64_t disk_bytes = 0;
+  std::uint64_t old_version_bytes = 0;
+};
+
+// The durable database: a page is its base image plus the committed redo since.
+//
+// The store has no thread and holds no mutex across a disk operation. Its owner calls flush()
+// from one thread, maintain() from others, and the appending calls from one more, the core's.
+class Store {
+ public:
+  // Makes an empty database. Refuses a disk that holds one.
+  static void create(Disk& disk, std::uint64_t history);
+  // Recovers, forces what it found and durably begins `epoch`. Throws Corrupt, naming the place.
+  Store(Disk& disk, const StoreOptions& options, std::uint64_t epoch);
+  ~Store();
+
+  // What recovery found. The last epoch is this one. Extents are by index, and include the two
+  // that begin the system files.
+  [[nodiscard]] std::uint64_t history() const;
+  [[nodiscard]] const std::vector<Epoch>& epochs() const;
+  [[nodiscard]] std::vector<Extent> recovered_extents() const;
+  // The newest forced state.
+  [[nodiscard]] Snapshot newest() const;
+
+  // Appending never waits for the disk. A transaction is admitted whole, then appended as any
+  // number of leading parts, between other records, and a last part that commits it. Its parts
+  // change different pages. Commit numbers count up by one.
+  [[nodiscard]] Admission admit(std::span<const Redo> parts);
+  LogPosition append_part(const TransactionId& id, Redo part);
+  LogPosition append_commit(const TransactionId& id, CommitNumber commit, Redo last_part);
+  // Needs an admit({}) that was granted.
+  LogPosition append_extent(ExtentIndex index, const Extent& extent);
+
+  // Forces one group of appended records, if there are any. After it throws, stop the server.
+  [[nodiscard]] std::optional<Forced> flush();
+  // Does one bounded step of cleaning, compaction or checkpointing, and says whether it found
+  // any. After it throws, stop the server.
+  bool maintain();
+
+  // The last commit in `state` that changed the page, or zero. Never waits for the disk.
+  // The answer is meaningless once `state` has expired; the newest few states never do.
+  [[nodiscard]] CommitNumber version(PageId page, const Snapshot& state) const;
+  // From any thread. A page that was never written is empty. A `bulk` read leaves the cache as it
+  // is. Both throw Corrupt or SnapshotExpired; try_read gives nothing where read would wait.
+  [[nodiscard]] Page read(PageId page, const Snapshot& state, bool bulk);
+  [[nodiscard]] std::optional<Page> try_read(PageId page, const Snapshot& state, bool bulk);
+  // Whether `id` is among the forced commits. From any thread; may wait for the disk.
+  [[nodiscard]] Verdict outcome(const TransactionId& id);
+  [[nodiscard]] StoreStatus status() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace strake
