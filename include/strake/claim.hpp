@@ -1,0 +1,36 @@
+#pragma once
+#include <cstdint>
+#include <memory>
+
+namespace strake {
+
+namespace client {
+class Client;
+}
+
+// Keeps other connections from writing some objects, across any number of transactions. Readers
+// are not affected. Whoever runs into it gets Claimed at once, and learns who holds it.
+//
+// Ownership  Move-only. It is released when destroyed, and keeps the connection open until then.
+// Threads    One at a time.
+// Failures   It ends with its session, when the connection is lost. Nothing here throws.
+class Claim {
+ public:
+  Claim() = default;  // Holds nothing.
+  Claim(Claim&& other) noexcept = default;
+  Claim& operator=(Claim&& other) noexcept;
+  ~Claim();
+
+  // False once it has been released, moved from or lost. Sends no message.
+  [[nodiscard]] bool held() const;
+  void release() noexcept;
+
+ private:
+  friend class Database;
+  Claim(std::shared_ptr<client::Client> client, std::uint64_t key);
+
+  std::shared_ptr<client::Client> client_;
+  std::uint64_t key_ = 0;
+};
+
+}  // namespace strake

@@ -1,0 +1,99 @@
+#pragma once
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include <strake/claim.hpp>
+#include <strake/counters.hpp>
+#include <strake/result.hpp>
+#include <strake/transaction.hpp>
+
+namespace strake {
+
+struct Options {
+  // Open transactions also keep the pages that they have read.
+  std::size_t cache_bytes = std::size_t{256} << 20;
+  // Bounds each wait for the server, and the rerunning; never how long a transaction may last.
+  std::chrono::milliseconds timeout = std::chrono::seconds(30);
+  // Names this connection in `strake status`, and to those whom it holds up.
+  std::string label{};
+};
+
+struct UpdateOptions {
+  // From new_transaction_id(), to ask outcome() about later. It covers every rerun.
+  std::optional<TransactionId> id{};
+  // Names the transaction in `strake status`, and to those whom it holds up.
+  std::string label{};
+};
+
+// One connection and one cache. It reconnects by itself.
+//
+// Ownership  Move-only. The connection closes once the Database, its transactions and its claims
+//            are all gone, in any order.
+// Threads    Any number may call it at once, but not while it is moved or destroyed.
+// Failures   A call that needs the server throws Unavailable after the timeout. A call after a
+//            move throws Misuse.
+class Database {
+ public:
+  // Takes a URL from `strake url`. Throws Misuse if it is not one, Denied or Unavailable.
+  [[nodiscard]] static Database connect(std::string_view url, Options options = {});
+
+  // For the library's own use.
+  explicit Database(std::shared_ptr<client::Client> client);
+  Database(Database&&) noexcept = default;
+  Database& operator=(Database&&) noexcept = default;
+  ~Database() = default;
+
+  // Runs f(View&) and returns its result.
+  //
+  // If the transaction fails with Conflict, Unavailable or SnapshotExpired, even if `f` swallows
+  // the error, `f` is run again, until the timeout has passed since the first failure. Any other
+  // exception from `f` ends the transaction and passes through.
+  template <class F>
+    requires OutlivesItsTransaction<api::Result<F, View>>
+  auto view(F&& f) {
+    return api::last_result<View>(f, [&](const auto& body) { run_view(body); });
+  }
+
+  // Runs f(Transaction&), commits, and returns the result. It reruns `f` as view() does, and
+  // settles a lost acknowledgement, so `f` takes effect once. If it throws, nothing was committed,
+  // unless the error is OutcomeUnknown: the server stayed out of reach for the whole timeout.
+  //
+  // With an id, it throws Unavailable once that id has been settled as aborted or its session has
+  // ended: take a new one.
+  template <class F>
+    requires OutlivesItsTransaction<api::Result<F, Transaction>>
+  auto update(F&& f, UpdateOptions options = {}) {
+    return api::last_result<Transaction>(
+        f, [&](const auto& body) { run_update(body, std::move(options)); });
+  }
+
+  // Single attempts, which the caller reruns.
+  [[nodiscard]] View begin_view();
+  [[nodiscard]] Transaction begin();
+
+  // To write down before an update. Good for one commit, on this connection.
+  TransactionId new_transaction_id();
+  // How any process's transaction ended. Asking about an undecided one aborts it. Throws
+  // HistoryDiscarded.
+  Verdict outcome(TransactionId id);
+
+  // Claims all of the objects or none. Throws Claimed.
+  [[nodiscard]] Claim claim(std::span<const ObjectId> objects, std::string_view label = {});
+  [[nodiscard]] Claim claim(ObjectId object, std::string_view label = {});
+
+  [[nodiscard]] Counters counters() const;
+  // What `strake status --json` prints.
+  [[nodiscard]] std::string status_json() const;
+
+ private:
+  void run_view(const std::function<void(View&)>& body);
+  void run_update(const std::function<void(Transaction&)>& body, UpdateOptions options);
+  [[nodiscard]] const std::shared_ptr<client::Client>& client() const;
+
+  std::shared_ptr<client::Client> client_;
+};
+
+}  // namespace strake

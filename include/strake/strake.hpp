@@ -1,0 +1,12 @@
+#pragma once
+
+// The Strake client library. Start at Database.
+#include <strake/claim.hpp>
+#include <strake/database.hpp>
+#include <strake/errors.hpp>
+#include <strake/ids.hpp>
+#include <strake/limits.hpp>
+#include <strake/scan.hpp>
+#include <strake/text.hpp>
+#include <strake/transaction.hpp>
+#include <strake/view.hpp>
