@@ -1,0 +1,274 @@
+#include "history/checker.hpp"
+
+#include <algorithm>
+#include <map>
+#include <queue>
+
+#include <fmt/format.h>
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "history/states.hpp"
+
+namespace strake::history {
+namespace {
+
+struct IdHash {
+  std::size_t operator()(const TransactionId& id) const {
+    return boost::hash_value(std::tuple(id.history, id.epoch, id.session, id.sequence));
+  }
+};
+
+double seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+
+std::string describe(const Attempt& attempt) {
+  return fmt::format("{} of process {} ({:.6f} to {:.6f} s)",
+                     attempt.id ? "update " + attempt.id->to_string() : "an attempt",
+                     attempt.process, seconds(attempt.begin), seconds(attempt.end));
+}
+
+std::string describe(const Operation& operation) {
+  return fmt::format("{}{:x}={:x}", static_cast<char>(operation.key.space), operation.key.index,
+                     operation.value);
+}
+
+std::string describe(const Answer& answer) {
+  const auto& [outcome, commit] = answer.verdict;
+  return fmt::format("{}{} at {:.6f} s", outcome == Outcome::committed ? "committed" : "aborted",
+                     commit ? fmt::format(" as {}", *commit) : "", seconds(answer.at));
+}
+
+bool is_read(const Operation& operation) { return operation.kind == Operation::Kind::read; }
+bool wrote(const Attempt& attempt) { return !std::ranges::all_of(attempt.operations, is_read); }
+
+// The newest state that some client had learned of, as time goes on.
+class Knowledge {
+ public:
+  struct Fact {
+    Duration at{};
+    CommitNumber state = 0;
+    bool operator<(const Fact& other) const { return at > other.at; }
+  };
+
+  void learn(Fact fact) {
+    if (fact.state > newest_.state) pending_.push(fact);
+  }
+
+  // `time` never goes back.
+  Fact before(Duration time) {
+    for (; !pending_.empty() && pending_.top().at < time; pending_.pop()) {
+      if (pending_.top().state > newest_.state) newest_ = pending_.top();
+    }
+    return newest_;
+  }
+
+ private:
+  std::priority_queue<Fact> pending_;
+  Fact newest_;
+};
+
+class Checker {
+ public:
+  Checker(const History& history, const CheckOptions& options)
+      : history_(history), options_(options) {}
+
+  Report run() && {
+    each<Complaint>([&](const Complaint& it) { breach(Anomaly::complaint, "{}", it.text); });
+    check_locks();
+    collect_attempts();
+    each<Answer>([&](const Answer& answer) { settle(answer); });
+    // Without every writer's place, sound reads would be blamed.
+    if (build_states()) {
+      each<Answer>([&](const Answer& answer) { learn_from(answer); });
+      for (const Attempt* attempt : attempts_) {
+        if (!full()) place(*attempt);
+      }
+    }
+    return std::move(report_);
+  }
+
+ private:
+  struct Fate {
+    const Attempt* attempt = nullptr;
+    const Answer* answer = nullptr;  // The one that says most.
+  };
+
+  template <class Type>
+  void each(auto visit) const {
+    for (const Event& event : history_) {
+      if (const auto* wanted = std::get_if<Type>(&event)) visit(*wanted);
+    }
+  }
+
+  [[nodiscard]] bool full() const { return report_.breaches.size() >= options_.most_breaches; }
+
+  template <class... Args>
+  void breach(Anomaly anomaly, fmt::format_string<Args...> text, Args&&... args) {
+    if (full()) return;
+    report_.breaches.push_back({anomaly, fmt::format(text, std::forward<Args>(args)...)});
+  }
+
+  void check_locks() {
+    std::map<Process, std::vector<Silence>> silences;
+    each<Silence>([&](const Silence& silence) { silences[silence.process].push_back(silence); });
+    each<Obstruction>([&](const Obstruction& met) {
+      for (const Silence& silence : silences[met.holder]) {
+        const Duration error = met.machine == silence.machine ? Duration{} : options_.clock_error;
+        if (met.at - error > silence.from + options_.lock_limit && met.at + error < silence.until) {
+          breach(Anomaly::lock_outlived,
+                 "process {} fell silent at {:.3f} s but held a lock at {:.3f} s", met.holder,
+                 seconds(silence.from), seconds(met.at));
+        }
+      }
+    });
+  }
+
+  void collect_attempts() {
+    each<Attempt>([&](const Attempt& attempt) { attempts_.push_back(&attempt); });
+    std::ranges::stable_sort(attempts_, {}, &Attempt::begin);
+    report_.attempts = attempts_.size();
+    boost::unordered_flat_set<Key> created;
+    for (const Attempt* attempt : attempts_) {
+      if (attempt->id) fates_[*attempt->id].attempt = attempt;
+      for (const Operation& operation : attempt->operations) {
+        report_.reads += is_read(operation) ? 1 : 0;
+        if (operation.kind == Operation::Kind::create && !created.insert(operation.key).second) {
+          breach(Anomaly::id_reused, "{} created {} under an id that had been given before",
+                 describe(*attempt), describe(operation));
+        }
+      }
+    }
+  }
+
+  void settle(const Answer& answer) {
+    Fate& fate = fates_[answer.id];
+    const Verdict& now = answer.verdict;
+    if (now.outcome == Outcome::committed && fate.attempt == nullptr) {
+      breach(Anomaly::unasked_commit, "{} was answered {}, but nobody asked to commit it",
+             answer.id.to_string(), describe(answer));
+    }
+    if (fate.answer != nullptr) {
+      const Verdict& known = fate.answer->verdict;
+      if (known.outcome != now.outcome ||
+          (known.commit && now.commit && known.commit != now.commit)) {
+        breach(Anomaly::outcome_changed, "{} was answered {}, and {}", answer.id.to_string(),
+               describe(*fate.answer), describe(answer));
+      }
+    }
+    if (fate.answer == nullptr || now.commit) fate.answer = &answer;
+  }
+
+  [[nodiscard]] std::optional<CommitNumber> commit_of(const Attempt& attempt) const {
+    if (!attempt.id) return std::nullopt;
+    const Fate& fate = fates_.at(*attempt.id);
+    if (fate.attempt != &attempt || fate.answer == nullptr) return std::nullopt;
+    return fate.answer->verdict.commit;
+  }
+
+  bool build_states() {
+    const std::size_t earlier_breaches = report_.breaches.size();
+    std::vector<std::pair<CommitNumber, const Attempt*>> writers;
+    for (const Attempt* attempt : attempts_) {
+      if (!attempt->id || !wrote(*attempt)) continue;
+      const Answer* answer = fates_.at(*attempt->id).answer;
+      if (const auto commit = commit_of(*attempt)) {
+        writers.emplace_back(*commit, attempt);
+      } else if (answer == nullptr ||
+                 (answer->verdict.outcome == Outcome::committed && !answer->verdict.commit)) {
+        breach(Anomaly::unsettled, "no answer places {}: audit first", describe(*attempt));
+      }
+    }
+    std::ranges::stable_sort(writers, {}, [](const auto& writer) { return writer.first; });
+    for (std::size_t i = 0; i < writers.size(); ++i) {
+      const auto [commit, attempt] = writers[i];
+      if (i > 0 && writers[i - 1].first == commit) {
+        breach(Anomaly::commit_order, "commit {} is both {} and {}", commit,
+               describe(*writers[i - 1].second), describe(*attempt));
+      }
+      states_.apply(commit, attempt->operations);
+    }
+    report_.commits = writers.size();
+    return report_.breaches.size() == earlier_breaches;
+  }
+
+  void learn(Machine machine, Knowledge::Fact fact) {
+    known_here_[machine].learn(fact);
+    known_anywhere_.learn(fact);
+  }
+
+  void learn_from(const Answer& answer) {
+    const Attempt* attempt = fates_.at(answer.id).attempt;
+    if (answer.verdict.outcome != Outcome::committed || attempt == nullptr) return;
+    const auto commit = commit_of(*attempt);
+    if (commit && wrote(*attempt)) learn(answer.machine, {answer.at, *commit});
+  }
+
+  void place(const Attempt& attempt) {
+    const auto here = known_here_[attempt.machine].before(attempt.begin);
+    const auto anywhere = known_anywhere_.before(attempt.begin - options_.clock_error);
+    const Knowledge::Fact known = here.state >= anywhere.state ? here : anywhere;
+    const States::Fit fit = states_.fit(attempt.operations, known.state);
+    if (fit.misfit != nullptr) return explain_misfit(attempt, known);
+    learn(attempt.machine, {attempt.end, fit.state});
+
+    const auto commit = commit_of(attempt);
+    if (!commit) return;
+    const CommitNumber latest = wrote(attempt) ? *commit - 1 : *commit;
+    if (fit.state > latest) {
+      breach(Anomaly::commit_order, "{} is commit {}, but it came after commit {}",
+             describe(attempt), *commit, fit.state);
+    } else if (wrote(attempt)) {
+      const States::Fit last = states_.fit(attempt.operations, latest);
+      if (last.misfit == nullptr && last.newest == nullptr) return;
+      breach(Anomaly::not_serializable, "{} is commit {}, but its read of {} was out of date then",
+             describe(attempt), *commit,
+             describe(last.newest != nullptr ? *last.newest : *last.misfit));
+    }
+  }
+
+  void explain_misfit(const Attempt& attempt, Knowledge::Fact known) {
+    const States::Fit fit = states_.fit(attempt.operations, 0);
+    if (fit.misfit == nullptr) {
+      const States::Fit late = states_.fit(attempt.operations, known.state);
+      breach(Anomaly::stale_read, "{} read {}, older than commit {}, which was known at {:.6f} s",
+             describe(attempt), describe(*late.misfit), known.state, seconds(known.at));
+    } else if (states_.next_match(*fit.misfit, 0)) {
+      breach(Anomaly::fractured_read, "{} read {} from commit {}, by when its read of {} was old",
+             describe(attempt), describe(*fit.newest), fit.state, describe(*fit.misfit));
+    } else {
+      breach(Anomaly::uncommitted_read, "{} read {}, which no commit left there (written by {})",
+             describe(attempt), describe(*fit.misfit), writer_of(*fit.misfit));
+    }
+  }
+
+  [[nodiscard]] std::string writer_of(const Operation& read) const {
+    for (const Attempt* attempt : attempts_) {
+      for (const Operation& other : attempt->operations) {
+        if (!is_read(other) && other.key == read.key && other.value == read.value) {
+          return describe(*attempt);
+        }
+      }
+    }
+    return "nobody";
+  }
+
+  const History& history_;
+  const CheckOptions& options_;
+  Report report_;
+  std::vector<const Attempt*> attempts_;  // As they began.
+  boost::unordered_flat_map<TransactionId, Fate, IdHash> fates_;
+  States states_;
+  std::map<Machine, Knowledge> known_here_;
+  Knowledge known_anywhere_;
+};
+
+}  // namespace
+
+std::ostream& operator<<(std::ostream& out, const Breach& breach) {
+  return out << breach.explanation;
+}
+
+Report check_history(const History& history, const CheckOptions& options) {
+  return Checker(history, options).run();
+}
+
+}  // namespace strake::history

@@ -1,0 +1,91 @@
+#pragma once
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include <strake/ids.hpp>
+
+#include "base/time.hpp"
+
+// What clients sent and got back. Nothing here comes from inside the server.
+namespace strake::history {
+
+// Times with the same Machine come from one clock.
+using Machine = std::uint32_t;
+// Numbers a Database connection, uniquely in the whole history.
+using Process = std::uint32_t;
+
+// Something that holds one value at a time.
+struct Key {
+  enum class Space : char {
+    object = 'o',     // A hash of its bytes.
+    name = 'n',       // The object that it is bound to.
+    file_name = 'f',  // The file that has it.
+    file_size = 's',  // How many objects are in it. A scan reads this, so phantoms show.
+  };
+  Space space = Space::object;
+  std::uint64_t index = 0;
+  bool operator==(const Key&) const = default;
+};
+
+using Value = std::uint64_t;
+inline constexpr Value absent = 0;  // What every key holds at first.
+
+struct Operation {
+  enum class Kind : char {
+    read = 'r',  // Of the committed state: reads of the attempt's own writes are left out.
+    write = 'w',
+    create = 'c',  // A write to a key that must never have been handed out before.
+    add = 'a',     // Modulo 2^64, and without reading.
+  };
+  Kind kind = Kind::read;
+  Key key;
+  Value value = absent;
+};
+
+// A view, or one try at an update. It is recorded before its commit is sent.
+struct Attempt {
+  Machine machine = 0;
+  Process process = 0;
+  Duration begin{};
+  Duration end{};  // After its last read.
+  // Set if it went on to ask for a commit. A verdict is about the last attempt with its id.
+  std::optional<TransactionId> id;
+  std::vector<Operation> operations;
+};
+
+// How a transaction ended, as its own commit or a later question told.
+struct Answer {
+  Machine machine = 0;
+  Duration at{};
+  TransactionId id;
+  Verdict verdict;
+};
+
+// The server heard nothing from `process` in this span: it was dead, frozen or cut off.
+struct Silence {
+  Machine machine = 0;
+  Process process = 0;
+  Duration from{};
+  Duration until = Duration::max();
+};
+
+// A lock or claim of `holder` was in someone's way at `at` or later.
+struct Obstruction {
+  Machine machine = 0;
+  Process holder = 0;
+  Duration at{};
+};
+
+// A wrong answer that a client could see on its own.
+struct Complaint {
+  std::string text;
+};
+
+using Event = std::variant<Attempt, Answer, Silence, Obstruction, Complaint>;
+// In any order, so histories merge by concatenation.
+using History = std::vector<Event>;
+
+}  // namespace strake::history

@@ -1,0 +1,1 @@
+strake_test(history_test strake_history)

@@ -1,0 +1,159 @@
+#include "history/text.hpp"
+
+#include <algorithm>
+#include <charconv>
+#include <stdexcept>
+
+#include <fmt/format.h>
+
+#include <strake/errors.hpp>
+
+namespace strake::history {
+namespace {
+
+constexpr std::string_view format_line = "strake-history 1";
+
+std::string line_of(const Attempt& attempt) {
+  std::string line =
+      fmt::format("attempt {} {} {} {} {}", attempt.machine, attempt.process, attempt.begin.count(),
+                  attempt.end.count(), attempt.id ? attempt.id->to_string() : "-");
+  for (const auto& [kind, key, value] : attempt.operations) {
+    fmt::format_to(std::back_inserter(line), " {}{}{:x}={:x}", static_cast<char>(kind),
+                   static_cast<char>(key.space), key.index, value);
+  }
+  return line;
+}
+
+std::string line_of(const Answer& answer) {
+  const auto& [outcome, commit] = answer.verdict;
+  return fmt::format("answer {} {} {} {} {}", answer.machine, answer.at.count(),
+                     answer.id.to_string(), outcome == Outcome::committed ? "committed" : "aborted",
+                     commit ? std::to_string(*commit) : "-");
+}
+
+std::string line_of(const Silence& silence) {
+  return fmt::format("silence {} {} {} {}", silence.machine, silence.process, silence.from.count(),
+                     silence.until.count());
+}
+
+std::string line_of(const Obstruction& obstruction) {
+  return fmt::format("obstruction {} {} {}", obstruction.machine, obstruction.holder,
+                     obstruction.at.count());
+}
+
+std::string line_of(const Complaint& complaint) {
+  std::string line = "complaint " + complaint.text;
+  std::ranges::replace_if(line, [](unsigned char letter) { return letter < ' '; }, '?');
+  return line;
+}
+
+void require(bool holds, std::string_view expected) {
+  if (!holds) throw std::invalid_argument(fmt::format("expected {}", expected));
+}
+
+template <class Number>
+Number to_number(std::string_view word, int base = 10) {
+  Number number{};
+  const auto [end, error] = std::from_chars(word.begin(), word.end(), number, base);
+  require(error == std::errc{} && end == word.end(), "a number");
+  return number;
+}
+
+class Words {
+ public:
+  explicit Words(std::string_view line) : rest_(line) {}
+  [[nodiscard]] std::string_view rest() const { return rest_; }
+
+  std::string_view next(char separator = ' ') {
+    const std::string_view word = rest_.substr(0, rest_.find(separator));
+    rest_.remove_prefix(std::min(word.size() + 1, rest_.size()));
+    return word;
+  }
+  std::uint32_t number() { return to_number<std::uint32_t>(next()); }
+  Duration time() { return Duration(to_number<Duration::rep>(next())); }
+
+ private:
+  std::string_view rest_;
+};
+
+Operation parse_operation(Words& words) {
+  const std::string_view head = words.next('=');
+  require(head.size() > 2 && std::string_view("rwca").find(head[0]) != std::string_view::npos &&
+              std::string_view("onfs").find(head[1]) != std::string_view::npos,
+          "an operation");
+  return {Operation::Kind{head[0]},
+          {Key::Space{head[1]}, to_number<std::uint64_t>(head.substr(2), 16)},
+          to_number<Value>(words.next(), 16)};
+}
+
+TransactionId parse_id(std::string_view word) {
+  try {
+    return TransactionId::parse(word);
+  } catch (const Misuse&) {
+    throw std::invalid_argument("expected a transaction id");
+  }
+}
+
+Attempt parse_attempt(Words& words) {
+  Attempt attempt{words.number(), words.number(), words.time(), words.time()};
+  if (const std::string_view id = words.next(); id != "-") attempt.id = parse_id(id);
+  attempt.operations.reserve(static_cast<std::size_t>(std::ranges::count(words.rest(), '=')));
+  while (!words.rest().empty()) attempt.operations.push_back(parse_operation(words));
+  return attempt;
+}
+
+Answer parse_answer(Words& words) {
+  Answer answer{words.number(), words.time(), parse_id(words.next())};
+  const std::string_view outcome = words.next();
+  require(outcome == "committed" || outcome == "aborted", "an outcome");
+  answer.verdict.outcome = outcome == "committed" ? Outcome::committed : Outcome::aborted;
+  if (const std::string_view commit = words.next(); commit != "-") {
+    answer.verdict.commit = to_number<CommitNumber>(commit);
+  }
+  return answer;
+}
+
+}  // namespace
+
+std::string to_line(const Event& event) {
+  return std::visit([](const auto& known) { return line_of(known); }, event);
+}
+
+Event parse_line(std::string_view line) {
+  Words words(line);
+  const std::string_view type = words.next();
+  if (type == "attempt") return parse_attempt(words);
+  if (type == "answer") return parse_answer(words);
+  if (type == "silence") return Silence{words.number(), words.number(), words.time(), words.time()};
+  if (type == "obstruction") return Obstruction{words.number(), words.number(), words.time()};
+  require(type == "complaint", "an event");
+  return Complaint{std::string(words.rest())};
+}
+
+void read_file(const std::filesystem::path& path, History& history) {
+  std::ifstream file(path);
+  if (!file) throw std::invalid_argument(fmt::format("{}: cannot be opened", path.string()));
+  std::string line;
+  for (std::size_t number = 1; std::getline(file, line) && !file.eof(); ++number) {
+    try {
+      require(number > 1 || line == format_line, format_line);
+      if (line != format_line) history.push_back(parse_line(line));
+    } catch (const std::invalid_argument& error) {
+      throw std::invalid_argument(fmt::format("{}:{}: {}", path.string(), number, error.what()));
+    }
+  }
+}
+
+FileWriter::FileWriter(const std::filesystem::path& path) {
+  file_.exceptions(std::ios::failbit | std::ios::badbit);
+  file_.open(path);
+  file_ << format_line << '\n' << std::flush;
+}
+
+void FileWriter::append(const Event& event) {
+  const std::string line = to_line(event) + '\n';
+  const std::scoped_lock lock(mutex_);
+  file_ << line << std::flush;
+}
+
+}  // namespace strake::history

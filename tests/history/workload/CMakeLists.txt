@@ -1,0 +1,1 @@
+strake_library(strake_workload strake_history strake_api)

@@ -1,0 +1,58 @@
+#pragma once
+#include <map>
+
+#include <strake/strake.hpp>
+
+#include "history/workload/surroundings.hpp"
+
+namespace strake::history {
+
+// Makes one attempt's calls and notes their results. It checks what needs no other client's
+// history: that the attempt reads its own writes, and that bytes stay as they were read.
+// Names are given as numbers. Destroy it before the transaction ends.
+class Recording {
+ public:
+  Recording(const Surroundings& world, View& view, Duration begin);
+  Recording(const Surroundings& world, Transaction& transaction, Duration begin);
+  Recording(const Recording&) = delete;
+  Recording& operator=(const Recording&) = delete;
+  ~Recording();  // Records the attempt.
+
+  [[nodiscard]] bool updating() const { return transaction_ != nullptr; }
+  // The caller is about to commit.
+  void offer() { attempt_.id = transaction_->id(); }
+
+  std::optional<Bytes> find(ObjectId id);
+  Bytes read_for_update(ObjectId id);
+  void prefetch(std::span<const ObjectId> ids) { view_.prefetch(ids); }
+  void release();
+  std::optional<ObjectId> lookup(std::uint64_t name);
+  std::optional<FileId> file(std::uint64_t name);
+  // Calls `between` after each step.
+  void scan(FileId file, const std::function<void()>& between = [] {});
+
+  std::optional<FileId> create_file(std::uint64_t name);  // Nothing if the name is taken.
+  ObjectId create(FileId file, Bytes bytes, std::optional<ObjectId> neighbour = {});
+  void write(ObjectId id, Bytes bytes);
+  void erase(ObjectId id, FileId file);
+  bool bind(std::uint64_t name, ObjectId id);  // False if the name is taken.
+  void rebind(std::uint64_t name, ObjectId id);
+  void unbind(std::uint64_t name);
+
+ private:
+  void saw(Key key, Value value);
+  void set(Key key, Value value, Operation::Kind kind = Operation::Kind::write);
+  void resize(FileId file, Value change);
+  void check_held_bytes();
+  void complain(const std::string& text);
+
+  const Surroundings& world_;
+  View& view_;
+  Transaction* transaction_ = nullptr;
+  Attempt attempt_;
+  std::map<std::pair<Key::Space, std::uint64_t>, Value> own_;
+  std::map<FileId, Value> growth_;
+  std::vector<std::pair<Bytes, Value>> held_;
+};
+
+}  // namespace strake::history

@@ -1,0 +1,157 @@
+#include "history/workload/steps.hpp"
+
+#include "base/codec.hpp"
+
+namespace strake::history {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t layout_name = 1'000'000;
+constexpr std::uint64_t spare_file_names = 4;
+
+// Begins every object but a tiny fixture.
+struct Header {
+  std::uint64_t nonce;
+  FileId file;
+  Process writer;
+};
+
+}  // namespace
+
+void Steps::populate(Recording& txn) {
+  layout_ = {};
+  for (std::uint32_t name = 0; name <= shape_.files; ++name) {
+    layout_.files.push_back(txn.create_file(name).value());
+  }
+  const FileId own_file = layout_.files.back();
+  layout_.files.pop_back();
+  for (std::uint32_t i = 0; i < shape_.fixtures; ++i) {
+    const FileId file = layout_.files[i * shape_.files / shape_.fixtures];
+    layout_.fixtures.push_back({txn.create(file, fresh_bytes(file)), file});
+  }
+  txn.bind(layout_name, txn.create(own_file, encode(layout_).bytes()));
+}
+
+void Steps::load_layout(Recording& txn) {
+  const std::optional<ObjectId> id = txn.lookup(layout_name);
+  const std::optional<Bytes> bytes = id ? txn.find(*id) : std::nullopt;
+  if (!bytes) throw NotFound("the workload's layout is missing", id.value_or(ObjectId{}));
+  layout_ = decode<Layout>(*bytes);
+}
+
+void Steps::read_everything(Recording& txn) {
+  for (const FileId file : layout_.files) txn.scan(file);
+  for (const Layout::Fixture& fixture : layout_.fixtures) txn.find(fixture.id);
+  for (std::uint64_t name = 0; name < shape_.names; ++name) txn.lookup(name);
+  for (std::uint64_t name = 0; name <= shape_.files + spare_file_names; ++name) txn.file(name);
+}
+
+void Steps::any(Recording& txn) {
+  const bool writing = txn.updating() && dice_.percent(50);
+  if (dice_.percent(30)) world_.sleep(dice_.scale(10us, 5ms));
+  if (dice_.percent(3)) txn.release();
+
+  if (dice_.percent(shape_.thoughts)) return think();
+  if (dice_.percent(shape_.scans)) return scan(txn);
+  if (dice_.percent(shape_.named)) return writing ? change_named(txn) : read_named(txn);
+  return writing ? rewrite(txn, any_fixture()) : read_fixtures(txn);
+}
+
+void Steps::think() {
+  world_.sleep(dice_.scale(shape_.longest_thought / 50, shape_.longest_thought));
+}
+
+const Layout::Fixture& Steps::any_fixture() {
+  // A third of the choices fall on a few hot objects, and a third on this process's own.
+  const std::uint64_t choices[] = {dice_.below(3) * 7, world_.process * 11 + dice_.below(4),
+                                   dice_.next()};
+  return layout_.fixtures[dice_.pick(choices) % layout_.fixtures.size()];
+}
+
+std::optional<Process> Steps::writer_of(Bytes object) {
+  if (object.size() < sizeof(Header)) return std::nullopt;
+  return load<Header>(object.data()).writer;
+}
+
+void Steps::read_fixtures(Recording& txn) {
+  std::vector<ObjectId> ids(dice_.scale(1, 8));
+  std::ranges::generate(ids, [&] { return any_fixture().id; });
+  if (dice_.percent(20)) {
+    if (const auto rumoured = grapevine_.objects.hear(dice_)) ids.push_back(*rumoured);
+  }
+  if (dice_.percent(25)) txn.prefetch(ids);
+  for (const ObjectId id : ids) txn.find(id);
+}
+
+void Steps::rewrite(Recording& txn, const Layout::Fixture& fixture) {
+  if (dice_.percent(20)) {
+    std::vector<std::byte> bytes = fresh_bytes(fixture.file);
+    if (dice_.percent(10)) bytes.resize(dice_.below(sizeof(Header)));
+    return txn.write(fixture.id, bytes);
+  }
+  const std::optional<Bytes> old =
+      dice_.percent(25) ? txn.read_for_update(fixture.id) : txn.find(fixture.id);
+  txn.write(fixture.id, changed(old.value_or(Bytes{}), fixture.file));
+}
+
+void Steps::read_named(Recording& txn) {
+  if (dice_.percent(10)) {
+    const std::uint64_t name = shape_.files + 1 + dice_.below(spare_file_names);
+    if (txn.updating() && dice_.percent(30)) txn.create_file(name);
+    if (const auto file = txn.file(name)) txn.scan(*file);
+  } else if (const auto id = txn.lookup(dice_.below(shape_.names))) {
+    txn.find(*id);
+    grapevine_.objects.tell(*id);
+  }
+}
+
+void Steps::change_named(Recording& txn) {
+  const std::uint64_t name = dice_.below(shape_.names);
+  const std::optional<ObjectId> id = txn.lookup(name);
+  if (!id) return add_named(txn, name, false);
+  const std::optional<Bytes> old = txn.find(*id);
+  if (!old || !writer_of(*old)) throw NotFound("a named object is missing or damaged", *id);
+  const FileId file = load<Header>(old->data()).file;
+  if (dice_.percent(30)) return txn.write(*id, changed(*old, file));
+  txn.erase(*id, file);
+  return dice_.percent(50) ? txn.unbind(name) : add_named(txn, name, true);
+}
+
+void Steps::add_named(Recording& txn, std::uint64_t name, bool taken) {
+  const Layout::Fixture& near = any_fixture();
+  const ObjectId id = txn.create(near.file, fresh_bytes(near.file),
+                                 dice_.percent(50) ? std::optional(near.id) : std::nullopt);
+  grapevine_.objects.tell(id);
+  if ((taken && dice_.percent(50)) || !txn.bind(name, id)) txn.rebind(name, id);
+}
+
+void Steps::scan(Recording& txn) {
+  const bool slowly = dice_.percent(30);
+  txn.scan(dice_.pick(layout_.files), [&] {
+    if (slowly) world_.sleep(dice_.scale(10us, 10ms));
+  });
+}
+
+std::vector<std::byte> Steps::fresh_bytes(FileId file) {
+  std::vector<std::byte> bytes(dice_.percent(shape_.large)
+                                   ? dice_.scale(shape_.small_object, shape_.large_object)
+                                   : dice_.between(sizeof(Header), shape_.small_object));
+  std::uint64_t word = dice_.next();
+  store(bytes.data(), Header{word, file, world_.process});
+  for (std::size_t at = sizeof(Header); at + sizeof word <= bytes.size(); at += sizeof word) {
+    store(&bytes[at], word += 0x9e3779b97f4a7c15);
+  }
+  return bytes;
+}
+
+// Either new bytes, or a change small enough to be logged as a patch.
+std::vector<std::byte> Steps::changed(Bytes old, FileId file) {
+  if (old.size() < sizeof(Header) || dice_.percent(50)) return fresh_bytes(file);
+  std::vector<std::byte> bytes(old.begin(), old.end());
+  if (dice_.percent(50)) bytes[dice_.below(bytes.size())] ^= std::byte{1};
+  store(bytes.data(), Header{dice_.next(), file, world_.process});
+  return bytes;
+}
+
+}  // namespace strake::history

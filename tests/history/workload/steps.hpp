@@ -1,0 +1,70 @@
+#pragma once
+#include "history/workload/recording.hpp"
+
+namespace strake::history {
+
+// What a workload consists of. Few objects and names mean many conflicts.
+struct Shape {
+  std::uint32_t files = 3;
+  std::uint32_t fixtures = 60;  // Objects that are rewritten but never erased.
+  std::uint32_t names = 40;     // Each other object lives as long as one of these is bound to it.
+  std::uint32_t small_object = 600;  // The most bytes in most objects.
+  std::uint32_t large_object = 600'000;
+  std::uint32_t most_steps = 8;  // In a transaction.
+  Duration longest_thought = std::chrono::milliseconds(700);
+
+  // How often, in percent, ...
+  std::uint32_t updates = 45;   // ... a transaction is an update,
+  std::uint32_t claims = 3;     // ... a worker takes a claim,
+  std::uint32_t questions = 5;  // ... or asks about another's transaction;
+  std::uint32_t thoughts = 3;   // ... a step is a pause,
+  std::uint32_t scans = 4;      // ... or a scan,
+  std::uint32_t named = 30;     // ... or goes through a name;
+  std::uint32_t large = 2;      // ... and an object is large.
+};
+
+// What populate() made. The database holds it too.
+struct Layout {
+  struct Fixture {
+    ObjectId id{};
+    FileId file{};
+  };
+  std::vector<FileId> files;
+  std::vector<Fixture> fixtures;
+};
+
+// The random steps that transactions are made of.
+class Steps {
+ public:
+  Steps(const Surroundings& world, Grapevine& grapevine, const Shape& shape, Dice& dice)
+      : world_(world), grapevine_(grapevine), shape_(shape), dice_(dice) {}
+
+  void populate(Recording& txn);
+  void load_layout(Recording& txn);
+  [[nodiscard]] bool has_layout() const { return !layout_.files.empty(); }
+  void read_everything(Recording& txn);
+
+  void any(Recording& txn);
+  void rewrite(Recording& txn, const Layout::Fixture& fixture);
+  [[nodiscard]] const Layout::Fixture& any_fixture();
+  void think();
+  // The process whose transaction wrote `object`, unless the object is too small to say.
+  [[nodiscard]] static std::optional<Process> writer_of(Bytes object);
+
+ private:
+  void read_fixtures(Recording& txn);
+  void read_named(Recording& txn);
+  void change_named(Recording& txn);
+  void add_named(Recording& txn, std::uint64_t name, bool taken);
+  void scan(Recording& txn);
+  [[nodiscard]] std::vector<std::byte> fresh_bytes(FileId file);
+  [[nodiscard]] std::vector<std::byte> changed(Bytes old, FileId file);
+
+  const Surroundings& world_;
+  Grapevine& grapevine_;
+  const Shape& shape_;
+  Dice& dice_;
+  Layout layout_;
+};
+
+}  // namespace strake::history

@@ -1,0 +1,72 @@
+#pragma once
+#include <array>
+#include <bit>
+#include <functional>
+#include <mutex>
+#include <random>
+
+#include "history/events.hpp"
+
+namespace strake::history {
+
+// Random choices that depend on the seed alone.
+class Dice {
+ public:
+  explicit Dice(std::uint64_t seed) : engine_(seed) {}
+  std::uint64_t next() { return engine_(); }
+  std::uint64_t below(std::uint64_t bound) { return next() % bound; }
+  std::uint64_t between(std::uint64_t low, std::uint64_t high) {
+    return low + below(high - low + 1);
+  }
+  bool percent(std::uint64_t chance) { return below(100) < chance; }
+
+  // Each order of magnitude is about as likely as any other.
+  std::uint64_t scale(std::uint64_t low, std::uint64_t high) {
+    const std::uint64_t bits = between(std::bit_width(low | 1), std::bit_width(high | 1));
+    return between(std::max(low, std::uint64_t{1} << bits >> 1),
+                   std::min(high, (std::uint64_t{1} << bits) - 1));
+  }
+  Duration scale(Duration low, Duration high) { return Duration(scale(low.count(), high.count())); }
+
+  const auto& pick(const auto& choices) { return choices[below(std::size(choices))]; }
+
+ private:
+  std::mt19937_64 engine_;
+};
+
+// The last few things that any thread has mentioned.
+template <class T>
+class Rumours {
+ public:
+  void tell(const T& news) {
+    const std::scoped_lock lock(mutex_);
+    recent_[told_++ % recent_.size()] = news;
+  }
+  std::optional<T> hear(Dice& dice) {
+    const std::scoped_lock lock(mutex_);
+    if (told_ == 0) return std::nullopt;
+    return recent_[dice.below(std::min(told_, recent_.size()))];
+  }
+
+ private:
+  std::mutex mutex_;
+  std::array<T, 8> recent_{};
+  std::size_t told_ = 0;
+};
+
+// Lets workers meddle with each other's transactions and objects before they are committed.
+struct Grapevine {
+  Rumours<TransactionId> transactions;
+  Rumours<ObjectId> objects;
+};
+
+// What a worker needs from the real or simulated world.
+struct Surroundings {
+  Machine machine = 0;
+  Process process = 0;
+  std::function<Duration()> now;
+  std::function<void(Duration)> sleep;
+  std::function<void(Event)> record;  // Must survive a kill of the process once it returns.
+};
+
+}  // namespace strake::history

@@ -1,0 +1,172 @@
+#include "history/workload/worker.hpp"
+
+#include <set>
+
+#include <fmt/format.h>
+
+namespace strake::history {
+namespace {
+
+constexpr std::string_view claim_label = "process ";
+
+std::optional<Process> process_in(const std::string& holder) {
+  const std::size_t at = holder.find(claim_label);
+  if (at == std::string::npos) return std::nullopt;
+  return std::stoul(holder.substr(at + claim_label.size()));
+}
+
+}  // namespace
+
+Worker::Worker(Database& database, Surroundings world, Grapevine& grapevine, Shape shape,
+               std::uint64_t seed)
+    : database_(database),
+      world_(std::move(world)),
+      grapevine_(grapevine),
+      shape_(shape),
+      dice_(seed),
+      steps_(world_, grapevine_, shape_, dice_) {}
+
+bool Worker::step() {
+  const Duration begin = world_.now();
+  try {
+    act();
+    return true;
+  } catch (const Claimed& error) {
+    if (const auto holder = process_in(error.holder())) {
+      world_.record(Obstruction{world_.machine, *holder, begin});
+    }
+  } catch (const OutcomeUnknown& error) {
+    grapevine_.transactions.tell(error.id());
+  } catch (const Error& error) {
+    if (!error.retryable()) {
+      world_.record(Complaint{fmt::format("process {} got: {}", world_.process, error.what())});
+    }
+  }
+  return false;
+}
+
+void Worker::populate() {
+  update([&](Recording& txn) { steps_.populate(txn); });
+}
+
+void Worker::edit() {
+  if (!steps_.has_layout()) view([&](Recording& txn) { steps_.load_layout(txn); });
+  update([&](Recording& txn) { steps_.rewrite(txn, steps_.any_fixture()); });
+}
+
+void Worker::audit(std::span<const TransactionId> ids) {
+  for (const TransactionId& id : ids) ask(id);
+  view([&](Recording& txn) {
+    steps_.load_layout(txn);
+    steps_.read_everything(txn);
+  });
+}
+
+void Worker::act() {
+  if (!steps_.has_layout()) return view([&](Recording& txn) { steps_.load_layout(txn); });
+  if (dice_.percent(shape_.claims)) return work_under_claim();
+  if (dice_.percent(shape_.questions)) {
+    if (const auto id = grapevine_.transactions.hear(dice_)) return ask(*id);
+  }
+  const Body body = [&](Recording& txn) { steps(txn); };
+  if (!dice_.percent(shape_.updates)) return view(body);
+  return dice_.percent(50) ? update(body) : update_once(body);
+}
+
+void Worker::steps(Recording& txn) {
+  for (auto left = dice_.between(1, shape_.most_steps); left > 0; --left) steps_.any(txn);
+}
+
+void Worker::view(const Body& body) {
+  Duration begin = world_.now();
+  database_.view([&](View& view) {
+    // A rerun began after the run before it did.
+    Recording txn(world_, view, std::exchange(begin, world_.now()));
+    body(txn);
+  });
+}
+
+void Worker::update(const Body& body) {
+  UpdateOptions options;
+  if (dice_.percent(30)) options.id = database_.new_transaction_id();
+  Duration begin = world_.now();
+  std::optional<TransactionId> last;
+  const auto attempt = [&](Transaction& transaction) {
+    if (last && last != transaction.id()) answer(*last, {Outcome::aborted});
+    last = transaction.id();
+    grapevine_.transactions.tell(*last);
+    Recording txn(world_, transaction, std::exchange(begin, world_.now()));
+    body(txn);
+    txn.offer();
+  };
+  try {
+    database_.update(attempt, options);
+  } catch (const OutcomeUnknown&) {
+    throw;
+  } catch (const Error&) {
+    if (last) answer(*last, {Outcome::aborted});
+    throw;
+  }
+  answer(last.value(), {Outcome::committed});
+}
+
+void Worker::update_once(const Body& body) {
+  const Duration begin = world_.now();
+  Transaction transaction = database_.begin();
+  const TransactionId id = transaction.id();
+  grapevine_.transactions.tell(id);
+  {
+    Recording txn(world_, transaction, begin);
+    body(txn);
+    if (dice_.percent(5)) return;
+    txn.offer();
+  }
+  try {
+    answer(id, {Outcome::committed, transaction.commit()});
+  } catch (const OutcomeUnknown&) {
+    throw;
+  } catch (const Error&) {
+    answer(id, {Outcome::aborted});
+    throw;
+  }
+}
+
+void Worker::work_under_claim() {
+  const Layout::Fixture fixture = steps_.any_fixture();
+  const Claim claim = database_.claim(fixture.id, fmt::format("{}{}", claim_label, world_.process));
+  const auto look = [&] {
+    std::string bytes;
+    view([&](Recording& txn) { bytes = text_of(txn.find(fixture.id).value_or(Bytes{})); });
+    return bytes;
+  };
+  const std::string before = look();
+  steps_.think();
+  const std::string after = look();
+  const Process writer = Steps::writer_of(bytes_of(after)).value_or(world_.process);
+  if (claim.held() && before != after && writer != world_.process) {
+    world_.record(
+        Complaint{fmt::format("process {} wrote o{:x} while process {} had claimed it", writer,
+                              static_cast<std::uint64_t>(fixture.id), world_.process)});
+  }
+  update([&](Recording& txn) { steps_.rewrite(txn, fixture); });
+}
+
+void Worker::ask(const TransactionId& id) { answer(id, database_.outcome(id)); }
+
+void Worker::answer(const TransactionId& id, Verdict verdict) {
+  world_.record(Answer{world_.machine, world_.now(), id, verdict});
+}
+
+std::vector<TransactionId> ids_in(const History& history) {
+  std::set<TransactionId> ids;
+  for (const Event& event : history) {
+    if (const auto* attempt = std::get_if<Attempt>(&event); attempt != nullptr && attempt->id) {
+      ids.insert(*attempt->id);
+    } else if (const auto* answer = std::get_if<Answer>(&event)) {
+      ids.insert(answer->id);
+    }
+  }
+  return {ids.begin(), ids.end()};
+}
+
+}  // namespace strake::history

@@ -1,0 +1,54 @@
+#pragma once
+#include "history/workload/steps.hpp"
+
+namespace strake::history {
+
+// One thread's random use of the public library, with all that it sends and gets back recorded.
+// Workers that share a Database share its process number. All have the same Shape and different
+// seeds.
+//
+// A test calls populate() once on an empty database, step() under faults, audit() when they have
+// stopped, and then check_history() on everything that was recorded.
+class Worker {
+ public:
+  Worker(Database& database, Surroundings world, Grapevine& grapevine, Shape shape,
+         std::uint64_t seed);
+  Worker(const Worker&) = delete;
+  Worker& operator=(const Worker&) = delete;
+  ~Worker() = default;
+
+  // Runs one transaction, claim or question. False if it failed in a way that a fault or a
+  // conflict excuses. Any other error is recorded as a Complaint.
+  bool step();
+
+  // These throw if they fail.
+  void populate();
+  // Commits a change to one object.
+  void edit();
+  // Asks how each of `ids` ended, then reads the whole database.
+  void audit(std::span<const TransactionId> ids);
+
+ private:
+  using Body = std::function<void(Recording&)>;
+
+  void act();
+  void steps(Recording& txn);
+  void view(const Body& body);
+  void update(const Body& body);
+  void update_once(const Body& body);
+  void work_under_claim();
+  void ask(const TransactionId& id);
+  void answer(const TransactionId& id, Verdict verdict);
+
+  Database& database_;
+  Surroundings world_;
+  Grapevine& grapevine_;
+  Shape shape_;
+  Dice dice_;
+  Steps steps_;
+};
+
+// Every id that an attempt asked to commit or that an answer was about.
+[[nodiscard]] std::vector<TransactionId> ids_in(const History& history);
+
+}  // namespace strake::history
