@@ -6,6 +6,15 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition)
 
+if(STRAKE_SANITIZE)
+  add_compile_options(-fsanitize=${STRAKE_SANITIZE} -fno-sanitize-recover=all
+                      -fno-omit-frame-pointer -g1 -D_GLIBCXX_ASSERTIONS)
+  add_link_options(-fsanitize=${STRAKE_SANITIZE})
+endif()
+if(STRAKE_SANITIZE MATCHES thread)
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)  # Asio uses fences.
+endif()
+
 # Declares a library made of every source file in the calling folder.
 function(strake_library name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)

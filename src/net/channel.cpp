@@ -1,0 +1,189 @@
+#include "net/channel.hpp"
+
+#include <sys/socket.h>
+
+#include <system_error>
+
+#include <fmt/core.h>
+#include <openssl/ssl.h>
+
+#include "base/check.hpp"
+#include "base/codec.hpp"
+
+namespace strake::net {
+namespace {
+
+// How long the other end may leave data unacknowledged, or its window shut.
+constexpr unsigned stall_limit_ms = 30'000;
+// Room for the headers and tags of one slice's records.
+constexpr std::size_t sealing_overhead = 256;
+
+void append(std::vector<std::byte>& to, Bytes bytes) {
+  to.insert(to.end(), bytes.begin(), bytes.end());
+}
+
+}  // namespace
+
+// OpenSSL's own socket transport would raise SIGPIPE, write each 16 KiB record with a system call
+// of its own, and read until the socket refuses.
+struct Channel::Transport {
+  static Channel& of(BIO* bio) { return *static_cast<Channel*>(BIO_get_data(bio)); }
+
+  static int read(BIO* bio, char* to, int room) {
+    Channel& channel = of(bio);
+    BIO_clear_retry_flags(bio);
+    if (!std::exchange(channel.has_read_, true)) {
+      const ssize_t size = recv(channel.socket_.native_handle(), to, room, MSG_DONTWAIT);
+      if (size > 0) return static_cast<int>(size);
+      if (size == 0 || errno != EAGAIN) channel.read_error_ = size == 0 ? 0 : errno;
+    }
+    BIO_set_retry_read(bio);
+    return -1;
+  }
+
+  static int write(BIO* bio, const char* from, int size) {
+    std::vector<char>& sealed = of(bio).sealed_;
+    sealed.insert(sealed.end(), from, from + size);
+    return size;
+  }
+
+  static long control(BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) {
+    return command == BIO_CTRL_FLUSH ? 1 : 0;
+  }
+
+  static BIO* attach(Channel& channel) {
+    static const BIO_METHOD* const method = [] {
+      BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "strake");
+      check(made != nullptr, "there is memory for TLS");
+      BIO_meth_set_read(made, read);
+      BIO_meth_set_write(made, write);
+      BIO_meth_set_ctrl(made, control);
+      return made;
+    }();
+    BIO* bio = BIO_new(method);
+    check(bio != nullptr, "there is memory for TLS");
+    BIO_set_data(bio, &channel);
+    BIO_set_init(bio, 1);
+    return bio;
+  }
+};
+
+Channel::Channel(const TlsContext& tls, Socket socket)
+    : socket_(std::move(socket)), tls_(tls.new_connection()) {
+  // These fail only on a socket that has died, which the first read reports.
+  const int descriptor = socket_.native_handle();
+  const int on = 1;
+  setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  setsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &stall_limit_ms, sizeof stall_limit_ms);
+  fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+
+  BIO* transport = Transport::attach(*this);
+  SSL_set_bio(tls_.get(), transport, transport);
+}
+
+bool Channel::handshake() {
+  const bool done = SSL_do_handshake(tls_.get()) == 1;
+  flush();  // A new socket has room for all of a handshake.
+  if (!done) end_turn();
+  return done;
+}
+
+std::optional<Buffer> Channel::receive(std::size_t limit) {
+  if (body_ == nullptr && !fill(header_)) return std::nullopt;
+  const std::size_t size = load<std::uint32_t>(header_.data());
+  if (size > limit) {
+    throw Malformed(fmt::format("it has {} bytes, and the limit is {}", size, limit));
+  }
+  if (body_ == nullptr) body_ = std::make_shared_for_overwrite<std::byte[]>(size);
+  const std::span body(body_.get(), size);
+  if (!fill(body)) return std::nullopt;
+  return Buffer(std::exchange(body_, nullptr), body);
+}
+
+bool Channel::fill(std::span<std::byte> part) {
+  while (filled_ < part.size()) {
+    std::size_t size = 0;
+    if (SSL_read_ex(tls_.get(), part.data() + filled_, part.size() - filled_, &size) != 1) {
+      end_turn();
+      return false;
+    }
+    filled_ += size;
+  }
+  filled_ = 0;
+  return true;
+}
+
+// OpenSSL has stopped: either it needs more than this turn's read gave, or the connection is over.
+void Channel::end_turn() {
+  if (!SSL_want_read(tls_.get())) throw Disconnected(take_tls_error());
+  if (read_error_ == 0) throw Disconnected("the other end closed it");
+  if (read_error_) throw Disconnected(std::generic_category().message(*read_error_));
+  has_read_ = false;
+}
+
+void Channel::queue(Buffer frame) {
+  if (!can_send_) return;
+  backlog_ += frame.size();
+  queued_.push_back(std::move(frame));
+}
+
+Channel::Flow Channel::flush() {
+  if (sealed_.empty() && !queued_.empty()) seal();
+  if (sealed_.empty() || !can_send_) return Flow::idle;
+
+  const ssize_t size = send(socket_.native_handle(), sealed_.data() + sent_, sealed_.size() - sent_,
+                            MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (size < 0 && errno != EAGAIN) {
+    abandon_output();
+    return Flow::idle;
+  }
+  sent_ += std::max<ssize_t>(size, 0);
+  if (sent_ < sealed_.size()) return Flow::blocked;
+  sealed_ = std::vector<char>();
+  sent_ = 0;
+  return queued_.empty() ? Flow::idle : Flow::more;
+}
+
+// Encrypts a slice of the queue. Small frames share a record, and so a system call.
+void Channel::seal() {
+  std::vector<std::byte> plain;
+  plain.reserve(std::min(backlog_, slice) + header_.size());
+  while (!queued_.empty() && plain.size() < slice) {
+    const Bytes rest = queued_.front().bytes().subspan(taken_);
+    const Bytes piece = rest.first(std::min(rest.size(), slice - plain.size()));
+    if (taken_ == 0) {
+      const auto length = static_cast<std::uint32_t>(rest.size());
+      append(plain, std::as_bytes(std::span(&length, 1)));
+    }
+    append(plain, piece);
+    backlog_ -= piece.size();
+    taken_ += piece.size();
+    if (piece.size() == rest.size()) {
+      queued_.pop_front();
+      taken_ = 0;
+    }
+  }
+  sealed_.reserve(plain.size() + sealing_overhead);
+  if (SSL_write(tls_.get(), plain.data(), static_cast<int>(plain.size())) <= 0) abandon_output();
+}
+
+// What the other end has sent can still be read: it may say why it has gone.
+void Channel::abandon_output() {
+  can_send_ = false;
+  queued_.clear();
+  backlog_ = 0;
+  shutdown(socket_.native_handle(), SHUT_RDWR);
+}
+
+void Channel::move_to(asio::io_context& context) {
+  // Asio uses the family only to make addresses, which nobody asks a channel for.
+  socket_ = Socket(context, asio::ip::tcp::v6(), socket_.release());
+}
+
+void Channel::close() {
+  abandon_output();
+  boost::system::error_code ignored;
+  std::ignore = socket_.close(ignored);
+}
+
+}  // namespace strake::net

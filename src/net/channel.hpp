@@ -1,0 +1,106 @@
+#pragma once
+#include <array>
+#include <deque>
+#include <optional>
+#include <stdexcept>
+#include <vector>
+
+#include <boost/asio/basic_stream_socket.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
+#include "base/buffer.hpp"
+#include "net/tls.hpp"
+
+namespace strake::net {
+
+namespace asio = boost::asio;
+using Socket = asio::basic_stream_socket<asio::ip::tcp, asio::io_context::executor_type>;
+
+// The connection has ended, or what came over it was not TLS.
+class Disconnected : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Frames, each a 32-bit length and that many bytes, over TLS. Both ends use it.
+//
+// No call blocks, and each does a bounded amount of work: one read or one write of a `slice`, so
+// that a thread can serve many channels in turn. One thread at a time may use it, and only the
+// socket's own thread may wait on it.
+class Channel {
+ public:
+  static constexpr std::size_t slice = std::size_t{64} << 10;
+
+  enum class Flow : std::uint8_t {
+    idle,     // Everything is sent.
+    more,     // Flush again.
+    blocked,  // Flush again when it is writable.
+  };
+
+  Channel(const TlsContext& tls, Socket socket);
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
+  ~Channel() = default;
+
+  // Whether the handshake is done. If not, call again when it is readable. Throws Disconnected.
+  [[nodiscard]] bool handshake();
+  [[nodiscard]] std::string server_key() const { return net::server_key(*tls_); }
+
+  // The next frame. If there is none, call again when it is readable; never wait before that.
+  // Throws Disconnected, or Malformed if the frame is longer than `limit`.
+  [[nodiscard]] std::optional<Buffer> receive(std::size_t limit);
+
+  void queue(Buffer frame);
+  // If the connection has failed, the frames are dropped and receive() reports it.
+  Flow flush();
+  // Bytes queued and not yet encrypted.
+  [[nodiscard]] std::size_t backlog() const { return backlog_; }
+
+  // `then()` is called on the socket's thread, unless the channel is closed or moved first.
+  template <class Then>
+  void when_readable(Then then) {
+    when(Socket::wait_read, std::move(then));
+  }
+  template <class Then>
+  void when_writable(Then then) {
+    when(Socket::wait_write, std::move(then));
+  }
+
+  // Hands the socket to the thread that runs `context`.
+  void move_to(asio::io_context& context);
+  void close();
+
+ private:
+  struct Transport;  // What OpenSSL reads from and writes to.
+
+  template <class Then>
+  void when(Socket::wait_type ready, Then then) {
+    socket_.async_wait(ready, [then = std::move(then)](boost::system::error_code error) {
+      if (error != asio::error::operation_aborted) then();
+    });
+  }
+
+  bool fill(std::span<std::byte> part);
+  void end_turn();
+  void seal();
+  void abandon_output();
+
+  Socket socket_;
+  OpenSslPointer<SSL> tls_;
+
+  bool has_read_ = false;          // This turn's one read of the socket is spent.
+  std::optional<int> read_error_;  // Zero for the end of the stream.
+  std::array<std::byte, sizeof(std::uint32_t)> header_{};
+  std::shared_ptr<std::byte[]> body_;  // Set once the header is whole.
+  std::size_t filled_ = 0;             // Of the header or the body.
+
+  std::deque<Buffer> queued_;
+  std::size_t taken_ = 0;  // Of the first queued frame.
+  std::size_t backlog_ = 0;
+  std::vector<char> sealed_;
+  std::size_t sent_ = 0;  // Of `sealed_`.
+  bool can_send_ = true;
+};
+
+}  // namespace strake::net

@@ -1,0 +1,49 @@
+#include "net/dial.hpp"
+
+#include <condition_variable>
+
+#include "net/crypto.hpp"
+#include "net/line.hpp"
+
+namespace strake::net {
+namespace {
+
+// Waits are measured on a clock that stops during suspend, so a long one would end late.
+constexpr Duration longest_wait = std::chrono::seconds(1);
+
+// The real world's Link. The line outlives it until the reactor has let go.
+class TlsLink final : public client::Link {
+ public:
+  explicit TlsLink(const Url& url)
+      : line_(std::make_shared<Line>(next_reactor(), url.address, url.server_key)) {}
+  TlsLink(const TlsLink&) = delete;
+  TlsLink& operator=(const TlsLink&) = delete;
+  ~TlsLink() override { line_->stop(); }
+
+  void start(Listener& listener) override { line_->start(listener); }
+  void stop() override { line_->stop(); }
+  void connect(Attempt attempt) override { line_->connect(attempt); }
+  void send(Buffer frame) override { line_->send(std::move(frame)); }
+  void disconnect() override { line_->disconnect(); }
+
+  Time now() override { return LeaseClock::now(); }
+  std::uint64_t random() override { return random_number(); }
+
+  void wait(std::unique_lock<std::mutex>& lock, Time deadline) override {
+    woken_.wait_for(lock, std::min(deadline - now(), longest_wait));
+  }
+  void wake() override { woken_.notify_all(); }
+
+ private:
+  std::shared_ptr<Line> line_;
+  std::condition_variable woken_;
+};
+
+}  // namespace
+
+Dialed dial(std::string_view url) {
+  const Url parsed = Url::parse(url);
+  return {parsed.account, parsed.secret, std::make_unique<TlsLink>(parsed)};
+}
+
+}  // namespace strake::net

@@ -1,0 +1,18 @@
+#pragma once
+#include <boost/asio/io_context.hpp>
+
+#include "net/tls.hpp"
+
+namespace strake::net {
+
+// A thread that serves many links, and what they share.
+struct Reactor {
+  boost::asio::io_context context{1};
+  TlsContext tls = TlsContext::client();
+};
+
+// One of the process's few reactors, in turn. They start as they are needed and are never
+// destroyed, so that a link works during static destruction. A forked child gets its own.
+[[nodiscard]] Reactor& next_reactor();
+
+}  // namespace strake::net

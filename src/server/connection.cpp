@@ -1,0 +1,170 @@
+#include "server/connection.hpp"
+
+#include <fmt/core.h>
+#include <boost/asio/post.hpp>
+
+#include "base/codec.hpp"
+#include "model/limits.hpp"
+#include "server/complaints.hpp"
+
+namespace strake::server {
+namespace {
+
+namespace asio = net::asio;
+
+// A message uses its size of the quota, and at least `least_message_cost`.
+constexpr std::size_t quota = 1 * limits::mib;
+constexpr std::size_t least_message_cost = quota / 32;
+
+constexpr std::size_t most_waiting_weight = 2 * limits::mib;
+constexpr std::size_t frames_built_ahead = 4;
+constexpr auto linger_time = std::chrono::seconds(1);
+
+}  // namespace
+
+Connection::Connection(ConnectionId id, Guest guest, asio::io_context& context, Owner& owner,
+                       Readers& readers)
+    : id_(id),
+      guest_(std::move(guest)),
+      context_(context),
+      owner_(owner),
+      readers_(readers),
+      linger_(context) {
+  guest_.channel->move_to(context);
+}
+
+void Connection::take(core::Outgoing outgoing) {
+  if (closing_) return;
+  const std::size_t weight = sizeof(Waiting) + encoded_size(outgoing.frame);
+  waiting_weight_ += weight;
+  waiting_.push_back({std::move(outgoing), weight});
+}
+
+void Connection::take(Resume /*unused*/) {
+  paused_ = false;
+  read_soon();
+}
+
+void Connection::take(Close /*unused*/) {
+  if (std::exchange(closing_, true)) return;
+  linger_.expires_after(linger_time);
+  linger_.async_wait([self = shared_from_this()](auto /*cancelled*/) { self->finish(); });
+}
+
+void Connection::dismiss(protocol::Cause cause, const std::string& message) {
+  take(core::Outgoing{protocol::Failure{cause, message}});
+  take(Close{});
+  write();
+}
+
+bool Connection::may_read() const {
+  return !closing_ && !paused_ && waiting_weight_ < most_waiting_weight;
+}
+
+void Connection::read_soon() {
+  if (reading_ || !may_read()) return;
+  reading_ = true;
+  asio::post(context_, [self = shared_from_this()] { self->read(); });
+}
+
+void Connection::read() {
+  reading_ = false;
+  std::vector<Event> events;
+  try {
+    receive(events);
+  } catch (const net::Disconnected&) {
+    events.emplace_back(Closed{id_});
+    finish();
+  } catch (const Malformed& error) {
+    const auto reason = fmt::format("the server cannot accept a message: {}", error.what());
+    complain(guest_.address, reason);
+    events.emplace_back(Closed{id_});
+    dismiss(protocol::Cause::misuse, reason);
+  }
+  if (!events.empty()) owner_.submit(events);
+}
+
+void Connection::receive(std::vector<Event>& events) {
+  while (may_read()) {
+    const auto frame = guest_.channel->receive(limits::client_frame);
+    if (!frame) {
+      reading_ = true;
+      guest_.channel->when_readable([self = shared_from_this()] { self->read(); });
+      return;
+    }
+    events.emplace_back(Received{id_, decode<protocol::ClientMessage>(frame->bytes())});
+    quota_used_ += std::max(frame->size(), least_message_cost);
+    if (quota_used_ >= quota) {
+      quota_used_ = 0;
+      paused_ = true;
+      events.emplace_back(Paused{id_});
+    }
+  }
+}
+
+// Sends one slice, and then lets other connections have their turn.
+void Connection::write() {
+  if (finished_) return;
+  build_frames();
+  read_soon();
+  if (writing_) return;
+
+  const auto flow = guest_.channel->flush();
+  const bool more_built = !building_.empty() && building_.front().has_value();
+  if (flow == net::Channel::Flow::idle && !more_built) {
+    if (closing_ && building_.empty()) finish();
+    return;
+  }
+  writing_ = true;
+  auto again = [self = shared_from_this()] {
+    self->writing_ = false;
+    self->write();
+  };
+  if (flow == net::Channel::Flow::blocked) {
+    guest_.channel->when_writable(std::move(again));
+  } else {
+    asio::post(context_, std::move(again));
+  }
+}
+
+void Connection::build_frames() {
+  net::Channel& channel = *guest_.channel;
+  while (true) {
+    if (!building_.empty() && building_.front() && channel.backlog() < net::Channel::slice) {
+      channel.queue(std::move(*building_.front()));
+      building_.pop_front();
+      ++frames_passed_;
+    } else if (!waiting_.empty() && building_.size() < frames_built_ahead) {
+      waiting_weight_ -= waiting_.front().weight;
+      start_building(std::move(waiting_.front().outgoing));
+      waiting_.pop_front();
+    } else {
+      return;
+    }
+  }
+}
+
+void Connection::start_building(core::Outgoing outgoing) {
+  const std::uint64_t number = frames_passed_ + building_.size();
+  if (building_.emplace_back(readers_.try_build(outgoing))) return;
+  // The connection must be destroyed on its own thread, so the reader does not keep it alive.
+  readers_.build(std::move(outgoing),
+                 [weak = weak_from_this(), &context = context_, number](Buffer frame) {
+                   asio::post(context, [weak, number, frame = std::move(frame)] {
+                     if (const auto self = weak.lock()) {
+                       self->building_[number - self->frames_passed_] = frame;
+                       self->write();
+                     }
+                   });
+                 });
+}
+
+void Connection::finish() {
+  if (std::exchange(finished_, true)) return;
+  closing_ = true;
+  linger_.cancel();
+  guest_.channel->close();
+  owner_.forget(id_);
+}
+
+}  // namespace strake::server

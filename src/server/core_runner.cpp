@@ -1,0 +1,152 @@
+#include "server/core_runner.hpp"
+
+#include <sys/prctl.h>
+
+#include <boost/container/small_vector.hpp>
+
+#include "net/threads.hpp"
+#include "server/errors.hpp"
+
+namespace strake::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+// How long a borrowed thread goes on taking other threads' events. About the cost of a wake-up.
+constexpr Duration borrowed_share = 50us;
+constexpr Duration timer_slack = 1us;
+constexpr Duration longest_sleep = 1s;
+
+}  // namespace
+
+CoreRunner::CoreRunner(core::Settings settings, Store& store, Signal& flush_wanted, Alarm& alarm)
+    : flush_wanted_(flush_wanted),
+      alarm_(alarm),
+      core_(std::move(settings), store, *this, LeaseClock::now()),
+      due_(core_.next_timer()) {}
+
+CoreRunner::~CoreRunner() { stop(); }
+
+void CoreRunner::start(const std::vector<Outlet*>& outlets) {
+  for (Outlet* outlet : outlets) routes_.push_back({outlet});
+  thread_ = net::start_thread("strake-core", [this] { run(); });
+}
+
+void CoreRunner::stop() {
+  {
+    const std::scoped_lock lock(mutex_);
+    stopping_ = true;
+  }
+  changed_.notify_one();
+  if (thread_.joinable()) thread_.join();
+}
+
+void CoreRunner::submit(Event event) {
+  std::vector<Event> events;
+  events.push_back(std::move(event));
+  submit(events);
+}
+
+void CoreRunner::submit(std::vector<Event>& events) {
+  std::unique_lock lock(mutex_);
+  if (stopping_) {
+    events.clear();
+    return;
+  }
+  move_all(events, inbox_);
+  if (busy_) return;
+
+  const Time enough = LeaseClock::now() + borrowed_share;
+  do {
+    take_turn(lock);
+  } while (!busy_ && !inbox_.empty() && LeaseClock::now() < enough);
+  const bool own_thread_needed = !busy_ && (!inbox_.empty() || due_ < armed_ || stopping_);
+  lock.unlock();
+  if (own_thread_needed) changed_.notify_one();
+}
+
+void CoreRunner::run() {
+  prctl(PR_SET_TIMERSLACK, timer_slack.count());
+  std::unique_lock lock(mutex_);
+  while (busy_ || !inbox_.empty() || !stopping_) {
+    const Time now = LeaseClock::now();
+    if (!busy_ && (!inbox_.empty() || due_ <= now)) {
+      take_turn(lock);
+    } else {
+      // A borrowed thread that is running the core will see whether this one is needed.
+      armed_ = std::min(due_ <= now ? never : due_, now + longest_sleep);
+      changed_.wait_for(lock, armed_ - now);
+    }
+  }
+}
+
+// Feeds the inbox to the core, with `lock` released meanwhile.
+void CoreRunner::take_turn(std::unique_lock<std::mutex>& lock) {
+  busy_ = true;
+  batch_.swap(inbox_);
+  lock.unlock();
+
+  alarm_.guard([this] { feed_core(); });
+  batch_.clear();
+  if (std::exchange(must_flush_, false)) flush_wanted_.raise();
+  boost::container::small_vector<Outlet*, 16> asleep;
+  for (auto& [outlet, staged] : routes_) {
+    if (alarm_.sounded()) staged.clear();
+    if (!staged.empty() && outlet->put(staged)) asleep.push_back(outlet);
+  }
+  const Time due = alarm_.sounded() ? never : core_.next_timer();
+
+  lock.lock();
+  busy_ = false;
+  due_ = due;
+  if (asleep.empty()) return;
+  // Waking takes system calls, during which another thread may run the core.
+  lock.unlock();
+  for (Outlet* outlet : asleep) outlet->wake();
+  lock.lock();
+}
+
+// Events go before the timer, since they may renew what it would end.
+void CoreRunner::feed_core() {
+  if (alarm_.sounded()) return;
+  for (Event& event : batch_) {
+    std::visit([this](auto& known) { apply(known, LeaseClock::now()); }, event);
+  }
+  if (const Time now = LeaseClock::now(); core_.next_timer() <= now) core_.on_timer(now);
+}
+
+void CoreRunner::apply(Opened& event, Time now) {
+  const ConnectionId connection = ++last_connection_;
+  deliver(connection, std::move(event.guest));
+  core_.on_open(connection, std::move(event.peer), event.hello, now);
+}
+
+void CoreRunner::apply(Received& event, Time now) {
+  if (!draining_) core_.on_message(event.connection, std::move(event.message), now);
+}
+
+void CoreRunner::apply(Paused& event, Time /*now*/) { deliver(event.connection, Resume{}); }
+void CoreRunner::apply(Closed& event, Time now) { core_.on_close(event.connection, now); }
+void CoreRunner::apply(Revoked& event, Time now) { core_.on_revoked(event.account, now); }
+void CoreRunner::apply(Forced& event, Time now) { core_.on_forced(std::move(event), now); }
+void CoreRunner::apply(Draining& /*event*/, Time /*now*/) { draining_ = true; }
+
+template <class Item>
+void CoreRunner::deliver(ConnectionId connection, Item item) {
+  routes_[connection % routes_.size()].staged.push_back({connection, std::move(item)});
+}
+
+void CoreRunner::send(ConnectionId connection, core::Outgoing outgoing) {
+  deliver(connection, std::move(outgoing));
+}
+
+void CoreRunner::close(ConnectionId connection) { deliver(connection, Close{}); }
+
+void CoreRunner::flush() { must_flush_ = true; }
+
+void CoreRunner::halt(const std::string& reason) {
+  alarm_.guard([&] { throw Halted(reason); });
+  draining_ = true;
+}
+
+}  // namespace strake::server

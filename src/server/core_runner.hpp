@@ -1,0 +1,81 @@
+#pragma once
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "core/core.hpp"
+#include "server/alarm.hpp"
+#include "server/events.hpp"
+#include "server/signal.hpp"
+
+namespace strake::server {
+
+// Runs the core on one thread at a time, and never makes a thread wait for it.
+//
+// A thread that has events runs the core itself if it is free, so a lightly loaded server answers
+// with no hop between threads. Otherwise it leaves them for whoever is running it. The runner's own
+// thread fires the timer, and takes over when a borrowed thread has done its share; under heavy
+// load it therefore runs the core all the time, in batches.
+class CoreRunner final : private core::Host {
+ public:
+  CoreRunner(core::Settings settings, Store& store, Signal& flush_wanted, Alarm& alarm);
+  CoreRunner(const CoreRunner&) = delete;
+  CoreRunner& operator=(const CoreRunner&) = delete;
+  ~CoreRunner() override;
+
+  // Connections are dealt to the outlets in turn. Call it before submit().
+  void start(const std::vector<Outlet*>& outlets);
+  // Returns once the core has taken every event so far. Later events are dropped.
+  void stop();
+
+  // From any thread. The first form empties `events`.
+  void submit(std::vector<Event>& events);
+  void submit(Event event);
+
+ private:
+  struct Route {
+    Outlet* outlet = nullptr;
+    std::vector<Delivery> staged;
+  };
+
+  void send(ConnectionId connection, core::Outgoing outgoing) override;
+  void close(ConnectionId connection) override;
+  void flush() override;
+  void halt(const std::string& reason) override;
+
+  void run();
+  void take_turn(std::unique_lock<std::mutex>& lock);
+  void feed_core();
+  void apply(Opened& event, Time now);
+  void apply(Received& event, Time now);
+  void apply(Paused& event, Time now);
+  void apply(Closed& event, Time now);
+  void apply(Revoked& event, Time now);
+  void apply(Forced& event, Time now);
+  void apply(Draining& event, Time now);
+  template <class Item>
+  void deliver(ConnectionId connection, Item item);
+
+  Signal& flush_wanted_;
+  Alarm& alarm_;
+
+  // These belong to the thread that set `busy_`.
+  std::vector<Route> routes_;
+  std::vector<Event> batch_;
+  ConnectionId last_connection_ = 0;
+  bool must_flush_ = false;
+  bool draining_ = false;
+  core::Core core_;
+
+  alignas(64) std::mutex mutex_;
+  std::condition_variable changed_;
+  std::vector<Event> inbox_;
+  bool busy_ = false;
+  bool stopping_ = false;
+  Time due_;            // The core's next timer, as of its last turn.
+  Time armed_ = never;  // The own thread will look again by then.
+  std::jthread thread_;
+};
+
+}  // namespace strake::server

@@ -1,0 +1,78 @@
+#pragma once
+#include <memory>
+#include <variant>
+#include <vector>
+
+#include "core/host.hpp"
+
+namespace strake::net {
+class Channel;
+}
+
+// What the server's threads pass to the core, and what it passes back. Each connection's events
+// and deliveries keep their order.
+namespace strake::server {
+
+using core::ConnectionId;
+
+// A client that the door has let in.
+struct Guest {
+  std::shared_ptr<net::Channel> channel;
+  std::string address;
+  std::shared_ptr<const void> seat;  // Counts against the limit on connections while it lives.
+};
+
+struct Opened {
+  Guest guest;
+  core::Peer peer;
+  protocol::Hello hello;
+};
+
+struct Received {
+  ConnectionId connection = 0;
+  protocol::ClientMessage message;
+};
+
+// Comes back as a Resume once the core has taken all that the connection passed before it.
+struct Paused {
+  ConnectionId connection = 0;
+};
+
+struct Closed {
+  ConnectionId connection = 0;
+};
+
+struct Revoked {
+  std::string account;
+};
+
+// The server is stopping: messages from now on are dropped, as if the network had lost them.
+struct Draining {};
+
+using Event = std::variant<Opened, Received, Paused, Closed, Revoked, Forced, Draining>;
+
+struct Resume {};
+struct Close {};
+
+struct Delivery {
+  ConnectionId connection = 0;
+  std::variant<Guest, core::Outgoing, Resume, Close> item;
+};
+
+// Where the core's output for some of the connections goes. Neither call blocks.
+class Outlet {
+ public:
+  virtual ~Outlet() = default;
+  // Empties `deliveries`, and says whether the caller must wake() the outlet.
+  [[nodiscard]] virtual bool put(std::vector<Delivery>& deliveries) = 0;
+  virtual void wake() = 0;
+};
+
+// Moves all of `from` to the end of `to`.
+template <class T>
+void move_all(std::vector<T>& from, std::vector<T>& to) {
+  to.insert(to.end(), std::make_move_iterator(from.begin()), std::make_move_iterator(from.end()));
+  from.clear();
+}
+
+}  // namespace strake::server

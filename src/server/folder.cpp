@@ -1,0 +1,150 @@
+#include "server/folder.hpp"
+
+#include <fcntl.h>
+
+#include <fmt/core.h>
+
+#include "base/codec.hpp"
+#include "net/crypto.hpp"
+#include "net/tls.hpp"
+#include "server/errors.hpp"
+#include "store/posix_disk.hpp"
+#include "store/store.hpp"
+
+namespace strake::server {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Written last by create(), so it marks a whole database. Its lock guards the accounts.
+constexpr const char* keys_file = "keys.json";
+constexpr const char* accounts_file = "accounts.json";
+// Locked while the address in it is good. It is rewritten in place, which works on a full disk.
+constexpr const char* address_file = "address";
+
+template <class Parse>
+auto parse_file(const fs::path& path, std::string_view text, Parse parse) {
+  try {
+    return parse(text);
+  } catch (const Malformed& error) {
+    throw Corrupt(fmt::format("cannot use {}: {}; put back a good copy of the file", path.string(),
+                              error.what()));
+  }
+}
+
+bool holds_database(const fs::path& path) {
+  std::error_code error;
+  const bool found = fs::exists(path / keys_file, error);
+  if (error)
+    throw WrongFolder(fmt::format("cannot look in {}: {}", path.string(), error.message()));
+  return found;
+}
+
+void make_folder(const fs::path& path) {
+  std::error_code error;
+  if (fs::create_directories(path, error)) {
+    fs::permissions(path, fs::perms::owner_all);
+    PrivateFile(path / "..", O_RDONLY | O_DIRECTORY).force();
+  }
+  if (error) {
+    throw WrongFolder(fmt::format("cannot make the folder {}: {}", path.string(), error.message()));
+  }
+}
+
+Accounts::iterator find_account(Accounts& accounts, const std::string& name) {
+  const auto found = accounts.find(name);
+  if (found == accounts.end()) {
+    throw NotFound(
+        fmt::format("there is no account named {}; `strake user list DIR` shows them", name), {});
+  }
+  return found;
+}
+
+}  // namespace
+
+void Folder::create(const fs::path& path) {
+  if (holds_database(path)) {
+    throw WrongFolder(
+        fmt::format("{} holds a database; serve it, or choose another folder", path.string()));
+  }
+  make_folder(path);
+  PosixDisk disk(path);
+  Store::create(disk, net::random_number());
+  const Accounts accounts = {
+      {std::string(first_administrator), new_account(core::Role::administrator)}};
+  replace_file(path / accounts_file, to_text(accounts));
+  replace_file(path / address_file, "\n");
+  replace_file(path / keys_file, to_text(new_keys()));
+}
+
+Folder::Folder(fs::path path) : path_(std::move(path)) {
+  if (!holds_database(path_)) {
+    throw WrongFolder(
+        fmt::format("there is no database in {0}, which has no {1}; check the path and that its "
+                    "disk is mounted, or make a new database with `strake init {0}`",
+                    path_.string(), keys_file));
+  }
+  const fs::path file = path_ / keys_file;
+  keys_ = parse_file(file, PrivateFile(file, O_RDONLY).read(), parse_keys);
+}
+
+Accounts Folder::accounts() const {
+  const fs::path file = path_ / accounts_file;
+  return parse_file(file, PrivateFile(file, O_RDONLY).read(), parse_accounts);
+}
+
+std::optional<Accounts> Folder::accounts_if_changed(std::string& seen) const {
+  const fs::path file = path_ / accounts_file;
+  std::string text = PrivateFile(file, O_RDONLY).read();
+  if (text == seen) return std::nullopt;
+  seen = std::move(text);
+  return parse_file(file, seen, parse_accounts);
+}
+
+template <class Change>
+void Folder::change_accounts(Change change) const {
+  const PrivateFile guard(path_ / keys_file, O_RDWR);
+  guard.lock();
+  Accounts changed = accounts();
+  change(changed);
+  replace_file(path_ / accounts_file, to_text(changed));
+}
+
+void Folder::add_account(const std::string& name, core::Role role) const {
+  if (!net::is_account_name(name)) {
+    throw Misuse("an account's name is 1 to 64 letters, digits, dots, dashes and underscores");
+  }
+  change_accounts([&](Accounts& accounts) {
+    if (!accounts.emplace(name, new_account(role)).second) {
+      throw AlreadyExists(fmt::format(
+          "there is an account named {}; revoke it first to change its role or secret", name));
+    }
+  });
+}
+
+void Folder::revoke_account(const std::string& name) const {
+  change_accounts([&](Accounts& accounts) { accounts.erase(find_account(accounts, name)); });
+}
+
+net::Url Folder::url(const std::string& account, const net::Address& address) const {
+  Accounts all = accounts();
+  return {account, secret_of(keys_, account, find_account(all, account)->second), address,
+          net::public_key_of(keys_.tls)};
+}
+
+std::unique_ptr<PrivateFile> Folder::announce(const net::Address& address) const {
+  auto file = std::make_unique<PrivateFile>(path_ / address_file, O_WRONLY | O_CREAT);
+  file->write(address.to_string() + '\n');
+  file->lock();
+  return file;
+}
+
+std::optional<net::Address> Folder::announced() const {
+  if (!fs::exists(path_ / address_file)) return std::nullopt;
+  const PrivateFile file(path_ / address_file, O_RDONLY);
+  if (!file.locked_elsewhere()) return std::nullopt;
+  const std::string text = file.read();
+  return net::Address::parse(text.substr(0, text.find('\n')));
+}
+
+}  // namespace strake::server

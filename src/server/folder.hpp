@@ -1,0 +1,45 @@
+#pragma once
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "net/url.hpp"
+#include "server/accounts.hpp"
+#include "server/private_file.hpp"
+
+namespace strake::server {
+
+// A database's folder, apart from what the store keeps there. Any number of processes may use it,
+// whether or not a server is running. Calls throw DiskError, or Corrupt for a damaged file.
+class Folder {
+ public:
+  // Makes an empty database with one administrator. Throws WrongFolder if there is one.
+  static void create(const std::filesystem::path& path);
+  // Throws WrongFolder if there is no database.
+  explicit Folder(std::filesystem::path path);
+
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] const Keys& keys() const { return keys_; }
+
+  [[nodiscard]] Accounts accounts() const;
+  // Nothing if the accounts file still has the text `seen`, which this brings up to date.
+  [[nodiscard]] std::optional<Accounts> accounts_if_changed(std::string& seen) const;
+  // Throws Misuse or AlreadyExists.
+  void add_account(const std::string& name, core::Role role) const;
+  // Both throw NotFound.
+  void revoke_account(const std::string& name) const;
+  [[nodiscard]] net::Url url(const std::string& account, const net::Address& address) const;
+
+  // Tells other processes where the server can be reached, for as long as the result lives.
+  [[nodiscard]] std::unique_ptr<PrivateFile> announce(const net::Address& address) const;
+  [[nodiscard]] std::optional<net::Address> announced() const;
+
+ private:
+  template <class Change>
+  void change_accounts(Change change) const;
+
+  std::filesystem::path path_;
+  Keys keys_;
+};
+
+}  // namespace strake::server

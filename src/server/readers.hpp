@@ -1,0 +1,49 @@
+#pragma once
+#include <functional>
+#include <thread>
+#include <vector>
+
+#include <boost/asio/io_context.hpp>
+
+#include "core/outgoing.hpp"
+#include "server/alarm.hpp"
+
+namespace strake::server {
+
+// Builds the frames that would hold up a network thread: those that need the disk, and bulk ones.
+// Each kind has threads of its own, so that scans never keep an edit's page waiting. The queues
+// are bounded by the few frames that each connection builds at a time.
+class Readers {
+ public:
+  Readers(Store& store, Alarm& alarm);
+
+  // The encoded frame, if it is quick to build.
+  [[nodiscard]] std::optional<Buffer> try_build(core::Outgoing& outgoing);
+  // Calls `done` with the encoded frame on another thread, unless the server stops first.
+  void build(core::Outgoing outgoing, std::function<void(Buffer)> done);
+  // Waits for the frames that are being built, and drops the rest.
+  void stop();
+
+ private:
+  class Pool {
+   public:
+    Pool(const char* name, unsigned threads);
+    Pool(const Pool&) = delete;
+    Pool& operator=(const Pool&) = delete;
+    ~Pool() { stop(); }
+
+    void post(std::function<void()> job);
+    void stop();
+
+   private:
+    boost::asio::io_context jobs_;
+    std::vector<std::jthread> threads_;
+  };
+
+  Store& store_;
+  Alarm& alarm_;
+  Pool urgent_;
+  Pool bulk_;
+};
+
+}  // namespace strake::server

@@ -1,0 +1,113 @@
+#include "server/serve.hpp"
+
+#include <sys/resource.h>
+
+#include <spdlog/spdlog.h>
+#include <boost/asio/ip/host_name.hpp>
+#include <boost/asio/signal_set.hpp>
+
+#include "net/crypto.hpp"
+#include "net/threads.hpp"
+#include "server/door.hpp"
+#include "server/errors.hpp"
+#include "server/network_thread.hpp"
+#include "server/store_threads.hpp"
+#include "store/posix_disk.hpp"
+
+namespace strake::server {
+namespace {
+
+namespace asio = net::asio;
+
+// Raises the limit on open files, and says how many connections it allows. The rest are kept for
+// the store, which clients must not be able to starve.
+std::size_t claim_connections() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+  getrlimit(RLIMIT_NOFILE, &files);
+  return files.rlim_cur - std::min<rlim_t>(files.rlim_cur / 2, 4096);
+}
+
+// The other CPUs are for the core, the log, the cleaners and the readers.
+unsigned network_thread_count() { return std::clamp(net::usable_cpus() * 5 / 8, 1U, 16U); }
+
+// Every thread but the door's, started and stopped in a safe order.
+class Engine {
+ public:
+  Engine(const Folder& folder, Store& store, Alarm& alarm)
+      : core_({.signing_key = folder.keys().signing}, store, flush_wanted_, alarm),
+        readers_(store, alarm) {
+    std::vector<Outlet*> outlets;
+    for (unsigned i = network_thread_count(); i > 0; --i) {
+      outlets.push_back(&network_.emplace_back(core_, readers_, alarm));
+    }
+    core_.start(outlets);
+    store_threads_.emplace(store, flush_wanted_, core_, alarm);
+  }
+  Engine(const Engine&) = delete;
+  Engine& operator=(const Engine&) = delete;
+
+  // Commits that are in the log are forced and acknowledged before the clients are dismissed.
+  ~Engine() {
+    core_.submit(Draining{});
+    store_threads_.reset();
+    core_.stop();
+    for (NetworkThread& thread : network_) thread.dismiss_all();
+    for (NetworkThread& thread : network_) thread.join();
+    readers_.stop();
+  }
+
+  [[nodiscard]] CoreRunner& core() { return core_; }
+
+ private:
+  Signal flush_wanted_;
+  CoreRunner core_;
+  Readers readers_;
+  std::deque<NetworkThread> network_;
+  std::optional<StoreThreads> store_threads_;
+};
+
+// Where clients can reach a server that listens on `endpoint`.
+net::Address public_address(const asio::ip::tcp::endpoint& endpoint) {
+  const auto address = endpoint.address();
+  return {address.is_unspecified() ? asio::ip::host_name() : address.to_string(), endpoint.port()};
+}
+
+}  // namespace
+
+void serve(const ServeOptions& options) {
+  const std::size_t capacity = claim_connections();
+  const Folder folder(options.folder);
+  if (const auto address = folder.announced()) {
+    throw FolderInUse(fmt::format("another server is using {}, at {}; stop it first",
+                                  options.folder.string(), address->to_string()));
+  }
+  PosixDisk disk(options.folder);
+
+  // The port is taken first: a mistake shows at once, and early clients wait out the recovery.
+  asio::io_context context{1};
+  auto acceptor = listen_on(context, options.listen);
+  const auto endpoint = acceptor.local_endpoint();
+  const auto announcement = folder.announce(public_address(endpoint));
+
+  spdlog::info("recovering");
+  Store store(disk, options.store, net::random_number());
+  Alarm alarm([&context] { context.stop(); });
+  {
+    Engine engine(folder, store, alarm);
+    Door door(context, std::move(acceptor), folder, capacity, engine.core());
+    // Once these are gone, a second signal ends the process at once, which is just as safe.
+    asio::signal_set signals(context, SIGTERM, SIGINT);
+    signals.async_wait([&context](auto /*error*/, int /*signal*/) { context.stop(); });
+    spdlog::info("ready on {} at commit {}, with room for {} connections",
+                 net::Address{endpoint.address().to_string(), endpoint.port()}.to_string(),
+                 store.newest().commit(), capacity);
+    alarm.guard([&context] { context.run(); });
+    spdlog::info("stopping");
+  }
+  alarm.rethrow_if_sounded();
+}
+
+}  // namespace strake::server

@@ -1,0 +1,47 @@
+#include "server/store_threads.hpp"
+
+#include "net/threads.hpp"
+
+namespace strake::server {
+namespace {
+
+constexpr int maintainers = 2;
+constexpr auto maintainer_rest = std::chrono::milliseconds(5);
+
+}  // namespace
+
+StoreThreads::StoreThreads(Store& store, Signal& flush_wanted, CoreRunner& core, Alarm& alarm)
+    : store_(store), flush_wanted_(flush_wanted), core_(core), alarm_(alarm) {
+  const auto start = [this](const char* name, void (StoreThreads::*job)()) {
+    alarm_.guard([&] {
+      threads_.push_back(
+          net::start_thread(name, [this, job] { alarm_.guard([&] { (this->*job)(); }); }));
+    });
+  };
+  start("strake-log", &StoreThreads::flush);
+  for (int i = 0; i < maintainers; ++i) start("strake-clean", &StoreThreads::maintain);
+}
+
+StoreThreads::~StoreThreads() {
+  stopping_ = true;
+  flush_wanted_.raise();
+  flush_wanted_.close();
+}
+
+void StoreThreads::flush() {
+  while (flush_wanted_.wait()) {
+    while (!alarm_.sounded()) {
+      auto forced = store_.flush();
+      if (!forced) break;
+      core_.submit(std::move(*forced));
+    }
+  }
+}
+
+void StoreThreads::maintain() {
+  while (!stopping_ && !alarm_.sounded()) {
+    if (!store_.maintain()) std::this_thread::sleep_for(maintainer_rest);
+  }
+}
+
+}  // namespace strake::server

@@ -1,0 +1,31 @@
+#pragma once
+#include <atomic>
+#include <thread>
+#include <vector>
+
+#include "server/core_runner.hpp"
+
+namespace strake::server {
+
+// The threads that the store lacks: one forces the log, and others clean and checkpoint.
+class StoreThreads {
+ public:
+  StoreThreads(Store& store, Signal& flush_wanted, CoreRunner& core, Alarm& alarm);
+  StoreThreads(const StoreThreads&) = delete;
+  StoreThreads& operator=(const StoreThreads&) = delete;
+  // Forces what has been appended, and tells the core, before it returns.
+  ~StoreThreads();
+
+ private:
+  void flush();
+  void maintain();
+
+  Store& store_;
+  Signal& flush_wanted_;
+  CoreRunner& core_;
+  Alarm& alarm_;
+  std::atomic<bool> stopping_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace strake::server
