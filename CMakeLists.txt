@@ -9,11 +9,17 @@ option(STRAKE_PROGRAMS "Build strake and strake-bench beside the client library"
 option(STRAKE_TESTS "Build the tests" OFF)
 set(STRAKE_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 
+include(GNUInstallDirs)
 include(cmake/Toolchain.cmake)
 include(cmake/Dependencies.cmake)
 
 add_subdirectory(src)
-if(STRAKE_PROGRAMS)
+if(TARGET strake_api AND TARGET strake_client)
+  include(cmake/ClientLibrary.cmake)
+endif()
+if(STRAKE_PROGRAMS AND TARGET strake_core AND TARGET strake_store AND TARGET strake_shared)
+  add_subdirectory(src/server)
+  add_subdirectory(src/cli)
 endif()
 if(STRAKE_TESTS)
   enable_testing()

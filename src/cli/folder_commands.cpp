@@ -1,0 +1,76 @@
+#include "cli/folder_commands.hpp"
+
+#include <csignal>
+
+#include <spdlog/async.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+#include <strake/errors.hpp>
+
+#include "cli/streams.hpp"
+#include "server/folder.hpp"
+#include "server/serve.hpp"
+
+namespace strake::cli {
+namespace {
+
+// Sends the log to standard error from a thread of its own, so that no other waits for a terminal.
+class ServerLog {
+ public:
+  ServerLog() {
+    spdlog::set_default_logger(
+        spdlog::create_async_nb<spdlog::sinks::stderr_color_sink_mt>("strake"));
+    spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
+  }
+  ServerLog(const ServerLog&) = delete;
+  ServerLog& operator=(const ServerLog&) = delete;
+  ~ServerLog() { spdlog::shutdown(); }
+};
+
+net::Address address_for(const server::Folder& folder, const std::optional<std::string>& given) {
+  if (!given) return folder.announced().value_or(net::Address{});
+  auto address = net::Address::parse(*given);
+  if (address.port == 0) throw Misuse("--address needs the port that the server listens on, not 0");
+  return address;
+}
+
+}  // namespace
+
+void init(const std::string& folder) {
+  server::Folder::create(folder);
+  fmt::print(stderr, "Made an empty database. Start it with `strake serve {}`.\n",
+             printable(folder));
+}
+
+void serve(const std::string& folder, const std::string& listen, std::size_t memory_bytes) {
+  // Neither a log that nobody reads nor a limit on file size may kill the server.
+  for (const int ignored : {SIGPIPE, SIGXFSZ}) std::ignore = std::signal(ignored, SIG_IGN);
+  const ServerLog log;
+  server::serve({folder, net::Address::parse(listen), {.memory_bytes = memory_bytes}});
+}
+
+void url(const std::string& folder, const std::string& account,
+         const std::optional<std::string>& address) {
+  const server::Folder database(folder);
+  write_output(database.url(account, address_for(database, address)).to_string() + '\n');
+}
+
+void add_user(const std::string& folder, const std::string& account, const std::string& role,
+              const std::optional<std::string>& address) {
+  const server::Folder database(folder);
+  const net::Address where = address_for(database, address);
+  database.add_account(account, server::role_named(role));
+  write_output(database.url(account, where).to_string() + '\n');
+}
+
+void list_users(const std::string& folder) {
+  for (const auto& [name, account] : server::Folder(folder).accounts()) {
+    write_output(fmt::format("{:<24} {}\n", name, server::name_of(account.role)));
+  }
+}
+
+void revoke_user(const std::string& folder, const std::string& account) {
+  server::Folder(folder).revoke_account(account);
+}
+
+}  // namespace strake::cli
