@@ -80,9 +80,12 @@ class Database {
   // HistoryDiscarded.
   Verdict outcome(TransactionId id);
 
-  // Claims all of the objects or none. Throws Claimed.
+  // Claims all of the objects or none. Throws Claimed or NotFound.
   [[nodiscard]] Claim claim(std::span<const ObjectId> objects, std::string_view label = {});
   [[nodiscard]] Claim claim(ObjectId object, std::string_view label = {});
+
+  // Sends nothing until it has a few megabytes.
+  [[nodiscard]] Upload upload();
 
   [[nodiscard]] Counters counters() const;
   // What `strake status --json` prints.

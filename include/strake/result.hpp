@@ -4,6 +4,7 @@
 #include <optional>
 #include <type_traits>
 
+#include <strake/index.hpp>
 #include <strake/scan.hpp>
 
 namespace strake {
@@ -20,6 +21,10 @@ template <>
 inline constexpr bool borrows<std::string_view> = true;
 template <>
 inline constexpr bool borrows<Entry> = true;
+template <class Id>
+inline constexpr bool borrows<Binding<Id>> = true;
+template <class T>
+inline constexpr bool borrows<Scan<T>> = true;
 template <class T, std::size_t Size>
 inline constexpr bool borrows<std::array<T, Size>> = borrows<T>;
 template <template <class...> class Holder, class... T>

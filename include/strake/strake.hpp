@@ -5,8 +5,10 @@
 #include <strake/database.hpp>
 #include <strake/errors.hpp>
 #include <strake/ids.hpp>
+#include <strake/index.hpp>
 #include <strake/limits.hpp>
 #include <strake/scan.hpp>
 #include <strake/text.hpp>
 #include <strake/transaction.hpp>
+#include <strake/upload.hpp>
 #include <strake/view.hpp>

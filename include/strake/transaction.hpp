@@ -1,4 +1,5 @@
 #pragma once
+#include <strake/upload.hpp>
 #include <strake/view.hpp>
 
 namespace strake {
@@ -25,14 +26,21 @@ class Transaction : public View {
 
   // Throws AlreadyExists.
   FileId create_file(std::string_view name);
+  // Erases the file and all its objects. Throws NotFound.
+  void drop_file(std::string_view name);
 
   // Objects that are created one after another share pages. Throws NotFound for the file.
   ObjectId create(FileId file, Bytes bytes) &;
+  ObjectId create(FileId file, const Upload& upload) &;
   // In the same file as `neighbour`, and on its page if there is room. Throws NotFound unless the
   // neighbour exists, or did until this transaction erased it.
   ObjectId create_near(ObjectId neighbour, Bytes bytes) &;
   // The size may change; the id does not. Throws NotFound.
   void write(ObjectId id, Bytes bytes) &;
+  void write(ObjectId id, const Upload& upload) &;
+  // Overwrites part of an object, and extends it if need be, without reading the rest. Throws
+  // NotFound, or Misuse if `offset` is past the end.
+  void patch(ObjectId id, std::uint64_t offset, Bytes bytes) &;
   // Names that are bound to the object stay bound. Throws NotFound.
   void erase(ObjectId id) &;
 
@@ -43,6 +51,15 @@ class Transaction : public View {
   // Throws NotFound.
   void unbind(std::string_view name) &;
 
+  // Throws AlreadyExists.
+  IndexId create_index(std::string_view name);
+  // Erases the index, but not the objects in it. Throws NotFound.
+  void drop_index(std::string_view name);
+  // As for names. Each throws NotFound for the index too.
+  void bind(IndexId index, std::string_view key, ObjectId id) &;
+  void rebind(IndexId index, std::string_view key, ObjectId id) &;
+  void unbind(IndexId index, std::string_view key) &;
+
   // Returns once the changes are durable. Ends the transaction even if it throws, and then it
   // has aborted, unless the error is OutcomeUnknown. Inside Database::update it is Misuse.
   CommitNumber commit();
@@ -51,7 +68,7 @@ class Transaction : public View {
 
  private:
   friend class Database;
-  explicit Transaction(std::unique_ptr<api::Attempt> attempt);
+  explicit Transaction(std::shared_ptr<api::Attempt> attempt);
 };
 
 }  // namespace strake

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include <strake/ids.hpp>
+#include <strake/index.hpp>
 #include <strake/scan.hpp>
 
 namespace strake {
@@ -38,7 +39,13 @@ class View {
   // Throws NotFound.
   Bytes read(ObjectId id) &;
   std::optional<Bytes> find(ObjectId id) &;
-  // Fetches whichever of the objects are not cached, in one round trip. Ignores unknown ids.
+  // Throws NotFound.
+  std::uint64_t size(ObjectId id);
+  // Copies the object's bytes from `offset` on, fetching no others, and returns how many there
+  // were, up to the size of `into`. Streams any object in bounded memory. Throws NotFound.
+  std::size_t read_range(ObjectId id, std::uint64_t offset, std::span<std::byte> into);
+  // Fetches whichever of the objects are not cached, in one round trip, and one more if some are
+  // over 2 KB. Ignores unknown ids, and the bytes of objects over 4 MB.
   void prefetch(std::span<const ObjectId> ids);
   // Lets go of all Bytes read so far, so that a long transaction needs bounded memory. It still
   // sees the same state, and its scans carry on.
@@ -51,14 +58,25 @@ class View {
   // made before the call, and keeps others from changing the file. Throws NotFound.
   [[nodiscard]] Scan<Entry> scan(FileId file) &;
 
+  std::optional<IndexId> index(std::string_view name);
+  // Throws NotFound for the index.
+  std::optional<ObjectId> lookup(IndexId index, std::string_view key);
+  // In order of key. In a Transaction, nobody else can add to the part that has been scanned.
+  [[nodiscard]] Scan<Binding<ObjectId>> scan(IndexId index, KeyRange range = {}) &;
+
+  // Likewise, in order of name. Objects, files and indexes each have their own names.
+  [[nodiscard]] Scan<Binding<ObjectId>> names(KeyRange range = {}) &;
+  [[nodiscard]] Scan<Binding<FileId>> files(KeyRange range = {}) &;
+  [[nodiscard]] Scan<Binding<IndexId>> indexes(KeyRange range = {}) &;
+
  private:
   friend class Database;
   friend class Transaction;
 
-  explicit View(std::unique_ptr<api::Attempt> attempt);
+  explicit View(std::shared_ptr<api::Attempt> attempt);
   [[nodiscard]] api::Attempt& attempt() const;
 
-  std::unique_ptr<api::Attempt> attempt_;
+  std::shared_ptr<api::Attempt> attempt_;
 };
 
 }  // namespace strake

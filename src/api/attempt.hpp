@@ -1,0 +1,65 @@
+#pragma once
+#include <list>
+
+#include "api/objects.hpp"
+#include "tree/editor.hpp"
+
+namespace strake::api {
+
+class Staging;
+
+// One attempt at a transaction, shared by the View or Transaction and its scans. Ending it frees
+// all that it holds, so those can go in any order.
+class Attempt {
+ public:
+  // What exists only until the end. Later members depend on earlier ones.
+  struct Open {
+    std::shared_ptr<client::Client> client;
+    std::vector<std::shared_ptr<Staging>> uploads{};  // Not to be discarded while it needs them.
+    client::Work work;
+    Objects objects{work};
+    tree::Editor editor{};
+    std::optional<FileId> known_file{};  // The last one that was found to exist.
+    std::vector<ObjectId> erased{};
+    std::list<std::shared_ptr<void>> cursors{};
+
+    explicit Open(std::shared_ptr<client::Client> owner)
+        : client(std::move(owner)), work(*client) {}
+    Open(std::shared_ptr<client::Client> owner, client::Lineage lineage)
+        : client(std::move(owner)), work(*client, std::move(lineage)) {}
+  };
+
+  explicit Attempt(std::shared_ptr<client::Client> client);                  // A view.
+  Attempt(std::shared_ptr<client::Client> client, client::Lineage lineage);  // An update.
+
+  // Throws Misuse after the end.
+  [[nodiscard]] Open& open() {
+    if (!open_) [[unlikely]] {
+      refuse();
+    }
+    return *open_;
+  }
+  [[nodiscard]] bool is_open() const { return open_.has_value(); }
+  [[nodiscard]] bool is_update() const { return id_.has_value(); }
+  [[nodiscard]] TransactionId id() const { return id_.value(); }
+
+  // Leaves its commit and its end to the loop that reruns it.
+  void manage() { managed_ = true; }
+  [[nodiscard]] bool managed() const { return managed_; }
+
+  // Ends it, whatever happens.
+  CommitNumber commit();
+  // Throws Misuse if it has committed, or may have.
+  void abort();
+  void end() noexcept { open_.reset(); }
+
+ private:
+  [[noreturn]] void refuse() const;
+
+  std::optional<Open> open_;
+  std::optional<TransactionId> id_;
+  bool managed_ = false;
+  bool may_have_committed_ = false;
+};
+
+}  // namespace strake::api

@@ -1,0 +1,167 @@
+#include "api/chunks.hpp"
+
+#include <strake/errors.hpp>
+#include <strake/limits.hpp>
+
+#include "base/codec.hpp"
+
+namespace strake::api {
+namespace {
+
+// Not a serial that tree nodes have, so that no user's bytes can be taken for one.
+constexpr Serial chunk_serial = 2;
+constexpr std::uint32_t stub_format = 1;
+constexpr std::size_t chunks_per_fetch = 64;
+
+struct Stub {
+  std::uint32_t format = stub_format;
+  std::uint32_t revision = 0;
+  std::uint64_t size = 0;
+  std::vector<PageId> pages;
+};
+
+[[noreturn]] void damaged() {
+  throw Corrupt("a large object is damaged, or is in a newer format than this library reads");
+}
+
+constexpr std::size_t chunks_for(std::uint64_t size) {
+  return (size + Chunks::chunk_size - 1) / Chunks::chunk_size;
+}
+
+constexpr bool is_direct(std::uint64_t size) { return chunks_for(size) <= Chunks::direct_chunks; }
+
+constexpr std::size_t pages_in_stub(std::uint64_t size) {
+  return is_direct(size) ? chunks_for(size) : chunks_for(chunks_for(size) * sizeof(PageId));
+}
+static_assert(pages_in_stub(max_object) <= Chunks::direct_chunks);
+
+Stub parse(Bytes bytes) {
+  try {
+    auto stub = decode<Stub>(bytes);
+    const bool known = stub.format == stub_format && stub.size <= max_object;
+    if (known && stub.pages.size() == pages_in_stub(stub.size)) return stub;
+  } catch (const Malformed&) {
+    damaged();
+  }
+  damaged();
+}
+
+}  // namespace
+
+Chunks::Chunks(client::Work& work, std::uint64_t size, std::vector<PageId> pages)
+    : work_(&work), size_(size), pages_(std::move(pages)) {}
+
+Chunks::Chunks(client::Work& work, Bytes stub) : work_(&work) {
+  Stub parsed = parse(stub);
+  revision_ = parsed.revision;
+  size_ = parsed.size;
+  if (is_direct(size_)) {
+    pages_ = std::move(parsed.pages);
+    return;
+  }
+  directory_ = std::move(parsed.pages);
+  listed_ = unchanged_ = chunks_for(size_);
+  pages_.resize(listed_);
+  const auto list = std::as_writable_bytes(std::span(pages_));
+  Chunks(work, list.size(), directory_).read(0, list);
+}
+
+std::uint64_t Chunks::size_of(Bytes stub) { return parse(stub).size; }
+
+std::vector<ObjectId> Chunks::listed_in(Bytes stub) {
+  std::vector<ObjectId> ids;
+  if (const Stub parsed = parse(stub); is_direct(parsed.size)) {
+    for (const PageId page : parsed.pages) ids.push_back(object_id(page, chunk_serial));
+  }
+  return ids;
+}
+
+std::size_t Chunks::stub_size(std::uint64_t size) {
+  return encoded_size(Stub{}) + (pages_in_stub(size) * sizeof(PageId));
+}
+
+std::size_t Chunks::length(std::size_t index) const {
+  const std::uint64_t begin = std::min<std::uint64_t>(index * chunk_size, size_);
+  return std::min<std::uint64_t>(size_ - begin, chunk_size);
+}
+
+void Chunks::read(std::uint64_t offset, std::span<std::byte> into) const {
+  // Streaming a very large object must not flush the cache.
+  const bool bulk = !is_direct(size_) && into.size() >= chunk_size;
+  const std::size_t end = chunks_for(offset + into.size());
+  while (!into.empty()) {
+    std::size_t index = offset / chunk_size;
+    const auto batch = std::span(pages_).subspan(index, std::min(end - index, chunks_per_fetch));
+    for (const Page& page : work_->read_pages(batch, bulk)) {
+      const auto chunk = page.find(chunk_serial);
+      if (!chunk || chunk->bytes.size() != length(index++)) damaged();
+      const Bytes rest = chunk->bytes.subspan(offset % chunk_size);
+      const std::size_t count = std::min(rest.size(), into.size());
+      std::memcpy(into.data(), rest.data(), count);
+      into = into.subspan(count);
+      offset += count;
+    }
+  }
+}
+
+Buffer Chunks::read_all() const {
+  return Buffer::build(size_, [this](std::byte* to) { read(0, {to, size_}); });
+}
+
+void Chunks::write(std::uint64_t offset, Bytes bytes) {
+  while (!bytes.empty()) {
+    const std::size_t count = std::min(bytes.size(), chunk_size - (offset % chunk_size));
+    write_chunk(offset / chunk_size, offset % chunk_size, bytes.first(count));
+    bytes = bytes.subspan(count);
+    offset += count;
+    size_ = std::max(size_, offset);
+  }
+}
+
+void Chunks::write_chunk(std::size_t index, std::size_t offset, Bytes bytes) {
+  if (index == pages_.size()) pages_.push_back(work_->fresh_page(chunk_file));
+  std::vector<std::byte> merged;
+  if (offset != 0 || bytes.size() < length(index)) {
+    merged.resize(std::max(length(index), offset + bytes.size()));
+    Chunks(*work_, length(index), {pages_[index]}).read(0, std::span(merged).first(length(index)));
+    std::ranges::copy(bytes, &merged[offset]);
+    bytes = merged;
+  }
+  work_->put(object_id(pages_[index], chunk_serial), Kind::internal, bytes);
+}
+
+void Chunks::drop_from(std::size_t count) {
+  for (; pages_.size() > count; pages_.pop_back()) {
+    work_->erase(object_id(pages_.back(), chunk_serial));
+  }
+  unchanged_ = std::min(unchanged_, count);
+}
+
+void Chunks::assign(Bytes bytes) {
+  drop_from(chunks_for(bytes.size()));
+  size_ = 0;
+  write(0, bytes);
+}
+
+void Chunks::erase() {
+  assign({});
+  std::ignore = save();
+}
+
+Buffer Chunks::save() {
+  const bool direct = is_direct(size_);
+  const Bytes list = direct ? Bytes() : std::as_bytes(std::span(pages_));
+  Chunks directory(*work_, listed_ * sizeof(PageId), std::move(directory_));
+  if (list.size() < directory.size()) {
+    directory.assign(list);
+  } else {
+    const std::size_t kept = unchanged_ * sizeof(PageId);
+    directory.write(kept, list.subspan(kept));
+  }
+  directory_ = std::move(directory.pages_);
+  listed_ = unchanged_ = list.size() / sizeof(PageId);
+  return encode(
+      Stub{.revision = ++revision_, .size = size_, .pages = direct ? pages_ : directory_});
+}
+
+}  // namespace strake::api

@@ -1,0 +1,62 @@
+#include <strake/database.hpp>
+
+#include "api/arguments.hpp"
+#include "api/rerun.hpp"
+#include "api/staging.hpp"
+
+namespace strake {
+
+Database::Database(std::shared_ptr<client::Client> client) : client_(std::move(client)) {}
+
+const std::shared_ptr<client::Client>& Database::client() const {
+  if (!client_) api::moved_from("Database");
+  return client_;
+}
+
+void Database::run_view(const std::function<void(View&)>& body) {
+  api::run_view(client(), [&](const auto& attempt) {
+    View view(attempt);
+    body(view);
+  });
+}
+
+void Database::run_update(const std::function<void(Transaction&)>& body, UpdateOptions options) {
+  const auto run = [&](const auto& attempt) {
+    Transaction transaction(attempt);
+    body(transaction);
+  };
+  api::run_update(client(), run, std::move(options));
+}
+
+View Database::begin_view() { return View(std::make_shared<api::Attempt>(client())); }
+
+Transaction Database::begin() {
+  return Transaction(std::make_shared<api::Attempt>(client(), client::Lineage{}));
+}
+
+TransactionId Database::new_transaction_id() { return client()->new_transaction_id(); }
+
+Verdict Database::outcome(TransactionId id) { return client()->outcome(id); }
+
+Claim Database::claim(std::span<const ObjectId> objects, std::string_view label) {
+  api::check_label(label);
+  // Nobody may claim what the library needs to write.
+  api::run_view(client(), [&](const auto& attempt) {
+    api::Attempt::Open& open = attempt->open();
+    open.work.prefetch(objects);
+    for (const ObjectId id : objects) std::ignore = open.objects.get(id);
+  });
+  return {client(), client()->claim(objects, std::string(label))};
+}
+
+Claim Database::claim(ObjectId object, std::string_view label) {
+  return claim({&object, 1}, label);
+}
+
+Upload Database::upload() { return Upload(std::make_shared<api::Staging>(client())); }
+
+Counters Database::counters() const { return client()->counters(); }
+
+std::string Database::status_json() const { return client()->status_json(); }
+
+}  // namespace strake

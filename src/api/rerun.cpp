@@ -1,0 +1,117 @@
+#include "api/rerun.hpp"
+
+#include "api/arguments.hpp"
+
+namespace strake::api {
+namespace {
+
+using client::Client;
+
+// Decides whether a failed attempt gets another, and remembers what the next should know.
+class Reruns {
+ public:
+  Reruns(Client& client, client::Lineage lineage) : client_(client), lineage_(std::move(lineage)) {}
+  [[nodiscard]] const client::Lineage& lineage() const { return lineage_; }
+
+  // Called while the failure is being handled. Returns when it is time for the next attempt, or
+  // throws the failure again.
+  void pause_or_throw(Time began) {
+    try {
+      throw;
+    } catch (const Conflict& conflict) {
+      if (is_late_since(client_.now())) throw;
+      note(conflict.object());
+    } catch (const SnapshotExpired&) {
+      if (is_late_since(client_.now())) throw;
+    } catch (const Unavailable&) {
+      // The attempt may have spent the whole timeout waiting for the server. And a caller's id
+      // does not outlive its session or a verdict.
+      if (lineage_.id || is_late_since(began)) throw;
+    }
+    lineage_.born = lineage_.born.value_or(began);
+    client_.back_off(lineage_.retries++);
+  }
+
+ private:
+  bool is_late_since(Time start) {
+    deadline_ = std::min(deadline_, start + client_.timeout());
+    return client_.now() >= deadline_;
+  }
+
+  void note(ObjectId object) {
+    std::vector<ObjectId>& contested = lineage_.contested;
+    if (object != ObjectId{} && std::ranges::count(contested, object) == 0) {
+      contested.push_back(object);
+    }
+  }
+
+  Client& client_;
+  client::Lineage lineage_;
+  Time deadline_ = never;
+};
+
+// If the attempt has failed, that is what it throws, whatever the body made of the failure.
+void run_body(const Body& body, const std::shared_ptr<Attempt>& attempt) {
+  attempt->manage();
+  try {
+    body(attempt);
+  } catch (const std::exception&) {
+    if (attempt->is_open()) attempt->open().work.verify();
+    throw;
+  }
+  attempt->open().work.verify();
+}
+
+bool has_committed(Client& client, const OutcomeUnknown& doubt) {
+  try {
+    return client.outcome(doubt.id()).outcome == Outcome::committed;
+  } catch (const HistoryDiscarded&) {
+    throw;
+  } catch (const Error&) {
+    throw OutcomeUnknown(doubt);
+  }
+}
+
+void commit_and_settle(Client& client, Attempt& attempt) {
+  try {
+    attempt.commit();
+  } catch (const OutcomeUnknown& doubt) {
+    if (has_committed(client, doubt)) return;
+    throw Unavailable("the connection broke and the transaction did not commit: run it again");
+  }
+}
+
+template <class Begin, class Finish>
+void run(Client& client, client::Lineage first, const Body& body, Begin begin, Finish finish) {
+  for (Reruns reruns(client, std::move(first));;) {
+    const Time began = client.now();
+    std::shared_ptr<Attempt> attempt;
+    try {
+      attempt = begin(reruns.lineage());
+      run_body(body, attempt);
+      finish(*attempt);
+      return;
+    } catch (...) {
+      if (attempt) attempt->end();
+      reruns.pause_or_throw(began);
+    }
+  }
+}
+
+}  // namespace
+
+void run_view(const std::shared_ptr<Client>& client, const Body& body) {
+  run(
+      *client, {}, body, [&](const client::Lineage&) { return std::make_shared<Attempt>(client); },
+      [](Attempt& attempt) { attempt.end(); });
+}
+
+void run_update(const std::shared_ptr<Client>& client, const Body& body, UpdateOptions options) {
+  check_label(options.label);
+  run(
+      *client, {.id = options.id, .label = std::move(options.label)}, body,
+      [&](const client::Lineage& lineage) { return std::make_shared<Attempt>(client, lineage); },
+      [&](Attempt& attempt) { commit_and_settle(*client, attempt); });
+}
+
+}  // namespace strake::api

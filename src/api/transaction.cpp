@@ -1,0 +1,165 @@
+#include <strake/transaction.hpp>
+
+#include "api/arguments.hpp"
+#include "api/catalogue.hpp"
+#include "api/staging.hpp"
+
+namespace strake {
+namespace {
+
+using api::Objects;
+using Open = api::Attempt::Open;
+namespace roots = api::roots;
+
+tree::Value value_of(ObjectId id) {
+  if (id == ObjectId{}) api::no_such_object(id);
+  return static_cast<tree::Value>(id);
+}
+
+ObjectId place(Open& open, FileId file, std::uint64_t size) {
+  api::require_file(open, file);
+  return open.work.place(file, Objects::stored_size(size));
+}
+
+ObjectId place_near(Open& open, ObjectId neighbour, std::uint64_t size) {
+  // Reading the neighbour also keeps its file from being dropped meanwhile.
+  if (!open.objects.find(neighbour) &&
+      std::find(open.erased.rbegin(), open.erased.rend(), neighbour) == open.erased.rend()) {
+    api::no_such_object(neighbour);
+  }
+  return open.work.place_near(neighbour, Objects::stored_size(size));
+}
+
+void erase_objects(Open& open, FileId file) {
+  client::PageScan pages(open.work, file);
+  while (const auto step = pages.next()) {
+    for (const Object& object : step->page.objects()) {
+      open.objects.erase(object_id(step->id, object.serial), object);
+    }
+  }
+}
+
+}  // namespace
+
+Transaction::Transaction(std::shared_ptr<api::Attempt> attempt) : View(std::move(attempt)) {}
+
+TransactionId Transaction::id() const { return attempt().id(); }
+
+Bytes Transaction::read_for_update(ObjectId id) & {
+  Objects& objects = attempt().open().objects;
+  return objects.bytes(id, objects.get_for_update(id));
+}
+
+FileId Transaction::create_file(std::string_view name) {
+  Open& open = attempt().open();
+  api::require_free(open, roots::files, name, "file");
+  const FileId file = open.work.new_file();
+  const auto number = static_cast<tree::Value>(file);
+  api::assign_key(open, roots::files, name, number);
+  api::assign_key(open, roots::file_ids, api::key_of(number), 0);
+  return file;
+}
+
+void Transaction::drop_file(std::string_view name) {
+  Open& open = attempt().open();
+  const tree::Value number = api::remove_key(open, roots::files, name, "file");
+  api::remove_key(open, roots::file_ids, api::key_of(number), "file");
+  open.known_file.reset();
+  open.erased.clear();
+  erase_objects(open, static_cast<FileId>(number));
+}
+
+ObjectId Transaction::create(FileId file, Bytes bytes) & {
+  Open& open = attempt().open();
+  api::check_write(bytes);
+  const ObjectId id = place(open, file, bytes.size());
+  open.objects.put(id, std::nullopt, bytes);
+  return id;
+}
+
+ObjectId Transaction::create(FileId file, const Upload& upload) & {
+  Open& open = attempt().open();
+  const ObjectId id = place(open, file, upload.size());
+  upload.staging().publish(open, id, std::nullopt);
+  return id;
+}
+
+ObjectId Transaction::create_near(ObjectId neighbour, Bytes bytes) & {
+  Open& open = attempt().open();
+  api::check_write(bytes);
+  const ObjectId id = place_near(open, neighbour, bytes.size());
+  open.objects.put(id, std::nullopt, bytes);
+  return id;
+}
+
+void Transaction::write(ObjectId id, Bytes bytes) & {
+  Objects& objects = attempt().open().objects;
+  api::check_write(bytes);
+  objects.put(id, objects.get(id), bytes);
+}
+
+void Transaction::write(ObjectId id, const Upload& upload) & {
+  Open& open = attempt().open();
+  upload.staging().publish(open, id, open.objects.get(id));
+}
+
+void Transaction::patch(ObjectId id, std::uint64_t offset, Bytes bytes) & {
+  Objects& objects = attempt().open().objects;
+  api::check_write(bytes);
+  objects.patch(id, objects.get(id), offset, bytes);
+}
+
+void Transaction::erase(ObjectId id) & {
+  Open& open = attempt().open();
+  open.objects.erase(id, open.objects.get(id));
+  open.erased.push_back(id);
+}
+
+void Transaction::bind(std::string_view name, ObjectId id) & {
+  api::insert_key(attempt().open(), roots::names, name, value_of(id), "name");
+}
+
+void Transaction::rebind(std::string_view name, ObjectId id) & {
+  api::assign_key(attempt().open(), roots::names, name, value_of(id));
+}
+
+void Transaction::unbind(std::string_view name) & {
+  api::remove_key(attempt().open(), roots::names, name, "name");
+}
+
+IndexId Transaction::create_index(std::string_view name) {
+  Open& open = attempt().open();
+  api::require_free(open, roots::indexes, name, "index");
+  const PageId root = open.editor.create(open.work).root();
+  api::assign_key(open, roots::indexes, name, root);
+  return IndexId{root};
+}
+
+void Transaction::drop_index(std::string_view name) {
+  Open& open = attempt().open();
+  const auto root = static_cast<PageId>(api::remove_key(open, roots::indexes, name, "index"));
+  tree::Tree(open.work, root).destroy();
+}
+
+void Transaction::bind(IndexId index, std::string_view key, ObjectId id) & {
+  api::insert_key(attempt().open(), api::root_of(index), key, value_of(id), "key");
+}
+
+void Transaction::rebind(IndexId index, std::string_view key, ObjectId id) & {
+  api::assign_key(attempt().open(), api::root_of(index), key, value_of(id));
+}
+
+void Transaction::unbind(IndexId index, std::string_view key) & {
+  api::remove_key(attempt().open(), api::root_of(index), key, "key");
+}
+
+CommitNumber Transaction::commit() {
+  if (attempt().managed()) {
+    throw Misuse("update() commits when its function returns: use begin() to commit by hand");
+  }
+  return attempt().commit();
+}
+
+void Transaction::abort() { attempt().abort(); }
+
+}  // namespace strake

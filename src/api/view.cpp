@@ -1,0 +1,157 @@
+#include <strake/view.hpp>
+
+#include "api/arguments.hpp"
+#include "api/catalogue.hpp"
+#include "api/file_cursor.hpp"
+#include "tree/cursor.hpp"
+
+namespace strake {
+namespace {
+
+using api::Attempt;
+
+// A scan's cursor, which belongs to the attempt so that it never outlives the transaction.
+template <class T, class Cursor>
+class Stream final : public Scan<T>::Source {
+ public:
+  Stream(std::shared_ptr<Attempt> attempt, std::shared_ptr<Cursor> cursor)
+      : attempt_(std::move(attempt)), cursor_(cursor.get()) {
+    auto& cursors = attempt_->open().cursors;
+    place_ = cursors.insert(cursors.end(), std::move(cursor));
+  }
+  Stream(const Stream&) = delete;
+  Stream& operator=(const Stream&) = delete;
+  ~Stream() override {
+    if (attempt_->is_open()) attempt_->open().cursors.erase(place_);
+  }
+
+  const T* next() override {
+    std::ignore = attempt_->open();
+    return cursor_->next();
+  }
+
+ private:
+  std::shared_ptr<Attempt> attempt_;
+  Cursor* cursor_;
+  std::list<std::shared_ptr<void>>::iterator place_;
+};
+
+template <class Id>
+class BindingCursor {
+ public:
+  BindingCursor(tree::Tree tree, KeyRange range)
+      : items_(tree, range.from, std::move(range.before)) {}
+
+  const Binding<Id>* next() {
+    const tree::Item* item = items_.next();
+    if (item == nullptr) return nullptr;
+    binding_ = {item->key, static_cast<Id>(item->value)};
+    return &binding_;
+  }
+
+ private:
+  tree::Cursor items_;
+  Binding<Id> binding_;
+};
+
+template <class Id>
+Scan<Binding<Id>> scan_keys(const std::shared_ptr<Attempt>& attempt, tree::Tree tree,
+                            KeyRange range) {
+  using Cursor = BindingCursor<Id>;
+  return Scan<Binding<Id>>(std::make_unique<Stream<Binding<Id>, Cursor>>(
+      attempt, std::make_shared<Cursor>(tree, std::move(range))));
+}
+
+template <class Id>
+std::optional<Id> find_id(Attempt& attempt, PageId root, std::string_view key) {
+  const auto value = api::find_key(attempt.open(), root, key);
+  return value ? std::optional(static_cast<Id>(*value)) : std::nullopt;
+}
+
+}  // namespace
+
+View::View(std::shared_ptr<Attempt> attempt) : attempt_(std::move(attempt)) {}
+
+View::View(View&& other) noexcept = default;
+
+View& View::operator=(View&& other) noexcept {
+  View taken(std::move(other));
+  attempt_.swap(taken.attempt_);
+  return *this;
+}
+
+View::~View() {
+  if (attempt_ && !attempt_->managed()) attempt_->end();
+}
+
+Attempt& View::attempt() const {
+  if (!attempt_) [[unlikely]] {
+    api::moved_from("transaction");
+  }
+  return *attempt_;
+}
+
+Bytes View::read(ObjectId id) & {
+  api::Objects& objects = attempt().open().objects;
+  return objects.bytes(id, objects.get(id));
+}
+
+std::optional<Bytes> View::find(ObjectId id) & {
+  api::Objects& objects = attempt().open().objects;
+  const auto stored = objects.find(id);
+  return stored ? std::optional(objects.bytes(id, *stored)) : std::nullopt;
+}
+
+std::uint64_t View::size(ObjectId id) { return attempt().open().objects.size(id); }
+
+std::size_t View::read_range(ObjectId id, std::uint64_t offset, std::span<std::byte> into) {
+  return attempt().open().objects.read_range(id, offset, into);
+}
+
+void View::prefetch(std::span<const ObjectId> ids) { attempt().open().objects.prefetch(ids); }
+
+void View::release() { attempt().open().objects.release(); }
+
+std::optional<ObjectId> View::lookup(std::string_view name) {
+  return find_id<ObjectId>(attempt(), api::roots::names, name);
+}
+
+std::optional<FileId> View::file(std::string_view name) {
+  return find_id<FileId>(attempt(), api::roots::files, name);
+}
+
+Scan<Entry> View::scan(FileId file) & {
+  Attempt::Open& open = attempt().open();
+  api::require_file(open, file);
+  return Scan<Entry>(std::make_unique<Stream<Entry, api::FileCursor>>(
+      attempt_, std::make_shared<api::FileCursor>(open.work, file, attempt_->is_update())));
+}
+
+std::optional<IndexId> View::index(std::string_view name) {
+  return find_id<IndexId>(attempt(), api::roots::indexes, name);
+}
+
+std::optional<ObjectId> View::lookup(IndexId index, std::string_view key) {
+  return find_id<ObjectId>(attempt(), api::root_of(index), key);
+}
+
+Scan<Binding<ObjectId>> View::scan(IndexId index, KeyRange range) & {
+  const tree::Tree tree(attempt().open().work, api::root_of(index));
+  return scan_keys<ObjectId>(attempt_, tree, std::move(range));
+}
+
+Scan<Binding<ObjectId>> View::names(KeyRange range) & {
+  return scan_keys<ObjectId>(attempt_, {attempt().open().work, api::roots::names},
+                             std::move(range));
+}
+
+Scan<Binding<FileId>> View::files(KeyRange range) & {
+  return scan_keys<FileId>(attempt_, {attempt().open().work, api::roots::files}, std::move(range));
+}
+
+Scan<Binding<IndexId>> View::indexes(KeyRange range) & {
+  return scan_keys<IndexId>(attempt_, {attempt().open().work, api::roots::indexes},
+                            std::move(range));
+}
+
+}  // namespace strake

@@ -1,0 +1,29 @@
+#pragma once
+#include <string>
+
+#include "tree/tree.hpp"
+
+namespace strake::tree {
+
+// Streams items in order, a leaf at a time, locking each leaf so that no phantom can appear. It
+// keeps its place by key, so the transaction may change the tree meanwhile.
+class Cursor {
+ public:
+  // Without `before`, to the end.
+  Cursor(Tree tree, Key from, std::optional<std::string> before);
+
+  // Null at the end. The item lasts until the next call.
+  [[nodiscard]] const Item* next();
+
+ private:
+  void load();
+  [[nodiscard]] bool wanted(Key key) const { return !before_ || key < *before_; }
+
+  Tree tree_;
+  std::optional<std::string> from_;  // Where the next leaf begins, if there is one.
+  std::optional<std::string> before_;
+  Contents contents_;
+  std::span<const Item> rest_;
+};
+
+}  // namespace strake::tree

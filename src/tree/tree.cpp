@@ -1,0 +1,141 @@
+#include "tree/tree.hpp"
+
+#include <array>
+
+#include <fmt/core.h>
+#include <strake/errors.hpp>
+
+namespace strake::tree {
+namespace {
+
+using client::Work;
+
+// What an empty system page stands for.
+Branch initial_root(PageId root) {
+  static const auto roots = [] {
+    std::array<Buffer, system_pages> all;
+    for (PageId page = 0; page < system_pages; ++page) {
+      all[page] = Branch::build(1, true, std::array{Branch::Child{.page = page + 1}});
+    }
+    return all;
+  }();
+  return Branch(roots[root].bytes());
+}
+
+bool is_child(const std::optional<Branch>& lower, const Branch& upper) {
+  return lower && lower->level() + 1 == upper.level();
+}
+
+}  // namespace
+
+void no_such_tree(PageId root) {
+  throw NotFound(fmt::format("index {} does not exist: take its id from index()", root), {});
+}
+
+Tree Tree::create(Work& work) {
+  const PageId root = work.fresh_page(tree_file);
+  const Leaf first{.page = work.fresh_page(tree_file)};
+  first.save(work);
+  work.put(object_id(root, branch_serial), Kind::internal,
+           Branch::build(1, true, std::array{Branch::Child{.page = first.page}}).bytes());
+  return {work, root};
+}
+
+void Tree::destroy() const { destroy(root_, root_branch(&Work::find_for_update)); }
+
+// NOLINTNEXTLINE(misc-no-recursion): as deep as the tree.
+void Tree::destroy(PageId page, const Branch& branch) const {
+  for (const Branch::Child& child : branch.children()) {
+    if (branch.level() > 1) {
+      const auto lower = this->branch(child.page, &Work::find);
+      if (!is_child(lower, branch)) damaged();
+      destroy(child.page, lower.value());
+      continue;
+    }
+    const Page leaf = work_->read_page(child.page);
+    for (const Object& object : leaf.objects()) work_->erase(object_id(child.page, object.serial));
+  }
+  work_->erase(object_id(page, branch_serial));
+}
+
+std::optional<Branch> Tree::branch(PageId page, Read read) const {
+  const auto object = (work_->*read)(object_id(page, branch_serial));
+  if (object && object->kind == Kind::internal) return Branch(object->bytes);
+  if (page < system_pages) return initial_root(page);
+  return std::nullopt;
+}
+
+Branch Tree::root_branch(Read read) const {
+  const auto found = branch(root_, read);
+  if (!found || !found->root()) no_such_tree(root_);
+  return *found;
+}
+
+std::optional<PageId> Tree::descend(Key key, Read read) const {
+  auto node = branch(root_, read);
+  if (!node || !node->root()) return std::nullopt;
+  while (node->level() > 1) {
+    const auto lower = branch(node->page(node->index_for(key)), read);
+    if (!is_child(lower, *node)) return std::nullopt;
+    node = lower.value();
+  }
+  return node->page(node->index_for(key));
+}
+
+template <class HeaderOf>
+Leaf Tree::leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const {
+  const auto confirm = [&](std::optional<PageId> page) {
+    const auto found = page ? Leaf::parse(*page, header_of(*page)) : std::nullopt;
+    return found && found->bounds.covers(key) ? found : std::nullopt;
+  };
+  if (const auto hinted = confirm(hint)) return *hinted;
+  std::ignore = root_branch(&Work::find);
+  if (const auto exact = confirm(descend(key, &Work::find))) return *exact;
+  damaged();
+}
+
+Tree::Spot Tree::locate(Key key) const {
+  const Serial serial = Bucket::serial_for(root_, key);
+  const auto look_in = [&](PageId page) {
+    const Bucket bucket(*work_, page, serial);
+    return Spot{bucket, bucket.find(key)};
+  };
+  const auto hint = descend(key, &Work::peek);
+  if (hint) {
+    if (const Spot spot = look_in(*hint); spot.value) return spot;
+  }
+  const Leaf found =
+      leaf(key, hint, [&](PageId page) { return work_->find(object_id(page, header_serial)); });
+  Spot spot = look_in(found.page);
+  if (spot.value || found.donor == 0) return spot;
+  if (const Spot left = look_in(found.donor); left.value) return left;
+  spot.draining = true;
+  return spot;
+}
+
+Tree::WholeLeaf Tree::whole_leaf(Key key) const {
+  WholeLeaf whole;
+  whole.leaf = leaf(key, descend(key, &Work::peek), [&](PageId page) {
+    whole.page = work_->read_page(page);
+    return whole.page.find(header_serial);
+  });
+  return whole;
+}
+
+std::vector<Tree::Step> Tree::path(Key key) const {
+  const auto read_at = [](unsigned level) {
+    return level == 1 ? &Work::find_for_update : &Work::find;
+  };
+  const auto hint = branch(root_, &Work::peek);
+  std::vector<Step> steps{{root_, root_branch(read_at(hint ? hint->level() : 1))}};
+  while (steps.back().branch.level() > 1) {
+    const Branch upper = steps.back().branch;
+    const PageId page = upper.page(upper.index_for(key));
+    const auto lower = branch(page, read_at(upper.level() - 1));
+    if (!is_child(lower, upper)) damaged();
+    steps.push_back({page, lower.value()});
+  }
+  return steps;
+}
+
+}  // namespace strake::tree

@@ -1,0 +1,70 @@
+#pragma once
+#include "tree/leaf.hpp"
+
+// An ordered map from keys to numbers, as ordinary transactional data. docs/objects.md has the
+// format.
+//
+// 1. The leaves' bounds cover every key exactly once.
+// 2. An item is stored once: in the leaf that covers it, or in that leaf's donor.
+// 3. A page belongs to one tree for ever.
+// 4. Branches agree with the leaves' bounds in every committed state.
+//
+// By 2 and 3, an item is right wherever it is found, and by 1, a header settles an absence. So
+// branches are only hints, read without locks, and a split never conflicts with their readers.
+namespace strake::tree {
+
+[[noreturn]] void no_such_tree(PageId root);  // Throws NotFound.
+
+// A tree's root never moves. A system tree's root is a system page, and its first leaf is the next
+// page: both may be empty.
+class Tree {
+ public:
+  // Where a key is, or would go.
+  struct Spot {
+    Bucket bucket;
+    std::optional<Value> value;
+    bool draining = false;  // If it would go into a leaf that has a donor.
+  };
+
+  // A leaf, with all of its page locked.
+  struct WholeLeaf {
+    Leaf leaf;  // Points into `page`.
+    Page page;
+  };
+
+  struct Step {
+    PageId page = 0;
+    Branch branch;
+  };
+
+  // Every member throws NotFound if no tree has this root.
+  Tree(client::Work& work, PageId root) : work_(&work), root_(root) {}
+  [[nodiscard]] static Tree create(client::Work& work);
+  // Erases every node and item.
+  void destroy() const;
+
+  [[nodiscard]] client::Work& work() const { return *work_; }
+  [[nodiscard]] PageId root() const { return root_; }
+
+  // Locks the key, present or absent.
+  [[nodiscard]] Spot locate(Key key) const;
+  [[nodiscard]] std::optional<Value> find(Key key) const { return locate(key).value; }
+  [[nodiscard]] WholeLeaf whole_leaf(Key key) const;
+  // The branches from the root down to a key, locked, the last one for update.
+  [[nodiscard]] std::vector<Step> path(Key key) const;
+
+ private:
+  using Read = std::optional<Object> (client::Work::*)(ObjectId);
+
+  [[nodiscard]] std::optional<Branch> branch(PageId page, Read read) const;
+  [[nodiscard]] Branch root_branch(Read read) const;
+  [[nodiscard]] std::optional<PageId> descend(Key key, Read read) const;
+  template <class HeaderOf>
+  [[nodiscard]] Leaf leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const;
+  void destroy(PageId page, const Branch& branch) const;
+
+  client::Work* work_;
+  PageId root_;
+};
+
+}  // namespace strake::tree

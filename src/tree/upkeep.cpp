@@ -1,0 +1,73 @@
+#include "tree/upkeep.hpp"
+
+#include <strake/errors.hpp>
+
+#include "tree/reshape.hpp"
+
+namespace strake::tree {
+namespace {
+
+using client::Work;
+
+constexpr std::size_t chores_per_commit = 64;
+
+// A view reads the items, so that the update locks no more than it changes. Were it to lock a
+// whole leaf, it would deadlock with everyone who is adding to it.
+class Round {
+ public:
+  explicit Round(client::Client& client)
+      : view_(client), update_(client, {.label = "index upkeep", .yields = true}) {}
+
+  void perform(const Chore& chore) {
+    const auto [leaf, page] = Tree(view_, chore.root).whole_leaf(chore.key);
+    const Contents contents(view_, leaf, page);
+    const std::vector<Key> cuts = choose_cuts(contents.items(), chore.key);
+    if (leaf.donor == 0 && cuts.empty() && !contents.items().empty()) return;
+    if (Leaf::parse(leaf.page, update_.find_for_update(leaf.header())) != leaf) return;
+
+    const Tree tree(update_, chore.root);
+    if (leaf.donor != 0) {
+      std::vector<Item> left;
+      collect(view_.read_page(leaf.donor), leaf.bounds, left);
+      drain(tree, leaf, left);
+    } else if (cuts.empty()) {
+      absorb(tree, leaf);
+    } else {
+      divide(tree, leaf, cuts);
+      for (const Key cut : cuts) next_.push_back({chore.root, std::string(cut)});
+    }
+  }
+
+  // Returns the chores that follow from these.
+  std::vector<Chore> commit() {
+    update_.commit();
+    return std::move(next_);
+  }
+
+ private:
+  Work view_;
+  Work update_;
+  std::vector<Chore> next_;
+};
+
+}  // namespace
+
+void keep_up(client::Client& client, std::vector<Chore> chores) {
+  while (!chores.empty()) {
+    const std::size_t kept = chores.size() - std::min(chores.size(), chores_per_commit);
+    std::vector<Chore> next;
+    try {
+      Round round(client);
+      for (const Chore& chore : std::span(chores).subspan(kept)) round.perform(chore);
+      next = round.commit();
+    } catch (const Conflict&) {
+      next.clear();  // Someone is using one of these leaves. The others may be free.
+    } catch (const Error&) {
+      return;
+    }
+    chores.resize(kept);
+    std::ranges::move(next, std::back_inserter(chores));
+  }
+}
+
+}  // namespace strake::tree
