@@ -28,9 +28,7 @@ class Malformed : public std::runtime_error {
 };
 
 template <class T>
-concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T> || requires(T value) {
-  value.count();
-} || requires(T value) { value.time_since_epoch(); };
+concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T> || requires { typename T::period; };
 template <class T>
 concept List = requires(T list) { list.resize(0); };
 template <class T>

@@ -1,9 +1,9 @@
 #pragma once
-#include <functional>
 #include <optional>
 #include <vector>
 
-#include "client/client.hpp"
+#include "client/reader.hpp"
+#include "client/write_set.hpp"
 
 namespace strake::client {
 
@@ -14,25 +14,31 @@ struct Lineage {
   std::optional<Time> born;
   std::uint32_t retries = 0;
   std::vector<ObjectId> contested;  // It locks these for update as it reads them.
+  bool yields = false;              // Housekeeping: it never makes another transaction lose.
 };
 
 // One attempt at a transaction, on objects as pages store them. Used by one thread at a time.
 // Bytes that it returns are 8-byte aligned and last until release() or its destruction.
 //
 // Once it has failed (Conflict, Claimed, Unavailable, ...), every later call that reads a new
-// object, writes or commits throws the same error again.
+// page, writes or commits throws the same error again.
 class Work {
  public:
   explicit Work(Client& client);          // A view.
   Work(Client& client, Lineage lineage);  // An update. Throws Unavailable if the id is dead.
   ~Work();                                // Aborts.
 
-  [[nodiscard]] std::optional<Object> find(ObjectId id);
+  [[nodiscard]] std::optional<Object> find(ObjectId id) {
+    return writes_.empty() && contested_.empty() ? reader_.find(id) : find_in_update(id);
+  }
   [[nodiscard]] std::optional<Object> find_for_update(ObjectId id);
+  // For hints: in an update it takes no lock, and may give an old version.
+  [[nodiscard]] std::optional<Object> peek(ObjectId id);
   void prefetch(std::span<const ObjectId> ids);
-  // The whole page with this transaction's changes, absences locked too. The caller's copy keeps
-  // its bytes alive.
-  [[nodiscard]] Page read_page(PageId page);
+  // Whole pages with this transaction's changes, absences locked too. The caller's copies keep
+  // their bytes alive. A `bulk` read leaves the caches as they are.
+  [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk);
+  [[nodiscard]] Page read_page(PageId page) { return read_pages({&page, 1}, false).front(); }
   // Lets go of the bytes returned so far.
   void release();
 
@@ -49,23 +55,32 @@ class Work {
   [[nodiscard]] PageId fresh_page(FileId file);
   [[nodiscard]] FileId new_file();
 
-  [[nodiscard]] TransactionId id() const;
+  [[nodiscard]] TransactionId id() const { return id_; }
   // Throws OutcomeUnknown if the commit was sent and not answered.
   CommitNumber commit();
   // Throws if the transaction has failed.
-  void verify();
-};
+  void verify() { reader_.verify(); }
 
-// Streams the pages of a file, reading ahead, without filling the cache. In an update it locks
-// the file and shows the transaction's own changes. Must not outlive the Work.
-class PageScan {
- public:
-  struct Step {
-    PageId id;
-    Page page;
-  };
-  PageScan(Work& work, FileId file);  // Throws NotFound for an id that no file ever had.
-  [[nodiscard]] std::optional<Step> next();
+ private:
+  friend class PageScan;
+  using Lock = Client::Lock;
+
+  [[nodiscard]] std::optional<Object> find_in_update(ObjectId id);
+  [[nodiscard]] std::optional<Object> lend(const WriteSet::Write& write);
+  void write(PageId page, WriteSet::Write write);
+  // The session's ids. Throws unless the transaction may still write.
+  [[nodiscard]] IdPool& writable();
+  template <class Reply>
+  [[nodiscard]] Reply exchange(Lock& lock, protocol::Request request);
+  void upload(Lock& lock, std::span<const Redo> parts);
+
+  Client& client_;
+  Reader reader_;
+  TransactionId id_;
+  std::vector<ObjectId> contested_;
+  WriteSet writes_;
+  std::vector<Buffer> lent_;
+  HashMap<FileId, OpenPage> open_pages_;
 };
 
 }  // namespace strake::client

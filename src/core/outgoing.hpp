@@ -6,13 +6,17 @@
 
 namespace strake::core {
 
+struct Report;
+
 // A frame that the core has decided on. Whatever it needs from the store is filled in afterwards,
 // on another thread. A connection sends its frames in the order that the core decided them.
 struct Outgoing {
   protocol::ServerFrame frame;
   std::optional<Snapshot> pages_from;
   bool bulk = false;  // Other connections' frames may go first.
+  std::size_t pages_filled = 0;
   std::optional<TransactionId> verdict_of;
+  std::shared_ptr<const Report> report;
 
   // Completes `frame` if that needs no wait for the disk.
   [[nodiscard]] bool try_complete(Store& store);

@@ -9,7 +9,12 @@ namespace strake::core {
 
 using namespace std::chrono_literals;
 
+enum class Retention : std::uint8_t { always, never, adaptive };
+
 struct Settings {
+  Retention retention = Retention::always;
+  bool overrule = false;
+
   std::string signing_key;  // Secret, and the same in every epoch.
 
   Duration read_lease = 500ms;
@@ -23,14 +28,21 @@ struct Settings {
   std::size_t callback_burst = 32;
   Duration callback_interval = 1ms;
 
-  // A transaction with more page locks in a file locks the file; with more in all, the database.
-  std::size_t page_locks_per_file = 8192;
-  std::size_t page_locks = 65536;
+  // A transaction with this many locks goes on to lock whole files, and then the database.
+  std::size_t locks_before_files = 8192;
+  std::size_t locks_before_database = 65536;
+  std::size_t locked_ranges = std::size_t{4} << 20;  // For each session.
+  std::size_t waiting_requests = 8192;               // Likewise.
 
   std::size_t sessions = 65536;
   std::size_t tracked_runs = std::size_t{16} << 20;  // Of 64 pages, in all caches together.
   std::size_t remembered_changes = std::size_t{128} << 10;
   std::size_t waiting_redo_bytes = 512 * limits::mib;
+  // New commits are refused while one has waited this long for the store.
+  Duration longest_throttle = 1s;
+
+  // How long the server honours a read lease, allowing for clocks that differ in rate.
+  [[nodiscard]] Duration read_lease_with_margin() const { return read_lease + read_lease / 20; }
 };
 
 }  // namespace strake::core

@@ -8,6 +8,7 @@ void Failure::raise() const {
   switch (cause) {
     case Cause::conflict: throw Conflict(message, object);
     case Cause::claimed: throw Claimed(message, object, holder);
+    case Cause::settled:
     case Cause::unavailable: throw Unavailable(message);
     case Cause::snapshot_expired: throw SnapshotExpired(message);
     case Cause::not_found: throw NotFound(message, object);

@@ -20,6 +20,7 @@ struct Failure {
     denied,
     history_discarded,
     misuse,
+    settled,  // Unavailable, and the transaction id can never commit.
   };
 
   Cause cause = Cause::misuse;

@@ -78,9 +78,9 @@ struct Notices {
 };
 
 struct ServerMessage {
-  MessageNumber seen = 0;       // The client's messages that have taken effect.
-  CommitNumber visible = 0;     // Tracked copies are current in this state, once notices apply.
-  std::uint64_t signature = 0;  // Makes a Witness of `visible`.
+  MessageNumber seen = 0;    // The client's messages that have taken effect.
+  CommitNumber visible = 0;  // Tracked copies are current in this state, once notices apply.
+  Witness witness;
   std::optional<Time> renewed;  // The newest `renew` that has taken effect.
   Notices notices;
   MessageNumber reply_to = 0;  // Zero if there is no reply.

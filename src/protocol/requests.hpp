@@ -25,6 +25,7 @@ struct Begin {
   Key key = 0;
   Duration age{};  // Since its first attempt began.
   std::uint32_t retries = 0;
+  bool yields = false;  // It loses every deadlock, and aborts rather than overrule anyone.
   std::string label;
 };
 

@@ -1,0 +1,50 @@
+#pragma once
+#include <optional>
+#include <vector>
+
+#include "base/containers.hpp"
+#include "protocol/replies.hpp"
+
+namespace strake::client {
+
+// A fresh page that this client is filling.
+struct OpenPage {
+  PageId page = 0;
+  Serial next_serial = 0;
+  std::size_t size = 0;
+};
+
+// The pages and serials that the server has set aside for this session, so that creating an object
+// seldom needs a message. Whatever is taken from here is never put back unused.
+class IdPool {
+ public:
+  [[nodiscard]] std::optional<PageId> take_page(FileId file);
+  // How many pages to ask for: twice as many each time.
+  [[nodiscard]] std::uint32_t appetite(FileId file);
+  void add_pages(FileId file, PageRun run) { files_[file].fresh.push_back(run); }
+
+  // One transaction at a time fills an open page, so that what it creates stays together.
+  [[nodiscard]] std::optional<OpenPage> borrow(FileId file);
+  void give_back(FileId file, OpenPage page) { files_[file].open.push_back(page); }
+
+  [[nodiscard]] std::optional<Serial> take_serial(PageId page);
+  [[nodiscard]] std::optional<FileId> file_of(PageId page) const;
+  void add_serials(ExtentIndex extent, protocol::Serials serials);
+
+ private:
+  struct File {
+    std::vector<PageRun> fresh;
+    std::vector<OpenPage> open;
+    std::uint32_t appetite = 1;
+  };
+
+  struct Block {
+    protocol::Serials serials;
+    HashMap<PageId, std::uint32_t> used;
+  };
+
+  HashMap<FileId, File> files_;
+  HashMap<ExtentIndex, Block> blocks_;
+};
+
+}  // namespace strake::client

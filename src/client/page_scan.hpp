@@ -1,0 +1,38 @@
+#pragma once
+#include <deque>
+
+#include "client/work.hpp"
+
+namespace strake::client {
+
+// Streams the pages of a file, reading ahead, without filling the cache. In an update it locks
+// the file and shows the transaction's own changes. Must not outlive the Work.
+class PageScan {
+ public:
+  struct Step {
+    PageId id;
+    Page page;
+  };
+
+  PageScan(Work& work, FileId file);  // Throws NotFound for an id that no file ever had.
+  [[nodiscard]] std::optional<Step> next();
+
+ private:
+  struct Batch {
+    PageRun pages;
+    std::shared_ptr<Call> call;
+  };
+
+  void read_ahead();
+  void adapt(Duration latency);
+
+  Work& work_;
+  std::deque<PageRun> unasked_;
+  std::deque<Batch> asked_;
+  std::vector<protocol::PageReply> arrived_;
+  std::size_t next_ = 0;
+  std::uint32_t batch_pages_ = 8;
+  Duration best_latency_ = Duration::max();
+};
+
+}  // namespace strake::client

@@ -1,0 +1,352 @@
+#include "client/reader.hpp"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+#include <strake/errors.hpp>
+
+#include "base/probe.hpp"
+#include "model/limits.hpp"
+
+namespace strake::client {
+
+using protocol::Cause;
+using protocol::Failure;
+
+// The textbook policy: a view locks what it reads, like an update.
+constexpr bool views_lock = true;
+
+Reader::Reader(Client& client, std::optional<protocol::Begin> begin)
+    : client_(client), is_view_(!begin && !views_lock) {
+  Lock lock(client.mutex_);
+  if (!client.current_) client.await_session(lock, client.deadline());
+  Session& session = client.current_->session;
+  if (session.open_transactions() >= limits::open_transactions) {
+    throw LimitExceeded(fmt::format("a connection may have {} transactions open; end some",
+                                    limits::open_transactions));
+  }
+  session_ = client.counters_.sessions;
+  footprint_.key = ++client.last_key_;
+  footprint_.began = client.now();
+  footprint_.locking = !is_view_;
+  if (begin) footprint_.begin = std::move(*begin);
+  session.attach(footprint_);
+  attached_ = true;
+}
+
+Reader::~Reader() {
+  if (!attached_) return;
+  const Lock lock(client_.mutex_);
+  finish(false);
+}
+
+void Reader::finish(bool server_knows) {
+  Client::Current* now = current();
+  if (!std::exchange(attached_, false) || now == nullptr) return;
+  now->session.detach(footprint_, !server_knows);
+  // Others may be waiting for its locks. A snapshot can go with the next message.
+  if (footprint_.known && footprint_.locking && !server_knows) {
+    client_.send(now->session.tell({}, client_.now()));
+  }
+}
+
+void Reader::start_afresh() {
+  current()->session.announce_end(std::exchange(footprint_.key, ++client_.last_key_));
+  footprint_.locking = true;
+  footprint_.known = false;
+  footprint_.overruled.reset();
+  footprint_.undisclosed_pages.clear();
+}
+
+Client::Current* Reader::current() {
+  return client_.current_ && client_.counters_.sessions == session_ ? &*client_.current_ : nullptr;
+}
+
+void Reader::raise_failure() const {
+  if (footprint_.failure) footprint_.failure->raise();
+}
+
+void Reader::verify() {
+  const Lock lock(client_.mutex_);
+  raise_failure();
+}
+
+std::optional<Object> Reader::find_slowly(ObjectId id, bool for_update) {
+  const PageId page = page_of(id);
+  if (const auto* seen = is_view_ ? find_in(footprint_.seen, page) : nullptr;
+      seen != nullptr && *seen) {
+    viewed_id_ = page;
+    viewed_ = &**seen;
+    return find_in_page(*viewed_, serial_of(id));
+  }
+  for (Lock lock(client_.mutex_);; for_update = false) {
+    raise_failure();
+    if (!footprint_.locking) {
+      if (const Page* image = view_page(page)) return find_in_page(*image, serial_of(id));
+    } else if (!for_update) {
+      Footprint::Hold& hold = footprint_.holds[page];
+      if (hold.image && hold.locked.contains(serial_of(id)))
+        return find_in_page(*hold.image, serial_of(id));
+      if (retain(page, hold)) return read_retained(id, hold);
+      if (scanned_ && scanned_->first == page) {  // The file's lock covers it.
+        replace_image(hold, scanned_->second);
+        hold.locked = ObjectSet::all();
+        continue;
+      }
+    }
+    const Wanted wanted{page, ObjectSet(serial_of(id))};  // C8
+    fetch_and_keep(lock, {&wanted, 1}, for_update);
+  }
+}
+
+const Page* Reader::view_page(PageId page) {
+  if (const auto* seen = find_in(footprint_.seen, page); seen != nullptr && *seen) return &**seen;
+  const Page* image = client_.current_->session.for_view(footprint_, page, client_.now());
+  if (image == nullptr) return nullptr;
+  ++client_.counters_.page_hits;
+  viewed_ = nullptr;
+  return &footprint_.seen[page].emplace(*image);
+}
+
+bool Reader::retain(PageId page, Footprint::Hold& hold) {
+  if (hold.retained_in == client_.cache_.generation()) return true;
+  const Page* image = client_.current_->session.retained(page, client_.now());
+  if (image == nullptr) return false;
+  if (!hold.image) ++client_.counters_.page_hits;
+  replace_image(hold, *image);
+  hold.retained_in = client_.cache_.generation();
+  return true;
+}
+
+std::optional<Object> Reader::read_retained(ObjectId id, Footprint::Hold& hold) {
+  const Serial serial = serial_of(id);
+  const std::optional<Object> object = find_in_page(*hold.image, serial);
+  // Neighbours that are both read make one range, whatever absent serials lie between them.
+  const Serial before = object && index_ > 0 ? hold.image->serial(index_ - 1) : serial;
+  note_read(page_of(id), hold, {hold.undisclosed.contains(before) ? before : serial, serial});
+  return object;
+}
+
+void Reader::note_read(PageId page, Footprint::Hold& hold, ObjectSet::Range range) {
+  if (hold.undisclosed.empty()) footprint_.undisclosed_pages.push_back(page);
+  hold.undisclosed.add(range);
+  hold.locked.add(range);
+}
+
+void Reader::replace_image(Footprint::Hold& hold, const Page& image) {
+  if (hold.image && hold.image->encoded().data() == image.encoded().data()) return;
+  if (hold.image) retired_.push_back(std::move(*hold.image));
+  hold.image = image;
+  hold.retained_in = 0;
+}
+
+std::optional<Object> Reader::peek(ObjectId id) {
+  const PageId page = page_of(id);
+  if (is_view_) return find(id);
+  Lock lock(client_.mutex_);
+  raise_failure();
+  if (footprint_.locking) {
+    Footprint::Hold& hold = footprint_.holds[page];
+    if (!hold.image && !retain(page, hold)) {
+      const Wanted wanted{page};
+      fetch_and_keep(lock, {&wanted, 1}, false);
+    }
+    if (footprint_.locking) return footprint_.holds.at(page).image->find(serial_of(id));
+  }
+  lock.unlock();
+  return find(id);
+}
+
+void Reader::prefetch(std::span<const ObjectId> ids) {
+  Lock lock(client_.mutex_);
+  raise_failure();
+  const auto has = [&](PageId page) {
+    return footprint_.locking ? retain(page, footprint_.holds[page]) : view_page(page) != nullptr;
+  };
+  std::vector<ObjectId> missing;
+  for (auto run = ids.begin(); run != ids.end();) {
+    const PageId page = page_of(*run);
+    const auto end = std::find_if(run, ids.end(), [&](ObjectId id) { return page_of(id) != page; });
+    if (!has(page)) missing.insert(missing.end(), run, end);
+    run = end;
+  }
+  std::vector<Wanted> wanted;
+  for (auto& [page, objects] : by_page(std::move(missing))) {
+    const Footprint::Hold* hold = footprint_.locking ? &footprint_.holds.at(page) : nullptr;
+    if (hold == nullptr || !hold->image || !hold->locked.contains(objects)) {
+      wanted.push_back({page, std::move(objects)});
+    }
+  }
+  if (!wanted.empty()) fetch_and_keep(lock, wanted, false);
+}
+
+std::vector<Page> Reader::read_pages(std::span<const PageId> pages, bool bulk) {
+  for (Lock lock(client_.mutex_);;) {
+    raise_failure();
+    std::vector<Page> images(pages.size());
+    std::vector<Wanted> wanted;
+    std::vector<Page*> gaps;
+    for (std::size_t i = 0; i < pages.size(); ++i) {
+      if (auto image = whole_page(pages[i])) {
+        images[i] = std::move(*image);
+      } else {
+        wanted.push_back({pages[i], ObjectSet::all()});
+        gaps.push_back(&images[i]);
+      }
+    }
+    auto fetched = fetch(lock, wanted, bulk, false);
+    if (!fetched) continue;
+    for (std::size_t i = 0; i < gaps.size(); ++i) *gaps[i] = std::move((*fetched)[i]);
+    return images;
+  }
+}
+
+std::optional<Page> Reader::whole_page(PageId page) {
+  Session& session = client_.current_->session;
+  if (!footprint_.locking) {
+    if (const auto* seen = find_in(footprint_.seen, page); seen != nullptr && *seen) return *seen;
+    const Page* image = session.for_view(footprint_, page, client_.now());
+    if (image == nullptr) return std::nullopt;
+    viewed_ = nullptr;
+    if (!footprint_.snapshot) footprint_.seen.try_emplace(page);
+    return *image;
+  }
+  Footprint::Hold& hold = footprint_.holds[page];
+  if (hold.image && hold.locked.is_all()) return hold.image;
+  const Page* image = session.retained(page, client_.now());
+  if (image == nullptr) return std::nullopt;
+  if (hold.image) replace_image(hold, *image);
+  if (!hold.locked.is_all()) note_read(page, hold, ObjectSet::all().ranges().front());
+  return *image;
+}
+
+std::optional<std::vector<Page>> Reader::fetch(Lock& lock, std::span<const Wanted> wanted,
+                                               bool bulk, bool for_update) {
+  const bool locking = footprint_.locking;
+  std::vector<std::shared_ptr<Call>> calls;
+  for (std::size_t first = 0; first < wanted.size(); first += limits::pages_per_fetch) {
+    protocol::Fetch request{.key = footprint_.key, .bulk = bulk, .for_update = for_update};
+    for (const auto& [page, objects] :
+         wanted.subspan(first, std::min(limits::pages_per_fetch, wanted.size() - first))) {
+      request.pages.push_back({page});
+      if (!locking) continue;
+      request.pages.back().objects = objects;
+      request.pages.back().again = !footprint_.holds[page].locked.empty();
+    }
+    // A window, so that a huge prefetch stays within what the server will queue.
+    constexpr std::size_t window = 32;
+    if (calls.size() >= window) await(lock, *calls[calls.size() - window]);
+    calls.push_back(client_.ask(std::move(request), &footprint_));
+  }
+  client_.counters_.page_misses += wanted.size();
+  for (const auto& call : calls) await(lock, *call);
+  if (footprint_.locking != locking) {
+    probe<"read on after being overruled">();
+    return std::nullopt;
+  }
+  std::vector<Page> images;
+  images.reserve(wanted.size());
+  for (const auto& call : calls) {
+    for (protocol::PageReply& page : expect<protocol::Pages>(*call->reply).pages) {
+      fetched_bytes_ += page.content.size();
+      if (locking) {
+        Footprint::Hold& hold = footprint_.holds.at(page.page);
+        hold.locked.add(wanted[images.size()].objects);
+        if (hold.image) replace_image(hold, page.content);
+      }
+      images.push_back(std::move(page.content));
+    }
+  }
+  return images;
+}
+
+void Reader::fetch_and_keep(Lock& lock, std::span<const Wanted> wanted, bool for_update) {
+  auto images = fetch(lock, wanted, would_flush_cache(), for_update);
+  viewed_ = nullptr;
+  for (std::size_t i = 0; images && i < wanted.size(); ++i) {
+    if (footprint_.locking) {
+      replace_image(footprint_.holds.at(wanted[i].page), (*images)[i]);
+    } else {
+      footprint_.seen[wanted[i].page] = std::move((*images)[i]);
+    }
+  }
+}
+
+// A long view may fill the cache, but not empty it.
+bool Reader::would_flush_cache() const {
+  const PageCache& cache = client_.cache_;
+  return !footprint_.locking && fetched_bytes_ > cache.capacity() / 4 &&
+         cache.bytes() > cache.capacity() / 8 * 7;
+}
+
+protocol::Reply& Reader::await(Lock& lock, Call& call) {
+  if (!client_.await(lock, call, client_.deadline())) {
+    footprint_.fail(
+        {Cause::unavailable, "the server did not answer in time; run the transaction again"});
+  } else if (const auto* failure = std::get_if<Failure>(&*call.reply)) {
+    if (failure->cause == Cause::snapshot_expired) footprint_.fail(*failure);
+  }
+  raise_failure();
+  return *call.reply;
+}
+
+std::vector<PageRun> Reader::list_pages(FileId file) {
+  for (Lock lock(client_.mutex_);;) {
+    raise_failure();
+    const bool locking = footprint_.locking;
+    const auto call = client_.ask(protocol::ListPages{footprint_.key, file}, &footprint_);
+    protocol::Reply& reply = await(lock, *call);
+    if (footprint_.locking == locking) return std::move(expect<protocol::PageList>(reply).runs);
+  }
+}
+
+std::shared_ptr<Call> Reader::start_bulk(PageRun pages) {
+  protocol::Fetch request{.bulk = true};
+  for (PageId page = pages.first; page < pages.first + pages.count; ++page)
+    request.pages.push_back({page});
+  const Lock lock(client_.mutex_);
+  raise_failure();
+  request.key = footprint_.key;
+  client_.counters_.page_misses += pages.count;
+  return client_.ask(std::move(request), &footprint_);
+}
+
+std::shared_ptr<Call> Reader::finish_bulk(PageRun pages, std::shared_ptr<Call> call) {
+  Lock lock(client_.mutex_);
+  // Pages that came before an overruling were still locked, so they belong to its snapshot.
+  const auto* failure = std::get_if<Failure>(&await(lock, *call));
+  if (failure == nullptr || failure->cause != Cause::conflict) return call;
+  lock.unlock();
+  call = start_bulk(pages);
+  lock.lock();
+  await(lock, *call);
+  return call;
+}
+
+void Reader::release() {
+  const Lock lock(client_.mutex_);
+  viewed_ = nullptr;
+  retired_.clear();
+  // Until a view knows its snapshot, it must remember which pages it has read.
+  if (footprint_.snapshot) footprint_.seen.clear();
+  for (auto& [page, image] : footprint_.seen) image.reset();
+  for (auto& [page, hold] : footprint_.holds) {
+    hold.image.reset();
+    hold.retained_in = 0;
+  }
+}
+
+std::optional<Object> Reader::locked(ObjectId id) const {
+  const Footprint::Hold* hold = find_in(footprint_.holds, page_of(id));
+  if (hold == nullptr || !hold->image || !hold->locked.contains(serial_of(id))) return std::nullopt;
+  return hold->image->find(serial_of(id));
+}
+
+std::size_t Reader::known_size(PageId page) {
+  const Footprint::Hold* hold = find_in(footprint_.holds, page);
+  if (hold != nullptr && hold->image) return hold->image->size();
+  const PageCache::Copy* copy = client_.cache_.find(page);
+  return copy != nullptr ? copy->image.size() : 0;
+}
+
+}  // namespace strake::client

@@ -1,0 +1,99 @@
+#pragma once
+#include <optional>
+#include <vector>
+
+#include "client/client.hpp"
+
+namespace strake::client {
+
+// The reading half of a transaction: committed objects, all from one state. A view reads them at
+// its snapshot, and an update under locks. Used by one thread at a time.
+class Reader {
+ public:
+  using Lock = Client::Lock;
+
+  // A view, or an update that `begin` describes. Waits for a session.
+  Reader(Client& client, std::optional<protocol::Begin> begin);
+  ~Reader();
+  Reader(const Reader&) = delete;
+  Reader& operator=(const Reader&) = delete;
+
+  [[nodiscard]] std::optional<Object> find(ObjectId id) {
+    // A page that a view has seen stays right for it, so this takes no mutex.
+    if (viewed_ == nullptr || viewed_id_ != page_of(id)) return find_slowly(id, false);
+    return find_in_page(*viewed_, serial_of(id));
+  }
+  [[nodiscard]] std::optional<Object> find_for_update(ObjectId id) { return find_slowly(id, true); }
+  // In an update, takes no lock and may give an old version.
+  [[nodiscard]] std::optional<Object> peek(ObjectId id);
+  void prefetch(std::span<const ObjectId> ids);
+  // Whole pages, in one round trip. It keeps nothing of them.
+  [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk);
+  void release();
+  // Throws if the transaction has failed.
+  void verify();
+
+  // For scans. An update locks the file, after which it may fetch its pages without more locks.
+  [[nodiscard]] std::vector<PageRun> list_pages(FileId file);
+  [[nodiscard]] std::shared_ptr<Call> start_bulk(PageRun pages);
+  [[nodiscard]] std::shared_ptr<Call> finish_bulk(PageRun pages, std::shared_ptr<Call> call);
+  void scanning(PageId id, const Page& page) { scanned_ = {id, page}; }
+
+  // For the writing half. Each of these but the first needs the mutex.
+  [[nodiscard]] Lock lock() { return Lock(client_.mutex_); }
+  [[nodiscard]] Footprint& footprint() { return footprint_; }
+  // The session that it belongs to, unless that has ended.
+  [[nodiscard]] Client::Current* current();
+  void raise_failure() const;
+  // Waits for a reply. If none comes, the transaction fails.
+  protocol::Reply& await(Lock& lock, Call& call);
+  // The object as the transaction has locked it.
+  [[nodiscard]] std::optional<Object> locked(ObjectId id) const;
+  [[nodiscard]] std::size_t known_size(PageId page);
+  // Makes an overruled transaction a new one that holds nothing.
+  void start_afresh();
+  void finish(bool server_knows);
+
+ private:
+  struct Wanted {
+    PageId page = 0;
+    ObjectSet objects;
+  };
+
+  [[nodiscard]] std::optional<Object> find_in_page(const Page& page, Serial serial) {
+    if (++index_ >= page.count() || page.serial(index_) != serial) {
+      index_ = page.lower_bound(serial);
+      if (index_ == page.count() || page.serial(index_) != serial) return std::nullopt;
+    }
+    return page[index_];
+  }
+
+  [[nodiscard]] std::optional<Object> find_slowly(ObjectId id, bool for_update);
+  [[nodiscard]] const Page* view_page(PageId page);
+  [[nodiscard]] std::optional<Page> whole_page(PageId page);
+  // Whether the hold's image is the retained one, or can be made so.
+  [[nodiscard]] bool retain(PageId page, Footprint::Hold& hold);
+  [[nodiscard]] std::optional<Object> read_retained(ObjectId id, Footprint::Hold& hold);
+  void note_read(PageId page, Footprint::Hold& hold, ObjectSet::Range range);
+  void replace_image(Footprint::Hold& hold, const Page& image);
+  // The pages, or nothing if the transaction was overruled meanwhile.
+  [[nodiscard]] std::optional<std::vector<Page>> fetch(Lock& lock, std::span<const Wanted> wanted,
+                                                       bool bulk, bool for_update);
+  void fetch_and_keep(Lock& lock, std::span<const Wanted> wanted, bool for_update);
+  [[nodiscard]] bool would_flush_cache() const;
+
+  Client& client_;
+  const bool is_view_;
+  std::uint64_t session_ = 0;
+  bool attached_ = false;
+  Footprint footprint_;
+  std::vector<Page> retired_;  // Images that bytes have been lent from.
+  std::size_t fetched_bytes_ = 0;
+
+  PageId viewed_id_ = 0;
+  const Page* viewed_ = nullptr;
+  std::size_t index_ = 0;  // Of the last object found. The next is often its neighbour.
+  std::optional<std::pair<PageId, Page>> scanned_;
+};
+
+}  // namespace strake::client

@@ -1,0 +1,250 @@
+#include "client/session.hpp"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "base/codec.hpp"
+#include "base/probe.hpp"
+#include "model/limits.hpp"
+
+namespace strake::client {
+
+using namespace protocol;  // NOLINT(google-build-using-namespace): most messages are named here.
+
+namespace {
+
+// C1: an object on the page that the transaction read with nothing to keep it from changing.
+std::optional<ObjectId> exposed_read(const Footprint& footprint, PageId page, MessageNumber seen) {
+  if (!footprint.locking) {
+    return !footprint.snapshot && footprint.seen.contains(page) ? std::optional(ObjectId{})
+                                                                : std::nullopt;
+  }
+  const Footprint::Hold* hold = find_in(footprint.holds, page);
+  if (hold == nullptr || (hold->undisclosed.empty() && hold->disclosed_in <= seen))
+    return std::nullopt;
+  return object_id(page, hold->locked.ranges().front().first);
+}
+
+}  // namespace
+
+Session::Session(PageCache& cache, const Welcome& welcome, Time greeted)
+    : cache_(cache),
+      id_(welcome.session),
+      read_lease_(welcome.read_lease),
+      session_lease_(welcome.session_lease),
+      witness_(welcome.state),
+      horizon_(welcome.state.commit),
+      acknowledged_(greeted),
+      asked_(greeted),
+      renewal_asked_(greeted),
+      retained_until_(greeted) {}
+
+void Session::end(const Failure& why) {
+  for (Footprint* footprint : open_) footprint->fail(why);
+  for (const auto& [number, call] : calls_) call->lost = true;
+  cache_.untrack_all(horizon_);
+}
+
+void Session::detach(Footprint& footprint, bool ended) {
+  std::erase(open_, &footprint);
+  if (footprint.known && ended) announce_end(footprint.key);
+}
+
+const Page* Session::retained(PageId page, Time now) {
+  PageCache::Copy* copy = cache_.find(page);
+  if (copy == nullptr || copy->standing != Standing::retained || now >= retained_until_ ||
+      committing_.contains(page)) {
+    return nullptr;
+  }
+  copy->referenced = used_lease_ = true;
+  return &copy->image;
+}
+
+const Page* Session::for_view(const Footprint& view, PageId page, Time now) {
+  if (!view.snapshot) return retained(page, now);
+  PageCache::Copy* copy = cache_.find(page);
+  if (copy == nullptr || !copy->valid_at(*view.snapshot)) return nullptr;
+  copy->referenced = true;
+  return &copy->image;
+}
+
+ClientMessage Session::ask(Request request, std::shared_ptr<Call> call, Footprint* asker,
+                           Time now) {
+  if (auto* fetch = std::get_if<Fetch>(&request)) prepare(*fetch, *asker, *call);
+  for (const Redo& part : call->parts) {
+    for (const PageRedo& redo : part.pages()) ++committing_[redo.page];
+    cache_.advance_generation();
+  }
+  call->sent = asked_ = now;
+  ClientMessage message = compose(std::move(request), asker, now);
+  calls_[sent_] = std::move(call);
+  // Only a client at work renews its read lease, so an idle one gets no callbacks.
+  if (asker != nullptr || used_lease_) {
+    message.renew = renewal_asked_ = now;
+    used_lease_ = false;
+  }
+  return message;
+}
+
+ClientMessage Session::tell(Request request, Time now) {
+  return compose(std::move(request), nullptr, now);
+}
+
+std::optional<ClientMessage> Session::tick(Time now) {
+  const bool renew = used_lease_ && now - renewal_asked_ > read_lease_ * 2 / 3;
+  const bool heartbeat =
+      now - acknowledged_ > session_lease_ / 4 && now - asked_ > session_lease_ / 8;
+  if (renew || heartbeat) return ask(Ping{}, std::make_shared<Call>(), nullptr, now);
+  const bool news = std::ranges::any_of(open_, [&](const Footprint* footprint) {
+    return footprint->has_news() && now - footprint->began > read_lease_ / 16;
+  });
+  return news ? std::optional(tell({}, now)) : std::nullopt;
+}
+
+ClientMessage Session::compose(Request request, Footprint* asker, Time now) {
+  ++sent_;
+  ClientMessage message{.seen = received_, .horizon = horizon_, .request = std::move(request)};
+  for (Footprint* footprint : open_) {
+    if (footprint == asker || footprint->has_news()) disclose(*footprint, message.disclosure, now);
+  }
+  message.disclosure.ended = std::exchange(ended_, {});
+  message.disclosure.evicted = cache_.take_evicted();
+  return message;
+}
+
+void Session::disclose(Footprint& footprint, Disclosure& disclosure, Time now) const {
+  if (!std::exchange(footprint.known, true)) {
+    if (footprint.locking) {
+      disclosure.begun.push_back(footprint.begin);
+      disclosure.begun.back().key = footprint.key;
+      disclosure.begun.back().age += now - footprint.began;
+    } else {
+      disclosure.anchored.push_back(footprint.key);
+    }
+  }
+  if (!footprint.locking || !footprint.has_news()) return;
+  Progress& progress = disclosure.progress.emplace_back(Progress{footprint.key});
+  progress.read.reserve(footprint.undisclosed_pages.size());
+  for (const PageId page : std::exchange(footprint.undisclosed_pages, {})) {
+    Footprint::Hold& hold = footprint.holds.at(page);
+    progress.read.push_back({page, std::exchange(hold.undisclosed, {})});
+    hold.disclosed_in = sent_;
+  }
+  progress.written = by_page(std::exchange(footprint.undisclosed_writes, {}));
+}
+
+void Session::prepare(Fetch& fetch, const Footprint& reader, Call& call) {
+  call.bases.reserve(fetch.pages.size());
+  for (PageRequest& request : fetch.pages) {
+    cache_.pin(request.page);
+    const PageCache::Copy* copy = cache_.find(request.page);
+    const bool usable = copy != nullptr && (!reader.snapshot || copy->version <= *reader.snapshot);
+    if (usable) request.current_at = copy->tracked() ? horizon_ : copy->current_through;
+    call.bases.emplace_back(request.page, usable ? copy->image : Page{});
+  }
+  call.confirming = fetch.confirm = cache_.take_unconfirmed(limits::confirmations_per_fetch);
+  for (const Copy& copy : call.confirming) cache_.pin(copy.page);
+}
+
+bool Session::receive(ServerMessage message, Time now) {
+  ++received_;
+  witness_ = message.witness;
+  take_notices(message.notices, message.seen);
+  if (message.reply_to != 0) {
+    const std::shared_ptr<Call>* call = find_in(calls_, message.reply_to);
+    if (call == nullptr) throw Malformed("it answers a request that was never made");
+    (*call)->answered = now;
+    finish(**call, std::move(message.reply));
+    calls_.erase(message.reply_to);
+  }
+  horizon_ = message.visible;
+  if (message.renewed) retained_until_ = *message.renewed + read_lease_;
+  return message.notices.answer;
+}
+
+void Session::take_notices(const Notices& notices, MessageNumber seen) {
+  for (const PageId page : notices.recalled) cache_.recall(page);
+  for (const auto [page, commit] : notices.changes) {
+    cache_.outdate(page, commit);
+    for (Footprint* footprint : open_) {
+      const auto object = exposed_read(*footprint, page, seen);
+      const auto anchor = std::ranges::find(notices.anchors, footprint->key, &Anchor::key);
+      if (!object || (anchor != notices.anchors.end() && anchor->snapshot < commit)) continue;
+      probe<"read under a broken lock">();
+      footprint->fail({Cause::conflict,
+                       "a page that this transaction read changed while the client was out of "
+                       "touch; run it again",
+                       *object});
+    }
+  }
+  for (const auto [key, snapshot] : notices.anchors) {
+    if (Footprint* view = find(key)) view->snapshot = snapshot;
+  }
+  for (const Loss& loss : notices.losses) {
+    Footprint* loser = find(loss.key);
+    if (loser == nullptr) continue;
+    if (!loss.snapshot || loser->wrote) loser->fail(loss.failure);
+    loser->overruled = loss.failure;
+    loser->snapshot = loss.snapshot;
+    loser->locking = false;
+  }
+}
+
+void Session::finish(Call& call, Reply reply) {
+  acknowledged_ = std::max(acknowledged_, call.sent);
+  if (auto* pages = std::get_if<Pages>(&reply)) take_pages(*pages, call);
+  if (const auto* committed = std::get_if<Committed>(&reply)) take_commit(*committed, call);
+  for (const auto& [page, base] : std::exchange(call.bases, {})) cache_.unpin(page);
+  for (const Copy& copy : call.confirming) cache_.unpin(copy.page);
+  for (const Redo& part : call.parts) {
+    for (const PageRedo& redo : part.pages()) {
+      if (--committing_.at(redo.page) == 0) committing_.erase(redo.page);
+    }
+  }
+  cache_.trim();
+  call.reply = std::move(reply);
+}
+
+void Session::take_pages(Pages& reply, const Call& call) {
+  if (reply.pages.size() != call.bases.size() || reply.confirmed.size() != call.confirming.size()) {
+    throw Malformed("it has other pages than were asked for");
+  }
+  for (std::size_t i = 0; i < reply.pages.size(); ++i) {
+    PageReply& page = reply.pages[i];
+    const Page& base = call.bases[i].second;
+    if (!page.replaces.is_all()) {
+      page.content = page.replaces.empty() ? base : base.replace(page.replaces, page.content);
+    }
+    if (page.standing != Standing::untracked) {  // C5
+      cache_.install(page.page, page.content, page.version, page.standing);
+    }
+  }
+  for (std::size_t i = 0; i < reply.confirmed.size(); ++i) {
+    if (reply.confirmed[i] == Standing::untracked) continue;
+    probe<"copy confirmed after a reconnect">();
+    cache_.find(call.confirming[i].page)->standing = reply.confirmed[i];
+  }
+}
+
+void Session::take_commit(const Committed& reply, const Call& call) {
+  auto standing = reply.standings.begin();
+  for (const Redo& part : call.parts) {
+    for (const PageRedo& redo : part.pages()) {
+      if (standing == reply.standings.end()) throw Malformed("it acknowledges too few pages");
+      const PageCache::Copy* copy = cache_.find(redo.page);
+      if (copy != nullptr && copy->tracked()) {
+        cache_.install(redo.page, apply_redo(copy->image, {&redo.records, 1}), reply.commit,
+                       *standing);
+      }
+      ++standing;
+    }
+  }
+}
+
+Footprint* Session::find(Key key) const {
+  const auto found = std::ranges::find(open_, key, &Footprint::key);
+  return found != open_.end() ? *found : nullptr;
+}
+
+}  // namespace strake::client

@@ -1,0 +1,95 @@
+#pragma once
+#include <memory>
+
+#include "client/footprint.hpp"
+#include "client/page_cache.hpp"
+
+namespace strake::client {
+
+// A request and, once it has come, its reply.
+struct Call {
+  Time sent;
+  Time answered;
+  // In a Pages reply, each `content` is the whole page.
+  std::optional<protocol::Reply> reply;
+  bool lost = false;  // The session ended first.
+
+  std::vector<std::pair<PageId, Page>> bases;  // A Fetch's pages, as the cache had them.
+  std::vector<protocol::Copy> confirming;
+  std::vector<Redo> parts;  // A Commit's.
+
+  [[nodiscard]] bool done() const { return reply || lost; }
+};
+
+// The client's protocol logic, for one session. It has no I/O, clock or thread of its own.
+//
+// 1. Each message to the server discloses all that every open transaction has read since the last.
+//    So an answer to a callback, an eviction or a commit never hides a read (C6).
+// 2. Each message from the server takes effect whole, whether or not anyone awaits it (C10).
+// 3. All that an open transaction has read is current at the horizon or at its snapshot, or else
+//    it has failed (P3).
+class Session {
+ public:
+  // The Hello was sent at `greeted`.
+  Session(PageCache& cache, const protocol::Welcome& welcome, Time greeted);
+  // Fails every open transaction and call (C12).
+  void end(const protocol::Failure& why);
+
+  void attach(Footprint& footprint) { open_.push_back(&footprint); }
+  // `ended` is false if the server has forgotten it already.
+  void detach(Footprint& footprint, bool ended);
+  void announce_end(protocol::Key key) { ended_.push_back(key); }
+  [[nodiscard]] std::size_t open_transactions() const { return open_.size(); }
+
+  // The page, if it is retained under a lease that is running.
+  [[nodiscard]] const Page* retained(PageId page, Time now);
+  // The page as the view must see it, if the cache can tell (C4).
+  [[nodiscard]] const Page* for_view(const Footprint& view, PageId page, Time now);
+
+  // Each gives the next message to send. `call` gets its reply, and `asker` is made known.
+  [[nodiscard]] protocol::ClientMessage ask(protocol::Request request, std::shared_ptr<Call> call,
+                                            Footprint* asker, Time now);
+  [[nodiscard]] protocol::ClientMessage tell(protocol::Request request, Time now);
+  // What time alone has made due: a renewal, a heartbeat or the news of a long transaction.
+  [[nodiscard]] std::optional<protocol::ClientMessage> tick(Time now);
+  // Says whether a callback needs an answer. Throws Malformed.
+  [[nodiscard]] bool receive(protocol::ServerMessage message, Time now);
+
+  // Whether the server is sure to have kept the session until now.
+  [[nodiscard]] bool alive(Time now) const { return now - acknowledged_ < session_lease_ * 7 / 8; }
+  [[nodiscard]] const protocol::Witness& witness() const { return witness_; }
+  [[nodiscard]] std::uint64_t id() const { return id_; }
+
+ private:
+  [[nodiscard]] protocol::ClientMessage compose(protocol::Request request, Footprint* asker,
+                                                Time now);
+  void disclose(Footprint& footprint, protocol::Disclosure& disclosure, Time now) const;
+  void prepare(protocol::Fetch& fetch, const Footprint& reader, Call& call);
+  void take_notices(const protocol::Notices& notices, protocol::MessageNumber seen);
+  void take_pages(protocol::Pages& reply, const Call& call);
+  void take_commit(const protocol::Committed& reply, const Call& call);
+  void finish(Call& call, protocol::Reply reply);
+  [[nodiscard]] Footprint* find(protocol::Key key) const;
+
+  PageCache& cache_;
+  std::uint64_t id_;
+  Duration read_lease_;
+  Duration session_lease_;
+  protocol::Witness witness_;
+  CommitNumber horizon_;
+
+  Time acknowledged_;  // When the newest answered request was sent.
+  Time asked_;         // When the newest request was sent.
+  Time renewal_asked_;
+  Time retained_until_;
+  bool used_lease_ = false;  // Since it was last renewed.
+
+  protocol::MessageNumber sent_ = 0;
+  protocol::MessageNumber received_ = 0;
+  HashMap<protocol::MessageNumber, std::shared_ptr<Call>> calls_;
+  std::vector<Footprint*> open_;
+  std::vector<protocol::Key> ended_;
+  HashMap<PageId, std::uint32_t> committing_;  // C9: not retained until the outcome is known.
+};
+
+}  // namespace strake::client

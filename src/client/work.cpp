@@ -1,0 +1,231 @@
+#include "client/work.hpp"
+
+#include <algorithm>
+#include <deque>
+
+#include <fmt/format.h>
+#include <strake/errors.hpp>
+
+#include "base/check.hpp"
+#include "model/limits.hpp"
+
+namespace strake::client {
+namespace {
+
+using protocol::Cause;
+
+// Creating leaves a page room to grow. Creating near a neighbour may spill it a little.
+constexpr std::size_t load_limit = limits::page * 9 / 10;
+constexpr std::size_t near_limit = limits::page * 3 / 2;
+// Few enough that a callback's answer is never far behind them.
+constexpr std::size_t uploads_in_flight = 4;
+
+protocol::Begin introduce(const Lineage& lineage, Time now) {
+  check_label(lineage.label);
+  return {.age = now - lineage.born.value_or(now),
+          .retries = lineage.retries,
+          .yields = lineage.yields,
+          .label = lineage.label};
+}
+
+}  // namespace
+
+Work::Work(Client& client) : client_(client), reader_(client, std::nullopt) {}
+
+Work::Work(Client& client, Lineage lineage)
+    : client_(client),
+      reader_(client, introduce(lineage, client.now())),
+      contested_(std::move(lineage.contested)) {
+  Lock lock = reader_.lock();
+  reader_.raise_failure();
+  id_ = lineage.id ? *lineage.id : client.next_id();
+  if (client.issued_now(id_) && !client.current_->settled.contains(id_.sequence)) return;
+  lock.unlock();
+  if (client.outcome(id_).outcome == Outcome::committed) {
+    throw Misuse("that transaction id has already committed; take a new one");
+  }
+  throw Unavailable(
+      "that transaction id has aborted for good, or its session has ended; take a new one");
+}
+
+Work::~Work() {
+  if (open_pages_.empty()) return;
+  const Lock lock = reader_.lock();
+  if (Client::Current* current = reader_.current()) {
+    for (const auto& [file, page] : open_pages_) current->ids.give_back(file, page);
+  }
+}
+
+std::optional<Object> Work::find_in_update(ObjectId id) {
+  if (const auto* write = writes_.find(id)) return lend(*write);
+  return std::erase(contested_, id) > 0 ? reader_.find_for_update(id) : reader_.find(id);
+}
+
+std::optional<Object> Work::find_for_update(ObjectId id) {
+  if (const auto* write = writes_.find(id)) return lend(*write);
+  return reader_.find_for_update(id);
+}
+
+std::optional<Object> Work::peek(ObjectId id) {
+  if (const auto* write = writes_.find(id)) return lend(*write);
+  return reader_.peek(id);
+}
+
+std::optional<Object> Work::lend(const WriteSet::Write& write) {
+  if (!std::exchange(write.lent, true)) lent_.push_back(write.bytes);
+  return write.object();
+}
+
+void Work::prefetch(std::span<const ObjectId> ids) {
+  // Sharing a contested object first would bring back the deadlock that made it so.
+  for (const ObjectId id : std::vector(contested_)) {
+    if (std::ranges::find(ids, id) != ids.end()) std::ignore = find(id);
+  }
+  reader_.prefetch(ids);
+}
+
+std::vector<Page> Work::read_pages(std::span<const PageId> pages, bool bulk) {
+  std::vector<Page> images = reader_.read_pages(pages, bulk);
+  for (std::size_t i = 0; i < pages.size(); ++i)
+    images[i] = writes_.overlay(pages[i], std::move(images[i]));
+  return images;
+}
+
+void Work::release() { reader_.release(); }
+
+void Work::put(ObjectId id, Kind kind, Bytes bytes) {
+  check(bytes.size() <= limits::stored_object, "larger objects are stored in chunks");
+  write(page_of(id), {serial_of(id), kind, Buffer::copy(bytes)});
+}
+
+void Work::erase(ObjectId id) { write(page_of(id), {serial_of(id)}); }
+
+void Work::write(PageId page, WriteSet::Write write) {
+  const ObjectId id = object_id(page, write.serial);
+  const Lock lock = reader_.lock();
+  std::ignore = writable();
+  const std::optional<Object> committed = reader_.locked(id);
+  const bool first = writes_.set(page, std::move(write), committed);
+  reader_.footprint().wrote = true;
+  if (first && committed) reader_.footprint().undisclosed_writes.push_back(id);
+}
+
+IdPool& Work::writable() {
+  Footprint& footprint = reader_.footprint();
+  if (footprint.overruled) footprint.fail(*footprint.overruled);
+  reader_.raise_failure();
+  return client_.current_->ids;
+}
+
+std::size_t Work::page_size(PageId page) {
+  const Lock lock = reader_.lock();
+  return std::max<std::ptrdiff_t>(
+      static_cast<std::ptrdiff_t>(reader_.known_size(page)) + writes_.growth(page), 0);
+}
+
+template <class Reply>
+Reply Work::exchange(Lock& lock, protocol::Request request) {
+  const auto call = client_.ask(std::move(request));
+  return std::move(expect<Reply>(reader_.await(lock, *call)));
+}
+
+ObjectId Work::place(FileId file, std::size_t size) {
+  const std::size_t footprint = Page::footprint(size);
+  OpenPage* open = find_in(open_pages_, file);
+  if (open == nullptr) {
+    const Lock lock = reader_.lock();
+    if (const auto borrowed = writable().borrow(file)) open = &(open_pages_[file] = *borrowed);
+  }
+  if (open == nullptr || open->size + footprint > load_limit) {
+    const PageId page = fresh_page(file);
+    open = &(open_pages_[file] = {page});
+  }
+  open->size += footprint;
+  return object_id(open->page, open->next_serial++);
+}
+
+ObjectId Work::place_near(ObjectId neighbour, std::size_t size) {
+  const PageId page = page_of(neighbour);
+  const bool fits = page_size(page) + Page::footprint(size) <= near_limit;
+  for (auto& [file, open] : open_pages_) {
+    if (open.page != page) continue;
+    if (!fits || open.next_serial == first_shared_serial) return place(FileId{file}, size);
+    open.size += Page::footprint(size);
+    return object_id(page, open.next_serial++);
+  }
+  Lock lock = reader_.lock();
+  std::optional<FileId> file = writable().file_of(page);
+  std::optional<Serial> serial = fits ? writable().take_serial(page) : std::nullopt;
+  if (!file || (fits && !serial)) {
+    const auto serials = exchange<protocol::Serials>(lock, protocol::TakeSerials{extent_of(page)});
+    writable().add_serials(extent_of(page), serials);
+    file = serials.file;
+    if (fits) serial = writable().take_serial(page);
+  }
+  lock.unlock();
+  return serial ? object_id(page, *serial) : place(*file, size);
+}
+
+PageId Work::fresh_page(FileId file) {
+  for (Lock lock = reader_.lock();;) {
+    if (const auto page = writable().take_page(file)) return *page;
+    const auto list =
+        exchange<protocol::PageList>(lock, protocol::TakePages{file, writable().appetite(file)});
+    writable().add_pages(file, list.runs.at(0));
+  }
+}
+
+FileId Work::new_file() {
+  Lock lock = reader_.lock();
+  std::ignore = writable();
+  const PageRun run =
+      exchange<protocol::PageList>(lock, protocol::TakePages{.count = 1}).runs.at(0);
+  const FileId file{extent_of(run.first)};
+  writable().add_pages(file, run);
+  return file;
+}
+
+void Work::upload(Lock& lock, std::span<const Redo> parts) {
+  std::deque<std::shared_ptr<Call>> calls;
+  for (auto next = parts.begin(); next != parts.end() || !calls.empty();) {
+    if (next != parts.end() && calls.size() < uploads_in_flight) {
+      calls.push_back(
+          client_.ask(protocol::Upload{reader_.footprint().key, *next++}, &reader_.footprint()));
+    } else {
+      std::ignore = expect<protocol::Done>(reader_.await(lock, *calls.front()));
+      calls.pop_front();
+    }
+  }
+}
+
+CommitNumber Work::commit() {
+  // Only this thread changes what locked() looks at.
+  std::vector<Redo> parts = writes_.redo([&](ObjectId id) { return reader_.locked(id); });
+  Lock lock = reader_.lock();
+  reader_.raise_failure();
+  Footprint& footprint = reader_.footprint();
+  // An overruled reader was a view after all. It commits only to make its id's outcome true.
+  if (footprint.overruled) reader_.start_afresh();
+  footprint.undisclosed_writes.clear();  // The redo names them.
+  upload(lock, std::span(parts).first(parts.size() - 1));
+
+  const protocol::Commit request{footprint.key, id_.sequence, parts.back()};
+  const auto call = client_.ask(request, &footprint, std::move(parts));
+  if (!client_.await(lock, *call, client_.deadline())) {
+    throw OutcomeUnknown(
+        fmt::format("the commit of transaction {} was not answered; ask for its outcome",
+                    id_.to_string()),
+        id_);
+  }
+  if (const auto* failure = std::get_if<protocol::Failure>(&*call->reply)) {
+    if (failure->cause == Cause::settled && client_.issued_now(id_))
+      client_.current_->settled.insert(id_.sequence);
+    // A Loss, which comes first, says more than the reply to a commit that crossed it.
+    footprint.fail(footprint.overruled.value_or(*failure));
+    reader_.raise_failure();
+  }
+  reader_.finish(true);
+  return expect<protocol::Committed>(*call->reply).commit;
+}
+
+}  // namespace strake::client

@@ -1,0 +1,108 @@
+#include "client/write_set.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include <fmt/format.h>
+#include <strake/errors.hpp>
+
+#include "base/containers.hpp"
+#include "model/limits.hpp"
+
+namespace strake::client {
+namespace {
+
+constexpr std::size_t record_overhead = 16;  // A record's header and, at worst, its page's.
+constexpr std::size_t least_saving = 16;
+
+std::ptrdiff_t footprint(const std::optional<Object>& object) {
+  return object ? static_cast<std::ptrdiff_t>(Page::footprint(object->bytes.size())) : 0;
+}
+
+void add_record(RedoBuilder& builder, ObjectId id, const Object& now,
+                const std::optional<Object>& before) {
+  if (before && before->kind == now.kind && before->bytes.size() == now.bytes.size()) {
+    const auto first = std::ranges::mismatch(now.bytes, before->bytes).in1;
+    const auto end =
+        std::mismatch(now.bytes.rbegin(), std::reverse_iterator(first), before->bytes.rbegin())
+            .first.base();
+    const Bytes changed(first, end);
+    if (changed.size() + least_saving <= now.bytes.size()) {
+      return builder.patch(id, static_cast<std::uint32_t>(first - now.bytes.begin()), changed);
+    }
+  }
+  builder.put(id, now.kind, now.bytes);
+}
+
+}  // namespace
+
+const WriteSet::Write* WriteSet::find(ObjectId id) const {
+  const PageWrites* page = find_in(pages_, page_of(id));
+  if (page == nullptr) return nullptr;
+  const auto write = std::ranges::lower_bound(page->writes, serial_of(id), {}, &Write::serial);
+  return write != page->writes.end() && write->serial == serial_of(id) ? &*write : nullptr;
+}
+
+bool WriteSet::set(PageId page, Write write, const std::optional<Object>& committed) {
+  const Write* earlier = find(object_id(page, write.serial));
+  const std::size_t total = redo_bytes_ + write.bytes.size() +
+                            (earlier != nullptr ? -earlier->bytes.size() : record_overhead);
+  if (total > limits::transaction_redo) {
+    throw LimitExceeded(fmt::format("a transaction may write {} MiB; split it up",
+                                    limits::transaction_redo / limits::mib));
+  }
+  redo_bytes_ = total;
+  auto& [writes, growth] = pages_[page];
+  growth +=
+      footprint(write.object()) - footprint(earlier != nullptr ? earlier->object() : committed);
+  const auto place = std::ranges::lower_bound(writes, write.serial, {}, &Write::serial);
+  if (earlier != nullptr) {
+    *place = std::move(write);
+  } else {
+    writes.insert(place, std::move(write));
+  }
+  return earlier == nullptr;
+}
+
+std::ptrdiff_t WriteSet::growth(PageId page) const {
+  const PageWrites* found = find_in(pages_, page);
+  return found != nullptr ? found->growth : 0;
+}
+
+Page WriteSet::overlay(PageId page, Page committed) const {
+  const PageWrites* found = find_in(pages_, page);
+  if (found == nullptr) return committed;
+  ObjectSet written;
+  std::vector<Object> objects;
+  for (const Write& write : found->writes) {
+    written.add(write.serial);
+    if (const auto object = write.object()) objects.push_back(*object);
+  }
+  return committed.replace(written, Page::build(objects));
+}
+
+std::vector<Redo> WriteSet::redo(
+    const std::function<std::optional<Object>(ObjectId)>& locked) const {
+  std::vector<Redo> parts;
+  RedoBuilder builder;
+  std::size_t left = redo_bytes_;
+  for (const auto& [page, changes] : pages_) {
+    if (builder.size() >= limits::redo_part) {
+      left -= builder.size();
+      parts.push_back(builder.finish());
+    }
+    if (builder.size() == 0) builder.reserve(std::min(left, limits::redo_part + limits::page));
+    for (const Write& write : changes.writes) {
+      const ObjectId id = object_id(page, write.serial);
+      if (const auto object = write.object()) {
+        add_record(builder, id, *object, locked(id));
+      } else {
+        builder.erase(id);
+      }
+    }
+  }
+  parts.push_back(builder.finish());
+  return parts;
+}
+
+}  // namespace strake::client

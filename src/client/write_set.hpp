@@ -1,0 +1,48 @@
+#pragma once
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "model/redo.hpp"
+
+namespace strake::client {
+
+// A transaction's private versions of the objects that it has changed.
+class WriteSet {
+ public:
+  struct Write {
+    Serial serial = 0;
+    std::optional<Kind> kind;  // Nothing if the object is erased.
+    Buffer bytes;
+    mutable bool lent = false;  // To the user, so the bytes must outlive a rewrite.
+
+    [[nodiscard]] std::optional<Object> object() const {
+      return kind ? std::optional(Object{serial, *kind, bytes.bytes()}) : std::nullopt;
+    }
+  };
+
+  [[nodiscard]] const Write* find(ObjectId id) const;
+  // `committed` is the object that it replaces, if known. Says whether it is the object's first
+  // write. Throws LimitExceeded, changing nothing.
+  bool set(PageId page, Write write, const std::optional<Object>& committed);
+
+  [[nodiscard]] bool empty() const { return pages_.empty(); }
+  // What the writes add to the page's size.
+  [[nodiscard]] std::ptrdiff_t growth(PageId page) const;
+  [[nodiscard]] Page overlay(PageId page, Page committed) const;
+  // At least one part. An object that `locked(id)` gives is patched, if that is shorter.
+  [[nodiscard]] std::vector<Redo> redo(
+      const std::function<std::optional<Object>(ObjectId)>& locked) const;
+
+ private:
+  struct PageWrites {
+    std::vector<Write> writes;  // By serial.
+    std::ptrdiff_t growth = 0;
+  };
+
+  std::map<PageId, PageWrites> pages_;
+  std::size_t redo_bytes_ = 0;  // At most.
+};
+
+}  // namespace strake::client

@@ -1,0 +1,96 @@
+#include "core/caches.hpp"
+
+#include <algorithm>
+
+#include "base/probe.hpp"
+
+namespace strake::core {
+namespace {
+
+// How long another session's write counts against retaining its page, and the page's neighbours.
+constexpr Duration page_unrest = 2s;
+constexpr Duration neighbourhood_unrest = 10s;
+
+}  // namespace
+
+Caches::Caches(const Settings& settings, Store& store, Sessions& sessions, CopyTable& copies,
+               const Callbacks& callbacks)
+    : settings_(settings),
+      store_(store),
+      sessions_(sessions),
+      copies_(copies),
+      callbacks_(callbacks),
+      visible_(store.newest()),
+      history_(settings.remembered_changes, visible_.commit()) {}
+
+void Caches::serve(Asker asker, const protocol::Fetch& fetch, const Snapshot& state, Time now) {
+  protocol::Pages reply;
+  reply.pages.reserve(fetch.pages.size());
+  for (const protocol::PageRequest& request : fetch.pages) {
+    reply.pages.push_back(page_reply(asker.session, request, fetch.bulk, state, now));
+  }
+  for (const auto [page, current_at] : fetch.confirm) {
+    const bool current = store_.version(page, visible_) <= current_at;
+    reply.confirmed.push_back(current ? track(page, asker.session, Use::first, now)
+                                      : Standing::untracked);
+  }
+  sessions_.reply(asker, std::move(reply), {.pages_from = state, .bulk = fetch.bulk});
+}
+
+protocol::PageReply Caches::page_reply(SessionId session, const protocol::PageRequest& request,
+                                       bool bulk, const Snapshot& state, Time now) {
+  const PageId page = request.page;
+  protocol::PageReply reply{.page = page, .version = store_.version(page, state)};
+  const bool newest =
+      state.commit() == visible_.commit() || reply.version == store_.version(page, visible_);
+  const bool unchanged = request.current_at && reply.version <= *request.current_at;
+  if (!unchanged) {
+    auto changed = request.current_at ? history_.since(page, *request.current_at) : std::nullopt;
+    if (changed) probe<"copy refreshed by its changes">();
+    reply.replaces = changed ? std::move(*changed) : ObjectSet::all();
+    ++pages_sent_;
+  }
+  if (newest && !bulk) {  // C5
+    const Use use = request.again ? Use::piecemeal : (unchanged ? Use::repeated : Use::first);
+    reply.standing = track(page, session, use, now);
+  }
+  return reply;
+}
+
+Standing Caches::publish(const PageRedo& redo, CommitNumber commit, SessionId writer, Time now) {
+  copies_.invalidate(redo.page, {writer, now}, [&](SessionId id) {
+    Session& holder = *sessions_.find(id);
+    if (holder.open) holder.notices.changes.push_back({redo.page, commit});
+  });
+  history_.record(redo.page, {commit, writer, now, redo.objects});
+  const Standing standing = copies_.standing(redo.page, writer);
+  return standing == Standing::unretained ? track(redo.page, writer, Use::repeated, now) : standing;
+}
+
+std::optional<ObjectId> Caches::overwritten(const protocol::PageObjects& read,
+                                            CommitNumber horizon) const {
+  std::optional<ObjectSet> changed = history_.since(read.page, horizon);
+  if (!changed && store_.version(read.page, visible_) > horizon) changed = ObjectSet::all();
+  const auto serial = changed ? changed->overlap(read.objects) : std::nullopt;
+  return serial ? std::optional(object_id(read.page, *serial)) : std::nullopt;
+}
+
+Standing Caches::track(PageId page, SessionId session, Use use, Time now) {
+  return copies_.track(page, session,
+                       callbacks_.may_retain(page) && worth_retaining(page, session, use, now));
+}
+
+// Retaining saves the holder an exchange at each use, and costs the next writer a callback.
+bool Caches::worth_retaining(PageId page, SessionId session, Use use, Time now) const {
+  if (settings_.retention != Retention::adaptive) return settings_.retention == Retention::always;
+  if (use == Use::piecemeal) return true;
+  if (use == Use::first) {
+    const auto [writer, when] = copies_.last_writer(page);
+    if (writer != 0 && writer != session && now - when < neighbourhood_unrest) return false;
+  }
+  return std::ranges::none_of(history_.of(page), [&](const ChangeHistory::Change& change) {
+    return change.writer != session && now - change.when < page_unrest;
+  });
+}
+
+}  // namespace strake::core

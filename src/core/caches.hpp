@@ -1,0 +1,51 @@
+#pragma once
+#include "core/callbacks.hpp"
+#include "core/change_history.hpp"
+
+namespace strake::core {
+
+// Keeps the clients' caches right: serves pages, chooses which copies are retained, and notes
+// each commit's changes for the copies that it outdates.
+class Caches {
+ public:
+  Caches(const Settings& settings, Store& store, Sessions& sessions, CopyTable& copies,
+         const Callbacks& callbacks);
+
+  // The newest state that clients may see (S1).
+  [[nodiscard]] const Snapshot& visible() const { return visible_; }
+  void set_visible(Snapshot state) { visible_ = std::move(state); }
+
+  // Replies with the pages as they are in `state`.
+  void serve(Asker asker, const protocol::Fetch& fetch, const Snapshot& state, Time now);
+  // Takes in one page of a forced commit, and gives the standing of the writer's copy.
+  Standing publish(const PageRedo& redo, CommitNumber commit, SessionId writer, Time now);
+  // One of the objects that a visible commit after `horizon` may have changed.
+  [[nodiscard]] std::optional<ObjectId> overwritten(const protocol::PageObjects& read,
+                                                    CommitNumber horizon) const;
+
+  [[nodiscard]] std::uint64_t pages_sent() const { return pages_sent_; }
+
+ private:
+  // Why a client is about to have a copy.
+  enum class Use : std::uint8_t {
+    first,
+    repeated,   // It had the same version already, or has just written it.
+    piecemeal,  // An update transaction is locking the page one object at a time.
+  };
+
+  protocol::PageReply page_reply(SessionId session, const protocol::PageRequest& request, bool bulk,
+                                 const Snapshot& state, Time now);
+  Standing track(PageId page, SessionId session, Use use, Time now);
+  [[nodiscard]] bool worth_retaining(PageId page, SessionId session, Use use, Time now) const;
+
+  const Settings& settings_;
+  Store& store_;
+  Sessions& sessions_;
+  CopyTable& copies_;
+  const Callbacks& callbacks_;
+  Snapshot visible_;
+  ChangeHistory history_;
+  std::uint64_t pages_sent_ = 0;
+};
+
+}  // namespace strake::core

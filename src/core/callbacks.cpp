@@ -1,0 +1,84 @@
+#include "core/callbacks.hpp"
+
+#include "base/probe.hpp"
+
+namespace strake::core {
+
+void Callbacks::start(PageId page, SessionId writer, Time now) {
+  Contested& contested = pages_[page];
+  ++contested.certifiers;
+  std::size_t called = 0;
+  copies_.recall(page, writer, [&](SessionId id) {
+    Session& holder = *sessions_.find(id);
+    // C1: whether or not it is waited for, the holder hears of this before its next renewal.
+    if (holder.open) holder.notices.recalled.push_back(page);
+    if (holder.read_lease_end <= now) return probe<"lock broken after its lease">();
+
+    // C13: a later renewal does not move the deadline.
+    holder.callbacks.push_back({page, holder.sent + 1, holder.read_lease_end});
+    deadlines_.emplace(holder.read_lease_end, id);
+    holder.notices.answer = true;
+    ++contested.unanswered;
+    ++sent_;
+    if (++called <= settings_.callback_burst) return sessions_.hurry(holder);
+    probe<"callback paced">();
+    if (paced_.empty()) next_burst_ = now + settings_.callback_interval;
+    paced_.push_back(id);
+  });
+}
+
+void Callbacks::finish(PageId page) {
+  Contested& contested = pages_.at(page);
+  if (--contested.certifiers == 0 && contested.unanswered == 0) pages_.erase(page);
+}
+
+bool Callbacks::settled(PageId page, std::uint64_t transaction) {
+  Contested& contested = pages_.at(page);
+  if (contested.unanswered == 0) return true;
+  auto& waiters = contested.waiters;
+  if (std::ranges::find(waiters, transaction) == waiters.end()) waiters.push_back(transaction);
+  return false;
+}
+
+void Callbacks::on_answer(Session& session, MessageNumber seen) {
+  while (!session.callbacks.empty() && session.callbacks.front().sent_in <= seen) {
+    settle_oldest(session);
+  }
+}
+
+void Callbacks::on_timer(Time now) {
+  for (; !deadlines_.empty() && deadlines_.top().first <= now; deadlines_.pop()) {
+    Session* holder = sessions_.find(deadlines_.top().second);
+    while (holder != nullptr && !holder->callbacks.empty() &&
+           holder->callbacks.front().deadline <= now) {
+      probe<"callback outwaited">();
+      settle_oldest(*holder);
+    }
+  }
+  if (paced_.empty() || now < next_burst_) return;
+  next_burst_ = now + settings_.callback_interval;
+  for (std::size_t burst = 0; burst < settings_.callback_burst && !paced_.empty();
+       paced_.pop_front()) {
+    const Session* holder = sessions_.find(paced_.front());
+    if (holder == nullptr || !holder->notices.answer) continue;  // A reply has carried it.
+    sessions_.hurry(*holder);
+    ++burst;
+  }
+}
+
+Time Callbacks::next_timer() const {
+  return std::min(deadlines_.empty() ? never : deadlines_.top().first,
+                  paced_.empty() ? never : next_burst_);
+}
+
+void Callbacks::settle_oldest(Session& session) {
+  const PageId page = session.callbacks.front().page;
+  session.callbacks.pop_front();
+  Contested& contested = pages_.at(page);
+  if (--contested.unanswered > 0) return;
+  woken_.insert(woken_.end(), contested.waiters.begin(), contested.waiters.end());
+  contested.waiters.clear();
+  if (contested.certifiers == 0) pages_.erase(page);
+}
+
+}  // namespace strake::core

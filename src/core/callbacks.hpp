@@ -1,0 +1,58 @@
+#pragma once
+#include <deque>
+#include <queue>
+#include <vector>
+
+#include "core/copy_table.hpp"
+#include "core/sessions.hpp"
+#include "core/settings.hpp"
+
+namespace strake::core {
+
+// Takes retained locks back for certifiers.
+//
+// A lock is gone from the copy table as soon as it is called back, but its page stays unsettled
+// until the holder shows that it has seen the callback, or its read lease ends. Any message is an
+// answer, since each discloses what the client has read.
+class Callbacks {
+ public:
+  Callbacks(const Settings& settings, Sessions& sessions, CopyTable& copies)
+      : settings_(settings), sessions_(sessions), copies_(copies) {}
+
+  // Calls back every other session's lock on the page, and bars new ones until finish().
+  void start(PageId page, SessionId writer, Time now);
+  void finish(PageId page);
+  // If not, take_woken() gives `transaction` when it is.
+  [[nodiscard]] bool settled(PageId page, std::uint64_t transaction);
+  [[nodiscard]] std::vector<std::uint64_t> take_woken() { return std::exchange(woken_, {}); }
+  // C3.
+  [[nodiscard]] bool may_retain(PageId page) const { return !pages_.contains(page); }
+
+  // The client has seen messages up to `seen`. Take in its disclosure first (C6).
+  void on_answer(Session& session, MessageNumber seen);
+  void on_timer(Time now);
+  [[nodiscard]] Time next_timer() const;
+  [[nodiscard]] std::uint64_t sent() const { return sent_; }
+
+ private:
+  struct Contested {
+    std::size_t certifiers = 0;
+    std::size_t unanswered = 0;
+    std::vector<std::uint64_t> waiters;
+  };
+  using Deadline = std::pair<Time, SessionId>;
+
+  void settle_oldest(Session& session);
+
+  const Settings& settings_;
+  Sessions& sessions_;
+  CopyTable& copies_;
+  HashMap<PageId, Contested> pages_;
+  std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>> deadlines_;
+  std::deque<SessionId> paced_;
+  Time next_burst_;
+  std::vector<std::uint64_t> woken_;
+  std::uint64_t sent_ = 0;
+};
+
+}  // namespace strake::core

@@ -1,0 +1,192 @@
+#include "core/core.hpp"
+
+#include <algorithm>
+#include <deque>
+#include <limits>
+
+#include <fmt/format.h>
+
+#include "base/probe.hpp"
+#include "core/dispatch.hpp"
+
+namespace strake::core {
+namespace {
+
+// Sessions that have left are forgotten in steps this small and this close together.
+constexpr std::size_t runs_per_sweep = 512;
+constexpr Duration sweep_interval = 1ms;
+
+}  // namespace
+
+// The lives of sessions, from their Hello until they are forgotten.
+struct Core::State : Parts {
+  State(Settings chosen, Store& opened, Host& effects, Time now)
+      : Parts(std::move(chosen), opened, effects, now) {
+    sessions.set_visible(caches.visible().commit());
+    sessions.set_witness(notary.attest(caches.visible().commit()));
+  }
+
+  std::optional<Failure> refusal(const protocol::Hello& hello) {
+    if (hello.label.size() > limits::label) {
+      return Failure{Cause::limit_exceeded,
+                     fmt::format("a label may be {} bytes long", limits::label)};
+    }
+    if (sessions.connected().size() >= settings.sessions) {
+      return Failure{Cause::unavailable, "the server has all the connections it can take"};
+    }
+    if (!hello.witness) return std::nullopt;
+    const Notary::Finding finding = notary.judge(*hello.witness, caches.visible().commit());
+    if (finding == Notary::Finding::consistent) return std::nullopt;
+    if (finding == Notary::Finding::forged)
+      return Failure{Cause::denied, "the client's record of this server is forged"};
+    probe<"old disk found out">();
+    halted = true;
+    host.halt(fmt::format(
+        "a client has seen commit {} of epoch {:016x}, which this database lacks: it is on an "
+        "old disk. Serve the current one, or restore a backup to start a new history",
+        hello.witness->commit, hello.witness->epoch));
+    return Failure{Cause::unavailable, "the server is on an old disk and has stopped"};
+  }
+
+  void refuse(ConnectionId connection, Failure failure) {
+    host.send(connection, {.frame = std::move(failure)});
+    host.close(connection);
+  }
+
+  void expel(Session& session, Failure failure) {
+    end(session);
+    refuse(session.connection, std::move(failure));
+  }
+
+  // P4. Its retained locks stay until its read lease ends (C12), and what is in the log commits.
+  void end(Session& session) {
+    sessions.close(session);
+    for (const auto& [key, transaction] : std::exchange(session.transactions, {})) {
+      if (transaction->phase != Transaction::Phase::logged) transactions.withdraw(*transaction, {});
+    }
+    session.readers.clear();
+    claims.release_all(session.id);
+    departed.push_back(session.id);
+  }
+
+  // C12: the client has stopped trusting its cache, so nobody need wait for it.
+  void say_goodbye(Session& session, Time now) {
+    session.read_lease_end = now;
+    callbacks.on_answer(session, std::numeric_limits<MessageNumber>::max());
+    end(session);
+    host.close(session.connection);
+  }
+
+  template <class Predicate>
+  void expel_if(Predicate predicate, const Failure& failure) {
+    std::vector<Session*> chosen;
+    for (const auto& [connection, session] : sessions.connected()) {
+      if (predicate(*session)) chosen.push_back(session);
+    }
+    for (Session* session : chosen) expel(*session, failure);
+  }
+
+  void expire_sessions(Time now) {
+    next_expiry = now + settings.session_lease / 16;
+    expel_if([&](const Session& session) { return now - session.heard >= settings.session_lease; },
+             {Cause::unavailable, "the session's lease ran out"});
+  }
+
+  void sweep(Time now) {
+    next_sweep = now + sweep_interval;
+    for (std::size_t budget = runs_per_sweep; !departed.empty(); departed.pop_front()) {
+      const Session& session = *sessions.find(departed.front());
+      next_sweep = std::max(next_sweep, session.read_lease_end);
+      if (now < session.read_lease_end || !session.callbacks.empty() ||
+          !copies.forget(session.id, budget))
+        return;
+      sessions.erase(departed.front());
+    }
+  }
+
+  void settle(Time now) {
+    run_transactions(*this, now);
+    sessions.send_urgent();
+  }
+
+  bool halted = false;
+  std::deque<SessionId> departed;
+  Time next_expiry;
+  Time next_sweep;
+};
+
+Core::Core(Settings settings, Store& store, Host& host, Time now)
+    : state_(std::make_unique<State>(std::move(settings), store, host, now)) {}
+
+Core::~Core() = default;
+
+void Core::on_open(ConnectionId connection, Peer peer, const protocol::Hello& hello, Time now) {
+  State& core = *state_;
+  if (core.halted) return core.host.close(connection);
+  if (auto failure = core.refusal(hello)) return core.refuse(connection, std::move(*failure));
+  const Session& session = core.sessions.open(connection, std::move(peer), hello.label, now);
+  core.host.send(connection, {.frame = protocol::Welcome{core.sessions.witness(), session.id,
+                                                         core.settings.read_lease,
+                                                         core.settings.session_lease}});
+}
+
+void Core::on_message(ConnectionId connection, protocol::ClientMessage message, Time now) {
+  State& core = *state_;
+  Session* session = core.sessions.on(connection);
+  if (session == nullptr || core.halted) return;
+  try {
+    if (std::holds_alternative<protocol::Goodbye>(message.request)) {
+      core.say_goodbye(*session, now);
+    } else {
+      dispatch(core, *session, std::move(message), now);
+    }
+  } catch (const Violation& violation) {
+    core.expel(*session,
+               {Cause::misuse, fmt::format("the client broke the protocol: {}", violation.what())});
+  }
+  core.settle(now);
+}
+
+void Core::on_close(ConnectionId connection, Time now) {
+  Session* session = state_->sessions.on(connection);
+  if (session == nullptr || state_->halted) return;
+  state_->end(*session);
+  state_->settle(now);
+}
+
+void Core::on_forced(Forced forced, Time now) {
+  State& core = *state_;
+  if (core.halted) return;
+  core.sessions.set_witness(core.notary.attest(forced.state.commit()));
+  core.committer.on_forced(std::move(forced), now);
+  core.settle(now);
+}
+
+void Core::on_revoked(std::string_view account, Time now) {
+  if (state_->halted) return;
+  state_->expel_if(
+      [&](const Session& session) { return session.peer.account == account; },
+      {Cause::denied, "the account has been revoked; ask the administrator for a new URL"});
+  state_->settle(now);
+}
+
+void Core::on_timer(Time now) {
+  State& core = *state_;
+  if (core.halted) return;
+  core.callbacks.on_timer(now);
+  core.transactions.on_timer(now);
+  if (now >= core.next_expiry) core.expire_sessions(now);
+  if (now >= core.next_sweep) core.sweep(now);
+  core.committer.on_timer(now);
+  core.settle(now);
+}
+
+Time Core::next_timer() const {
+  const State& core = *state_;
+  if (core.halted) return never;
+  return std::min({core.callbacks.next_timer(), core.transactions.next_timer(),
+                   core.committer.next_timer(), core.next_expiry,
+                   core.departed.empty() ? never : core.next_sweep});
+}
+
+}  // namespace strake::core

@@ -1,0 +1,135 @@
+#pragma once
+#include <memory>
+#include <vector>
+
+#include "base/containers.hpp"
+#include "base/time.hpp"
+#include "core/lock.hpp"
+
+namespace strake::core {
+
+enum class Level : std::uint8_t { database, file, page };
+
+struct Granule {
+  Level level = Level::database;
+  std::uint32_t id = 0;
+
+  [[nodiscard]] static Granule of(FileId file) {
+    return {Level::file, static_cast<std::uint32_t>(file)};
+  }
+  [[nodiscard]] static Granule of(PageId page) { return {Level::page, page}; }
+  bool operator==(const Granule&) const = default;
+  friend std::size_t hash_value(Granule granule) {
+    return std::size_t{granule.id} << 2 | static_cast<std::size_t>(granule.level);
+  }
+};
+
+class Locker;
+
+// Someone whom a locker waits for.
+struct Blocker {
+  Locker* locker = nullptr;
+  ObjectId object{};               // Zero if the granule is not a page.
+  std::optional<Time> held_since;  // Nothing if it is only ahead in the queue.
+};
+
+// Who holds and who awaits each granule.
+//
+// 1. No two holds on a granule conflict.
+// 2. A locker waits either for one lock, or to certify all that it writes.
+// 3. A waiter yields to the conflicting waiters ahead of it, except those that wait for it. So a
+//    certifier holds back new readers, and cannot starve earlier ones.
+// 4. Locks are certified all at once, and a certified locker never waits again.
+class LockTable {
+ public:
+  // Grants the lock, or else queues for it: ask again when take_woken() names the locker.
+  [[nodiscard]] bool acquire(Locker& locker, Granule granule, const Lock& lock, Time now);
+  // Records a read that has already happened, ahead of the queue. If a certified writer has
+  // overwritten it, gives the object instead.
+  [[nodiscard]] std::optional<ObjectId> impose(Locker& locker, Granule granule, const Lock& lock,
+                                               Time now);
+
+  // Queues to turn X into C, IX into IC and SIX into SIC.
+  void await_certification(Locker& locker);
+  // Does so, once nothing blocks the locker.
+  void certify(Locker& locker);
+  void release_reads(Locker& locker);
+  void release(Locker& locker);
+
+  [[nodiscard]] static bool blocked(const Locker& locker);
+  [[nodiscard]] static std::vector<Blocker> blockers(const Locker& locker);
+  [[nodiscard]] static std::vector<Blocker> holders_blocking(const Locker& locker);
+  // A cycle of waits through `locker`, or nothing. Each is waited for by the one before it.
+  [[nodiscard]] static std::vector<Blocker> find_deadlock(Locker& locker);
+  // The ids of waiters that may have become unblocked.
+  [[nodiscard]] std::vector<std::uint64_t> take_woken() { return std::exchange(woken_, {}); }
+
+  [[nodiscard]] std::size_t size() const { return entries_.size(); }
+  [[nodiscard]] std::uint64_t grants() const { return grants_; }
+
+ private:
+  friend class Locker;
+  struct Entry;
+
+  struct Hold {
+    Locker* locker = nullptr;
+    Entry* entry = nullptr;
+    std::size_t position = 0;  // In entry->holds.
+    Time since;
+    Lock lock;
+  };
+
+  struct Wait {
+    Locker* locker = nullptr;
+    Entry* entry = nullptr;
+    Lock lock;
+  };
+
+  struct Entry {
+    Granule granule;
+    SmallVector<Hold*, 2> holds;
+    SmallVector<const Wait*, 1> queue;
+    std::size_t explicit_holds = 0;  // Holds that do more than intend.
+    std::size_t explicit_waits = 0;
+  };
+
+  Entry& entry_for(Granule granule);
+  void grant(Locker& locker, Entry& entry, const Lock& lock, Time now);
+  void drop(Hold& hold);
+  static void enqueue(const Wait& wait);
+  void stop_waiting(Locker& locker);
+  void after_change(Entry& entry, bool explicit_change);
+  // Calls `visit(Blocker)` for holders and then waiters, until it returns true. Says whether it
+  // did.
+  template <class Visit>
+  static bool any_blocker(const Locker& locker, const Entry& entry, const Lock& lock, Visit visit);
+
+  HashMap<Granule, std::unique_ptr<Entry>> entries_;
+  std::vector<std::uint64_t> woken_;
+  std::uint64_t grants_ = 0;
+};
+
+// A transaction, as the lock table knows it. Release it before destroying it.
+class Locker {
+ public:
+  explicit Locker(std::uint64_t id) : id_(id) {}
+
+  [[nodiscard]] std::uint64_t id() const { return id_; }
+  [[nodiscard]] std::size_t lock_count() const { return holds_.size(); }
+  [[nodiscard]] bool waiting() const { return !waits_.empty(); }
+  [[nodiscard]] bool awaits(Granule granule) const {
+    return waiting() && waits_[0].entry->granule == granule;
+  }
+  [[nodiscard]] const Lock* lock_on(Granule granule) const {
+    const auto* hold = find_in(holds_, granule);
+    return hold != nullptr ? &(*hold)->lock : nullptr;
+  }
+
+ private:
+  friend class LockTable;
+  std::uint64_t id_;
+  HashMap<Granule, std::unique_ptr<LockTable::Hold>> holds_;
+  std::vector<LockTable::Wait> waits_;
+};
+
+}  // namespace strake::core

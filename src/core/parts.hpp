@@ -1,0 +1,31 @@
+#pragma once
+#include "core/committer.hpp"
+#include "core/notary.hpp"
+
+namespace strake::core {
+
+// All of the core's state. Each part uses only those above it.
+struct Parts {
+  Parts(Settings chosen, Store& opened, Host& effects, Time now)
+      : settings(std::move(chosen)),
+        store(opened),
+        host(effects),
+        committer(settings, store, host, sessions, transactions, callbacks, caches, claims, space,
+                  now) {}
+
+  const Settings settings;
+  Store& store;
+  Host& host;
+  Notary notary{settings.signing_key, store};
+  Sessions sessions{host};
+  SpaceMap space{store.recovered_extents()};
+  ClaimTable claims;
+  CopyTable copies{settings.tracked_runs};
+  Callbacks callbacks{settings, sessions, copies};
+  Caches caches{settings, store, sessions, copies, callbacks};
+  Transactions transactions{settings, sessions, space, caches, callbacks};
+  Committer committer;
+  std::uint64_t messages_received = 0;
+};
+
+}  // namespace strake::core

@@ -1,0 +1,78 @@
+#pragma once
+#include <deque>
+#include <string>
+
+#include <boost/icl/interval_set.hpp>
+
+#include "base/containers.hpp"
+#include "core/host.hpp"
+
+namespace strake::core {
+
+using SessionId = std::uint64_t;
+using protocol::Cause;
+using protocol::Failure;
+using protocol::Key;
+using protocol::MessageNumber;
+using protocol::Standing;
+
+struct Transaction;
+
+// A request that is yet to be answered.
+struct Asker {
+  SessionId session = 0;
+  MessageNumber request = 0;
+};
+
+// The server's side of one connection. Once closed, it lingers until its read lease has ended
+// and its copies are forgotten.
+struct Session {
+  struct Callback {
+    PageId page = 0;
+    MessageNumber sent_in = 0;
+    Time deadline;
+  };
+
+  struct Reader {
+    Snapshot snapshot;
+    Time since;
+  };
+
+  SessionId id = 0;
+  ConnectionId connection = 0;
+  Peer peer;
+  std::string label;
+  bool open = true;
+
+  Time heard;
+  Time read_lease_end;
+  std::optional<Time> renewed;  // On the client's clock.
+
+  MessageNumber received = 0;
+  MessageNumber sent = 0;
+  std::size_t unanswered = 0;  // Requests.
+  protocol::Notices notices;
+  std::deque<Callback> callbacks;  // Not yet answered, oldest first.
+
+  HashMap<Key, Reader> readers;
+  HashMap<Key, Transaction*> transactions;
+  std::size_t locked_ranges = 0;
+
+  // Sequences of transaction ids that are in the log, and that must never be (S3).
+  boost::icl::interval_set<std::uint64_t> logged;
+  HashSet<std::uint64_t> fenced;
+};
+
+// Who a session is, for other users' error messages.
+[[nodiscard]] std::string describe(const Session& session, const std::string& label);
+
+[[nodiscard]] inline Failure read_only_account() {
+  return {Cause::denied, "this account is read-only; ask the administrator for one that can write"};
+}
+
+[[nodiscard]] inline Failure settled_as_aborted() {
+  return {Cause::settled,
+          "the transaction was aborted when its outcome was asked for; take a new id"};
+}
+
+}  // namespace strake::core

@@ -1,0 +1,72 @@
+#include "core/sessions.hpp"
+
+#include <fmt/format.h>
+
+namespace strake::core {
+
+std::string describe(const Session& session, const std::string& label) {
+  const std::string& shown = label.empty() ? session.label : label;
+  if (shown.empty()) return session.peer.account;
+  return fmt::format("{} ({:?})", session.peer.account, shown);
+}
+
+Session& Sessions::open(ConnectionId connection, Peer peer, std::string label, Time now) {
+  auto& session = sessions_[++last_id_];
+  session = std::make_unique<Session>(Session{.id = last_id_,
+                                              .connection = connection,
+                                              .peer = std::move(peer),
+                                              .label = std::move(label),
+                                              .heard = now,
+                                              .read_lease_end = now});
+  connected_[connection] = session.get();
+  return *session;
+}
+
+void Sessions::close(Session& session) {
+  session.open = false;
+  connected_.erase(session.connection);
+}
+
+Session* Sessions::find(SessionId id) const {
+  const auto* found = find_in(sessions_, id);
+  return found != nullptr ? found->get() : nullptr;
+}
+
+Session* Sessions::on(ConnectionId connection) const {
+  const auto* found = find_in(connected_, connection);
+  return found != nullptr ? *found : nullptr;
+}
+
+void Sessions::reply(Asker asker, protocol::Reply reply, Outgoing rest) {
+  Session* session = find(asker.session);
+  if (session == nullptr) return;
+  --session->unanswered;
+  send(*session, asker.request, std::move(reply), std::move(rest));
+}
+
+void Sessions::send_urgent() {
+  for (const SessionId id : urgent_) {
+    Session* session = find(id);
+    if (session != nullptr && (session->notices.answer || !session->notices.losses.empty())) {
+      send(*session, 0, protocol::Done{}, {});
+    }
+  }
+  urgent_.clear();
+}
+
+void Sessions::send(Session& session, MessageNumber reply_to, protocol::Reply reply,
+                    Outgoing rest) {
+  if (!session.open) return;
+  ++session.sent;
+  ++messages_sent_;
+  rest.frame = protocol::ServerMessage{.seen = session.received,
+                                       .visible = visible_,
+                                       .witness = witness_,
+                                       .renewed = session.renewed,
+                                       .notices = std::exchange(session.notices, {}),
+                                       .reply_to = reply_to,
+                                       .reply = std::move(reply)};
+  host_.send(session.connection, std::move(rest));
+}
+
+}  // namespace strake::core

@@ -1,0 +1,63 @@
+#pragma once
+#include <list>
+#include <variant>
+#include <vector>
+
+#include "core/lock_table.hpp"
+#include "core/session.hpp"
+
+namespace strake::core {
+
+// An update transaction, from the first message that discloses it until it is visible or aborted.
+struct Transaction : Locker {
+  enum class Phase : std::uint8_t {
+    running,
+    committing,  // Its commit has arrived, so it is no longer overruled. It may lack X locks.
+    certifying,  // It awaits callbacks, readers and room in the log.
+    logged,      // Nothing can abort it (C11).
+  };
+
+  struct Wanted {
+    Granule granule;
+    Lock lock;
+  };
+
+  // Locks to take in order, and then a request to carry out.
+  struct Step {
+    std::vector<Wanted> wanted;
+    std::size_t granted = 0;
+    MessageNumber request = 0;
+    std::variant<std::monostate, protocol::Fetch, protocol::ListPages> then;
+  };
+
+  using Locker::Locker;
+
+  SessionId session = 0;
+  Key key = 0;
+  std::string label;
+  Time born;  // Retries keep it, so the same transaction does not lose for ever.
+  std::uint32_t retries = 0;
+  bool yields = false;
+
+  Phase phase = Phase::running;
+  std::list<Step> steps;
+  std::size_t locked_ranges = 0;
+  bool runnable = false;
+  bool search_for_deadlock = false;
+  Time waiting_since;
+
+  std::vector<Redo> parts;
+  std::size_t redo_bytes = 0;
+  TransactionId commit_id;
+  MessageNumber commit_request = 0;
+  bool throttled = false;
+
+  template <class Each>
+  void for_each_page(Each each) const {
+    for (const Redo& part : parts) {
+      for (const PageRedo& page : part.pages()) each(page);
+    }
+  }
+};
+
+}  // namespace strake::core
