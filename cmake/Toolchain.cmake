@@ -24,3 +24,6 @@ function(strake_library name)
     $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
   target_link_libraries(${name} PUBLIC ${ARGN})
 endfunction()
+
+# GCC 12 sees overreads that cannot happen in Boost's small_vector.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overread>)

@@ -1,7 +1,7 @@
 #pragma once
 #include <strake/scan.hpp>
 
-#include "client/work.hpp"
+#include "client/page_scan.hpp"
 
 namespace strake::api {
 

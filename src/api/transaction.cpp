@@ -3,6 +3,7 @@
 #include "api/arguments.hpp"
 #include "api/catalogue.hpp"
 #include "api/staging.hpp"
+#include "client/page_scan.hpp"
 
 namespace strake {
 namespace {
