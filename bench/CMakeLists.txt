@@ -1,0 +1,11 @@
+# Each folder depends only on folders before it.
+set(folders model work measure check run library floor cli)
+list(TRANSFORM folders APPEND /*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS ${folders})
+add_library(strake_bench STATIC ${sources})
+target_include_directories(strake_bench PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(strake_bench PUBLIC
+  strake_api strake_base CLI11::CLI11 nlohmann_json::nlohmann_json Threads::Threads)
+
+add_executable(strake-bench main.cpp)
+target_link_libraries(strake-bench PRIVATE strake_bench strake_allocator)

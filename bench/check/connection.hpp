@@ -1,0 +1,33 @@
+#pragma once
+#include <functional>
+
+#include <strake/counters.hpp>
+
+#include "bench/model/objects.hpp"
+
+// The least that a store must offer for the checked workload to run on it.
+namespace strake::bench {
+
+// One attempt at a transaction. A missing object is a WrongAnswer.
+class Access {
+ public:
+  virtual ~Access() = default;
+  // Fills `runs`, whose bytes last until the attempt ends or scans.
+  virtual void read(std::span<const RunNumber> numbers, std::span<Run> runs) = 0;
+  // Stores the assembly, and the parts that have a size.
+  virtual void save(Revision& revision) = 0;
+  // Every object of the block, in any order, in bounded memory.
+  virtual void scan(const Block& block, const std::function<void(Bytes)>& visit) = 0;
+};
+
+class Connection {
+ public:
+  enum class Purpose : std::uint8_t { view, update, tour };
+
+  virtual ~Connection() = default;
+  // Reruns `body` until it has committed, serializably and durably.
+  virtual void transact(Purpose purpose, const std::function<void(Access&)>& body) = 0;
+  [[nodiscard]] virtual Counters counters() = 0;
+};
+
+}  // namespace strake::bench

@@ -1,0 +1,37 @@
+#pragma once
+#include <vector>
+
+#include "bench/model/objects.hpp"
+#include "bench/work/shared.hpp"
+
+namespace strake::bench {
+
+// The newest state of each run that any client on this machine has been shown, or has had
+// acknowledged. Strict serializability forbids any later transaction to see an older one.
+// Shared by threads and by processes forked later.
+class Ledger {
+ public:
+  // A run's version and its author, ordered by version.
+  using Mark = std::uint64_t;
+  [[nodiscard]] static Mark mark(const Assembly& assembly) {
+    return Mark{assembly.header.version} << 32 | assembly.author;
+  }
+
+  // Take it before the transaction begins, and give it to verify().
+  [[nodiscard]] Mark floor(RunNumber run) const { return marks_[run].get(); }
+  // Throws WrongAnswer if the assembly is older than the floor, or a rival to it.
+  static void verify(const Assembly& assembly, Mark floor);
+
+  // Records what a finished transaction read or wrote. Throws WrongAnswer if another edit is
+  // known to have made the same version.
+  void record(RunNumber run, Mark mark);
+
+  void note_edit_in(std::uint32_t block) { edited_[block].raise_to(1); }
+  [[nodiscard]] std::vector<std::uint32_t> edited_blocks(const Shape& shape) const;
+
+ private:
+  Shared<Counter> marks_{Shape(largest_model).top(top_pages * tops_per_page)};
+  Shared<Counter> edited_{Shape(largest_model).blocks()};
+};
+
+}  // namespace strake::bench

@@ -1,0 +1,234 @@
+#include "bench/cli/commands.hpp"
+
+#include <sys/resource.h>
+
+#include <csignal>
+#include <fstream>
+#include <random>
+
+#include <fmt/format.h>
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+
+#include "bench/floor/floor.hpp"
+#include "bench/library/strake_target.hpp"
+#include "bench/library/vessel.hpp"
+#include "bench/measure/report.hpp"
+#include "bench/run/driver.hpp"
+
+namespace strake::bench {
+namespace {
+
+// The counts on the last line of a file.
+Json read_part(const std::string& path) {
+  std::ifstream file(path);
+  std::string last;
+  for (std::string line; std::getline(file, line);) {
+    if (!line.empty()) last = line;
+  }
+  Json result = Json::parse(last, nullptr, false);
+  if (!result.contains("counts")) {
+    throw std::runtime_error(path + " does not end with the output of `run --part I/N --json`");
+  }
+  return result;
+}
+
+class Program {
+ public:
+  explicit Program(std::vector<System> systems) : systems_(std::move(systems)) {
+    app_.require_subcommand(1);
+    app_.option_defaults()->always_capture_default();
+    add_load();
+    add_run();
+    add_merge();
+    add_floor();
+  }
+
+  int run(int argc, char** argv) {
+    try {
+      app_.parse(argc, argv);
+      return exit_code_;
+    } catch (const CLI::ParseError& error) {
+      return app_.exit(error) == 0 ? all_right : bad_usage;
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "strake-bench: {}\n", error.what());
+      return dynamic_cast<const WrongAnswer*>(&error) ? wrong_answer : could_not_finish;
+    }
+  }
+
+ private:
+  void add_url(CLI::App& command) {
+    command.add_option("--url", placement_.url, "The server")->envname("STRAKE_URL")->required();
+  }
+
+  void add_objects(CLI::App& command) {
+    command.add_option("--objects", objects_, "The size of the model")
+        ->check(CLI::Range(smallest_model, largest_model));
+  }
+
+  // Strake comes last, and takes whatever URL is left.
+  [[nodiscard]] const System& system() const {
+    return *std::ranges::find_if(
+        systems_, [&](const System& system) { return placement_.url.starts_with(system.scheme); });
+  }
+
+  void add_load() {
+    CLI::App& command = *app_.add_subcommand("load", "Build the vessel model");
+    add_url(command);
+    add_objects(command);
+    command.add_option("--connections", connections_, "How many load at once")
+        ->check(CLI::Range(1, 256));
+    command.callback([this] {
+      const Shape shape(objects_);
+      const auto began = Clock::now();
+      if (!system().load(placement_.url, shape, connections_)) {
+        fmt::print("the model of {} objects is already loaded\n", shape.objects());
+        return;
+      }
+      const double seconds = seconds_in(Clock::now() - began);
+      fmt::print("loaded {} objects in {:.2f} s ({:.0f} objects/s)\n", shape.objects(), seconds,
+                 static_cast<double>(shape.objects()) / seconds);
+    });
+  }
+
+  void add_run() {
+    CLI::App& command = *app_.add_subcommand("run", "Run a profile and audit the result");
+    add_workload(command);
+    add_variants(*command.add_option_group("Variants"));
+    add_url(command);
+    command.add_option("--processes", placement_.processes, "By default, one for 250 clients");
+    command.add_option("--part", part_, "I/N: this machine's share of the clients, from 0/N")
+        ->delimiter('/')
+        ->default_str("");
+    command.add_option("--start-at", placement_.start_at, "Unix time at which all parts start");
+    command.add_flag("--json", json_, "Print the result as one line of JSON");
+    command.callback([this, &command] {
+      std::tie(placement_.part, placement_.parts) = part_;
+      if (placement_.part >= placement_.parts || placement_.parts > workload_.engineers) {
+        throw CLI::ValidationError("--part I/N needs I < N, and N no more than --clients");
+      }
+      if (placement_.parts > 1 && (placement_.start_at == 0 || command.count("--seed") == 0)) {
+        throw CLI::ValidationError("give every part the same --start-at and --seed");
+      }
+      placement_.open = system().open;
+      report(drive(workload_, placement_), placement_.parts > 1);
+    });
+  }
+
+  void add_workload(CLI::App& command) {
+    static const std::map<std::string, Profile> profiles{{"yard", Profile::yard},
+                                                         {"storm", Profile::storm},
+                                                         {"stall", Profile::stall},
+                                                         {"morning", Profile::morning}};
+    command
+        .add_option_function<std::string>(
+            "profile", [this](const std::string& name) { workload_.profile = profiles.at(name); })
+        ->required()
+        ->check(CLI::IsMember(profiles));
+    command.add_option("--clients", workload_.engineers, "On all machines together")
+        ->check(CLI::Range(1, 100'000));
+    command.add_option("--load", workload_.load, "A multiple of peak, shared by the clients")
+        ->check(CLI::Range(1e-4, 1e3));
+    command.add_option("--seconds", workload_.seconds, "How long to measure")
+        ->check(CLI::Range(1, 86'400));
+    command.add_option("--warmup", workload_.warmup_seconds, "Seconds of load before measuring")
+        ->check(CLI::Range(0, 3600));
+    command.add_option("--seed", workload_.seed, "By default, a new one")->default_str("");
+    command.add_option("--checks", workload_.checks, "Design checks that run at all times")
+        ->check(CLI::Range(0, 64));
+    command.add_option("--check-rate", workload_.check_rate, "Objects a second; 0 is no limit")
+        ->check(CLI::NonNegativeNumber);
+  }
+
+  void add_variants(CLI::App& group) {
+    const auto add = [&](const char* name, double& value, double least, const char* help) {
+      group.add_option(name, value, help)->check(CLI::Range(least, 1e6))->default_str("");
+    };
+    add("--move-hot-set", workload_.hot_set_seconds, 0.01, "Seconds between moves of the hot page");
+    add("--far-ms", workload_.far_ms, 0, "The round trip of every tenth client");
+    add("--drift", workload_.drift, 0, "Objects a second by which each home area moves");
+    add("--burst", workload_.burst, 1, "A multiple of the load, for one second in ten");
+    add("--large-save", workload_.large_save_seconds, 0.01, "Seconds between 10,000-object saves");
+    group.add_flag("--uniform", workload_.uniform, "Read and edit anywhere in the model");
+  }
+
+  void add_merge() {
+    CLI::App& command = *app_.add_subcommand("merge", "Combine the parts of a run");
+    command.add_option("files", files_, "What each `run --part I/N --json` printed")
+        ->required()
+        ->check(CLI::ExistingFile);
+    command.add_flag("--json", json_, "Print the result as one line of JSON");
+    command.callback([this] {
+      Json sum;
+      std::set<std::uint32_t> parts;
+      for (const std::string& file : files_) {
+        const Json result = read_part(file);
+        if (!parts.insert(result.at("part").get<std::uint32_t>()).second) {
+          throw std::runtime_error(file + " repeats a part: give each once");
+        }
+        add_counts(sum, result["counts"]);
+      }
+      report(sum, false);
+      if (const std::size_t all = sum["settings"]["parts"]; parts.size() < all) {
+        fmt::print(stderr, "strake-bench: only {} of {} parts were given\n", parts.size(), all);
+        if (exit_code_ == all_right) exit_code_ = could_not_finish;
+      }
+    });
+  }
+
+  void add_floor() {
+    CLI::App& command = *app_.add_subcommand("floor", "Serve the floor; `run` takes its URL");
+    command.add_option("folder", folder_, "On the disk that its log is to use")
+        ->required()
+        ->check(CLI::ExistingDirectory);
+    command.add_option("--listen", listen_, "HOST:PORT; port 0 takes a free one");
+    add_objects(command);
+    command.callback([this] { serve_floor(folder_, listen_, Shape(objects_)); });
+  }
+
+  void report(const Json& counts, bool mergeable) {
+    Json summary = summarize(counts);
+    if (mergeable) summary.update({{"part", placement_.part}, {"counts", counts}});
+    fmt::print(json_ ? stderr : stdout, "{}", describe(summary));
+    if (json_) fmt::print("{}\n", summary.dump());
+    if (summary["wrong_answers"] != 0) {
+      exit_code_ = wrong_answer;
+    } else if (summary["audit"]["unread_blocks"] != 0 || summary["crashed_processes"] != 0) {
+      fmt::print(stderr, "strake-bench: a client process crashed, or the audit could not finish\n");
+      exit_code_ = could_not_finish;
+    }
+  }
+
+  std::vector<System> systems_;
+  CLI::App app_{"Loads a shipyard's model, runs its workload and checks every answer.",
+                "strake-bench"};
+  Workload workload_{.seed = std::random_device{}()};
+  Placement placement_;
+  std::pair<std::uint32_t, std::uint32_t> part_{0, 1};
+  std::uint64_t objects_ = standard_model;
+  std::size_t connections_ = 8;
+  std::vector<std::string> files_;
+  std::string folder_;
+  std::string listen_ = "127.0.0.1:0";
+  bool json_ = false;
+  ExitCode exit_code_ = all_right;
+};
+
+void allow_many_connections() {
+  std::signal(SIGPIPE, SIG_IGN);
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+}
+
+}  // namespace
+
+int run_command(int argc, char** argv, std::vector<System> others) {
+  allow_many_connections();
+  others.push_back({floor_scheme, open_floor, [](auto&&...) { return false; }});
+  others.push_back({"", open_strake, load_vessel});
+  return Program(std::move(others)).run(argc, argv);
+}
+
+}  // namespace strake::bench

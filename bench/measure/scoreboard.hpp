@@ -1,0 +1,91 @@
+#pragma once
+#include <exception>
+
+#include <strake/counters.hpp>
+
+#include "bench/measure/histogram.hpp"
+#include "bench/work/arrivals.hpp"
+
+namespace strake::bench {
+
+// A transaction that failed or never finished is recorded as having waited at least this long,
+// so that it misses every limit.
+inline constexpr Duration miss_wait = std::chrono::seconds(10);
+
+// How one scheduled transaction went.
+struct Result {
+  enum class End : std::uint8_t { done, failed, unfinished };
+  ClientNumber client = 0;
+  Job job = Job::view;
+  Duration due{};
+  Duration ended{};
+  End end = End::done;
+  std::uint32_t attempts = 0;
+  Counters traffic;  // Since the client's last result.
+};
+
+// All that one machine measures in a run. Shared by threads and by processes forked later.
+class Scoreboard {
+ public:
+  struct Checks {
+    Counter objects, finished, restarts, failed;
+  };
+
+  explicit Scoreboard(const Workload& workload);
+
+  void record(const Result& result);
+  // Counts a WrongAnswer, and prints the first few errors of each sort.
+  void complain(const std::exception& error);
+
+  [[nodiscard]] Checks& checks() const { return totals_->checks; }
+  [[nodiscard]] Checks& long_check() const { return totals_->long_check; }
+  [[nodiscard]] std::uint64_t wrong_answers() const { return totals_->wrong_answers.get(); }
+
+  // A line about a second that has passed, counted from the warm-up's start.
+  [[nodiscard]] std::string progress(std::size_t second) const;
+  // In a form that add_counts() can merge and summarize() can read.
+  [[nodiscard]] Json counts() const;
+
+ private:
+  enum Kind : std::uint8_t {
+    view,
+    cached_view,
+    asking_view,
+    edit,
+    hot_edit,
+    quiet_write,
+    thinker,
+    large_save,
+    far_view,
+    far_edit,
+    kinds
+  };
+  struct Series {
+    Histogram waits;  // Of all that were due while measuring.
+    Counter done;     // Finished while measuring, whenever due.
+    Counter failed, unfinished, retries, retried;
+  };
+  struct Second {
+    Histogram views, edits;  // That finished in it.
+    Counter failed;
+  };
+  struct Totals {
+    std::array<Series, kinds> series;
+    Counter transactions, hits, misses, messages, bytes, callbacks;
+    Counter acknowledged_edits, wrong_answers, errors;
+    Checks checks, long_check;
+  };
+
+  [[nodiscard]] bool measures(Duration at) const {
+    return at >= workload_.start() && at < workload_.end();
+  }
+  void record_in(Kind kind, const Result& result);
+  void record_second(const Result& result);
+  void record_traffic(const Counters& traffic);
+
+  Workload workload_;
+  Shared<Totals> totals_;
+  Shared<Second> seconds_;
+};
+
+}  // namespace strake::bench

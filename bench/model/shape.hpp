@@ -1,0 +1,61 @@
+#pragma once
+#include <algorithm>
+#include <cstdint>
+
+namespace strake::bench {
+
+// A run is an assembly and its parts, stored side by side. Runs are numbered: first the
+// catalogue, then the rest of the vessel, and last the top assemblies, which have no parts.
+using RunNumber = std::uint32_t;
+inline constexpr std::uint32_t run_objects = 20;
+inline constexpr std::uint32_t run_parts = run_objects - 1;
+
+// Only the first page of top assemblies is used, unless the hot set moves.
+inline constexpr std::uint32_t tops_per_page = 40;
+inline constexpr std::uint32_t top_pages = 8;
+
+inline constexpr std::uint64_t smallest_model = 10'000;
+inline constexpr std::uint64_t standard_model = 20'000'000;
+inline constexpr std::uint64_t largest_model = 4'000'000'000;
+
+// A block is a stretch of runs, kept in a file of its own.
+struct Block {
+  std::uint32_t number = 0;
+  RunNumber first = 0;
+  std::uint32_t runs = 0;
+};
+
+// The layout of a model, which follows from its size alone.
+class Shape {
+ public:
+  explicit Shape(std::uint64_t objects)
+      : runs_(static_cast<std::uint32_t>(objects / run_objects)),
+        block_runs_(std::clamp(runs_ / 250, 100U, 4000U)) {}
+
+  [[nodiscard]] std::uint64_t objects() const { return std::uint64_t{runs_} * run_objects; }
+  // Without the top assemblies.
+  [[nodiscard]] std::uint32_t runs() const { return runs_; }
+
+  // Shrinks a quantity of the standard model in proportion.
+  [[nodiscard]] std::uint32_t scaled(std::uint32_t standard) const {
+    return static_cast<std::uint32_t>(standard * std::min(objects(), standard_model) /
+                                      standard_model);
+  }
+  [[nodiscard]] std::uint32_t catalogue_runs() const { return scaled(800'000 / run_objects); }
+
+  [[nodiscard]] RunNumber top(std::uint32_t index) const { return runs_ + index; }
+  [[nodiscard]] bool is_top(RunNumber run) const { return run >= runs_; }
+
+  [[nodiscard]] std::uint32_t blocks() const { return (runs_ + block_runs_ - 1) / block_runs_; }
+  [[nodiscard]] std::uint32_t block_of(RunNumber run) const { return run / block_runs_; }
+  [[nodiscard]] Block block(std::uint32_t number) const {
+    const RunNumber first = number * block_runs_;
+    return {number, first, std::min(block_runs_, runs_ - first)};
+  }
+
+ private:
+  std::uint32_t runs_;
+  std::uint32_t block_runs_;
+};
+
+}  // namespace strake::bench

@@ -1,0 +1,129 @@
+#include "bench/run/crew.hpp"
+
+#include <sys/prctl.h>
+
+#include <thread>
+
+#include "bench/run/relay.hpp"
+#include "bench/work/parallel.hpp"
+#include "bench/work/planner.hpp"
+
+namespace strake::bench {
+namespace {
+
+constexpr std::size_t filling_threads = 8;
+
+Counters operator-(const Counters& now, const Counters& before) {
+  return {.page_hits = now.page_hits - before.page_hits,
+          .page_misses = now.page_misses - before.page_misses,
+          .messages_sent = now.messages_sent - before.messages_sent,
+          .messages_received = now.messages_received - before.messages_received,
+          .bytes_received = now.bytes_received - before.bytes_received,
+          .callbacks = now.callbacks - before.callbacks};
+}
+
+// One client, and the schedule that it follows.
+class Member {
+ public:
+  Member(Stage& stage, Target& target, std::string url, const Territory& territory,
+         ClientNumber number)
+      : stage_(stage),
+        target_(target),
+        url_(std::move(url)),
+        number_(number),
+        planner_(territory, number) {}
+
+  void fill_cache() {
+    std::uint32_t attempts = 0;
+    client();
+    if (stage_.workload.uniform) return;
+    try {
+      for (const Plan& plan : planner_.cache_fillers()) client().execute(plan, attempts);
+    } catch (const WrongAnswer& error) {
+      stage_.score.complain(error);
+    }
+    counted_ = client().counters();
+  }
+
+  void work(Clock::time_point origin) {
+    const Workload& workload = stage_.workload;
+    std::this_thread::sleep_until(origin + connection_time(workload, number_));
+    attempt([&] { client(); });
+    for (Arrivals& schedule = stage_.schedules[number_]; !schedule.over();
+         schedule.advance(workload)) {
+      Result result{.client = number_, .job = schedule.job(), .due = schedule.at()};
+      const Clock::time_point due = origin + result.due;
+      if (result.job != Job::thought) std::this_thread::sleep_until(due);
+      if (Clock::now() > origin + workload.end() + grace) break;
+
+      Plan& plan = planner_.plan(result.job, result.due);
+      if (result.job == Job::thought) plan.think_until = due;
+      if (!attempt([&] { client().execute(plan, result.attempts); })) {
+        result.end = Result::End::failed;
+      }
+      result.ended = Clock::now() - origin;
+      if (client_) {
+        const Counters before = std::exchange(counted_, client_->counters());
+        result.traffic = counted_ - before;
+      }
+      stage_.score.record(result);
+    }
+    // Leaving early would put a wave of disconnections into the last moments measured.
+    std::this_thread::sleep_until(origin + workload.end() + grace / 4);
+    client_.reset();
+  }
+
+ private:
+  Client& client() {
+    if (!client_) client_ = target_.connect(url_, stage_.ledger);
+    return *client_;
+  }
+
+  template <class Action>
+  bool attempt(Action action) {
+    try {
+      action();
+      return true;
+    } catch (const std::exception& error) {
+      stage_.score.complain(error);
+      return false;
+    }
+  }
+
+  Stage& stage_;
+  Target& target_;
+  std::string url_;
+  ClientNumber number_;
+  Planner planner_;
+  std::unique_ptr<Client> client_;
+  Counters counted_;
+};
+
+}  // namespace
+
+void run_crew(Stage& stage, std::span<const ClientNumber> clients) {
+  const Workload& workload = stage.workload;
+  const std::string& url = stage.placement.url;
+  const auto target = stage.placement.open(url);
+  const Territory territory(workload, target->shape());
+  std::optional<Relay> relay;
+  if (workload.far_ms > 0) relay.emplace(url, from_seconds(workload.far_ms / 1000));
+
+  std::vector<Member> members;
+  members.reserve(clients.size());
+  for (const ClientNumber client : clients) {
+    members.emplace_back(stage, *target, workload.is_far(client) ? relay->url() : url, territory,
+                         client);
+  }
+  if (workload.profile != Profile::morning) {
+    Dealer dealer(members.size());
+    in_parallel(filling_threads, [&](std::size_t) {
+      while (const auto index = dealer.next()) members[*index].fill_cache();
+    });
+  }
+  const Clock::time_point origin = stage.wait_to_begin();
+  prctl(PR_SET_TIMERSLACK, 1);  // By default every wait would begin up to 50 us late.
+  in_parallel(members.size(), [&](std::size_t index) { members[index].work(origin); });
+}
+
+}  // namespace strake::bench

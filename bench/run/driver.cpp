@@ -1,0 +1,173 @@
+#include "bench/run/driver.hpp"
+
+#include <algorithm>
+#include <deque>
+#include <future>
+#include <thread>
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "bench/run/checkers.hpp"
+#include "bench/run/crew.hpp"
+#include "bench/run/process.hpp"
+
+namespace strake::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t clients_per_process = 250;
+constexpr Duration time_to_start_threads = 300ms;
+constexpr Duration time_to_leave = 4s;  // After the grace. Then clients are killed.
+
+// Teams stay together where they can; the other roles are dealt out in turn.
+std::vector<ClientNumber> clients_here(const Workload& workload, const Placement& placement) {
+  std::vector<ClientNumber> here;
+  for (ClientNumber client = 0; client < workload.clients(); ++client) {
+    const std::uint64_t part = client < workload.engineers
+                                   ? std::uint64_t{client} * placement.parts / workload.engineers
+                                   : client % placement.parts;
+    if (part == placement.part) here.push_back(client);
+  }
+  return here;
+}
+
+Json settings_of(const Workload& workload, const Placement& placement, const Shape& shape) {
+  static constexpr std::array profiles{"yard", "storm", "stall", "morning"};
+  return {{"profile", profiles.at(static_cast<std::size_t>(workload.profile))},
+          {"objects", shape.objects()},
+          {"clients", workload.engineers},
+          {"load", workload.load},
+          {"seconds", workload.seconds},
+          {"seed", workload.seed},
+          {"checks_at_once", workload.checks},
+          {"parts", placement.parts}};
+}
+
+// The supervisor runs no client itself, so it can end a run however badly that has stalled.
+class Supervisor {
+ public:
+  Supervisor(const Workload& workload, const Placement& placement)
+      : stage_(workload, placement), clients_(clients_here(workload, placement)) {}
+
+  Json run() {
+    start_processes();
+    wait_until_ready();
+    const auto target = stage_.placement.open(stage_.placement.url);
+    begin();
+    auto server_cpu = std::async(std::launch::async, [&] { return measure_server_cpu(*target); });
+    const Json measured = watch();
+    end();
+
+    fmt::print(stderr, "auditing\n");
+    const Audit found = audit(stage_, *target);
+    Json counts = stage_.score.counts();
+    counts.merge_patch(measured);
+    counts["settings"] = settings_of(stage_.workload, stage_.placement, target->shape());
+    counts["audit"] = {{"objects", found.objects}, {"unread_blocks", found.unread_blocks}};
+    counts["crashed_processes"] = std::ranges::count_if(processes_, &Process::crashed);
+    if (const auto used = server_cpu.get()) counts["server_cpu_us"] = std::llround(*used * 1e6);
+    return counts;
+  }
+
+ private:
+  void start_processes() {
+    for (const ClientNumber client : clients_) {
+      stage_.schedules[client] = Arrivals(stage_.workload, client);
+    }
+    const std::size_t size = clients_.size();
+    const std::size_t wanted = stage_.placement.processes;
+    const std::size_t crews =
+        std::min(size, wanted > 0 ? wanted : (size - 1) / clients_per_process + 1);
+    fmt::print(stderr, "starting {} clients in {} processes\n", size, crews);
+    processes_.emplace_back([&] { run_checkers(stage_); });
+    for (std::size_t i = 0; i < crews; ++i) {
+      const std::span crew(clients_.data() + i * size / crews,
+                           clients_.data() + (i + 1) * size / crews);
+      processes_.emplace_back([&] { run_crew(stage_, crew); });
+    }
+  }
+
+  void wait_until_ready() {
+    const auto began = Clock::now();
+    for (; stage_.processes_ready() < processes_.size(); std::this_thread::sleep_for(10ms)) {
+      if (std::ranges::any_of(processes_, &Process::crashed)) {
+        throw std::runtime_error("the clients could not start");
+      }
+    }
+    fmt::print(stderr, "ready after {:.1f} s\n", seconds_in(Clock::now() - began));
+  }
+
+  void begin() {
+    Duration delay = time_to_start_threads;
+    if (const double start_at = stage_.placement.start_at; start_at > 0) {
+      delay = from_seconds(start_at) - std::chrono::system_clock::now().time_since_epoch();
+      if (delay < time_to_start_threads) {
+        throw std::runtime_error("the clients were not ready in time: give a later --start-at");
+      }
+    }
+    origin_ = Clock::now() + delay;
+    stage_.begin(origin_);
+  }
+
+  // Prints each second as it passes. Returns what counts only between the start and the end.
+  Json watch() {
+    std::array<std::uint64_t, 3> before{};
+    for (Duration at{}; at < stage_.workload.end(); at += 1s) {
+      std::this_thread::sleep_until(origin_ + at);
+      if (at == stage_.workload.start()) before = gauges();
+      std::this_thread::sleep_until(origin_ + at + 1s);
+      fmt::print(stderr, "{}\n", stage_.score.progress(at / 1s));
+    }
+    const auto after = gauges();
+    return {{"client_cpu_us", after[0] - before[0]},
+            {"checks", {{"objects", after[1] - before[1]}}},
+            {"long_check", {{"objects", after[2] - before[2]}}}};
+  }
+
+  std::array<std::uint64_t, 3> gauges() {
+    double cpu_seconds = 0;
+    for (Process& process : processes_) cpu_seconds += process.cpu_seconds();
+    return {static_cast<std::uint64_t>(cpu_seconds * 1e6), stage_.score.checks().objects.get(),
+            stage_.score.long_check().objects.get()};
+  }
+
+  // Nothing, if another machine measures it or the server was away or restarted.
+  std::optional<double> measure_server_cpu(Target& target) const {
+    if (stage_.placement.part != 0) return std::nullopt;
+    std::this_thread::sleep_until(origin_ + stage_.workload.start());
+    const auto first = target.cpu_use();
+    std::this_thread::sleep_until(origin_ + stage_.workload.end());
+    const auto last = target.cpu_use();
+    if (!first || !last || first->incarnation != last->incarnation) return std::nullopt;
+    return last->seconds - first->seconds;
+  }
+
+  void end() {
+    const auto deadline = origin_ + stage_.workload.end() + grace + time_to_leave;
+    while (std::ranges::any_of(processes_, &Process::running) && Clock::now() < deadline) {
+      std::this_thread::sleep_for(10ms);
+    }
+    for (Process& process : processes_) process.kill();
+    const Duration ended = Clock::now() - origin_;
+    for (const ClientNumber client : clients_) {
+      for (Arrivals& left = stage_.schedules[client]; !left.over(); left.advance(stage_.workload)) {
+        stage_.score.record({client, left.job(), left.at(), ended, Result::End::unfinished});
+      }
+    }
+  }
+
+  Stage stage_;
+  std::vector<ClientNumber> clients_;
+  std::deque<Process> processes_;
+  Clock::time_point origin_;
+};
+
+}  // namespace
+
+Json drive(const Workload& workload, const Placement& placement) {
+  return Supervisor(workload, placement).run();
+}
+
+}  // namespace strake::bench

@@ -1,0 +1,49 @@
+#include "bench/run/process.hpp"
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <system_error>
+
+#include <fmt/format.h>
+
+namespace strake::bench {
+
+Process::Process(const std::function<void()>& body) : id_(fork()) {
+  if (id_ < 0) throw std::system_error(errno, std::generic_category(), "cannot start a process");
+  if (id_ > 0) return;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  try {
+    body();
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "strake-bench: {}\n", error.what());
+    _exit(1);
+  }
+  _exit(0);
+}
+
+bool Process::running() {
+  int status = 0;
+  if (!status_ && waitpid(id_, &status, WNOHANG) == id_) status_ = status;
+  return !status_;
+}
+
+void Process::kill() {
+  if (!running()) return;
+  ::kill(id_, SIGKILL);
+  waitpid(id_, nullptr, 0);
+  status_ = 0;
+}
+
+double Process::cpu_seconds() {
+  clockid_t clock{};
+  timespec used{};
+  if (!status_ && clock_getcpuclockid(id_, &clock) == 0 && clock_gettime(clock, &used) == 0) {
+    cpu_seconds_ = static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) / 1e9;
+  }
+  return cpu_seconds_;
+}
+
+}  // namespace strake::bench

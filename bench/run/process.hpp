@@ -1,0 +1,32 @@
+#pragma once
+#include <sys/types.h>
+
+#include <ctime>
+#include <functional>
+#include <optional>
+
+namespace strake::bench {
+
+// A forked child, which does not outlive this object or its process.
+class Process {
+ public:
+  // Call it before any thread has started. The child runs `body` and exits.
+  explicit Process(const std::function<void()>& body);
+  Process(const Process&) = delete;
+  Process& operator=(const Process&) = delete;
+  ~Process() { kill(); }
+
+  [[nodiscard]] bool running();
+  // Whether it ended by itself, and not well.
+  [[nodiscard]] bool crashed() { return !running() && status_ != 0; }
+  void kill();
+  // The last figure known, once it has ended.
+  [[nodiscard]] double cpu_seconds();
+
+ private:
+  pid_t id_;
+  std::optional<int> status_;
+  double cpu_seconds_ = 0;
+};
+
+}  // namespace strake::bench

@@ -1,0 +1,25 @@
+#pragma once
+#include <memory>
+#include <string>
+
+#include "bench/work/workload.hpp"
+
+namespace strake::bench {
+
+// A TCP relay on loopback that makes a server seem far away.
+class Relay {
+ public:
+  // Throws std::runtime_error unless the URL has a host and a port.
+  Relay(const std::string& url, Duration round_trip);
+  ~Relay();
+
+  // The same URL, by way of the relay.
+  [[nodiscard]] const std::string& url() const { return url_; }
+
+ private:
+  class Loop;
+  std::unique_ptr<Loop> loop_;
+  std::string url_;
+};
+
+}  // namespace strake::bench

@@ -1,0 +1,53 @@
+#pragma once
+#include <functional>
+
+#include "bench/check/ledger.hpp"
+#include "bench/measure/scoreboard.hpp"
+#include "bench/work/target.hpp"
+
+namespace strake::bench {
+
+using OpenTarget = std::function<std::unique_ptr<Target>(const std::string& url)>;
+
+// Where a run's clients are, and what they connect to.
+struct Placement {
+  std::string url;
+  OpenTarget open;
+  std::uint32_t processes = 0;  // On this machine. Zero is one for every 250 clients.
+  // This machine runs share `part` of `parts`, counted from 0.
+  std::uint32_t part = 0;
+  std::uint32_t parts = 1;
+  double start_at = 0;  // The Unix time of the warm-up's start. Zero is once caches are full.
+};
+
+// A transaction that has not begun this long after the run's end never does.
+inline constexpr Duration grace = std::chrono::seconds(1);
+
+// What the processes of a run on one machine share. Make it before they are forked.
+class Stage {
+ public:
+  Stage(const Workload& offered, Placement where)
+      : workload(offered),
+        placement(std::move(where)),
+        score(offered),
+        schedules(offered.clients()) {}
+
+  // Called once by each process that is ready. Waits for begin(), and returns its time.
+  [[nodiscard]] Clock::time_point wait_to_begin();
+  [[nodiscard]] std::uint64_t processes_ready() const { return start_->ready.get(); }
+  void begin(Clock::time_point origin) { start_->origin.add(origin.time_since_epoch().count()); }
+
+  const Workload workload;
+  const Placement placement;
+  Ledger ledger;
+  Scoreboard score;
+  Shared<Arrivals> schedules;  // By client: its first transaction that has no result yet.
+
+ private:
+  struct Start {
+    Counter ready, origin;
+  };
+  Shared<Start> start_;
+};
+
+}  // namespace strake::bench

@@ -1,0 +1,135 @@
+#include "bench/work/planner.hpp"
+
+#include <algorithm>
+
+namespace strake::bench {
+namespace {
+
+constexpr double top_reader_share = 0.2;
+constexpr double catalogue_share = 0.2;
+constexpr std::uint32_t large_save_objects = 10'000;
+
+}  // namespace
+
+Planner::Planner(const Territory& territory, ClientNumber client)
+    : territory_(territory),
+      client_(client),
+      random_{territory.workload().seed, client, 'p'},
+      catalogue_(territory.workload().role(client) == Role::librarian
+                     ? territory.popular_runs()
+                     : territory.catalogue(client)) {}
+
+Plan& Planner::plan(Job job, Duration at) {
+  at_ = at;
+  plan_.runs.clear();
+  plan_.changes.clear();
+  plan_.seed = random_.next();
+  plan_top(job);
+  switch (job) {
+    case Job::view: plan_view(); break;
+    case Job::edit:
+    case Job::hot_edit:
+    case Job::thought: plan_edit(job); break;
+    case Job::quiet_write:
+      change(catalogue_.front(), Change::Extent::one_part);
+      std::ranges::rotate(catalogue_, catalogue_.begin() + 1);
+      break;
+    case Job::large_save: plan_large_save(); break;
+  }
+  return plan_;
+}
+
+void Planner::plan_top(Job job) {
+  const Workload& workload = territory_.workload();
+  std::uint32_t page = 0;
+  if (workload.hot_set_seconds > 0) {
+    // Pages that have cooled are still read, so a policy has to notice both changes.
+    const auto moves = static_cast<std::uint32_t>(seconds_in(at_) / workload.hot_set_seconds);
+    page =
+        job == Job::hot_edit || random_.chance(0.5) ? moves % top_pages : random_.below(top_pages);
+  }
+  if (job == Job::hot_edit) {
+    change(territory_.draw_top(page, random_), Change::Extent::assembly);
+    return;
+  }
+  // Hot edits are among the edits that read a top assembly.
+  const double hot = job == Job::edit ? workload.hot_share(client_, hot_edit_share) : 0;
+  if (workload.profile == Profile::storm || job == Job::thought ||
+      random_.chance((workload.hot_share(client_, top_reader_share) - hot) / (1 - hot))) {
+    plan_.runs.push_back(territory_.draw_top(page, random_));
+  }
+}
+
+void Planner::plan_view() {
+  const std::uint32_t runs = draw_length(50);
+  const double kind = random_.unit();
+  if (kind < 0.02) {
+    const std::uint32_t length = std::min(runs, territory_.home_runs());
+    const std::uint64_t first =
+        teammate_home() + random_.between(0, territory_.home_runs() - length);
+    for (std::uint32_t i = 0; i < length; ++i) plan_.runs.push_back(territory_.yard_run(first + i));
+  } else if (kind < 0.03) {
+    const RunNumber first = random_.between(0, territory_.shape().runs() - runs);
+    for (std::uint32_t i = 0; i < runs; ++i) plan_.runs.push_back(first + i);
+  } else {
+    read_mixed(territory_.home(client_, at_), runs, 0);
+  }
+}
+
+void Planner::plan_edit(Job job) {
+  const bool visits = job != Job::thought && random_.chance(0.01);
+  const std::uint64_t home = visits ? teammate_home() : territory_.home(client_, at_);
+  for (const std::size_t wanted = plan_.runs.size() + runs_per_edit; plan_.runs.size() < wanted;) {
+    change(draw_at(home), Change::Extent::whole);
+  }
+  if (random_.chance(1.0 / 4000)) change(draw_catalogue(), Change::Extent::one_part);
+  read_mixed(home, draw_length(100), runs_per_edit);
+}
+
+void Planner::plan_large_save() {
+  const std::uint32_t runs =
+      std::min(large_save_objects / run_objects, territory_.shape().runs() / 2);
+  const std::uint64_t home = territory_.home(client_, at_);
+  for (std::uint32_t i = 0; i < runs; ++i) {
+    change(territory_.yard_run(home + i), Change::Extent::whole);
+  }
+}
+
+std::uint32_t Planner::draw_length(std::uint32_t fewest_objects) {
+  return (random_.between(fewest_objects, 500) + run_objects / 2) / run_objects;
+}
+
+RunNumber Planner::draw_at(std::uint64_t home) {
+  if (territory_.workload().uniform) return random_.below(territory_.shape().runs());
+  return territory_.yard_run(home + random_.below(territory_.home_runs()));
+}
+
+std::uint64_t Planner::teammate_home() {
+  return territory_.home(territory_.draw_teammate(client_, random_), at_);
+}
+
+void Planner::read_mixed(std::uint64_t home, std::uint32_t runs, std::uint32_t already_at_home) {
+  const std::uint32_t rest = runs - already_at_home;
+  const double share = territory_.workload().uniform ? 0 : catalogue_share * runs;
+  for (std::uint32_t i = 0; i < rest; ++i) {
+    plan_.runs.push_back(random_.chance(share / rest) ? draw_catalogue() : draw_at(home));
+  }
+}
+
+// Does nothing if the plan already has the run.
+void Planner::change(RunNumber run, Change::Extent extent) {
+  if (std::ranges::find(plan_.runs, run) != plan_.runs.end()) return;
+  plan_.changes.push_back({static_cast<std::uint32_t>(plan_.runs.size()), extent});
+  plan_.runs.push_back(run);
+}
+
+std::vector<Plan> Planner::cache_fillers() const {
+  std::vector<Plan> plans{{.runs = catalogue_}, {}};
+  const std::uint64_t home = territory_.home(client_, {});
+  for (std::uint32_t i = 0; i < territory_.home_runs(); ++i) {
+    plans.back().runs.push_back(territory_.yard_run(home + i));
+  }
+  return plans;
+}
+
+}  // namespace strake::bench

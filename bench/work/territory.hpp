@@ -1,0 +1,51 @@
+#pragma once
+#include <vector>
+
+#include "bench/model/random.hpp"
+#include "bench/model/shape.hpp"
+#include "bench/work/workload.hpp"
+
+namespace strake::bench {
+
+inline constexpr std::uint32_t runs_per_edit = 5;
+
+// Where in the model each client works. Shared by threads.
+class Territory {
+ public:
+  Territory(const Workload& workload, Shape shape);
+
+  [[nodiscard]] const Workload& workload() const { return workload_; }
+  [[nodiscard]] const Shape& shape() const { return shape_; }
+
+  [[nodiscard]] std::uint32_t home_runs() const { return home_runs_; }
+  // Where a client's home begins at a time, as a position for yard_run().
+  [[nodiscard]] std::uint64_t home(ClientNumber client, Duration at) const;
+  // Positions go round and round the runs outside the catalogue.
+  [[nodiscard]] RunNumber yard_run(std::uint64_t position) const {
+    return shape_.catalogue_runs() + static_cast<RunNumber>(position % yard_runs_);
+  }
+  // Itself, if it has none.
+  [[nodiscard]] ClientNumber draw_teammate(ClientNumber engineer, Random& random) const;
+
+  // The catalogue runs that a client uses, ascending.
+  [[nodiscard]] std::vector<RunNumber> catalogue(ClientNumber client) const;
+  // Catalogue runs that three engineers in four use, no two on a page. At least one.
+  [[nodiscard]] std::vector<RunNumber> popular_runs() const;
+
+  [[nodiscard]] RunNumber draw_top(std::uint32_t page, Random& random) const {
+    return shape_.top(page * tops_per_page + tops_.draw(random));
+  }
+
+ private:
+  // Shrinks an area of the standard model, for a smaller model or for more clients.
+  [[nodiscard]] std::uint32_t area(std::uint32_t standard) const;
+
+  Workload workload_;
+  Shape shape_;
+  std::uint32_t yard_runs_;
+  std::uint32_t home_runs_;
+  Zipf pairs_;  // The catalogue is drawn two runs at a time.
+  Zipf tops_{tops_per_page};
+};
+
+}  // namespace strake::bench

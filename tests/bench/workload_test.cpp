@@ -1,0 +1,105 @@
+// The offered work has the proportions that docs/benchmarks.md states.
+#include <set>
+
+#include <gtest/gtest.h>
+
+#include "bench/work/planner.hpp"
+
+namespace strake::bench {
+namespace {
+
+struct Census {
+  double views = 0, edits = 0, hot_edits = 0, top_readers = 0;
+  double view_runs = 0, view_catalogue_runs = 0, edit_runs = 0, views_astray = 0;
+  std::set<ClientNumber> hot_clients;
+
+  explicit Census(const Workload& workload) {
+    const Territory territory(workload, Shape(standard_model));
+    for (ClientNumber client = 0; client < workload.engineers; ++client) {
+      Planner planner(territory, client);
+      for (Arrivals next(workload, client); !next.over(); next.advance(workload)) {
+        add(territory, client, next.job(), planner.plan(next.job(), next.at()));
+      }
+    }
+  }
+
+  void add(const Territory& territory, ClientNumber client, Job job, const Plan& plan) {
+    std::span runs(plan.runs);
+    if (territory.shape().is_top(runs.front())) {
+      ++top_readers;
+      hot_clients.insert(client);
+      runs = runs.subspan(1);
+    }
+    if (job != Job::view) {
+      ++edits;
+      hot_edits += job == Job::hot_edit ? 1 : 0;
+      edit_runs += static_cast<double>(runs.size());
+      EXPECT_EQ(std::ranges::count(plan.changes, Change::Extent::whole, &Change::extent), 5);
+      return;
+    }
+    ++views;
+    view_runs += static_cast<double>(runs.size());
+    bool astray = false;
+    for (const RunNumber run : runs) {
+      const bool in_catalogue = run < territory.shape().catalogue_runs();
+      view_catalogue_runs += in_catalogue ? 1 : 0;
+      astray |= !in_catalogue && run - territory.yard_run(territory.home(client, {})) >= 400;
+    }
+    views_astray += astray ? 1 : 0;
+  }
+};
+
+TEST(Workload, YardAtPeak) {
+  const Census census({.warmup_seconds = 0, .seconds = 5, .seed = 1});
+  EXPECT_NEAR(census.views / 5, 30'000, 300);
+  EXPECT_NEAR(census.edits / 5, 4000, 100);
+  EXPECT_NEAR(census.hot_edits / census.edits, 0.025, 0.004);
+  EXPECT_NEAR(census.top_readers / (census.views + census.edits), 0.2, 0.005);
+  EXPECT_EQ(census.hot_clients.size(), 1500);
+  EXPECT_NEAR(census.view_runs / census.views * run_objects, 275, 3);
+  EXPECT_NEAR(census.edit_runs / census.edits * run_objects, 300, 4);
+  EXPECT_NEAR(census.view_catalogue_runs / census.view_runs, 0.2 * 0.97, 0.005);
+  EXPECT_NEAR(census.views_astray / census.views, 0.03, 0.003);
+}
+
+TEST(Workload, InAStormEveryTransactionReadsTheHotPage) {
+  const Census census({.profile = Profile::storm, .warmup_seconds = 0, .seconds = 1, .seed = 1});
+  EXPECT_EQ(census.top_readers, census.views + census.edits);
+}
+
+TEST(Workload, AreasHaveTheirSizesAndHomesDoNotOverlap) {
+  for (const std::uint32_t engineers : {2000, 10'000}) {
+    const Territory territory({.profile = Profile::stall, .engineers = engineers},
+                              Shape(standard_model));
+    EXPECT_EQ(territory.home_runs() * run_objects, 8000 * 2000 / engineers);
+    EXPECT_EQ(territory.catalogue(7).size() * run_objects, 12'000 * 2000 / engineers);
+    EXPECT_GE(territory.home(8, {}) - territory.home(7, {}), territory.home_runs());
+  }
+}
+
+TEST(Workload, TheQuietWriteHasManyPopularPagesToTakeInTurn) {
+  EXPECT_GE(Territory({}, Shape(standard_model)).popular_runs().size(), 20);
+}
+
+TEST(Workload, TheSeedFixesTheWork) {
+  const auto first_edit = [](std::uint64_t seed) {
+    const Territory territory({.seed = seed}, Shape(1'000'000));
+    return Planner(territory, 3).plan(Job::edit, {}).runs;
+  };
+  EXPECT_EQ(first_edit(1), first_edit(1));
+  EXPECT_NE(first_edit(1), first_edit(2));
+}
+
+TEST(Workload, AThinkersLastThoughtIsSavedWithinTheRun) {
+  const Workload workload{.profile = Profile::stall, .seconds = 100};
+  EXPECT_EQ(workload.thinkers(), 300);
+  Duration last{};
+  for (Arrivals next(workload, workload.engineers); !next.over(); next.advance(workload)) {
+    EXPECT_LE(next.at() - last, std::chrono::seconds(30));
+    last = next.at();
+  }
+  EXPECT_EQ(last + Duration(1), workload.end());
+}
+
+}  // namespace
+}  // namespace strake::bench
