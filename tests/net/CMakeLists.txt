@@ -1,0 +1,1 @@
+strake_test(net_test strake_net strake_test_support)

@@ -1,0 +1,184 @@
+#include <atomic>
+#include <deque>
+#include <numeric>
+
+#include <gmock/gmock.h>
+
+#include "model/limits.hpp"
+#include "net/channel.hpp"
+#include "net/crypto.hpp"
+#include "net/dial.hpp"
+#include "net/url.hpp"
+#include "support/server_process.hpp"
+
+namespace strake::net {
+namespace {
+
+using asio::ip::tcp;
+using protocol::Cause;
+using test::eventually;
+
+// Sends every frame back, and hangs up on an empty one.
+class EchoServer {
+ public:
+  EchoServer() {
+    accept();
+    thread_ = std::jthread([this] { context_.run(); });
+  }
+  ~EchoServer() { context_.stop(); }
+
+  [[nodiscard]] Url url() const {
+    return {"ann", random_hex(secret_bytes), {.port = port_}, public_key_of(key_)};
+  }
+
+ private:
+  void accept() {
+    acceptor_.async_accept(context_.get_executor(), [this](auto /*error*/, Socket socket) {
+      serve(std::make_shared<Channel>(tls_, std::move(socket)), false);
+      accept();
+    });
+  }
+
+  static void serve(const std::shared_ptr<Channel>& channel, bool shaken) {
+    try {
+      shaken = shaken || channel->handshake();
+      while (auto frame = shaken ? channel->receive(limits::client_frame) : std::nullopt) {
+        if (frame->size() == 0) return;
+        channel->queue(std::move(*frame));
+      }
+    } catch (const Disconnected&) {
+      return;
+    }
+    const auto again = [channel, shaken] { serve(channel, shaken); };
+    if (channel->flush() == Channel::Flow::idle) {
+      channel->when_readable(again);
+    } else {
+      channel->when_writable(again);
+    }
+  }
+
+  asio::io_context context_;
+  std::string key_ = random_hex(key_bytes);
+  TlsContext tls_ = TlsContext::server(key_);
+  tcp::acceptor acceptor_{context_, {asio::ip::address_v4::loopback(), 0}};
+  std::uint16_t port_ = acceptor_.local_endpoint().port();
+  std::jthread thread_;
+};
+
+class Recorder final : public client::Link::Listener {
+ public:
+  explicit Recorder(const Url& url) : link(dial(url.to_string()).link) {
+    link->start(*this);
+    link->connect(1);
+  }
+  ~Recorder() override { link->stop(); }
+
+  void on_connected(client::Link::Attempt attempt) override { connected = attempt; }
+  void on_frame(client::Link::Attempt /*attempt*/, Bytes frame) override {
+    frames.push_back(Buffer::copy(frame));
+    ++received;
+  }
+  void on_closed(client::Link::Attempt attempt, const protocol::Failure& why) override {
+    failure = why;
+    closed = attempt;
+  }
+  void on_tick() override { ++ticks; }
+
+  // The atomics publish the fields above them.
+  std::deque<Buffer> frames;
+  protocol::Failure failure;
+  std::atomic<std::uint64_t> connected = 0, closed = 0, received = 0, ticks = 0;
+  std::unique_ptr<client::Link> link;
+};
+
+Buffer patterned(std::size_t size) {
+  return Buffer::build(size, [size](std::byte* to) {
+    for (std::size_t i = 0; i < size; ++i) to[i] = static_cast<std::byte>((size + i) % 251);
+  });
+}
+
+TEST(Link, CarriesFramesOfEverySizeInOrder) {
+  const EchoServer server;
+  Recorder client(server.url());
+  ASSERT_TRUE(eventually([&] { return client.connected == 1; }));
+
+  std::vector<std::size_t> sizes = {1, limits::client_frame, 2, limits::client_frame};
+  for (const std::size_t edge : {Channel::slice / 4, Channel::slice, 2 * Channel::slice}) {
+    for (std::size_t size = edge - 9; size <= edge + 9; ++size) sizes.push_back(size);
+  }
+  for (const std::size_t size : sizes) client.link->send(patterned(size));
+
+  ASSERT_TRUE(eventually([&] { return client.received == sizes.size(); }));
+  for (std::size_t i = 0; i < sizes.size(); ++i) {
+    ASSERT_TRUE(std::ranges::equal(client.frames[i].bytes(), patterned(sizes[i]).bytes())) << i;
+  }
+}
+
+TEST(Link, DeniesAServerWithAnotherKey) {
+  const EchoServer server;
+  Url url = server.url();
+  url.server_key = public_key_of(random_hex(key_bytes));
+  const Recorder client(url);
+  ASSERT_TRUE(eventually([&] { return client.closed == 1; }));
+  EXPECT_EQ(client.failure.cause, Cause::denied);
+  EXPECT_EQ(client.connected, 0);
+}
+
+TEST(Link, ReportsAServerThatIsNotThere) {
+  const test::ReservedPort port;
+  Url url = EchoServer().url();
+  url.address.port = port.number();
+  const Recorder client(url);
+  ASSERT_TRUE(eventually([&] { return client.closed == 1; }));
+  EXPECT_EQ(client.failure.cause, Cause::unavailable);
+  EXPECT_THAT(client.failure.message, testing::HasSubstr(port.address()));
+}
+
+TEST(Link, ResolvesNames) {
+  const EchoServer server;
+  Url url = server.url();
+  url.address.host = "localhost";
+  const Recorder client(url);
+  EXPECT_TRUE(eventually([&] { return client.connected == 1; }));
+}
+
+// The writes after the hang-up would raise SIGPIPE.
+TEST(Link, SurvivesAHangUpAndConnectsAgain) {
+  const EchoServer server;
+  Recorder client(server.url());
+  for (client::Link::Attempt attempt = 1; attempt <= 20; ++attempt) {
+    ASSERT_TRUE(eventually([&] { return client.connected == attempt; }));
+    client.link->send({});
+    while (client.closed != attempt) client.link->send(patterned(10));
+    EXPECT_EQ(client.failure.cause, Cause::unavailable);
+    client.link->connect(attempt + 1);
+  }
+}
+
+TEST(Link, IsSilentOnceStopped) {
+  const EchoServer server;
+  Recorder stopped(server.url());
+  ASSERT_TRUE(eventually([&] { return stopped.connected == 1 && stopped.ticks > 1; }));
+  stopped.link->send(patterned(limits::client_frame));
+  stopped.link->stop();
+  const std::uint64_t calls = stopped.ticks + stopped.received + stopped.closed;
+
+  const Recorder witness(server.url());
+  ASSERT_TRUE(eventually([&] { return witness.ticks > 3; }));
+  EXPECT_EQ(stopped.ticks + stopped.received + stopped.closed, calls);
+}
+
+TEST(Link, ManyShareAFewThreads) {
+  const EchoServer server;
+  std::deque<Recorder> clients;
+  for (int i = 0; i < 200; ++i) clients.emplace_back(server.url());
+  for (Recorder& client : clients) {
+    ASSERT_TRUE(eventually([&] { return client.connected == 1; }));
+    client.link->send(patterned(100));
+  }
+  for (Recorder& client : clients) ASSERT_TRUE(eventually([&] { return client.received == 1; }));
+  EXPECT_LT(std::distance(std::filesystem::directory_iterator("/proc/self/task"), {}), 20);
+}
+
+}  // namespace
+}  // namespace strake::net
