@@ -2,6 +2,7 @@
 add_subdirectory(base)
 add_subdirectory(model)
 add_subdirectory(protocol)
+add_subdirectory(store)
 add_subdirectory(net)
 add_subdirectory(client)
 add_subdirectory(tree)

@@ -66,6 +66,8 @@ class Disk {
   [[nodiscard]] virtual std::string path(const std::string& name) const = 0;
   // The time of day. It only decides when old commit numbers may be forgotten.
   [[nodiscard]] virtual std::chrono::system_clock::time_point now() const = 0;
+  // A number that no client can guess.
+  [[nodiscard]] virtual std::uint64_t random() = 0;
 };
 
 }  // namespace strake

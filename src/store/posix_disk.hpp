@@ -24,6 +24,7 @@ class PosixDisk final : public Disk {
   std::uint64_t free_bytes(const std::string& folder) override;
   [[nodiscard]] std::string path(const std::string& name) const override;
   [[nodiscard]] std::chrono::system_clock::time_point now() const override;
+  std::uint64_t random() override;
 
  private:
   std::filesystem::path root_;

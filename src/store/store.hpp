@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/redo.hpp"
+#include "store/options.hpp"
 
 namespace strake {
 
@@ -47,10 +48,6 @@ enum class Admission : std::uint8_t {
   page_too_large,  // A page might outgrow limits::spilled_page.
 };
 
-struct StoreOptions {
-  std::size_t memory_bytes = std::size_t{8} << 30;
-};
-
 struct StoreStatus {
   std::uint64_t log_bytes = 0;  // Not yet covered by a checkpoint.
   CommitNumber checkpoint = 0;
@@ -70,7 +67,7 @@ struct StoreStatus {
 class Store {
  public:
   // Makes an empty database. Refuses a disk that holds one.
-  static void create(Disk& disk, std::uint64_t history);
+  static void create(Disk& disk, std::uint64_t history, const StoreOptions& options = {});
   // Recovers, forces what it found and durably begins `epoch`. Throws Corrupt, naming the place.
   Store(Disk& disk, const StoreOptions& options, std::uint64_t epoch);
   ~Store();

@@ -1,0 +1,5 @@
+find_library(AIO_LIBRARY aio REQUIRED)
+find_library(XXHASH_LIBRARY xxhash REQUIRED)
+strake_library(strake_store strake_model fmt::fmt ${AIO_LIBRARY} ${XXHASH_LIBRARY})
+file(GLOB parts CONFIGURE_DEPENDS */*.cpp)
+target_sources(strake_store PRIVATE ${parts})

@@ -1,0 +1,47 @@
+#include "store/backlog.hpp"
+
+namespace strake::storage {
+
+void Backlog::add(const Entry& entry) {
+  const std::lock_guard lock(mutex_);
+  changes_.insert(changes_.end(), entry.changes.begin(), entry.changes.end());
+  marks_.push_back({entry.after, front_ + changes_.size(), entry.weight, entry.growth});
+  weight_ += entry.weight;
+  growth_ += entry.growth;
+  total_weight_ += entry.weight;
+  advance();
+}
+
+std::optional<Backlog::Batch> Backlog::take(std::size_t limit) {
+  const std::lock_guard lock(mutex_);
+  const auto begin = changes_.begin() + static_cast<std::ptrdiff_t>(next_ - front_);
+  const auto count = std::min(changes_.end() - begin, static_cast<std::ptrdiff_t>(limit));
+  if (count == 0) return std::nullopt;
+  batches_out_.insert(next_);
+  return Batch{std::exchange(next_, next_ + count), {begin, begin + count}};
+}
+
+void Backlog::hand_back(const Batch& batch, bool cleaned) {
+  const std::lock_guard lock(mutex_);
+  batches_out_.erase(batches_out_.find(batch.first));
+  if (!cleaned) next_ = std::min(next_, batch.first);
+  advance();
+}
+
+void Backlog::advance() {
+  const std::uint64_t done = batches_out_.empty() ? next_ : std::min(next_, *batches_out_.begin());
+  changes_.erase(changes_.begin(), changes_.begin() + static_cast<std::ptrdiff_t>(done - front_));
+  front_ = done;
+  for (; !marks_.empty() && marks_.front().end <= done; marks_.pop_front()) {
+    cleaned_ = marks_.front().after;
+    weight_ -= marks_.front().weight;
+    growth_ -= marks_.front().growth;
+  }
+}
+
+ReplayPoint Backlog::cleaned() const {
+  const std::lock_guard lock(mutex_);
+  return cleaned_;
+}
+
+}  // namespace strake::storage

@@ -1,0 +1,72 @@
+#pragma once
+#include <atomic>
+#include <deque>
+#include <mutex>
+#include <set>
+
+#include "store/log/records.hpp"
+
+namespace strake::storage {
+
+// Where recovery may begin: base images hold every commit up to `commit`, and all of every later
+// one lies after `resume`.
+struct ReplayPoint {
+  CommitNumber commit = 0;
+  LogPoint resume;
+};
+
+// The forced changes that the cleaner has yet to pass, oldest first. No I/O. Thread-safe.
+class Backlog {
+ public:
+  struct Change {
+    PageId page = 0;
+    CommitNumber commit = 0;
+  };
+  // What one group adds.
+  struct Entry {
+    ReplayPoint after;
+    std::vector<Change> changes;
+    std::uint64_t weight = 0;  // The larger of the log and the memory that it takes.
+    std::uint64_t growth = 0;  // The most that it adds to the live pages.
+  };
+  struct Batch {
+    std::uint64_t first = 0;
+    std::vector<Change> changes;
+  };
+
+  explicit Backlog(const ReplayPoint& cleaned) : cleaned_(cleaned) {}
+
+  void add(const Entry& entry);
+  // Several batches may be out at once. Each must be handed back, cleaned or not.
+  [[nodiscard]] std::optional<Batch> take(std::size_t limit);
+  void hand_back(const Batch& batch, bool cleaned);
+
+  [[nodiscard]] ReplayPoint cleaned() const;
+  [[nodiscard]] std::uint64_t weight() const { return weight_; }
+  [[nodiscard]] std::uint64_t growth() const { return growth_; }
+  // Of all that was ever added.
+  [[nodiscard]] std::uint64_t total_weight() const { return total_weight_; }
+
+ private:
+  struct Mark {
+    ReplayPoint after;
+    std::uint64_t end = 0;  // Positions count the changes ever added.
+    std::uint64_t weight = 0;
+    std::uint64_t growth = 0;
+  };
+
+  void advance();
+
+  mutable std::mutex mutex_;
+  std::deque<Change> changes_;
+  std::deque<Mark> marks_;
+  std::uint64_t front_ = 0;  // The position of changes_.front().
+  std::uint64_t next_ = 0;   // Where the next batch begins.
+  std::multiset<std::uint64_t> batches_out_;
+  ReplayPoint cleaned_;
+  std::atomic<std::uint64_t> weight_ = 0;
+  std::atomic<std::uint64_t> growth_ = 0;
+  std::atomic<std::uint64_t> total_weight_ = 0;
+};
+
+}  // namespace strake::storage

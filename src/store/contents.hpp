@@ -1,0 +1,45 @@
+#pragma once
+#include "store/backlog.hpp"
+#include "store/pages/page_limit.hpp"
+#include "store/state/ledger.hpp"
+#include "store/state/root.hpp"
+
+namespace strake::storage {
+
+// What the forced log amounts to. Groups are applied the same way during recovery and after it,
+// by one thread at a time; the parts are thread-safe.
+class Contents {
+ public:
+  // Empty until the checkpoint is loaded into it.
+  Contents(Disk& disk, const Root& root, std::uint64_t memory_bytes);
+
+  // Throws Malformed if commit numbers skip. `serving` keeps hot pages built.
+  void apply(Group group, bool serving);
+  [[nodiscard]] CommitNumber last_commit() const { return last_commit_; }
+  // Lets readers see all that has been applied.
+  Snapshot publish();
+  [[nodiscard]] Snapshot newest() const;
+
+  const std::shared_ptr<Snapshots> snapshots = std::make_shared<Snapshots>();
+  PageFile file;
+  PageIndex index;
+  PageBuilder builder;
+  Ledger ledger;
+  Backlog backlog;
+  PageLimit page_limit;
+
+ private:
+  struct Unfinished {
+    LogPoint first_group;
+    std::vector<Redo> parts;
+  };
+
+  void commit(CommitRecord record, Backlog::Entry& entry, bool serving);
+
+  std::map<TransactionId, Unfinished> unfinished_;
+  CommitNumber last_commit_;
+  mutable std::mutex mutex_;
+  std::optional<Snapshot> newest_;
+};
+
+}  // namespace strake::storage

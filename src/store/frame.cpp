@@ -1,0 +1,65 @@
+#include "store/frame.hpp"
+
+#include <array>
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+namespace strake::storage {
+
+std::span<std::byte> Blocks::get(std::size_t size) {
+  size = round_up(size);
+  if (size > capacity_) {
+    capacity_ = std::max(size, 2 * capacity_);
+    memory_.reset(static_cast<std::byte*>(::operator new(capacity_, alignment)));
+  }
+  return {memory_.get(), size};
+}
+
+Bytes Blocks::read(File& file, std::uint64_t offset, std::size_t size) {
+  const auto into = get(size);
+  file.read(std::array{File::Read{offset, into}});
+  return into;
+}
+
+std::uint64_t checksum(Bytes bytes, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+void seal(std::span<std::byte> frame, std::size_t payload_size, std::uint64_t seed) {
+  const std::size_t end = frame_header + payload_size;
+  std::ranges::fill(frame.subspan(end), std::byte{});
+  store(frame.data() + 8, static_cast<std::uint32_t>(payload_size));
+  store(frame.data(), checksum(frame.first(end).subspan(8), seed));
+}
+
+std::optional<Bytes> unseal(Bytes bytes, std::uint64_t seed) {
+  if (bytes.size() < frame_header || frame_size(bytes) > bytes.size()) return std::nullopt;
+  const Bytes frame = bytes.first(frame_size(bytes));
+  if (load<std::uint64_t>(frame.data()) != checksum(frame.subspan(8), seed)) return std::nullopt;
+  return frame.subspan(frame_header);
+}
+
+void report_damage(const Disk& disk, const std::string& file, std::uint64_t offset,
+                   std::string_view what) {
+  throw Corrupt(fmt::format("{} is damaged at byte {}: {}. Put the file back, or restore a backup",
+                            disk.path(file), offset, what));
+}
+
+std::unique_ptr<File> open_existing(Disk& disk, const std::string& file) {
+  auto opened = disk.open(file);
+  if (!opened) {
+    throw Corrupt(
+        fmt::format("{} is missing. Put the file back, or restore a backup", disk.path(file)));
+  }
+  return opened;
+}
+
+std::unique_ptr<File> create_reserved(Disk& disk, const std::string& file, std::uint64_t size) {
+  auto created = disk.create(file);
+  if (!created || created->reserve(size)) return created;
+  disk.remove(file);
+  return nullptr;
+}
+
+}  // namespace strake::storage

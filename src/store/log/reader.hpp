@@ -1,0 +1,32 @@
+#pragma once
+#include "store/log/records.hpp"
+#include "store/log/segments.hpp"
+
+namespace strake::storage {
+
+// One forward scan of the log.
+class LogReader {
+ public:
+  LogReader(const Segments& segments, const Identity& identity, LogPoint from);
+
+  // The next whole group, or nothing at the end or at a torn tail. Throws Corrupt.
+  [[nodiscard]] std::optional<Group> next();
+  // After the last group: throws Corrupt if anything shows that the log once went further, which
+  // `known_end` may do, and otherwise forces what was found and returns its end.
+  [[nodiscard]] LogPoint finish(std::uint64_t known_end);
+
+ private:
+  [[nodiscard]] std::optional<GroupHeader> header_at(std::uint64_t address);
+  // Lasts until the next call.
+  [[nodiscard]] Bytes bytes_at(std::uint64_t address, std::uint64_t size);
+
+  const Segments& segments_;
+  const Identity identity_;
+  LogPoint point_;
+  std::uint64_t last_group_;
+  Blocks memory_;
+  Bytes window_;
+  std::uint64_t window_address_ = 0;
+};
+
+}  // namespace strake::storage

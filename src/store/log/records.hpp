@@ -1,0 +1,56 @@
+#pragma once
+#include <variant>
+
+#include "store/store.hpp"
+
+namespace strake::storage {
+
+// A boundary between groups. Addresses count the log's bytes since the database was created.
+struct LogPoint {
+  std::uint64_t address = 0;
+  std::uint64_t chain = 0;  // The checksum of the group that ends here.
+};
+
+// Counts only if the commit record of its transaction follows in the same epoch.
+struct PartRecord {
+  TransactionId id;
+  Redo redo;
+};
+
+struct CommitRecord {
+  TransactionId id;
+  CommitNumber commit = 0;
+  Redo redo;
+};
+
+struct ExtentRecord {
+  ExtentIndex index = 0;
+  Extent extent;
+};
+
+struct EpochRecord {
+  std::uint64_t index = 0;  // How many epochs came before.
+  Epoch epoch;
+};
+
+using LogRecord = std::variant<PartRecord, CommitRecord, ExtentRecord, EpochRecord>;
+
+// Records that were forced together.
+struct Group {
+  LogPoint begin;
+  LogPoint end;
+  std::vector<LogRecord> records;
+};
+
+// Begins a group, at a block boundary, in a frame of its own. The records follow.
+struct GroupHeader {
+  std::uint64_t history = 0;
+  std::uint64_t epoch = 0;
+  // Where the group lies. All that comes before was forced before this was written.
+  LogPoint begin;
+  std::uint64_t size = 0;      // Of the records.
+  std::uint64_t checksum = 0;  // Of the records, seeded with `begin.chain`.
+};
+inline constexpr std::size_t group_header = 60;
+
+}  // namespace strake::storage

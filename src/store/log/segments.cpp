@@ -1,0 +1,83 @@
+#include "store/log/segments.hpp"
+
+#include <fmt/format.h>
+
+namespace strake::storage {
+namespace {
+
+constexpr std::string_view prefix = "log/segment-";
+constexpr const char* unfinished = "log/segment-new";
+constexpr std::uint64_t fill_bytes = 512 << 10;
+
+void fill_with_zeros(File& file, std::uint64_t size) {
+  Blocks memory;
+  const auto zeros = memory.get(std::min(size, fill_bytes));
+  std::ranges::fill(zeros, std::byte{});
+  for (std::uint64_t offset = 0; offset < size; offset += zeros.size()) {
+    file.write(offset, zeros.first(std::min(zeros.size(), size - offset)));
+  }
+}
+
+}  // namespace
+
+Segments::Segments(Disk& disk, const Identity& identity, std::uint64_t address)
+    : disk_(disk), size_(identity.segment_bytes), first_(address / size_), end_(address / size_) {
+  const auto names = disk.list(folder);
+  while (std::ranges::binary_search(names, name(end()))) ++end_;
+}
+
+void Segments::remove_strays() {
+  for (const std::string& file : disk_.list(folder)) {
+    if (file.starts_with(prefix) && (file < name(begin()) || file >= name(end()))) {
+      disk_.remove(file);
+    }
+  }
+  disk_.force_folder(folder);
+}
+
+std::string Segments::name(std::uint64_t address) const {
+  return fmt::format("{}{:016x}", prefix, address / size_);
+}
+
+std::unique_ptr<File> Segments::open(std::uint64_t address) const {
+  auto file = open_existing(disk_, name(address));
+  if (const std::uint64_t size = file->size(); size != size_) {
+    storage::report_damage(disk_, name(address), std::min(size, size_),
+                           fmt::format("it has {} bytes instead of {}", size, size_));
+  }
+  return file;
+}
+
+void Segments::report_damage(std::uint64_t address, std::string_view what) const {
+  storage::report_damage(disk_, name(address), address % size_, what);
+}
+
+bool Segments::extend(bool fill) {
+  const auto file = create_reserved(disk_, unfinished, size_);
+  if (!file) return false;
+  if (fill) fill_with_zeros(*file, size_);
+  file->force();
+  disk_.rename(unfinished, name(end()));
+  disk_.force_folder(folder);
+  ++end_;
+  return true;
+}
+
+void Segments::release(std::uint64_t address, std::uint64_t wanted_end) {
+  if (begin() + size_ > address) return;
+  std::uint64_t new_end = end();
+  std::uint64_t old = begin();
+  for (; old + size_ <= address; old += size_) {
+    if (new_end < wanted_end) {
+      disk_.rename(name(old), name(new_end));
+      new_end += size_;
+    } else {
+      disk_.remove(name(old));
+    }
+  }
+  disk_.force_folder(folder);
+  end_ = new_end / size_;
+  first_ = old / size_;
+}
+
+}  // namespace strake::storage

@@ -1,0 +1,48 @@
+#pragma once
+#include <atomic>
+
+#include "store/frame.hpp"
+#include "store/identity.hpp"
+
+namespace strake::storage {
+
+// The log's files: equal, consecutively numbered and made ahead of need.
+//
+// 1. A segment gets its name only once it has its full size.
+// 2. The last one is never written. So a log that ends in its last file has lost a file.
+//
+// One thread at a time may call the functions that change the set of files.
+class Segments {
+ public:
+  static constexpr const char* folder = "log";
+
+  // Finds the files from the one that holds `address` up to the first that is missing.
+  Segments(Disk& disk, const Identity& identity, std::uint64_t address);
+  // Removes what a crash left outside of those.
+  void remove_strays();
+
+  [[nodiscard]] std::uint64_t size() const { return size_; }
+  [[nodiscard]] std::uint64_t begin() const { return first_ * size_; }
+  [[nodiscard]] std::uint64_t end() const { return end_ * size_; }
+  [[nodiscard]] std::uint64_t writable_end() const { return excess(end(), size_); }
+
+  // These take an address, and mean the segment that holds it.
+  [[nodiscard]] std::string name(std::uint64_t address) const;
+  // Throws Corrupt if it is missing or of the wrong size.
+  [[nodiscard]] std::unique_ptr<File> open(std::uint64_t address) const;
+  [[noreturn]] void report_damage(std::uint64_t address, std::string_view what) const;
+
+  // Adds a segment, or says that there is no room. Forced writes to one that was filled with
+  // zeros spare the file system a journal entry.
+  [[nodiscard]] bool extend(bool fill);
+  // Gives up the segments before `address`, reusing them until the log reaches `wanted_end`.
+  void release(std::uint64_t address, std::uint64_t wanted_end);
+
+ private:
+  Disk& disk_;
+  const std::uint64_t size_;
+  std::atomic<std::uint64_t> first_;
+  std::atomic<std::uint64_t> end_;
+};
+
+}  // namespace strake::storage

@@ -1,0 +1,75 @@
+#include "store/log/writer.hpp"
+
+#include "base/check.hpp"
+
+namespace strake::storage {
+namespace {
+
+std::size_t redo_size(const LogRecord& record) {
+  if (const auto* part = std::get_if<PartRecord>(&record)) return part->redo.size();
+  if (const auto* commit = std::get_if<CommitRecord>(&record)) return commit->redo.size();
+  return 0;
+}
+
+}  // namespace
+
+LogWriter::LogWriter(const Segments& segments, const Identity& identity, std::uint64_t epoch,
+                     LogPoint end)
+    : segments_(segments),
+      identity_(identity),
+      epoch_(epoch),
+      forced_(end.address),
+      chain_(end.chain) {}
+
+LogPosition LogWriter::append(LogRecord record) {
+  if (redo_size(record) == 0) reserve(room_for(0));
+  const std::lock_guard lock(mutex_);
+  queue_.push_back(std::move(record));
+  return ++appended_;
+}
+
+std::vector<LogRecord> LogWriter::take(std::uint64_t limit) {
+  std::vector<LogRecord> records;
+  const std::lock_guard lock(mutex_);
+  records.reserve(queue_.size());
+  for (std::uint64_t size = 0; !queue_.empty() && size < limit; queue_.pop_front()) {
+    size += sizeof(LogRecord) + redo_size(queue_.front());
+    records.push_back(std::move(queue_.front()));
+  }
+  return records;
+}
+
+Group LogWriter::write(std::vector<LogRecord> records) {
+  GroupHeader header{identity_.history, epoch_, {forced_, chain_}, encoded_size(records)};
+  const auto group = memory_.get(group_header + header.size);
+  const auto body = group.subspan(group_header, header.size);
+  encode_into(body.data(), records);
+  std::ranges::fill(group.subspan(group_header + header.size), std::byte{});
+  header.checksum = checksum(body, chain_);
+  encode_into(group.data() + frame_header, header);
+  seal(group.first(group_header), group_header - frame_header, identity_.salt);
+
+  check(forced_ + group.size() <= segments_.writable_end(), "log space is reserved first");
+  force(forced_, group);
+  chain_ = load<std::uint64_t>(group.data());
+  forced_ += group.size();
+
+  std::uint64_t room = 0;
+  for (const LogRecord& record : records) room += room_for(redo_size(record));
+  check(reserved_.fetch_sub(room) >= room, "every record was admitted");
+  return {header.begin, {forced_, chain_}, std::move(records)};
+}
+
+void LogWriter::force(std::uint64_t address, Bytes bytes) {
+  while (!bytes.empty()) {
+    if (!file_) file_ = segments_.open(address);
+    const std::uint64_t offset = address % segments_.size();
+    const Bytes piece = bytes.first(std::min(bytes.size(), segments_.size() - offset));
+    file_->write_forced(offset, piece);
+    address += piece.size();
+    bytes = bytes.subspan(piece.size());
+    if (address % segments_.size() == 0) file_.reset();
+  }
+}
+
+}  // namespace strake::storage

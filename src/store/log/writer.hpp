@@ -1,0 +1,60 @@
+#pragma once
+#include <deque>
+#include <mutex>
+
+#include "store/log/records.hpp"
+#include "store/log/segments.hpp"
+
+namespace strake::storage {
+
+// Group flush. Records wait in a queue, and all that arrive during one force share the next.
+// Only one group is in flight at a time, so only the last can be torn.
+class LogWriter {
+ public:
+  // Continues the log at `end`.
+  LogWriter(const Segments& segments, const Identity& identity, std::uint64_t epoch, LogPoint end);
+
+  // The most log that a record with `redo_size` bytes of redo can take.
+  [[nodiscard]] static constexpr std::uint64_t room_for(std::size_t redo_size) {
+    constexpr std::size_t record_header = 48;
+    return round_up(group_header + record_header + redo_size);
+  }
+
+  // Room for a record with redo is reserved ahead; any other reserves its own when appended.
+  void reserve(std::uint64_t room) { reserved_ += room; }
+  LogPosition append(LogRecord record);
+
+  // Takes about `limit` bytes of records from the queue, and at least one if there is any.
+  [[nodiscard]] std::vector<LogRecord> take(std::uint64_t limit);
+  // Writes and forces one group. One thread at a time.
+  [[nodiscard]] Group write(std::vector<LogRecord> records);
+
+  // The address up to which the log is forced.
+  [[nodiscard]] std::uint64_t forced() const { return forced_; }
+  // The room held for records that are admitted but not yet forced.
+  [[nodiscard]] std::uint64_t reserved() const { return reserved_; }
+  // No record that is admitted so far will pass this address.
+  [[nodiscard]] std::uint64_t promised() const {
+    const std::uint64_t room = reserved_;  // First, as write() releases it last.
+    return forced_ + room;
+  }
+
+ private:
+  void force(std::uint64_t address, Bytes bytes);
+
+  const Segments& segments_;
+  const Identity identity_;
+  const std::uint64_t epoch_;
+  std::atomic<std::uint64_t> forced_;
+  std::atomic<std::uint64_t> reserved_ = 0;
+
+  std::mutex mutex_;
+  std::deque<LogRecord> queue_;
+  LogPosition appended_ = 0;
+
+  std::uint64_t chain_;
+  Blocks memory_;
+  std::unique_ptr<File> file_;  // The segment that holds `forced_`, if it is open.
+};
+
+}  // namespace strake::storage

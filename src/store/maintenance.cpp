@@ -1,0 +1,88 @@
+#include "store/maintenance.hpp"
+
+namespace strake::storage {
+
+Maintenance::Maintenance(const StoreOptions& options, Contents& contents, Segments& segments,
+                         const LogWriter& log, Checkpoints& checkpoints, Space& space)
+    : options_(options),
+      contents_(contents),
+      segments_(segments),
+      log_(log),
+      checkpoints_(checkpoints),
+      space_(space),
+      cleaner_(contents, options) {
+  set_backlog_limit();
+}
+
+// A longer backlog saves page writes until it is about as large as the pages themselves. It also
+// takes memory, disk and time to replay.
+void Maintenance::set_backlog_limit() {
+  const std::uint64_t useful = 2 * contents_.file.slabs().usage().live;
+  const std::uint64_t memory = excess(options_.memory_bytes, contents_.index.table_bytes());
+  const std::uint64_t affordable = std::max(memory * 2 / 5, options_.memory_bytes / 10);
+  backlog_limit_ =
+      std::min(std::clamp(useful, options_.min_tail_bytes, options_.max_tail_bytes), affordable);
+}
+
+bool Maintenance::step() {
+  space_.survey();
+  set_backlog_limit();
+  contents_.index.trim_cache();
+  const bool eager = space_.scarce;
+
+  bool progressed = contents_.builder.refresh_postponed();
+  bool out_of_room = false;
+  const auto note = [&](Progress progress) {
+    progressed |= progress == Progress::some;
+    out_of_room |= progress == Progress::no_room;
+  };
+  // Each job gets a step, so that none starves.
+  note(changing_segments_.take([&] { return extend_log(); }));
+  if (cleaner_.fold_due(backlog_limit_) || eager) note(cleaner_.fold());
+  note(checkpointing_.take([&] { return checkpoint(eager); }));
+  note(tending_.take([&] { return cleaner_.tend_old_versions(); }));
+  note(compacting_.take([&] { return compact(eager); }));
+  note(warming_.take([&] { return cleaner_.warm(); }));
+
+  space_.stuck = out_of_room && !progressed && eager;
+  if (out_of_room) space_.scarce = true;
+  if (eager && !out_of_room && !progressed) space_.scarce = false;
+  return progressed || (out_of_room && !eager);
+}
+
+Progress Maintenance::extend_log() {
+  const std::uint64_t wanted = space_.wanted_log_end();
+  const std::uint64_t resume = checkpoints_.root().replay.resume.address;
+  if (segments_.begin() + segments_.size() <= resume) {
+    // What is surplus now is wanted again before the next checkpoint.
+    const std::uint64_t freed = space_.scarce ? 0 : resume - segments_.begin();
+    segments_.release(resume, wanted + freed + segments_.size());
+    return Progress::some;
+  }
+  if (segments_.end() >= wanted) return Progress::none;
+  if (!space_.log_may_grow()) {
+    if (space_.log_nearly_full()) space_.scarce = true;
+    return Progress::none;
+  }
+  return segments_.extend(!space_.log_nearly_full()) ? Progress::some : Progress::no_room;
+}
+
+Progress Maintenance::checkpoint(bool eager) {
+  const ReplayPoint cleaned = contents_.backlog.cleaned();
+  const std::uint64_t dead = contents_.file.slabs().usage().dead;
+  const std::uint64_t freed = cleaned.resume.address - segments_.begin();
+  const std::uint64_t advanced = cleaned.resume.address - checkpoints_.root().replay.resume.address;
+
+  const std::uint64_t distance = std::min(options_.checkpoint_bytes, backlog_limit_ / 4);
+  const bool due = advanced >= distance || dead >= 2 * distance;
+  const bool frees_space = dead > 0 || (advanced > 0 && freed >= segments_.size());
+  if (!due && !(eager && frees_space)) return Progress::none;
+  return checkpoints_.write(cleaned, log_, options_.receipts_per_file) ? Progress::some
+                                                                       : Progress::no_room;
+}
+
+Progress Maintenance::compact(bool eager) {
+  return contents_.file.shrink() ? Progress::some : cleaner_.compact(eager);
+}
+
+}  // namespace strake::storage

@@ -1,0 +1,55 @@
+#pragma once
+#include "store/cleaner.hpp"
+#include "store/space.hpp"
+#include "store/state/checkpoints.hpp"
+
+namespace strake::storage {
+
+// Chooses the next step of background work. Thread-safe, and no caller ever waits for another.
+class Maintenance {
+ public:
+  Maintenance(const StoreOptions& options, Contents& contents, Segments& segments,
+              const LogWriter& log, Checkpoints& checkpoints, Space& space);
+
+  // Says whether it got anything done.
+  bool step();
+  // Commits wait while the backlog weighs more than this.
+  [[nodiscard]] std::uint64_t backlog_limit() const { return backlog_limit_; }
+
+ private:
+  // Lets one thread at a time do a job, and sends the others on.
+  class Turn {
+   public:
+    template <class Job>
+    Progress take(Job job) {
+      if (taken_.exchange(true)) return Progress::none;
+      const Progress progress = job();
+      taken_ = false;
+      return progress;
+    }
+
+   private:
+    std::atomic<bool> taken_ = false;
+  };
+
+  void set_backlog_limit();
+  Progress extend_log();
+  Progress checkpoint(bool eager);
+  Progress compact(bool eager);
+
+  const StoreOptions options_;
+  Contents& contents_;
+  Segments& segments_;
+  const LogWriter& log_;
+  Checkpoints& checkpoints_;
+  Space& space_;
+  Cleaner cleaner_;
+  std::atomic<std::uint64_t> backlog_limit_ = 0;
+  Turn changing_segments_;
+  Turn checkpointing_;
+  Turn tending_;
+  Turn compacting_;
+  Turn warming_;
+};
+
+}  // namespace strake::storage

@@ -1,0 +1,46 @@
+#pragma once
+#include <cstddef>
+#include <cstdint>
+
+namespace strake {
+
+// Only `memory_bytes` is meant for operators. The rest let tests make rare paths common.
+struct StoreOptions {
+  // Bounds the page table, redo, cached pages and old versions together.
+  std::size_t memory_bytes = std::size_t{8} << 30;
+  // Past this much kept for snapshots, in memory and on disk, the oldest snapshot expires.
+  std::uint64_t old_version_bytes = std::uint64_t{64} << 30;
+
+  // Both are fixed when the database is created, and are multiples of four blocks.
+  std::uint64_t segment_bytes = 8 << 20;  // One file of the log.
+  std::uint64_t slab_bytes = 4 << 20;     // The unit in which the page file is reused.
+
+  // Commits wait once the uncleaned log passes a limit, which follows the size of the database
+  // and of memory within these bounds.
+  std::uint64_t min_tail_bytes = 32 << 20;
+  std::uint64_t max_tail_bytes = std::uint64_t{3} << 30;
+  // The most log that is cleaned between two checkpoints.
+  std::uint64_t checkpoint_bytes = 128 << 20;
+  // One write of the log, unless a single record is larger.
+  std::uint64_t group_bytes = 4 << 20;
+  // One write of the cleaner. The log may have to queue behind it.
+  std::uint64_t batch_bytes = 1 << 20;
+  // Commit numbers leave memory for a file once there are this many.
+  std::uint64_t receipts_per_file = 1 << 19;
+
+  // Sizes at which a few dozen commits reach every mechanism.
+  [[nodiscard]] static constexpr StoreOptions tiny() {
+    return {.memory_bytes = 256 << 10,
+            .old_version_bytes = 256 << 10,
+            .segment_bytes = 64 << 10,
+            .slab_bytes = 32 << 10,
+            .min_tail_bytes = 32 << 10,
+            .max_tail_bytes = 96 << 10,
+            .checkpoint_bytes = 16 << 10,
+            .group_bytes = 16 << 10,
+            .batch_bytes = 16 << 10,
+            .receipts_per_file = 16};
+  }
+};
+
+}  // namespace strake

@@ -1,0 +1,125 @@
+#include "store/pages/chain.hpp"
+
+#include "model/limits.hpp"
+
+namespace strake::storage {
+namespace {
+
+// Rewriting an object counts as growth until the page is measured. Measuring after this much
+// keeps the bound far from the limit.
+constexpr std::uint64_t growth_between_measures = limits::spilled_page / 16;
+
+// With spare capacity and a share of the page's entry in the index.
+std::uint64_t memory_of(const Version& version) {
+  return 3 * sizeof(Version) + version.redo.size();
+}
+
+}  // namespace
+
+Chain::Chain(CommitNumber commit, Location location) : size_(location.size()) {
+  versions_.push_back({.commit = commit, .location = location});
+}
+
+Version* Chain::as_of(CommitNumber commit) {
+  if (newest().commit <= commit) return &versions_.back();
+  const auto after = std::ranges::upper_bound(versions_, commit, {}, &Version::commit);
+  return after == versions_.begin() ? nullptr : &*std::prev(after);
+}
+
+Version* Chain::exactly(CommitNumber commit) {
+  Version* version = as_of(commit);
+  return version != nullptr && version->commit == commit ? version : nullptr;
+}
+
+ImageCache::Tier Chain::tier_of(const Version& version) const {
+  using enum ImageCache::Tier;
+  const std::size_t index = index_of(version);
+  if (index < base_) return version.stored() ? old : derived;
+  return (index - base_) % milestone_interval == 0 ? current : derived;
+}
+
+Recipe Chain::recipe(PageId id, const Version& version, bool touch) const {
+  const Version* start = &version;
+  while (!start->cached && !start->stored()) --start;
+
+  Recipe recipe{.id = id, .commit = version.commit, .stored = version.stored()};
+  if (start->cached) {
+    recipe.start = start->cached->page();
+    if (touch) start->cached->touch();
+  } else if (start->location.size() == 0) {
+    recipe.start = Page();
+  } else {
+    recipe.source = {id, start->commit, start->location};
+  }
+  recipe.changes.reserve(&version - start);
+  while (start != &version) recipe.changes.push_back((++start)->redo);
+  return recipe;
+}
+
+bool Chain::append(CommitNumber commit, Buffer redo, std::size_t growth) {
+  if (base().cached) base().cached->touch();  // The cleaner will want it.
+  versions_.push_back({.commit = commit, .redo = std::move(redo)});
+  footprint_.unfolded += memory_of(newest());
+  const std::uint64_t before = std::exchange(growth_, growth_ + growth + 1);
+  return (index_of(newest()) - base_) % milestone_interval == 0 ||
+         before / growth_between_measures != growth_ / growth_between_measures;
+}
+
+void Chain::note_size(CommitNumber commit, std::size_t size) {
+  if (commit != newest().commit) return;
+  size_ = size;
+  growth_ = 0;
+}
+
+Location Chain::store(Version& version, Location location) {
+  version.redo = {};
+  const Location former = std::exchange(version.location, location);
+  for (; base_ < index_of(version); ++base_) {
+    auto& cached = versions_[base_].cached;
+    if (cached && cached->tier() == ImageCache::Tier::current) {
+      cached->move_to(ImageCache::Tier::old);
+    }
+  }
+  if (version.cached) version.cached->move_to(tier_of(version));
+  return former;
+}
+
+std::vector<Version> Chain::prune(PageId id, Snapshots& snapshots) {
+  std::vector<Version> dropped;
+  std::size_t kept = base_;  // Those that stay gather from here up, so that their order holds.
+  CommitNumber until = base().commit;
+  auto snapshot = base_ > 0 ? snapshots.newest_before(until) : std::nullopt;
+  for (std::size_t index = base_; index-- > 0;) {
+    Version& version = versions_[index];
+    if (snapshot && *snapshot >= until) snapshot = snapshots.newest_before(until);
+    until = version.commit;
+    const bool seen = snapshot && *snapshot >= version.commit;
+    if (seen && std::exchange(version.keeper, *snapshot) != *snapshot) {
+      snapshots.keep(*snapshot, id);
+    }
+    if (!seen && versions_[kept].stored()) {
+      version.cached.reset();
+      dropped.push_back(std::move(version));
+    } else if (--kept != index) {
+      versions_[kept] = std::move(version);
+    }
+  }
+  versions_.erase(versions_.begin(), versions_.begin() + static_cast<std::ptrdiff_t>(kept));
+  if (versions_.capacity() > 2 * versions_.size() + 2) versions_.shrink_to_fit();
+  base_ -= kept;
+  recount();
+  return dropped;
+}
+
+void Chain::recount() {
+  footprint_ = {};
+  for (const Version& version : std::span(versions_).first(base_)) {
+    footprint_.old_memory += memory_of(version);
+    footprint_.old_disk += version.location.size();
+  }
+  for (const Version& version : std::span(versions_).subspan(base_ + 1)) {
+    footprint_.unfolded += memory_of(version);
+  }
+}
+
+}  // namespace strake::storage

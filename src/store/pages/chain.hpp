@@ -1,0 +1,91 @@
+#pragma once
+#include <limits>
+
+#include "store/pages/image_cache.hpp"
+#include "store/pages/page_file.hpp"
+#include "store/pages/snapshots.hpp"
+
+namespace strake::storage {
+
+// How to build one version of a page, without holding any lock.
+struct Recipe {
+  PageId id = 0;
+  CommitNumber commit = 0;
+  std::optional<Page> start;  // If absent, it must be read from `source`.
+  ImageAddress source;
+  std::vector<Buffer> changes;  // The redo to apply to it, oldest first.
+  bool stored = false;          // Whether this very version is in the page file.
+};
+
+struct Version {
+  static constexpr CommitNumber nobody = std::numeric_limits<CommitNumber>::max();
+
+  CommitNumber commit = 0;
+  Buffer redo;        // Turns the version before into this one. Empty once this one is stored.
+  Location location;  // If it is stored.
+  std::unique_ptr<ImageCache::Entry> cached;
+  CommitNumber keeper = nobody;  // The snapshot whose end will have this version looked at again.
+
+  [[nodiscard]] bool stored() const { return redo.size() == 0; }
+};
+
+// What versions occupy, cached images aside.
+struct Footprint {
+  std::uint64_t unfolded = 0;  // Memory, for those after the base.
+  std::uint64_t old_memory = 0;
+  std::uint64_t old_disk = 0;
+};
+
+// The versions of one page that anyone can still ask for, oldest first. Not thread-safe.
+//
+//   [ old versions ... ] base [ unfolded versions ... ]
+//
+// 1. The base is the newest stored version, and the one that the page table names.
+// 2. The first version is stored, and one that is not directly follows its predecessor.
+// 3. After prune(), each old version is seen by a snapshot, or needed to build one that is.
+class Chain {
+ public:
+  // Every so many unfolded versions, one is worth keeping built.
+  static constexpr std::size_t milestone_interval = 32;
+
+  Chain(CommitNumber commit, Location location);
+
+  [[nodiscard]] const Version& base() const { return versions_[base_]; }
+  [[nodiscard]] const Version& newest() const { return versions_.back(); }
+  [[nodiscard]] bool dirty() const { return base_ + 1 < versions_.size(); }
+  // Whether it says no more than the page table does.
+  [[nodiscard]] bool idle() const { return versions_.size() == 1 && !base().cached; }
+  [[nodiscard]] const Footprint& footprint() const { return footprint_; }
+  // The newest image is no larger than this, and exactly this large if measured().
+  [[nodiscard]] std::uint64_t size_bound() const { return size_ + growth_; }
+  [[nodiscard]] bool measured() const { return growth_ == 0; }
+
+  // The version that the state at `commit` sees, or null if that has been dropped.
+  [[nodiscard]] Version* as_of(CommitNumber commit);
+  [[nodiscard]] Version* exactly(CommitNumber commit);
+  [[nodiscard]] ImageCache::Tier tier_of(const Version& version) const;
+  // `touch` counts it as a use of the cached image.
+  [[nodiscard]] Recipe recipe(PageId id, const Version& version, bool touch) const;
+
+  // Says whether the new version should be built at once, as a milestone or to measure it.
+  bool append(CommitNumber commit, Buffer redo, std::size_t growth);
+  void note_size(CommitNumber commit, std::size_t size);
+  // Records where a version is now stored. Returns where it was before.
+  Location store(Version& version, Location location);
+  // Drops the old versions that rule 3 does not need, and returns them without cached images.
+  [[nodiscard]] std::vector<Version> prune(PageId id, Snapshots& snapshots);
+
+ private:
+  [[nodiscard]] std::size_t index_of(const Version& version) const {
+    return &version - versions_.data();
+  }
+  void recount();
+
+  std::vector<Version> versions_;
+  Footprint footprint_;
+  std::uint64_t growth_ = 0;  // The most that the page has grown since it had `size_`.
+  std::uint32_t size_;
+  std::uint32_t base_ = 0;
+};
+
+}  // namespace strake::storage

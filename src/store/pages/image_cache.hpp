@@ -1,0 +1,96 @@
+#pragma once
+#include <array>
+#include <memory>
+
+#include <boost/intrusive/list.hpp>
+
+#include "model/page.hpp"
+
+namespace strake::storage {
+
+// Decides which built images stay in memory: by tier, and within a tier by second chance.
+// The versions of pages own the entries; this only ranks them. Not thread-safe.
+class ImageCache {
+ public:
+  // In the order of eviction.
+  enum class Tier : std::uint8_t {
+    old,      // Only snapshots can see it.
+    current,  // A base image, or a milestone that spares a hot page's readers most of its redo.
+    derived,  // Cheap to build again, so it has a small allowance of its own.
+  };
+
+  class Entry : public boost::intrusive::list_base_hook<> {
+   public:
+    Entry(ImageCache& cache, Tier tier, PageId id, CommitNumber commit, Page page)
+        : cache_(cache), page_(std::move(page)), commit_(commit), id_(id), tier_(tier) {
+      link();
+    }
+    Entry(const Entry&) = delete;
+    Entry& operator=(const Entry&) = delete;
+    ~Entry() { unlink(); }
+
+    [[nodiscard]] PageId id() const { return id_; }
+    [[nodiscard]] CommitNumber commit() const { return commit_; }
+    [[nodiscard]] const Page& page() const { return page_; }
+    [[nodiscard]] Tier tier() const { return tier_; }
+    void touch() { touched_ = true; }
+    void move_to(Tier tier) {
+      unlink();
+      tier_ = tier;
+      link();
+    }
+
+   private:
+    friend ImageCache;
+    // Also stands for the page's entry in the index.
+    static constexpr std::size_t overhead = 320;
+
+    void link() {
+      cache_.queue(tier_).entries.push_back(*this);
+      cache_.queue(tier_).bytes += overhead + page_.size();
+    }
+    void unlink() {
+      cache_.queue(tier_).entries.erase(cache_.queue(tier_).entries.iterator_to(*this));
+      cache_.queue(tier_).bytes -= overhead + page_.size();
+    }
+
+    ImageCache& cache_;
+    Page page_;
+    CommitNumber commit_;
+    PageId id_;
+    Tier tier_;
+    bool touched_ = false;
+  };
+
+  [[nodiscard]] std::uint64_t bytes() const {
+    return queues_[0].bytes + queues_[1].bytes + queues_[2].bytes;
+  }
+
+  // The entry to drop next, while the cache is over `allowance`.
+  [[nodiscard]] Entry* victim(std::uint64_t allowance) {
+    Queue& derived = queue(Tier::derived);
+    if (derived.bytes > allowance / 32 && derived.entries.size() > 1) return &coldest(derived);
+    if (bytes() <= allowance) return nullptr;
+    return &coldest(*std::ranges::find_if(queues_, [](const Queue& q) { return q.bytes > 0; }));
+  }
+
+ private:
+  struct Queue {
+    boost::intrusive::list<Entry> entries;
+    std::uint64_t bytes = 0;
+  };
+
+  Queue& queue(Tier tier) { return queues_[static_cast<std::size_t>(tier)]; }
+
+  static Entry& coldest(Queue& queue) {
+    auto& entries = queue.entries;
+    while (std::exchange(entries.front().touched_, false)) {
+      entries.splice(entries.end(), entries, entries.begin());
+    }
+    return entries.front();
+  }
+
+  std::array<Queue, 3> queues_;
+};
+
+}  // namespace strake::storage

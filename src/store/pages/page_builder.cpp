@@ -1,0 +1,104 @@
+#include "store/pages/page_builder.hpp"
+
+#include <boost/container/small_vector.hpp>
+
+#include "base/check.hpp"
+
+namespace strake::storage {
+namespace {
+
+Image cook(const Recipe& recipe) {
+  boost::container::small_vector<Bytes, Chain::milestone_interval> changes;
+  for (const Buffer& change : recipe.changes) changes.push_back(change.bytes());
+  return {recipe.id, recipe.commit, apply_redo(*recipe.start, {changes.data(), changes.size()})};
+}
+
+[[noreturn]] void report_expiry() {
+  throw SnapshotExpired(
+      "the server gave this snapshot up to keep old versions within their limit. Run the view "
+      "again, or split it into shorter ones");
+}
+
+}  // namespace
+
+std::optional<Page> PageBuilder::read(PageId id, const Snapshot& state, bool bulk, bool may_wait) {
+  auto recipe = index_.recipe(id, state.commit(), !bulk);
+  // Versions go only after their snapshot has expired, so this vouches for the recipe.
+  if (state.expired()) report_expiry();
+  check(recipe.has_value(), "a live snapshot's versions are kept");
+
+  if (!recipe->start) {
+    if (!may_wait) return std::nullopt;
+    if (!fetch_start(*recipe)) report_expiry();
+    if (!bulk && recipe->source.commit != 0) {
+      index_.remember({id, recipe->source.commit, *recipe->start});
+    }
+  }
+  if (recipe->changes.empty()) return std::move(recipe->start);
+  Image image = cook(*recipe);
+  if (!bulk) index_.remember(image);
+  return std::move(image.page);
+}
+
+bool PageBuilder::fetch_start(Recipe& recipe) {
+  // An image may move, and its place be reused, during the read. One that stays put is damaged.
+  for (int misses_here = 0; !recipe.start;) {
+    recipe.start = std::move(file_.read({&recipe.source, 1}).front());
+    if (recipe.start) break;
+    auto again = index_.recipe(recipe.id, recipe.commit, false);
+    if (!again || again->commit != recipe.commit) return false;
+    misses_here = again->source.location == recipe.source.location ? misses_here + 1 : 0;
+    if (misses_here == 2) file_.report_damage(recipe.source);
+    recipe = std::move(*again);
+  }
+  return true;
+}
+
+std::vector<Image> PageBuilder::build(std::vector<Recipe> recipes) {
+  std::vector<ImageAddress> sources;
+  for (const Recipe& recipe : recipes) {
+    if (!recipe.start) sources.push_back(recipe.source);
+  }
+  auto starts = file_.read(sources);
+
+  std::vector<Image> images;
+  images.reserve(recipes.size());
+  for (auto start = starts.begin(); Recipe & recipe : recipes) {
+    if (!recipe.start) recipe.start = std::move(*start++);
+    if (fetch_start(recipe)) images.push_back(cook(recipe));
+  }
+  return images;
+}
+
+std::optional<Recipe> PageBuilder::newest_recipe(PageId id) {
+  return index_.recipe(id, std::numeric_limits<CommitNumber>::max(), true);
+}
+
+void PageBuilder::refresh(PageId id) {
+  const auto recipe = newest_recipe(id);
+  if (!recipe->start) return postpone_refresh(id);
+  index_.remember(cook(*recipe));
+}
+
+void PageBuilder::postpone_refresh(PageId id) {
+  const std::lock_guard lock(mutex_);
+  postponed_.insert(id);
+}
+
+bool PageBuilder::refresh_postponed() {
+  constexpr std::size_t pages_per_step = 32;
+  std::vector<PageId> pages;
+  {
+    const std::lock_guard lock(mutex_);
+    while (!postponed_.empty() && pages.size() < pages_per_step) {
+      pages.push_back(postponed_.extract(postponed_.begin()).value());
+    }
+  }
+  std::vector<Recipe> recipes;
+  recipes.reserve(pages.size());
+  for (const PageId id : pages) recipes.push_back(*newest_recipe(id));
+  for (const Image& image : build(std::move(recipes))) index_.remember(image);
+  return !pages.empty();
+}
+
+}  // namespace strake::storage

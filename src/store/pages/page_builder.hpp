@@ -1,0 +1,36 @@
+#pragma once
+#include <set>
+
+#include "store/pages/page_index.hpp"
+
+namespace strake::storage {
+
+// Turns recipes into images, reading the page file where it must. Thread-safe.
+class PageBuilder {
+ public:
+  PageBuilder(PageIndex& index, PageFile& file) : index_(index), file_(file) {}
+
+  // As Store::read, but gives nothing rather than wait for the disk unless `may_wait`.
+  [[nodiscard]] std::optional<Page> read(PageId id, const Snapshot& state, bool bulk,
+                                         bool may_wait);
+  // Leaves out the versions that have been dropped meanwhile. Throws Corrupt.
+  [[nodiscard]] std::vector<Image> build(std::vector<Recipe> recipes);
+
+  // Builds a page's newest version, so that the index learns its size and readers find it ready.
+  // Never waits for the disk: what needs that is left for refresh_postponed().
+  void refresh(PageId id);
+  void postpone_refresh(PageId id);
+  bool refresh_postponed();
+
+ private:
+  // Reads the start of a recipe that has none. Fails if the version has been dropped.
+  [[nodiscard]] bool fetch_start(Recipe& recipe);
+  [[nodiscard]] std::optional<Recipe> newest_recipe(PageId id);
+
+  PageIndex& index_;
+  PageFile& file_;
+  std::mutex mutex_;
+  std::set<PageId> postponed_;
+};
+
+}  // namespace strake::storage

@@ -1,0 +1,194 @@
+#include "store/pages/page_index.hpp"
+
+namespace strake::storage {
+
+// Locks a page and lends its chain, which it makes if need be. Afterwards it brings the page
+// table and the totals into line with the chain.
+class PageIndex::Access {
+ public:
+  Access(PageIndex& index, PageId id)
+      : index_(index), id_(id), shard_(index.shard_of(id)), lock_(shard_.mutex) {
+    chain_ = shard_.chains.find(id);
+    if (chain_ == shard_.chains.end()) {
+      const PageTable& table = index.table_;
+      chain_ = shard_.chains.emplace(id, Chain(table.head(id).newest, table.location(id))).first;
+    }
+    before_ = chain().footprint();
+  }
+  Access(const Access&) = delete;
+  Access& operator=(const Access&) = delete;
+
+  ~Access() {
+    const auto& [unfolded, old_memory, old_disk] = chain().footprint();
+    if (unfolded != before_.unfolded) index_.unfolded_ += unfolded - before_.unfolded;
+    if (old_memory != before_.old_memory) index_.old_memory_ += old_memory - before_.old_memory;
+    if (old_disk != before_.old_disk) index_.old_disk_ += old_disk - before_.old_disk;
+    if (const CommitNumber newest = chain().newest().commit; newest != 0) {
+      index_.table_.set_head(id_,
+                             PageTable::Head::of(newest, chain().dirty(), chain().size_bound()));
+    }
+    if (chain().idle()) shard_.chains.erase(chain_);
+    if (cache_grew_) index_.trim(shard_);
+
+    lock_.unlock();
+    for (const Version& version : dropped_) index_.slabs_.release(version.location);
+  }
+
+  [[nodiscard]] Chain& chain() const { return chain_->second; }
+
+  void cache(Version& version, const Page& page) {
+    if (version.cached || version.commit == 0) return;
+    version.cached = std::make_unique<ImageCache::Entry>(shard_.cache, chain().tier_of(version),
+                                                         id_, version.commit, page);
+    cache_grew_ = true;
+  }
+
+  void prune() { dropped_ = chain().prune(id_, index_.snapshots_); }
+
+  // The row is listed as changed before the image that it named is released, so the checkpoint
+  // that frees the image's slab also publishes the row.
+  void publish_base() {
+    index_.table_.set_location(id_, chain().base().location);
+    shard_.changed.push_back(id_);
+  }
+
+ private:
+  PageIndex& index_;
+  PageId id_;
+  Shard& shard_;
+  std::unique_lock<std::mutex> lock_;
+  decltype(Shard::chains)::iterator chain_;
+  Footprint before_;
+  std::vector<Version> dropped_;
+  bool cache_grew_ = false;
+};
+
+PageIndex::PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& slabs)
+    : memory_bytes_(memory_bytes), snapshots_(snapshots), slabs_(slabs) {}
+
+bool PageIndex::append(CommitNumber commit, const PageRedo& redo) {
+  if (commit <= head(redo.page).newest) return false;
+  // A copy, so that each page's redo is freed when that page is cleaned.
+  Buffer records = Buffer::copy(redo.records);
+  return Access(*this, redo.page).chain().append(commit, std::move(records), redo.growth);
+}
+
+CommitNumber PageIndex::version(PageId id, CommitNumber as_of) {
+  if (const CommitNumber newest = head(id).newest; newest <= as_of) return newest;
+  const Access access(*this, id);
+  const Version* version = access.chain().as_of(as_of);
+  return version ? version->commit : 0;
+}
+
+CommitNumber PageIndex::base_commit(PageId id) {
+  if (const auto known = head(id); !known.dirty) return known.newest;
+  return Access(*this, id).chain().base().commit;
+}
+
+std::optional<std::uint64_t> PageIndex::measured_size(PageId id) {
+  const Access access(*this, id);
+  return access.chain().measured() ? std::optional(access.chain().size_bound()) : std::nullopt;
+}
+
+std::optional<Recipe> PageIndex::recipe(PageId id, CommitNumber as_of, bool touch) {
+  Shard& shard = shard_of(id);
+  const std::lock_guard lock(shard.mutex);
+  const auto from = [&](Chain& chain) {
+    const Version* version = chain.as_of(as_of);
+    return version ? std::optional(chain.recipe(id, *version, touch)) : std::nullopt;
+  };
+  if (const auto found = shard.chains.find(id); found != shard.chains.end()) {
+    return from(found->second);
+  }
+  Chain idle(head(id).newest, table_.location(id));
+  return from(idle);
+}
+
+bool PageIndex::holds(const ImageAddress& address) {
+  const Access access(*this, address.id);
+  const Version* version = access.chain().exactly(address.commit);
+  return version != nullptr && version->location == address.location;
+}
+
+void PageIndex::remember(const Image& image) {
+  Access access(*this, image.id);
+  access.chain().note_size(image.commit, image.page.size());
+  if (Version* version = access.chain().exactly(image.commit)) access.cache(*version, image.page);
+}
+
+void PageIndex::place(const Image& image, Location location, bool cache) {
+  {
+    Access access(*this, image.id);
+    Chain& chain = access.chain();
+    if (Version* version = chain.exactly(image.commit)) {
+      location = chain.store(*version, location);
+      chain.note_size(image.commit, image.page.size());
+      if (version == &chain.base()) access.publish_base();
+      if (cache) access.cache(*version, image.page);
+      access.prune();
+    }
+  }
+  slabs_.release(location);  // The former copy, or this one if nobody needs it any more.
+}
+
+void PageIndex::prune(PageId id) { Access(*this, id).prune(); }
+
+std::uint64_t PageIndex::cache_allowance() const {
+  // A tenth is left for the allocator's slack, queues and buffers.
+  const std::uint64_t others = memory_bytes_ / 10 + table_bytes() + unfolded_ + old_memory_;
+  return std::max(excess(memory_bytes_, others), memory_bytes_ / 16);
+}
+
+void PageIndex::trim(Shard& shard) {
+  const std::uint64_t shards_in_use = std::clamp<std::uint64_t>(table_.extents(), 1, shard_count);
+  const std::uint64_t allowance = cache_allowance() / shards_in_use;
+  while (const ImageCache::Entry* victim = shard.cache.victim(allowance)) {
+    const auto chain = shard.chains.find(victim->id());
+    chain->second.exactly(victim->commit())->cached.reset();
+    if (chain->second.idle()) shard.chains.erase(chain);
+  }
+}
+
+void PageIndex::trim_cache() {
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.mutex);
+    trim(shard);
+  }
+}
+
+std::vector<PageId> PageIndex::take_changed() {
+  std::vector<PageId> changed;
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.mutex);
+    changed.insert(changed.end(), shard.changed.begin(), shard.changed.end());
+    shard.changed.clear();
+  }
+  return changed;
+}
+
+std::vector<ExtentIndex> PageIndex::written_extents() const {
+  std::vector<ExtentIndex> extents;
+  table_.for_each_extent([&](ExtentIndex extent) { extents.push_back(extent); });
+  return extents;
+}
+
+PageRow PageIndex::row(Shard& shard, PageId id) const {
+  const auto known = head(id);
+  return {known.dirty ? shard.chains.at(id).base().commit : CommitNumber{known.newest},
+          table_.location(id).bits()};
+}
+
+void PageIndex::copy_rows(PageId first, std::span<PageRow> rows) {
+  Shard& shard = shard_of(first);
+  const std::lock_guard lock(shard.mutex);
+  for (PageRow& copy : rows) copy = row(shard, first++);
+}
+
+void PageIndex::restore(PageId id, PageRow row) {
+  if (row.commit == 0) return;
+  const Location location(row.location);
+  table_.set_head(id, PageTable::Head::of(row.commit, false, location.size()));
+  table_.set_location(id, location);
+}
+
+}  // namespace strake::storage

@@ -1,0 +1,82 @@
+#pragma once
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "store/pages/chain.hpp"
+#include "store/pages/page_table.hpp"
+
+namespace strake::storage {
+
+// What a checkpoint keeps for a page: its base image.
+struct PageRow {
+  CommitNumber commit = 0;
+  std::uint64_t location = 0;
+};
+
+// Every version of every page: the page table, and a chain for each page that has redo, old
+// versions or a cached image. No I/O. Thread-safe, but only one thread may append.
+class PageIndex {
+ public:
+  PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& slabs);
+
+  // Indexes forced redo, unless the base image already holds it. Says whether the new version
+  // should be built at once.
+  bool append(CommitNumber commit, const PageRedo& redo);
+
+  [[nodiscard]] PageTable::Head head(PageId id) const { return table_.head(id); }
+  [[nodiscard]] CommitNumber version(PageId id, CommitNumber as_of);
+  [[nodiscard]] CommitNumber base_commit(PageId id);
+  // The newest image's size, if no redo has come since that was last built.
+  [[nodiscard]] std::optional<std::uint64_t> measured_size(PageId id);
+  // Nothing if no version that old is kept.
+  [[nodiscard]] std::optional<Recipe> recipe(PageId id, CommitNumber as_of, bool touch);
+  // Whether a version is stored at this address.
+  [[nodiscard]] bool holds(const ImageAddress& address);
+
+  // Offers a built image to the cache.
+  void remember(const Image& image);
+  // Takes over a durable copy of a version. If that is unfolded, it becomes the base.
+  void place(const Image& image, Location location, bool cache);
+  // Drops the page's old versions that no snapshot needs any more.
+  void prune(PageId id);
+  // Has the cache yield to redo that has come since it last grew.
+  void trim_cache();
+
+  // The pages whose rows have changed since the last call, in no order.
+  [[nodiscard]] std::vector<PageId> take_changed();
+  [[nodiscard]] std::vector<ExtentIndex> written_extents() const;
+  // Fills `rows` for consecutive pages of one extent.
+  void copy_rows(PageId first, std::span<PageRow> rows);
+  // During recovery, before any other call.
+  void restore(PageId id, PageRow row);
+  [[nodiscard]] Location restored_location(PageId id) const { return table_.location(id); }
+
+  [[nodiscard]] Footprint footprint() const { return {unfolded_, old_memory_, old_disk_}; }
+  [[nodiscard]] std::uint64_t table_bytes() const { return table_.memory_bytes(); }
+  // The memory that is left for cached images.
+  [[nodiscard]] std::uint64_t cache_allowance() const;
+
+ private:
+  static constexpr std::size_t shard_count = 64;
+  struct alignas(64) Shard {
+    std::mutex mutex;
+    ImageCache cache;  // Outlives the chains, which own its entries.
+    boost::unordered_flat_map<PageId, Chain> chains;
+    std::vector<PageId> changed;
+  };
+  class Access;
+
+  [[nodiscard]] Shard& shard_of(PageId id) { return shards_[extent_of(id) % shard_count]; }
+  [[nodiscard]] PageRow row(Shard& shard, PageId id) const;
+  void trim(Shard& shard);
+
+  const std::uint64_t memory_bytes_;
+  Snapshots& snapshots_;
+  Slabs& slabs_;
+  PageTable table_;
+  std::array<Shard, shard_count> shards_;
+  std::atomic<std::uint64_t> unfolded_ = 0;
+  std::atomic<std::uint64_t> old_memory_ = 0;
+  std::atomic<std::uint64_t> old_disk_ = 0;
+};
+
+}  // namespace strake::storage

@@ -1,0 +1,109 @@
+#pragma once
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cstring>
+
+#include "model/address.hpp"
+#include "store/pages/location.hpp"
+
+namespace strake::storage {
+
+// What the store knows of every page, in 15 bytes each. Any thread may read a page's head without
+// a lock. All else for one extent needs the caller's lock.
+class PageTable {
+ public:
+  struct Head {
+    std::uint64_t newest : 47 = 0;  // The last commit that changed the page.
+    std::uint64_t dirty : 1 = 0;    // Whether that is later than its base image.
+    std::uint64_t size_units : 16 = 0;
+
+    static constexpr std::uint64_t size_unit = 128;
+    [[nodiscard]] static Head of(CommitNumber newest, bool dirty, std::uint64_t size_bound) {
+      return {newest, dirty, std::min<std::uint64_t>(size_bound / size_unit + 1, 0xffff)};
+    }
+    // The newest image is no larger than this, unless that is past any page's limit.
+    [[nodiscard]] std::uint64_t size_bound() const { return size_units * size_unit; }
+  };
+
+  [[nodiscard]] Head head(PageId page) const {
+    const Rows* rows = find(extent_of(page));
+    return rows ? rows->heads[page % extent_pages].load(std::memory_order_acquire) : Head{};
+  }
+
+  void set_head(PageId page, Head head) {
+    rows_of(page).heads[page % extent_pages].store(head, std::memory_order_release);
+  }
+
+  // Where the base image is.
+  [[nodiscard]] Location location(PageId page) const {
+    std::uint64_t bits = 0;
+    if (const Rows* rows = find(extent_of(page))) {
+      std::memcpy(&bits, rows->locations[page % extent_pages].data(), Location::bytes);
+    }
+    return Location(bits);
+  }
+
+  void set_location(PageId page, Location location) {
+    const std::uint64_t bits = location.bits();
+    std::memcpy(rows_of(page).locations[page % extent_pages].data(), &bits, Location::bytes);
+  }
+
+  [[nodiscard]] std::uint64_t extents() const { return extents_; }
+  [[nodiscard]] std::uint64_t memory_bytes() const { return extents_ * sizeof(Rows); }
+
+  // Calls `visit(ExtentIndex)` for each extent that has a written page, in ascending order.
+  template <class Visit>
+  void for_each_extent(Visit visit) const {
+    for (ExtentIndex high = 0; high < fan_out; ++high) {
+      const Directory* directory = root_[high].get();
+      for (ExtentIndex low = 0; directory != nullptr && low < fan_out; ++low) {
+        if ((*directory)[low].get()) visit(high * fan_out + low);
+      }
+    }
+  }
+
+ private:
+  // Owns a T that one thread makes when first needed, while others may look.
+  template <class T>
+  class Lazy {
+   public:
+    Lazy() = default;
+    Lazy(const Lazy&) = delete;
+    Lazy& operator=(const Lazy&) = delete;
+    ~Lazy() { delete get(); }
+    [[nodiscard]] T* get() const { return pointer_.load(std::memory_order_acquire); }
+    T& make() {
+      if (!get()) pointer_.store(new T(), std::memory_order_release);
+      return *get();
+    }
+
+   private:
+    std::atomic<T*> pointer_ = nullptr;
+  };
+
+  struct Rows {
+    std::array<std::atomic<Head>, extent_pages> heads;
+    std::array<std::array<std::byte, Location::bytes>, extent_pages> locations;
+  };
+  static constexpr ExtentIndex fan_out = 4096;
+  using Directory = std::array<Lazy<Rows>, fan_out>;
+
+  [[nodiscard]] Rows* find(ExtentIndex extent) const {
+    const Directory* directory = root_[extent / fan_out].get();
+    return directory ? (*directory)[extent % fan_out].get() : nullptr;
+  }
+
+  // Only the thread that indexes redo meets new extents.
+  Rows& rows_of(PageId page) {
+    const ExtentIndex extent = extent_of(page);
+    if (Rows* rows = find(extent)) return *rows;
+    ++extents_;
+    return root_[extent / fan_out].make()[extent % fan_out].make();
+  }
+
+  std::array<Lazy<Directory>, fan_out> root_;
+  std::atomic<std::uint64_t> extents_ = 0;
+};
+
+}  // namespace strake::storage

@@ -1,0 +1,102 @@
+#include "store/pages/snapshots.hpp"
+
+#include <atomic>
+
+namespace strake {
+
+struct Snapshot::Pin {
+  Pin(std::shared_ptr<storage::Snapshots> snapshots, CommitNumber pinned)
+      : owner(std::move(snapshots)), commit(pinned) {}
+  Pin(const Pin&) = delete;
+  Pin& operator=(const Pin&) = delete;
+  ~Pin() { owner->unpin(commit); }
+
+  const std::shared_ptr<storage::Snapshots> owner;
+  const CommitNumber commit;
+  std::atomic<bool> expired = false;
+};
+
+bool Snapshot::expired() const { return pin_ && pin_->expired; }
+
+namespace storage {
+namespace {
+
+// How many forced states may be on their way to the store's owner at once.
+constexpr std::uint64_t states_in_flight = 4096;
+
+}  // namespace
+
+Snapshot Snapshots::pin(CommitNumber commit) {
+  auto pin = std::make_shared<Snapshot::Pin>(shared_from_this(), commit);
+  const std::lock_guard lock(mutex_);
+  live_.emplace_hint(live_.end(), commit, Live{pin.get(), pinned_++});
+  return {commit, std::move(pin)};
+}
+
+std::optional<CommitNumber> Snapshots::newest_before(CommitNumber commit) const {
+  const std::lock_guard lock(mutex_);
+  const auto after = live_.lower_bound(commit);
+  return after == live_.begin() ? std::nullopt : std::optional(std::prev(after)->first);
+}
+
+std::optional<CommitNumber> Snapshots::oldest_from(CommitNumber commit) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = live_.lower_bound(commit);
+  return found == live_.end() ? std::nullopt : std::optional(found->first);
+}
+
+void Snapshots::keep(CommitNumber snapshot, PageId page) {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = live_.find(snapshot); found != live_.end()) {
+    found->second.pages.push_back(page);
+  } else {
+    released_.push_back({page});
+  }
+}
+
+std::vector<PageId> Snapshots::take_released(std::size_t limit) {
+  std::vector<PageId> taken;
+  const std::lock_guard lock(mutex_);
+  while (!released_.empty() && taken.size() < limit) {
+    taken.push_back(released_.front().back());
+    released_.front().pop_back();
+    if (released_.front().empty()) released_.pop_front();
+  }
+  return taken;
+}
+
+Snapshots::Kept Snapshots::take_oldest_kept(std::size_t limit) {
+  const std::lock_guard lock(mutex_);
+  for (auto& [commit, live] : live_) {
+    const auto rest = std::span(live.pages).subspan(live.taken);
+    if (rest.empty()) continue;
+    const auto some = rest.first(std::min(limit, rest.size()));
+    live.taken += some.size();
+    return {commit, {some.begin(), some.end()}};
+  }
+  return {};
+}
+
+bool Snapshots::expire_oldest() {
+  const std::lock_guard lock(mutex_);
+  if (live_.empty()) return false;
+  // The owner takes states in order, so it is past this one if a later one has been dropped.
+  const std::uint64_t since = pinned_ - live_.begin()->second.ordinal;
+  if (since == live_.size() && since <= states_in_flight) return false;
+  live_.begin()->second.pin->expired = true;
+  release(live_.begin());
+  return true;
+}
+
+void Snapshots::unpin(CommitNumber commit) {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = live_.find(commit); found != live_.end()) release(found);
+}
+
+void Snapshots::release(std::map<CommitNumber, Live>::iterator snapshot) {
+  if (!snapshot->second.pages.empty()) released_.push_back(std::move(snapshot->second.pages));
+  live_.erase(snapshot);
+}
+
+}  // namespace storage
+}  // namespace strake

@@ -1,0 +1,52 @@
+#pragma once
+#include <deque>
+#include <map>
+#include <mutex>
+
+#include "store/store.hpp"
+
+namespace strake::storage {
+
+// The live snapshots, and for each the pages that keep an old version for it. Thread-safe.
+// Snapshots begin only at the newest state, so what none of them can see is unseen for ever.
+class Snapshots : public std::enable_shared_from_this<Snapshots> {
+ public:
+  struct Kept {
+    CommitNumber snapshot = 0;
+    std::vector<PageId> pages;
+  };
+
+  // Pins a state that is later than all before it.
+  [[nodiscard]] Snapshot pin(CommitNumber commit);
+
+  [[nodiscard]] std::optional<CommitNumber> newest_before(CommitNumber commit) const;
+  [[nodiscard]] std::optional<CommitNumber> oldest_from(CommitNumber commit) const;
+
+  // Has `page` turn up in take_released() once `snapshot` has ended.
+  void keep(CommitNumber snapshot, PageId page);
+  [[nodiscard]] std::vector<PageId> take_released(std::size_t limit);
+  // Kept pages that no earlier call has returned, of the oldest snapshot that has any.
+  [[nodiscard]] Kept take_oldest_kept(std::size_t limit);
+
+  // Ends the oldest snapshot, unless the store's owner may still regard it as the newest state.
+  bool expire_oldest();
+
+ private:
+  friend struct Snapshot::Pin;
+  struct Live {
+    Snapshot::Pin* pin = nullptr;
+    std::uint64_t ordinal = 0;
+    std::vector<PageId> pages;
+    std::size_t taken = 0;
+  };
+
+  void unpin(CommitNumber commit);
+  void release(std::map<CommitNumber, Live>::iterator snapshot);
+
+  mutable std::mutex mutex_;
+  std::map<CommitNumber, Live> live_;
+  std::uint64_t pinned_ = 0;
+  std::deque<std::vector<PageId>> released_;
+};
+
+}  // namespace strake::storage

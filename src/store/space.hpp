@@ -1,0 +1,54 @@
+#pragma once
+#include "store/contents.hpp"
+#include "store/log/writer.hpp"
+
+namespace strake::storage {
+
+// Reserves disk space before a transaction enters the log: room in the log's files for its
+// records, and room for the cleaner to write what it adds to the pages. Thread-safe.
+class Space {
+ public:
+  Space(Disk& disk, const Identity& identity, const Contents& contents, const Segments& segments,
+        const LogWriter& log);
+
+  // The end of the log is kept for restarts, which take a block each even if the disk is full.
+  [[nodiscard]] static std::uint64_t restart_reserve(const Identity& identity) {
+    return identity.segment_bytes / 2;
+  }
+
+  // `later` if maintenance can still make the room. Never waits for the disk.
+  [[nodiscard]] Admission check(std::uint64_t log_bytes, std::uint64_t growth);
+
+  // The rest is for maintenance. This asks the disk what is free.
+  void survey();
+  // How far the log's files should reach.
+  [[nodiscard]] std::uint64_t wanted_log_end() const;
+  [[nodiscard]] bool log_may_grow() const { return log_can_grow_by(contents_.backlog.growth()); }
+  // Whether commits will soon wait for the log to grow.
+  [[nodiscard]] bool log_nearly_full() const;
+
+  // Set when space is short, until all that can be reclaimed has been.
+  std::atomic<bool> scarce = false;
+  // Whether maintenance itself has run out of room.
+  std::atomic<bool> stuck = false;
+
+ private:
+  [[nodiscard]] Admission check_log(std::uint64_t bytes);
+  [[nodiscard]] Admission check_pages(std::uint64_t growth);
+  [[nodiscard]] bool log_can_grow_by(std::uint64_t bytes) const;
+  [[nodiscard]] std::uint64_t log_room() const;
+  [[nodiscard]] std::uint64_t wanted_spare() const;
+
+  Disk& disk_;
+  const Contents& contents_;
+  const Segments& segments_;
+  const LogWriter& log_;
+  const std::uint64_t restart_reserve_;
+  const std::uint64_t margin_;  // Lets the cleaner write before it has freed anything.
+  std::atomic<std::uint64_t> free_for_log_ = 0;
+  std::atomic<std::uint64_t> free_for_pages_ = 0;
+  std::atomic<std::uint64_t> dead_slab_bytes_ = 0;
+  std::atomic<std::uint64_t> largest_refused_ = 0;
+};
+
+}  // namespace strake::storage

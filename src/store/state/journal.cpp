@@ -1,0 +1,81 @@
+#include "store/state/journal.hpp"
+
+#include <array>
+
+#include <fmt/format.h>
+
+namespace strake::storage {
+namespace {
+
+constexpr std::string_view prefix = "state/journal-";
+constexpr std::size_t frame_bytes = 1 << 20;
+constexpr std::uint64_t read_bytes = 8 << 20;
+
+// Ties a frame to its place.
+std::uint64_t seed_of(const Root& root, std::uint64_t offset) {
+  return (root.identity.salt ^ root.journal << 48) + offset;
+}
+
+}  // namespace
+
+std::string journal_name(std::uint64_t number) { return fmt::format("{}{:016x}", prefix, number); }
+
+void remove_other_journals(Disk& disk, const Root& root) {
+  for (const std::string& name : disk.list(state_folder)) {
+    if (name.starts_with(prefix) && name != journal_name(root.journal)) disk.remove(name);
+  }
+}
+
+void read_journal(Disk& disk, const Root& root, const std::function<void(JournalEntry)>& load) {
+  const std::string name = journal_name(root.journal);
+  const auto file = open_existing(disk, name);
+  if (const std::uint64_t size = file->size(); size < root.journal_bytes) {
+    report_damage(disk, name, size, "it ends too soon");
+  }
+  Blocks memory;
+  Bytes window;
+  for (std::uint64_t offset = 0; offset < root.journal_bytes;) {
+    const std::uint64_t rest = root.journal_bytes - offset;
+    if (window.empty()) window = memory.read(*file, offset, std::min(read_bytes, rest));
+    const std::uint64_t size = round_up(frame_size(window));
+    if (size > window.size()) {
+      window = memory.read(*file, offset, std::min(std::max(read_bytes, size), rest));
+    }
+    const auto payload = unseal(window, seed_of(root, offset));
+    if (!payload) report_damage(disk, name, offset, "a frame fails its checksum");
+    try {
+      for (JournalEntry& entry : decode<std::vector<JournalEntry>>(*payload)) {
+        load(std::move(entry));
+      }
+    } catch (const Malformed& error) {
+      report_damage(disk, name, offset, error.what());
+    }
+    offset += size;
+    window = window.subspan(size);
+  }
+}
+
+void JournalWriter::add(JournalEntry entry) {
+  size_ += encoded_size(entry);
+  entries_.push_back(std::move(entry));
+  if (size_ >= frame_bytes) write_frame();
+}
+
+void JournalWriter::write_frame() {
+  const std::uint64_t offset = root_.journal_bytes;
+  const Bytes frame = seal(memory_, std::exchange(entries_, {}), seed_of(root_, offset));
+  size_ = 0;
+  out_of_room_ = out_of_room_ || !file_.reserve(offset + frame.size());
+  if (out_of_room_) return;
+  file_.write(offset, frame);
+  root_.journal_bytes += frame.size();
+}
+
+std::optional<std::uint64_t> JournalWriter::finish() {
+  if (!entries_.empty()) write_frame();
+  if (out_of_room_) return std::nullopt;
+  file_.force();
+  return root_.journal_bytes;
+}
+
+}  // namespace strake::storage

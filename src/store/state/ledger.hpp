@@ -1,0 +1,59 @@
+#pragma once
+#include <map>
+#include <set>
+
+#include "store/log/records.hpp"
+#include "store/state/receipts.hpp"
+
+namespace strake::storage {
+
+// The sequences of one session that committed.
+struct SessionVerdicts {
+  struct Range {
+    std::uint64_t first = 0;
+    std::uint64_t last = 0;
+  };
+  std::vector<Range> ranges;  // Ascending, with gaps between them.
+  CommitNumber first_commit = 0;
+  CommitNumber last_commit = 0;
+
+  void add(std::uint64_t sequence, CommitNumber commit);
+  [[nodiscard]] bool contains(std::uint64_t sequence) const;
+};
+
+struct SessionRecord {
+  SessionKey key;
+  SessionVerdicts verdicts;
+};
+
+// All that is forced besides pages: epochs, extents and verdicts. Adding anything twice is
+// harmless, so a checkpoint may run ahead of its replay point. Thread-safe.
+class Ledger {
+ public:
+  Ledger(Disk& disk, std::uint64_t salt);
+
+  void add(const Receipt& receipt);
+  void add(const ExtentRecord& record);
+  void add(const EpochRecord& record);
+  void restore(SessionRecord record);
+
+  [[nodiscard]] Verdict verdict(const TransactionId& id);
+  [[nodiscard]] std::vector<Epoch> epochs() const;
+  [[nodiscard]] std::vector<Extent> extents() const;
+  [[nodiscard]] Receipts& receipts() { return receipts_; }
+
+  // For checkpoints. The extents that have changed since the last call:
+  [[nodiscard]] std::map<ExtentIndex, Extent> take_changed_extents();
+  // Some of the sessions after `key`, in order, or of all if there is no key:
+  [[nodiscard]] std::vector<SessionRecord> sessions_after(std::optional<SessionKey> key) const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::vector<Epoch> epochs_;
+  std::vector<Extent> extents_;
+  std::map<ExtentIndex, Extent> changed_extents_;
+  std::map<SessionKey, SessionVerdicts> sessions_;
+  Receipts receipts_;
+};
+
+}  // namespace strake::storage

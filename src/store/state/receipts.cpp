@@ -1,0 +1,180 @@
+#include "store/state/receipts.hpp"
+
+#include <ranges>
+
+#include <fmt/format.h>
+
+#include "store/state/root.hpp"
+
+namespace strake::storage {
+namespace {
+
+constexpr std::string_view prefix = "state/receipts-";
+constexpr std::size_t receipts_per_block = (block_size - frame_header - 4) / sizeof(Receipt);
+constexpr std::size_t blocks_per_write = 256;
+// Receipts are copied out of memory in steps, so that adding one never waits for long.
+constexpr std::size_t receipts_per_step = 4096;
+constexpr auto retention = std::chrono::hours(25);
+
+std::string name_of(const ReceiptFile& file) {
+  return fmt::format("{}{:016x}", prefix, file.first);
+}
+
+std::uint64_t blocks_in(const ReceiptFile& file) {
+  return (file.last - file.first) / receipts_per_block + 1;
+}
+
+auto transaction_of(const Receipt& receipt) { return std::pair(receipt.session, receipt.sequence); }
+
+std::int64_t seconds_of(std::chrono::system_clock::time_point time) {
+  return std::chrono::duration_cast<std::chrono::seconds>(time.time_since_epoch()).count();
+}
+
+// Each block is a frame of its own, so that a search reads and checks only a few.
+void write_blocks(File& file, std::span<const Receipt> receipts, std::uint64_t seed) {
+  Blocks memory;
+  Blocks one;
+  for (std::uint64_t offset = 0; !receipts.empty();) {
+    const auto bytes = memory.get(blocks_per_write * block_size);
+    std::size_t size = 0;
+    for (; size < bytes.size() && !receipts.empty(); size += block_size) {
+      const auto some = receipts.first(std::min(receipts.size(), receipts_per_block));
+      const std::vector<Receipt> block(some.begin(), some.end());
+      std::ranges::copy(seal(one, block, seed + offset + size), &bytes[size]);
+      receipts = receipts.subspan(some.size());
+    }
+    file.write(offset, bytes.first(size));
+    offset += size;
+  }
+  file.force();
+}
+
+}  // namespace
+
+void Receipts::add(const Receipt& receipt) {
+  const std::lock_guard lock(mutex_);
+  if (receipt.commit == filed_through_ + recent_.size() + 1) recent_.push_back(receipt);
+}
+
+CommitNumber Receipts::newest() const {
+  const std::lock_guard lock(mutex_);
+  return filed_through_ + recent_.size();
+}
+
+std::vector<Receipt> Receipts::after(CommitNumber commit, std::size_t limit) const {
+  const std::lock_guard lock(mutex_);
+  const auto begin = std::ranges::upper_bound(recent_, commit, {}, &Receipt::commit);
+  const auto count = std::min({limit, receipts_per_step, std::size_t(recent_.end() - begin)});
+  return {begin, begin + static_cast<std::ptrdiff_t>(count)};
+}
+
+std::optional<CommitNumber> Receipts::find(SessionKey session, std::uint64_t sequence,
+                                           CommitNumber first, CommitNumber last) {
+  const Receipt wanted{session, sequence};
+  // Newest first, as most questions are about the last moments. Memory comes before the files,
+  // since receipts move that way.
+  for (CommitNumber to = last; to >= first && to > filed_through();) {
+    const CommitNumber from = excess(to, receipts_per_step);
+    for (const Receipt& receipt : after(from, to - from)) {
+      if (transaction_of(receipt) == transaction_of(wanted)) return receipt.commit;
+    }
+    to = from;
+  }
+  const auto candidates = files();
+  for (const ReceiptFile& file : std::views::reverse(candidates)) {
+    if (file.first > last || file.last < first) continue;
+    if (const auto commit = search(file, wanted)) return commit;
+  }
+  return std::nullopt;
+}
+
+std::optional<CommitNumber> Receipts::search(const ReceiptFile& file, const Receipt& wanted) {
+  const auto opened = disk_.open(name_of(file));
+  Blocks memory;
+  for (std::uint64_t low = 0, high = opened ? blocks_in(file) : 0; low < high;) {
+    const std::uint64_t middle = (low + high) / 2;
+    const std::uint64_t offset = middle * block_size;
+    const auto payload =
+        unseal(memory.read(*opened, offset, block_size), (salt_ ^ file.first) + offset);
+    if (!payload) report_damage(disk_, name_of(file), offset, "a block fails its checksum");
+    const auto block = decode<std::vector<Receipt>>(*payload);
+    const auto found = std::ranges::lower_bound(block, transaction_of(wanted), {}, transaction_of);
+    if (found == block.end()) {
+      low = middle + 1;
+    } else if (transaction_of(*found) == transaction_of(wanted)) {
+      return found->commit;
+    } else {
+      high = found == block.begin() ? middle : low;
+    }
+  }
+  return std::nullopt;
+}
+
+bool Receipts::file(std::size_t count, CommitNumber through) {
+  const CommitNumber before = filed_through();
+  if (before + count > through) return false;
+  const ReceiptFile added{before + 1, before + count, seconds_of(disk_.now())};
+  const auto created = create_reserved(disk_, name_of(added), blocks_in(added) * block_size);
+  if (!created) return false;
+
+  std::vector<Receipt> receipts;
+  while (receipts.size() < count) {
+    const auto some = after(before + receipts.size(), count - receipts.size());
+    receipts.insert(receipts.end(), some.begin(), some.end());
+  }
+  std::ranges::sort(receipts, {}, transaction_of);
+  write_blocks(*created, receipts, salt_ ^ added.first);
+  disk_.force_folder(state_folder);
+
+  const std::lock_guard lock(mutex_);
+  files_.push_back(added);
+  forget_filed(added.last);
+  return true;
+}
+
+void Receipts::forget_filed(CommitNumber through) {
+  filed_through_ = through;
+  recent_.erase(recent_.begin(), std::ranges::upper_bound(recent_, through, {}, &Receipt::commit));
+}
+
+void Receipts::retire_files() {
+  const std::int64_t cutoff = seconds_of(disk_.now() - retention);
+  const std::lock_guard lock(mutex_);
+  std::erase_if(files_, [&](const ReceiptFile& file) { return file.written_at < cutoff; });
+}
+
+std::vector<ReceiptFile> Receipts::files() const {
+  const std::lock_guard lock(mutex_);
+  return files_;
+}
+
+CommitNumber Receipts::filed_through() const {
+  const std::lock_guard lock(mutex_);
+  return filed_through_;
+}
+
+void Receipts::remove_strays() {
+  const auto in_use = files();
+  for (const std::string& name : disk_.list(state_folder)) {
+    if (name.starts_with(prefix) && !std::ranges::binary_search(in_use, name, {}, name_of)) {
+      disk_.remove(name);
+    }
+  }
+}
+
+void Receipts::restore(std::vector<ReceiptFile> files, CommitNumber filed_through) {
+  const std::lock_guard lock(mutex_);
+  files_ = std::move(files);
+  forget_filed(filed_through);
+}
+
+void Receipts::verify_files() {
+  for (const ReceiptFile& file : files()) {
+    const std::uint64_t size = open_existing(disk_, name_of(file))->size();
+    if (size < blocks_in(file) * block_size) {
+      report_damage(disk_, name_of(file), size, "it ends too soon");
+    }
+  }
+}
+
+}  // namespace strake::storage

@@ -1,0 +1,30 @@
+#pragma once
+#include "store/backlog.hpp"
+#include "store/frame.hpp"
+#include "store/identity.hpp"
+
+namespace strake::storage {
+
+inline constexpr const char* state_folder = "state";
+inline constexpr const char* root_name = "state/root";
+
+// Names the current checkpoint. Everything else on disk is found from here.
+struct Root {
+  Identity identity;
+  std::uint64_t checkpoints = 0;
+  std::uint64_t journal = 0;  // The number of the journal file, and how much of it counts.
+  std::uint64_t journal_bytes = 0;
+  ReplayPoint replay;
+  // The checkpoint holds effects of the log up to here, so the log may not end sooner.
+  std::uint64_t log_end = 0;
+};
+
+// Throws NotFound if the disk holds no database, and Corrupt if the root is unreadable.
+[[nodiscard]] Root read_root(Disk& disk);
+// Writes two copies, one after the other, so that neither a crash nor damage to one loses it.
+void write_root(File& file, const Root& root);
+// Makes both copies durably equal to the root that was read, without risking a good one.
+void repair_root(File& file, const Root& root);
+inline constexpr std::uint64_t root_bytes = 2 * block_size;
+
+}  // namespace strake::storage

@@ -1,0 +1,223 @@
+#include "store/store.hpp"
+
+#include <fmt/format.h>
+
+#include "base/check.hpp"
+#include "store/log/reader.hpp"
+#include "store/maintenance.hpp"
+
+namespace strake {
+
+using namespace storage;
+
+namespace {
+
+// More than this waiting for the log's disk would only add to everyone's wait.
+constexpr std::uint64_t most_groups_queued = 16;
+
+[[noreturn]] void report_no_room(const Disk& disk, const char* folder) {
+  throw StorageFull(fmt::format("{} has no room. Free some space", disk.path(folder)));
+}
+
+// Loads the checkpoint and scans the log, changing nothing until both have proved whole.
+LogPoint recover(const Root& root, Segments& segments, Checkpoints& checkpoints,
+                 Contents& contents) {
+  checkpoints.load();
+  LogReader reader(segments, root.identity, root.replay.resume);
+  while (auto group = reader.next()) {
+    const std::uint64_t address = group->begin.address;
+    try {
+      contents.apply(std::move(*group), false);
+    } catch (const Malformed& error) {
+      segments.report_damage(address, error.what());
+    }
+  }
+  const LogPoint end = reader.finish(root.log_end);
+  checkpoints.confirm();
+  segments.remove_strays();
+  return end;
+}
+
+}  // namespace
+
+struct Store::State {
+  State(Disk& the_disk, const StoreOptions& the_options, const Root& root, std::uint64_t epoch)
+      : disk(the_disk),
+        options(the_options),
+        history(root.identity.history),
+        contents(disk, root, options.memory_bytes),
+        checkpoints(disk, root, contents.index, contents.file, contents.ledger),
+        segments(disk, root.identity, root.replay.resume.address),
+        log(segments, root.identity, epoch, recover(root, segments, checkpoints, contents)),
+        space(disk, root.identity, contents, segments, log),
+        maintenance(options, contents, segments, log, checkpoints, space),
+        log_begin(log.forced()) {}
+
+  void begin_epoch(std::uint64_t epoch) {
+    while (log.forced() + LogWriter::room_for(0) > segments.writable_end()) {
+      if (!segments.extend(false)) report_no_room(disk, Segments::folder);
+    }
+    const EpochRecord record{contents.ledger.epochs().size(), {epoch, contents.last_commit()}};
+    log.reserve(LogWriter::room_for(0));
+    contents.apply(log.write({record}), true);
+    epochs = contents.ledger.epochs();
+    space.survey();
+  }
+
+  // After a failure nothing says what is on disk, so only recovery may go on (S4).
+  template <class Work>
+  auto unless_failed(Work work) {
+    if (failed) throw DiskError("an earlier write failed. Restart the server");
+    try {
+      return work();
+    } catch (...) {
+      failed = true;
+      throw;
+    }
+  }
+
+  Disk& disk;
+  const StoreOptions options;
+  const std::uint64_t history;
+  Contents contents;
+  Checkpoints checkpoints;
+  Segments segments;
+  LogWriter log;
+  Space space;
+  Maintenance maintenance;
+
+  const std::uint64_t log_begin;
+  std::vector<Epoch> epochs;
+  CommitNumber appended_commit = contents.last_commit();
+  LogPosition forced = 0;
+  std::atomic<std::uint64_t> flushes = 0;
+  std::atomic<bool> failed = false;
+};
+
+void Store::create(Disk& disk, std::uint64_t history, const StoreOptions& options) {
+  for (const char* folder : {state_folder, Segments::folder, PageFile::folder}) {
+    const auto names = disk.list(folder);
+    // A folder that is a mount point is never quite empty.
+    if (std::ranges::all_of(names, [](auto& name) { return name.ends_with("/lost+found"); }))
+      continue;
+    throw AlreadyExists(fmt::format(
+        "{} already holds a database, or part of one. Choose an empty folder", disk.path("")));
+  }
+  const auto make = [&](const std::string& name, const char* folder, std::uint64_t size) {
+    auto file = create_reserved(disk, name, size);
+    if (!file) report_no_room(disk, folder);
+    file->force();
+    disk.force_folder(folder);
+    return file;
+  };
+
+  const Root root{{history, disk.random(), options.segment_bytes, options.slab_bytes}};
+  Segments segments(disk, root.identity, 0);
+  if (!segments.extend(true) || !segments.extend(true)) report_no_room(disk, Segments::folder);
+  make(PageFile::name, PageFile::folder, 0);
+  make(journal_name(root.journal), state_folder, 0);
+  write_root(*make(root_name, state_folder, root_bytes), root);
+}
+
+Store::Store(Disk& disk, const StoreOptions& options, std::uint64_t epoch)
+    : state_(std::make_unique<State>(disk, options, read_root(disk), epoch)) {
+  state_->begin_epoch(epoch);
+}
+
+Store::~Store() = default;
+
+std::uint64_t Store::history() const { return state_->history; }
+const std::vector<Epoch>& Store::epochs() const { return state_->epochs; }
+std::vector<Extent> Store::recovered_extents() const { return state_->contents.ledger.extents(); }
+Snapshot Store::newest() const { return state_->contents.newest(); }
+
+Admission Store::admit(std::span<const Redo> parts) {
+  State& state = *state_;
+  std::uint64_t log_bytes = 0;
+  std::uint64_t growth = 0;
+  Admission pages = Admission::granted;
+  for (const Redo& part : parts) {
+    if (part.size() > 0) log_bytes += LogWriter::room_for(part.size());
+    for (const PageRedo& redo : part.pages()) {
+      growth += redo.growth;
+      pages = std::max(pages, state.contents.page_limit.check(redo));
+    }
+  }
+  if (pages != Admission::granted) return pages;
+  const Admission space = state.space.check(log_bytes + LogWriter::room_for(0), growth);
+  if (space != Admission::granted) return space;
+
+  if (state.log.reserved() >= most_groups_queued * state.options.group_bytes) {
+    return Admission::later;
+  }
+  if (state.contents.backlog.weight() >= state.maintenance.backlog_limit()) {
+    return state.space.stuck ? Admission::disk_full : Admission::later;
+  }
+  state.log.reserve(log_bytes);
+  for (const Redo& part : parts) state.contents.page_limit.admit(part);
+  return Admission::granted;
+}
+
+LogPosition Store::append_part(const TransactionId& id, Redo part) {
+  return state_->log.append(PartRecord{id, std::move(part)});
+}
+
+LogPosition Store::append_commit(const TransactionId& id, CommitNumber commit, Redo last_part) {
+  check(commit == ++state_->appended_commit, "commit numbers count up by one");
+  return state_->log.append(CommitRecord{id, commit, std::move(last_part)});
+}
+
+LogPosition Store::append_extent(ExtentIndex index, const Extent& extent) {
+  return state_->log.append(ExtentRecord{index, extent});
+}
+
+std::optional<Forced> Store::flush() {
+  State& state = *state_;
+  return state.unless_failed([&]() -> std::optional<Forced> {
+    auto records = state.log.take(state.options.group_bytes);
+    if (records.empty()) return std::nullopt;
+    state.forced += records.size();
+    state.contents.apply(state.log.write(std::move(records)), true);
+    ++state.flushes;
+    return Forced{state.forced, state.contents.newest()};
+  });
+}
+
+bool Store::maintain() {
+  return state_->unless_failed([&] { return state_->maintenance.step(); });
+}
+
+CommitNumber Store::version(PageId page, const Snapshot& state) const {
+  return state_->contents.index.version(page, state.commit());
+}
+
+Page Store::read(PageId page, const Snapshot& state, bool bulk) {
+  return *state_->contents.builder.read(page, state, bulk, true);
+}
+
+std::optional<Page> Store::try_read(PageId page, const Snapshot& state, bool bulk) {
+  return state_->contents.builder.read(page, state, bulk, false);
+}
+
+Verdict Store::outcome(const TransactionId& id) {
+  if (id.history != state_->history) return {Outcome::aborted};
+  return state_->contents.ledger.verdict(id);
+}
+
+StoreStatus Store::status() const {
+  const State& state = *state_;
+  const Root root = state.checkpoints.root();
+  const Slabs::Usage slabs = state.contents.file.slabs().usage();
+  const Footprint kept = state.contents.index.footprint();
+  return {.log_bytes = state.log.forced() - root.replay.resume.address,
+          .checkpoint = root.replay.commit,
+          .checkpoints = root.checkpoints,
+          .flushes = state.flushes,
+          .log_bytes_written = state.log.forced() - state.log_begin,
+          .page_bytes_written = state.contents.file.bytes_written(),
+          .live_bytes = excess(slabs.live, kept.old_disk),
+          .disk_bytes = slabs.file + root.journal_bytes,
+          .old_version_bytes = kept.old_memory + kept.old_disk};
+}
+
+}  // namespace strake

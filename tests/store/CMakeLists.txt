@@ -1,0 +1,1 @@
+strake_test(store_test strake_sim_disk)

@@ -1,0 +1,94 @@
+#pragma once
+#include <functional>
+#include <map>
+#include <mutex>
+#include <random>
+
+#include "store/disk.hpp"
+
+namespace strake {
+
+// A disk in memory that is as unkind as the Disk contract allows, and the same for the same seed.
+class SimDisk final : public Disk {
+ public:
+  struct Operation {
+    enum class Kind : std::uint8_t {
+      examine,  // list, open, size or free_bytes
+      read,
+      write,
+      force,  // A forced write is a write and then a force.
+      resize,
+      create,
+      rename,
+      remove,
+      force_folder,
+    };
+    Kind kind;
+    const std::string& name;
+  };
+
+  explicit SimDisk(std::uint64_t seed) : random_(seed) {}
+
+  // Runs before each operation, with no lock held. It may yield, throw, or return true to have the
+  // operation fail with DiskError. A failed write or force loses some of what it covers.
+  std::function<bool(const Operation&)> before;
+
+  // Cuts the power. Each unforced block is kept, lost, torn or garbled, and each unforced resize,
+  // create, rename and remove is kept or lost, all independently. Files that are open go bad.
+  void crash();
+  // The same contents, unforced changes included, with no hook.
+  [[nodiscard]] std::unique_ptr<SimDisk> clone() const;
+  void set_capacity(std::uint64_t bytes);
+  [[nodiscard]] std::uint64_t used_bytes() const;
+  void set_now(std::chrono::system_clock::time_point now);
+  // For planting damage. The file must exist.
+  [[nodiscard]] std::vector<std::byte>& contents(const std::string& name);
+
+  std::vector<std::string> list(const std::string& folder) override;
+  std::unique_ptr<File> open(const std::string& name) override;
+  std::unique_ptr<File> create(const std::string& name) override;
+  void rename(const std::string& from, const std::string& to) override;
+  void remove(const std::string& name) override;
+  void force_folder(const std::string& folder) override;
+  std::uint64_t free_bytes(const std::string& folder) override;
+  [[nodiscard]] std::string path(const std::string& name) const override { return "sim/" + name; }
+  [[nodiscard]] std::chrono::system_clock::time_point now() const override;
+  std::uint64_t random() override;
+
+ private:
+  class SimFile;
+  struct Node {
+    std::vector<std::byte> bytes;
+    std::uint64_t forced_size = 0;
+    // By offset, what each unforced block held when it was last forced.
+    std::map<std::uint64_t, std::vector<std::byte>> unforced;
+  };
+  using Names = std::map<std::string, std::shared_ptr<Node>>;
+  // A create has no `from`, and a remove no `to`.
+  struct NameChange {
+    std::string from;
+    std::string to;
+    std::shared_ptr<Node> node;
+    void apply(Names& names) const;
+  };
+
+  [[nodiscard]] bool fails(Operation::Kind kind, const std::string& name) const;
+  // Throws if the hook says so.
+  [[nodiscard]] std::unique_lock<std::mutex> begin(Operation::Kind kind, const std::string& name);
+  void change_name(NameChange change);
+  [[nodiscard]] std::uint64_t used() const;
+  [[nodiscard]] std::uint64_t unused() const { return capacity_ - std::min(capacity_, used()); }
+  // Settles the unforced blocks between two offsets, as forced or as after a power loss.
+  void settle(Node& node, std::uint64_t from, std::uint64_t to, bool forced);
+
+  mutable std::mutex mutex_;
+  std::mt19937_64 random_;
+  Names names_;
+  Names forced_names_;
+  std::vector<NameChange> unforced_names_;
+  std::uint64_t capacity_ = std::uint64_t{1} << 50;
+  std::uint64_t crashes_ = 0;
+  std::chrono::system_clock::time_point now_;
+};
+
+}  // namespace strake
