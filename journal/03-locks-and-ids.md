@@ -1,0 +1,41 @@
+# Object locks at the price of page locks, and ids that are never reused
+
+These were settled on paper before any code ran; the figures are estimates.
+
+## Locks
+
+**Problem.** An edit reads up to 500 objects on about 30 pages. A table entry for each object would
+cost the single core thread some 50 us an edit, which caps it at five times peak before any other
+work. Page locks are cheap, but make edits to different objects of the hot page collide.
+
+| Option | Against it |
+|---|---|
+| A lock for each object | The cost above |
+| Page locks that fall to objects on contention | A de-escalation exchange with every holder, just where latency matters, and two code paths |
+| A page's lock names ranges of objects | Clients must record what they read |
+
+We chose the third. Clients must record their reads anyway to answer a callback, and a run of
+neighbours is one range. The eight modes then fall out of one `conflict` function over what a lock
+reads, what it writes and whether it is certified.
+
+Certification is a wait in the same queues as any other, so fairness and deadlock detection have no
+special case for it.
+
+## Ids
+
+**Problem.** `create_near` must return an id at once, and that id must never come back, even if the
+client crashes and the server restarts. An edit creates five objects on five pages.
+
+| Option | Against it |
+|---|---|
+| A counter for each page, at the server | Five more exchanges an edit until every page has been visited; 80 million durable counters |
+| Blocks of serials good on every page | The whole database shares 32 bits: one busy client could use them up in weeks |
+| Blocks good on one extent of 256 pages | A forced exchange for each client and extent, then one for each 256 creates on a page |
+
+We chose the third. A home area is one or two extents, and the counters of 600 GB take 4 MB.
+
+## A client must not be able to stop the server
+
+A server on an old disk stops when a client shows a later commit. Taken literally, any account
+could stop the yard with one forged number. The server therefore signs what it tells clients, once
+for each flush, and believes only its own signature.
