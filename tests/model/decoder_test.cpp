@@ -1,0 +1,101 @@
+#include <gtest/gtest.h>
+#include <strake/errors.hpp>
+
+#include "fuzz/targets.hpp"
+#include "protocol/replies.hpp"
+#include "random_data.hpp"
+
+namespace strake::test {
+namespace {
+
+std::string mutated(Dice& dice, Bytes sound) {
+  std::string bytes(text_of(sound));
+  for (auto edits = 1 + dice.below(3); edits > 0 && !bytes.empty(); --edits) {
+    const std::size_t at = dice.below(bytes.size());
+    switch (dice.below(5)) {
+      case 0: bytes[at] = static_cast<char>(bytes[at] ^ (1 << dice.below(8))); break;
+      case 1: bytes.replace(at, 4, 4, dice.one_in(2) ? '\xff' : '\0'); break;
+      case 2: bytes.erase(at, 1 + dice.below(8)); break;
+      case 3: bytes.insert(at, dice.text(1 + dice.below(8))); break;
+      default: bytes.resize(at);
+    }
+  }
+  return bytes;
+}
+
+// The target itself aborts on a broken promise. Here, both of its answers must come up.
+template <class Make>
+void run_fuzzer(bool (*target)(Bytes), Make make) {
+  Dice dice(6);
+  std::array<int, 2> answers{};
+  for (int round = 0; round < 2000; ++round) {
+    const Buffer sound = make(dice);
+    ASSERT_TRUE(target(sound.bytes()));
+    for (int i = 0; i < 8; ++i)
+      ++answers.at(target(bytes_of(mutated(dice, sound.bytes()))) ? 1 : 0);
+  }
+  EXPECT_GT(answers[0], 100);
+  EXPECT_GT(answers[1], 100);
+}
+
+template <class Message>
+class Wire : public testing::Test {};
+using Messages = testing::Types<protocol::Hello, protocol::ClientMessage, protocol::ServerFrame>;
+TYPED_TEST_SUITE(Wire, Messages);
+
+TYPED_TEST(Wire, SurvivesMutations) {
+  run_fuzzer(fuzz::wire, [](Dice& dice) { return encode(random_value<TypeParam>(dice)); });
+}
+
+TYPED_TEST(Wire, RefusesEveryTruncationAndExcess) {
+  Dice dice(7);
+  for (int round = 0; round < 20; ++round) {
+    std::string bytes(text_of(encode(random_value<TypeParam>(dice)).bytes()));
+    ASSERT_THROW(std::ignore = decode<TypeParam>(bytes_of(bytes + 'x')), Malformed);
+    for (bytes.pop_back(); !bytes.empty(); bytes.pop_back()) {
+      ASSERT_THROW(std::ignore = decode<TypeParam>(bytes_of(bytes)), Malformed);
+    }
+  }
+}
+
+TEST(Decoders, PageSurvivesMutations) {
+  run_fuzzer(fuzz::page, [](Dice& dice) { return random_value<Page>(dice).encoded(); });
+}
+
+TEST(Decoders, RedoSurvivesMutations) {
+  run_fuzzer(fuzz::redo, [](Dice& dice) { return random_value<Redo>(dice).encoded(); });
+}
+
+TEST(Codec, WritesTheDocumentedBytes) {
+  struct Sample {
+    std::uint16_t number;
+    std::string text;
+    std::optional<bool> flag;
+    std::variant<bool, std::uint8_t> either;
+  };
+  using namespace std::string_view_literals;
+  EXPECT_EQ(text_of(encode(Sample{0x0102, "hi", false, std::uint8_t{7}}).bytes()),
+            "\2\1"
+            "\2\0\0\0hi"
+            "\1\0"
+            "\1\7"sv);
+}
+
+TEST(Codec, RefusesAHugeCountWithoutAllocatingIt) {
+  EXPECT_THROW(std::ignore = decode<std::vector<std::string>>(bytes_of("\xff\xff\xff\xff")),
+               Malformed);
+}
+
+TEST(TransactionIdText, ReadsBackWhatItWrote) {
+  Dice dice(8);
+  for (int round = 0; round < 1000; ++round) {
+    const auto id = random_value<TransactionId>(dice);
+    ASSERT_EQ(TransactionId::parse(id.to_string() + " \n"), id);
+  }
+  for (const char* bad : {"", "x", "1-2-3-4", "0000000000000001-0000000000000002-3-"}) {
+    EXPECT_THROW(std::ignore = TransactionId::parse(bad), Misuse) << bad;
+  }
+}
+
+}  // namespace
+}  // namespace strake::test

@@ -1,0 +1,68 @@
+#include <gtest/gtest.h>
+
+#include "random_data.hpp"
+
+namespace strake::test {
+namespace {
+
+using PlainSet = std::set<Serial>;
+
+PlainSet plain(const ObjectSet& set) {
+  PlainSet members;
+  for (const Serial serial : serials) {
+    if (set.contains(serial)) members.insert(serial);
+  }
+  return members;
+}
+
+TEST(ObjectSet, AddingRangesMatchesAPlainSet) {
+  Dice dice(1);
+  for (int round = 0; round < 2000; ++round) {
+    ObjectSet set;
+    PlainSet model;
+    for (int step = 0; step < 12; ++step) {
+      const std::size_t first = dice.below(serials.size());
+      const std::size_t last = std::min(first + dice.below(6), serials.size() - 1);
+      set.add({serials[first], serials[last]});
+      for (std::size_t i = first; i <= last; ++i) model.insert(serials[i]);
+      ASSERT_EQ(plain(set), model);
+      ASSERT_EQ(ObjectSet::parse(set.encoded()), set);
+    }
+  }
+}
+
+TEST(ObjectSet, UnionAndOverlapMatchAPlainSet) {
+  Dice dice(2);
+  for (int round = 0; round < 20000; ++round) {
+    const ObjectSet one = random_set(dice);
+    const ObjectSet other = random_set(dice);
+    std::vector<Serial> shared;
+    std::ranges::set_intersection(plain(one), plain(other), std::back_inserter(shared));
+    ASSERT_EQ(one.overlap(other), shared.empty() ? std::nullopt : std::optional(shared.front()));
+
+    ObjectSet both = one;
+    both.add(other);
+    PlainSet model = plain(one);
+    model.merge(plain(other));
+    ASSERT_EQ(plain(both), model);
+    ASSERT_TRUE(both.contains(one) && both.contains(other));
+    ASSERT_EQ(one.contains(other), both == one);
+  }
+}
+
+TEST(ObjectSet, HalvesMakeEverything) {
+  ObjectSet set;
+  set.add({100, std::numeric_limits<Serial>::max()});
+  EXPECT_FALSE(set.is_all());
+  set.add({0, 99});
+  EXPECT_TRUE(set.is_all());
+}
+
+TEST(ObjectSet, RefusesRangesThatAreBackwardsOrTouch) {
+  EXPECT_THROW(std::ignore = ObjectSet::parse({{2, 1}}), Malformed);
+  EXPECT_THROW(std::ignore = ObjectSet::parse({{1, 2}, {3, 4}}), Malformed);
+  EXPECT_THROW(std::ignore = ObjectSet::parse({{5, 6}, {1, 2}}), Malformed);
+}
+
+}  // namespace
+}  // namespace strake::test

@@ -1,0 +1,80 @@
+#include <gtest/gtest.h>
+
+#include "random_data.hpp"
+
+namespace strake::test {
+namespace {
+
+TEST(Page, FindsExactlyWhatItWasBuiltFrom) {
+  Dice dice(3);
+  for (int round = 0; round < 3000; ++round) {
+    const PlainPage model = random_page(dice);
+    const Page page = Page::parse(build(model).encoded());
+    ASSERT_EQ(plain(page), model);
+    for (const Serial serial : serials) {
+      const auto found = page.find(serial);
+      ASSERT_EQ(found.has_value(), model.contains(serial));
+      if (!found) continue;
+      ASSERT_EQ(text_of(found->bytes), model.at(serial).second);
+      ASSERT_EQ(reinterpret_cast<std::uintptr_t>(found->bytes.data()) % 8, 0);
+    }
+  }
+}
+
+TEST(Page, SelectsAndReplacesLikeAMap) {
+  Dice dice(4);
+  for (int round = 0; round < 3000; ++round) {
+    const PlainPage older = random_page(dice);
+    const PlainPage newer = random_page(dice);
+    const ObjectSet chosen = random_set(dice);
+    const auto is_chosen = [&](const auto& object) { return chosen.contains(object.first); };
+
+    PlainPage selected = newer;
+    std::erase_if(selected, std::not_fn(is_chosen));
+    ASSERT_EQ(plain(build(newer).select(chosen)), selected);
+
+    PlainPage replaced = older;
+    std::erase_if(replaced, is_chosen);
+    replaced.merge(selected);
+    ASSERT_EQ(plain(build(older).replace(chosen, build(newer))), replaced);
+  }
+}
+
+TEST(Redo, GivesTheSamePageAppliedTogetherOrInTurn) {
+  Dice dice(5);
+  for (int round = 0; round < 2000; ++round) {
+    PlainPage model = random_page(dice);
+    const Page base = build(model);
+    Page in_turn = base;
+    std::vector<Redo> commits;
+    std::vector<Bytes> changes;
+    for (int commit = 0; commit < 12; ++commit) {
+      RedoBuilder builder;
+      add_random_changes(dice, 7, builder, model);
+      changes.push_back(commits.emplace_back(builder.finish()).pages().at(0).records);
+      in_turn = apply_redo(in_turn, std::span(changes).last(1));
+      ASSERT_EQ(plain(in_turn), model);
+    }
+    ASSERT_EQ(text_of(apply_redo(base, changes).encoded().bytes()),
+              text_of(in_turn.encoded().bytes()));
+  }
+}
+
+TEST(Redo, NamesThePagesAndObjectsThatItChanges) {
+  RedoBuilder builder;
+  builder.put(object_id(3, 1), Kind::plain, bytes_of("abc"));
+  builder.erase(object_id(3, 2));
+  builder.patch(object_id(9, 5), 1, bytes_of("x"));
+  const Redo redo = builder.finish();
+
+  ASSERT_EQ(redo.pages().size(), 2);
+  EXPECT_EQ(redo.pages()[0].page, 3);
+  EXPECT_EQ(redo.pages()[0].objects, ObjectSet::parse({{1, 2}}));
+  EXPECT_EQ(redo.pages()[0].growth, Page::footprint(3));
+  EXPECT_EQ(redo.pages()[1].page, 9);
+  EXPECT_EQ(redo.pages()[1].objects, ObjectSet(5));
+  EXPECT_EQ(redo.pages()[1].growth, 0);
+}
+
+}  // namespace
+}  // namespace strake::test
