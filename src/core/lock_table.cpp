@@ -1,6 +1,7 @@
 #include "core/lock_table.hpp"
 
 #include <algorithm>
+#include <deque>
 
 #include "base/check.hpp"
 
@@ -16,36 +17,47 @@ constexpr auto the_first = [](const Blocker&) { return true; };
 }  // namespace
 
 template <class Visit>
-bool LockTable::any_blocker(const Locker& locker, const Entry& entry, const Lock& lock,
-                            Visit visit) {
-  const auto blocks = [&](Locker* other, const Lock& theirs, std::optional<Time> since) {
-    const auto serial = other != &locker ? conflict(lock, theirs) : std::nullopt;
-    return serial && visit(Blocker{other, object_in(entry.granule, *serial), since});
-  };
-  if (entry.explicit_holds > 0 || !lock.only_intends()) {
-    for (const Hold* hold : entry.holds) {
-      if (blocks(hold->locker, hold->lock, hold->since)) return true;
-    }
-  }
-  if (entry.explicit_waits == 0 && lock.only_intends()) return false;
-  for (const Wait* wait : entry.queue) {
-    if (wait->locker == &locker) break;
-    const Lock* held = locker.lock_on(entry.granule);
-    const bool waits_for_us = held != nullptr && conflict(wait->lock, *held);
-    if (!waits_for_us && blocks(wait->locker, wait->lock, std::nullopt)) return true;
-  }
-  return false;
+bool LockTable::any_holder(const Locker& locker, const Entry& entry, const Lock& lock,
+                           Visit visit) {
+  if (entry.explicit_holds == 0 && lock.only_intends()) return false;
+  // In a page, readers are in the way of certifiers alone.
+  const bool writers_only = entry.granule.level == Level::page && !lock.certified;
+  return std::ranges::any_of(writers_only ? entry.writers : entry.holds, [&](const Hold* hold) {
+    const auto serial = hold->locker != &locker ? conflict(lock, hold->lock) : std::nullopt;
+    return serial && visit(Blocker{hold->locker, object_in(entry.granule, *serial), hold->since});
+  });
+}
+
+template <class Visit>
+bool LockTable::any_waiter(const Locker& locker, const Entry& entry, const Lock& lock,
+                           Visit visit) {
+  if (entry.queue.empty() || (entry.explicit_waits == 0 && lock.only_intends())) return false;
+  const Lock* held = locker.lock_on(entry.granule);
+  const auto place = std::ranges::find(entry.queue, &locker, &Wait::locker);
+  return std::any_of(std::reverse_iterator(place), std::reverse_iterator(entry.queue.begin()),
+                     [&](const Wait* ahead) {
+                       const auto serial = conflict(lock, ahead->lock);
+                       if (!serial || (held != nullptr && conflict(ahead->lock, *held)))
+                         return false;
+                       return visit(Blocker{ahead->locker, object_in(entry.granule, *serial)});
+                     });
+}
+
+template <class Visit>
+bool LockTable::any_blocker(const Locker& locker, Visit visit) {
+  return std::ranges::any_of(locker.waits_, [&](const Wait& wait) {
+    return any_holder(locker, *wait.entry, wait.lock, visit) ||
+           any_waiter(locker, *wait.entry, wait.lock, visit);
+  });
 }
 
 bool LockTable::acquire(Locker& locker, Granule granule, const Lock& lock, Time now) {
   const bool queued = locker.awaits(granule);
-  if (const Lock* held = locker.lock_on(granule);
-      !queued && held != nullptr && held->covers(lock)) {
-    return true;
-  }
+  const Lock* held = locker.lock_on(granule);
+  if (!queued && held != nullptr && held->covers(lock)) return true;
   check(queued || !locker.waiting(), "a locker waits for one lock at a time");
   Entry& entry = entry_for(granule);
-  if (any_blocker(locker, entry, lock, the_first)) {
+  if (any_holder(locker, entry, lock, the_first) || any_waiter(locker, entry, lock, the_first)) {
     if (!queued) enqueue(locker.waits_.emplace_back(Wait{&locker, &entry, lock}));
     return false;
   }
@@ -56,11 +68,10 @@ bool LockTable::acquire(Locker& locker, Granule granule, const Lock& lock, Time 
 
 std::optional<ObjectId> LockTable::impose(Locker& locker, Granule granule, const Lock& lock,
                                           Time now) {
-  if (const Lock* held = locker.lock_on(granule); held != nullptr && held->covers(lock)) return {};
   Entry& entry = entry_for(granule);
   std::optional<ObjectId> overwritten;
-  any_blocker(locker, entry, lock, [&](const Blocker& blocker) {
-    if (blocker.held_since) overwritten = blocker.object;
+  any_holder(locker, entry, lock, [&](const Blocker& blocker) {
+    overwritten = blocker.object;
     return true;
   });
   if (!overwritten) grant(locker, entry, lock, now);
@@ -71,7 +82,11 @@ void LockTable::await_certification(Locker& locker) {
   check(!locker.waiting(), "a locker certifies only once it has all its locks");
   for (const auto& [granule, hold] : locker.holds_) {
     if (hold->lock.write.empty()) continue;
-    locker.waits_.push_back({&locker, hold->entry, {.write = hold->lock.write, .certified = true}});
+    Wait& wait = locker.waits_.emplace_back();
+    wait.locker = &locker;
+    wait.entry = hold->entry;
+    wait.lock.write = hold->lock.write;
+    wait.lock.certified = true;
   }
   for (const Wait& wait : locker.waits_) enqueue(wait);
 }
@@ -92,96 +107,121 @@ void LockTable::release_reads(Locker& locker) {
     const bool was_explicit = !hold.lock.only_intends();
     hold.lock.read = {};
     if (was_explicit && hold.lock.only_intends()) --hold.entry->explicit_holds;
-    if (was_explicit) after_change(*hold.entry, true);
     return false;
   });
+  wake_watchers(locker);
 }
 
 void LockTable::release(Locker& locker) {
   stop_waiting(locker);
   for (const auto& [granule, hold] : locker.holds_) drop(*hold);
   locker.holds_.clear();
+  wake_watchers(locker);
 }
 
-bool LockTable::blocked(const Locker& locker) {
-  return std::ranges::any_of(locker.waits_, [&](const Wait& wait) {
-    return any_blocker(locker, *wait.entry, wait.lock, the_first);
-  });
-}
-
-std::vector<Blocker> LockTable::blockers(const Locker& locker) {
-  std::vector<Blocker> all;
-  for (const Wait& wait : locker.waits_) {
-    any_blocker(locker, *wait.entry, wait.lock, [&](const Blocker& blocker) {
-      all.push_back(blocker);
-      return false;
-    });
-  }
-  return all;
-}
+bool LockTable::blocked(const Locker& locker) { return any_blocker(locker, the_first); }
 
 std::vector<Blocker> LockTable::holders_blocking(const Locker& locker) {
   std::vector<Blocker> holders;
   for (const Wait& wait : locker.waits_) {
-    any_blocker(locker, *wait.entry, wait.lock, [&](const Blocker& blocker) {
-      if (blocker.held_since) holders.push_back(blocker);
-      return !blocker.held_since;
+    any_holder(locker, *wait.entry, wait.lock, [&](const Blocker& blocker) {
+      holders.push_back(blocker);
+      return false;
     });
   }
   return holders;
 }
 
+std::vector<Blocker> LockTable::watch(Locker& locker) {
+  const auto follow = [&](const Blocker& blocker) {
+    auto& watchers = blocker.locker->watchers_;
+    if (watchers.empty() || watchers.back() != locker.id()) watchers.push_back(locker.id());
+    return true;
+  };
+  for (const Wait& wait : locker.waits_) {
+    if (any_waiter(locker, *wait.entry, wait.lock, follow)) return {};
+  }
+  std::vector<Blocker> holders = holders_blocking(locker);
+  // The latest to arrive is likely to be the last to leave.
+  follow(*std::ranges::max_element(holders, {}, &Blocker::held_since));
+  return holders;
+}
+
+// Whether anyone may be waiting for the locker. Most waiters in a long queue hold up nobody.
+bool LockTable::in_demand(const Locker& locker) {
+  const auto wanted = [&](const auto& item) {
+    const Hold& hold = *item.second;
+    return std::ranges::any_of(hold.entry->queue, [&](const Wait* wait) {
+      return wait->locker != &locker && conflict(wait->lock, hold.lock);
+    });
+  };
+  return std::ranges::any_of(locker.waits_,
+                             [](const Wait& wait) { return wait.entry->queue.back() != &wait; }) ||
+         std::ranges::any_of(locker.holds_, wanted);
+}
+
 std::vector<Blocker> LockTable::find_deadlock(Locker& locker) {
-  // A depth-first search. The last blocker of each level is the edge being followed.
-  std::vector<std::vector<Blocker>> levels{blockers(locker)};
-  HashSet<std::uint64_t> visited;
-  while (!levels.empty()) {
-    if (levels.back().empty()) {
-      levels.pop_back();
-      continue;
-    }
-    const Locker& next = *levels.back().back().locker;
-    if (&next == &locker) break;
-    if (next.waiting() && visited.insert(next.id()).second) {
-      levels.push_back(blockers(next));
-    } else {
-      levels.back().pop_back();
-    }
+  if (!in_demand(locker)) return {};
+  // Breadth first, since most cycles are of two.
+  struct Edge {
+    const Locker* from;
+    Blocker to;
+  };
+  HashMap<std::uint64_t, Edge> reached;
+  std::deque<const Locker*> frontier{&locker};
+  for (bool closed = false; !closed; frontier.pop_front()) {
+    if (frontier.empty()) return {};
+    closed = any_blocker(*frontier.front(), [&](const Blocker& next) {
+      if (next.locker->waiting() &&
+          reached.try_emplace(next.locker->id(), Edge{frontier.front(), next}).second) {
+        frontier.push_back(next.locker);
+      }
+      return next.locker == &locker;
+    });
   }
   std::vector<Blocker> cycle;
-  cycle.reserve(levels.size());
-  for (const auto& level : levels) cycle.push_back(level.back());
+  for (const Locker* member = &locker; cycle.empty() || member != &locker;) {
+    const Edge& edge = reached.at(member->id());
+    cycle.push_back(edge.to);
+    member = edge.from;
+  }
   return cycle;
 }
 
 LockTable::Entry& LockTable::entry_for(Granule granule) {
   auto& entry = entries_[granule];
-  if (!entry) entry = std::make_unique<Entry>(Entry{granule});
+  if (!entry) {
+    entry = std::make_unique<Entry>();
+    entry->granule = granule;
+  }
   return *entry;
 }
 
 void LockTable::grant(Locker& locker, Entry& entry, const Lock& lock, Time now) {
   auto& hold = locker.holds_[entry.granule];
   if (!hold) {
-    hold = std::make_unique<Hold>(Hold{&locker, &entry, entry.holds.size(), now});
+    hold = std::make_unique<Hold>(&locker, &entry, entry.holds.size(), now);
     entry.holds.push_back(hold.get());
   }
   if (hold->lock.only_intends() && !lock.only_intends()) {
     ++entry.explicit_holds;
     hold->since = now;
   }
+  if (hold->lock.write.objects.empty() && !lock.write.objects.empty())
+    entry.writers.push_back(hold.get());
   hold->lock.add(lock);
   ++grants_;
-  if (!lock.only_intends()) after_change(entry, true);  // Waiters have a new holder to outwait.
 }
 
 void LockTable::drop(Hold& hold) {
   Entry& entry = *hold.entry;
   if (!hold.lock.only_intends()) --entry.explicit_holds;
+  if (!hold.lock.write.objects.empty())
+    entry.writers.erase(std::ranges::find(entry.writers, &hold));
   entry.holds.back()->position = hold.position;
   entry.holds[hold.position] = entry.holds.back();
   entry.holds.pop_back();
-  after_change(entry, !hold.lock.only_intends());
+  erase_if_unused(entry);
 }
 
 void LockTable::enqueue(const Wait& wait) {
@@ -190,21 +230,22 @@ void LockTable::enqueue(const Wait& wait) {
 }
 
 void LockTable::stop_waiting(Locker& locker) {
+  if (!locker.waiting()) return;
   for (const Wait& wait : locker.waits_) {
     wait.entry->queue.erase(std::ranges::find(wait.entry->queue, &wait));
     if (!wait.lock.only_intends()) --wait.entry->explicit_waits;
-    after_change(*wait.entry, !wait.lock.only_intends());
+    erase_if_unused(*wait.entry);
   }
   locker.waits_.clear();
+  wake_watchers(locker);
 }
 
-// Intentions never block each other, so a change to one concerns only the explicit waiters.
-void LockTable::after_change(Entry& entry, bool explicit_change) {
-  if (explicit_change || entry.explicit_waits > 0) {
-    for (const Wait* wait : entry.queue) {
-      if (explicit_change || !wait->lock.only_intends()) woken_.push_back(wait->locker->id());
-    }
-  }
+void LockTable::wake_watchers(Locker& locker) {
+  woken_.insert(woken_.end(), locker.watchers_.begin(), locker.watchers_.end());
+  locker.watchers_.clear();
+}
+
+void LockTable::erase_if_unused(const Entry& entry) {
   if (entry.holds.empty() && entry.queue.empty()) entries_.erase(Granule{entry.granule});
 }
 

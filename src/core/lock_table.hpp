@@ -40,9 +40,10 @@ struct Blocker {
 // 3. A waiter yields to the conflicting waiters ahead of it, except those that wait for it. So a
 //    certifier holds back new readers, and cannot starve earlier ones.
 // 4. Locks are certified all at once, and a certified locker never waits again.
+// 5. A waiter watches just one of its blockers, so a release wakes few however long the queue.
 class LockTable {
  public:
-  // Grants the lock, or else queues for it: ask again when take_woken() names the locker.
+  // Grants the lock, or else queues for it: watch(), and ask again when woken.
   [[nodiscard]] bool acquire(Locker& locker, Granule granule, const Lock& lock, Time now);
   // Records a read that has already happened, ahead of the queue. If a certified writer has
   // overwritten it, gives the object instead.
@@ -57,9 +58,11 @@ class LockTable {
   void release(Locker& locker);
 
   [[nodiscard]] static bool blocked(const Locker& locker);
-  [[nodiscard]] static std::vector<Blocker> blockers(const Locker& locker);
   [[nodiscard]] static std::vector<Blocker> holders_blocking(const Locker& locker);
-  // A cycle of waits through `locker`, or nothing. Each is waited for by the one before it.
+  // Has take_woken() name a blocked locker once the nearest of its blockers moves on. If no waiter
+  // is in its way, gives the holders that are: it falls to this locker to outwait them.
+  [[nodiscard]] static std::vector<Blocker> watch(Locker& locker);
+  // The members of a cycle of waits through `locker`, or nothing.
   [[nodiscard]] static std::vector<Blocker> find_deadlock(Locker& locker);
   // The ids of waiters that may have become unblocked.
   [[nodiscard]] std::vector<std::uint64_t> take_woken() { return std::exchange(woken_, {}); }
@@ -72,9 +75,12 @@ class LockTable {
   struct Entry;
 
   struct Hold {
-    Locker* locker = nullptr;
-    Entry* entry = nullptr;
-    std::size_t position = 0;  // In entry->holds.
+    Hold(Locker* by, Entry* on, std::size_t at, Time now)
+        : locker(by), entry(on), position(at), since(now) {}
+
+    Locker* locker;
+    Entry* entry;
+    std::size_t position;  // In entry->holds.
     Time since;
     Lock lock;
   };
@@ -88,6 +94,7 @@ class LockTable {
   struct Entry {
     Granule granule;
     SmallVector<Hold*, 2> holds;
+    SmallVector<Hold*, 2> writers;  // The holds that do more than intend to write.
     SmallVector<const Wait*, 1> queue;
     std::size_t explicit_holds = 0;  // Holds that do more than intend.
     std::size_t explicit_waits = 0;
@@ -98,11 +105,18 @@ class LockTable {
   void drop(Hold& hold);
   static void enqueue(const Wait& wait);
   void stop_waiting(Locker& locker);
-  void after_change(Entry& entry, bool explicit_change);
-  // Calls `visit(Blocker)` for holders and then waiters, until it returns true. Says whether it
-  // did.
+  void wake_watchers(Locker& locker);
+  void erase_if_unused(const Entry& entry);
+  [[nodiscard]] static bool in_demand(const Locker& locker);
+
+  // These call `visit(Blocker)` until it returns true, and say whether it did. Waiters are visited
+  // from the nearest to the front of the queue.
   template <class Visit>
-  static bool any_blocker(const Locker& locker, const Entry& entry, const Lock& lock, Visit visit);
+  static bool any_holder(const Locker& locker, const Entry& entry, const Lock& lock, Visit visit);
+  template <class Visit>
+  static bool any_waiter(const Locker& locker, const Entry& entry, const Lock& lock, Visit visit);
+  template <class Visit>
+  static bool any_blocker(const Locker& locker, Visit visit);
 
   HashMap<Granule, std::unique_ptr<Entry>> entries_;
   std::vector<std::uint64_t> woken_;
@@ -130,6 +144,7 @@ class Locker {
   std::uint64_t id_;
   HashMap<Granule, std::unique_ptr<LockTable::Hold>> holds_;
   std::vector<LockTable::Wait> waits_;
+  std::vector<std::uint64_t> watchers_;
 };
 
 }  // namespace strake::core

@@ -160,7 +160,7 @@ void Transactions::escalate(Transaction& transaction, Granule page) {
 
 void Transactions::review(Transaction& waiter, Time now) {
   Time next = never;
-  for (const Blocker& blocker : LockTable::holders_blocking(waiter)) {
+  for (const Blocker& blocker : LockTable::watch(waiter)) {
     Transaction& holder = owner(blocker);
     if (holder.phase != Phase::running || !settings_.overrule) continue;
     const Time spent = *blocker.held_since + patience(holder);
