@@ -9,3 +9,8 @@ target_link_libraries(strake_bench PUBLIC
 
 add_executable(strake-bench main.cpp)
 target_link_libraries(strake-bench PRIVATE strake_bench strake_allocator)
+
+option(STRAKE_PEERS "Build strake-bench-peers, which needs libpq and hiredis" OFF)
+if(STRAKE_PEERS)
+  add_subdirectory(peers)
+endif()

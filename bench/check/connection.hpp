@@ -15,7 +15,9 @@ class Access {
   // Fills `runs`, whose bytes last until the attempt ends or scans.
   virtual void read(std::span<const RunNumber> numbers, std::span<Run> runs) = 0;
   // Stores the assembly, and the parts that have a size.
-  virtual void save(Revision& revision) = 0;
+  virtual void save(const Run& old, Revision& revision) = 0;
+  // Names the blocks that a tour may scan, before it reads anything.
+  virtual void foresee(std::span<const Block>) {}
   // Every object of the block, in any order, in bounded memory.
   virtual void scan(const Block& block, const std::function<void(Bytes)>& visit) = 0;
 };

@@ -132,7 +132,7 @@ void Engineer::write(Access& access, const Plan& plan) {
     assembly.partner = plan.runs[partner];
     assembly.partner_version = seen_[partner].version + 1;
     seen_[index].mark = Ledger::mark(assembly);
-    access.save(revision);
+    access.save(runs_[index], revision);
   }
 }
 

@@ -47,11 +47,13 @@ Inspection::Inspection(const Tour& tour, Shape shape, const Ledger& ledger)
       floors_(shape.blocks()) {
   for (std::uint32_t i = 0; i < std::min(tour.blocks, shape.blocks()); ++i) {
     const Block block = shape.block((tour.first_block + i) % shape.blocks());
+    route_.push_back(block);
     floors_[block.number] = floors_from(ledger, block.first, block.runs);
   }
 }
 
 void Inspection::carry_out(Access& access) const {
+  access.foresee(route_);
   Guide guide(tour_, shape_);
   const std::uint64_t tops = tour_.reads_tops ? read_tops(access) : 0;
   std::optional<std::uint64_t> first;

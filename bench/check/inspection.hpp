@@ -21,6 +21,7 @@ class Inspection {
 
   const Tour& tour_;
   Shape shape_;
+  std::vector<Block> route_;  // Each block once.
   std::vector<Ledger::Mark> top_floors_;
   std::vector<std::vector<Ledger::Mark>> floors_;  // By block, for those on the route.
 };

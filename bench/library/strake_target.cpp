@@ -58,7 +58,7 @@ class StrakeConnection final : public Connection, Access {
     }
   }
 
-  void save(Revision& revision) override {
+  void save(const Run&, Revision& revision) override {
     for (std::uint32_t slot = 0; slot < run_parts; ++slot) {
       const Bytes bytes = revision.parts[slot].bytes();
       ObjectId& link = revision.assembly.parts[slot];

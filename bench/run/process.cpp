@@ -5,11 +5,20 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <ctime>
 #include <system_error>
 
 #include <fmt/format.h>
 
 namespace strake::bench {
+
+std::optional<double> cpu_seconds_of(pid_t process) {
+  clockid_t clock{};
+  timespec used{};
+  if (clock_getcpuclockid(process, &clock) != 0 || clock_gettime(clock, &used) != 0)
+    return std::nullopt;
+  return static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) / 1e9;
+}
 
 Process::Process(const std::function<void()>& body) : id_(fork()) {
   if (id_ < 0) throw std::system_error(errno, std::generic_category(), "cannot start a process");
@@ -38,11 +47,7 @@ void Process::kill() {
 }
 
 double Process::cpu_seconds() {
-  clockid_t clock{};
-  timespec used{};
-  if (!status_ && clock_getcpuclockid(id_, &clock) == 0 && clock_gettime(clock, &used) == 0) {
-    cpu_seconds_ = static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) / 1e9;
-  }
+  if (!status_) cpu_seconds_ = cpu_seconds_of(id_).value_or(cpu_seconds_);
   return cpu_seconds_;
 }
 

@@ -1,11 +1,13 @@
 #pragma once
 #include <sys/types.h>
 
-#include <ctime>
 #include <functional>
 #include <optional>
 
 namespace strake::bench {
+
+// Nothing, if there is no such process.
+[[nodiscard]] std::optional<double> cpu_seconds_of(pid_t process);
 
 // A forked child, which does not outlive this object or its process.
 class Process {

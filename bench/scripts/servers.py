@@ -1,7 +1,11 @@
 """Starts and stops the servers that bench/scripts/suite measures, each on loopback."""
 
 import contextlib
+import os
 import re
+import shutil
+import signal
+import socket
 import subprocess
 import time
 
@@ -12,7 +16,7 @@ def pinned(cores, command):
 
 
 @contextlib.contextmanager
-def serving(command, cores, log, ready, **popen):
+def serving(command, cores, log, ready, stop=signal.SIGTERM, **popen):
     """Runs a server until the block ends. Yields the match of `ready` in its log."""
     with open(log, "w") as output:
         server = subprocess.Popen(
@@ -27,7 +31,7 @@ def serving(command, cores, log, ready, **popen):
     finally:
         if server.poll() is not None:
             print(f"{command[0]} ended with {server.returncode}:\n{log.read_text()[-2000:]}")
-        server.terminate()
+        server.send_signal(stop)
         try:
             server.wait(30)
         except subprocess.TimeoutExpired:
@@ -56,5 +60,76 @@ def floor(options, folder):
         yield found[1]
 
 
+def free_port():
+    with socket.socket() as probe:
+        probe.bind(("127.0.0.1", 0))
+        return probe.getsockname()[1]
+
+
+POSTGRES_SETTINGS = {
+    "listen_addresses": "127.0.0.1",
+    "unix_socket_directories": "",
+    "shared_buffers": "16GB",
+    "wal_buffers": "256MB",
+    "min_wal_size": "6GB",
+    "max_wal_size": "6GB",
+    "jit": "off",
+    "plan_cache_mode": "force_generic_plan",
+    "enable_seqscan": "off",
+    "enable_bitmapscan": "off",
+    "enable_hashjoin": "off",
+    "enable_mergejoin": "off",
+    "enable_memoize": "off",
+    "max_parallel_workers_per_gather": "0",
+    "max_pred_locks_per_transaction": "4096",
+    "max_pred_locks_per_relation": "100000",
+    "log_min_messages": "log",
+}
+WAL_SEGMENT_MIB = 256
+
+
+def postgres(layout):
+    @contextlib.contextmanager
+    def start(options, folder):
+        programs, database, port = options.peers / "bin", folder / "database", free_port()
+        account = {"user": "nobody", "cwd": "/"} if os.getuid() == 0 else {}  # It will not be root.
+        if fresh := not database.exists():
+            database.mkdir()
+            if account:
+                shutil.chown(database, account["user"])
+            init = [programs / "initdb", "-U", "postgres", "-A", "trust", database]
+            init += [f"--wal-segsize={WAL_SEGMENT_MIB}"]
+            subprocess.run(init, check=True, stdout=subprocess.DEVNULL, **account)
+        command = [programs / "postgres", "-D", database, "-p", port]
+        command += [f"--{name}={value}" for name, value in POSTGRES_SETTINGS.items()]
+        command += options.peer_options.split()
+        log, ready = folder / "log", "ready to accept"
+        with serving(command, options.server_cores, log, ready, signal.SIGINT, **account):
+            if fresh:  # Log segments are made now, and only recycled while it is timed.
+                psql = [programs / "psql", "-h", "127.0.0.1", "-p", str(port), "-U", "postgres"]
+                switch = "SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal();\n"
+                script = switch * (6 * 1024 // WAL_SEGMENT_MIB) + "CHECKPOINT;"
+                subprocess.run(psql, input=script, text=True, check=True, capture_output=True)
+            yield f"postgres-{layout}://127.0.0.1:{port}/{options.pools or '10/8'}"
+
+    return start
+
+
+@contextlib.contextmanager
+def valkey(options, folder):
+    port = free_port()
+    command = [options.peers / "bin/valkey-server", "--bind", "127.0.0.1", "--port", port]
+    command += ["--dir", folder, "--appendonly", "yes", "--appendfsync", "always", "--save", ""]
+    command += ["--auto-aof-rewrite-percentage", "0", "--io-threads", "6"]
+    command += options.peer_options.split()
+    with serving(command, options.server_cores, folder / "log", "Ready to accept"):
+        yield f"valkey://127.0.0.1:{port}/{options.pools or '24/16'}"
+
+
 # Each is a context manager that yields a URL.
-SYSTEMS = {"strake": strake, "floor": floor}
+PEERS = {
+    "postgres-objects": postgres("objects"),
+    "postgres-groups": postgres("groups"),
+    "valkey": valkey,
+}
+SYSTEMS = {"strake": strake, "floor": floor} | PEERS

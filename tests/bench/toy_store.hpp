@@ -59,7 +59,7 @@ class ToyConnection final : public Connection, Access {
     }
   }
 
-  void save(Revision& revision) override { store_.save(revision); }
+  void save(const Run&, Revision& revision) override { store_.save(revision); }
 
   void scan(const Block& block, const std::function<void(Bytes)>& visit) override {
     for (RunNumber run = block.first; run < block.first + block.runs; ++run) {
