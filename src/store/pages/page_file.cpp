@@ -53,7 +53,10 @@ PageFile::PageFile(Disk& disk, const Identity& identity)
       identity_(identity),
       file_(open_existing(disk, name)),
       size_found_(round_down(file_->size(), identity.slab_bytes)),
-      slabs_(identity.slab_bytes, size_found_) {}
+      slabs_(identity.slab_bytes, size_found_) {
+  // The last run may have died between growing the file and forcing it.
+  file_->force();
+}
 
 void PageFile::restore(Location location) {
   if (location.size() == 0) return;
