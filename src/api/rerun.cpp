@@ -15,7 +15,7 @@ class Reruns {
 
   // Called while the failure is being handled. Returns when it is time for the next attempt, or
   // throws the failure again.
-  void pause_or_throw(Time began) {
+  void pause_or_throw(Time began, bool could_begin) {
     try {
       throw;
     } catch (const Conflict& conflict) {
@@ -25,8 +25,8 @@ class Reruns {
       if (is_late_since(client_.now())) throw;
     } catch (const Unavailable&) {
       // The attempt may have spent the whole timeout waiting for the server. And a caller's id
-      // does not outlive its session or a verdict.
-      if (lineage_.id || is_late_since(began)) throw;
+      // does not outlive its session or a verdict, which the next beginning finds out.
+      if ((lineage_.id && !could_begin) || is_late_since(began)) throw;
     }
     lineage_.born = lineage_.born.value_or(began);
     client_.back_off(lineage_.retries++);
@@ -93,7 +93,7 @@ void run(Client& client, client::Lineage first, const Body& body, Begin begin, F
       return;
     } catch (...) {
       if (attempt) attempt->end();
-      reruns.pause_or_throw(began);
+      reruns.pause_or_throw(began, attempt != nullptr);
     }
   }
 }
