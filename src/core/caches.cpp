@@ -5,13 +5,6 @@
 #include "base/probe.hpp"
 
 namespace strake::core {
-namespace {
-
-// How long another session's write counts against retaining its page, and the page's neighbours.
-constexpr Duration page_unrest = 2s;
-constexpr Duration neighbourhood_unrest = 10s;
-
-}  // namespace
 
 Caches::Caches(const Settings& settings, Store& store, Sessions& sessions, CopyTable& copies,
                const Callbacks& callbacks)
@@ -86,10 +79,11 @@ bool Caches::worth_retaining(PageId page, SessionId session, Use use, Time now) 
   if (use == Use::piecemeal) return true;
   if (use == Use::first) {
     const auto [writer, when] = copies_.last_writer(page);
-    if (writer != 0 && writer != session && now - when < neighbourhood_unrest) return false;
+    if (writer != 0 && writer != session && now - when < settings_.neighbourhood_unrest)
+      return false;
   }
   return std::ranges::none_of(history_.of(page), [&](const ChangeHistory::Change& change) {
-    return change.writer != session && now - change.when < page_unrest;
+    return change.writer != session && now - change.when < settings_.page_unrest;
   });
 }
 

@@ -61,6 +61,10 @@ std::optional<Failure> Committer::refusal(const Transaction& transaction, const 
     return Failure{Cause::misuse,
                    "the redo is out of order, or names ids that were never handed out"};
   }
+  for (const PageRedo& redo : part.pages()) {  // Before its locks can overrule the holder.
+    if (auto claimed = claims_.obstacle(transaction.session, redo.page, redo.objects))
+      return claimed;
+  }
   const bool backlog =
       !throttled_.empty() && now - throttled_.front().since > settings_.longest_throttle;
   if (backlog || transactions_.redo_bytes() + part.size() > settings_.waiting_redo_bytes) {

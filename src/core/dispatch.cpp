@@ -65,7 +65,11 @@ class Dispatcher {
     for (const PageRequest& request : fetch.pages) {
       if (request.objects.empty()) continue;
       Lock lock = Lock::reading(request.objects);
-      if (fetch.for_update && may_write()) lock.write = lock.read;
+      // An X lock that could never be used must not overrule a claim's holder.
+      if (fetch.for_update && may_write() &&
+          !core_.claims.obstacle(session_.id, request.page, request.objects)) {
+        lock.write = lock.read;
+      }
       step.wanted.push_back({Granule::of(request.page), std::move(lock)});
     }
     step.then = std::move(fetch);

@@ -24,6 +24,10 @@ struct Settings {
   Duration first_patience = 30ms;
   Duration longest_patience = 900ms;
 
+  // How long another session's write counts against retaining its page, and the page's neighbours.
+  Duration page_unrest = 2s;
+  Duration neighbourhood_unrest = 10s;
+
   // Callbacks for a page in more than `callback_burst` caches go out in bursts of that size.
   std::size_t callback_burst = 32;
   Duration callback_interval = 1ms;
