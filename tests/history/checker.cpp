@@ -113,10 +113,11 @@ class Checker {
     each<Obstruction>([&](const Obstruction& met) {
       for (const Silence& silence : silences[met.holder]) {
         const Duration error = met.machine == silence.machine ? Duration{} : options_.clock_error;
-        if (met.at - error > silence.from + options_.lock_limit && met.at + error < silence.until) {
+        if (met.from - error > silence.from + options_.lock_limit &&
+            met.until + error < silence.until) {
           breach(Anomaly::lock_outlived,
                  "process {} fell silent at {:.3f} s but held a lock at {:.3f} s", met.holder,
-                 seconds(silence.from), seconds(met.at));
+                 seconds(silence.from), seconds(met.from));
         }
       }
     });

@@ -72,11 +72,12 @@ struct Silence {
   Duration until = Duration::max();
 };
 
-// A lock or claim of `holder` was in someone's way at `at` or later.
+// A lock or claim of `holder` was in someone's way at some moment of this span.
 struct Obstruction {
   Machine machine = 0;
   Process holder = 0;
-  Duration at{};
+  Duration from{};
+  Duration until{};
 };
 
 // A wrong answer that a client could see on its own.

@@ -37,8 +37,8 @@ std::string line_of(const Silence& silence) {
 }
 
 std::string line_of(const Obstruction& obstruction) {
-  return fmt::format("obstruction {} {} {}", obstruction.machine, obstruction.holder,
-                     obstruction.at.count());
+  return fmt::format("obstruction {} {} {} {}", obstruction.machine, obstruction.holder,
+                     obstruction.from.count(), obstruction.until.count());
 }
 
 std::string line_of(const Complaint& complaint) {
@@ -125,7 +125,8 @@ Event parse_line(std::string_view line) {
   if (type == "attempt") return parse_attempt(words);
   if (type == "answer") return parse_answer(words);
   if (type == "silence") return Silence{words.number(), words.number(), words.time(), words.time()};
-  if (type == "obstruction") return Obstruction{words.number(), words.number(), words.time()};
+  if (type == "obstruction")
+    return Obstruction{words.number(), words.number(), words.time(), words.time()};
   require(type == "complaint", "an event");
   return Complaint{std::string(words.rest())};
 }

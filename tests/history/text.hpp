@@ -12,7 +12,7 @@
 //   attempt MACHINE PROCESS BEGIN END ID|- [KIND SPACE INDEX=VALUE, as in ro1a=7f]...
 //   answer MACHINE AT ID committed|aborted COMMIT|-
 //   silence MACHINE PROCESS FROM UNTIL
-//   obstruction MACHINE HOLDER AT
+//   obstruction MACHINE HOLDER FROM UNTIL
 //   complaint TEXT
 namespace strake::history {
 

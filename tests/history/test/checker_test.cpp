@@ -225,9 +225,9 @@ TEST_F(Checker, CatchesAnIdReusedAfterAnAbort) {
 
 TEST_F(Checker, CatchesALockThatOutlivesItsHolder) {
   history.emplace_back(Silence{0, 7, 5s, 30s});
-  for (const Duration time : {15s, 31s}) history.emplace_back(Obstruction{0, 7, time});
+  for (const Duration time : {15s, 29s}) history.emplace_back(Obstruction{0, 7, time, time + 2s});
   EXPECT_THAT(found(), IsEmpty());
-  history.emplace_back(Obstruction{0, 7, 16s});
+  history.emplace_back(Obstruction{0, 7, 16s, 18s});
   EXPECT_THAT(found(), ElementsAre(Anomaly::lock_outlived));
 }
 
@@ -248,7 +248,7 @@ TEST_F(Checker, ReadsBackWhatWasWrittenUpToATornLine) {
   commit(2, 2, 3, {read(x, 1), create(y, 0xabc), add(size, ~Value{0})});
   answer(4, offer(3, {}), std::nullopt);
   view(4, 5, {});
-  history.insert(history.end(), {Silence{1, 2, 3s}, Obstruction{1, 2, 4s}, Complaint{"a\nb"}});
+  history.insert(history.end(), {Silence{1, 2, 3s}, Obstruction{1, 2, 4s, 5s}, Complaint{"a\nb"}});
   const auto path =
       std::filesystem::temp_directory_path() / ("history-" + std::to_string(getpid()));
   FileWriter writer(path);

@@ -1,1 +1,1 @@
-strake_library(strake_workload strake_history strake_api)
+strake_library(strake_workload strake_history strake_api_core)

@@ -49,6 +49,14 @@ Bytes Recording::read_for_update(ObjectId id) {
   return bytes;
 }
 
+void Recording::read_in_pieces(ObjectId id, std::size_t piece) {
+  std::vector<std::byte> bytes(view_.size(id));
+  for (std::size_t at = 0; at < bytes.size(); at += piece) {
+    view_.read_range(id, at, std::span(bytes).subspan(at, std::min(piece, bytes.size() - at)));
+  }
+  saw(key_of(id), value_of(Bytes(bytes)));
+}
+
 void Recording::release() {
   check_held_bytes();
   view_.release();
@@ -58,6 +66,16 @@ std::optional<ObjectId> Recording::lookup(std::uint64_t name) {
   const std::optional<ObjectId> id = view_.lookup(name_of(name));
   saw({Key::Space::name, name}, value_of(id));
   return id;
+}
+
+void Recording::scan_names(const std::string& prefix, std::uint64_t names) {
+  std::map<std::string, std::optional<ObjectId>> found;
+  for (const auto& [name, id] : view_.names(KeyRange::prefix(prefix)))
+    found[std::string(name)] = id;
+  for (std::uint64_t number = 0; number < names; ++number) {
+    const std::string name = name_of(number);
+    if (name.starts_with(prefix)) saw({Key::Space::name, number}, value_of(found[name]));
+  }
 }
 
 std::optional<FileId> Recording::file(std::uint64_t name) {
@@ -104,6 +122,14 @@ ObjectId Recording::create(FileId file, Bytes bytes, std::optional<ObjectId> nei
 void Recording::write(ObjectId id, Bytes bytes) {
   transaction_->write(id, bytes);
   set(key_of(id), value_of(bytes));
+}
+
+void Recording::patch(ObjectId id, Bytes old, std::size_t offset, Bytes bytes) {
+  transaction_->patch(id, offset, bytes);
+  std::vector<std::byte> whole(old.begin(), old.end());
+  whole.resize(std::max(old.size(), offset + bytes.size()));
+  std::ranges::copy(bytes, whole.data() + offset);
+  set(key_of(id), value_of(Bytes(whole)));
 }
 
 void Recording::erase(ObjectId id, FileId file) {

@@ -24,9 +24,13 @@ class Recording {
 
   std::optional<Bytes> find(ObjectId id);
   Bytes read_for_update(ObjectId id);
+  // Reads an object that exists, in pieces of `piece` bytes.
+  void read_in_pieces(ObjectId id, std::size_t piece);
   void prefetch(std::span<const ObjectId> ids) { view_.prefetch(ids); }
   void release();
   std::optional<ObjectId> lookup(std::uint64_t name);
+  // Lists the names that begin with `prefix`, which tells of each one below `names`.
+  void scan_names(const std::string& prefix, std::uint64_t names);
   std::optional<FileId> file(std::uint64_t name);
   // Calls `between` after each step.
   void scan(FileId file, const std::function<void()>& between = [] {});
@@ -34,6 +38,8 @@ class Recording {
   std::optional<FileId> create_file(std::uint64_t name);  // Nothing if the name is taken.
   ObjectId create(FileId file, Bytes bytes, std::optional<ObjectId> neighbour = {});
   void write(ObjectId id, Bytes bytes);
+  // `old` is what the object holds.
+  void patch(ObjectId id, Bytes old, std::size_t offset, Bytes bytes);
   void erase(ObjectId id, FileId file);
   bool bind(std::uint64_t name, ObjectId id);  // False if the name is taken.
   void rebind(std::uint64_t name, ObjectId id);

@@ -81,6 +81,7 @@ void Steps::read_fixtures(Recording& txn) {
     if (const auto rumoured = grapevine_.objects.hear(dice_)) ids.push_back(*rumoured);
   }
   if (dice_.percent(25)) txn.prefetch(ids);
+  if (dice_.percent(10)) txn.read_in_pieces(ids[0], dice_.scale(1000, 100'000));
   for (const ObjectId id : ids) txn.find(id);
 }
 
@@ -100,6 +101,8 @@ void Steps::read_named(Recording& txn) {
     const std::uint64_t name = shape_.files + 1 + dice_.below(spare_file_names);
     if (txn.updating() && dice_.percent(30)) txn.create_file(name);
     if (const auto file = txn.file(name)) txn.scan(*file);
+  } else if (dice_.percent(shape_.scans * 2)) {
+    txn.scan_names(dice_.percent(30) ? "" : std::to_string(dice_.below(10)), shape_.names);
   } else if (const auto id = txn.lookup(dice_.below(shape_.names))) {
     txn.find(*id);
     grapevine_.objects.tell(*id);
@@ -114,6 +117,9 @@ void Steps::change_named(Recording& txn) {
   if (!old || !writer_of(*old)) throw NotFound("a named object is missing or damaged", *id);
   const FileId file = load<Header>(old->data()).file;
   if (dice_.percent(30)) return txn.write(*id, changed(*old, file));
+  if (old->size() < shape_.large_object && dice_.percent(20)) {
+    return txn.patch(*id, *old, dice_.between(sizeof(Header), old->size()), fresh_bytes(file));
+  }
   txn.erase(*id, file);
   return dice_.percent(50) ? txn.unbind(name) : add_named(txn, name, true);
 }

@@ -33,7 +33,7 @@ bool Worker::step() {
     return true;
   } catch (const Claimed& error) {
     if (const auto holder = process_in(error.holder())) {
-      world_.record(Obstruction{world_.machine, *holder, begin});
+      world_.record(Obstruction{world_.machine, *holder, begin, world_.now()});
     }
   } catch (const OutcomeUnknown& error) {
     grapevine_.transactions.tell(error.id());
@@ -70,6 +70,7 @@ void Worker::act() {
   }
   const Body body = [&](Recording& txn) { steps(txn); };
   if (!dice_.percent(shape_.updates)) return view(body);
+  if (dice_.percent(15)) return update(body, {.id = database_.new_transaction_id()});
   return dice_.percent(50) ? update(body) : update_once(body);
 }
 
@@ -86,9 +87,7 @@ void Worker::view(const Body& body) {
   });
 }
 
-void Worker::update(const Body& body) {
-  UpdateOptions options;
-  if (dice_.percent(30)) options.id = database_.new_transaction_id();
+void Worker::update(const Body& body, const UpdateOptions& options) {
   Duration begin = world_.now();
   std::optional<TransactionId> last;
   const auto attempt = [&](Transaction& transaction) {

@@ -34,7 +34,7 @@ class Worker {
   void act();
   void steps(Recording& txn);
   void view(const Body& body);
-  void update(const Body& body);
+  void update(const Body& body, const UpdateOptions& options = {});
   void update_once(const Body& body);
   void work_under_claim();
   void ask(const TransactionId& id);

@@ -1,0 +1,1 @@
+strake_test(rules_test strake_sim)

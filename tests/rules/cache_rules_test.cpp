@@ -1,0 +1,388 @@
+#include "rules/raw_client.hpp"
+#include "rules/stage.hpp"
+
+namespace strake::sim {
+namespace {
+
+using protocol::Standing;
+using testing::AnyOf;
+
+// What a view reads next, or "failed" if it fails retryably.
+std::string next_read(View& view, ObjectId id) {
+  try {
+    return get(view, id);
+  } catch (const Error& error) {
+    return error.retryable() ? "failed" : error.what();
+  }
+}
+
+using C1 = Stage;
+
+TEST_F(C1, AViewThatReadUnderABrokenLockFailsBeforeItsNextRead) {
+  a.retain({p});
+  View view = a.db.begin_view();
+  ASSERT_EQ(get(view, p), "0");
+  a.isolate();
+  b.write({p, q}, "1");
+  a.rejoin();
+  EXPECT_EQ(next_read(view, q), "failed");
+}
+
+TEST_F(C1, AnUpdateThatReadUnderABrokenLockFailsBeforeItsNextRead) {
+  a.retain({p});
+  a.isolate();
+  Transaction txn = a.db.begin();
+  ASSERT_EQ(get(txn, p), "0");
+  b.write({p, q}, "1");
+  a.rejoin();
+  EXPECT_EQ(next_read(txn, q), "failed");
+}
+
+TEST_F(C1, AViewThatWasPinnedBeforeTheBreakReadsOn) {
+  a.retain({p});
+  View view = a.db.begin_view();
+  ASSERT_EQ(get(view, p), "0");
+  a.exchange();
+  a.isolate();
+  b.write({p, q}, "1");
+  a.rejoin();
+  EXPECT_EQ(next_read(view, q), "0");
+}
+
+TEST_F(C1, ARenewalDuringTheForceRestoresNothing) {
+  a.retain({p});
+  pass(2 * lease);
+  stall_disk();
+  auto write = b.start_write(p, "1");
+  a.exchange();
+  a.hold(to_client);
+  resume_disk();
+  write.get();
+  auto read = a.start_read(p);
+  a.rejoin();
+  EXPECT_EQ(read.get(), "1");
+}
+
+class C2 : public Stage {
+ protected:
+  // a has read p from its cache, and its commit of q is stuck in the network.
+  Pending<CommitNumber> commit_in_flight() {
+    a.retain({p, q});
+    a.isolate();
+    Transaction txn = a.db.begin();
+    set(txn, q, "copy of " + get(txn, p));
+    return a.start_commit(txn);
+  }
+};
+
+TEST_F(C2, ACommitAbortsIfWhatItReadWasOverwrittenInFlight) {
+  auto commit = commit_in_flight();
+  b.write({p}, "1");
+  a.rejoin();
+  EXPECT_TRUE(commit.conflicts());
+}
+
+TEST_F(C2, ItAbortsEvenIfTheOverwriteIsNotYetForced) {
+  auto commit = commit_in_flight();
+  pass(2 * lease);
+  stall_disk();
+  auto write = b.start_write(p, "1");
+  a.rejoin();
+  pass(moment);
+  resume_disk();
+  EXPECT_TRUE(commit.conflicts());
+}
+
+TEST_F(C2, ItSurvivesAWriteToAnotherObjectOfThePage) {
+  auto commit = commit_in_flight();
+  b.write({p2}, "1");
+  a.rejoin();
+  EXPECT_FALSE(commit.conflicts());
+}
+
+using C3 = Stage;
+
+TEST_F(C3, APageIsNotRetainedWhileACommitToItIsUnforced) {
+  stall_disk();
+  auto write = b.start_write(p, "1");
+  EXPECT_EQ(a.read(p), "0");
+  EXPECT_EQ(a.read(p), "0");
+  resume_disk();
+  write.get();
+  EXPECT_EQ(a.read(p), "1");
+}
+
+TEST_F(C3, APageIsNotRetainedByAClientThatOwesAnAnswerForIt) {
+  RawClient debtor(world, "debtor");
+  ASSERT_EQ(debtor.fetch(page_of(p)), Standing::retained);
+  Transaction txn = b.db.begin();
+  const TransactionId id = txn.id();
+  set(txn, p, "1");
+  auto commit = b.start_commit(txn);
+  ASSERT_EQ(c.db.outcome(id).outcome, Outcome::aborted);
+  EXPECT_EQ(debtor.fetch(page_of(p)), Standing::unretained);
+}
+
+using C4 = Stage;
+
+TEST_F(C4, AnotherThreadsFetchDoesNotShowAViewANewerPage) {
+  View view = a.db.begin_view();
+  ASSERT_EQ(get(view, p), "0");
+  b.write({p, q}, "1");
+  pass(15s);
+  a.retain({q});
+  EXPECT_EQ(get(view, q), "0");
+}
+
+TEST_F(C4, AnotherThreadsCommitAnchorsAView) {
+  a.retain({p, q});
+  View view = a.db.begin_view();
+  ASSERT_EQ(get(view, p), "0");
+  a.write({p, q}, "1");
+  EXPECT_EQ(next_read(view, q), "0");
+}
+
+TEST_F(C4, AViewDoesNotBorrowAnExchangeThatWasSentBeforeItBegan) {
+  a.retain({p});
+  pass(2 * lease);
+  a.hold(to_client);
+  auto earlier = a.start_read(p);
+  b.write({p}, "1");
+  auto later = a.start_read(p);
+  a.station.route.pass(to_client, 1);
+  pass(moment);
+  a.rejoin();
+  EXPECT_EQ(later.get(), "1");
+}
+
+using C5 = Stage;
+
+TEST_F(C5, AnOldVersionStaysPrivateToItsView) {
+  View view = a.db.begin_view();
+  ASSERT_EQ(get(view, p), "0");
+  b.write({q}, "1");
+  pass(15s);
+  EXPECT_EQ(get(view, q), "0");
+  EXPECT_EQ(a.read(q), "1");
+}
+
+using C6 = PatientStage;
+
+TEST_F(C6, ACallbackAnswerNamesWhatAnUpdateHasRead) {
+  a.retain({p});
+  Transaction reader = a.db.begin();
+  ASSERT_EQ(get(reader, p), "0");
+  auto write = b.start_write(p, "1");
+  EXPECT_FALSE(write.done_within(100ms));
+  reader.abort();
+  EXPECT_TRUE(write.done_within(100ms));
+}
+
+TEST_F(C6, ACommitNamesWhatTheClientsOtherThreadsHaveRead) {
+  a.retain({p});
+  Transaction first = a.db.begin();
+  Transaction second = a.db.begin();
+  for (Transaction* txn : {&first, &second}) set(*txn, p, get(*txn, p) + "+");
+  auto one = a.start_commit(first);
+  auto other = a.start_commit(second);
+  EXPECT_NE(one.conflicts(), other.conflicts());
+}
+
+TEST_F(C6, AnEvictionNamesWhatAnUpdateHasRead) {
+  Actor small(world, "small", 16 * limits::kib);
+  small.retain({p});
+  Transaction reader = small.db.begin();
+  ASSERT_EQ(get(reader, p), "0");
+  for (const ObjectId id : objects.many) small.read(id);
+  auto write = b.start_write(p, "1");
+  EXPECT_FALSE(write.done_within(100ms));
+}
+
+TEST_F(C6, NamesOfFinishedTransactionsLockNothing) {
+  RawClient late(world, "late");
+  late.ask(protocol::Ping{}, {.begun = {{.key = 1}}});
+  late.ask(protocol::Ping{}, {.ended = {1}});
+  late.ask(protocol::Ping{}, {.progress = {{1, {{page_of(p), ObjectSet::all()}}}}});
+  EXPECT_EQ(counter("locked_granules"), 0U);
+}
+
+using C7 = Stage;
+
+TEST_F(C7, APageIsNotEvictedWhileARequestForItIsOutstanding) {
+  Actor small(world, "small", 32 * limits::kib);
+  small.retain({p});
+  pass(2 * lease);
+  b.write({p}, "1");
+  pass(15s);
+  small.retain({p, q});
+  // p is now cached but not retained, since a commit that was about to change it aborted.
+  RawClient slow(world, "slow");
+  slow.fetch(page_of(p));
+  Transaction doomed = b.db.begin();
+  const TransactionId id = doomed.id();
+  set(doomed, p, "never");
+  auto commit = b.start_commit(doomed);
+  c.db.outcome(id);
+  pass(2 * lease);
+
+  small.hold(to_client);
+  auto flood = small.start([&] { small.db.begin_view().prefetch(objects.many); });
+  auto lock = small.start([&] { small.db.update([&](Transaction& txn) { get(txn, p); }); });
+  small.station.route.pass(to_client, 1);
+  pass(moment);
+  small.rejoin();
+  lock.get();
+  small.exchange();
+
+  b.write({p}, "2");
+  EXPECT_EQ(small.read(p), "2");
+}
+
+using C8 = PatientStage;
+
+TEST_F(C8, EachReadOnAnUnretainedPageNeedsALockThatCoversIt) {
+  b.write({p}, "1");
+  Transaction txn = a.db.begin();
+  ASSERT_EQ(get(txn, p), "1");
+  auto write = b.start([&] { b.write({p2, q}, "2"); });
+  const bool written = write.done_within(100ms);
+  EXPECT_EQ(get(txn, p2), written ? "2" : "0");
+  EXPECT_EQ(get(txn, q), written ? "2" : "0");
+}
+
+using C9 = Stage;
+
+TEST_F(C9, AClientDoesNotTrustThePagesOfItsUnansweredCommit) {
+  a.retain({p});
+  a.hold(to_client);
+  auto write = a.start_write(p, "1");
+  ASSERT_EQ(b.read(p), "1");
+  auto read = a.start_read(p);
+  a.rejoin();
+  EXPECT_EQ(read.get(), "1");
+}
+
+using C10 = Stage;
+
+TEST_F(C10, ChangesApplyBeforeTheLeaseThatComesWithThem) {
+  a.retain({p, q});
+  pass(2 * lease);
+  b.write({p, q}, "1");
+  a.exchange();
+  EXPECT_EQ(a.read(p), "1");
+  EXPECT_EQ(a.read(q), "1");
+}
+
+TEST_F(C10, ChangesApplyBeforeTheSnapshotThatComesWithThem) {
+  b.write({p, q}, "1");
+  ASSERT_EQ(a.read(p), "1");
+  b.write({p, q}, "2");
+  View view = a.db.begin_view();
+  EXPECT_EQ(get(view, q), "2");
+  EXPECT_EQ(get(view, p), "2");
+}
+
+using C11 = Stage;
+
+TEST_F(C11, AnOverruledReaderReadsOnInItsOwnState) {
+  Transaction thinker = a.db.begin();
+  ASSERT_EQ(get(thinker, p), "0");
+  b.write({p, q}, "1");
+  EXPECT_EQ(next_read(thinker, q), "0");
+  EXPECT_THROW((set(thinker, r, "1"), thinker.commit()), Conflict);
+}
+
+TEST_F(C11, ATransactionInTheLogIsNeverOverruled) {
+  Transaction txn = a.db.begin();
+  set(txn, p, "1");
+  stall_disk();
+  auto commit = a.start_commit(txn);
+  auto increment = b.start([&] { b.increment(p); });
+  pass(3 * settings.longest_patience);
+  resume_disk();
+  EXPECT_FALSE(commit.conflicts());
+  increment.get();
+  EXPECT_EQ(truth(p), "2");
+}
+
+using C12 = Stage;
+
+TEST_F(C12, ClosingAConnectionFreesNoRetainedLock) {
+  a.retain({p});
+  a.hold(to_client);
+  a.station.route.connection()->sever(to_server, true);
+  pass(moment);
+  b.write({p}, "1");
+  auto read = a.start_read(p);
+  a.rejoin();
+  EXPECT_EQ(read.get(), "1");
+}
+
+TEST_F(C12, AGoodbyeFreesThemAtOnce) {
+  Actor(world, "leaver").retain({p});
+  EXPECT_LT(timed([&] { b.write({p}, "1"); }), lease / 10);
+}
+
+TEST_F(C12, AReconnectEndsAnUnanchoredView) {
+  a.retain({p});
+  View view = a.db.begin_view();
+  ASSERT_EQ(get(view, p), "0");
+  a.isolate();
+  for (const Direction way : {to_server, to_client}) a.station.route.connection()->sever(way, true);
+  b.write({p, q}, "1");
+  a.rejoin();
+  a.exchange();
+  EXPECT_THAT(next_read(view, q), AnyOf("failed", "0"));
+}
+
+using C13 = Stage;
+
+TEST_F(C13, AClientThatRenewsButNeverAnswersDelaysAWriterOneLease) {
+  RawClient deaf(world, "deaf");
+  ASSERT_EQ(deaf.fetch(page_of(p)), Standing::retained);
+  auto write = b.start_write(p, "1");
+  for (int renewal = 0; renewal < 11; ++renewal) {
+    EXPECT_TRUE(renewal == 10 || !write.done());
+    deaf.ask(protocol::Ping{});
+    pass(lease / 10);
+  }
+  EXPECT_TRUE(write.done());
+}
+
+using C14 = PatientStage;
+
+TEST_F(C14, AHeldBackReaderIsAnEdgeOfTheWaitsForGraph) {
+  c.write({q}, "1");  // So that nobody retains q.
+  Transaction reader = a.db.begin();
+  ASSERT_EQ(get(reader, p), "0");
+  a.exchange();
+  Transaction writer = b.db.begin();
+  set(writer, p, "2");
+  set(writer, q, "2");
+  auto commit = b.start_commit(writer);
+  ASSERT_FALSE(commit.done());
+
+  // Only the queue keeps this read from the lock that it wants.
+  EXPECT_LT(timed([&] { next_read(reader, q); }), 100ms);
+  EXPECT_EQ(counter("deadlocks"), 1U);
+}
+
+TEST_F(C14, DetectionRunsWhenAnAnswerCreatesLocks) {
+  RawClient late(world, "late");
+  late.fetch(page_of(p));
+  Transaction writer = b.db.begin();
+  set(writer, p, "1");
+  set(writer, q, "1");
+  auto commit = b.start_commit(writer);
+  // It queues behind the certifier for q, and only then tells of its read of p.
+  late.send(protocol::Fetch{.key = 1, .pages = {{.page = page_of(q), .objects = ObjectSet::all()}}},
+            {.begun = {{.key = 1}}});
+  pass(moment);
+  ASSERT_EQ(counter("deadlocks"), 0U);
+  late.send({}, {.progress = {{1, {{page_of(p), ObjectSet::all()}}}}});
+  pass(moment);
+  EXPECT_EQ(counter("deadlocks"), 1U);
+}
+
+}  // namespace
+}  // namespace strake::sim

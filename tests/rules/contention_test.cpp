@@ -1,0 +1,180 @@
+#include "rules/stage.hpp"
+
+namespace strake::sim {
+namespace {
+
+using Queues = PatientStage;
+
+TEST_F(Queues, ServeWritersInTheOrderThatTheyCame) {
+  Transaction holder = a.db.begin();
+  holder.read_for_update(p);
+  const auto append = [&](Actor& actor) {
+    return actor.start([&] {
+      actor.db.update([&](Transaction& txn) {
+        set(txn, p, std::string(text_of(txn.read_for_update(p))) + actor.station.machine.name());
+      });
+    });
+  };
+  auto first = append(c);
+  auto second = append(b);
+  auto third = append(a);
+  holder.abort();
+  third.get();
+  EXPECT_EQ(truth(p), "0cba");
+}
+
+using Deadlocks = PatientStage;
+
+TEST_F(Deadlocks, AreBrokenAtOnceAtTheYoungersCost) {
+  Transaction older = a.db.begin();
+  older.read_for_update(p);
+  Transaction younger = b.db.begin();
+  younger.read_for_update(q);
+  auto loser = b.start([&] { younger.read_for_update(p); });
+  EXPECT_LT(timed([&] { older.read_for_update(q); }), moment);
+  EXPECT_TRUE(loser.conflicts());
+  older.commit();
+}
+
+TEST_F(Deadlocks, DoNotCostARetryItsAge) {
+  int runs = 0;
+  auto veteran = b.start([&] {
+    b.db.update([&](Transaction& txn) {
+      if (++runs == 1) {
+        pass(50ms);
+        throw Conflict("as if it had lost", p);
+      }
+      txn.read_for_update(q);
+      pass(200ms);
+      txn.read_for_update(p);
+    });
+  });
+  Transaction newcomer = a.db.begin();
+  newcomer.read_for_update(p);
+  pass(150ms);
+  ASSERT_EQ(runs, 2);
+  EXPECT_THROW(newcomer.read_for_update(q), Conflict);
+  veteran.get();
+  EXPECT_EQ(runs, 2);
+}
+
+class Escalation : public PatientStage {
+ protected:
+  static ServerOptions few_locks() {
+    ServerOptions options;
+    options.core.locks_before_files = 5;
+    return options;
+  }
+  Escalation() : PatientStage(few_locks()) {}
+};
+
+TEST_F(Escalation, LocksTheFileInsteadOfMorePages) {
+  Transaction reader = a.db.begin();
+  for (const ObjectId id : std::span(objects.many).subspan(1)) get(reader, id);
+  a.exchange();
+  EXPECT_LT(counter("locked_granules"), 8U);
+  auto write = b.start_write(objects.many.back(), "1");
+  EXPECT_LT(timed([&] { c.write({q}, "1"); }), 2 * moment);
+  EXPECT_FALSE(write.done_within(100ms));
+  reader.commit();
+  EXPECT_TRUE(write.done_within(100ms));
+}
+
+using Patience = Stage;
+
+TEST_F(Patience, LetsAQuickHolderFinish) {
+  Transaction holder = a.db.begin();
+  set(holder, q, get(holder, p));
+  auto write = b.start_write(p, "1");
+  EXPECT_FALSE(write.done());
+  holder.commit();
+  EXPECT_TRUE(write.done_within(moment));
+}
+
+TEST_F(Patience, CountsFromWhenTheLockWasGranted) {
+  Transaction thinker = a.db.begin();
+  get(thinker, p);
+  a.exchange();
+  pass(settings.first_patience);
+  EXPECT_LT(timed([&] { b.write({p}, "1"); }), moment);
+}
+
+TEST_F(Patience, EndsInAConflictThatNamesTheObject) {
+  Transaction thinker = a.db.begin();
+  set(thinker, q, get(thinker, p));
+  EXPECT_LT(timed([&] { b.write({p}, "1"); }), 100ms);
+  EXPECT_THAT([&] { thinker.commit(); },
+              testing::Throws<Conflict>(testing::Property(&Conflict::object, p)));
+}
+
+TEST_F(Patience, GrowsUntilASlowWriterGetsThrough) {
+  auto slow = a.start([&] {
+    a.db.update([&](Transaction& txn) {
+      set(txn, q, "saw " + get(txn, p));
+      pass(300ms);
+    });
+  });
+  for (const Duration start = now(); !slow.done() && now() - start < 10s;) {
+    EXPECT_LT(timed([&] { b.increment(p); }), 1s);
+    pass(10ms);
+  }
+  EXPECT_TRUE(slow.done());
+  slow.get();
+}
+
+TEST_F(Patience, IsNotSpentOnAnIdleClientsCache) {
+  a.retain({p});
+  pass(2 * lease);
+  EXPECT_LT(timed([&] { b.write({p}, "1"); }), moment);
+  EXPECT_EQ(counter("callbacks"), 0U);
+}
+
+using Claims = Stage;
+
+TEST_F(Claims, KeepWritersOutAtOnceAndSayWho) {
+  const Claim claim = a.db.claim(p, "rudder redesign");
+  const auto named = testing::Throws<Claimed>(
+      testing::Property(&Claimed::holder, testing::HasSubstr("rudder redesign")));
+  EXPECT_LT(timed([&] { EXPECT_THAT([&] { b.write({p}, "1"); }, named); }), moment);
+  EXPECT_THAT([&] { (void)b.db.claim(p); }, named);
+  EXPECT_EQ(b.read(p), "0");
+  b.write({p2}, "1");
+}
+
+TEST_F(Claims, OutlastTransactionsAndPatience) {
+  Claim claim = a.db.claim(p);
+  a.write({p}, "1");
+  Transaction thinker = a.db.begin();
+  set(thinker, p, get(thinker, p) + "0");
+  pass(1min);
+  EXPECT_THROW(b.write({p}, "2"), Claimed);
+  EXPECT_THROW(b.increment(p), Claimed);
+  Transaction other = b.db.begin();
+  other.read_for_update(p);
+  other.abort();
+  thinker.commit();
+  claim.release();
+  pass(moment);
+  b.write({p}, "2");
+}
+
+TEST_F(Claims, StopAWriterThatHasNotYetCommitted) {
+  Transaction writer = b.db.begin();
+  set(writer, p, "1");
+  b.exchange();
+  const Claim claim = a.db.claim(p);
+  EXPECT_THROW(writer.commit(), Claimed);
+}
+
+TEST_F(Claims, WaitForAWriterThatIsInTheLog) {
+  stall_disk();
+  auto write = b.start_write(p, "1");
+  auto claim = a.start([&] { return a.db.claim(p); });
+  EXPECT_FALSE(claim.done());
+  resume_disk();
+  EXPECT_TRUE(claim.get().held());
+  EXPECT_EQ(a.read(p), "1");
+}
+
+}  // namespace
+}  // namespace strake::sim

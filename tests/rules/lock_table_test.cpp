@@ -1,0 +1,81 @@
+#include "core/lock_table.hpp"
+
+#include <gmock/gmock.h>
+
+namespace strake::core {
+namespace {
+
+constexpr std::array modes{Mode::is, Mode::ix, Mode::s,   Mode::six,
+                           Mode::x,  Mode::ic, Mode::sic, Mode::c};
+// A row and a column for each mode; y if two transactions may hold them together.
+constexpr std::array<std::string_view, modes.size()> matrix{
+    "yyyyyyy-",  // IS
+    "yyyy-yy-",  // IX
+    "yyyyy---",  // S
+    "yyyy----",  // SIX
+    "y-y-----",  // X
+    "yy---y--",  // IC
+    "yy------",  // SIC
+    "--------",  // C
+};
+
+class Locks : public testing::Test {
+ protected:
+  ~Locks() override { release_all(); }
+  void release_all() {
+    for (Locker* locker : {&a, &b, &c}) table.release(*locker);
+    EXPECT_EQ(table.size(), 0U);
+  }
+  bool take(Locker& locker, Mode mode) { return table.acquire(locker, file, Lock::of(mode), {}); }
+
+  const Granule file = Granule::of(FileId{7});
+  LockTable table;
+  Locker a{1};
+  Locker b{2};
+  Locker c{3};
+};
+
+TEST_F(Locks, FollowTheWholeMatrix) {
+  for (std::size_t held = 0; held < modes.size(); ++held) {
+    for (std::size_t wanted = 0; wanted < modes.size(); ++wanted) {
+      ASSERT_TRUE(take(a, modes[held]));
+      EXPECT_EQ(take(b, modes[wanted]), matrix[held][wanted] == 'y') << held << " and " << wanted;
+      release_all();
+    }
+  }
+}
+
+TEST_F(Locks, ReadersPassAWriterUntilItCertifies) {
+  ASSERT_TRUE(take(a, Mode::x));
+  EXPECT_TRUE(take(b, Mode::s));
+  table.await_certification(a);
+  EXPECT_TRUE(LockTable::blocked(a));
+  EXPECT_FALSE(take(c, Mode::s));
+  table.release(b);
+  EXPECT_FALSE(LockTable::blocked(a));
+  table.certify(a);
+  EXPECT_FALSE(take(c, Mode::s));
+  table.release(a);
+  EXPECT_TRUE(take(c, Mode::s));
+}
+
+TEST_F(Locks, ANewcomerDoesNotPassAWaiterThatItConflictsWith) {
+  ASSERT_TRUE(take(a, Mode::ix));
+  ASSERT_FALSE(take(b, Mode::x));
+  EXPECT_FALSE(take(c, Mode::ix));
+  table.release(a);
+  EXPECT_FALSE(take(c, Mode::ix));
+  EXPECT_TRUE(take(b, Mode::x));
+}
+
+TEST_F(Locks, TwoSixHoldersAreFoundDeadlockedAsTheyCertify) {
+  ASSERT_TRUE(take(a, Mode::six));
+  ASSERT_TRUE(take(b, Mode::six));
+  table.await_certification(a);
+  EXPECT_THAT(LockTable::find_deadlock(a), testing::IsEmpty());
+  table.await_certification(b);
+  EXPECT_EQ(LockTable::find_deadlock(b).size(), 2U);
+}
+
+}  // namespace
+}  // namespace strake::core

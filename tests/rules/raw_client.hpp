@@ -1,0 +1,39 @@
+#pragma once
+#include "protocol/replies.hpp"
+#include "sim/world.hpp"
+
+namespace strake::sim {
+
+// Speaks the protocol by hand, and so can break its rules. It answers no callback.
+class RawClient final : private client::Link::Listener {
+ public:
+  // Waits for its welcome or refusal.
+  RawClient(World& world, std::string name);
+
+  // Renews the read lease too.
+  void send(protocol::Request request, protocol::Disclosure disclosure = {});
+  // Waits for the reply, or for the session to end.
+  protocol::Reply ask(protocol::Request request, protocol::Disclosure disclosure = {});
+  // Has a view fetch the page, and says how the server then regards the copy.
+  protocol::Standing fetch(PageId page);
+  [[nodiscard]] bool closed() const { return closed_; }
+
+  Workstation& station;
+
+ private:
+  void on_connected(client::Link::Attempt attempt) override;
+  void on_frame(client::Link::Attempt attempt, Bytes bytes) override;
+  void on_closed(client::Link::Attempt attempt, const protocol::Failure& why) override;
+  void on_tick() override {}
+
+  Scheduler& scheduler_;
+  Link link_;
+  protocol::MessageNumber sent_ = 0;
+  protocol::Key last_view_ = 1000;
+  CommitNumber horizon_ = 0;
+  std::map<protocol::MessageNumber, protocol::Reply> replies_;
+  bool welcomed_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace strake::sim

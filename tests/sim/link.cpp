@@ -1,0 +1,54 @@
+#include "sim/link.hpp"
+
+namespace strake::sim {
+
+void Link::start(Listener& listener) {
+  *listener_ = &listener;
+  tick_later();
+}
+
+void Link::stop() {
+  *listener_ = nullptr;
+  disconnect();
+}
+
+void Link::tick_later() {
+  station_.machine.post(scheduler_.dice().scale(45ms, 55ms), [this, listener = listener_] {
+    if (*listener == nullptr) return;
+    tick_later();
+    (*listener)->on_tick();
+  });
+}
+
+// The old connection's receiver stays, since a real link may deliver late events too.
+void Link::connect(Attempt attempt) {
+  disconnect();
+  if (station_.dead) return;
+  connection_ = &station_.route.connect([listener = listener_, attempt](auto&, const Packet& got) {
+    if (*listener == nullptr) return;
+    switch (got.kind) {
+      case Packet::Kind::open: return (*listener)->on_connected(attempt);
+      case Packet::Kind::frame: return (*listener)->on_frame(attempt, got.frame.bytes());
+      case Packet::Kind::close:
+        return (*listener)->on_closed(attempt, {protocol::Cause::unavailable, "connection closed"});
+    }
+  });
+}
+
+void Link::send(Buffer frame) {
+  if (connection_ == nullptr || station_.dead) return;
+  connection_->send(to_server, {Packet::Kind::frame, std::move(frame)});
+}
+
+void Link::disconnect() {
+  if (connection_ == nullptr || station_.dead) return;
+  std::exchange(connection_, nullptr)->send(to_server, {Packet::Kind::close});
+}
+
+void Link::wait(std::unique_lock<std::mutex>& lock, Time deadline) {
+  lock.unlock();
+  woken_.wait(station_.machine.until(deadline) + 1us);
+  lock.lock();
+}
+
+}  // namespace strake::sim

@@ -1,0 +1,53 @@
+#pragma once
+#include "client/link.hpp"
+#include "sim/network.hpp"
+
+namespace strake::sim {
+
+// A client's process, as the network and the scheduler see it.
+struct Workstation {
+  Workstation(Scheduler& scheduler, history::Process number, std::string name,
+              std::int64_t drift_ppm, Machine& server, Connection::Receiver accept)
+      : process(number),
+        machine(scheduler, std::move(name), drift_ppm),
+        route(scheduler, machine, server, std::move(accept)) {}
+
+  history::Process process;
+  Machine machine;
+  Route route;
+  Duration wake_latency{};  // The most that a woken thread takes to run.
+  // A dead process's threads are left to time out, unheard and unrecorded, so that they unwind.
+  bool dead = false;
+};
+
+class Link final : public client::Link {
+ public:
+  Link(Scheduler& scheduler, Workstation& station)
+      : scheduler_(scheduler), station_(station), woken_(scheduler) {}
+  Link(const Link&) = delete;
+  Link& operator=(const Link&) = delete;
+  ~Link() override { stop(); }
+
+  void start(Listener& listener) override;
+  void stop() override;
+  void connect(Attempt attempt) override;
+  void send(Buffer frame) override;
+  void disconnect() override;
+
+  [[nodiscard]] Time now() override { return station_.machine.now(); }
+  [[nodiscard]] std::uint64_t random() override { return scheduler_.dice().next(); }
+  void wait(std::unique_lock<std::mutex>& lock, Time deadline) override;
+  void wake() override { woken_.notify(station_.wake_latency); }
+
+ private:
+  void tick_later();
+
+  Scheduler& scheduler_;
+  Workstation& station_;
+  Signal woken_;
+  // Shared with events that may outlive the link. Null once it has stopped.
+  std::shared_ptr<Listener*> listener_ = std::make_shared<Listener*>();
+  Connection* connection_ = nullptr;
+};
+
+}  // namespace strake::sim

@@ -1,0 +1,124 @@
+#include "sim/scheduler.hpp"
+
+#include <algorithm>
+
+#include "base/check.hpp"
+
+namespace strake::sim {
+namespace {
+
+constexpr std::int64_t million = 1'000'000;
+constexpr std::uint64_t most_events = 50 * million;
+
+}  // namespace
+
+void Scheduler::post(Duration delay, Action action) {
+  check(++posted_ < most_events, "a simulation does not spin");
+  events_.push_back({now_ + delay, posted_, std::move(action)});
+  std::push_heap(events_.begin(), events_.end());
+}
+
+void Scheduler::run_one() {
+  std::pop_heap(events_.begin(), events_.end());
+  const Event event = std::move(events_.back());
+  events_.pop_back();
+  now_ = std::max(now_, event.at);
+  event.action();
+}
+
+std::shared_ptr<Task> Scheduler::spawn(Machine& machine, Action body) {
+  auto task = std::make_shared<Task>();
+  task->machine = &machine;
+  task->fiber.emplace(std::move(body));
+  ++running_tasks_;
+  wake(task, 0, {});
+  return task;
+}
+
+std::function<void(Duration)> Scheduler::waker() {
+  return [this, task = current_, wakings = current_->wakings](Duration delay) {
+    wake(task, wakings, delay);
+  };
+}
+
+void Scheduler::wake(const std::shared_ptr<Task>& task, std::uint64_t wakings, Duration delay) {
+  if (task->wakings != wakings) return;
+  const Action resume = [this, task, wakings] {
+    if (task->wakings != wakings) return;
+    ++task->wakings;
+    if (task == main_) return;
+    current_ = task;
+    task->fiber->resume();
+    current_ = main_;
+    if (task->done()) --running_tasks_;
+  };
+  task == main_ ? post(delay, resume) : task->machine->post(delay, resume);
+}
+
+void Scheduler::suspend() {
+  if (current_ != main_) return current_->fiber->suspend();
+  check(!std::exchange(main_waits_, true), "an action does not wait");
+  for (const std::uint64_t before = main_->wakings; main_->wakings == before;) run_one();
+  main_waits_ = false;
+}
+
+void Scheduler::sleep(Duration span) {
+  wake(current_, current_->wakings, span);
+  suspend();
+}
+
+bool Scheduler::wait_until(const std::function<bool()>& holds, Duration limit) {
+  const Duration start = now_;
+  while (!holds()) {
+    if (now_ - start >= limit) return false;
+    sleep(20us + (now_ - start) / 64);
+  }
+  return true;
+}
+
+Machine::Machine(Scheduler& scheduler, std::string name, std::int64_t drift_ppm)
+    : scheduler_(scheduler),
+      name_(std::move(name)),
+      boot_(scheduler.dice().scale(1s, 1000h)),
+      drift_ppm_(drift_ppm) {}
+
+Time Machine::now() const {
+  return Time(boot_ + scheduler_.now() + scheduler_.now() * drift_ppm_ / million);
+}
+
+Duration Machine::until(Time deadline) const {
+  if (deadline <= now()) return {};
+  return std::min<Duration>(deadline - now(), 1h) * million / (million + drift_ppm_) + 2ns;
+}
+
+void Machine::post(Duration delay, Action action) {
+  scheduler_.post(delay, [this, action = std::move(action)] {
+    paused_ ? overdue_.push_back(action) : action();
+  });
+}
+
+void Machine::pause() {
+  scheduler_.trace("{} freezes", name_);
+  paused_ = true;
+}
+
+void Machine::resume() {
+  if (!std::exchange(paused_, false)) return;
+  scheduler_.trace("{} thaws", name_);
+  for (Action& action : std::exchange(overdue_, {})) {
+    post(Duration(scheduler_.dice().below(10'000)), std::move(action));
+  }
+}
+
+void Signal::wait(Duration limit) {
+  waiters_.push_back(scheduler_.waker());
+  scheduler_.sleep(limit);
+}
+
+void Signal::notify(Duration latency) {
+  for (const auto& wake : std::exchange(waiters_, {})) {
+    wake(latency == Duration{} ? latency : scheduler_.dice().scale(1ns, latency));
+  }
+}
+
+}  // namespace strake::sim

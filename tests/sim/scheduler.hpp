@@ -1,0 +1,119 @@
+#pragma once
+#include <memory>
+#include <string>
+#include <vector>
+
+#include <fmt/format.h>
+
+#include "history/workload/surroundings.hpp"
+#include "sim/fiber.hpp"
+
+// Simulated time. Everything runs on one thread, in an order that depends on the seed alone.
+namespace strake::sim {
+
+using namespace std::chrono_literals;
+using history::Dice;
+using Action = std::function<void()>;
+using Tracer = std::function<void(const std::string& line)>;
+class Machine;
+
+// A simulated thread.
+struct Task {
+  Machine* machine = nullptr;
+  std::optional<Fiber> fiber;  // The program's own stack has none.
+  std::uint64_t wakings = 0;
+  [[nodiscard]] bool done() const { return fiber->done(); }
+};
+
+// Code that waits is either a Task or the program's main line, which runs events while it waits.
+// So a test reads from top to bottom. An Action must not wait.
+class Scheduler {
+ public:
+  explicit Scheduler(std::uint64_t seed) : dice_(seed) {}
+
+  [[nodiscard]] Dice& dice() { return dice_; }
+  // True time, which no simulated machine knows.
+  [[nodiscard]] Duration now() const { return now_; }
+  // Like now(), but never the same twice, so that a history shows the order within an instant.
+  [[nodiscard]] Duration stamp() { return ++now_; }
+  [[nodiscard]] std::size_t running_tasks() const { return running_tasks_; }
+
+  void post(Duration delay, Action action);
+  std::shared_ptr<Task> spawn(Machine& machine, Action body);
+  // Ends the caller's next suspend().
+  [[nodiscard]] std::function<void(Duration delay)> waker();
+  void suspend();
+  void sleep(Duration span);
+  // False if `limit` passes first.
+  bool wait_until(const std::function<bool()>& holds, Duration limit);
+
+  Tracer tracer;
+  template <class... Args>
+  void trace(fmt::format_string<Args...> text, Args&&... args) {
+    if (!tracer) return;
+    tracer(fmt::format("{:11.6f} ", std::chrono::duration<double>(now_).count()) +
+           fmt::format(text, std::forward<Args>(args)...));
+  }
+
+ private:
+  struct Event {
+    Duration at;
+    std::uint64_t number;
+    Action action;
+    bool operator<(const Event& other) const {
+      return std::tie(at, number) > std::tie(other.at, other.number);
+    }
+  };
+
+  void wake(const std::shared_ptr<Task>& task, std::uint64_t wakings, Duration delay);
+  void run_one();
+
+  Dice dice_;
+  Duration now_{};
+  std::uint64_t posted_ = 0;
+  std::vector<Event> events_;  // A heap.
+  std::shared_ptr<Task> main_ = std::make_shared<Task>();
+  std::shared_ptr<Task> current_ = main_;
+  std::size_t running_tasks_ = 0;
+  bool main_waits_ = false;
+};
+
+// A computer, with a clock of its own, that can be frozen.
+class Machine {
+ public:
+  // Its clock gains `drift_ppm` millionths on true time.
+  Machine(Scheduler& scheduler, std::string name, std::int64_t drift_ppm);
+
+  [[nodiscard]] const std::string& name() const { return name_; }
+  [[nodiscard]] Time now() const;
+  // The true time that must pass before now() reaches `deadline`; an hour at most.
+  [[nodiscard]] Duration until(Time deadline) const;
+
+  void post(Duration delay, Action action);
+  // The clock runs on. What falls due meanwhile runs at resume(), in any order.
+  void pause();
+  void resume();
+
+ private:
+  Scheduler& scheduler_;
+  std::string name_;
+  Duration boot_;
+  std::int64_t drift_ppm_;
+  bool paused_ = false;
+  std::vector<Action> overdue_;
+};
+
+// A condition variable.
+class Signal {
+ public:
+  explicit Signal(Scheduler& scheduler) : scheduler_(scheduler) {}
+  void wait(Duration limit);
+  // Each waiter runs again within `latency`.
+  void notify(Duration latency = {});
+
+ private:
+  Scheduler& scheduler_;
+  std::vector<std::function<void(Duration)>> waiters_;
+};
+
+}  // namespace strake::sim

@@ -1,0 +1,107 @@
+#include "sim/seeds/plan.hpp"
+
+namespace strake::sim {
+namespace {
+
+using limits::kib;
+using limits::mib;
+
+// Or leaves the setting at its default.
+template <class T>
+void vary(Dice& dice, T& setting, std::type_identity_t<T> low, std::type_identity_t<T> high,
+          unsigned percent = 50) {
+  if (dice.percent(percent)) setting = static_cast<T>(dice.scale(low, high));
+}
+
+void vary_core(Dice& dice, core::Settings& core) {
+  vary(dice, core.read_lease, 150ms, 500ms);
+  vary(dice, core.session_lease, 2s, 8s);
+  vary(dice, core.first_patience, 1ms, 200ms);
+  vary(dice, core.callback_burst, 1, 4);
+  vary(dice, core.callback_interval, 100us, 20ms);
+  vary(dice, core.locks_before_files, 1, 8, 25);
+  vary(dice, core.locks_before_database, 2, 16, 25);
+  vary(dice, core.tracked_runs, 1, 32, 15);
+  vary(dice, core.page_unrest, 1ns, 100ms, 75);
+  vary(dice, core.neighbourhood_unrest, 1ns, 100ms, 75);
+  vary(dice, core.remembered_changes, 1, 64);
+  vary(dice, core.longest_throttle, 10ms, 1s);
+}
+
+void vary_store(Dice& dice, StoreOptions& store) {
+  vary(dice, store.memory_bytes, 64 * kib, 4 * mib);
+  vary(dice, store.old_version_bytes, 4 * kib, 4 * mib);
+  vary(dice, store.max_tail_bytes, store.min_tail_bytes, mib);
+  vary(dice, store.checkpoint_bytes, 4 * kib, 256 * kib);
+  vary(dice, store.group_bytes, 4 * kib, 256 * kib);
+  vary(dice, store.batch_bytes, 4 * kib, 64 * kib);
+  vary(dice, store.receipts_per_file, 2, 256);
+  store.segment_bytes = dice.between(2, 8) * 4 * block_size;
+  store.slab_bytes = dice.between(1, 4) * 4 * block_size;
+}
+
+history::Shape draw_shape(Dice& dice) {
+  history::Shape shape;
+  shape.files = dice.between(1, 3);
+  shape.fixtures = dice.scale(3, 60);
+  shape.names = dice.scale(1, 80);
+  shape.small_object = dice.scale(64, 1900);
+  shape.large_object = dice.percent(15) ? 600 * kib : 20 * kib;
+  shape.most_steps = dice.scale(1, 12);
+  shape.longest_thought = dice.scale(20ms, 3s);
+  shape.updates = dice.between(10, 90);
+  const auto often = [&](std::uint64_t most) { return dice.percent(60) ? dice.scale(1, most) : 0; };
+  shape.claims = often(10);
+  shape.questions = often(15);
+  shape.thoughts = often(20);
+  shape.scans = often(20);
+  shape.named = often(90);
+  shape.large = often(10);
+  return shape;
+}
+
+// A lease breaks only if the server stays up while a client is out of touch in mid-transaction.
+void strain_caches(Dice& dice, Plan& plan) {
+  const Duration lease = plan.server.core.read_lease;
+  plan.faults = {Fault::delay, Fault::delay, Fault::freeze_client};
+  if (dice.percent(30)) plan.faults.push_back(Fault::cut);
+  if (dice.percent(30)) plan.faults.push_back(Fault::stall_disk);
+  plan.fault_interval = dice.scale(lease / 2, 3 * lease);
+  plan.longest_fault = 3 * lease;
+  plan.longest_rest = dice.scale(lease / 10, 2 * lease);
+  plan.shape.updates = dice.between(15, 50);
+  plan.shape.thoughts = dice.between(5, 30);
+  plan.shape.longest_thought = dice.scale(lease / 10, 2 * lease);
+  plan.shape.most_steps = dice.between(2, 6);
+  plan.shape.fixtures = dice.scale(3, 24);
+  plan.transactions = 300;
+}
+
+}  // namespace
+
+Plan draw_plan(Dice& dice) {
+  Plan plan{.shape = draw_shape(dice)};
+  vary_core(dice, plan.server.core);
+  vary_store(dice, plan.server.store);
+  plan.server.maintainers = dice.between(1, 2);
+  vary(dice, plan.server.maintenance_interval, 20ms, 500ms);
+  vary(dice, plan.server.thread_latency, 10us, 3ms);
+
+  const std::uint64_t share = dice.percent(10) ? 0 : dice.between(20, 90);
+  for (int fault = 0; fault <= static_cast<int>(Fault::fill_disk); ++fault) {
+    if (dice.percent(share)) plan.faults.push_back(static_cast<Fault>(fault));
+  }
+  plan.fault_interval = dice.scale(30ms, 3s);
+  plan.longest_fault = dice.scale(300ms, 15s);
+  plan.longest_rest = dice.scale(1ms, 2s);
+  plan.slowest_route = dice.scale(100us, 30ms);
+  plan.slowest_disk = dice.scale(50us, 10ms);
+  plan.clients = dice.between(2, 5);
+  plan.most_threads = dice.between(1, 3);
+  plan.transactions = dice.between(40, 300);
+  if (dice.percent(15)) plan.ending = dice.percent(70) ? Ending::old_disk : Ending::new_history;
+  if (dice.percent(40)) strain_caches(dice, plan);
+  return plan;
+}
+
+}  // namespace strake::sim

@@ -1,0 +1,119 @@
+#include "sim/seeds/run.hpp"
+
+#include "sim/leftovers.hpp"
+#include "sim/seeds/saboteur.hpp"
+
+namespace strake::sim {
+namespace {
+
+constexpr std::int64_t drift_ppm = 10'000;
+const client::Settings auditor_settings{.cache_bytes = limits::mib, .timeout = 30s};
+
+class Run {
+ public:
+  Run(Dice& dice, Tracer tracer)
+      : plan_(draw_plan(dice)), world_(dice.next(), plan_.server, drift_ppm) {
+    world_.scheduler().tracer = std::move(tracer);
+  }
+  Run(const Run&) = delete;
+  Run& operator=(const Run&) = delete;
+  ~Run() { world_.finish(); }
+
+  history::Report play() {
+    try {
+      server_.start();
+      with_auditor([](Database&, history::Worker& worker) { worker.populate(); });
+      if (plan_.ending == Ending::old_disk) old_disk_ = server_.disk().clone();
+      work_under_faults();
+      with_auditor(
+          [this](Database& database, history::Worker& worker) { audit(database, worker); });
+    } catch (const Error& error) {
+      complain(fmt::format("with no fault in force, the auditor got: {}", error.what()));
+    }
+    for (const auto& [exit, reason] : server_.exits) {
+      if (exit != ServerProcess::Exit::disk_error) complain("the server gave up: " + reason);
+    }
+    return history::check_history(crew_.history());
+  }
+
+ private:
+  void complain(std::string text) {
+    crew_.history().emplace_back(history::Complaint{std::move(text)});
+  }
+
+  void with_auditor(const std::function<void(Database&, history::Worker&)>& job) {
+    Database database = world_.connect(auditor_, auditor_settings);
+    history::Worker worker(database, crew_.surroundings(auditor_), crew_.grapevine(), plan_.shape,
+                           world_.scheduler().dice().next());
+    job(database, worker);
+  }
+
+  void work_under_faults() {
+    server_.slowest_disk_operation = plan_.slowest_disk;
+    for (unsigned i = 0; i < plan_.clients; ++i) crew_.hire();
+    saboteur_.run();
+    if (!crew_.finish()) complain("a client hangs though the faults are over");
+  }
+
+  void audit(Database& database, history::Worker& worker) {
+    if (const auto left = leftovers(world_.scheduler(), database); !left.empty()) {
+      complain("every other client has gone, but the server still has " + left);
+    }
+    if (world_.scheduler().dice().percent(50)) {
+      server_.stop(Crash::power_loss);
+      server_.start();
+    }
+    worker.edit();
+    worker.audit(history::ids_in(crew_.history()));
+    if (plan_.ending == Ending::old_disk) start_on_old_disk(worker);
+    if (plan_.ending == Ending::new_history) start_on_new_history(worker);
+  }
+
+  // H3: the same addresses and commit numbers come again, and the auditor's cache must not show.
+  void start_on_new_history(history::Worker& worker) {
+    server_.stop(Crash::kill);
+    server_.create_database();
+    server_.start();
+    world_.scheduler().sleep(plan_.server.core.read_lease);
+    history::History earlier = std::exchange(crew_.history(), {});
+    worker.populate();
+    worker.audit(history::ids_in(crew_.history()));
+    const history::Report report = history::check_history(std::exchange(crew_.history(), earlier));
+    for (const auto& breach : report.breaches) complain("in a new history, " + breach.explanation);
+  }
+
+  // S5: the auditor knows of later commits, so it must get no answer, and the server must stop.
+  void start_on_old_disk(history::Worker& worker) {
+    server_.stop(Crash::kill);
+    server_.replace_disk(std::move(old_disk_));
+    server_.start();
+    const std::size_t exits = server_.exits.size();
+    const std::size_t events = crew_.history().size();
+    try {
+      worker.edit();
+      complain("a server on an old disk took a commit");
+    } catch (const Error& error) {
+      world_.scheduler().trace("the auditor is refused: {}", error.what());
+      crew_.history().resize(events);  // No server is left to settle its commit.
+    }
+    if (server_.exits.size() == exits) complain("a server on an old disk kept serving");
+    server_.exits.resize(exits);
+  }
+
+  Plan plan_;
+  World world_;
+  Server& server_ = world_.server();
+  Workstation& auditor_ = world_.add_workstation("auditor");
+  Crew crew_{world_, plan_};
+  Saboteur saboteur_{world_, crew_, plan_};
+  std::unique_ptr<SimDisk> old_disk_;
+};
+
+}  // namespace
+
+history::Report run_seed(std::uint64_t seed, Tracer tracer) {
+  Dice dice(seed);
+  return Run(dice, std::move(tracer)).play();
+}
+
+}  // namespace strake::sim

@@ -1,0 +1,11 @@
+#pragma once
+#include "history/checker.hpp"
+#include "sim/scheduler.hpp"
+
+namespace strake::sim {
+
+// Runs a random workload under random faults, mends them, demands progress, audits the database
+// and checks the history. The same seed always does the same, whether or not it is traced.
+[[nodiscard]] history::Report run_seed(std::uint64_t seed, Tracer tracer = {});
+
+}  // namespace strake::sim

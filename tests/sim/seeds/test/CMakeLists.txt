@@ -1,0 +1,1 @@
+strake_test(seeds_test strake_sim_seeds)

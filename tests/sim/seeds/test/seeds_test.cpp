@@ -1,0 +1,51 @@
+#include <gmock/gmock.h>
+
+#include "base/probe.hpp"
+#include "sim/seeds/run.hpp"
+
+namespace strake::sim {
+namespace {
+
+constexpr std::uint64_t seeds_per_batch = 100;
+
+class FixedSeeds : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(FixedSeeds, KeepEveryPromise) {
+  for (std::uint64_t i = 0; i < seeds_per_batch; ++i) {
+    const std::uint64_t seed = GetParam() * seeds_per_batch + i;
+    const history::Report report = run_seed(seed);
+    EXPECT_THAT(report.breaches, testing::IsEmpty()) << "replay: strake-sim --trace " << seed;
+    EXPECT_GT(report.commits, 1U);
+  }
+}
+INSTANTIATE_TEST_SUITE_P(Batch, FixedSeeds, testing::Range<std::uint64_t>(0, 8));
+
+TEST(Seeds, ReplayExactly) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    std::array<std::vector<std::string>, 2> traces;
+    std::size_t traced_reads = 0;
+    for (auto& trace : traces) {
+      traced_reads = run_seed(seed, [&](const std::string& line) { trace.push_back(line); }).reads;
+    }
+    const auto [one, other] = std::ranges::mismatch(traces[0], traces[1]);
+    ASSERT_TRUE(one == traces[0].end()) << "seed " << seed << " diverges at " << *one;
+    EXPECT_EQ(run_seed(seed).reads, traced_reads);
+  }
+}
+
+std::vector<std::string_view> unreached() {
+  std::vector<std::string_view> names;
+  for (const auto& [name, runs] : probes()) {
+    if (runs == 0) names.push_back(name);
+  }
+  return names;
+}
+
+TEST(Seeds, ReachEveryProbe) {
+  ASSERT_FALSE(probes().empty());
+  for (std::uint64_t seed = 0; seed < 2000 && !unreached().empty(); ++seed) (void)run_seed(seed);
+  EXPECT_THAT(unreached(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace strake::sim

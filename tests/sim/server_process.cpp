@@ -1,0 +1,183 @@
+#include "sim/server_process.hpp"
+
+#include "base/check.hpp"
+#include "base/codec.hpp"
+
+namespace strake::sim {
+
+ServerProcess::ServerProcess(Scheduler& scheduler, Machine& machine, ServerOptions options,
+                             OnExit on_exit)
+    : scheduler_(scheduler),
+      machine_(machine),
+      options_(std::move(options)),
+      on_exit_(std::move(on_exit)),
+      flush_signal_(scheduler) {}
+
+void ServerProcess::start(Disk& disk) {
+  thread([this, &disk] { recover(disk); });
+}
+
+void ServerProcess::end(Exit exit, const std::string& reason) {
+  if (std::exchange(ended_, true)) return;
+  scheduler_.trace("server ends: {}", reason);
+  flush_signal_.notify();
+  on_exit_(exit, reason);
+}
+
+void ServerProcess::bury() {
+  sockets_.clear();
+  forced_.clear();
+  core_.reset();
+  store_.reset();
+}
+
+void ServerProcess::thread(Action body) {
+  ++threads_;
+  scheduler_.spawn(machine_, [this, alive = shared_from_this(), body = std::move(body)] {
+    try {
+      if (!ended_) body();
+    } catch (const DiskError& error) {
+      end(Exit::disk_error, error.what());
+    } catch (const Error& error) {
+      end(core_ ? Exit::halted : Exit::refused_to_start, error.what());
+    } catch (const Killed&) {
+      check(ended_, "only an ended process is unwound");
+    }
+    --threads_;
+  });
+}
+
+// Runs `action` on the core's thread.
+void ServerProcess::later(Duration delay, Action action) {
+  machine_.post(delay, [this, alive = shared_from_this(), action = std::move(action)] {
+    if (ended_) return;
+    action();
+    arm_timer();
+  });
+}
+
+void ServerProcess::rest(Duration span) {
+  scheduler_.sleep(span);
+  if (ended_) throw Killed{};
+}
+
+void ServerProcess::recover(Disk& disk) {
+  scheduler_.trace("server starts");
+  store_.emplace(disk, options_.store, scheduler_.dice().next() >> 40);
+  scheduler_.trace("server has recovered commit {}", store_->newest().commit());
+  core_.emplace(options_.core, *store_, *this, machine_.now());
+  arm_timer();
+  thread([this] { write_log(); });
+  for (unsigned i = 0; i < options_.maintainers; ++i) thread([this] { maintain(); });
+}
+
+void ServerProcess::flush() {
+  flush_wanted_ = true;
+  flush_signal_.notify(options_.thread_latency);
+}
+
+void ServerProcess::write_log() {
+  while (!ended_) {
+    if (!std::exchange(flush_wanted_, false)) {
+      flush_signal_.wait(1h);
+      continue;
+    }
+    while (std::optional<Forced> forced = store_->flush()) {
+      scheduler_.trace("server has forced commit {}", forced->state.commit());
+      forced_.push_back(std::move(*forced));
+      later(latency(), [this] {
+        Forced oldest = std::move(forced_.front());
+        forced_.pop_front();
+        core_->on_forced(std::move(oldest), machine_.now());
+      });
+    }
+  }
+}
+
+void ServerProcess::maintain() {
+  const Duration interval = options_.maintenance_interval;
+  while (true)
+    rest(store_->maintain() ? latency() : scheduler_.dice().scale(interval / 2, interval));
+}
+
+void ServerProcess::arm_timer() {
+  const Time due = core_->next_timer();
+  if (due >= timer_) return;
+  timer_ = due;
+  later(machine_.until(due) + latency(), [this, due] {
+    if (timer_ != due) return;
+    timer_ = never;
+    if (core_->next_timer() <= machine_.now()) core_->on_timer(machine_.now());
+  });
+}
+
+void ServerProcess::accept(Connection& connection) {
+  const core::ConnectionId id = sockets_.size() + 1;
+  sockets_[id].connection = &connection;
+  connection.receivers[to_server] = [this, alive = shared_from_this(), id](Connection& from,
+                                                                           const Packet& packet) {
+    if (ended_) return from.send(to_client, {Packet::Kind::close});
+    receive(id, packet);
+    arm_timer();
+  };
+  connection.send(to_client, {Packet::Kind::open});
+}
+
+void ServerProcess::each_connection(const std::function<void(Connection&)>& visit) const {
+  for (const auto& [id, socket] : sockets_) {
+    if (!socket.closing) visit(*socket.connection);
+  }
+}
+
+void ServerProcess::receive(core::ConnectionId id, const Packet& packet) {
+  Socket& socket = sockets_.at(id);
+  if (socket.closing) return;
+  if (packet.kind == Packet::Kind::frame) return take_frame(id, socket, packet.frame.bytes());
+  close(id);
+  if (socket.greeted) core_->on_close(id, machine_.now());
+}
+
+// Every simulated client is an administrator, and sends only well-formed frames.
+void ServerProcess::take_frame(core::ConnectionId id, Socket& socket, Bytes frame) {
+  check(frame.size() <= limits::client_frame, "a client's frame is within its limit");
+  if (std::exchange(socket.greeted, true)) {
+    return core_->on_message(id, decode<protocol::ClientMessage>(frame), machine_.now());
+  }
+  const auto hello = decode<protocol::Hello>(frame);
+  core_->on_open(id, {hello.account, core::Role::administrator, socket.connection->route().name()},
+                 hello, machine_.now());
+}
+
+void ServerProcess::send(core::ConnectionId id, core::Outgoing outgoing) {
+  Socket& socket = sockets_.at(id);
+  if (socket.closing) return;
+  socket.queue.push_back(std::move(outgoing));
+  start_sending(socket);
+}
+
+void ServerProcess::close(core::ConnectionId id) {
+  Socket& socket = sockets_.at(id);
+  socket.closing = true;
+  start_sending(socket);
+}
+
+void ServerProcess::start_sending(Socket& socket) {
+  if (!std::exchange(socket.sending, true)) thread([this, &socket] { send_queue(socket); });
+}
+
+void ServerProcess::send_queue(Socket& socket) {
+  for (; !socket.queue.empty(); socket.queue.pop_front()) {
+    rest(latency());
+    core::Outgoing& next = socket.queue.front();
+    if (!next.try_complete(*store_)) {
+      rest(latency());
+      next.complete(*store_);
+    }
+    if (ended_) return;
+    socket.connection->send(to_client, {Packet::Kind::frame, encode(next.frame)});
+  }
+  if (socket.closing) socket.connection->send(to_client, {Packet::Kind::close});
+  socket.sending = false;
+}
+
+}  // namespace strake::sim

@@ -1,0 +1,88 @@
+#pragma once
+#include <map>
+
+#include "core/core.hpp"
+#include "sim/network.hpp"
+#include "store/disk.hpp"
+
+namespace strake::sim {
+
+struct ServerOptions {
+  core::Settings core{.signing_key = "simulated"};
+  StoreOptions store = StoreOptions::tiny();
+  unsigned maintainers = 1;
+  Duration maintenance_interval = 100ms;  // The longest rest after a step that found no work.
+  Duration thread_latency = 10us;         // The longest that work waits to change threads.
+};
+
+// Unwinds the threads of a process that has ended.
+struct Killed {};
+
+// One run of the server: the real core and store, with simulated threads and sockets.
+class ServerProcess final : public core::Host, public std::enable_shared_from_this<ServerProcess> {
+ public:
+  enum class Exit : std::uint8_t { killed, disk_error, refused_to_start, halted };
+  using OnExit = std::function<void(Exit, const std::string& reason)>;
+
+  ServerProcess(Scheduler& scheduler, Machine& machine, ServerOptions options, OnExit on_exit);
+
+  void start(Disk& disk);
+  // Nothing more is sent or written. Its threads end when they next run.
+  void end(Exit exit, const std::string& reason);
+  // Once it has ended and its threads have too: frees the store, and with it the disk.
+  void bury();
+
+  [[nodiscard]] bool serving() const { return core_ && !ended_; }
+  [[nodiscard]] bool ended() const { return ended_; }
+  [[nodiscard]] bool has_threads() const { return threads_ > 0; }
+  [[nodiscard]] Store& store() { return *store_; }
+
+  // Takes a connection's first packet.
+  void accept(Connection& connection);
+  // Calls `visit` on each open connection.
+  void each_connection(const std::function<void(Connection&)>& visit) const;
+
+  void send(core::ConnectionId id, core::Outgoing outgoing) override;
+  void close(core::ConnectionId id) override;
+  void flush() override;
+  void halt(const std::string& reason) override { end(Exit::halted, reason); }
+
+ private:
+  struct Socket {
+    Connection* connection = nullptr;
+    std::deque<core::Outgoing> queue;
+    bool greeted = false;
+    bool sending = false;
+    bool closing = false;
+  };
+
+  void thread(Action body);
+  void later(Duration delay, Action action);
+  void rest(Duration span);
+  [[nodiscard]] Duration latency() { return scheduler_.dice().scale(1us, options_.thread_latency); }
+
+  void recover(Disk& disk);
+  void write_log();
+  void maintain();
+  void receive(core::ConnectionId id, const Packet& packet);
+  void take_frame(core::ConnectionId id, Socket& socket, Bytes frame);
+  void start_sending(Socket& socket);
+  void send_queue(Socket& socket);
+  void arm_timer();
+
+  Scheduler& scheduler_;
+  Machine& machine_;
+  ServerOptions options_;
+  OnExit on_exit_;
+  std::optional<Store> store_;
+  std::optional<core::Core> core_;
+  std::map<core::ConnectionId, Socket> sockets_;  // Closed ones too.
+  std::deque<Forced> forced_;
+  Signal flush_signal_;
+  bool flush_wanted_ = false;
+  Time timer_ = never;
+  unsigned threads_ = 0;
+  bool ended_ = false;
+};
+
+}  // namespace strake::sim
