@@ -49,3 +49,29 @@ build() {
   shift
   cmake --build "$folder" --parallel "$jobs" --target "${@:-all}"
 }
+
+# Sets $scratch to a new folder. At exit, background jobs are ended and the folder is removed.
+make_scratch() {
+  scratch=$(mktemp -d -t strake-XXXXXX)
+  trap 'jobs -p | xargs -r kill -KILL 2>/dev/null || true; wait 2>/dev/null; rm -rf "$scratch"' EXIT
+}
+
+# await PROCESS CONDITION...: waits until the condition holds, and is false if the process ends first.
+await() {
+  local process=$1
+  shift
+  until "$@"; do
+    kill -0 "$process" 2>/dev/null || return 1
+    sleep 0.05
+  done
+}
+
+# start_server FOLDER HOST:PORT: returns once it is ready. Sets $server and $STRAKE_URL.
+start_server() {
+  : >"$scratch/server.log"
+  strake serve "$1" --listen "$2" --memory 1GiB 2>>"$scratch/server.log" &
+  server=$!
+  await "$server" grep -qw ready "$scratch/server.log" || fail "$(<"$scratch/server.log")"
+  STRAKE_URL=$(strake url "$1")
+  export STRAKE_URL
+}

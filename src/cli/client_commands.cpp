@@ -1,5 +1,8 @@
 #include "cli/client_commands.hpp"
 
+#include <algorithm>
+#include <vector>
+
 #include <fmt/core.h>
 #include <strake/strake.hpp>
 
@@ -11,6 +14,7 @@ namespace {
 
 // Holds the objects that `put` creates.
 constexpr std::string_view put_file = "strake put";
+constexpr std::uint64_t output_block = std::uint64_t{8} << 20;
 
 Database connect(const Target& target, std::string label) {
   if (target.url.empty()) {
@@ -23,14 +27,14 @@ Database connect(const Target& target, std::string label) {
                             .label = std::move(label)});
 }
 
-void store_under(Transaction& transaction, const std::string& name, Bytes bytes) {
+void store_under(Transaction& transaction, const std::string& name, const Upload& content) {
   const auto named = transaction.lookup(name);
   if (named && transaction.find(*named)) {
-    transaction.write(*named, bytes);
+    transaction.write(*named, content);
     return;
   }
   const auto file = transaction.file(put_file);
-  const ObjectId id = transaction.create(file ? *file : transaction.create_file(put_file), bytes);
+  const ObjectId id = transaction.create(file ? *file : transaction.create_file(put_file), content);
   if (named) {
     transaction.rebind(name, id);
   } else {
@@ -41,22 +45,33 @@ void store_under(Transaction& transaction, const std::string& name, Bytes bytes)
 }  // namespace
 
 void put(const Target& target, const std::string& name, const std::string& path) {
-  const std::string content = read_input(path, max_bytes);
+  Input input(path);
   Database database = connect(target, "strake put");
+  Upload content = database.upload();
+  for (auto block = input.read(); !block.empty(); block = input.read()) {
+    content.append(bytes_of(block));
+  }
   const TransactionId id = database.new_transaction_id();
   write_output(id.to_string() + '\n');
-  database.update(
-      [&](Transaction& transaction) { store_under(transaction, name, bytes_of(content)); },
-      {.id = id});
+  database.update([&](Transaction& transaction) { store_under(transaction, name, content); },
+                  {.id = id});
 }
 
 void get(const Target& target, const std::string& name) {
-  // A view may be rerun, so nothing is written until it has ended.
-  write_output(connect(target, "strake get").view([&](View& view) {
+  enum class Written { none, part, all } written = Written::none;
+  connect(target, "strake get").view([&](View& view) {
+    if (written != Written::none) return;  // A rerun might read another version.
     const auto id = view.lookup(name);
     if (!id) throw NotFound(fmt::format("nothing is stored under the name \"{}\"", name), {});
-    return std::string(text_of(view.read(*id)));
-  }));
+    const std::uint64_t size = view.size(*id);
+    std::vector<std::byte> block(std::min(size, output_block));
+    for (std::uint64_t offset = 0; offset < size; offset += block.size()) {
+      write_output(text_of({block.data(), view.read_range(*id, offset, block)}));
+      written = offset + block.size() < size ? Written::part : Written::all;
+    }
+  });
+  if (written == Written::part)
+    throw Unavailable("the object was cut short by a lost session; get it again");
 }
 
 void outcome(const Target& target, const std::string& id) {

@@ -14,6 +14,7 @@ namespace strake::cli {
 namespace {
 
 constexpr std::size_t least_memory = std::size_t{16} << 20;
+constexpr std::size_t most_memory = std::size_t{64} << 40;
 
 struct Arguments {
   std::string folder;
@@ -66,8 +67,9 @@ void add_server_commands(CLI::App& app, Arguments& args) {
       ->option_text(fmt::format("SIZE={}GiB", args.memory_bytes >> 30))
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
   serving.callback([&] {
-    if (args.memory_bytes < least_memory) {
-      throw Misuse(fmt::format("--memory must be at least {}MiB", least_memory >> 20));
+    if (args.memory_bytes < least_memory || args.memory_bytes > most_memory) {
+      throw Misuse(fmt::format("--memory must be from {}MiB to {}TiB", least_memory >> 20,
+                               most_memory >> 40));
     }
     serve(args.folder, args.listen, args.memory_bytes);
   });

@@ -1,8 +1,5 @@
 #include "cli/streams.hpp"
 
-#include <array>
-#include <cstdio>
-#include <memory>
 #include <system_error>
 
 #include <fmt/core.h>
@@ -12,23 +9,11 @@
 namespace strake::cli {
 namespace {
 
+constexpr std::size_t input_block = std::size_t{256} << 10;
+
 [[noreturn]] void fail(std::string_view action, std::string_view what) {
   const std::string reason = std::generic_category().message(errno);
   throw StreamError(fmt::format("cannot {} {}: {}", action, what, reason));
-}
-
-std::string read_all(std::FILE* file, std::string_view name, std::size_t limit) {
-  std::string bytes;
-  std::array<char, BUFSIZ> block{};
-  while (const std::size_t size = std::fread(block.data(), 1, block.size(), file)) {
-    bytes.append(block.data(), size);
-    if (bytes.size() > limit) {
-      throw LimitExceeded(fmt::format(
-          "{} is larger than the limit of {} bytes for one object; split it", name, limit));
-    }
-  }
-  if (std::ferror(file) != 0) fail("read", name);
-  return bytes;
 }
 
 // UTF-8's form of U+0080 to U+009F, which terminals obey as they do ASCII's controls.
@@ -38,12 +23,18 @@ bool starts_with_wide_control(std::string_view text) {
 
 }  // namespace
 
-std::string read_input(const std::string& path, std::size_t limit) {
-  if (path == "-") return read_all(stdin, "standard input", limit);
-  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path.c_str(), "rb"),
-                                                             std::fclose);
-  if (!file) fail("open", path);
-  return read_all(file.get(), path, limit);
+Input::Input(const std::string& path)
+    : name_(path == "-" ? "standard input" : path),
+      file_(path == "-" ? stdin : std::fopen(path.c_str(), "rb"), std::fclose),
+      block_(input_block, '\0') {
+  if (!file_) fail("open", name_);
+}
+
+std::string_view Input::read() {
+  if (std::feof(file_.get()) != 0) return {};
+  const std::size_t size = std::fread(block_.data(), 1, block_.size(), file_.get());
+  if (std::ferror(file_.get()) != 0) fail("read", name_);
+  return {block_.data(), size};
 }
 
 void write_output(std::string_view bytes) {

@@ -1,12 +1,24 @@
 #pragma once
-#include <cstddef>
+#include <cstdio>
+#include <memory>
 #include <string>
 #include <string_view>
 
 namespace strake::cli {
 
-// All of a file, or of standard input for "-". Throws StreamError, or LimitExceeded.
-[[nodiscard]] std::string read_input(const std::string& path, std::size_t limit);
+// A file, or standard input for "-". Calls throw StreamError.
+class Input {
+ public:
+  explicit Input(const std::string& path);
+  // The next bytes, which last until the next call. Empty at the end.
+  [[nodiscard]] std::string_view read();
+
+ private:
+  std::string name_;
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
+  std::string block_;
+};
+
 // Writes to standard output and flushes it. Throws StreamError.
 void write_output(std::string_view bytes);
 

@@ -115,7 +115,7 @@ bool Channel::fill(std::span<std::byte> part) {
 
 // OpenSSL has stopped: either it needs more than this turn's read gave, or the connection is over.
 void Channel::end_turn() {
-  if (!SSL_want_read(tls_.get())) throw Disconnected(take_tls_error());
+  if (BIO_should_retry(SSL_get_rbio(tls_.get())) == 0) throw Disconnected(take_tls_error());
   if (read_error_ == 0) throw Disconnected("the other end closed it");
   if (read_error_) throw Disconnected(std::generic_category().message(*read_error_));
   has_read_ = false;

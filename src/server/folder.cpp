@@ -69,7 +69,11 @@ void Folder::create(const fs::path& path) {
   }
   make_folder(path);
   PosixDisk disk(path);
-  Store::create(disk, net::random_number());
+  try {
+    Store::create(disk, net::random_number());
+  } catch (const AlreadyExists& error) {
+    throw WrongFolder(error.what());
+  }
   const Accounts accounts = {
       {std::string(first_administrator), new_account(core::Role::administrator)}};
   replace_file(path / accounts_file, to_text(accounts));

@@ -1,0 +1,15 @@
+# A user's program, built outside the checkout in each way that users get the library. A sanitized
+# library would need a sanitized program.
+if(NOT STRAKE_SANITIZE)
+  foreach(way find_package pkg-config FetchContent)
+    add_test(NAME Package.${way}
+      COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/use_library ${way} ${PROJECT_SOURCE_DIR}
+              ${PROJECT_BINARY_DIR})
+    set_tests_properties(Package.${way} PROPERTIES ENVIRONMENT CXX=${CMAKE_CXX_COMPILER})
+  endforeach()
+  set_tests_properties(Package.FetchContent PROPERTIES PROCESSORS 4 COST 1000)
+
+  # Also built here, so that it is linted.
+  add_executable(package_consumer consumer/main.cpp)
+  target_link_libraries(package_consumer PRIVATE Strake::client)
+endif()

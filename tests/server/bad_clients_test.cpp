@@ -1,0 +1,187 @@
+// A client with a good account that breaks the rules hurts only itself.
+#include <deque>
+
+#include "model/limits.hpp"
+#include "server/guarded_server.hpp"
+#include "server/raw_client.hpp"
+
+namespace strake::test {
+namespace {
+
+using namespace protocol;
+using testing::Optional;
+using testing::VariantWith;
+
+using BadClient = GuardedServer;
+
+constexpr Key key = 1;
+
+Buffer filled(std::size_t size) { return Buffer::copy(bytes_of(std::string(size, 'x'))); }
+
+Commit commit_of(ObjectId id, std::string_view text) {
+  RedoBuilder redo;
+  redo.put(id, Kind::plain, bytes_of(text));
+  return {.key = key, .sequence = 1, .last_part = redo.finish()};
+}
+
+ClientMessage blind_write(ObjectId id, std::string_view text) {
+  return {.disclosure = {.begun = {{.key = key}}}, .request = commit_of(id, text)};
+}
+
+TEST_F(BadClient, ThatSendsGarbageIsToldAndDropped) {
+  for (const Buffer& garbage : {Buffer(), filled(1), filled(100), filled(limits::client_frame)}) {
+    RawClient client(server.url());
+    client.send_frame(garbage);
+    EXPECT_THAT(client.last_words(), Optional(is_failure(Cause::misuse, "cannot accept")));
+  }
+}
+
+TEST_F(BadClient, ThatCorruptsTheEncryptedStreamIsDropped) {
+  RawClient client(server.url());
+  client.send_plain(std::string("\x17\x03\x03\x00\x20", 5) + std::string(32, 'x'));
+  EXPECT_EQ(client.receive(), std::nullopt);
+}
+
+TEST_F(BadClient, ThatAnnouncesAnOversizedFrameIsRefusedAtOnce) {
+  RawClient client(server.url());
+  client.begin_frame(filled(limits::client_frame + 1));
+  EXPECT_THAT(client.last_words(), Optional(is_failure(Cause::misuse, "the limit is 8388608")));
+}
+
+TEST_F(BadClient, ThatStopsInMidFrameLosesItsLease) {
+  std::deque<RawClient> clients;
+  for (int i = 0; i < 32; ++i) {
+    clients.emplace_back(server.url()).begin_frame(filled(limits::client_frame));
+  }
+  for (RawClient& client : clients) {
+    EXPECT_THAT(client.last_words(), Optional(is_failure(Cause::unavailable, "lease")));
+  }
+}
+
+// The account is read-only, so whatever the damage turns the message into, nothing may change.
+TEST_F(BadClient, ThatDamagesEachByteOfAMessageChangesNothing) {
+  const ObjectId id = create("sound");
+  const std::string url = server.add_user("viewer", "read-only");
+  const ClientMessage fetch = {
+      .disclosure = {.anchored = {key}, .evicted = {page_of(id)}},
+      .request = Fetch{.key = key, .pages = {{page_of(id), 1, ObjectSet::all()}}}};
+  for (const Buffer& sound : {encode(fetch), encode(blind_write(id, "damaged"))}) {
+    for (std::size_t at = 0; at < sound.size(); ++at) {
+      std::string damaged(text_of(sound.bytes()));
+      damaged[at] = static_cast<char>(~damaged[at]);
+      RawClient client(url);
+      client.send_frame(Buffer::copy(bytes_of(damaged)));
+      client.send({.request = Goodbye{}});
+      std::ignore = client.last_words();
+    }
+  }
+  EXPECT_EQ(read(id), "sound");
+}
+
+TEST_F(BadClient, CannotCommitMalformedRedo) {
+  const ObjectId id = create("sound");
+  const std::string text = "forged";
+  std::string message(text_of(encode(blind_write(id, text)).bytes()));
+  message[message.size() - text.size() - sizeof(std::uint32_t)] += 1;  // The record's size.
+  RawClient client(server.url());
+  client.send_frame(Buffer::copy(bytes_of(message)));
+  EXPECT_THAT(client.last_words(), Optional(is_failure(Cause::misuse, "cannot accept")));
+  EXPECT_EQ(read(id), "sound");
+}
+
+TEST_F(BadClient, CannotWriteIdsThatWereNeverHandedOut) {
+  for (const ObjectId forged : {object_id(4'000'000, 1), object_id(page_of(create("")), ~0U)}) {
+    EXPECT_THAT(RawClient(server.url()).ask(blind_write(forged, "forged")),
+                VariantWith<Failure>(is_failure(Cause::misuse, "never handed out")));
+    EXPECT_THROW(std::ignore = read(forged), NotFound);
+  }
+}
+
+TEST_F(BadClient, CannotCommitATransactionThatItNeverBegan) {
+  const ObjectId id = create("sound");
+  EXPECT_THAT(RawClient(server.url()).ask({.request = commit_of(id, "forged")}),
+              VariantWith<Failure>(testing::_));
+  EXPECT_EQ(read(id), "sound");
+}
+
+TEST_F(BadClient, ThatCommitsWithoutItsLocksCannotPassAClaim) {
+  const ObjectId id = create("sound");
+  const Claim claim = database.claim(id);
+  EXPECT_THAT(RawClient(server.url()).ask(blind_write(id, "forged")),
+              VariantWith<Failure>(is_failure(Cause::claimed, "admin")));
+  EXPECT_EQ(read(id), "sound");
+}
+
+// The server takes the missing locks itself, so the two are ordered like any others.
+TEST_F(BadClient, ThatCommitsWithoutItsLocksCannotBeOverwrittenUnseen) {
+  const ObjectId id = create("first");
+  Transaction honest = database.begin();
+  const std::string seen(text_of(honest.read(id)));
+  EXPECT_THAT(RawClient(server.url()).ask(blind_write(id, "second")),
+              VariantWith<Committed>(testing::_));
+  const auto finish = [&] {
+    honest.write(id, bytes_of(seen + " and third"));
+    honest.commit();
+  };
+  EXPECT_THROW(finish(), Conflict);
+  EXPECT_EQ(read(id), "second");
+}
+
+TEST_F(BadClient, CannotWriteWithAReadOnlyAccount) {
+  const ObjectId id = create("sound");
+  EXPECT_THAT(RawClient(server.add_user("viewer", "read-only")).ask(blind_write(id, "forged")),
+              VariantWith<Failure>(is_failure(Cause::denied, "read")));
+  EXPECT_EQ(read(id), "sound");
+}
+
+// Each request asks for 200 KB, so the replies would come to 20 GB.
+TEST_F(BadClient, ThatNeverReadsIsDropped) {
+  const PageId page = page_of(create(std::string(1600, 'x')));
+  const Buffer fetch = encode(
+      ClientMessage{.request = Fetch{.key = key,
+                                     .pages = std::vector<PageRequest>(
+                                         limits::pages_per_fetch, {page, {}, ObjectSet::all()})}});
+  RawClient client(server.url());
+  client.send({.disclosure = {.anchored = {key}}});
+  int sent = 0;
+  while (sent < 100'000 && client.send_frame(fetch)) ++sent;
+  EXPECT_LT(sent, 100'000);
+  EXPECT_TRUE(eventually([&] { return database.status_json().find("raw") == std::string::npos; }));
+}
+
+TEST_F(BadClient, ThatFloodsGetsOnlyItsShare) {
+  const Buffer empty = encode(ClientMessage{});
+  const Buffer large =
+      encode(ClientMessage{.disclosure = {.evicted = std::vector<PageId>(50'000)}});
+  std::atomic<int> sent = 0;
+  std::vector<std::jthread> flooders;
+  for (const Buffer& frame : {empty, empty, empty, large}) {
+    flooders.emplace_back([&, frame](const std::stop_token& stop) {
+      RawClient client(server.url());
+      while (!stop.stop_requested() && client.send_frame(frame)) ++sent;
+    });
+  }
+  ASSERT_TRUE(eventually([&] { return sent > 100'000; }));
+  for (int i = 0; i < 10; ++i) expect_bystander_served();
+}
+
+// It is no fault to send ahead, though the server's limits then make the client wait.
+TEST_F(BadClient, ThatSendsFarAheadGetsEveryReplyInOrder) {
+  const PageId page = page_of(create(std::string(1600, 'x')));
+  RawClient client(server.url());
+  client.send({.disclosure = {.anchored = {key}}});
+  constexpr MessageNumber requests = 600;
+  for (MessageNumber i = 0; i < requests; ++i) {
+    const std::vector<PageRequest> pages(1 + i % 16, {page, {}, ObjectSet::all()});
+    ASSERT_TRUE(client.send({.request = Fetch{.key = key, .bulk = i % 3 == 0, .pages = pages}}));
+  }
+  for (MessageNumber i = 0; i < requests;) {
+    const auto message = std::get<ServerMessage>(client.receive().value());
+    if (message.reply_to == 0) continue;
+    ASSERT_EQ(message.reply_to, i + 2);
+    ASSERT_EQ(std::get<Pages>(message.reply).pages.size(), 1 + i++ % 16);
+  }
+}
+
+}  // namespace
+}  // namespace strake::test
