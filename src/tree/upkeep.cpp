@@ -27,8 +27,9 @@ class Round {
 
     const Tree tree(update_, chore.root);
     if (leaf.donor != 0) {
+      const Page donor = view_.read_page(leaf.donor);  // The items point into it.
       std::vector<Item> left;
-      collect(view_.read_page(leaf.donor), leaf.bounds, left);
+      collect(donor, leaf.bounds, left);
       drain(tree, leaf, left);
     } else if (cuts.empty()) {
       absorb(tree, leaf);
