@@ -44,7 +44,7 @@ std::size_t Objects::read_range(ObjectId id, std::uint64_t offset,
 }
 
 void Objects::prefetch(std::span<const ObjectId> ids) const {
-  work_->prefetch(ids);
+  if (!work_->prefetch(ids)) return;
   std::vector<ObjectId> chunks;
   for (const ObjectId id : ids) {
     if (const auto stored = work_->peek(id); stored && stored->kind == Kind::stub) {

@@ -23,6 +23,13 @@ void store(std::byte* to, const T& value) {
   std::memcpy(to, &value, sizeof value);
 }
 
+// Starts bringing the first of the bytes into the processor's cache, which then streams the rest.
+inline void warm(Bytes bytes) {
+  constexpr std::size_t line = 64;
+  const std::size_t size = std::min(bytes.size(), 8 * line);
+  for (std::size_t offset = 0; offset < size; offset += line) __builtin_prefetch(&bytes[offset]);
+}
+
 // Immutable bytes, shared by copies and by threads.
 class Buffer {
  public:

@@ -13,6 +13,23 @@ namespace strake::client {
 using protocol::Cause;
 using protocol::Failure;
 
+namespace {
+
+constexpr std::size_t usual_pages = 28;  // Room for these saves a transaction two rehashes.
+
+// Calls `each(page, ids)` for every stretch of ids that share a page.
+template <class Each>
+void for_each_run(std::span<const ObjectId> ids, Each each) {
+  for (auto run = ids.begin(); run != ids.end();) {
+    const PageId page = page_of(*run);
+    const auto end = std::find_if(run, ids.end(), [&](ObjectId id) { return page_of(id) != page; });
+    each(page, std::span(run, end));
+    run = end;
+  }
+}
+
+}  // namespace
+
 // The textbook policy: a view locks what it reads, like an update.
 constexpr bool views_lock = false;
 
@@ -29,6 +46,11 @@ Reader::Reader(Client& client, std::optional<protocol::Begin> begin)
   footprint_.key = ++client.last_key_;
   footprint_.began = client.now();
   footprint_.locking = !is_view_;
+  if (is_view_) {
+    footprint_.seen.reserve(usual_pages);
+  } else {
+    footprint_.holds.reserve(usual_pages);
+  }
   if (begin) footprint_.begin = std::move(*begin);
   session.attach(footprint_);
   attached_ = true;
@@ -73,10 +95,9 @@ void Reader::verify() {
 
 std::optional<Object> Reader::find_slowly(ObjectId id, bool for_update) {
   const PageId page = page_of(id);
-  if (const auto* seen = is_view_ ? find_in(footprint_.seen, page) : nullptr;
-      seen != nullptr && *seen) {
+  if (const Page* seen = is_view_ ? image_of(page) : nullptr) {
     viewed_id_ = page;
-    viewed_ = &**seen;
+    viewed_ = seen;
     return find_in_page(*viewed_, serial_of(id));
   }
   for (Lock lock(client_.mutex_);; for_update = false) {
@@ -100,10 +121,11 @@ std::optional<Object> Reader::find_slowly(ObjectId id, bool for_update) {
 }
 
 const Page* Reader::view_page(PageId page) {
-  if (const auto* seen = find_in(footprint_.seen, page); seen != nullptr && *seen) return &**seen;
+  if (const Page* seen = image_of(page)) return seen;
   const Page* image = client_.current_->session.for_view(footprint_, page, client_.now());
   if (image == nullptr) return nullptr;
   ++client_.counters_.page_hits;
+  image->warm_slots();
   viewed_ = nullptr;
   return &footprint_.seen[page].emplace(*image);
 }
@@ -157,19 +179,19 @@ std::optional<Object> Reader::peek(ObjectId id) {
   return find(id);
 }
 
-void Reader::prefetch(std::span<const ObjectId> ids) {
+bool Reader::prefetch(std::span<const ObjectId> ids) {
   Lock lock(client_.mutex_);
   raise_failure();
-  const auto has = [&](PageId page) {
-    return footprint_.locking ? retain(page, footprint_.holds[page]) : view_page(page) != nullptr;
-  };
+  // Memory is a round trip too. Asking for it early lets the misses overlap.
+  for_each_run(ids, [&](PageId page, auto /*run*/) {
+    if (const PageCache::Copy* copy = client_.cache_.find(page)) copy->image.warm_slots();
+  });
   std::vector<ObjectId> missing;
-  for (auto run = ids.begin(); run != ids.end();) {
-    const PageId page = page_of(*run);
-    const auto end = std::find_if(run, ids.end(), [&](ObjectId id) { return page_of(id) != page; });
-    if (!has(page)) missing.insert(missing.end(), run, end);
-    run = end;
-  }
+  for_each_run(ids, [&](PageId page, auto run) {
+    const bool has =
+        footprint_.locking ? retain(page, footprint_.holds[page]) : view_page(page) != nullptr;
+    if (!has) missing.insert(missing.end(), run.begin(), run.end());
+  });
   std::vector<Wanted> wanted;
   for (auto& [page, objects] : by_page(std::move(missing))) {
     const Footprint::Hold* hold = footprint_.locking ? &footprint_.holds.at(page) : nullptr;
@@ -178,6 +200,26 @@ void Reader::prefetch(std::span<const ObjectId> ids) {
     }
   }
   if (!wanted.empty()) fetch_and_keep(lock, wanted, false);
+
+  bool stubs = false;
+  for_each_run(ids, [&](PageId page, auto run) {
+    const Page* image = image_of(page);
+    if (image == nullptr) return;
+    stubs |= image->has_stubs();
+    if (const auto first = image->find(serial_of(run.front()))) {
+      warm(Bytes(first->bytes.data(), image->encoded().data() + image->size()));
+    }
+  });
+  return stubs;
+}
+
+const Page* Reader::image_of(PageId page) const {
+  if (footprint_.locking) {
+    const Footprint::Hold* hold = find_in(footprint_.holds, page);
+    return hold != nullptr && hold->image ? &*hold->image : nullptr;
+  }
+  const auto* seen = find_in(footprint_.seen, page);
+  return seen != nullptr && *seen ? &**seen : nullptr;
 }
 
 std::vector<Page> Reader::read_pages(std::span<const PageId> pages, bool bulk) {
@@ -204,7 +246,7 @@ std::vector<Page> Reader::read_pages(std::span<const PageId> pages, bool bulk) {
 std::optional<Page> Reader::whole_page(PageId page) {
   Session& session = client_.current_->session;
   if (!footprint_.locking) {
-    if (const auto* seen = find_in(footprint_.seen, page); seen != nullptr && *seen) return *seen;
+    if (const Page* seen = image_of(page)) return *seen;
     const Page* image = session.for_view(footprint_, page, client_.now());
     if (image == nullptr) return std::nullopt;
     viewed_ = nullptr;

@@ -26,7 +26,8 @@ class Reader {
   [[nodiscard]] std::optional<Object> find_for_update(ObjectId id) { return find_slowly(id, true); }
   // In an update, takes no lock and may give an old version.
   [[nodiscard]] std::optional<Object> peek(ObjectId id);
-  void prefetch(std::span<const ObjectId> ids);
+  // Says whether any of the objects may be a stub.
+  bool prefetch(std::span<const ObjectId> ids);
   // Whole pages, in one round trip. It keeps nothing of them.
   [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk);
   void release();
@@ -69,6 +70,8 @@ class Reader {
   }
 
   [[nodiscard]] std::optional<Object> find_slowly(ObjectId id, bool for_update);
+  // The image that the transaction last took of the page.
+  [[nodiscard]] const Page* image_of(PageId page) const;
   [[nodiscard]] const Page* view_page(PageId page);
   [[nodiscard]] std::optional<Page> whole_page(PageId page);
   // Whether the hold's image is the retained one, or can be made so.

@@ -76,12 +76,12 @@ std::optional<Object> Work::lend(const WriteSet::Write& write) {
   return write.object();
 }
 
-void Work::prefetch(std::span<const ObjectId> ids) {
+bool Work::prefetch(std::span<const ObjectId> ids) {
   // Sharing a contested object first would bring back the deadlock that made it so.
   for (const ObjectId id : std::vector(contested_)) {
     if (std::ranges::find(ids, id) != ids.end()) std::ignore = find(id);
   }
-  reader_.prefetch(ids);
+  return reader_.prefetch(ids);
 }
 
 std::vector<Page> Work::read_pages(std::span<const PageId> pages, bool bulk) {

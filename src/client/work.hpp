@@ -34,7 +34,8 @@ class Work {
   [[nodiscard]] std::optional<Object> find_for_update(ObjectId id);
   // For hints: in an update it takes no lock, and may give an old version.
   [[nodiscard]] std::optional<Object> peek(ObjectId id);
-  void prefetch(std::span<const ObjectId> ids);
+  // Says whether any of the objects may be a stub.
+  bool prefetch(std::span<const ObjectId> ids);
   // Whole pages with this transaction's changes, absences locked too. The caller's copies keep
   // their bytes alive. A `bulk` read leaves the caches as they are.
   [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk);

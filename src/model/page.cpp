@@ -25,7 +25,9 @@ Page Page::build(std::span<const Object> objects) {
       begin = padded(end);
     }
   };
-  return {Buffer::build(size, fill), objects.size()};
+  Page page(Buffer::build(size, fill), objects.size());
+  page.has_stubs_ = std::ranges::find(objects, Kind::stub, &Object::kind) != objects.end();
+  return page;
 }
 
 Page Page::parse(Buffer image) {
@@ -43,6 +45,7 @@ Page Page::parse(Buffer image) {
       throw Malformed("a page has a bad slot");
     }
     begin = padded(slot.end());
+    page.has_stubs_ |= slot.kind() == Kind::stub;
   }
   if (begin != page.size()) throw Malformed("a page's objects do not end where it does");
   return page;

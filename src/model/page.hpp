@@ -41,6 +41,7 @@ class Page {
   }
   [[nodiscard]] std::size_t size() const { return image_.size(); }
   [[nodiscard]] std::size_t count() const { return count_; }
+  [[nodiscard]] bool has_stubs() const { return has_stubs_; }
   [[nodiscard]] Serial serial(std::size_t index) const { return slot(index).serial; }
 
   [[nodiscard]] Object operator[](std::size_t index) const {
@@ -66,6 +67,9 @@ class Page {
     return (*this)[index];
   }
 
+  // Starts bringing the slots into the processor's cache.
+  void warm_slots() const { warm({image_.data(), std::min(slot_offset(count_), size())}); }
+
   [[nodiscard]] std::vector<Object> objects() const;
   // Only the objects in `serials`.
   [[nodiscard]] Page select(const ObjectSet& serials) const;
@@ -81,7 +85,8 @@ class Page {
     [[nodiscard]] std::size_t end() const { return kind_and_end & ((1U << kind_shift) - 1); }
   };
 
-  Page(Buffer image, std::size_t count) : image_(std::move(image)), count_(count) {}
+  Page(Buffer image, std::size_t count)
+      : image_(std::move(image)), count_(static_cast<std::uint32_t>(count)) {}
   static constexpr std::size_t padded(std::size_t size) { return (size + 7) & ~std::size_t{7}; }
   static constexpr std::size_t slot_offset(std::size_t index) { return 8 + index * sizeof(Slot); }
   [[nodiscard]] Slot slot(std::size_t index) const {
@@ -89,7 +94,8 @@ class Page {
   }
 
   Buffer image_;
-  std::size_t count_ = 0;
+  std::uint32_t count_ = 0;
+  bool has_stubs_ = false;
 };
 
 }  // namespace strake
