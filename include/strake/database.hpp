@@ -9,6 +9,7 @@
 #include <strake/counters.hpp>
 #include <strake/result.hpp>
 #include <strake/transaction.hpp>
+#include <strake/watch.hpp>
 
 namespace strake {
 
@@ -30,8 +31,8 @@ struct UpdateOptions {
 
 // One connection and one cache. It reconnects by itself.
 //
-// Ownership  Move-only. The connection closes once the Database, its transactions and its claims
-//            are all gone, in any order.
+// Ownership  Move-only. The connection closes once the Database, its transactions, claims and
+//            watches are all gone, in any order.
 // Threads    Any number may call it at once, but not while it is moved or destroyed.
 // Failures   A call that needs the server throws Unavailable after the timeout. A call after a
 //            move throws Misuse.
@@ -57,6 +58,15 @@ class Database {
     return api::last_result<View>(f, [&](const auto& body) { run_view(body); });
   }
 
+  // The same, on the state that View::share() gave `token` for. Throws SnapshotExpired, with no
+  // rerun, if that view has ended; HistoryDiscarded if it is another database's; and Misuse if
+  // `token` is mistyped.
+  template <class F>
+    requires OutlivesItsTransaction<api::Result<F, View>>
+  auto view(F&& f, std::string_view token) {
+    return api::last_result<View>(f, [&](const auto& body) { run_view(body, token); });
+  }
+
   // Runs f(Transaction&), commits, and returns the result. It reruns `f` as view() does, and
   // settles a lost acknowledgement, so `f` takes effect once. If it throws, nothing was committed,
   // unless the error is OutcomeUnknown: the server stayed out of reach for the whole timeout.
@@ -72,6 +82,7 @@ class Database {
 
   // Single attempts, which the caller reruns.
   [[nodiscard]] View begin_view();
+  [[nodiscard]] View begin_view(std::string_view token);
   [[nodiscard]] Transaction begin();
 
   // To write down before an update. Good for one commit, on this connection.
@@ -84,6 +95,12 @@ class Database {
   [[nodiscard]] Claim claim(std::span<const ObjectId> objects, std::string_view label = {});
   [[nodiscard]] Claim claim(ObjectId object, std::string_view label = {});
 
+  // Tells of changes to the objects, which need not exist yet, and to any object in the files.
+  // Throws NotFound for a file, or LimitExceeded.
+  [[nodiscard]] Watch watch(std::span<const ObjectId> objects, std::span<const FileId> files = {});
+  [[nodiscard]] Watch watch(ObjectId object);
+  [[nodiscard]] Watch watch(FileId file);
+
   // Sends nothing until it has a few megabytes.
   [[nodiscard]] Upload upload();
 
@@ -92,7 +109,7 @@ class Database {
   [[nodiscard]] std::string status_json() const;
 
  private:
-  void run_view(const std::function<void(View&)>& body);
+  void run_view(const std::function<void(View&)>& body, std::optional<std::string_view> token = {});
   void run_update(const std::function<void(Transaction&)>& body, UpdateOptions options);
   [[nodiscard]] const std::shared_ptr<client::Client>& client() const;
 

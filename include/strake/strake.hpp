@@ -12,3 +12,4 @@
 #include <strake/transaction.hpp>
 #include <strake/upload.hpp>
 #include <strake/view.hpp>
+#include <strake/watch.hpp>

@@ -15,8 +15,8 @@ namespace api {
 class Attempt;
 }
 
-// A read-only transaction. All its reads see one committed state, no older than its beginning.
-// No writer waits for it, however long it lasts.
+// A read-only transaction. All its reads see one committed state, no older than its beginning
+// unless it is begun from a token. No writer waits for it, however long it lasts.
 //
 // Ownership  Move-only. It ends when destroyed, and keeps the connection open until then, even
 //            if its Database goes first.
@@ -50,6 +50,9 @@ class View {
   // Lets go of all Bytes read so far, so that a long transaction needs bounded memory. It still
   // sees the same state, and its scans carry on.
   void release();
+  // A token with which any thread or process can begin a view of this same state, for as long as
+  // this view is open. Views that have begun outlast it. In a Transaction it is Misuse.
+  [[nodiscard]] std::string share();
 
   // The object that a name is bound to.
   std::optional<ObjectId> lookup(std::string_view name);

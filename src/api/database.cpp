@@ -1,8 +1,11 @@
 #include <strake/database.hpp>
 
 #include "api/arguments.hpp"
+#include "api/catalogue.hpp"
 #include "api/rerun.hpp"
 #include "api/staging.hpp"
+#include "api/token.hpp"
+#include "client/watcher.hpp"
 
 namespace strake {
 
@@ -13,11 +16,13 @@ const std::shared_ptr<client::Client>& Database::client() const {
   return client_;
 }
 
-void Database::run_view(const std::function<void(View&)>& body) {
-  api::run_view(client(), [&](const auto& attempt) {
+void Database::run_view(const std::function<void(View&)>& body,
+                        std::optional<std::string_view> token) {
+  const auto run = [&](const auto& attempt) {
     View view(attempt);
     body(view);
-  });
+  };
+  api::run_view(client(), run, token ? std::optional(api::parse_token(*token)) : std::nullopt);
 }
 
 void Database::run_update(const std::function<void(Transaction&)>& body, UpdateOptions options) {
@@ -29,6 +34,13 @@ void Database::run_update(const std::function<void(Transaction&)>& body, UpdateO
 }
 
 View Database::begin_view() { return View(std::make_shared<api::Attempt>(client())); }
+
+View Database::begin_view(std::string_view token) {
+  const protocol::SnapshotName name = api::parse_token(token);
+  View view = begin_view();
+  view.attempt().open().work.join(name);
+  return view;
+}
 
 Transaction Database::begin() {
   return Transaction(std::make_shared<api::Attempt>(client(), client::Lineage{}));
@@ -52,6 +64,18 @@ Claim Database::claim(std::span<const ObjectId> objects, std::string_view label)
 Claim Database::claim(ObjectId object, std::string_view label) {
   return claim({&object, 1}, label);
 }
+
+Watch Database::watch(std::span<const ObjectId> objects, std::span<const FileId> files) {
+  if (std::ranges::count(objects, ObjectId{}) > 0) api::no_such_object({});
+  api::run_view(client(), [&](const auto& attempt) {
+    for (const FileId file : files) api::require_file(attempt->open(), file);
+  });
+  return Watch(std::make_unique<client::Watcher>(client(), objects, files));
+}
+
+Watch Database::watch(ObjectId object) { return watch({&object, 1}); }
+
+Watch Database::watch(FileId file) { return watch({}, {&file, 1}); }
 
 Upload Database::upload() { return Upload(std::make_shared<api::Staging>(client())); }
 

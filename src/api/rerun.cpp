@@ -10,7 +10,9 @@ using client::Client;
 // Decides whether a failed attempt gets another, and remembers what the next should know.
 class Reruns {
  public:
-  Reruns(Client& client, client::Lineage lineage) : client_(client), lineage_(std::move(lineage)) {}
+  // With `one_state`, every attempt reads the same snapshot.
+  Reruns(Client& client, client::Lineage lineage, bool one_state = false)
+      : client_(client), lineage_(std::move(lineage)), one_state_(one_state) {}
   [[nodiscard]] const client::Lineage& lineage() const { return lineage_; }
 
   // Called while the failure is being handled. Returns when it is time for the next attempt, or
@@ -22,7 +24,7 @@ class Reruns {
       if (is_late_since(client_.now())) throw;
       note(conflict.object());
     } catch (const SnapshotExpired&) {
-      if (is_late_since(client_.now())) throw;
+      if (one_state_ || is_late_since(client_.now())) throw;
     } catch (const Unavailable&) {
       // The attempt may have spent the whole timeout waiting for the server. And a caller's id
       // does not outlive its session or a verdict, which the next beginning finds out.
@@ -35,7 +37,7 @@ class Reruns {
  private:
   bool is_late_since(Time start) {
     deadline_ = std::min(deadline_, start + client_.timeout());
-    return client_.now() >= deadline_;
+    return client_.over(deadline_);
   }
 
   void note(ObjectId object) {
@@ -47,6 +49,7 @@ class Reruns {
 
   Client& client_;
   client::Lineage lineage_;
+  bool one_state_;
   Time deadline_ = never;
 };
 
@@ -82,8 +85,8 @@ void commit_and_settle(Client& client, Attempt& attempt) {
 }
 
 template <class Begin, class Finish>
-void run(Client& client, client::Lineage first, const Body& body, Begin begin, Finish finish) {
-  for (Reruns reruns(client, std::move(first));;) {
+void run(Client& client, Reruns reruns, const Body& body, Begin begin, Finish finish) {
+  for (;;) {
     const Time began = client.now();
     std::shared_ptr<Attempt> attempt;
     try {
@@ -100,16 +103,21 @@ void run(Client& client, client::Lineage first, const Body& body, Begin begin, F
 
 }  // namespace
 
-void run_view(const std::shared_ptr<Client>& client, const Body& body) {
-  run(
-      *client, {}, body, [&](const client::Lineage&) { return std::make_shared<Attempt>(client); },
+void run_view(const std::shared_ptr<Client>& client, const Body& body,
+              const std::optional<protocol::SnapshotName>& shared) {
+  const auto begin = [&](const client::Lineage&) {
+    auto attempt = std::make_shared<Attempt>(client);
+    if (shared) attempt->open().work.join(*shared);
+    return attempt;
+  };
+  run(*client, {*client, {}, shared.has_value()}, body, begin,
       [](Attempt& attempt) { attempt.end(); });
 }
 
 void run_update(const std::shared_ptr<Client>& client, const Body& body, UpdateOptions options) {
   check_label(options.label);
   run(
-      *client, {.id = options.id, .label = std::move(options.label)}, body,
+      *client, {*client, {.id = options.id, .label = std::move(options.label)}}, body,
       [&](const client::Lineage& lineage) { return std::make_shared<Attempt>(client, lineage); },
       [&](Attempt& attempt) { commit_and_settle(*client, attempt); });
 }

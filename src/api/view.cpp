@@ -3,6 +3,7 @@
 #include "api/arguments.hpp"
 #include "api/catalogue.hpp"
 #include "api/file_cursor.hpp"
+#include "api/token.hpp"
 #include "tree/cursor.hpp"
 
 namespace strake {
@@ -111,6 +112,11 @@ std::size_t View::read_range(ObjectId id, std::uint64_t offset, std::span<std::b
 void View::prefetch(std::span<const ObjectId> ids) { attempt().open().objects.prefetch(ids); }
 
 void View::release() { attempt().open().objects.release(); }
+
+std::string View::share() {
+  if (attempt().is_update()) throw Misuse("an update cannot be shared: share a view instead");
+  return api::to_token(attempt().open().work.share());
+}
 
 std::optional<ObjectId> View::lookup(std::string_view name) {
   return find_id<ObjectId>(attempt(), api::roots::names, name);

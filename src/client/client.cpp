@@ -120,7 +120,7 @@ Counters Client::counters() {
 void Client::back_off(unsigned retries) {
   Lock lock(mutex_);
   const Time until = now() + jitter(link_->random(), 100us, retries, 100ms);
-  while (now() < until) link_->wait(lock, until);
+  while (!over(until)) link_->wait(lock, until);
 }
 
 void Client::on_connected(Link::Attempt attempt) {
@@ -167,7 +167,11 @@ void Client::take(protocol::ServerFrame frame) {
     return;
   }
   if (!current_) throw Malformed("no welcome");
-  if (current_->session.receive(std::get<protocol::ServerMessage>(std::move(frame)), now())) {
+  auto& message = std::get<protocol::ServerMessage>(frame);
+  for (const protocol::Key watch : current_->feeds.take(message.notices)) {
+    current_->session.announce_end(watch);
+  }
+  if (current_->session.receive(std::move(message), now())) {
     ++counters_.callbacks;
     send(current_->session.tell({}, now()));
   }
@@ -225,7 +229,7 @@ Time Client::deadline() {
 Client::Current& Client::await_session(Lock& lock, Time deadline) {
   while (!current_) {
     if (trouble_.cause == Cause::denied) trouble_.raise();
-    if (now() >= deadline) {
+    if (over(deadline)) {
       throw Unavailable(
           fmt::format("cannot reach the server: {}; check that it is running at the URL's address",
                       trouble_.message));
@@ -260,7 +264,7 @@ std::shared_ptr<Call> Client::ask(protocol::Request request, Footprint* asker,
 }
 
 bool Client::await(Lock& lock, const Call& call, Time deadline) {
-  while (!call.done() && now() < deadline) link_->wait(lock, deadline);
+  while (!call.done() && !over(deadline)) link_->wait(lock, deadline);
   return call.reply.has_value();
 }
 
@@ -273,7 +277,7 @@ Reply Client::insist(Lock& lock, const protocol::Request& request) {
     if (await(lock, *call, until) && current_ && counters_.sessions == session) {
       return std::move(expect<Reply>(*call->reply));
     }
-    if (now() >= until) throw Unavailable("the server did not answer in time; try again");
+    if (over(until)) throw Unavailable("the server did not answer in time; try again");
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include <strake/counters.hpp>
 
+#include "client/feeds.hpp"
 #include "client/id_pool.hpp"
 #include "client/link.hpp"
 #include "client/session.hpp"
@@ -40,11 +41,14 @@ class Client final : private Link::Listener {
   [[nodiscard]] Counters counters();
   [[nodiscard]] Duration timeout() const { return settings_.timeout; }
   [[nodiscard]] Time now() { return link_->now(); }
+  // Whether it is time to stop waiting or rerunning.
+  [[nodiscard]] bool over(Time deadline) { return now() >= deadline || link_->interrupted(); }
   // Waits a random time that grows with `retries`.
   void back_off(unsigned retries);
 
  private:
   friend class Reader;
+  friend class Watcher;
   friend class Work;
   using Lock = std::unique_lock<std::mutex>;
 
@@ -55,6 +59,7 @@ class Client final : private Link::Listener {
     std::uint64_t next_sequence = 0;
     HashSet<std::uint64_t> settled;  // Sequences that can never commit.
     HashSet<protocol::Key> claims;
+    Feeds feeds;
   };
 
   void on_connected(Link::Attempt attempt) override;

@@ -41,6 +41,8 @@ class Link {
   virtual void wait(std::unique_lock<std::mutex>& lock, Time deadline) = 0;
   // Ends every wait. The client's mutex may or may not be held.
   virtual void wake() = 0;
+  // Whether the calling thread is to give up as though its time had run out, as after Ctrl-C.
+  [[nodiscard]] virtual bool interrupted() { return false; }
 };
 
 }  // namespace strake::client

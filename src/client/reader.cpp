@@ -66,8 +66,8 @@ void Reader::finish(bool server_knows) {
   Client::Current* now = current();
   if (!std::exchange(attached_, false) || now == nullptr) return;
   now->session.detach(footprint_, !server_knows);
-  // Others may be waiting for its locks. A snapshot can go with the next message.
-  if (footprint_.known && footprint_.locking && !server_knows) {
+  // Others may be waiting for its locks. A snapshot that is not shared can go later.
+  if (footprint_.known && (footprint_.locking || shared_) && !server_knows) {
     client_.send(now->session.tell({}, client_.now()));
   }
 }
@@ -91,6 +91,26 @@ void Reader::raise_failure() const {
 void Reader::verify() {
   const Lock lock(client_.mutex_);
   raise_failure();
+}
+
+protocol::SnapshotName Reader::share() {
+  Lock lock(client_.mutex_);
+  raise_failure();
+  if (!footprint_.snapshot) await(lock, *client_.ask(protocol::Ping{}, &footprint_));  // C4
+  shared_ = true;
+  const Session& session = client_.current_->session;
+  return {session.witness().history, session.witness().epoch, session.id(), footprint_.key,
+          footprint_.snapshot.value()};
+}
+
+// The reply puts the horizon at or after the snapshot, which is all that Copy::valid_at needs.
+void Reader::join(const protocol::SnapshotName& name) {
+  Lock lock(client_.mutex_);
+  raise_failure();
+  footprint_.known = true;
+  footprint_.snapshot = name.commit;
+  const auto call = client_.ask(protocol::JoinSnapshot{footprint_.key, name}, &footprint_);
+  std::ignore = expect<protocol::Done>(await(lock, *call));
 }
 
 std::optional<Object> Reader::find_slowly(ObjectId id, bool for_update) {

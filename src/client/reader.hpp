@@ -34,6 +34,10 @@ class Reader {
   // Throws if the transaction has failed.
   void verify();
 
+  // For views. share() anchors it, and join() anchors one that has read nothing at another's state.
+  [[nodiscard]] protocol::SnapshotName share();
+  void join(const protocol::SnapshotName& name);
+
   // For scans. An update locks the file, after which it may fetch its pages without more locks.
   [[nodiscard]] std::vector<PageRun> list_pages(FileId file);
   [[nodiscard]] std::shared_ptr<Call> start_bulk(PageRun pages);
@@ -89,6 +93,7 @@ class Reader {
   const bool is_view_;
   std::uint64_t session_ = 0;
   bool attached_ = false;
+  bool shared_ = false;
   Footprint footprint_;
   std::vector<Page> retired_;  // Images that bytes have been lent from.
   std::size_t fetched_bytes_ = 0;

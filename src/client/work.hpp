@@ -61,6 +61,9 @@ class Work {
   CommitNumber commit();
   // Throws if the transaction has failed.
   void verify() { reader_.verify(); }
+  // For views, as in Reader.
+  [[nodiscard]] protocol::SnapshotName share() { return reader_.share(); }
+  void join(const protocol::SnapshotName& name) { reader_.join(name); }
 
  private:
   friend class PageScan;

@@ -30,7 +30,7 @@ Failure failure_for(Admission admission) {
 
 Committer::Committer(const Settings& settings, Store& store, Host& host, Sessions& sessions,
                      Transactions& transactions, Callbacks& callbacks, Caches& caches,
-                     const ClaimTable& claims, const SpaceMap& space, Time now)
+                     const ClaimTable& claims, const SpaceMap& space, WatchTable& watches, Time now)
     : settings_(settings),
       store_(store),
       host_(host),
@@ -40,6 +40,7 @@ Committer::Committer(const Settings& settings, Store& store, Host& host, Session
       caches_(caches),
       claims_(claims),
       space_(space),
+      watches_(watches),
       opens_at_(store.epochs().size() > 1 ? now + settings.read_lease_with_margin() : now),
       last_commit_(caches.visible().commit()) {}
 
@@ -225,6 +226,7 @@ void Committer::publish(Transaction& transaction, CommitNumber commit, Time now)
   transaction.for_each_page([&](const PageRedo& redo) {
     callbacks_.finish(redo.page);
     reply.standings.push_back(caches_.publish(redo, commit, transaction.session, now));
+    watches_.publish(redo, commit, now);
   });
   sessions_.set_visible(commit);
   sessions_.reply({transaction.session, transaction.commit_request}, std::move(reply));

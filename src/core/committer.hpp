@@ -3,6 +3,7 @@
 
 #include "core/claim_table.hpp"
 #include "core/transactions.hpp"
+#include "core/watch_table.hpp"
 
 namespace strake::core {
 
@@ -16,7 +17,7 @@ class Committer {
  public:
   Committer(const Settings& settings, Store& store, Host& host, Sessions& sessions,
             Transactions& transactions, Callbacks& callbacks, Caches& caches,
-            const ClaimTable& claims, const SpaceMap& space, Time now);
+            const ClaimTable& claims, const SpaceMap& space, WatchTable& watches, Time now);
 
   // Says whether the transaction survived.
   bool upload(Transaction& transaction, Redo part, Time now);
@@ -73,6 +74,7 @@ class Committer {
   Caches& caches_;
   const ClaimTable& claims_;
   const SpaceMap& space_;
+  WatchTable& watches_;
 
   Time opens_at_;  // By then, every read lease of an earlier epoch has ended.
   CommitNumber last_commit_;

@@ -66,6 +66,7 @@ struct Core::State : Parts {
     }
     session.readers.clear();
     claims.release_all(session.id);
+    watches.remove_all(session.id);
     departed.push_back(session.id);
   }
 
@@ -178,6 +179,7 @@ void Core::on_timer(Time now) {
   if (now >= core.next_expiry) core.expire_sessions(now);
   if (now >= core.next_sweep) core.sweep(now);
   core.committer.on_timer(now);
+  core.watches.on_timer(now);
   core.settle(now);
 }
 
@@ -185,7 +187,7 @@ Time Core::next_timer() const {
   const State& core = *state_;
   if (core.halted) return never;
   return std::min({core.callbacks.next_timer(), core.transactions.next_timer(),
-                   core.committer.next_timer(), core.next_expiry,
+                   core.committer.next_timer(), core.watches.next_timer(), core.next_expiry,
                    core.departed.empty() ? never : core.next_sweep});
 }
 

@@ -147,6 +147,33 @@ class Dispatcher {
     core_.committer.reply_when_forced(asker_, Done{});
   }
 
+  void operator()(TakeWatch& take) {
+    const auto failure = core_.watches.add(session_, std::move(take));
+    reply(failure ? Reply{*failure} : Reply{Done{}});
+  }
+
+  void operator()(const JoinSnapshot& join) {
+    require_new(join.key);
+    if (join.name.history != core_.store.history()) {
+      return reply(Failure{Cause::history_discarded,
+                           "that snapshot token is from another database, or from before a "
+                           "restore; connect to the server that it came from"});
+    }
+    const Session* owner = join.name.epoch == core_.store.epochs().back().id
+                               ? core_.sessions.find(join.name.session)
+                               : nullptr;
+    const auto* view = owner != nullptr ? find_in(owner->readers, join.name.view) : nullptr;
+    if (view == nullptr || view->snapshot.commit() != join.name.commit ||
+        view->snapshot.expired()) {
+      return reply(Failure{Cause::snapshot_expired,
+                           "the view that shared this snapshot has ended or expired; share a new "
+                           "one, and keep it open while others use its token"});
+    }
+    probe<"snapshot joined">();
+    session_.readers.emplace(join.key, Session::Reader{view->snapshot, now_});
+    reply(Done{});
+  }
+
   void operator()(AskStatus /*ask*/) {
     auto report = std::make_shared<Report>(Report{.state = core_.sessions.witness()});
     report->add_sessions(core_.sessions, now_);
@@ -162,6 +189,8 @@ class Dispatcher {
                         {"overrulings", core_.transactions.overrulings()},
                         {"open_transactions", core_.transactions.all().size()},
                         {"locked_granules", core_.transactions.locks().size()},
+                        {"watches", core_.watches.size()},
+                        {"watch_lapses", core_.watches.lapses()},
                         {"tracked_runs", core_.copies.size()}};
     core_.sessions.reply(asker_, Status{}, {.report = std::move(report)});
   }
@@ -207,6 +236,7 @@ class Dispatcher {
   void end(Key key) {
     session_.readers.erase(key);
     core_.claims.release({session_.id, key});
+    if (session_.watches > 0) core_.watches.remove(session_.id, key);
     Transaction* const* found = find_in(session_.transactions, key);
     if (found != nullptr && (*found)->phase == Phase::running)
       core_.transactions.withdraw(**found, lost());

@@ -11,7 +11,7 @@ struct Parts {
         store(opened),
         host(effects),
         committer(settings, store, host, sessions, transactions, callbacks, caches, claims, space,
-                  now) {}
+                  watches, now) {}
 
   const Settings settings;
   Store& store;
@@ -20,6 +20,7 @@ struct Parts {
   Sessions sessions{host};
   SpaceMap space{store.recovered_extents()};
   ClaimTable claims;
+  WatchTable watches{settings, sessions, space};
   CopyTable copies{settings.tracked_runs};
   Callbacks callbacks{settings, sessions, copies};
   Caches caches{settings, store, sessions, copies, callbacks};

@@ -58,6 +58,10 @@ struct Session {
   HashMap<Key, Transaction*> transactions;
   std::size_t locked_ranges = 0;
 
+  std::size_t watches = 0;
+  std::size_t watched = 0;  // Files, and ranges of objects.
+  bool watch_due = false;   // A message is planned for its watches' notes.
+
   // Sequences of transaction ids that are in the log, and that must never be (S3).
   boost::icl::interval_set<std::uint64_t> logged;
   HashSet<std::uint64_t> fenced;

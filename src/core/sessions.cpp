@@ -48,7 +48,7 @@ void Sessions::send_urgent() {
   for (const SessionId id : urgent_) {
     Session* session = find(id);
     if (session != nullptr && (session->notices.answer || !session->notices.losses.empty())) {
-      send(*session, 0, protocol::Done{}, {});
+      notify(*session);
     }
   }
   urgent_.clear();

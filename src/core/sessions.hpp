@@ -32,6 +32,8 @@ class Sessions {
   // Has send_urgent() send the session's notices, unless a reply takes them first.
   void hurry(const Session& session) { urgent_.push_back(session.id); }
   void send_urgent();
+  // Sends the session's notices now.
+  void notify(Session& session) { send(session, 0, protocol::Done{}, {}); }
 
   [[nodiscard]] std::uint64_t messages_sent() const { return messages_sent_; }
 

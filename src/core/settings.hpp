@@ -38,6 +38,11 @@ struct Settings {
   std::size_t locked_ranges = std::size_t{4} << 20;  // For each session.
   std::size_t waiting_requests = 8192;               // Likewise.
 
+  // Watchers hear of a commit within an interval, in which all together get about `watch_notes`.
+  Duration watch_interval = 128ms;
+  std::size_t watch_notes = std::size_t{128} << 10;
+  std::size_t watched = std::size_t{4} << 20;  // Files and ranges of objects, in all watches.
+
   std::size_t sessions = 65536;
   std::size_t tracked_runs = std::size_t{16} << 20;  // Of 64 pages, in all caches together.
   std::size_t remembered_changes = std::size_t{128} << 10;

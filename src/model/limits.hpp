@@ -23,6 +23,9 @@ inline constexpr std::size_t server_frame = (pages_per_fetch + 4) * spilled_page
 inline constexpr std::size_t confirmations_per_fetch = 1024;
 inline constexpr std::size_t open_transactions = 1024;   // Per session.
 inline constexpr std::size_t claimed_objects = 200'000;  // Per session; neighbours count once.
+inline constexpr std::size_t watches = 1024;             // Per session.
+inline constexpr std::size_t watched = 200'000;          // Objects and files, per session.
+inline constexpr std::size_t watch_backlog = 100'000;    // Changes that one watch keeps waiting.
 inline constexpr std::size_t label = 200;
 
 }  // namespace strake::limits

@@ -68,13 +68,23 @@ struct Loss {
   std::optional<CommitNumber> snapshot;
 };
 
+// A commit changed `count` watched objects, whose ids count up from `first`.
+struct Touch {
+  Key watch = 0;
+  CommitNumber commit = 0;
+  ObjectId first{};
+  std::uint32_t count = 0;
+};
+
 // Every message carries all that the server has noted for the client since its last one.
 struct Notices {
   std::vector<Anchor> anchors;
   std::vector<PageId> recalled;  // No longer retained.
   std::vector<Change> changes;
   std::vector<Loss> losses;
-  bool answer = false;  // A certifier is waiting to hear that the client has seen this.
+  std::vector<Touch> touches;  // In commit order. A message has all of a commit's or none.
+  std::vector<Key> lapsed;     // Watches that the server has given up.
+  bool answer = false;         // A certifier is waiting to hear that the client has seen this.
 };
 
 struct ServerMessage {

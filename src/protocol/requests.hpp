@@ -10,7 +10,7 @@
 // What a client sends after its Hello. docs/protocol.md tells how the pieces work together.
 namespace strake::protocol {
 
-// Names a view, one attempt at an update, or a claim, within its session.
+// Names a view, one attempt at an update, a claim or a watch, within its session.
 using Key = std::uint64_t;
 // Each end counts its messages from 1, after the handshake.
 using MessageNumber = std::uint64_t;
@@ -109,13 +109,36 @@ struct TakeClaim {
   std::vector<PageObjects> objects;
 };
 
+// Tells of each later commit to the objects and files until `key` ends. Answered by Done.
+struct TakeWatch {
+  Key key = 0;
+  std::vector<PageObjects> objects;
+  std::vector<FileId> files;
+};
+
+// The snapshot of an open view, in any session.
+struct SnapshotName {
+  std::uint64_t history = 0;
+  std::uint64_t epoch = 0;
+  std::uint64_t session = 0;
+  Key view = 0;
+  CommitNumber commit = 0;
+};
+
+// Anchors the new view `key` where another is anchored. Answered by Done.
+struct JoinSnapshot {
+  Key key = 0;
+  SnapshotName name;
+};
+
 struct AskStatus {};  // Answered by Status.
 struct Ping {};       // Answered by Done.
 struct Goodbye {};    // The client no longer trusts its cache. Not answered.
 
 // No request at all just delivers the disclosure, and is not answered.
-using Request = std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, Upload,
-                             Commit, AskOutcome, TakeClaim, AskStatus, Ping, Goodbye>;
+using Request =
+    std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, Upload, Commit,
+                 AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch, JoinSnapshot>;
 
 struct ClientMessage {
   MessageNumber seen = 0;     // Answers the callbacks in the server's messages up to this one.

@@ -1,0 +1,1 @@
+strake_test(following_test strake_api strake_test_support)
