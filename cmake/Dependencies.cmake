@@ -1,11 +1,11 @@
 find_package(Boost 1.81 REQUIRED)
 find_package(fmt REQUIRED)
-find_package(nlohmann_json 3 REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
 find_package(Threads REQUIRED)
 
 if(STRAKE_PROGRAMS)
   find_package(CLI11 2 REQUIRED)
+  find_package(nlohmann_json 3 REQUIRED)
   find_package(spdlog REQUIRED)
 
   # For programs only: a library must not choose its user's allocator, and sanitizers bring their own.

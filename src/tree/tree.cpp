@@ -12,8 +12,9 @@ using client::Work;
 
 // What an empty system page stands for.
 Branch initial_root(PageId root) {
-  static const auto roots = [] {
-    std::array<Buffer, system_pages> all;
+  // Never destroyed: a transaction may run during static destruction.
+  static const auto& roots = []() -> const auto& {
+    auto& all = *new std::array<Buffer, system_pages>;
     for (PageId page = 0; page < system_pages; ++page) {
       all[page] = Branch::build(1, true, std::array{Branch::Child{.page = page + 1}});
     }
