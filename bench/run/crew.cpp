@@ -122,7 +122,9 @@ void run_crew(Stage& stage, std::span<const ClientNumber> clients) {
     });
   }
   const Clock::time_point origin = stage.wait_to_begin();
-  prctl(PR_SET_TIMERSLACK, 1);  // By default every wait would begin up to 50 us late.
+  // How late a client may be woken, which counts in its wait. Above peak, letting wake-ups share a
+  // timer interrupt saves more than it costs.
+  prctl(PR_SET_TIMERSLACK, workload.load > 1 ? 100'000 : 1);
   in_parallel(members.size(), [&](std::size_t index) { members[index].work(origin); });
 }
 
