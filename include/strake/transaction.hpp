@@ -4,13 +4,16 @@
 
 namespace strake {
 
+// A point within one transaction, which it can go back to.
+enum class Savepoint : std::uint64_t {};
+
 // An update transaction. It reads its own changes; nobody else sees them until commit(). It
 // aborts if it is destroyed before then.
 //
 // Ownership, Bytes, threads and failures are those of a View. Bytes passed in are copied, and
 // Bytes read earlier are not changed by a write. Writing can also throw Claimed, Denied or
-// StorageFull, which fail the transaction. After NotFound, AlreadyExists, or LimitExceeded for
-// one name or object, it carries on unchanged.
+// StorageFull, which fail the transaction. After NotFound, AlreadyExists or LimitExceeded from a
+// call other than commit(), it carries on as if the call had not been made.
 class Transaction : public View {
  public:
   Transaction(Transaction&&) noexcept = default;
@@ -35,6 +38,14 @@ class Transaction : public View {
   // In the same file as `neighbour`, and on its page if there is room. Throws NotFound unless the
   // neighbour exists, or did until this transaction erased it.
   ObjectId create_near(ObjectId neighbour, Bytes bytes) &;
+
+  // An id for an object of about `size` bytes that does not exist yet, so that others can refer
+  // to it. It is good for any later transaction too. Throws NotFound for the file.
+  ObjectId reserve(FileId file, std::size_t size) &;
+  // Creates an object under a reserved id, or revives an erased one under its old id. The id must
+  // be one that Strake gave out. Throws AlreadyExists, or NotFound if its file is gone.
+  void create_at(ObjectId id, Bytes bytes) &;
+
   // The size may change; the id does not. Throws NotFound.
   void write(ObjectId id, Bytes bytes) &;
   void write(ObjectId id, const Upload& upload) &;
@@ -59,6 +70,12 @@ class Transaction : public View {
   void bind(IndexId index, std::string_view key, ObjectId id) &;
   void rebind(IndexId index, std::string_view key, ObjectId id) &;
   void unbind(IndexId index, std::string_view key) &;
+
+  // From the first savepoint on, the transaction keeps every version that it writes.
+  [[nodiscard]] Savepoint savepoint();
+  // Undoes the changes, and the savepoints, made since this one, which stays. Locks are kept, and
+  // a failed transaction stays failed. Throws Misuse for a savepoint that is not in force.
+  void roll_back(Savepoint savepoint);
 
   // Returns once the changes are durable. Ends the transaction even if it throws, and then it
   // has aborted, unless the error is OutcomeUnknown. Inside Database::update it is Misuse.

@@ -4,8 +4,6 @@
 #include <strake/errors.hpp>
 #include <strake/limits.hpp>
 
-#include "model/limits.hpp"
-
 namespace strake::api {
 namespace {
 
@@ -16,10 +14,6 @@ void check_size(const char* what, std::uint64_t size, std::uint64_t limit, const
 }
 
 }  // namespace
-
-void check_label(std::string_view label) {
-  check_size("a label", label.size(), limits::label, "shorten it");
-}
 
 void check_key(std::string_view key) {
   check_size("a name or key", key.size(), max_key, "shorten it");

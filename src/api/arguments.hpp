@@ -8,7 +8,6 @@
 namespace strake::api {
 
 // Each throws LimitExceeded.
-void check_label(std::string_view label);
 void check_key(std::string_view key);
 void check_write(Bytes bytes);
 void check_object_size(std::uint64_t size);

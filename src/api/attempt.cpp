@@ -1,5 +1,7 @@
 #include "api/attempt.hpp"
 
+#include <atomic>
+
 #include <strake/errors.hpp>
 
 namespace strake::api {
@@ -8,6 +10,30 @@ Attempt::Attempt(std::shared_ptr<client::Client> client) { open_.emplace(std::mo
 
 Attempt::Attempt(std::shared_ptr<client::Client> client, client::Lineage lineage) {
   id_ = open_.emplace(std::move(client), std::move(lineage)).work.id();
+}
+
+std::uint64_t Attempt::savepoint() {
+  static std::atomic<std::uint64_t> last = 0;
+  std::ignore = open();
+  return savepoints_.emplace(++last, mark()).first->first;
+}
+
+void Attempt::roll_back(std::uint64_t savepoint) {
+  std::ignore = open();
+  const auto found = savepoints_.find(savepoint);
+  if (found == savepoints_.end()) {
+    throw Misuse("that savepoint is another transaction's, or was undone by an earlier one");
+  }
+  restore(found->second);
+  savepoints_.erase(std::next(found), savepoints_.end());
+}
+
+void Attempt::restore(Mark mark) {
+  if (open_->work.mark() == mark.writes) return;
+  open_->work.roll_back(mark.writes);
+  open_->erased.resize(mark.erased);
+  open_->objects.outdate_all();
+  open_->known_file.reset();
 }
 
 CommitNumber Attempt::commit() {

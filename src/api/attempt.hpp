@@ -1,5 +1,6 @@
 #pragma once
 #include <list>
+#include <map>
 
 #include "api/objects.hpp"
 #include "tree/editor.hpp"
@@ -20,7 +21,7 @@ class Attempt {
     Objects objects{work};
     tree::Editor editor{};
     std::optional<FileId> known_file{};  // The last one that was found to exist.
-    std::vector<ObjectId> erased{};
+    std::vector<ObjectId> erased{};      // One at a time, not with their file.
     std::list<std::shared_ptr<void>> cursors{};
 
     explicit Open(std::shared_ptr<client::Client> owner)
@@ -43,6 +44,25 @@ class Attempt {
   [[nodiscard]] bool is_update() const { return id_.has_value(); }
   [[nodiscard]] TransactionId id() const { return id_.value(); }
 
+  // Calls `make(Open&)`, and undoes all that it wrote if it throws.
+  template <class Make>
+  auto change(Make make) {
+    Open& state = open();
+    if (savepoints_.empty()) state.work.forget_marks();
+    const Mark before = mark();
+    try {
+      return make(state);
+    } catch (...) {
+      restore(before);
+      throw;
+    }
+  }
+
+  // Returns a number that no other savepoint in the process has.
+  [[nodiscard]] std::uint64_t savepoint();
+  // Throws Misuse unless it is this attempt's, and has not been rolled past.
+  void roll_back(std::uint64_t savepoint);
+
   // Leaves its commit and its end to the loop that reruns it.
   void manage() { managed_ = true; }
   [[nodiscard]] bool managed() const { return managed_; }
@@ -54,10 +74,18 @@ class Attempt {
   void end() noexcept { open_.reset(); }
 
  private:
+  struct Mark {
+    std::size_t writes = 0;
+    std::size_t erased = 0;
+  };
+
+  [[nodiscard]] Mark mark() const { return {open_->work.mark(), open_->erased.size()}; }
+  void restore(Mark mark);
   [[noreturn]] void refuse() const;
 
   std::optional<Open> open_;
   std::optional<TransactionId> id_;
+  std::map<std::uint64_t, Mark> savepoints_;
   bool managed_ = false;
   bool may_have_committed_ = false;
 };

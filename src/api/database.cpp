@@ -51,7 +51,6 @@ TransactionId Database::new_transaction_id() { return client()->new_transaction_
 Verdict Database::outcome(TransactionId id) { return client()->outcome(id); }
 
 Claim Database::claim(std::span<const ObjectId> objects, std::string_view label) {
-  api::check_label(label);
   // Nobody may claim what the library needs to write.
   api::run_view(client(), [&](const auto& attempt) {
     api::Attempt::Open& open = attempt->open();

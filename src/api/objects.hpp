@@ -32,6 +32,8 @@ class Objects {
                                        std::span<std::byte> into) const;
   void prefetch(std::span<const ObjectId> ids) const;
   void release();
+  // To be called when writes have been undone.
+  void outdate_all() { current_.clear(); }
 
   // How much of its page a new object of `size` bytes takes.
   [[nodiscard]] static std::size_t stored_size(std::uint64_t size);

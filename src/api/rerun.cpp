@@ -1,7 +1,5 @@
 #include "api/rerun.hpp"
 
-#include "api/arguments.hpp"
-
 namespace strake::api {
 namespace {
 
@@ -115,7 +113,6 @@ void run_view(const std::shared_ptr<Client>& client, const Body& body,
 }
 
 void run_update(const std::shared_ptr<Client>& client, const Body& body, UpdateOptions options) {
-  check_label(options.label);
   run(
       *client, {*client, {.id = options.id, .label = std::move(options.label)}}, body,
       [&](const client::Lineage& lineage) { return std::make_shared<Attempt>(client, lineage); },

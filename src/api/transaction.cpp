@@ -1,5 +1,9 @@
 #include <strake/transaction.hpp>
 
+#include <ranges>
+
+#include <fmt/core.h>
+
 #include "api/arguments.hpp"
 #include "api/catalogue.hpp"
 #include "api/staging.hpp"
@@ -24,9 +28,12 @@ ObjectId place(Open& open, FileId file, std::uint64_t size) {
 
 ObjectId place_near(Open& open, ObjectId neighbour, std::uint64_t size) {
   // Reading the neighbour also keeps its file from being dropped meanwhile.
-  if (!open.objects.find(neighbour) &&
-      std::find(open.erased.rbegin(), open.erased.rend(), neighbour) == open.erased.rend()) {
-    api::no_such_object(neighbour);
+  if (!open.objects.find(neighbour)) {
+    const auto newest_first = std::views::reverse(open.erased);
+    if (std::ranges::find(newest_first, neighbour) == newest_first.end()) {
+      api::no_such_object(neighbour);
+    }
+    api::require_file(open, open.work.file_of(page_of(neighbour)));
   }
   return open.work.place_near(neighbour, Objects::stored_size(size));
 }
@@ -52,106 +59,139 @@ Bytes Transaction::read_for_update(ObjectId id) & {
 }
 
 FileId Transaction::create_file(std::string_view name) {
-  Open& open = attempt().open();
-  api::require_free(open, roots::files, name, "file");
-  const FileId file = open.work.new_file();
-  const auto number = static_cast<tree::Value>(file);
-  api::assign_key(open, roots::files, name, number);
-  api::assign_key(open, roots::file_ids, api::key_of(number), 0);
-  return file;
+  return attempt().change([&](Open& open) {
+    api::require_free(open, roots::files, name, "file");
+    const FileId file = open.work.new_file();
+    const auto number = static_cast<tree::Value>(file);
+    api::assign_key(open, roots::files, name, number);
+    api::assign_key(open, roots::file_ids, api::key_of(number), 0);
+    return file;
+  });
 }
 
 void Transaction::drop_file(std::string_view name) {
-  Open& open = attempt().open();
-  const tree::Value number = api::remove_key(open, roots::files, name, "file");
-  api::remove_key(open, roots::file_ids, api::key_of(number), "file");
-  open.known_file.reset();
-  open.erased.clear();
-  erase_objects(open, static_cast<FileId>(number));
+  attempt().change([&](Open& open) {
+    const tree::Value number = api::remove_key(open, roots::files, name, "file");
+    api::remove_key(open, roots::file_ids, api::key_of(number), "file");
+    open.known_file.reset();
+    erase_objects(open, static_cast<FileId>(number));
+  });
 }
 
 ObjectId Transaction::create(FileId file, Bytes bytes) & {
-  Open& open = attempt().open();
-  api::check_write(bytes);
-  const ObjectId id = place(open, file, bytes.size());
-  open.objects.put(id, std::nullopt, bytes);
-  return id;
+  return attempt().change([&](Open& open) {
+    api::check_write(bytes);
+    const ObjectId id = place(open, file, bytes.size());
+    open.objects.put(id, std::nullopt, bytes);
+    return id;
+  });
 }
 
 ObjectId Transaction::create(FileId file, const Upload& upload) & {
-  Open& open = attempt().open();
-  const ObjectId id = place(open, file, upload.size());
-  upload.staging().publish(open, id, std::nullopt);
-  return id;
+  return attempt().change([&](Open& open) {
+    const ObjectId id = place(open, file, upload.size());
+    upload.staging().publish(open, id, std::nullopt);
+    return id;
+  });
 }
 
 ObjectId Transaction::create_near(ObjectId neighbour, Bytes bytes) & {
-  Open& open = attempt().open();
-  api::check_write(bytes);
-  const ObjectId id = place_near(open, neighbour, bytes.size());
-  open.objects.put(id, std::nullopt, bytes);
-  return id;
+  return attempt().change([&](Open& open) {
+    api::check_write(bytes);
+    const ObjectId id = place_near(open, neighbour, bytes.size());
+    open.objects.put(id, std::nullopt, bytes);
+    return id;
+  });
+}
+
+ObjectId Transaction::reserve(FileId file, std::size_t size) & {
+  api::check_object_size(size);
+  return place(attempt().open(), file, size);
+}
+
+void Transaction::create_at(ObjectId id, Bytes bytes) & {
+  attempt().change([&](Open& open) {
+    api::check_write(bytes);
+    api::require_file(open, open.work.file_of(page_of(id)));
+    if (open.objects.find(id)) {
+      throw AlreadyExists(fmt::format("object {} exists: write it instead", value_of(id)));
+    }
+    open.objects.put(id, std::nullopt, bytes);
+  });
 }
 
 void Transaction::write(ObjectId id, Bytes bytes) & {
-  Objects& objects = attempt().open().objects;
-  api::check_write(bytes);
-  objects.put(id, objects.get(id), bytes);
+  attempt().change([&](Open& open) {
+    api::check_write(bytes);
+    open.objects.put(id, open.objects.get(id), bytes);
+  });
 }
 
 void Transaction::write(ObjectId id, const Upload& upload) & {
-  Open& open = attempt().open();
-  upload.staging().publish(open, id, open.objects.get(id));
+  attempt().change([&](Open& open) { upload.staging().publish(open, id, open.objects.get(id)); });
 }
 
 void Transaction::patch(ObjectId id, std::uint64_t offset, Bytes bytes) & {
-  Objects& objects = attempt().open().objects;
-  api::check_write(bytes);
-  objects.patch(id, objects.get(id), offset, bytes);
+  attempt().change([&](Open& open) {
+    api::check_write(bytes);
+    open.objects.patch(id, open.objects.get(id), offset, bytes);
+  });
 }
 
 void Transaction::erase(ObjectId id) & {
-  Open& open = attempt().open();
-  open.objects.erase(id, open.objects.get(id));
-  open.erased.push_back(id);
+  attempt().change([&](Open& open) {
+    open.objects.erase(id, open.objects.get(id));
+    open.erased.push_back(id);
+  });
 }
 
 void Transaction::bind(std::string_view name, ObjectId id) & {
-  api::insert_key(attempt().open(), roots::names, name, value_of(id), "name");
+  attempt().change(
+      [&](Open& open) { api::insert_key(open, roots::names, name, value_of(id), "name"); });
 }
 
 void Transaction::rebind(std::string_view name, ObjectId id) & {
-  api::assign_key(attempt().open(), roots::names, name, value_of(id));
+  attempt().change([&](Open& open) { api::assign_key(open, roots::names, name, value_of(id)); });
 }
 
 void Transaction::unbind(std::string_view name) & {
-  api::remove_key(attempt().open(), roots::names, name, "name");
+  attempt().change([&](Open& open) { api::remove_key(open, roots::names, name, "name"); });
 }
 
 IndexId Transaction::create_index(std::string_view name) {
-  Open& open = attempt().open();
-  api::require_free(open, roots::indexes, name, "index");
-  const PageId root = open.editor.create(open.work).root();
-  api::assign_key(open, roots::indexes, name, root);
-  return IndexId{root};
+  return attempt().change([&](Open& open) {
+    api::require_free(open, roots::indexes, name, "index");
+    const PageId root = open.editor.create(open.work).root();
+    api::assign_key(open, roots::indexes, name, root);
+    return IndexId{root};
+  });
 }
 
 void Transaction::drop_index(std::string_view name) {
-  Open& open = attempt().open();
-  const auto root = static_cast<PageId>(api::remove_key(open, roots::indexes, name, "index"));
-  tree::Tree(open.work, root).destroy();
+  attempt().change([&](Open& open) {
+    const auto root = static_cast<PageId>(api::remove_key(open, roots::indexes, name, "index"));
+    tree::Tree(open.work, root).destroy();
+  });
 }
 
 void Transaction::bind(IndexId index, std::string_view key, ObjectId id) & {
-  api::insert_key(attempt().open(), api::root_of(index), key, value_of(id), "key");
+  attempt().change(
+      [&](Open& open) { api::insert_key(open, api::root_of(index), key, value_of(id), "key"); });
 }
 
 void Transaction::rebind(IndexId index, std::string_view key, ObjectId id) & {
-  api::assign_key(attempt().open(), api::root_of(index), key, value_of(id));
+  attempt().change(
+      [&](Open& open) { api::assign_key(open, api::root_of(index), key, value_of(id)); });
 }
 
 void Transaction::unbind(IndexId index, std::string_view key) & {
-  api::remove_key(attempt().open(), api::root_of(index), key, "key");
+  attempt().change([&](Open& open) { api::remove_key(open, api::root_of(index), key, "key"); });
+}
+
+Savepoint Transaction::savepoint() { return Savepoint{attempt().savepoint()}; }
+
+void Transaction::roll_back(Savepoint savepoint) {
+  attempt().roll_back(static_cast<std::uint64_t>(savepoint));
 }
 
 CommitNumber Transaction::commit() {

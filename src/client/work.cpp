@@ -153,17 +153,26 @@ ObjectId Work::place_near(ObjectId neighbour, std::size_t size) {
     open.size += Page::footprint(size);
     return object_id(page, open.next_serial++);
   }
+  if (!fits) return place(file_of(page), size);
   Lock lock = reader_.lock();
-  std::optional<FileId> file = writable().file_of(page);
-  std::optional<Serial> serial = fits ? writable().take_serial(page) : std::nullopt;
-  if (!file || (fits && !serial)) {
-    const auto serials = exchange<protocol::Serials>(lock, protocol::TakeSerials{extent_of(page)});
-    writable().add_serials(extent_of(page), serials);
-    file = serials.file;
-    if (fits) serial = writable().take_serial(page);
+  std::optional<Serial> serial = writable().take_serial(page);
+  if (!serial) {
+    take_serials(lock, page);
+    serial = writable().take_serial(page);
   }
   lock.unlock();
-  return serial ? object_id(page, *serial) : place(*file, size);
+  return serial ? object_id(page, *serial) : place(file_of(page), size);
+}
+
+FileId Work::file_of(PageId page) {
+  for (Lock lock = reader_.lock();; take_serials(lock, page)) {
+    if (const auto file = writable().file_of(page)) return *file;
+  }
+}
+
+void Work::take_serials(Lock& lock, PageId page) {
+  const auto serials = exchange<protocol::Serials>(lock, protocol::TakeSerials{extent_of(page)});
+  writable().add_serials(extent_of(page), serials);
 }
 
 PageId Work::fresh_page(FileId file) {

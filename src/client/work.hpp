@@ -49,12 +49,20 @@ class Work {
   // About how large the page is with this transaction's changes. Locks nothing.
   [[nodiscard]] std::size_t page_size(PageId page);
 
+  // roll_back() undoes the writes made since a mark, unless forget_marks() has come between.
+  // Locks stay, and so do the bytes returned.
+  [[nodiscard]] std::size_t mark() const { return writes_.mark(); }
+  void roll_back(std::size_t mark) { writes_.roll_back(mark); }
+  void forget_marks() { writes_.forget_marks(); }
+
   // New ids, for objects that will store `size` bytes.
   [[nodiscard]] ObjectId place(FileId file, std::size_t size);
   [[nodiscard]] ObjectId place_near(ObjectId neighbour, std::size_t size);
   // An empty page that nobody else will be given.
   [[nodiscard]] PageId fresh_page(FileId file);
   [[nodiscard]] FileId new_file();
+  // Throws NotFound if no file has the page's extent.
+  [[nodiscard]] FileId file_of(PageId page);
 
   [[nodiscard]] TransactionId id() const { return id_; }
   // Throws OutcomeUnknown if the commit was sent and not answered.
@@ -76,6 +84,7 @@ class Work {
   [[nodiscard]] IdPool& writable();
   template <class Reply>
   [[nodiscard]] Reply exchange(Lock& lock, protocol::Request request);
+  void take_serials(Lock& lock, PageId page);
   void upload(Lock& lock, std::span<const Redo> parts);
 
   Client& client_;

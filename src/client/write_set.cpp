@@ -51,17 +51,33 @@ bool WriteSet::set(PageId page, Write write, const std::optional<Object>& commit
     throw LimitExceeded(fmt::format("a transaction may write {} MiB; split it up",
                                     limits::transaction_redo / limits::mib));
   }
-  redo_bytes_ = total;
   auto& [writes, growth] = pages_[page];
+  undo_.push_back({object_id(page, write.serial), growth, std::exchange(redo_bytes_, total)});
   growth +=
       footprint(write.object()) - footprint(earlier != nullptr ? earlier->object() : committed);
   const auto place = std::ranges::lower_bound(writes, write.serial, {}, &Write::serial);
   if (earlier != nullptr) {
-    *place = std::move(write);
+    undo_.back().earlier = std::exchange(*place, std::move(write));
   } else {
     writes.insert(place, std::move(write));
   }
   return earlier == nullptr;
+}
+
+void WriteSet::roll_back(std::size_t mark) {
+  for (; undo_.size() > mark; undo_.pop_back()) {
+    Undo& undo = undo_.back();
+    auto& [writes, growth] = pages_.at(page_of(undo.id));
+    const auto place = std::ranges::lower_bound(writes, serial_of(undo.id), {}, &Write::serial);
+    if (undo.earlier) {
+      *place = std::move(*undo.earlier);
+    } else {
+      writes.erase(place);
+    }
+    growth = undo.growth;
+    redo_bytes_ = undo.redo_bytes;
+    if (writes.empty()) pages_.erase(page_of(undo.id));
+  }
 }
 
 std::ptrdiff_t WriteSet::growth(PageId page) const {

@@ -27,6 +27,11 @@ class WriteSet {
   // write. Throws LimitExceeded, changing nothing.
   bool set(PageId page, Write write, const std::optional<Object>& committed);
 
+  // roll_back() undoes the writes made since a mark, unless forget_marks() has come between.
+  [[nodiscard]] std::size_t mark() const { return undo_.size(); }
+  void roll_back(std::size_t mark);
+  void forget_marks() { undo_.clear(); }
+
   [[nodiscard]] bool empty() const { return pages_.empty(); }
   // What the writes add to the page's size.
   [[nodiscard]] std::ptrdiff_t growth(PageId page) const;
@@ -41,7 +46,16 @@ class WriteSet {
     std::ptrdiff_t growth = 0;
   };
 
+  // How things stood before a write.
+  struct Undo {
+    ObjectId id{};
+    std::ptrdiff_t growth = 0;
+    std::size_t redo_bytes = 0;
+    std::optional<Write> earlier;
+  };
+
   std::map<PageId, PageWrites> pages_;
+  std::vector<Undo> undo_;
   std::size_t redo_bytes_ = 0;  // At most.
 };
 

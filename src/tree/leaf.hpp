@@ -77,5 +77,6 @@ class Contents {
 
 // Adds the page's items within `bounds`, in no order.
 void collect(const Page& page, const Bounds& bounds, std::vector<Item>& items);
+void collect(Page&&, const Bounds&, std::vector<Item>&) = delete;  // They point into it.
 
 }  // namespace strake::tree

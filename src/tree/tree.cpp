@@ -44,7 +44,6 @@ Tree Tree::create(Work& work) {
 
 void Tree::destroy() const { destroy(root_, root_branch(&Work::find_for_update)); }
 
-// NOLINTNEXTLINE(misc-no-recursion): as deep as the tree.
 void Tree::destroy(PageId page, const Branch& branch) const {
   for (const Branch::Child& child : branch.children()) {
     if (branch.level() > 1) {

@@ -31,6 +31,7 @@ class Round {
       std::vector<Item> left;
       collect(donor, leaf.bounds, left);
       drain(tree, leaf, left);
+      if (!cuts.empty()) next_.push_back(chore);
     } else if (cuts.empty()) {
       absorb(tree, leaf);
     } else {

@@ -1,4 +1,3 @@
-#include "api/arguments.hpp"
 #include "api/open.hpp"
 #include "net/dial.hpp"
 
@@ -6,7 +5,6 @@ namespace strake {
 
 Database Database::connect(std::string_view url, Options options) {
   if (options.timeout.count() <= 0) throw Misuse("Options::timeout must be positive");
-  api::check_label(options.label);
   // Keeps deadlines from overflowing when milliseconds::max() stands for no timeout.
   constexpr std::chrono::milliseconds longest = std::chrono::years(10);
 

@@ -1,0 +1,1 @@
+strake_test(api_test strake_api strake_test_support)

@@ -1,0 +1,239 @@
+#include <atomic>
+#include <map>
+
+#include <fmt/core.h>
+
+#include "model/limits.hpp"
+#include "net/dial.hpp"
+#include "support/database_test.hpp"
+#include "tree/reshape.hpp"
+
+namespace strake::test {
+namespace {
+
+using client::Work;
+using Model = std::map<std::string, ObjectId>;
+
+std::string numbered(std::size_t number) { return fmt::format("part-{:08}", number); }
+
+class Trees : public DatabaseTest {
+ public:
+  struct Shape {
+    std::size_t leaves = 0;
+    std::size_t largest = 0;
+    unsigned levels = 0;
+  };
+
+  // Checks the tree's rules as it goes.
+  Shape shape() {
+    Work work(*raw);
+    const tree::Tree tree(work, root);
+    Shape found;
+    for (std::string key; found.leaves == 0 || !key.empty(); ++found.leaves) {
+      const auto [leaf, page] = tree.whole_leaf(key);
+      EXPECT_EQ(leaf.bounds.low, key);
+      found.largest = std::max(found.largest, page.size());
+      key = leaf.bounds.high;
+    }
+    found.levels = tree::Branch(work.find(object_id(root, tree::branch_serial))->bytes).level();
+    return found;
+  }
+
+  Model scanned(View& view, KeyRange range = {}) const {
+    Model all;
+    for (const auto& [key, id] : view.scan(index, std::move(range))) {
+      EXPECT_TRUE(all.empty() || all.rbegin()->first < key);
+      all.emplace(key, id);
+    }
+    return all;
+  }
+
+  Model scanned() {
+    return other.view([&](View& view) { return scanned(view); });
+  }
+
+  void bind_numbers(std::size_t from, std::size_t count) {
+    db.update([&](Transaction& tx) {
+      for (auto i = from; i < from + count; ++i) tx.bind(index, numbered(i), ObjectId{i + 1});
+    });
+  }
+
+  void change_at_random(Dice& dice, Transaction& tx, Model& model, const std::string& key) const {
+    const ObjectId id{1 + dice.below(1000)};
+    const auto near = model.lower_bound(key);
+    if (dice.one_in(4) && near != model.end()) {
+      ASSERT_EQ(tx.lookup(index, near->first), near->second);
+      tx.unbind(index, near->first);
+      model.erase(near);
+    } else {
+      ASSERT_EQ(tx.lookup(index, key).has_value(), model.contains(key));
+      tx.rebind(index, key, model[key] = id);
+    }
+  }
+
+  template <class MakeKey>
+  void compare_with_a_map(std::size_t largest_batch, MakeKey make_key) {
+    Dice dice(largest_batch);
+    Model committed;
+    for (int round = 0; round < 60; ++round) {
+      Model model = committed;
+      Transaction tx = (dice.one_in(2) ? db : other).begin();
+      for (auto count = dice.below(dice.one_in(10) ? largest_batch : 100); count > 0; --count) {
+        change_at_random(dice, tx, model, make_key(dice));
+      }
+      const std::array ends{make_key(dice), make_key(dice)};
+      const auto [from, before] = std::ranges::minmax(ends);
+      ASSERT_TRUE(scanned(tx, {from, before}) ==
+                  Model(model.lower_bound(from), model.lower_bound(before)));
+      if (dice.one_in(6)) continue;
+      tx.commit();
+      committed = std::move(model);
+    }
+    EXPECT_TRUE(scanned() == committed);
+    EXPECT_GT(shape().leaves, 5);
+  }
+
+  std::unique_ptr<client::Client> raw = [this] {
+    net::Dialed dialed = net::dial(server.url());
+    return std::make_unique<client::Client>(
+        std::move(dialed.link),
+        client::Settings{dialed.account, dialed.secret, "", 1 << 20, std::chrono::seconds(30)});
+  }();
+  IndexId index = db.update([](Transaction& tx) { return tx.create_index("index"); });
+  PageId root = static_cast<PageId>(index);
+};
+
+TEST_F(Trees, MatchAMapWithRandomKeys) {
+  compare_with_a_map(5000, [](Dice& dice) { return dice.text(dice.below(12)); });
+}
+
+TEST_F(Trees, MatchAMapWithAscendingAndDescendingKeys) {
+  compare_with_a_map(3000, [step = 0](Dice& dice) mutable {
+    return numbered(dice.one_in(2) ? 500'000 + ++step : 500'000 - ++step);
+  });
+}
+
+TEST_F(Trees, MatchAMapWithTheLongestKeys) {
+  compare_with_a_map(600, [](Dice& dice) { return std::string(max_key - 2, 'k') + dice.text(2); });
+  EXPECT_GE(shape().levels, 3);
+}
+
+TEST_F(Trees, KeepKeysWithOneHashApart) {
+  std::map<Serial, std::string> seen;
+  std::array<std::string, 2> keys;
+  for (std::size_t i = 0; keys[0] == keys[1]; ++i) {
+    keys[0] = numbered(i);
+    keys[1] = seen.emplace(tree::Bucket::serial_for(root, keys[0]), keys[0]).first->second;
+  }
+  db.update([&](Transaction& tx) {
+    tx.bind(index, keys[0], ObjectId{1});
+    tx.bind(index, keys[1], ObjectId{2});
+    tx.rebind(index, keys[0], ObjectId{3});
+  });
+  EXPECT_EQ(scanned(), (Model{{keys[0], ObjectId{3}}, {keys[1], ObjectId{2}}}));
+  db.update([&](Transaction& tx) { tx.unbind(index, keys[1]); });
+  EXPECT_EQ(scanned(), (Model{{keys[0], ObjectId{3}}}));
+}
+
+TEST_F(Trees, FillTheirLeavesWhenLoadedInOrder) {
+  bind_numbers(0, 100'000);
+  const Shape loaded = shape();
+  EXPECT_LE(loaded.largest, limits::page * 9 / 8);
+  EXPECT_LT(loaded.leaves, 100'000 / 200);
+  EXPECT_EQ(scanned().size(), 100'000);
+}
+
+TEST_F(Trees, DropLeavesThatAreEmptied) {
+  bind_numbers(0, 20'000);
+  db.update([&](Transaction& tx) {
+    for (const auto& binding : tx.scan(index, {.before = numbered(19'990)})) {
+      tx.unbind(index, binding.key);
+    }
+  });
+  EXPECT_LE(shape().leaves, 3);
+  bind_numbers(5000, 10);
+  EXPECT_EQ(scanned().size(), 20);
+}
+
+TEST_F(Trees, WorkWhenASplitWasLeftHalfDone) {
+  bind_numbers(0, 100);
+  {
+    Work work(*raw, {});
+    const tree::Tree tree(work, root);
+    const auto whole = tree.whole_leaf({});
+    divide(tree, whole.leaf, std::array<tree::Key, 2>{"part-00000030", "part-00000060"});
+    work.commit();
+  }
+  db.update([&](Transaction& tx) {
+    EXPECT_THROW(tx.bind(index, numbered(40), ObjectId{1}), AlreadyExists);
+    tx.unbind(index, numbered(70));
+    tx.rebind(index, numbered(71), ObjectId{7});
+  });
+  const Model before = scanned();
+  EXPECT_EQ(before.size(), 99);
+
+  bind_numbers(100, 1000);
+  View view = other.begin_view();
+  EXPECT_EQ(scanned(view, {.before = numbered(100)}), before);
+  EXPECT_GT(shape().leaves, 3);
+}
+
+TEST_F(Trees, ShowAViewItsOwnStateThroughSplits) {
+  bind_numbers(0, 100);
+  View view = db.begin_view();
+  EXPECT_TRUE(view.lookup(index, numbered(0)));
+  for (int batch = 1; batch < 20; ++batch) bind_numbers(batch * 100, 100);
+  EXPECT_EQ(scanned(view).size(), 100);
+  EXPECT_FALSE(view.lookup(index, numbered(1500)));
+}
+
+TEST_F(Trees, LetASlowInserterCommitWhileOthersFillItsLeaf) {
+  Transaction slow = other.begin();
+  slow.bind(index, "slow", ObjectId{1});
+  for (int batch = 0; batch < 20; ++batch) bind_numbers(batch * 100, 100);
+  slow.commit();
+  bind_numbers(2000, 1000);
+  EXPECT_EQ(scanned().size(), 3001);
+  EXPECT_LE(shape().largest, 2 * limits::page);
+}
+
+TEST_F(Trees, TakeAscendingKeysFromManyClientsWithoutAborts) {
+  constexpr int clients = 8;
+  constexpr int each = 400;
+  std::atomic<std::size_t> next = 0;
+  std::atomic<int> runs = 0;
+  in_parallel(clients, [&](int) {
+    Database client = connect();
+    for (int i = 0; i < each; ++i) {
+      const std::string key = numbered(next++);
+      client.update([&](Transaction& tx) {
+        ++runs;
+        tx.bind(index, key, ObjectId{1});
+      });
+    }
+  });
+  EXPECT_EQ(runs, clients * each);
+  EXPECT_EQ(scanned().size(), clients * each);
+  EXPECT_GT(shape().leaves, 5);
+}
+
+TEST_F(Trees, GiveEachKeyToOneOfManyRivals) {
+  constexpr int keys = 400;
+  std::atomic<int> won = 0;
+  in_parallel(6, [&](int rival) {
+    Database client = connect();
+    for (int i = 0; i < keys; ++i) {
+      const std::string key = numbered(rival % 2 == 0 ? i : keys - 1 - i) + std::string(300, 'k');
+      won += client.update([&](Transaction& tx) {
+        if (tx.lookup(index, key)) return 0;
+        tx.bind(index, key, ObjectId{1});
+        return 1;
+      });
+    }
+  });
+  EXPECT_EQ(won, keys);
+  EXPECT_EQ(scanned().size(), keys);
+}
+
+}  // namespace
+}  // namespace strake::test
