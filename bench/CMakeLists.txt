@@ -1,5 +1,5 @@
 # Each folder depends only on folders before it.
-set(folders model work measure check run library floor cli)
+set(folders model work measure check run library floor paths cli)
 list(TRANSFORM folders APPEND /*.cpp)
 file(GLOB sources CONFIGURE_DEPENDS ${folders})
 add_library(strake_bench STATIC ${sources})

@@ -14,6 +14,7 @@
 #include "bench/library/strake_target.hpp"
 #include "bench/library/vessel.hpp"
 #include "bench/measure/report.hpp"
+#include "bench/paths/paths.hpp"
 #include "bench/run/driver.hpp"
 
 namespace strake::bench {
@@ -33,6 +34,19 @@ Json read_part(const std::string& path) {
   return result;
 }
 
+void print_timing(const Timing& timing, bool json) {
+  const auto& [name, unit, runs, units, seconds] = timing;
+  if (json) {
+    const Json line{
+        {"path", name}, {"unit", unit}, {"runs", runs}, {"units", units}, {"seconds", seconds}};
+    fmt::print("{}\n", line.dump());
+  } else {
+    fmt::print("{:<48}{:>11.3f} ms{:>13.1f} ns/{:<10}{:>13.0f}/s\n", name, seconds * 1e3,
+               seconds * 1e9 / units, unit, units / seconds);
+  }
+  std::fflush(stdout);
+}
+
 class Program {
  public:
   explicit Program(std::vector<System> systems) : systems_(std::move(systems)) {
@@ -42,6 +56,7 @@ class Program {
     add_run();
     add_merge();
     add_floor();
+    add_paths();
   }
 
   int run(int argc, char** argv) {
@@ -186,6 +201,20 @@ class Program {
     command.callback([this] { serve_floor(folder_, listen_, Shape(objects_)); });
   }
 
+  void add_paths() {
+    CLI::App& command = *app_.add_subcommand("paths", "Time each call of the library, and OO7");
+    add_url(command);
+    command.add_option("groups", paths_.groups, "By default, all")
+        ->check(CLI::IsMember(path_groups()))
+        ->default_str("");
+    command.add_flag("--quick", paths_.quick, "Small inputs, once each");
+    command.add_flag("--json", json_, "Print each result as a line of JSON");
+    command.callback([this] {
+      paths_.url = placement_.url;
+      time_paths(paths_, [this](const Timing& timing) { print_timing(timing, json_); });
+    });
+  }
+
   void report(const Json& counts, bool mergeable) {
     Json summary = summarize(counts);
     if (mergeable) summary.update({{"part", placement_.part}, {"counts", counts}});
@@ -207,6 +236,7 @@ class Program {
   std::pair<std::uint32_t, std::uint32_t> part_{0, 1};
   std::uint64_t objects_ = standard_model;
   std::size_t connections_ = 8;
+  PathOptions paths_;
   std::vector<std::string> files_;
   std::string folder_;
   std::string listen_ = "127.0.0.1:0";

@@ -47,7 +47,8 @@ class Member {
 
   void work(Clock::time_point origin) {
     const Workload& workload = stage_.workload;
-    std::this_thread::sleep_until(origin + connection_time(workload, number_));
+    std::this_thread::sleep_until(origin +
+                                  std::min(connection_time(workload, number_), workload.end()));
     attempt([&] { client(); });
     for (Arrivals& schedule = stage_.schedules[number_]; !schedule.over();
          schedule.advance(workload)) {

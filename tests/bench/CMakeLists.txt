@@ -1,3 +1,3 @@
-if(TARGET strake_bench)
-  strake_test(bench_test strake_bench)
-endif()
+strake_test(bench_test strake_bench strake_test_support)
+target_compile_definitions(bench_test PRIVATE STRAKE_BENCH="$<TARGET_FILE:strake-bench>")
+add_dependencies(bench_test strake-bench)

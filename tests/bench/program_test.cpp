@@ -1,0 +1,160 @@
+// strake-bench as its users run it, against real servers.
+#include <sstream>
+
+#include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
+
+#include "bench/library/vessel.hpp"
+#include "support/server_process.hpp"
+
+namespace strake::bench {
+namespace {
+
+using nlohmann::json;
+using test::Command;
+using testing::HasSubstr;
+
+// `words` are separated by spaces.
+Command bench_command(const std::string& words) {
+  Command command{STRAKE_BENCH};
+  std::istringstream stream(words);
+  command.insert(command.end(), std::istream_iterator<std::string>(stream), {});
+  return command;
+}
+
+json sound_result(const test::Ran& ran) {
+  EXPECT_EQ(ran.code, 0) << ran.err;
+  json result = json::parse(ran.out);
+  EXPECT_EQ(result["wrong_answers"], 0);
+  return result;
+}
+
+class Program : public testing::Test {
+ public:
+  void SetUp() override { ASSERT_EQ(test::run(command("load --objects 20000")).code, 0); }
+
+  [[nodiscard]] Command command(const std::string& words) const {
+    return bench_command(words + " --url " + server.url());
+  }
+  [[nodiscard]] Command run_command(const std::string& words) const {
+    return command("run --clients 12 --processes 2 --load 0.005 --warmup 0 --json " + words);
+  }
+
+  // Returns once an edit of the run has committed.
+  void wait_for_an_edit() const {
+    Database database = Database::connect(server.url());
+    const auto commit = [&] { return json::parse(database.status_json())["commit"]; };
+    const json before = commit();
+    ASSERT_TRUE(test::eventually([&] { return commit() != before; }));
+  }
+
+  test::ServerProcess server;
+};
+
+TEST_F(Program, RunsEveryProfileAndVariantOnOneModel) {
+  for (const std::string words : {"yard --uniform --burst 2", "storm --move-hot-set 0.3",
+                                  "stall --drift 100 --large-save 1 --far-ms 10"}) {
+    const json result =
+        sound_result(test::run(run_command(words + " --seconds 2 --check-rate 10000")));
+    EXPECT_GT(result["acknowledged_edits"], 0) << words;
+    EXPECT_GT(result["audit"]["objects"], 0) << words;
+    for (const char* series : {"view", "edit", "hot_edit"}) {
+      for (const char* key : {"offered_per_s", "done_per_s", "failed", "retries", "p50_ms",
+                              "p99_ms", "p999_ms", "max_ms"}) {
+        EXPECT_TRUE(result.at(series).at(key).is_number());
+      }
+    }
+  }
+}
+
+TEST_F(Program, FindsEveryAcknowledgedEditAfterACrashOfTheServer) {
+  const test::Process bench(run_command("yard --seconds 3"));
+  wait_for_an_edit();
+  server.restart();
+  const json result = sound_result({bench.wait(), bench.out(), bench.err()});
+  EXPECT_GT(result["audit"]["objects"], 0);
+}
+
+TEST_F(Program, EndsAStalledRunAndCountsWhatItNeverReached) {
+  const test::Process bench(run_command("yard --seconds 3 --checks 0"));
+  wait_for_an_edit();
+  server.freeze();
+  ASSERT_TRUE(test::eventually([&] { return bench.err().find("auditing") != std::string::npos; }));
+  server.thaw();
+  const json result = sound_result({bench.wait(), bench.out(), bench.err()});
+  EXPECT_GT(result["edit"]["unfinished"], 0);
+  EXPECT_GE(result["edit"]["p99_ms"], 10'000);
+}
+
+TEST_F(Program, LeavesAUsableModelWhenItIsKilled) {
+  {
+    const test::Process bench(run_command("yard --seconds 60"));
+    wait_for_an_edit();
+  }
+  EXPECT_GT(sound_result(test::run(run_command("yard --seconds 2")))["acknowledged_edits"], 0);
+}
+
+TEST_F(Program, ExitsWithOneIfTheDatabaseHasLostAnObject) {
+  Database database = Database::connect(server.url());
+  const Vessel vessel = Vessel::read(database);
+  database.update([&](Transaction& update) {
+    update.erase(open_as<Assembly>(update.read(vessel.assemblies[0])).parts[0]);
+  });
+  const test::Ran ran = test::run(run_command("yard --seconds 1"));
+  EXPECT_EQ(ran.code, 1);
+  EXPECT_GT(json::parse(ran.out)["wrong_answers"], 0);
+}
+
+TEST_F(Program, MergesPartsIntoTheRunThatOneMachineWouldOffer) {
+  const std::string words = "yard --seconds 1 --seed 5 --checks 0";
+  const std::string start = " --start-at " + std::to_string(std::time(nullptr) + 10);
+  const test::TempFolder folder;
+  const std::array parts{test::Process(run_command(words + start + " --part 0/2")),
+                         test::Process(run_command(words + start + " --part 1/2"))};
+  std::string files;
+  for (const test::Process& part : parts) {
+    ASSERT_EQ(part.wait(), 0) << part.err();
+    const auto file = folder.path() / std::to_string(part.pid());
+    test::write_file(file, part.out());
+    files += " " + file.string();
+  }
+  const json merged = sound_result(test::run(bench_command("merge --json" + files)));
+  const json whole = sound_result(test::run(run_command(words)));
+  EXPECT_EQ(merged["view"]["offered"], whole["view"]["offered"]);
+  EXPECT_EQ(merged["edit"]["offered"], whole["edit"]["offered"]);
+  EXPECT_THAT(test::run(bench_command("merge" + files + files)).err, HasSubstr("repeats a part"));
+}
+
+TEST_F(Program, LoadsOnlyOnce) {
+  EXPECT_THAT(test::run(command("load --objects 20000")).out, HasSubstr("already loaded"));
+  const test::Ran other = test::run(command("load --objects 40000"));
+  EXPECT_EQ(other.code, 3);
+  EXPECT_THAT(other.err, HasSubstr("already has a model of 20000"));
+}
+
+TEST_F(Program, GetsTheRightAnswersOnEveryPath) {
+  const test::Ran ran = test::run(command("paths --quick"));
+  EXPECT_EQ(ran.code, 0) << ran.err;
+  EXPECT_THAT(ran.out, HasSubstr("OO7 tiny delete"));
+}
+
+TEST(ProgramWithoutAModel, SaysToLoadOne) {
+  const test::ServerProcess server;
+  const test::Ran ran = test::run(bench_command("run yard --clients 2 --url " + server.url()));
+  EXPECT_EQ(ran.code, 3);
+  EXPECT_THAT(ran.err, HasSubstr("run `strake-bench load` first"));
+}
+
+TEST(Floor, AnswersTheSameArrivals) {
+  const test::TempFolder folder;
+  const test::Process floor(bench_command("floor --objects 20000 " + folder.path().string()));
+  ASSERT_TRUE(test::eventually([&] { return floor.out().ends_with('\n') || !floor.running(); }));
+  ASSERT_THAT(floor.out(), testing::StartsWith("ready ")) << floor.err();
+  const json result = sound_result(test::run(
+      bench_command("run morning --clients 40 --load 0.05 --seconds 2 --seed 1 --json --url " +
+                    floor.out().substr(6))));
+  EXPECT_GT(result["acknowledged_edits"], 0);
+}
+
+}  // namespace
+}  // namespace strake::bench
