@@ -1,6 +1,5 @@
 #include "client/feeds.hpp"
 
-#include "base/probe.hpp"
 #include "model/limits.hpp"
 
 namespace strake::client {
@@ -12,7 +11,6 @@ std::vector<protocol::Key> Feeds::take(const protocol::Notices& notices) {
     std::vector<Change>* feed = find(watch);
     if (feed == nullptr) continue;
     if (feed->size() + count > limits::watch_backlog) {
-      probe<"watch fell behind">();
       close(watch);
       behind.push_back(watch);
       continue;

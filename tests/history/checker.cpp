@@ -8,6 +8,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "history/states.hpp"
+#include "history/tellings.hpp"
 
 namespace strake::history {
 namespace {
@@ -188,7 +189,14 @@ class Checker {
       states_.apply(commit, attempt->operations);
     }
     report_.commits = writers.size();
-    return report_.breaches.size() == earlier_breaches;
+    if (report_.breaches.size() != earlier_breaches) return false;
+    each<Telling>([&](const Telling& telling) {
+      if (const auto fault = fault_in(telling, writers, options_.clock_error)) {
+        breach(Anomaly::mistold, "a watch of process {} from {:.6f} s {}", telling.process,
+               seconds(telling.begin), *fault);
+      }
+    });
+    return true;
   }
 
   void learn(Machine machine, Knowledge::Fact fact) {

@@ -80,12 +80,21 @@ struct Obstruction {
   Duration until{};
 };
 
+// The changes to some objects that a watch has told of since it began or last said "reread".
+struct Telling {
+  Machine machine = 0;
+  Process process = 0;
+  Duration begin{};
+  std::vector<ObjectId> watched;
+  std::vector<std::pair<CommitNumber, ObjectId>> changes;
+};
+
 // A wrong answer that a client could see on its own.
 struct Complaint {
   std::string text;
 };
 
-using Event = std::variant<Attempt, Answer, Silence, Obstruction, Complaint>;
+using Event = std::variant<Attempt, Answer, Silence, Obstruction, Telling, Complaint>;
 // In any order, so histories merge by concatenation.
 using History = std::vector<Event>;
 

@@ -41,6 +41,16 @@ std::string line_of(const Obstruction& obstruction) {
                      obstruction.from.count(), obstruction.until.count());
 }
 
+std::string line_of(const Telling& telling) {
+  std::string line =
+      fmt::format("telling {} {} {}", telling.machine, telling.process, telling.begin.count());
+  for (const ObjectId id : telling.watched) line += fmt::format(" {:x}", fmt::underlying(id));
+  for (const auto& [commit, id] : telling.changes) {
+    line += fmt::format(" {:x}@{}", fmt::underlying(id), commit);
+  }
+  return line;
+}
+
 std::string line_of(const Complaint& complaint) {
   std::string line = "complaint " + complaint.text;
   std::ranges::replace_if(line, [](unsigned char letter) { return letter < ' '; }, '?');
@@ -102,6 +112,20 @@ Attempt parse_attempt(Words& words) {
   return attempt;
 }
 
+Telling parse_telling(Words& words) {
+  Telling telling{words.number(), words.number(), words.time()};
+  while (!words.rest().empty()) {
+    Words word(words.next());
+    const ObjectId id{to_number<std::uint64_t>(word.next('@'), 16)};
+    if (word.rest().empty()) {
+      telling.watched.push_back(id);
+    } else {
+      telling.changes.emplace_back(to_number<CommitNumber>(word.rest()), id);
+    }
+  }
+  return telling;
+}
+
 Answer parse_answer(Words& words) {
   Answer answer{words.number(), words.time(), parse_id(words.next())};
   const std::string_view outcome = words.next();
@@ -124,6 +148,7 @@ Event parse_line(std::string_view line) {
   const std::string_view type = words.next();
   if (type == "attempt") return parse_attempt(words);
   if (type == "answer") return parse_answer(words);
+  if (type == "telling") return parse_telling(words);
   if (type == "silence") return Silence{words.number(), words.number(), words.time(), words.time()};
   if (type == "obstruction")
     return Obstruction{words.number(), words.number(), words.time(), words.time()};

@@ -11,7 +11,7 @@ std::string kept(const nlohmann::json& status) {
   for (const char* list : {"lock_waits", "snapshots", "claims"}) {
     if (!status.at(list).empty()) found += fmt::format(" {}={}", list, status[list].dump());
   }
-  for (const char* count : {"open_transactions", "locked_granules", "tracked_runs"}) {
+  for (const char* count : {"open_transactions", "locked_granules", "tracked_runs", "watches"}) {
     const nlohmann::json& value = status.at("counters").at(count);
     if (value != 0) found += fmt::format(" {}={}", count, value.dump());
   }

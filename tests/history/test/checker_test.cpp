@@ -82,6 +82,26 @@ TEST_F(Checker, AcceptsAValueThatReturns) {
   EXPECT_THAT(found(), IsEmpty());
 }
 
+TEST_F(Checker, CatchesAWatchThatMissesInventsOrMisorders) {
+  commit(2, 2, 6, {write(x, 2)});
+  commit(3, 7, 8, {write(x, 3), write(y, 3)});
+  commit(4, 9, 10, {write(y, 4)});
+  const ObjectId a{x.index};
+  const ObjectId b{y.index};
+  const auto told = [&](decltype(Telling::changes) changes) {
+    history.push_back(parse_line(to_line(Telling{machine, 1, 5s, {a, b}, std::move(changes)})));
+    auto anomalies = found();
+    history.pop_back();
+    return anomalies;
+  };
+  EXPECT_THAT(told({{2, a}, {3, a}, {3, b}}), IsEmpty());
+  EXPECT_THAT(told({{3, a}, {3, b}, {4, b}}), IsEmpty());
+  EXPECT_THAT(told({{4, b}}), ElementsAre(Anomaly::mistold));
+  EXPECT_THAT(told({{3, a}}), ElementsAre(Anomaly::mistold));
+  EXPECT_THAT(told({{2, a}, {2, b}}), ElementsAre(Anomaly::mistold));
+  EXPECT_THAT(told({{3, a}, {3, b}, {2, a}}), ElementsAre(Anomaly::mistold));
+}
+
 TEST_F(Checker, CatchesADirtyRead) {
   answer(5, offer(2, {write(x, 2)}), std::nullopt);
   view(3, 4, {read(x, 2)});

@@ -29,6 +29,11 @@ Recording::Recording(const Surroundings& world, Transaction& transaction, Durati
   transaction_ = &transaction;
 }
 
+Recording::Recording(const Surroundings& world, View& view, const SharedView& shared)
+    : Recording(world, view, Duration::min() / 2) {
+  attempt_.operations = shared.reads;
+}
+
 Recording::~Recording() {
   check_held_bytes();
   attempt_.end = world_.now();

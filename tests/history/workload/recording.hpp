@@ -14,6 +14,8 @@ class Recording {
  public:
   Recording(const Surroundings& world, View& view, Duration begin);
   Recording(const Surroundings& world, Transaction& transaction, Duration begin);
+  // Its reads must fit one state together with the sharer's, however old that is.
+  Recording(const Surroundings& world, View& view, const SharedView& shared);
   Recording(const Recording&) = delete;
   Recording& operator=(const Recording&) = delete;
   ~Recording();  // Records the attempt.
@@ -28,6 +30,7 @@ class Recording {
   void read_in_pieces(ObjectId id, std::size_t piece);
   void prefetch(std::span<const ObjectId> ids) { view_.prefetch(ids); }
   void release();
+  [[nodiscard]] SharedView share() { return {view_.share(), attempt_.operations}; }
   std::optional<ObjectId> lookup(std::uint64_t name);
   // Lists the names that begin with `prefix`, which tells of each one below `names`.
   void scan_names(const std::string& prefix, std::uint64_t names);

@@ -16,6 +16,8 @@ struct Shape {
   // How often, in percent, ...
   std::uint32_t updates = 45;   // ... a transaction is an update,
   std::uint32_t claims = 3;     // ... a worker takes a claim,
+  std::uint32_t watches = 2;    // ... or watches for a while,
+  std::uint32_t shares = 3;     // ... or shares a snapshot (it joins one twice as often),
   std::uint32_t questions = 5;  // ... or asks about another's transaction;
   std::uint32_t thoughts = 3;   // ... a step is a pause,
   std::uint32_t scans = 4;      // ... or a scan,
@@ -48,6 +50,7 @@ class Steps {
   void rewrite(Recording& txn, const Layout::Fixture& fixture);
   [[nodiscard]] const Layout::Fixture& any_fixture();
   void think();
+  [[nodiscard]] std::vector<std::byte> fresh_bytes(FileId file);
   // The process whose transaction wrote `object`, unless the object is too small to say.
   [[nodiscard]] static std::optional<Process> writer_of(Bytes object);
 
@@ -57,7 +60,6 @@ class Steps {
   void change_named(Recording& txn);
   void add_named(Recording& txn, std::uint64_t name, bool taken);
   void scan(Recording& txn);
-  [[nodiscard]] std::vector<std::byte> fresh_bytes(FileId file);
   [[nodiscard]] std::vector<std::byte> changed(Bytes old, FileId file);
 
   const Surroundings& world_;

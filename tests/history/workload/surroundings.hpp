@@ -54,10 +54,17 @@ class Rumours {
   std::size_t told_ = 0;
 };
 
+// A view's token, and what the view had read by then.
+struct SharedView {
+  std::string token;
+  std::vector<Operation> reads;
+};
+
 // Lets workers meddle with each other's transactions and objects before they are committed.
 struct Grapevine {
   Rumours<TransactionId> transactions;
   Rumours<ObjectId> objects;
+  Rumours<SharedView> snapshots;
 };
 
 // What a worker needs from the real or simulated world.

@@ -65,6 +65,9 @@ void Worker::audit(std::span<const TransactionId> ids) {
 void Worker::act() {
   if (!steps_.has_layout()) return view([&](Recording& txn) { steps_.load_layout(txn); });
   if (dice_.percent(shape_.claims)) return work_under_claim();
+  if (dice_.percent(shape_.watches)) return watch();
+  if (dice_.percent(shape_.shares)) return share_snapshot();
+  if (dice_.percent(shape_.shares * 2)) return join_snapshot();
   if (dice_.percent(shape_.questions)) {
     if (const auto id = grapevine_.transactions.hear(dice_)) return ask(*id);
   }

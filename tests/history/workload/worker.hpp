@@ -37,6 +37,9 @@ class Worker {
   void update(const Body& body, const UpdateOptions& options = {});
   void update_once(const Body& body);
   void work_under_claim();
+  void watch();
+  void share_snapshot();
+  void join_snapshot();
   void ask(const TransactionId& id);
   void answer(const TransactionId& id, Verdict verdict);
 

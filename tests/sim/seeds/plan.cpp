@@ -19,6 +19,8 @@ void vary_core(Dice& dice, core::Settings& core) {
   vary(dice, core.first_patience, 1ms, 200ms);
   vary(dice, core.callback_burst, 1, 4);
   vary(dice, core.callback_interval, 100us, 20ms);
+  vary(dice, core.watch_interval, 1ms, 500ms);
+  vary(dice, core.watch_notes, 1, 8, 25);
   vary(dice, core.locks_before_files, 1, 8, 25);
   vary(dice, core.locks_before_database, 2, 16, 25);
   vary(dice, core.tracked_runs, 1, 32, 15);
