@@ -12,6 +12,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// How long a borrowed thread goes on taking other threads' events. About the cost of a wake-up.
+constexpr Duration borrowed_share = 50us;
 constexpr Duration timer_slack = 1us;
 constexpr Duration longest_sleep = 1s;
 
@@ -53,8 +55,14 @@ void CoreRunner::submit(std::vector<Event>& events) {
   }
   move_all(events, inbox_);
   if (busy_) return;
+
+  const Time enough = LeaseClock::now() + borrowed_share;
+  do {
+    take_turn(lock);
+  } while (!busy_ && !inbox_.empty() && LeaseClock::now() < enough);
+  const bool own_thread_needed = !busy_ && (!inbox_.empty() || due_ < armed_ || stopping_);
   lock.unlock();
-  changed_.notify_one();
+  if (own_thread_needed) changed_.notify_one();
 }
 
 void CoreRunner::run() {
