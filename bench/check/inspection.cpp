@@ -1,7 +1,5 @@
 #include "bench/check/inspection.hpp"
 
-#include <numeric>
-
 #include <fmt/format.h>
 
 namespace strake::bench {
@@ -69,8 +67,7 @@ void Inspection::carry_out(Access& access) const {
 }
 
 std::uint64_t Inspection::read_tops(Access& access) const {
-  std::vector<RunNumber> numbers(top_floors_.size());
-  std::iota(numbers.begin(), numbers.end(), shape_.top(0));
+  const std::vector<RunNumber> numbers = shape_.tops();
   std::vector<Run> runs(numbers.size());
   access.read(numbers, runs);
   std::uint64_t digest = 0;

@@ -55,12 +55,11 @@ ObjectId link_up(Transaction& transaction, FileId file, std::vector<ObjectId> id
 }
 
 // What the trees with these roots were made over, in order.
-std::vector<ObjectId> leaves(View& view, std::vector<ObjectId> roots) {
+std::vector<ObjectId> leaves(View& view, const std::vector<ObjectId>& roots) {
   std::vector<ObjectId> found;
-  std::vector<std::vector<ObjectId>> trees;
-  for (const ObjectId root : roots) trees.push_back({root});
   view.prefetch(roots);
-  for (std::vector<ObjectId>& level : trees) {
+  for (const ObjectId root : roots) {
+    std::vector level{root};
     for (bool more = true; more; view.release()) {
       view.prefetch(level);
       std::vector<ObjectId> below;
@@ -138,7 +137,7 @@ Vessel Vessel::read(Database& database) {
     Vessel vessel{Shape(root->objects)};
     std::vector<ObjectId> trees = leaves(view, {root->blocks});
     trees.push_back(root->tops);
-    vessel.assemblies = leaves(view, std::move(trees));
+    vessel.assemblies = leaves(view, trees);
     for (std::uint32_t block = 0; block < vessel.shape.blocks(); ++block) {
       const auto file = view.file(block_name(*root, block));
       if (!file) throw WrongAnswer(fmt::format("block {} has lost its file", block));

@@ -1,6 +1,8 @@
 #pragma once
 #include <algorithm>
 #include <cstdint>
+#include <numeric>
+#include <vector>
 
 namespace strake::bench {
 
@@ -44,6 +46,11 @@ class Shape {
   [[nodiscard]] std::uint32_t catalogue_runs() const { return scaled(800'000 / run_objects); }
 
   [[nodiscard]] RunNumber top(std::uint32_t index) const { return runs_ + index; }
+  [[nodiscard]] std::vector<RunNumber> tops() const {
+    std::vector<RunNumber> all(top_pages * tops_per_page);
+    std::iota(all.begin(), all.end(), top(0));
+    return all;
+  }
   [[nodiscard]] bool is_top(RunNumber run) const { return run >= runs_; }
 
   [[nodiscard]] std::uint32_t blocks() const { return (runs_ + block_runs_ - 1) / block_runs_; }

@@ -20,8 +20,8 @@ constexpr std::array groups{Group{"sessions", time_sessions},   Group{"objects",
 
 }  // namespace
 
-Lab::Lab(const PathOptions& options, std::function<void(const Timing&)> report)
-    : options_(options),
+Lab::Lab(PathOptions options, std::function<void(const Timing&)> report)
+    : options_(std::move(options)),
       report_(std::move(report)),
       database_(connect()),
       prefix_("paths/" + database_.new_transaction_id().to_string()) {}

@@ -9,7 +9,7 @@ namespace strake::bench {
 // What each group of paths works with.
 class Lab {
  public:
-  Lab(const PathOptions& options, std::function<void(const Timing&)> report);
+  Lab(PathOptions options, std::function<void(const Timing&)> report);
 
   [[nodiscard]] Database& database() { return database_; }
   [[nodiscard]] Database connect(Options options = {}) const;

@@ -64,8 +64,7 @@ class ValkeySession final : public Session {
 
   void foresee(std::span<const Block> route) override {
     const Shape shape(loaded().value());
-    std::vector<RunNumber> numbers;
-    for (std::uint32_t i = 0; i < top_pages * tops_per_page; ++i) numbers.push_back(shape.top(i));
+    std::vector<RunNumber> numbers = shape.tops();
     for (const Block& block : route) {
       for (std::uint32_t i = 0; i < block.runs; ++i) numbers.push_back(block.first + i);
     }
