@@ -72,7 +72,7 @@ std::optional<Object> Work::peek(ObjectId id) {
 }
 
 std::optional<Object> Work::lend(const WriteSet::Write& write) {
-  if (!std::exchange(write.lent, true)) lent_.push_back(write.bytes);
+  if (write.kind && !std::exchange(write.lent, true)) lent_.push_back(write.bytes);
   return write.object();
 }
 
@@ -81,13 +81,22 @@ bool Work::prefetch(std::span<const ObjectId> ids) {
   for (const ObjectId id : std::vector(contested_)) {
     if (std::ranges::find(ids, id) != ids.end()) std::ignore = find(id);
   }
-  return reader_.prefetch(ids);
+  if (!writes_.has_private()) return reader_.prefetch(ids);
+  SmallVector<ObjectId, 2> shared;
+  std::ranges::remove_copy_if(ids, std::back_inserter(shared),
+                              [&](ObjectId id) { return writes_.is_private(page_of(id)); });
+  return !shared.empty() && reader_.prefetch({shared.data(), shared.size()});
 }
 
 std::vector<Page> Work::read_pages(std::span<const PageId> pages, bool bulk) {
-  std::vector<Page> images = reader_.read_pages(pages, bulk);
-  for (std::size_t i = 0; i < pages.size(); ++i)
-    images[i] = writes_.overlay(pages[i], std::move(images[i]));
+  std::vector<PageId> shared(pages.begin(), pages.end());
+  std::erase_if(shared, [&](PageId page) { return writes_.is_private(page); });
+  std::vector<Page> committed = reader_.read_pages(shared, bulk);
+  std::vector<Page> images;
+  images.reserve(pages.size());
+  for (auto next = committed.begin(); const PageId page : pages) {
+    images.push_back(writes_.overlay(page, writes_.is_private(page) ? Page() : std::move(*next++)));
+  }
   return images;
 }
 
@@ -177,7 +186,11 @@ void Work::take_serials(Lock& lock, PageId page) {
 
 PageId Work::fresh_page(FileId file) {
   for (Lock lock = reader_.lock();;) {
-    if (const auto page = writable().take_page(file)) return *page;
+    if (const auto page = writable().take_page(file)) {
+      // An id on a user's page may reach another transaction before this one ends.
+      if (file == tree_file || file == chunk_file) writes_.add_private(*page);
+      return *page;
+    }
     const auto list =
         exchange<protocol::PageList>(lock, protocol::TakePages{file, writable().appetite(file)});
     writable().add_pages(file, list.runs.at(0));

@@ -6,7 +6,6 @@
 #include <fmt/format.h>
 #include <strake/errors.hpp>
 
-#include "base/containers.hpp"
 #include "model/limits.hpp"
 
 namespace strake::client {
@@ -14,6 +13,7 @@ namespace {
 
 constexpr std::size_t record_overhead = 16;  // A record's header and, at worst, its page's.
 constexpr std::size_t least_saving = 16;
+const WriteSet::Write absent;
 
 std::ptrdiff_t footprint(const std::optional<Object>& object) {
   return object ? static_cast<std::ptrdiff_t>(Page::footprint(object->bytes.size())) : 0;
@@ -36,22 +36,29 @@ void add_record(RedoBuilder& builder, ObjectId id, const Object& now,
 
 }  // namespace
 
+bool WriteSet::is_private(PageId page) const {
+  const PageWrites* found = has_private_ ? find_in(pages_, page) : nullptr;
+  return found != nullptr && found->is_private;
+}
+
 const WriteSet::Write* WriteSet::find(ObjectId id) const {
   const PageWrites* page = find_in(pages_, page_of(id));
   if (page == nullptr) return nullptr;
   const auto write = std::ranges::lower_bound(page->writes, serial_of(id), {}, &Write::serial);
-  return write != page->writes.end() && write->serial == serial_of(id) ? &*write : nullptr;
+  if (write != page->writes.end() && write->serial == serial_of(id)) return &*write;
+  return page->is_private ? &absent : nullptr;
 }
 
 bool WriteSet::set(PageId page, Write write, const std::optional<Object>& committed) {
   const Write* earlier = find(object_id(page, write.serial));
+  if (earlier == &absent) earlier = nullptr;
   const std::size_t total = redo_bytes_ + write.bytes.size() +
                             (earlier != nullptr ? -earlier->bytes.size() : record_overhead);
   if (total > limits::transaction_redo) {
     throw LimitExceeded(fmt::format("a transaction may write {} MiB; split it up",
                                     limits::transaction_redo / limits::mib));
   }
-  auto& [writes, growth] = pages_[page];
+  auto& [writes, growth, is_private] = pages_[page];
   undo_.push_back({object_id(page, write.serial), growth, std::exchange(redo_bytes_, total)});
   growth +=
       footprint(write.object()) - footprint(earlier != nullptr ? earlier->object() : committed);
@@ -67,7 +74,7 @@ bool WriteSet::set(PageId page, Write write, const std::optional<Object>& commit
 void WriteSet::roll_back(std::size_t mark) {
   for (; undo_.size() > mark; undo_.pop_back()) {
     Undo& undo = undo_.back();
-    auto& [writes, growth] = pages_.at(page_of(undo.id));
+    auto& [writes, growth, is_private] = pages_.at(page_of(undo.id));
     const auto place = std::ranges::lower_bound(writes, serial_of(undo.id), {}, &Write::serial);
     if (undo.earlier) {
       *place = std::move(*undo.earlier);
@@ -76,7 +83,7 @@ void WriteSet::roll_back(std::size_t mark) {
     }
     growth = undo.growth;
     redo_bytes_ = undo.redo_bytes;
-    if (writes.empty()) pages_.erase(page_of(undo.id));
+    if (writes.empty() && !is_private) pages_.erase(page_of(undo.id));
   }
 }
 
@@ -102,7 +109,12 @@ std::vector<Redo> WriteSet::redo(
   std::vector<Redo> parts;
   RedoBuilder builder;
   std::size_t left = redo_bytes_;
-  for (const auto& [page, changes] : pages_) {
+  std::vector<PageId> order;
+  order.reserve(pages_.size());
+  std::ranges::copy(std::views::keys(pages_), std::back_inserter(order));
+  std::ranges::sort(order);
+  for (const PageId page : order) {
+    const PageWrites& changes = pages_.at(page);
     if (builder.size() >= limits::redo_part) {
       left -= builder.size();
       parts.push_back(builder.finish());
@@ -112,7 +124,7 @@ std::vector<Redo> WriteSet::redo(
       const ObjectId id = object_id(page, write.serial);
       if (const auto object = write.object()) {
         add_record(builder, id, *object, locked(id));
-      } else {
+      } else if (!changes.is_private) {
         builder.erase(id);
       }
     }

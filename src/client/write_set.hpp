@@ -1,9 +1,9 @@
 #pragma once
 #include <functional>
-#include <map>
 #include <optional>
 #include <vector>
 
+#include "base/containers.hpp"
 #include "model/redo.hpp"
 
 namespace strake::client {
@@ -21,6 +21,11 @@ class WriteSet {
       return kind ? std::optional(Object{serial, *kind, bytes.bytes()}) : std::nullopt;
     }
   };
+
+  // An empty page that only this transaction knows of. What it has not put there counts as erased.
+  void add_private(PageId page) { pages_[page].is_private = has_private_ = true; }
+  [[nodiscard]] bool is_private(PageId page) const;
+  [[nodiscard]] bool has_private() const { return has_private_; }
 
   [[nodiscard]] const Write* find(ObjectId id) const;
   // `committed` is the object that it replaces, if known. Says whether it is the object's first
@@ -44,6 +49,7 @@ class WriteSet {
   struct PageWrites {
     std::vector<Write> writes;  // By serial.
     std::ptrdiff_t growth = 0;
+    bool is_private = false;
   };
 
   // How things stood before a write.
@@ -54,9 +60,10 @@ class WriteSet {
     std::optional<Write> earlier;
   };
 
-  std::map<PageId, PageWrites> pages_;
+  HashMap<PageId, PageWrites> pages_;
   std::vector<Undo> undo_;
   std::size_t redo_bytes_ = 0;  // At most.
+  bool has_private_ = false;
 };
 
 }  // namespace strake::client

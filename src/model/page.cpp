@@ -51,6 +51,22 @@ Page Page::parse(Buffer image) {
   return page;
 }
 
+Page::Window Page::window(Serial wanted) const {
+  constexpr std::size_t reach = 16;
+  const std::size_t middle = guess(wanted);
+  const std::size_t low = middle - std::min(middle, reach);
+  const std::size_t high = std::min<std::size_t>(middle + reach, count_);
+  const Bytes image = image_.bytes();
+  warm(image.subspan(slot_offset(low), (high - low) * sizeof(Slot)));
+  const Bytes objects = image.subspan(slot_offset(count_));
+  const std::size_t likely = objects.size() * middle / count_;
+  warm(objects.subspan(likely - std::min<std::size_t>(likely, 256)));
+
+  const bool within =
+      (low == 0 || serial(low) < wanted) && (high == count_ || serial(high - 1) >= wanted);
+  return within ? Window{low, high - low} : Window{0, count_};
+}
+
 std::vector<Object> Page::objects() const {
   std::vector<Object> all;
   all.reserve(count_);

@@ -52,8 +52,8 @@ class Page {
 
   // The index of the first object whose serial is at least `wanted`, or count().
   [[nodiscard]] std::size_t lower_bound(Serial wanted) const {
-    std::size_t low = 0;
-    for (std::size_t span = count_; span > 0;) {
+    auto [low, span] = guess(wanted) == 0 ? Window{0, count_} : window(wanted);
+    while (span > 0) {
       const std::size_t half = span / 2;
       low += serial(low + half) < wanted ? span - half : 0;
       span = half;
@@ -84,6 +84,18 @@ class Page {
     [[nodiscard]] Kind kind() const { return static_cast<Kind>(kind_and_end >> kind_shift); }
     [[nodiscard]] std::size_t end() const { return kind_and_end & ((1U << kind_shift) - 1); }
   };
+
+  struct Window {
+    std::size_t low;
+    std::size_t span;
+  };
+
+  // Where a serial would be if the page's were hashes, as a tree's are. Zero for small serials.
+  [[nodiscard]] std::size_t guess(Serial wanted) const {
+    return std::uint64_t{wanted} * count_ >> 32;
+  }
+  // The slots to search: a few around the guess if those will do, which spares memory misses.
+  [[nodiscard]] Window window(Serial wanted) const;
 
   Page(Buffer image, std::size_t count)
       : image_(std::move(image)), count_(static_cast<std::uint32_t>(count)) {}

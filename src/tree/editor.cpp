@@ -34,7 +34,7 @@ Tree Editor::create(client::Work& work) {
 }
 
 bool Editor::insert(const Tree& tree, Key key, Value value) {
-  const Tree::Spot spot = tree.locate(key);
+  const Tree::Spot spot = tree.locate(key, true);
   if (!spot.value) add(tree, spot, {key, value});
   return !spot.value;
 }

@@ -94,7 +94,7 @@ Leaf Tree::leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const {
   damaged();
 }
 
-Tree::Spot Tree::locate(Key key) const {
+Tree::Spot Tree::locate(Key key, bool likely_absent) const {
   const Serial serial = Bucket::serial_for(root_, key);
   const auto look_in = [&](PageId page) {
     const Bucket bucket(*work_, page, serial);
@@ -102,6 +102,8 @@ Tree::Spot Tree::locate(Key key) const {
   };
   const auto hint = descend(key, &Work::peek);
   if (hint) {
+    if (likely_absent)
+      work_->prefetch(std::array{object_id(*hint, header_serial), object_id(*hint, serial)});
     if (const Spot spot = look_in(*hint); spot.value) return spot;
   }
   const Leaf found =

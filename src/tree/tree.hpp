@@ -46,8 +46,8 @@ class Tree {
   [[nodiscard]] client::Work& work() const { return *work_; }
   [[nodiscard]] PageId root() const { return root_; }
 
-  // Locks the key, present or absent.
-  [[nodiscard]] Spot locate(Key key) const;
+  // Locks the key, present or absent. An absence takes two locks, best asked for together.
+  [[nodiscard]] Spot locate(Key key, bool likely_absent = false) const;
   [[nodiscard]] std::optional<Value> find(Key key) const { return locate(key).value; }
   [[nodiscard]] WholeLeaf whole_leaf(Key key) const;
   // The branches from the root down to a key, locked, the last one for update.

@@ -21,6 +21,23 @@ TEST(Page, FindsExactlyWhatItWasBuiltFrom) {
   }
 }
 
+TEST(Page, SearchesHashedSerialsHoweverTheyAreSpread) {
+  Dice dice(9);
+  for (int round = 0; round < 200; ++round) {
+    const auto random_serial = [&, shift = dice.below(3), flip = dice.one_in(2) ? ~0U : 0U] {
+      return static_cast<Serial>(dice.below(1ULL << 32) >> shift) ^ flip;
+    };
+    PlainPage model;
+    for (auto count = dice.below(400); count > 0; --count) model[random_serial()];
+    const Page page = build(model);
+    for (int probe = 0; probe < 100; ++probe) {
+      const Serial serial =
+          model.empty() || dice.one_in(2) ? random_serial() : dice.pick(model).first;
+      ASSERT_EQ(page.lower_bound(serial), std::distance(model.begin(), model.lower_bound(serial)));
+    }
+  }
+}
+
 TEST(Page, SelectsAndReplacesLikeAMap) {
   Dice dice(4);
   for (int round = 0; round < 3000; ++round) {
