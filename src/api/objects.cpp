@@ -36,7 +36,7 @@ std::size_t Objects::read_range(ObjectId id, std::uint64_t offset,
   if (offset >= size) return 0;
   into = into.first(std::min<std::uint64_t>(into.size(), size - offset));
   if (stored.kind == Kind::plain) {
-    std::ranges::copy(stored.bytes.subspan(offset, into.size()), into.begin());
+    copy_bytes(stored.bytes.subspan(offset, into.size()), into.data());
   } else {
     Chunks(*work_, stored.bytes).read(offset, into);
   }

@@ -30,6 +30,11 @@ inline void warm(Bytes bytes) {
   for (std::size_t offset = 0; offset < size; offset += line) __builtin_prefetch(&bytes[offset]);
 }
 
+// Returns the end of the copy. GCC 12 compiles std::ranges::copy of const bytes to a loop.
+inline std::byte* copy_bytes(Bytes bytes, std::byte* to) {
+  return std::copy_n(bytes.data(), bytes.size(), to);
+}
+
 // Immutable bytes, shared by copies and by threads.
 class Buffer {
  public:
@@ -49,7 +54,7 @@ class Buffer {
   }
 
   [[nodiscard]] static Buffer copy(Bytes bytes) {
-    return build(bytes.size(), [&](std::byte* to) { std::ranges::copy(bytes, to); });
+    return build(bytes.size(), [&](std::byte* to) { copy_bytes(bytes, to); });
   }
 
   [[nodiscard]] const std::byte* data() const { return data_.get(); }

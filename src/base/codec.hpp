@@ -145,7 +145,7 @@ template <class T>
 // Writes encoded_size(value) bytes at `to`.
 template <class T>
 void encode_into(std::byte* to, const T& value) {
-  Encoder([&](Bytes piece) { to = std::ranges::copy(piece, to).out; }).put(value);
+  Encoder([&](Bytes piece) { to = copy_bytes(piece, to); }).put(value);
 }
 
 template <class T>

@@ -21,7 +21,7 @@ Page Page::build(std::span<const Object> objects) {
       const auto kind = static_cast<std::uint32_t>(object.kind) << Slot::kind_shift;
       store(image + slot_offset(index++), Slot{object.serial, kind | end});
       if (end % 8 != 0) store<std::uint64_t>(image + padded(end) - 8, 0);
-      std::ranges::copy(object.bytes, image + begin);
+      copy_bytes(object.bytes, image + begin);
       begin = padded(end);
     }
   };

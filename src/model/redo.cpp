@@ -81,7 +81,7 @@ class Draft {
     if (patch.offset + patch.object.bytes.size() > object.bytes.size()) return object;
     std::vector<std::byte>& copy = patched_[object.serial];
     if (copy.data() != object.bytes.data()) copy.assign(object.bytes.begin(), object.bytes.end());
-    std::ranges::copy(patch.object.bytes, copy.begin() + patch.offset);
+    copy_bytes(patch.object.bytes, copy.data() + patch.offset);
     return {object.serial, object.kind, Bytes(copy).first(object.bytes.size())};
   }
 
