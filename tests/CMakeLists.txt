@@ -10,6 +10,19 @@ function(strake_test name)
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST)
 endfunction()
 
+# With clang and -DCMAKE_CXX_FLAGS=-fsanitize=fuzzer-no-link,address, declares a libFuzzer program
+# for each named function of `library`.
+function(strake_fuzzers library)
+  if(CMAKE_CXX_FLAGS MATCHES "fuzzer-no-link")
+    foreach(target ${ARGN})
+      add_executable(fuzz_${target} ${PROJECT_SOURCE_DIR}/tests/support/fuzz_entry.cpp)
+      target_compile_definitions(fuzz_${target} PRIVATE STRAKE_FUZZ_TARGET=${target})
+      target_link_options(fuzz_${target} PRIVATE -fsanitize=fuzzer)
+      target_link_libraries(fuzz_${target} PRIVATE ${library})
+    endforeach()
+  endif()
+endfunction()
+
 file(GLOB suites CONFIGURE_DEPENDS */CMakeLists.txt)
 foreach(suite ${suites})
   cmake_path(GET suite PARENT_PATH folder)

@@ -1,40 +1,18 @@
 #include "store/cleaner.hpp"
 
-#include "model/limits.hpp"
+#include "base/probe.hpp"
 
 namespace strake::storage {
 namespace {
 
-// Folding begins when the backlog is this full, and runs flat out from the second mark.
-constexpr double begin_folding = 0.6;
-constexpr double fold_flat_out = 0.95;
-// Between them, the bytes written for each byte of new log rise evenly to this.
-constexpr double most_bytes_per_log_byte = 2;
-
 constexpr std::size_t most_changes_per_fold = 8192;
 constexpr std::size_t pages_per_prune = 1024;
+constexpr std::ptrdiff_t reads_worth_a_scan = 16;
 
 }  // namespace
 
 Cleaner::Cleaner(Contents& contents, const StoreOptions& options)
-    : contents_(contents),
-      options_(options),
-      changes_per_fold_(options.batch_bytes / limits::page + 1) {}
-
-// The longer redo waits, the more changes share one write of a page. Pacing by the incoming log
-// lets the backlog settle wherever that balances, with no bursts for the log to queue behind.
-bool Cleaner::fold_due(std::uint64_t limit) {
-  const double fullness =
-      static_cast<double>(contents_.backlog.weight()) / static_cast<double>(limit);
-  const double urgency = (fullness - begin_folding) / (fold_flat_out - begin_folding);
-  const auto batch = static_cast<double>(options_.batch_bytes);
-
-  const std::lock_guard lock(mutex_);
-  const std::uint64_t before = std::exchange(weight_credited_, contents_.backlog.total_weight());
-  credit_ += static_cast<double>(weight_credited_ - before) * urgency * most_bytes_per_log_byte;
-  credit_ = urgency > 0 && urgency < 1 ? std::min(credit_, 8 * batch) : 0;
-  return urgency >= 1 || credit_ > 0;
-}
+    : contents_(contents), options_(options) {}
 
 // Folding stops short of the recent snapshots, which then need no old versions.
 CommitNumber Cleaner::horizon(CommitNumber oldest_unfolded) const {
@@ -43,9 +21,9 @@ CommitNumber Cleaner::horizon(CommitNumber oldest_unfolded) const {
   return contents_.snapshots->oldest_from(recent).value_or(newest);
 }
 
-Progress Cleaner::fold() {
-  const std::size_t count = changes_per_fold_;
-  auto batch = contents_.backlog.take(count);
+Progress Cleaner::fold(std::uint64_t bytes) {
+  auto batch =
+      contents_.backlog.take(std::min(bytes / bytes_per_change_ + 1, most_changes_per_fold));
   if (!batch) return Progress::none;
   const CommitNumber as_of = horizon(batch->changes.back().commit);
 
@@ -53,8 +31,7 @@ Progress Cleaner::fold() {
   for (const auto [page, commit] : batch->changes) {
     if (contents_.index.base_commit(page) < commit) pages.push_back(page);
   }
-  std::ranges::sort(pages);
-  pages.erase(std::ranges::unique(pages).begin(), pages.end());
+  sort_unique(pages);
   std::vector<Recipe> recipes;
   for (const PageId page : pages) {
     auto recipe = contents_.index.recipe(page, as_of, false);
@@ -64,10 +41,8 @@ Progress Cleaner::fold() {
   const auto written = build_and_write(Stream::cleaned, std::move(recipes));
   contents_.backlog.hand_back(*batch, written.has_value());
   if (!written) return Progress::no_room;
-  const std::size_t fitting = count * options_.batch_bytes / (*written + 1);
-  changes_per_fold_ = std::min({(count + fitting) / 2 + 1, 2 * count, most_changes_per_fold});
-  const std::lock_guard lock(mutex_);
-  credit_ -= static_cast<double>(*written);
+  bytes_per_change_ = (3 * bytes_per_change_ + *written / batch->changes.size()) / 4 + 1;
+  bytes_folded_ += *written;
   return Progress::some;
 }
 
@@ -75,7 +50,8 @@ std::optional<std::uint64_t> Cleaner::build_and_write(Stream stream, std::vector
   std::uint64_t total = 0;
   for (auto next = recipes.begin(); next != recipes.end();) {
     std::vector<Recipe> some;
-    for (std::uint64_t size = 0; next != recipes.end() && size < 2 * options_.batch_bytes; ++next) {
+    for (std::uint64_t size = 0; next != recipes.end() && size < options_.batch_bytes * 3 / 2;
+         ++next) {
       size += next->start ? next->start->size() : next->source.location.size();
       size += next->changes.empty() ? 0 : next->changes.front().size();
       some.push_back(std::move(*next));
@@ -93,9 +69,12 @@ std::optional<std::uint64_t> Cleaner::write(Stream stream, std::span<const Image
     contents_.index.place(image, location, stream == Stream::cleaned);
     total += location.size();
   };
+  // Only folding is ever in a hurry.
+  const std::uint64_t limit =
+      stream == Stream::cleaned ? 2 * options_.batch_bytes : options_.batch_bytes / 4;
   while (!images.empty()) {
     std::size_t count = 0;
-    for (std::uint64_t size = 0; count < images.size() && size < options_.batch_bytes * 3 / 2;) {
+    for (std::uint64_t size = 0; count < images.size() && size < limit;) {
       size += images[count++].page.size();
     }
     if (!contents_.file.write(stream, images.first(count), place)) return std::nullopt;
@@ -108,11 +87,26 @@ Progress Cleaner::compact(bool eager) {
   Slabs& slabs = contents_.file.slabs();
   const auto victim = slabs.pick_victim(eager);
   if (!victim) return Progress::none;
-  const auto images = contents_.file.scan(
-      *victim, [&](const ImageAddress& address) { return contents_.index.holds(address); });
+  const auto images = images_in(*victim);
   if (!write(Stream::compacted, images)) return Progress::no_room;
   slabs.finish_compacting();
+  probe<"slab compacted">();
   return Progress::some;
+}
+
+// From the cache, where that has nearly all of them.
+std::vector<Image> Cleaner::images_in(Slabs::Index slab) {
+  auto pages = contents_.file.slabs().pages_in(slab);
+  if (!pages) return scan(slab);
+  sort_unique(*pages);
+  auto recipes = contents_.index.recipes_in(slab, *pages);
+  const auto uncached = std::ranges::count_if(recipes, [](const Recipe& r) { return !r.start; });
+  return uncached > reads_worth_a_scan ? scan(slab) : contents_.builder.build(std::move(recipes));
+}
+
+std::vector<Image> Cleaner::scan(Slabs::Index slab) {
+  return contents_.file.scan(
+      slab, [&](const ImageAddress& address) { return contents_.index.holds(address); });
 }
 
 Progress Cleaner::tend_old_versions() {
@@ -132,7 +126,7 @@ Progress Cleaner::tend_old_versions() {
 // Old redo is kept in memory at first, since most snapshots end before it is worth a write.
 Progress Cleaner::spill() {
   const auto [snapshot, pages] =
-      contents_.snapshots->take_oldest_kept(2 * options_.batch_bytes / limits::page + 1);
+      contents_.snapshots->take_oldest_kept(options_.batch_bytes / 2 / limits::page + 1);
   std::vector<Recipe> recipes;
   for (const PageId page : pages) {
     auto recipe = contents_.index.recipe(page, snapshot, false);
@@ -151,9 +145,7 @@ Progress Cleaner::warm() {
     return Progress::none;
   }
   next_to_warm_ = *slab + 1;
-  const auto images = contents_.file.scan(
-      *slab, [&](const ImageAddress& address) { return contents_.index.holds(address); });
-  for (const Image& image : images) contents_.index.remember(image);
+  for (const Image& image : scan(*slab)) contents_.index.remember(image);
   return Progress::some;
 }
 

@@ -1,4 +1,5 @@
 #pragma once
+#include "model/limits.hpp"
 #include "store/contents.hpp"
 
 namespace strake::storage {
@@ -11,10 +12,9 @@ class Cleaner {
  public:
   Cleaner(Contents& contents, const StoreOptions& options);
 
-  // Whether a step of folding is due, given the backlog's `limit`.
-  [[nodiscard]] bool fold_due(std::uint64_t limit);
-  // Folds the oldest redo into new base images.
-  Progress fold();
+  // Folds the oldest redo into about `bytes` of new base images.
+  Progress fold(std::uint64_t bytes);
+  [[nodiscard]] std::uint64_t bytes_folded() const { return bytes_folded_; }
   // Moves the images out of one slab that is largely dead.
   Progress compact(bool eager);
   // Drops the old versions that ended snapshots kept, and holds the rest within their limits.
@@ -27,14 +27,14 @@ class Cleaner {
   // Both return the bytes that they wrote, or nothing if the disk has no room.
   std::optional<std::uint64_t> build_and_write(Stream stream, std::vector<Recipe> recipes);
   std::optional<std::uint64_t> write(Stream stream, std::span<const Image> images);
+  [[nodiscard]] std::vector<Image> images_in(Slabs::Index slab);
+  [[nodiscard]] std::vector<Image> scan(Slabs::Index slab);
   Progress spill();
 
   Contents& contents_;
   const StoreOptions options_;
-  std::mutex mutex_;
-  double credit_ = 0;  // The bytes that folding may write.
-  std::uint64_t weight_credited_ = 0;
-  std::atomic<std::size_t> changes_per_fold_;
+  std::atomic<std::uint64_t> bytes_per_change_ = limits::page;  // A moving average.
+  std::atomic<std::uint64_t> bytes_folded_ = 0;
   std::optional<Slabs::Index> next_to_warm_ = 0;
 };
 

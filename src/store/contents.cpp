@@ -9,7 +9,7 @@ constexpr std::uint64_t index_overhead = 192;
 }  // namespace
 
 Contents::Contents(Disk& disk, const Root& root, std::uint64_t memory_bytes)
-    : file(disk, root.identity),
+    : file(disk, root.identity, memory_bytes),
       index(memory_bytes, *snapshots, file.slabs()),
       builder(index, file),
       ledger(disk, root.identity.salt),

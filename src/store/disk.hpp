@@ -1,6 +1,7 @@
 #pragma once
 #include <chrono>
 #include <cstdint>
+#include <future>
 #include <memory>
 #include <span>
 #include <string>
@@ -38,6 +39,10 @@ class File {
   virtual void truncate(std::uint64_t size) = 0;
   // Does the reads side by side. What lies past the end reads as zeros.
   virtual void read(std::span<const Read> reads) = 0;
+  // One read that may go on while the caller works. Destroying the future waits for it.
+  [[nodiscard]] virtual std::future<void> read_soon(Read one) {
+    return std::async(std::launch::deferred, [this, one] { read({&one, 1}); });
+  }
   // Both write only to reserved space. The second returns once these bytes are durable.
   virtual void write(std::uint64_t offset, Bytes bytes) = 0;
   virtual void write_forced(std::uint64_t offset, Bytes bytes) = 0;

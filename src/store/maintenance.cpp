@@ -10,7 +10,8 @@ Maintenance::Maintenance(const StoreOptions& options, Contents& contents, Segmen
       log_(log),
       checkpoints_(checkpoints),
       space_(space),
-      cleaner_(contents, options) {
+      cleaner_(contents, options),
+      pacer_(options, contents.backlog) {
   set_backlog_limit();
 }
 
@@ -25,7 +26,7 @@ void Maintenance::set_backlog_limit() {
 }
 
 bool Maintenance::step() {
-  space_.survey();
+  space_.survey(checkpoints_.root());
   set_backlog_limit();
   contents_.index.trim_cache();
   const bool eager = space_.scarce;
@@ -38,12 +39,15 @@ bool Maintenance::step() {
   };
   // Each job gets a step, so that none starves.
   note(changing_segments_.take([&] { return extend_log(); }));
-  if (cleaner_.fold_due(backlog_limit_) || eager) note(cleaner_.fold());
-  note(checkpointing_.take([&] { return checkpoint(eager); }));
+  const std::uint64_t allowed = pacer_.allow(backlog_limit_, cleaner_.bytes_folded());
+  if (allowed > 0 || eager) note(cleaner_.fold(eager ? options_.batch_bytes : allowed));
+  const bool drained = pacer_.quiet() && !progressed;
+  note(checkpointing_.take([&] { return checkpoint(eager || drained); }));
   note(tending_.take([&] { return cleaner_.tend_old_versions(); }));
   note(compacting_.take([&] { return compact(eager); }));
   note(warming_.take([&] { return cleaner_.warm(); }));
 
+  if (!progressed) pacer_.note_idle_step();
   space_.stuck = out_of_room && !progressed && eager;
   if (out_of_room) space_.scarce = true;
   if (eager && !out_of_room && !progressed) space_.scarce = false;

@@ -1,5 +1,6 @@
 #pragma once
 #include "store/cleaner.hpp"
+#include "store/pacer.hpp"
 #include "store/space.hpp"
 #include "store/state/checkpoints.hpp"
 
@@ -44,6 +45,7 @@ class Maintenance {
   Checkpoints& checkpoints_;
   Space& space_;
   Cleaner cleaner_;
+  Pacer pacer_;
   std::atomic<std::uint64_t> backlog_limit_ = 0;
   Turn changing_segments_;
   Turn checkpointing_;

@@ -23,8 +23,11 @@ struct StoreOptions {
   std::uint64_t checkpoint_bytes = 128 << 20;
   // One write of the log, unless a single record is larger.
   std::uint64_t group_bytes = 4 << 20;
-  // One write of the cleaner. The log may have to queue behind it.
-  std::uint64_t batch_bytes = 1 << 20;
+  // One write of the cleaner when it lags. Otherwise it writes less, as the log may queue behind.
+  std::uint64_t batch_bytes = 2 << 20;
+  // The backlog is cleared after this many calls of maintain() found nothing to do, if they saw
+  // less than a batch of new log.
+  std::uint64_t quiet_steps = 800;
   // Commit numbers leave memory for a file once there are this many.
   std::uint64_t receipts_per_file = 1 << 19;
 
@@ -39,6 +42,7 @@ struct StoreOptions {
             .checkpoint_bytes = 16 << 10,
             .group_bytes = 16 << 10,
             .batch_bytes = 16 << 10,
+            .quiet_steps = 10,
             .receipts_per_file = 16};
   }
 };

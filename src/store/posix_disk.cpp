@@ -93,14 +93,18 @@ class PosixFile final : public File {
   }
 
   void read(std::span<const Read> reads) override {
-    if (reads.size() == 1) return finish(reads[0], 0);
-    while (!reads.empty()) {
+    while (reads.size() > 1) {
       thread_local ReadQueue queue(path_);
       const auto some = reads.first(std::min(reads.size(), ReadQueue::depth));
       const auto got = queue.attempt(file_, some);
       for (std::size_t i = 0; i < some.size(); ++i) finish(some[i], got[i]);
       reads = reads.subspan(some.size());
     }
+    if (!reads.empty()) finish(reads[0], 0);
+  }
+
+  std::future<void> read_soon(Read one) override {
+    return std::async(std::launch::async, [this, one] { finish(one, 0); });
   }
 
   void write(std::uint64_t offset, Bytes bytes) override { write(offset, bytes, 0); }
@@ -116,7 +120,8 @@ class PosixFile final : public File {
       const auto rest = read.into.subspan(done);
       // Only the end of the file leaves a read in the middle of a block.
       const auto offset = static_cast<off_t>(read.offset + done);
-      const ssize_t got = done % block_size ? 0 : pread(file_, rest.data(), rest.size(), offset);
+      const ssize_t got =
+          done % block_size != 0 ? 0 : pread(file_, rest.data(), rest.size(), offset);
       if (got < 0) fail("read", path_);
       if (got == 0) std::ranges::fill(rest, std::byte{});
       done += got == 0 ? rest.size() : got;
@@ -125,6 +130,7 @@ class PosixFile final : public File {
 
   void write(std::uint64_t offset, Bytes bytes, int flags) {
     while (!bytes.empty()) {
+      // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): iovec has no const form.
       const iovec piece{const_cast<std::byte*>(bytes.data()), bytes.size()};
       const ssize_t wrote = pwritev2(file_, &piece, 1, static_cast<off_t>(offset), flags);
       if (wrote < 0) fail("write", path_);

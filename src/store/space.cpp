@@ -13,12 +13,16 @@ Space::Space(Disk& disk, const Identity& identity, const Contents& contents,
       contents_(contents),
       segments_(segments),
       log_(log),
-      restart_reserve_(restart_reserve(identity)),
-      margin_(4 * identity.slab_bytes) {}
+      restart_reserve_(identity.segment_bytes / 2) {}
 
 Admission Space::check(std::uint64_t log_bytes, std::uint64_t growth) {
   const Admission pages = check_pages(growth);
-  return pages == Admission::granted ? check_log(log_bytes) : pages;
+  return pages == Admission::granted ? check_log(log_bytes + block_size) : pages;
+}
+
+Admission Space::check_small_record() {
+  const bool fits = log_.promised() + block_size + restart_reserve_ / 2 <= segments_.writable_end();
+  return fits ? Admission::granted : check_log(block_size);
 }
 
 Admission Space::check_pages(std::uint64_t growth) {
@@ -47,7 +51,8 @@ Admission Space::check_log(std::uint64_t bytes) {
   return !stuck && (can_grow || can_recycle) ? Admission::later : Admission::disk_full;
 }
 
-void Space::survey() {
+void Space::survey(const Root& root) {
+  margin_ = 8 * root.identity.slab_bytes + 2 * root.journal_bytes;
   free_for_log_ = disk_.free_bytes(Segments::folder);
   const std::uint64_t free = disk_.free_bytes(PageFile::folder);
   const Slabs::Usage slabs = contents_.file.slabs().usage();

@@ -11,16 +11,14 @@ class Space {
   Space(Disk& disk, const Identity& identity, const Contents& contents, const Segments& segments,
         const LogWriter& log);
 
-  // The end of the log is kept for restarts, which take a block each even if the disk is full.
-  [[nodiscard]] static std::uint64_t restart_reserve(const Identity& identity) {
-    return identity.segment_bytes / 2;
-  }
-
   // `later` if maintenance can still make the room. Never waits for the disk.
   [[nodiscard]] Admission check(std::uint64_t log_bytes, std::uint64_t growth);
 
+  // For a record with no redo, whose sender cannot wait. It may use some of the restart reserve.
+  [[nodiscard]] Admission check_small_record();
+
   // The rest is for maintenance. This asks the disk what is free.
-  void survey();
+  void survey(const Root& root);
   // How far the log's files should reach.
   [[nodiscard]] std::uint64_t wanted_log_end() const;
   [[nodiscard]] bool log_may_grow() const { return log_can_grow_by(contents_.backlog.growth()); }
@@ -43,8 +41,10 @@ class Space {
   const Contents& contents_;
   const Segments& segments_;
   const LogWriter& log_;
+  // The end of the log is kept for restarts, which take a block each even if the disk is full.
   const std::uint64_t restart_reserve_;
-  const std::uint64_t margin_;  // Lets the cleaner write before it has freed anything.
+  // Lets the cleaner and a checkpoint write before they have freed anything.
+  std::atomic<std::uint64_t> margin_ = 0;
   std::atomic<std::uint64_t> free_for_log_ = 0;
   std::atomic<std::uint64_t> free_for_pages_ = 0;
   std::atomic<std::uint64_t> dead_slab_bytes_ = 0;

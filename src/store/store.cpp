@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.hpp"
+#include "base/probe.hpp"
 #include "store/log/reader.hpp"
 #include "store/maintenance.hpp"
 
@@ -22,7 +23,7 @@ constexpr std::uint64_t most_groups_queued = 16;
 // Loads the checkpoint and scans the log, changing nothing until both have proved whole.
 LogPoint recover(const Root& root, Segments& segments, Checkpoints& checkpoints,
                  Contents& contents) {
-  checkpoints.load();
+  const CommitNumber traced = checkpoints.load();
   LogReader reader(segments, root.identity, root.replay.resume);
   while (auto group = reader.next()) {
     const std::uint64_t address = group->begin.address;
@@ -33,6 +34,9 @@ LogPoint recover(const Root& root, Segments& segments, Checkpoints& checkpoints,
     }
   }
   const LogPoint end = reader.finish(root.log_end);
+  if (traced > contents.last_commit()) {
+    segments.report_damage(end.address, "the log lacks commits that its checkpoint holds");
+  }
   checkpoints.confirm();
   segments.remove_strays();
   return end;
@@ -61,7 +65,19 @@ struct Store::State {
     log.reserve(LogWriter::room_for(0));
     contents.apply(log.write({record}), true);
     epochs = contents.ledger.epochs();
-    space.survey();
+    space.survey(checkpoints.root());
+  }
+
+  // Holds commits back while the log's disk or the cleaner is behind. A large transaction takes
+  // a while to log, so those under way count against another, but not against a small one.
+  [[nodiscard]] Admission throttle(bool large) const {
+    const std::uint64_t backlog = contents.backlog.weight() + (large ? log.reserved() : 0);
+    if (backlog < maintenance.backlog_limit() &&
+        log.queued_bytes() < most_groups_queued * options.group_bytes) {
+      return Admission::granted;
+    }
+    probe<"commit waits for the store">();
+    return space.stuck ? Admission::disk_full : Admission::later;
   }
 
   // After a failure nothing says what is on disk, so only recovery may go on (S4).
@@ -133,26 +149,21 @@ Snapshot Store::newest() const { return state_->contents.newest(); }
 
 Admission Store::admit(std::span<const Redo> parts) {
   State& state = *state_;
+  if (parts.empty()) return state.space.check_small_record();
   std::uint64_t log_bytes = 0;
   std::uint64_t growth = 0;
-  Admission pages = Admission::granted;
+  Admission admission = Admission::granted;
   for (const Redo& part : parts) {
     if (part.size() > 0) log_bytes += LogWriter::room_for(part.size());
     for (const PageRedo& redo : part.pages()) {
       growth += redo.growth;
-      pages = std::max(pages, state.contents.page_limit.check(redo));
+      admission = std::max(admission, state.contents.page_limit.check(redo));
     }
   }
-  if (pages != Admission::granted) return pages;
-  const Admission space = state.space.check(log_bytes + LogWriter::room_for(0), growth);
-  if (space != Admission::granted) return space;
+  if (admission == Admission::granted) admission = state.space.check(log_bytes, growth);
+  if (admission == Admission::granted) admission = state.throttle(parts.size() > 1);
+  if (admission != Admission::granted) return admission;
 
-  if (state.log.reserved() >= most_groups_queued * state.options.group_bytes) {
-    return Admission::later;
-  }
-  if (state.contents.backlog.weight() >= state.maintenance.backlog_limit()) {
-    return state.space.stuck ? Admission::disk_full : Admission::later;
-  }
   state.log.reserve(log_bytes);
   for (const Redo& part : parts) state.contents.page_limit.admit(part);
   return Admission::granted;

@@ -86,7 +86,7 @@ class Store {
   [[nodiscard]] Admission admit(std::span<const Redo> parts);
   LogPosition append_part(const TransactionId& id, Redo part);
   LogPosition append_commit(const TransactionId& id, CommitNumber commit, Redo last_part);
-  // Needs an admit({}) that was granted.
+  // Needs an admit({}) that was granted. New extents come in the order of their indexes.
   LogPosition append_extent(ExtentIndex index, const Extent& extent);
 
   // Forces one group of appended records, if there are any. After it throws, stop the server.

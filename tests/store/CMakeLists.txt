@@ -1,1 +1,5 @@
-strake_test(store_test strake_sim_disk)
+add_subdirectory(fuzz)
+strake_test(store_test strake_store_fuzz_targets)
+if(STRAKE_PROGRAMS)
+  add_subdirectory(driver)
+endif()

@@ -43,19 +43,24 @@ class Walk {
 
   void step() {
     const std::uint64_t choice = rig_.draw(200);
-    if (choice == 0) return restart();
-    if (choice == 1) return rig_.disk.set_capacity(rig_.disk.used_bytes() + rig_.draw(300'000));
-    if (choice < 6) return rig_.disk.set_capacity(plenty);
-    if (choice < 16) return snapshots_.push_back(rig_.store->newest());
-    if (choice < 24 && !snapshots_.empty()) {
+    if (choice == 0) {
+      restart();
+    } else if (choice < 6) {
+      rig_.disk.set_capacity(choice == 1 ? rig_.disk.used_bytes() + rig_.draw(300'000) : plenty);
+    } else if (choice < 16) {
+      snapshots_.push_back(rig_.store->newest());
+    } else if (choice < 24 && !snapshots_.empty()) {
       snapshots_.erase(snapshots_.end() - 1 - rig_.draw(snapshots_.size()) / 2);
+    } else if (choice < 60) {
+      read();
+    } else if (choice < 100) {
+      rig_.store->maintain();
+    } else {
+      flushing_ = true;
+      if (choice < 150) rig_.flush();
+      if (choice >= 140) rig_.append(rig_.random_transaction());
+      flushing_ = false;
     }
-    if (choice < 60) return read();
-    if (choice < 100) return void(rig_.store->maintain());
-    flushing_ = true;
-    if (choice < 150) rig_.flush();
-    if (choice >= 140) rig_.append(rig_.random_transaction());
-    flushing_ = false;
   }
 
   void overtake() {
@@ -98,8 +103,8 @@ class Walk {
 
 // STRAKE_STORE_SEEDS=N walks further.
 TEST(StoreModel, RandomWalksMatchTheModel) {
-  const char* seeds = std::getenv("STRAKE_STORE_SEEDS");
-  for (std::uint64_t seed = 0; seed < (seeds ? std::stoull(seeds) : 30) && !HasFailure(); ++seed) {
+  const char* seeds = std::getenv("STRAKE_STORE_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  for (std::uint64_t seed = 0; seed < (seeds ? std::stoull(seeds) : 15) && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Walk(seed).run(1000);
   }

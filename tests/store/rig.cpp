@@ -133,10 +133,14 @@ void Rig::flush_all() {
   }
 }
 
-void Rig::settle() {
+void Rig::settle() const {
   for (int steps = 0; store->maintain(); ++steps) {
     if (steps == patience) throw std::logic_error("maintenance never ends");
   }
+}
+
+void Rig::idle() const {
+  for (std::uint64_t i = 0; i <= 2 * options.quiet_steps; ++i) settle();
 }
 
 void Rig::restart(bool power_loss) {

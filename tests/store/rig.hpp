@@ -41,7 +41,9 @@ class Rig {
   bool flush();
   void flush_all();
   // Maintains until there is nothing to do.
-  void settle();
+  void settle() const;
+  // Maintains for as long as it takes the store to find itself quiet, and settles.
+  void idle() const;
 
   // Drops the store, cuts the power if asked, opens it again and checks all that it holds.
   void restart(bool power_loss = true);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/buffer.hpp"
 #include "base/check.hpp"
 
 namespace strake {
@@ -52,9 +53,8 @@ class SimDisk::SimFile final : public File {
     for (const auto& [offset, into] : reads) {
       check_aligned(offset, into);
       const Bytes rest = Bytes(node_->bytes).subspan(std::min(offset, node_->bytes.size()));
-      const auto end =
-          std::ranges::copy(rest.first(std::min(rest.size(), into.size())), into.begin());
-      std::fill(end.out, into.end(), std::byte{});
+      std::memset(into.data(), 0, into.size());
+      copy_bytes(rest.first(std::min(rest.size(), into.size())), into.data());
     }
   }
 
@@ -67,7 +67,7 @@ class SimDisk::SimFile final : public File {
       const std::byte* block = node_->bytes.data() + at;
       node_->unforced.try_emplace(at, block, block + block_size);
     }
-    std::ranges::copy(bytes, node_->bytes.data() + offset);
+    copy_bytes(bytes, node_->bytes.data() + offset);
     if (!fail) return;
     disk_.settle(*node_, offset, offset + bytes.size(), false);
     report_failure(name_);

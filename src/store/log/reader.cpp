@@ -1,11 +1,16 @@
 #include "store/log/reader.hpp"
 
-#include <array>
+#include "base/probe.hpp"
 
 namespace strake::storage {
 
 LogReader::LogReader(const Segments& segments, const Identity& identity, LogPoint from)
-    : segments_(segments), identity_(identity), point_(from), last_group_(from.address) {}
+    : segments_(segments),
+      identity_(identity),
+      point_(from),
+      last_group_(from.address),
+      bytes_([&segments](std::uint64_t address) { return std::pair(segments.open(address), 0); },
+             segments.size(), segments.end()) {}
 
 std::optional<Group> LogReader::next() {
   const auto header = header_at(point_.address);
@@ -17,9 +22,12 @@ std::optional<Group> LogReader::next() {
   const std::uint64_t room = segments_.end() - point_.address - group_header;
   if (header->size > room) std::ignore = segments_.open(segments_.end());
 
-  const Bytes bytes = bytes_at(point_.address, round_up(group_header + header->size));
+  const Bytes bytes = bytes_.at(point_.address, round_up(group_header + header->size));
   const Bytes body = bytes.subspan(group_header, header->size);
-  if (checksum(body, point_.chain) != header->checksum) return std::nullopt;
+  if (checksum(body, point_.chain) != header->checksum) {
+    probe<"torn log group">();
+    return std::nullopt;
+  }
 
   Group group{point_, {point_.address + bytes.size(), load<std::uint64_t>(bytes.data())}};
   try {
@@ -52,27 +60,12 @@ LogPoint LogReader::finish(std::uint64_t known_end) {
 }
 
 std::optional<GroupHeader> LogReader::header_at(std::uint64_t address) {
-  const auto payload = unseal(bytes_at(address, block_size).first(group_header), identity_.salt);
+  const auto payload = unseal(bytes_.at(address, block_size).first(group_header), identity_.salt);
   if (!payload || payload->size() != group_header - frame_header) return std::nullopt;
   const auto header = decode<GroupHeader>(*payload);
   // A reused segment still holds groups from lower addresses.
   if (header.history != identity_.history || header.begin.address != address) return std::nullopt;
   return header;
-}
-
-Bytes LogReader::bytes_at(std::uint64_t address, std::uint64_t size) {
-  if (address < window_address_ || address + size > window_address_ + window_.size()) {
-    const auto window = memory_.get(round_up(address + size, segments_.size()) - address);
-    for (std::uint64_t done = 0; done < window.size();) {
-      const std::uint64_t offset = (address + done) % segments_.size();
-      const auto piece = window.subspan(done, segments_.size() - offset);
-      segments_.open(address + done)->read(std::array{File::Read{offset, piece}});
-      done += piece.size();
-    }
-    window_ = window;
-    window_address_ = address;
-  }
-  return window_.subspan(address - window_address_, size);
 }
 
 }  // namespace strake::storage

@@ -1,6 +1,7 @@
 #pragma once
 #include "store/log/records.hpp"
 #include "store/log/segments.hpp"
+#include "store/read_ahead.hpp"
 
 namespace strake::storage {
 
@@ -17,16 +18,12 @@ class LogReader {
 
  private:
   [[nodiscard]] std::optional<GroupHeader> header_at(std::uint64_t address);
-  // Lasts until the next call.
-  [[nodiscard]] Bytes bytes_at(std::uint64_t address, std::uint64_t size);
 
   const Segments& segments_;
   const Identity identity_;
   LogPoint point_;
   std::uint64_t last_group_;
-  Blocks memory_;
-  Bytes window_;
-  std::uint64_t window_address_ = 0;
+  ReadAhead bytes_;
 };
 
 }  // namespace strake::storage

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/probe.hpp"
+
 namespace strake::storage {
 namespace {
 
@@ -69,6 +71,7 @@ void Segments::release(std::uint64_t address, std::uint64_t wanted_end) {
   std::uint64_t old = begin();
   for (; old + size_ <= address; old += size_) {
     if (new_end < wanted_end) {
+      probe<"log segment reused">();
       disk_.rename(name(old), name(new_end));
       new_end += size_;
     } else {

@@ -11,6 +11,8 @@ std::size_t redo_size(const LogRecord& record) {
   return 0;
 }
 
+std::size_t memory_of(const LogRecord& record) { return sizeof record + redo_size(record); }
+
 }  // namespace
 
 LogWriter::LogWriter(const Segments& segments, const Identity& identity, std::uint64_t epoch,
@@ -24,6 +26,7 @@ LogWriter::LogWriter(const Segments& segments, const Identity& identity, std::ui
 LogPosition LogWriter::append(LogRecord record) {
   if (redo_size(record) == 0) reserve(room_for(0));
   const std::lock_guard lock(mutex_);
+  queued_bytes_ += memory_of(record);
   queue_.push_back(std::move(record));
   return ++appended_;
 }
@@ -32,10 +35,12 @@ std::vector<LogRecord> LogWriter::take(std::uint64_t limit) {
   std::vector<LogRecord> records;
   const std::lock_guard lock(mutex_);
   records.reserve(queue_.size());
-  for (std::uint64_t size = 0; !queue_.empty() && size < limit; queue_.pop_front()) {
-    size += sizeof(LogRecord) + redo_size(queue_.front());
+  std::uint64_t size = 0;
+  for (; !queue_.empty() && size < limit; queue_.pop_front()) {
+    size += memory_of(queue_.front());
     records.push_back(std::move(queue_.front()));
   }
+  queued_bytes_ -= size;
   return records;
 }
 

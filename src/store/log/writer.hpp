@@ -33,6 +33,7 @@ class LogWriter {
   [[nodiscard]] std::uint64_t forced() const { return forced_; }
   // The room held for records that are admitted but not yet forced.
   [[nodiscard]] std::uint64_t reserved() const { return reserved_; }
+  [[nodiscard]] std::uint64_t queued_bytes() const { return queued_bytes_; }
   // No record that is admitted so far will pass this address.
   [[nodiscard]] std::uint64_t promised() const {
     const std::uint64_t room = reserved_;  // First, as write() releases it last.
@@ -50,6 +51,7 @@ class LogWriter {
 
   std::mutex mutex_;
   std::deque<LogRecord> queue_;
+  std::atomic<std::uint64_t> queued_bytes_ = 0;
   LogPosition appended_ = 0;
 
   std::uint64_t chain_;

@@ -11,7 +11,7 @@ constexpr std::uint64_t growth_between_measures = limits::spilled_page / 16;
 
 // With spare capacity and a share of the page's entry in the index.
 std::uint64_t memory_of(const Version& version) {
-  return 3 * sizeof(Version) + version.redo.size();
+  return 3 * sizeof(Version) + allocated_size(version.redo.size());
 }
 
 }  // namespace
@@ -39,7 +39,7 @@ ImageCache::Tier Chain::tier_of(const Version& version) const {
 }
 
 Recipe Chain::recipe(PageId id, const Version& version, bool touch) const {
-  const Version* start = &version;
+  const Version* start = &versions_[index_of(version)];
   while (!start->cached && !start->stored()) --start;
 
   Recipe recipe{.id = id, .commit = version.commit, .stored = version.stored()};

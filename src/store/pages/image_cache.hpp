@@ -1,12 +1,20 @@
 #pragma once
 #include <array>
+#include <bit>
 #include <memory>
 
 #include <boost/intrusive/list.hpp>
 
 #include "model/page.hpp"
+#include "store/frame.hpp"
 
 namespace strake::storage {
+
+// What an allocator with four size classes to a doubling sets aside for a Buffer.
+constexpr std::uint64_t allocated_size(std::uint64_t size) {
+  constexpr std::uint64_t header = 32;
+  return round_up(size + header, std::bit_floor(size + header) / 4);
+}
 
 // Decides which built images stay in memory: by tier, and within a tier by second chance.
 // The versions of pages own the entries; this only ranks them. Not thread-safe.
@@ -47,11 +55,11 @@ class ImageCache {
 
     void link() {
       cache_.queue(tier_).entries.push_back(*this);
-      cache_.queue(tier_).bytes += overhead + page_.size();
+      cache_.queue(tier_).bytes += overhead + allocated_size(page_.size());
     }
     void unlink() {
       cache_.queue(tier_).entries.erase(cache_.queue(tier_).entries.iterator_to(*this));
-      cache_.queue(tier_).bytes -= overhead + page_.size();
+      cache_.queue(tier_).bytes -= overhead + allocated_size(page_.size());
     }
 
     ImageCache& cache_;

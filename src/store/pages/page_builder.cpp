@@ -76,8 +76,11 @@ std::optional<Recipe> PageBuilder::newest_recipe(PageId id) {
 
 void PageBuilder::refresh(PageId id) {
   const auto recipe = newest_recipe(id);
-  if (!recipe->start) return postpone_refresh(id);
-  index_.remember(cook(*recipe));
+  if (recipe->start) {
+    index_.remember(cook(*recipe));
+  } else {
+    postpone_refresh(id);
+  }
 }
 
 void PageBuilder::postpone_refresh(PageId id) {

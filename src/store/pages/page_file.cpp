@@ -22,7 +22,7 @@ void encode_image(std::span<std::byte> frame, const Image& image, std::uint64_t 
   std::byte* payload = frame.data() + frame_header;
   store(payload, image.id);
   store(payload + sizeof image.id, image.commit);
-  std::ranges::copy(image.page.encoded().bytes(), payload + image_header);
+  copy_bytes(image.page.encoded().bytes(), payload + image_header);
   seal(frame, image_header + image.page.size(), salt);
 }
 
@@ -48,15 +48,12 @@ std::uint64_t blocks_spanned(Location location) {
 
 }  // namespace
 
-PageFile::PageFile(Disk& disk, const Identity& identity)
+PageFile::PageFile(Disk& disk, const Identity& identity, std::uint64_t memory_bytes)
     : disk_(disk),
       identity_(identity),
       file_(open_existing(disk, name)),
       size_found_(round_down(file_->size(), identity.slab_bytes)),
-      slabs_(identity.slab_bytes, size_found_) {
-  // The last run may have died between growing the file and forcing it.
-  file_->force();
-}
+      slabs_(identity.slab_bytes, size_found_, 2 * memory_bytes / identity.slab_bytes) {}
 
 void PageFile::restore(Location location) {
   if (location.size() == 0) return;
@@ -165,7 +162,9 @@ std::size_t PageFile::append(Slabs::Room& room, std::span<const Image> images,
   Blocks memory;
   const auto bytes = memory.get(size);
   auto rest = bytes;
+  std::vector<PageId> pages;
   for (const Image& image : images) {
+    pages.push_back(image.id);
     if (stored_size(image) != 0)
       encode_image(rest.first(stored_size(image)), image, identity_.salt);
     rest = rest.subspan(stored_size(image));
@@ -176,7 +175,7 @@ std::size_t PageFile::append(Slabs::Room& room, std::span<const Image> images,
   file_->write_forced(offset, bytes);
   bytes_written_ += bytes.size();
   room.used += bytes.size();
-  slabs_.fill(room, size);
+  slabs_.fill(room, size, pages);
   for (const Image& image : images) {
     written(image, stored_size(image) == 0 ? Location() : Location(offset, stored_size(image)));
     offset += stored_size(image);

@@ -30,11 +30,13 @@ class PageFile {
   static constexpr const char* name = "pages/images";
   using Written = std::function<void(const Image&, Location)>;
 
-  PageFile(Disk& disk, const Identity& identity);
+  PageFile(Disk& disk, const Identity& identity, std::uint64_t memory_bytes);
   [[nodiscard]] Slabs& slabs() { return slabs_; }
   [[nodiscard]] const Slabs& slabs() const { return slabs_; }
   // During recovery: counts an image of the checkpoint. Throws Corrupt if the file is too short.
   void restore(Location location);
+  // The last run may have died between growing the file and forcing it.
+  void confirm_size() { file_->force(); }
 
   // Nothing for an image that is not there: it has moved, or is damaged.
   [[nodiscard]] std::vector<std::optional<Page>> read(std::span<const ImageAddress> addresses);

@@ -104,6 +104,20 @@ std::optional<Recipe> PageIndex::recipe(PageId id, CommitNumber as_of, bool touc
   return from(idle);
 }
 
+std::vector<Recipe> PageIndex::recipes_in(Slabs::Index slab, std::span<const PageId> ids) {
+  std::vector<Recipe> recipes;
+  for (const PageId id : ids) {
+    const Access access(*this, id);
+    for (const Version& version : access.chain().up_to_base()) {
+      const Location at = version.location;
+      if (at.size() > 0 && at.offset() / slabs_.slab_bytes() == slab) {
+        recipes.push_back(access.chain().recipe(id, version, false));
+      }
+    }
+  }
+  return recipes;
+}
+
 bool PageIndex::holds(const ImageAddress& address) {
   const Access access(*this, address.id);
   const Version* version = access.chain().exactly(address.commit);

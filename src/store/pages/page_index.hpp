@@ -6,6 +6,11 @@
 
 namespace strake::storage {
 
+inline void sort_unique(std::vector<PageId>& pages) {
+  std::ranges::sort(pages);
+  pages.erase(std::ranges::unique(pages).begin(), pages.end());
+}
+
 // What a checkpoint keeps for a page: its base image.
 struct PageRow {
   CommitNumber commit = 0;
@@ -29,6 +34,8 @@ class PageIndex {
   [[nodiscard]] std::optional<std::uint64_t> measured_size(PageId id);
   // Nothing if no version that old is kept.
   [[nodiscard]] std::optional<Recipe> recipe(PageId id, CommitNumber as_of, bool touch);
+  // For the versions of these pages that are stored in a slab.
+  [[nodiscard]] std::vector<Recipe> recipes_in(Slabs::Index slab, std::span<const PageId> ids);
   // Whether a version is stored at this address.
   [[nodiscard]] bool holds(const ImageAddress& address);
 

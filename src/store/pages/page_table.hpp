@@ -20,7 +20,7 @@ class PageTable {
 
     static constexpr std::uint64_t size_unit = 128;
     [[nodiscard]] static Head of(CommitNumber newest, bool dirty, std::uint64_t size_bound) {
-      return {newest, dirty, std::min<std::uint64_t>(size_bound / size_unit + 1, 0xffff)};
+      return {newest, dirty ? 1U : 0U, std::min<std::uint64_t>(size_bound / size_unit + 1, 0xffff)};
     }
     // The newest image is no larger than this, unless that is past any page's limit.
     [[nodiscard]] std::uint64_t size_bound() const { return size_units * size_unit; }

@@ -11,11 +11,12 @@ namespace {
 // Compaction holds the slabs in use to this multiple of their live bytes, plus `slack_slabs`.
 constexpr double space_target = 1.3;
 constexpr std::uint64_t slack_slabs = 4;
+constexpr std::uint64_t listed_page_bytes = 1024;
 
 }  // namespace
 
-Slabs::Slabs(std::uint64_t slab_bytes, std::uint64_t file_bytes)
-    : slab_bytes_(slab_bytes), slabs_(file_bytes / slab_bytes) {}
+Slabs::Slabs(std::uint64_t slab_bytes, std::uint64_t file_bytes, std::size_t most_listed)
+    : slab_bytes_(slab_bytes), most_listed_(most_listed), slabs_(file_bytes / slab_bytes) {}
 
 // Calls `change(slab, bytes)` for what the image counts for in each of its slabs.
 template <class Change>
@@ -58,6 +59,7 @@ std::optional<Slabs::Room> Slabs::borrow(Stream stream, std::uint64_t size) {
     free_.erase(slab);
     slabs_[slab] = {.state = State::open};
   }
+  if (listed_.size() < most_listed_) listed_.try_emplace(*first);
   return Room{*first, count};
 }
 
@@ -73,8 +75,13 @@ std::optional<Slabs::Index> Slabs::free_run(Index count) const {
   return std::nullopt;
 }
 
-void Slabs::fill(const Room& room, std::uint64_t live) {
+void Slabs::fill(const Room& room, std::uint64_t live, std::span<const PageId> pages) {
   const std::lock_guard lock(mutex_);
+  if (const auto list = listed_.find(room.first); list != listed_.end()) {
+    list->second.insert(list->second.end(), pages.begin(), pages.end());
+    // Tiny pages would make for a long list.
+    if (list->second.size() > slab_bytes_ / listed_page_bytes) listed_.erase(list);
+  }
   const std::uint64_t share = room.count > 1 ? slab_bytes_ : live;
   for (Slab& slab : std::span(slabs_).subspan(room.first, room.count)) {
     slab.live += share;
@@ -85,8 +92,11 @@ void Slabs::fill(const Room& room, std::uint64_t live) {
 
 void Slabs::give_back(Stream stream, const Room& room) {
   const std::lock_guard lock(mutex_);
-  if (room.count > 1 || room.used == slab_bytes_) return close(room);
-  open_[static_cast<std::size_t>(stream)].push_back(room);
+  if (room.count > 1 || room.used == slab_bytes_) {
+    close(room);
+  } else {
+    open_[static_cast<std::size_t>(stream)].push_back(room);
+  }
 }
 
 void Slabs::close(const Room& room) {
@@ -114,6 +124,7 @@ void Slabs::bury_if_empty(Index slab) {
   slabs_[slab].state = State::dead;
   newly_dead_.push_back(slab);
   ++dead_slabs_;
+  listed_.erase(slab);
   if (compacting_ == slab) compacting_.reset();
 }
 
@@ -191,12 +202,29 @@ std::optional<Slabs::Index> Slabs::pick_victim(bool eager) {
     if (victims_.empty() && released_since_ranking_ > 0) rank_victims();
     if (!victims_.empty()) return compacting_ = victims_.back();
   }
-  // Images at the end of a file that is largely free keep it from shrinking.
+  return compacting_ = pick_from_end();
+}
+
+// Images at the end of a file that is largely free keep it from shrinking.
+std::optional<Slabs::Index> Slabs::pick_from_end() {
   if (free_.size() <= slabs_.size() / 3 + 2 * slack_slabs) return std::nullopt;
-  for (auto slab = static_cast<Index>(slabs_.size()); slab-- > slabs_.size() * 3 / 4;) {
-    if (slabs_[slab].state == State::closed) return compacting_ = slab;
+  const std::size_t boundary = slabs_.size() * 3 / 4;
+  for (auto& rooms : open_) {
+    std::erase_if(rooms, [&](const Room& room) {
+      if (room.first >= boundary) close(room);
+      return room.first >= boundary;
+    });
+  }
+  for (auto slab = static_cast<Index>(slabs_.size()); slab-- > boundary;) {
+    if (slabs_[slab].state == State::closed) return slab;
   }
   return std::nullopt;
+}
+
+std::optional<std::vector<PageId>> Slabs::pages_in(Index slab) const {
+  const std::lock_guard lock(mutex_);
+  const auto list = listed_.find(slab);
+  return list == listed_.end() ? std::nullopt : std::optional(list->second);
 }
 
 void Slabs::finish_compacting() {

@@ -1,11 +1,13 @@
 #pragma once
 #include <array>
 #include <atomic>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <set>
 #include <vector>
 
+#include "model/address.hpp"
 #include "store/pages/location.hpp"
 
 namespace strake::storage {
@@ -36,15 +38,16 @@ class Slabs {
     std::uint64_t file = 0;
   };
 
-  Slabs(std::uint64_t slab_bytes, std::uint64_t file_bytes);
+  // For up to `most_listed` slabs it remembers which pages were written there.
+  Slabs(std::uint64_t slab_bytes, std::uint64_t file_bytes, std::size_t most_listed);
   // During recovery: counts each image of the checkpoint, then sorts the slabs.
   void restore(Location location);
   void finish_restoring();
 
   // Room for at least `size` bytes, or nothing if the file must grow first.
   [[nodiscard]] std::optional<Room> borrow(Stream stream, std::uint64_t size);
-  // Counts `live` more bytes in a borrowed room.
-  void fill(const Room& room, std::uint64_t live);
+  // Counts `live` more bytes, of these pages, in a borrowed room.
+  void fill(const Room& room, std::uint64_t live, std::span<const PageId> pages);
   void give_back(Stream stream, const Room& room);
   // Notes that nothing in memory refers to the image any more.
   void release(Location location);
@@ -60,10 +63,13 @@ class Slabs {
 
   // A closed slab whose images are worth moving, if there is one. `eager` lowers the bar.
   [[nodiscard]] std::optional<Index> pick_victim(bool eager);
+  // The pages that were written to a slab, if that is remembered.
+  [[nodiscard]] std::optional<std::vector<PageId>> pages_in(Index slab) const;
   // After the victim's images have moved. If one was unreadable, it is not picked again.
   void finish_compacting();
   [[nodiscard]] std::optional<Index> next_in_use(Index from) const;
   [[nodiscard]] Usage usage() const;
+  [[nodiscard]] std::uint64_t slab_bytes() const { return slab_bytes_; }
 
  private:
   enum class State : std::uint8_t { free, open, closed, immovable, dead };
@@ -79,13 +85,16 @@ class Slabs {
   void close(const Room& room);
   void bury_if_empty(Index slab);
   void rank_victims();
-  [[nodiscard]] bool worth_compacting(Index slab) const;
+  [[nodiscard]] bool worth_compacting(Index index) const;
   [[nodiscard]] bool mostly_free() const;
+  [[nodiscard]] std::optional<Index> pick_from_end();
 
   const std::uint64_t slab_bytes_;
+  const std::size_t most_listed_;
   mutable std::mutex mutex_;
   std::vector<Slab> slabs_;
   std::set<Index> free_;
+  std::map<Index, std::vector<PageId>> listed_;
   std::array<std::vector<Room>, 3> open_;
   std::vector<Index> newly_dead_;
   std::vector<Index> victims_;       // The emptiest last.

@@ -2,6 +2,8 @@
 
 #include <atomic>
 
+#include "base/probe.hpp"
+
 namespace strake {
 
 struct Snapshot::Pin {
@@ -83,6 +85,7 @@ bool Snapshots::expire_oldest() {
   // The owner takes states in order, so it is past this one if a later one has been dropped.
   const std::uint64_t since = pinned_ - live_.begin()->second.ordinal;
   if (since == live_.size() && since <= states_in_flight) return false;
+  probe<"snapshot expired">();
   live_.begin()->second.pin->expired = true;
   release(live_.begin());
   return true;

@@ -1,5 +1,7 @@
 #include "store/state/checkpoints.hpp"
 
+#include "base/probe.hpp"
+
 namespace strake::storage {
 namespace {
 
@@ -34,34 +36,35 @@ Root Checkpoints::root() const {
   return root_;
 }
 
-void Checkpoints::load() {
+CommitNumber Checkpoints::load() {
   const Overloaded load_entry{[&](const PageRuns& entry) { load_pages(entry.runs.bytes()); },
                               [&](std::vector<SessionRecord> records) {
                                 for (SessionRecord& record : records)
                                   ledger_.restore(std::move(record));
                               },
                               [&](ReceiptFiles entry) {
-                                receipts_through_ = std::max(receipts_through_, entry.through);
                                 ledger_.receipts().restore(std::move(entry.files), entry.through);
                               },
                               [&]<class Record>(const std::vector<Record>& records) {
                                 for (const Record& record : records) ledger_.add(record);
-                                if constexpr (std::is_same_v<Record, Receipt>) {
-                                  if (!records.empty()) receipts_through_ = records.back().commit;
-                                }
                               }};
   read_journal(disk_, root_, [&](JournalEntry entry) { std::visit(load_entry, std::move(entry)); });
   std::ignore = ledger_.take_changed_extents();
+  receipts_through_ = ledger_.receipts().newest();
   epochs_ = ledger_.epochs().size();
   whole_bytes_ = index_.table_bytes();
   ledger_.receipts().verify_files();
 
+  CommitNumber newest = receipts_through_;
   for (const ExtentIndex extent : index_.written_extents()) {
     for (PageId page = 0; page < extent_pages; ++page) {
-      file_.restore(index_.restored_location(extent * extent_pages + page));
+      const PageId id = extent * extent_pages + page;
+      file_.restore(index_.restored_location(id));
+      newest = std::max<CommitNumber>(newest, index_.head(id).newest);
     }
   }
   file_.slabs().finish_restoring();
+  return newest;
 }
 
 void Checkpoints::load_pages(Bytes runs) {
@@ -77,6 +80,7 @@ void Checkpoints::load_pages(Bytes runs) {
 void Checkpoints::confirm() {
   // The copies may differ, or one be unforced, and the files that the older needs are about to go.
   repair_root(*open_existing(disk_, root_name), root_);
+  file_.confirm_size();
   remove_other_journals(disk_, root_);
   ledger_.receipts().remove_strays();
 }
@@ -115,8 +119,7 @@ void Checkpoints::gather_changes() {
 
   const auto pages = index_.take_changed();
   changed_pages_.insert(changed_pages_.end(), pages.begin(), pages.end());
-  std::ranges::sort(changed_pages_);
-  changed_pages_.erase(std::ranges::unique(changed_pages_).begin(), changed_pages_.end());
+  sort_unique(changed_pages_);
 
   auto extents = ledger_.take_changed_extents();
   extents.merge(changed_extents_);
@@ -150,6 +153,7 @@ bool Checkpoints::write_whole(Root& root) {
     return false;
   }
   disk_.force_folder(state_folder);
+  probe<"whole checkpoint">();
   whole_bytes_ = fresh.journal_bytes;
   root = fresh;
   return true;
@@ -160,6 +164,7 @@ bool Checkpoints::write_changes(Root& root) {
   JournalWriter journal(*file, root);
   add_pages(journal, runs_of(changed_pages_));
   std::vector<ExtentRecord> extents;
+  extents.reserve(changed_extents_.size());
   for (const auto& [index, extent] : changed_extents_) extents.push_back({index, extent});
   journal.add(std::move(extents));
   return finish(journal, root, receipts_through_, epochs_);

@@ -16,8 +16,9 @@ class Checkpoints {
  public:
   Checkpoints(Disk& disk, const Root& root, PageIndex& index, PageFile& file, Ledger& ledger);
 
-  // Fills the page table, the page file's accounts and the ledger. Throws Corrupt.
-  void load();
+  // Fills the page table, the page file's accounts and the ledger. Returns the newest commit
+  // that has left a trace in them. Throws Corrupt.
+  [[nodiscard]] CommitNumber load();
   // Makes sure of the root that was loaded, and removes what a crash left outside of it.
   void confirm();
   // The pages must already be clean up to `replay`. Fails if the disk has no room.

@@ -1,8 +1,8 @@
 #include "store/state/journal.hpp"
 
-#include <array>
-
 #include <fmt/format.h>
+
+#include "store/read_ahead.hpp"
 
 namespace strake::storage {
 namespace {
@@ -28,20 +28,15 @@ void remove_other_journals(Disk& disk, const Root& root) {
 
 void read_journal(Disk& disk, const Root& root, const std::function<void(JournalEntry)>& load) {
   const std::string name = journal_name(root.journal);
-  const auto file = open_existing(disk, name);
-  if (const std::uint64_t size = file->size(); size < root.journal_bytes) {
+  if (const std::uint64_t size = open_existing(disk, name)->size(); size < root.journal_bytes) {
     report_damage(disk, name, size, "it ends too soon");
   }
-  Blocks memory;
-  Bytes window;
+  ReadAhead bytes([&](std::uint64_t at) { return std::pair(open_existing(disk, name), at); },
+                  std::min(read_bytes, root.journal_bytes), root.journal_bytes);
   for (std::uint64_t offset = 0; offset < root.journal_bytes;) {
-    const std::uint64_t rest = root.journal_bytes - offset;
-    if (window.empty()) window = memory.read(*file, offset, std::min(read_bytes, rest));
-    const std::uint64_t size = round_up(frame_size(window));
-    if (size > window.size()) {
-      window = memory.read(*file, offset, std::min(std::max(read_bytes, size), rest));
-    }
-    const auto payload = unseal(window, seed_of(root, offset));
+    const std::uint64_t size =
+        std::min(round_up(frame_size(bytes.at(offset, frame_header))), root.journal_bytes - offset);
+    const auto payload = unseal(bytes.at(offset, size), seed_of(root, offset));
     if (!payload) report_damage(disk, name, offset, "a frame fails its checksum");
     try {
       for (JournalEntry& entry : decode<std::vector<JournalEntry>>(*payload)) {
@@ -51,7 +46,6 @@ void read_journal(Disk& disk, const Root& root, const std::function<void(Journal
       report_damage(disk, name, offset, error.what());
     }
     offset += size;
-    window = window.subspan(size);
   }
 }
 

@@ -32,7 +32,8 @@ void Ledger::add(const Receipt& receipt) {
 
 void Ledger::add(const ExtentRecord& record) {
   const std::lock_guard lock(mutex_);
-  if (record.index >= extents_.size()) extents_.resize(std::size_t{record.index} + 1);
+  if (record.index > extents_.size()) throw Malformed("an extent is missing before this one");
+  if (record.index == extents_.size()) extents_.emplace_back();
   if (std::exchange(extents_[record.index], record.extent) != record.extent) {
     changed_extents_[record.index] = record.extent;
   }

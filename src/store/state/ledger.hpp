@@ -33,7 +33,7 @@ class Ledger {
   Ledger(Disk& disk, std::uint64_t salt);
 
   void add(const Receipt& receipt);
-  void add(const ExtentRecord& record);
+  void add(const ExtentRecord& record);  // Throws Malformed if indexes skip.
   void add(const EpochRecord& record);
   void restore(SessionRecord record);
 

@@ -6,6 +6,8 @@
 
 #include "store/state/root.hpp"
 
+#include "base/probe.hpp"
+
 namespace strake::storage {
 namespace {
 
@@ -40,7 +42,7 @@ void write_blocks(File& file, std::span<const Receipt> receipts, std::uint64_t s
     for (; size < bytes.size() && !receipts.empty(); size += block_size) {
       const auto some = receipts.first(std::min(receipts.size(), receipts_per_block));
       const std::vector<Receipt> block(some.begin(), some.end());
-      std::ranges::copy(seal(one, block, seed + offset + size), &bytes[size]);
+      copy_bytes(seal(one, block, seed + offset + size), &bytes[size]);
       receipts = receipts.subspan(some.size());
     }
     file.write(offset, bytes.first(size));
@@ -73,7 +75,7 @@ std::optional<CommitNumber> Receipts::find(SessionKey session, std::uint64_t seq
   const Receipt wanted{session, sequence};
   // Newest first, as most questions are about the last moments. Memory comes before the files,
   // since receipts move that way.
-  for (CommitNumber to = last; to >= first && to > filed_through();) {
+  for (CommitNumber to = std::min(last, newest()); to >= first && to > filed_through();) {
     const CommitNumber from = excess(to, receipts_per_step);
     for (const Receipt& receipt : after(from, to - from)) {
       if (transaction_of(receipt) == transaction_of(wanted)) return receipt.commit;
@@ -126,6 +128,7 @@ bool Receipts::file(std::size_t count, CommitNumber through) {
   write_blocks(*created, receipts, salt_ ^ added.first);
   disk_.force_folder(state_folder);
 
+  probe<"commit numbers filed">();
   const std::lock_guard lock(mutex_);
   files_.push_back(added);
   forget_filed(added.last);

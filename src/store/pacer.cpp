@@ -1,0 +1,41 @@
+#include "store/pacer.hpp"
+
+#include <algorithm>
+
+namespace strake::storage {
+namespace {
+
+// Folding begins when the backlog is this full, and runs flat out from the second mark.
+constexpr double begin_folding = 0.6;
+constexpr double fold_flat_out = 0.95;
+// Between them, the bytes written for each byte of new log rise evenly to this.
+constexpr double most_bytes_per_log_byte = 2;
+
+}  // namespace
+
+std::uint64_t Pacer::allow(std::uint64_t backlog_limit, std::uint64_t folded) {
+  const double fullness = static_cast<double>(backlog_.weight()) / backlog_limit;
+  const double urgency = (fullness - begin_folding) / (fold_flat_out - begin_folding);
+
+  const std::lock_guard lock(mutex_);
+  const std::uint64_t weight = backlog_.total_weight();
+  if (weight - weight_before_idle_steps_ >= batch_) quiet_ = false;
+  folded = std::max(folded, folded_);  // Callers may overtake each other.
+  credit_ += (weight - std::exchange(weight_credited_, weight)) * urgency * most_bytes_per_log_byte;
+  credit_ -= folded - std::exchange(folded_, folded);
+  credit_ = urgency > 0 && urgency < 1 ? std::min(credit_, 4.0 * batch_) : 0;
+
+  if (urgency >= 1 || quiet_) return batch_;
+  // The other half is left for a second thread.
+  return credit_ < batch_ / 8.0 ? 0 : std::clamp<std::uint64_t>(credit_ / 2, batch_ / 8, batch_);
+}
+
+void Pacer::note_idle_step() {
+  const std::lock_guard lock(mutex_);
+  if (backlog_.weight() == 0) quiet_ = false;
+  if (++idle_steps_ % quiet_steps_ != 0) return;
+  const std::uint64_t weight = backlog_.total_weight();
+  quiet_ = weight - std::exchange(weight_before_idle_steps_, weight) < batch_;
+}
+
+}  // namespace strake::storage

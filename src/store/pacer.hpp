@@ -1,0 +1,37 @@
+#pragma once
+#include "store/backlog.hpp"
+
+namespace strake::storage {
+
+// Decides how much redo to fold, and when. No I/O or clock. Thread-safe.
+//
+// The longer redo waits, the more changes share one write of a page. So folding earns its bytes
+// from the incoming log, at a rate that rises as the backlog nears its limit. The backlog settles
+// wherever that balances, and the writes come evenly, with no bursts for the log to queue behind.
+// A cleaner that lags has saved up, and so makes fewer and larger writes, as a slow disk needs.
+class Pacer {
+ public:
+  Pacer(const StoreOptions& options, const Backlog& backlog)
+      : batch_(options.batch_bytes), quiet_steps_(options.quiet_steps), backlog_(backlog) {}
+
+  // The bytes that the next fold should write, or zero. `folded` counts all that folds have.
+  [[nodiscard]] std::uint64_t allow(std::uint64_t backlog_limit, std::uint64_t folded);
+
+  // A store with hardly any commits clears its backlog, so that it frees space and restarts fast.
+  void note_idle_step();
+  [[nodiscard]] bool quiet() const { return quiet_; }
+
+ private:
+  const std::uint64_t batch_;
+  const std::uint64_t quiet_steps_;
+  const Backlog& backlog_;
+  std::mutex mutex_;
+  double credit_ = 0;
+  std::uint64_t weight_credited_ = 0;
+  std::uint64_t folded_ = 0;
+  std::uint64_t idle_steps_ = 0;
+  std::uint64_t weight_before_idle_steps_ = 0;
+  std::atomic<bool> quiet_ = false;
+};
+
+}  // namespace strake::storage

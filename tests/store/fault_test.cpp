@@ -1,0 +1,181 @@
+// Failing disks, full disks and damaged files.
+#include <gmock/gmock.h>
+
+#include "store/rig.hpp"
+
+namespace strake::test {
+namespace {
+
+using Kind = SimDisk::Operation::Kind;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+struct Killed {};
+
+// Has the nth operation that changes the disk fail, or kills the server just before it.
+void plant_fault(SimDisk& disk, int n, bool kill) {
+  disk.before = [n, kill](const SimDisk::Operation& operation) mutable {
+    if (operation.kind == Kind::examine || operation.kind == Kind::read || n-- != 0) return false;
+    if (kill) throw Killed();
+    return true;
+  };
+}
+
+// Says whether the fault struck.
+template <class Work>
+bool struck(Work work) {
+  try {
+    work();
+    return false;
+  } catch (const Killed&) {
+    return true;
+  } catch (const DiskError&) {
+    return true;
+  }
+}
+
+class EveryOperation : public testing::TestWithParam<bool> {};
+
+TEST_P(EveryOperation, H10H14FailsInTurnAndNothingAcknowledgedIsLost) {
+  int n = 0;
+  for (; !HasFailure(); ++n) {
+    SCOPED_TRACE(n);
+    Rig rig(5);
+    plant_fault(rig.disk, n, GetParam());
+    if (!struck([&] { rig.churn(80); })) break;
+
+    // Nothing may be written or acknowledged on the strength of a retry.
+    EXPECT_THROW(rig.flush(), DiskError);
+    EXPECT_THROW(rig.store->maintain(), DiskError);
+    rig.restart(n % 3 != 0);
+    rig.churn(10);
+    rig.restart();
+  }
+  EXPECT_GT(n, 300);
+}
+
+TEST_P(EveryOperation, H14OfRecoveryFailsInTurn) {
+  for (int first = 100; first < 300 && !HasFailure(); first += 3) {
+    Rig rig(first);
+    plant_fault(rig.disk, first, true);
+    ASSERT_TRUE(struck([&] { rig.churn(100); }));
+    int n = 0;
+    do {
+      plant_fault(rig.disk, n, GetParam());
+    } while (struck([&] { rig.restart(n++ % 2 == 0); }));
+    EXPECT_GT(n, 3);
+    rig.disk.before = nullptr;
+    rig.restart();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Store, EveryOperation, testing::Bool(),
+                         [](const auto& kill) { return kill.param ? "Killed" : "Failed"; });
+
+// Adds pages until the store refuses, and returns how many went in.
+PageId fill_disk(Rig& rig) {
+  for (PageId page = 0;; ++page) {
+    const Admission admission = rig.commit(Rig::put(object_id(page, 99), std::string(8000, 'x')));
+    if (admission == Admission::granted) continue;
+    EXPECT_EQ(admission, Admission::disk_full);
+    return page;
+  }
+}
+
+TEST(StoreFullDisk, H13RefusesCommitsServesReadsRestartsAndRecovers) {
+  for (std::uint64_t capacity = 1'000'000; capacity < 4'000'000; capacity += 370'000) {
+    Rig rig(capacity);
+    rig.disk.set_capacity(capacity);
+    EXPECT_GT(fill_disk(rig) * 8192, capacity * 9 / 10 - 700'000) << "it gave up early";
+    rig.verify(rig.store->newest());
+
+    rig.disk.set_capacity(rig.disk.used_bytes());
+    for (int i = 0; i < 5; ++i) rig.restart();
+    fill_disk(rig);
+
+    rig.disk.set_capacity(1 << 30);
+    rig.settle();
+    rig.churn(30);
+    rig.restart();
+  }
+}
+
+TEST(StoreFullDisk, H13SpaceMayVanishAtAnyMoment) {
+  for (int n = 0; n < 400 && !HasFailure(); n += 2) {
+    Rig rig(n);
+    rig.disk.before = [&rig, left = n](const SimDisk::Operation&) mutable {
+      if (left-- == 0) rig.disk.set_capacity(0);
+      return false;
+    };
+    fill_disk(rig);
+    rig.settle();
+    rig.restart();
+    rig.disk.set_capacity(1 << 30);
+    rig.settle();
+    rig.churn(5);
+  }
+}
+
+TEST(StoreFullDisk, H13ErasingMakesRoom) {
+  Rig rig(1);
+  rig.disk.set_capacity(2'000'000);
+  const PageId pages = fill_disk(rig);
+  for (PageId page = 0; page < pages; page += 2) {
+    ASSERT_EQ(rig.commit(Rig::erase(object_id(page, 99))), Admission::granted);
+  }
+  rig.settle();
+  EXPECT_EQ(rig.commit(Rig::put(object_id(0, 0), std::string(50'000, 'x'))), Admission::granted);
+}
+
+class StoreDamage : public testing::Test {
+ protected:
+  void SetUp() override {
+    rig.churn(100);
+    rig.settle();
+  }
+  Rig rig{3};
+};
+
+TEST_F(StoreDamage, S4AnyMissingOrShortenedFileBesidesTheLogIsNamed) {
+  auto names = rig.disk.list("state");
+  names.emplace_back("pages/images");
+  ASSERT_GT(names.size(), 4);
+  for (const std::string& name : names) {
+    for (const bool remove : {true, false}) {
+      const auto copy = rig.disk.clone();
+      remove ? copy->remove(name) : copy->open(name)->truncate(0);
+      EXPECT_THAT([&] { Store(*copy, rig.options, 1); }, ThrowsMessage<Corrupt>(HasSubstr(name)));
+    }
+  }
+}
+
+TEST_F(StoreDamage, OneCopyOfTheRootIsEnough) {
+  for (const std::size_t copy : {0, 1, 0}) {
+    rig.disk.contents("state/root")[copy * block_size + 30] ^= std::byte{1};
+    rig.restart();
+  }
+}
+
+TEST_F(StoreDamage, S4DamagedPageIsNeverServed) {
+  rig.store = std::make_unique<Store>(rig.disk, rig.options, 1);
+  auto& images = rig.disk.contents("pages/images");
+  for (std::size_t at = 30; at < images.size(); at += 64) images[at] ^= std::byte{1};
+  EXPECT_THAT([&] { rig.verify(rig.store->newest()); },
+              ThrowsMessage<Corrupt>(HasSubstr("pages/images is damaged at byte")));
+}
+
+TEST(StoreFolder, S5OpeningNeverCreates) {
+  SimDisk disk(1);
+  EXPECT_THAT([&] { Store(disk, {}, 1); }, ThrowsMessage<NotFound>(HasSubstr("strake init")));
+  EXPECT_EQ(disk.used_bytes(), 0);
+}
+
+TEST(StoreFolder, CreatingNeverOverwrites) {
+  Rig rig(1);
+  rig.churn(3);
+  EXPECT_THROW(Store::create(rig.disk, 8), AlreadyExists);
+  rig.restart();
+}
+
+}  // namespace
+}  // namespace strake::test

@@ -1,0 +1,3 @@
+add_library(strake_store_fuzz_targets STATIC targets.cpp)
+target_link_libraries(strake_store_fuzz_targets PUBLIC strake_sim_disk)
+strake_fuzzers(strake_store_fuzz_targets log checkpoint)

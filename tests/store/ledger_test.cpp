@@ -1,0 +1,70 @@
+// Verdicts, commit numbers, extents and epochs.
+#include <set>
+
+#include <gtest/gtest.h>
+
+#include "store/rig.hpp"
+#include "store/state/ledger.hpp"
+
+namespace strake::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(StoreLedger, RangesMatchASetAndStayMerged) {
+  std::mt19937_64 random(1);
+  storage::SessionVerdicts verdicts;
+  std::set<std::uint64_t> model;
+  for (CommitNumber commit = 1; commit < 1000; ++commit) {
+    const std::uint64_t sequence = random() % 64 - 32;  // Both ends of the integers.
+    verdicts.add(sequence, commit);
+    model.insert(sequence);
+    for (std::uint64_t asked = -40; asked != 40; ++asked) {
+      ASSERT_EQ(verdicts.contains(asked), model.contains(asked));
+    }
+  }
+  EXPECT_EQ(verdicts.ranges.size(), 2);
+}
+
+TEST(StoreLedger, CommitNumbersLastADayAndVerdictsForEver) {
+  StoreOptions options = StoreOptions::tiny();
+  options.receipts_per_file = 400;  // Several blocks.
+  Rig rig(1, options);
+  rig.churn(900);
+  rig.disk.set_now(rig.disk.now() + 24h);
+  rig.churn(50);
+  rig.restart();
+  for (CommitNumber commit = 1; commit <= 950; ++commit) {
+    ASSERT_EQ(rig.store->outcome(rig.id_of(commit)).commit, commit);
+  }
+
+  rig.disk.set_now(rig.disk.now() + 2h);
+  rig.churn(50);
+  rig.store = std::make_unique<Store>(rig.disk, options, 1);
+  EXPECT_EQ(rig.store->outcome(rig.id_of(1)).outcome, Outcome::committed);
+  EXPECT_EQ(rig.store->outcome(rig.id_of(1)).commit, std::nullopt);
+  EXPECT_EQ(rig.store->outcome(rig.id_of(900)).commit, 900);
+  EXPECT_EQ(rig.disk.list("state").size(), 2) << "only the root and the journal are left";
+}
+
+TEST(StoreLedger, ExtentsAndEpochsSurviveCheckpoints) {
+  Rig rig(1);
+  std::vector<Extent> extents = {{tree_file, system_pages}, {chunk_file, system_pages}};
+  for (std::size_t round = 1; round < 40; ++round) {
+    ASSERT_EQ(rig.store->recovered_extents(), extents);
+    ASSERT_EQ(rig.store->epochs().size(), round);
+    for (int i = 0; i < 4; ++i) {
+      const auto index = static_cast<ExtentIndex>(rig.draw(extents.size() + 1));
+      if (index == extents.size()) extents.push_back({FileId{index}});
+      ++extents[index].pages;
+      rig.settle();
+      ASSERT_EQ(rig.store->admit({}), Admission::granted);
+      rig.store->append_extent(index, extents[index]);
+      rig.churn(1 + static_cast<int>(rig.draw(8)));
+    }
+    rig.restart();
+  }
+}
+
+}  // namespace
+}  // namespace strake::test

@@ -1,0 +1,194 @@
+// Snapshots, hot and large pages, and the space that pages take.
+#include <gtest/gtest.h>
+
+#include "model/limits.hpp"
+#include "store/rig.hpp"
+
+namespace strake::test {
+namespace {
+
+using Kind = SimDisk::Operation::Kind;
+
+StoreOptions roomy() {
+  StoreOptions options = StoreOptions::tiny();
+  options.old_version_bytes = 1 << 30;
+  return options;
+}
+
+void rewrite(Rig& rig, PageId page) {
+  const std::string value(6000, static_cast<char>(rig.draw(256)));
+  ASSERT_EQ(rig.commit(Rig::put(object_id(page, 0), value)), Admission::granted);
+  rig.store->maintain();
+}
+
+TEST(StoreSnapshots, H16IdleReaderKeepsOneVersionOfEachPageAndNoLog) {
+  Rig rig(1, roomy());
+  for (PageId page = 0; page < 100; ++page) rewrite(rig, page);
+  {
+    const Snapshot idle = rig.store->newest();
+    for (int i = 0; i < 2000; ++i) rewrite(rig, rig.draw(100));
+    rig.settle();
+    EXPECT_LT(rig.store->status().old_version_bytes, 100 * 7000);
+    EXPECT_LT(rig.store->status().log_bytes, 2 * rig.options.max_tail_bytes);
+    rig.verify(idle);
+  }
+  rig.settle();
+  EXPECT_EQ(rig.store->status().old_version_bytes, 0);
+}
+
+TEST(StoreSnapshots, H16PastTheLimitTheOldestExpires) {
+  Rig rig(1);
+  for (PageId page = 0; page < 60; ++page) rewrite(rig, page);
+  const Snapshot oldest = rig.store->newest();
+  for (PageId page = 0; page < 35; ++page) rewrite(rig, page);
+  const Snapshot younger = rig.store->newest();
+  for (PageId page = 0; page < 30; ++page) rewrite(rig, page);
+  rig.settle();
+
+  EXPECT_TRUE(oldest.expired());
+  EXPECT_THROW(std::ignore = rig.store->read(0, oldest, false), SnapshotExpired);
+  EXPECT_LE(rig.store->status().old_version_bytes, rig.options.old_version_bytes);
+  rig.verify(younger);
+}
+
+TEST(StoreSnapshots, StatesOnTheirWayToTheOwnerNeverExpire) {
+  StoreOptions options = StoreOptions::tiny();
+  options.old_version_bytes = 0;
+  Rig rig(1, options);
+  std::vector<Snapshot> queue;
+  for (int i = 0; i < 100; ++i) {
+    rewrite(rig, 1);
+    queue.push_back(rig.store->newest());
+  }
+  rig.settle();
+  for (const Snapshot& state : queue) rig.verify(state);
+}
+
+TEST(StoreSnapshots, OldRedoMovesToDiskWhenMemoryIsShort) {
+  StoreOptions options = roomy();
+  options.memory_bytes = 1 << 20;
+  Rig rig(1, options);
+  std::vector<Snapshot> held;
+  for (int i = 0; i < 40; ++i) {
+    rig.churn(10);
+    held.push_back(rig.store->newest());
+  }
+  rig.settle();
+  EXPECT_GT(rig.store->status().old_version_bytes, 2 * rig.options.memory_bytes);
+  for (const Snapshot& state : held) rig.verify(state);
+}
+
+TEST(StoreSnapshots, MayOutliveTheStore) {
+  Rig rig(1);
+  const Snapshot state = rig.store->newest();
+  rig.store.reset();
+  EXPECT_FALSE(state.expired());
+}
+
+TEST(StorePages, LargeObjectIsRewrittenWithoutEverWaiting) {
+  Rig rig(1, {});
+  const auto transaction = Rig::put(object_id(1, 0), std::string(limits::stored_object, 'x'));
+  for (int i = 0; i < 200; ++i) {
+    ASSERT_EQ(rig.try_append(transaction), Admission::granted);
+    if (i % 4 == 0) rig.flush();
+    rig.store->maintain();
+  }
+}
+
+TEST(StorePages, S2OnlyAPageThatWouldPassItsLimitIsRefused) {
+  Rig rig(1);
+  const std::string chunk(limits::stored_object, 'x');
+  RedoBuilder redo;
+  for (Serial serial = 0; serial < 62; ++serial) {
+    redo.put(object_id(1, serial), strake::Kind::plain, std::as_bytes(std::span(chunk)));
+  }
+  Rig::Transaction nearly_full{{redo.finish()}};
+  for (Serial serial = 0; serial < 62; ++serial) nearly_full.writes[object_id(1, serial)] = chunk;
+  ASSERT_EQ(rig.commit(nearly_full), Admission::granted);
+  rig.restart();
+
+  // The second must wait for the first, which is not even forced yet, to be measured.
+  EXPECT_EQ(rig.append(Rig::put(object_id(1, 62), chunk)), Admission::granted);
+  EXPECT_EQ(rig.append(Rig::put(object_id(1, 63), chunk)), Admission::page_too_large);
+  EXPECT_EQ(rig.commit(Rig::erase(object_id(1, 0))), Admission::granted);
+  EXPECT_EQ(rig.commit(Rig::put(object_id(1, 63), chunk)), Admission::granted);
+  rig.restart();
+}
+
+TEST(StorePages, WithMemoryToSpareNothingIsRead) {
+  StoreOptions options = StoreOptions::tiny();
+  options.memory_bytes = 64 << 20;
+  Rig rig(1, options);
+  rig.settle();
+  rig.disk.before = [](const SimDisk::Operation& operation) {
+    EXPECT_NE(operation.kind, Kind::read);
+    return false;
+  };
+  for (PageId i = 0; i < 500; ++i) rewrite(rig, i % 50);
+  rig.verify(rig.store->newest());
+  EXPECT_GT(rig.store->status().page_bytes_written, 0);
+}
+
+TEST(StorePages, BulkReadsLeaveTheCacheAndRestartsWarmIt) {
+  StoreOptions options = StoreOptions::tiny();
+  options.memory_bytes = 64 << 20;
+  Rig rig(1, options);
+  for (PageId page = 0; page < 50; ++page) rewrite(rig, page);
+  rig.store = std::make_unique<Store>(rig.disk, options, 1);
+  Store& store = *rig.store;
+  const auto cached = [&](PageId page) {
+    return store.try_read(page, store.newest(), true).has_value();
+  };
+
+  std::ignore = store.read(0, store.newest(), true);
+  std::ignore = store.read(1, store.newest(), false);
+  EXPECT_FALSE(cached(0));
+  EXPECT_TRUE(cached(1));
+  rig.settle();
+  for (PageId page = 0; page < 50; ++page) EXPECT_TRUE(cached(page));
+}
+
+TEST(StorePages, ImageThatMovesDuringAReadIsFoundAgain) {
+  Rig rig(1, roomy());
+  for (PageId page = 0; page <= 200; ++page) rewrite(rig, page);
+  rig.idle();
+  rig.store = std::make_unique<Store>(rig.disk, rig.options, 1);
+
+  RedoBuilder redo;
+  for (PageId page = 0; page <= 200; ++page) {
+    if (page != 180) redo.erase(object_id(page, 0));
+  }
+  rig.commit({{redo.finish()}});
+
+  // While the read of the only page left waits, the cleaner catches up and the file shrinks.
+  int reads = 0;
+  bool overtaking = false;
+  rig.disk.before = [&](const SimDisk::Operation& operation) {
+    if (overtaking || operation.kind != Kind::read || ++reads > 1) return false;
+    overtaking = true;
+    rig.idle();
+    overtaking = false;
+    return false;
+  };
+  rig.verify_page(180, rig.store->newest());
+  EXPECT_EQ(reads, 2);
+}
+
+TEST(StorePages, SpaceFollowsLiveDataUpAndDown) {
+  Rig rig(1);
+  for (PageId page = 0; page < 1000; ++page) rewrite(rig, page);
+  for (int i = 0; i < 4000; ++i) rewrite(rig, rig.draw(1000));
+  const StoreStatus churned = rig.store->status();
+  EXPECT_LT(churned.disk_bytes, churned.live_bytes * 3 / 2);
+
+  for (PageId page = 0; page < 1000; ++page) {
+    if (page % 10 != 0) rig.commit(Rig::erase(object_id(page, 0)));
+  }
+  rig.idle();
+  EXPECT_EQ(rig.store->status().live_bytes, churned.live_bytes / 10);
+  EXPECT_LT(rig.store->status().disk_bytes, churned.disk_bytes / 4);
+  rig.restart();
+}
+
+}  // namespace
+}  // namespace strake::test
