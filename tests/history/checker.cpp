@@ -168,30 +168,29 @@ class Checker {
 
   bool build_states() {
     const std::size_t earlier_breaches = report_.breaches.size();
-    std::vector<std::pair<CommitNumber, const Attempt*>> writers;
     for (const Attempt* attempt : attempts_) {
       if (!attempt->id || !wrote(*attempt)) continue;
       const Answer* answer = fates_.at(*attempt->id).answer;
       if (const auto commit = commit_of(*attempt)) {
-        writers.emplace_back(*commit, attempt);
+        writers_.emplace_back(*commit, attempt);
       } else if (answer == nullptr ||
                  (answer->verdict.outcome == Outcome::committed && !answer->verdict.commit)) {
         breach(Anomaly::unsettled, "no answer places {}: audit first", describe(*attempt));
       }
     }
-    std::ranges::stable_sort(writers, {}, [](const auto& writer) { return writer.first; });
-    for (std::size_t i = 0; i < writers.size(); ++i) {
-      const auto [commit, attempt] = writers[i];
-      if (i > 0 && writers[i - 1].first == commit) {
+    std::ranges::stable_sort(writers_, {}, [](const auto& writer) { return writer.first; });
+    for (std::size_t i = 0; i < writers_.size(); ++i) {
+      const auto [commit, attempt] = writers_[i];
+      if (i > 0 && writers_[i - 1].first == commit) {
         breach(Anomaly::commit_order, "commit {} is both {} and {}", commit,
-               describe(*writers[i - 1].second), describe(*attempt));
+               describe(*writers_[i - 1].second), describe(*attempt));
       }
       states_.apply(commit, attempt->operations);
     }
-    report_.commits = writers.size();
+    report_.commits = writers_.size();
     if (report_.breaches.size() != earlier_breaches) return false;
     each<Telling>([&](const Telling& telling) {
-      if (const auto fault = fault_in(telling, writers, options_.clock_error)) {
+      if (const auto fault = fault_in(telling, writers_, options_.clock_error)) {
         breach(Anomaly::mistold, "a watch of process {} from {:.6f} s {}", telling.process,
                seconds(telling.begin), *fault);
       }
@@ -218,6 +217,7 @@ class Checker {
     const States::Fit fit = states_.fit(attempt.operations, known.state);
     if (fit.misfit != nullptr) return explain_misfit(attempt, known);
     learn(attempt.machine, {attempt.end, fit.state});
+    if (fit.newest != nullptr) check_not_early(attempt, fit);
 
     const auto commit = commit_of(attempt);
     if (!commit) return;
@@ -232,6 +232,17 @@ class Checker {
              describe(attempt), *commit,
              describe(last.newest != nullptr ? *last.newest : *last.misfit));
     }
+  }
+
+  // A write that commits in the end is still dirty until its commit has been asked for.
+  void check_not_early(const Attempt& reader, const States::Fit& fit) {
+    const Attempt& writer = *std::ranges::lower_bound(writers_, fit.state, {}, [](auto& it) {
+                               return it.first;
+                             })->second;
+    const Duration error = writer.machine == reader.machine ? Duration{} : options_.clock_error;
+    if (reader.end + error >= writer.end) return;
+    breach(Anomaly::uncommitted_read, "{} read {} before {} asked to commit it", describe(reader),
+           describe(*fit.newest), describe(writer));
   }
 
   void explain_misfit(const Attempt& attempt, Knowledge::Fact known) {
@@ -265,6 +276,7 @@ class Checker {
   Report report_;
   std::vector<const Attempt*> attempts_;  // As they began.
   boost::unordered_flat_map<TransactionId, Fate, IdHash> fates_;
+  std::vector<std::pair<CommitNumber, const Attempt*>> writers_;  // In commit order.
   States states_;
   std::map<Machine, Knowledge> known_here_;
   Knowledge known_anywhere_;

@@ -61,6 +61,13 @@ class Checker : public testing::Test {
   Machine machine = 0;
 };
 
+TEST_F(Checker, CatchesADirtyReadOfAWriteThatCommitsLater) {
+  commit(2, 2, 9, {write(x, 2)});
+  std::get<Attempt>(history.end()[-2]).end = at(8);
+  view(3, 4, {read(x, 2)});
+  EXPECT_THAT(found(), ElementsAre(Anomaly::uncommitted_read));
+}
+
 TEST_F(Checker, AcceptsEitherStateDuringACommit) {
   commit(2, 2, 9, {read(x, 1), write(x, 2), write(y, 2)});
   view(3, 20, {read(x, 1), read(y, 1)});
@@ -184,7 +191,7 @@ TEST_F(Checker, CatchesAViewOlderThanAnEarlierView) {
 TEST_F(Checker, CatchesAReadFromTheFuture) {
   view(2, 3, {read(x, 2)});
   commit(2, 4, 5, {write(x, 2)});
-  EXPECT_THAT(found(), ElementsAre(Anomaly::commit_order));
+  EXPECT_THAT(found(), ElementsAre(Anomaly::uncommitted_read, Anomaly::commit_order));
 }
 
 TEST_F(Checker, CatchesCommitNumbersAgainstRealTime) {
