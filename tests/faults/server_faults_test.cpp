@@ -1,0 +1,66 @@
+#include <gmock/gmock.h>
+
+#include "faults/site.hpp"
+
+namespace strake::faults {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::IsEmpty;
+
+class UnderLoad : public testing::Test {
+ protected:
+  void TearDown() override {
+    if (HasFatalFailure()) return;
+    site.await_commits();
+    EXPECT_THAT(site.finish().breaches, IsEmpty());
+  }
+
+  // Serves from `folder` at the usual address until the server gives up.
+  int serve_from(const fs::path& folder) {
+    return test::run_strake({"serve", folder, "--listen", server.port().address()}).code;
+  }
+
+  Site site{3};
+  test::ServerProcess& server = site.server();
+  test::TempFolder other_disk;
+};
+
+TEST_F(UnderLoad, AServerThatFreezesPastEveryLeaseResumesUnaided) {
+  server.freeze();
+  std::this_thread::sleep_for(10s);
+  server.thaw();
+}
+
+TEST_F(UnderLoad, AServerOnAnEmptyDiskDoesNotStart) {
+  server.kill();
+  EXPECT_EQ(serve_from(other_disk.path()), 15);
+  EXPECT_TRUE(fs::is_empty(other_disk.path()));
+  server.start();
+}
+
+TEST_F(UnderLoad, AServerOnADiskFromAnEarlierRunAnswersNobodyAndStops) {
+  server.kill();
+  fs::copy(server.folder(), other_disk.path(), fs::copy_options::recursive);
+  server.start();
+  site.await_commits();
+  server.kill();
+  EXPECT_EQ(serve_from(other_disk.path()), 19);
+  server.start();
+}
+
+TEST_F(UnderLoad, AServerOnADiskFromEarlierInItsRunAnswersNobodyAndStops) {
+  server.freeze();
+  std::this_thread::sleep_for(200ms);
+  fs::copy(server.folder(), other_disk.path(), fs::copy_options::recursive);
+  server.thaw();
+  // The first commit may have been in the log that was copied.
+  site.await_commits();
+  site.await_commits();
+  server.kill();
+  EXPECT_EQ(serve_from(other_disk.path()), 19);
+  server.start();
+}
+
+}  // namespace
+}  // namespace strake::faults
