@@ -120,10 +120,10 @@ def valkey(options, folder):
     port = free_port()
     command = [options.peers / "bin/valkey-server", "--bind", "127.0.0.1", "--port", port]
     command += ["--dir", folder, "--appendonly", "yes", "--appendfsync", "always", "--save", ""]
-    command += ["--auto-aof-rewrite-percentage", "0", "--io-threads", "6"]
+    command += ["--auto-aof-rewrite-percentage", "0", "--io-threads", "8"]
     command += options.peer_options.split()
     with serving(command, options.server_cores, folder / "log", "Ready to accept"):
-        yield f"valkey://127.0.0.1:{port}/{options.pools or '24/16'}"
+        yield f"valkey://127.0.0.1:{port}/{options.pools or '64/64'}"
 
 
 # Each is a context manager that yields a URL.
