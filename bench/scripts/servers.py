@@ -69,7 +69,6 @@ def free_port():
 POSTGRES_SETTINGS = {
     "listen_addresses": "127.0.0.1",
     "unix_socket_directories": "",
-    "shared_buffers": "16GB",
     "wal_buffers": "256MB",
     "min_wal_size": "6GB",
     "max_wal_size": "6GB",
@@ -102,6 +101,7 @@ def postgres(layout):
             subprocess.run(init, check=True, stdout=subprocess.DEVNULL, **account)
         command = [programs / "postgres", "-D", database, "-p", port]
         command += [f"--{name}={value}" for name, value in POSTGRES_SETTINGS.items()]
+        command += [f"--shared_buffers={1024 + options.objects * 700 // 2**20}MB"]  # It all fits.
         command += options.peer_options.split()
         log, ready = folder / "log", "ready to accept"
         with serving(command, options.server_cores, log, ready, signal.SIGINT, **account):
