@@ -7,7 +7,7 @@ target_include_directories(strake_bench PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(strake_bench PUBLIC
   strake_api strake_base CLI11::CLI11 nlohmann_json::nlohmann_json Threads::Threads)
 
-add_executable(strake-bench main.cpp)
+add_executable(strake-bench main.cpp allocator.cpp)
 target_link_libraries(strake-bench PRIVATE strake_bench strake_allocator)
 
 option(STRAKE_PEERS "Build strake-bench-peers, which needs libpq and hiredis" OFF)

@@ -12,7 +12,6 @@ if(STRAKE_PROGRAMS)
   add_library(strake_allocator INTERFACE)
   if(NOT STRAKE_SANITIZE)
     find_library(STRAKE_JEMALLOC jemalloc REQUIRED)
-    target_sources(strake_allocator INTERFACE ${CMAKE_CURRENT_LIST_DIR}/allocator.cpp)
     target_link_libraries(strake_allocator INTERFACE
       -Wl,--push-state,--no-as-needed ${STRAKE_JEMALLOC} -Wl,--pop-state)
   endif()

@@ -1,5 +1,5 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(strake ${sources})
 target_compile_definitions(strake PRIVATE STRAKE_VERSION="${PROJECT_VERSION}")
-target_link_libraries(strake PRIVATE strake_allocator strake_server strake_api CLI11::CLI11)
+target_link_libraries(strake PRIVATE strake_heap strake_server strake_api CLI11::CLI11)
 install(TARGETS strake COMPONENT server)

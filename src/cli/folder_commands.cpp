@@ -8,6 +8,7 @@
 #include <strake/errors.hpp>
 
 #include "cli/streams.hpp"
+#include "heap/ready_memory.hpp"
 #include "server/folder.hpp"
 #include "server/serve.hpp"
 
@@ -46,6 +47,7 @@ void serve(const std::string& folder, const std::string& listen, std::size_t mem
   // Neither a log that nobody reads nor a limit on file size may kill the server.
   for (const int ignored : {SIGPIPE, SIGXFSZ}) std::ignore = std::signal(ignored, SIG_IGN);
   const ServerLog log;
+  heap::keep_memory_ready();
   server::serve({folder, net::Address::parse(listen), {.memory_bytes = memory_bytes}});
 }
 

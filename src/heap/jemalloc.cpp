@@ -1,0 +1,134 @@
+#include <pthread.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <csignal>
+#include <cstdint>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include <jemalloc/jemalloc.h>
+
+#include "base/check.hpp"
+#include "heap/ready_memory.hpp"
+
+// One arena, so that what any thread frees every other can use. It asks for memory as it needs it.
+const char* malloc_conf =
+    "narenas:1,retain:false,oversize_threshold:0,tcache_max:131072,lg_extent_max_active_fit:64";
+
+namespace strake::heap {
+namespace {
+
+constexpr std::size_t huge_page = std::size_t{2} << 20;
+constexpr std::size_t region_size = 128 * huge_page;
+constexpr std::size_t longest_lead = 32 * huge_page;
+
+std::byte* align_up(std::byte* address, std::size_t alignment) {
+  return address + -reinterpret_cast<std::uintptr_t>(address) % alignment;
+}
+
+// Hands out address space in order, and touches it ahead of time. It never calls the allocator.
+class Frontier {
+ public:
+  void* take(std::size_t size, std::size_t alignment) {
+    const std::scoped_lock lock(mutex_);
+    taken_ += size;
+    if (size + alignment > region_size / 8) return map(size, alignment);
+    if (now_.next == nullptr || align_up(now_.next, alignment) + size > now_.end) {
+      now_ = spare_.next != nullptr ? std::exchange(spare_, {}) : new_region();
+      if (now_.next == nullptr) return nullptr;
+    }
+    std::byte* const start = align_up(now_.next, alignment);
+    now_.next = start + size;
+    if (now_.lead() + 2 * huge_page < wanted_lead()) behind_.notify_one();
+    return start;
+  }
+
+  [[noreturn]] void touch_ahead() {
+    for (std::unique_lock lock(mutex_);;) {
+      const bool now_done = now_.touched == now_.end;
+      if (now_done && spare_.next == nullptr && now_.lead() < wanted_lead()) spare_ = new_region();
+      Region& region = now_done ? spare_ : now_;
+      if (region.next == nullptr || now_.lead() + spare_.lead() >= wanted_lead()) {
+        behind_.wait(lock);
+        continue;
+      }
+      std::byte* const page = std::exchange(region.touched, region.touched + huge_page);
+      lock.unlock();
+      madvise(page, huge_page, MADV_POPULATE_WRITE);
+      lock.lock();
+    }
+  }
+
+ private:
+  struct Region {
+    std::byte* next = nullptr;
+    std::byte* touched = nullptr;
+    std::byte* end = nullptr;
+
+    [[nodiscard]] std::size_t lead() const { return std::max<std::ptrdiff_t>(touched - next, 0); }
+  };
+
+  static std::byte* map(std::size_t size, std::size_t alignment) {
+    alignment = std::max(alignment, huge_page);
+    void* memory =
+        mmap(nullptr, size + alignment, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (memory == MAP_FAILED) return nullptr;
+    madvise(memory, size + alignment, MADV_HUGEPAGE);
+    return align_up(static_cast<std::byte*>(memory), alignment);
+  }
+
+  static Region new_region() {
+    std::byte* const start = map(region_size, huge_page);
+    return start != nullptr ? Region{start, start, start + region_size} : Region{};
+  }
+
+  // A small server stays small.
+  [[nodiscard]] std::size_t wanted_lead() const { return std::min(taken_ / 2, longest_lead); }
+
+  std::mutex mutex_;
+  std::condition_variable behind_;
+  Region now_;
+  Region spare_;
+  std::size_t taken_ = 0;
+};
+
+Frontier* frontier = nullptr;  // Never destroyed: its thread outlives main().
+
+// The hooks that are left out make jemalloc keep what it no longer needs, for reuse.
+extent_hooks_t hooks{
+    .alloc = [](extent_hooks_t*, void* wanted_address, std::size_t size, std::size_t alignment,
+                bool* zeroed, bool* committed, unsigned) -> void* {
+      if (wanted_address != nullptr) return nullptr;
+      *zeroed = *committed = true;
+      return frontier->take(size, alignment);
+    },
+    .split = [](extent_hooks_t*, void*, std::size_t, std::size_t, std::size_t, bool,
+                unsigned) { return false; },
+    .merge = [](extent_hooks_t*, void*, std::size_t, void*, std::size_t, bool,
+                unsigned) { return false; },
+};
+
+}  // namespace
+
+void keep_memory_ready() {
+  frontier = new Frontier;
+  std::thread([] {
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, nullptr);
+    pthread_setname_np(pthread_self(), "strake-heap");
+    frontier->touch_ahead();
+  }).detach();
+
+  extent_hooks_t* chosen = &hooks;
+  ssize_t for_ever = -1;
+  check(mallctl("arena.0.extent_hooks", nullptr, nullptr, static_cast<void*>(&chosen),
+                sizeof(void*)) == 0 &&
+            mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &for_ever, sizeof for_ever) == 0,
+        "jemalloc is the allocator");
+}
+
+}  // namespace strake::heap
