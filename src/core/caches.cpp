@@ -14,7 +14,7 @@ Caches::Caches(const Settings& settings, Store& store, Sessions& sessions, CopyT
       copies_(copies),
       callbacks_(callbacks),
       visible_(store.newest()),
-      history_(settings.remembered_changes, visible_.commit()) {}
+      history_(settings.remembered_changes) {}
 
 void Caches::serve(Asker asker, const protocol::Fetch& fetch, const Snapshot& state, Time now) {
   protocol::Pages reply;
@@ -51,21 +51,26 @@ protocol::PageReply Caches::page_reply(SessionId session, const protocol::PageRe
 }
 
 Standing Caches::publish(const PageRedo& redo, CommitNumber commit, SessionId writer, Time now) {
+  bool shared = false;
   copies_.invalidate(redo.page, {writer, now}, [&](SessionId id) {
+    shared = true;
     Session& holder = *sessions_.find(id);
     if (holder.open) holder.notices.changes.push_back({redo.page, commit});
   });
-  history_.record(redo.page, {commit, writer, now, redo.objects});
+  if (shared) history_.follow(redo.page, commit - 1);
+  history_.record(redo.page, commit, writer, now, redo.objects);
   const Standing standing = copies_.standing(redo.page, writer);
   return standing == Standing::unretained ? track(redo.page, writer, Use::repeated, now) : standing;
 }
 
-std::optional<ObjectId> Caches::overwritten(const protocol::PageObjects& read,
+std::optional<ObjectId> Caches::overwritten(std::span<const protocol::PageObjects> reads,
                                             CommitNumber horizon) const {
-  std::optional<ObjectSet> changed = history_.since(read.page, horizon);
-  if (!changed && store_.version(read.page, visible_) > horizon) changed = ObjectSet::all();
-  const auto serial = changed ? changed->overlap(read.objects) : std::nullopt;
-  return serial ? std::optional(object_id(read.page, *serial)) : std::nullopt;
+  for (const auto& [page, objects] : reads) {
+    if (store_.version(page, visible_) <= horizon) continue;
+    const auto serial = history_.since(page, horizon).value_or(ObjectSet::all()).overlap(objects);
+    if (serial) return object_id(page, *serial);
+  }
+  return std::nullopt;
 }
 
 Standing Caches::track(PageId page, SessionId session, Use use, Time now) {

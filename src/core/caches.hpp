@@ -20,7 +20,7 @@ class Caches {
   // Takes in one page of a forced commit, and gives the standing of the writer's copy.
   Standing publish(const PageRedo& redo, CommitNumber commit, SessionId writer, Time now);
   // One of the objects that a visible commit after `horizon` may have changed.
-  [[nodiscard]] std::optional<ObjectId> overwritten(const protocol::PageObjects& read,
+  [[nodiscard]] std::optional<ObjectId> overwritten(std::span<const protocol::PageObjects> reads,
                                                     CommitNumber horizon) const;
 
   [[nodiscard]] std::uint64_t pages_sent() const { return pages_sent_; }

@@ -10,8 +10,7 @@ namespace strake::core {
 // read, and refresh a copy by sending only what differs, without reading a page.
 class ChangeHistory {
  public:
-  ChangeHistory(std::size_t capacity, CommitNumber start)
-      : capacity_(capacity), complete_after_(start) {}
+  explicit ChangeHistory(std::size_t capacity) : capacity_(capacity) {}
 
   struct Change {
     CommitNumber commit = 0;
@@ -20,8 +19,13 @@ class ChangeHistory {
     ObjectSet objects;
   };
 
-  void record(PageId page, Change change);
-  // The page's objects that changed after `commit`, unless that is too long ago to tell.
+  // Starts to remember a page's changes after `commit`. Record one at once. Pages that only their
+  // writer caches are not worth following.
+  void follow(PageId page, CommitNumber commit) { pages_.try_emplace(page, Changes{{}, commit}); }
+  // Does nothing unless the page is followed, which it is until its changes are all forgotten.
+  void record(PageId page, CommitNumber commit, SessionId writer, Time now,
+              const ObjectSet& objects);
+  // The page's objects that changed after `commit`, if that is known.
   [[nodiscard]] std::optional<ObjectSet> since(PageId page, CommitNumber commit) const;
   // The page's remembered changes, oldest first.
   [[nodiscard]] std::span<const Change> of(PageId page) const;
@@ -40,7 +44,6 @@ class ChangeHistory {
   HashMap<PageId, Changes> pages_;
   std::deque<std::pair<PageId, CommitNumber>> order_;
   std::size_t capacity_;
-  CommitNumber complete_after_;
 };
 
 }  // namespace strake::core

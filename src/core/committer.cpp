@@ -84,20 +84,22 @@ bool Committer::upload(Transaction& transaction, Redo part, Time now) {
   return true;
 }
 
-void Committer::commit(Transaction& transaction, MessageNumber request, protocol::Commit commit,
+bool Committer::commit(Transaction& transaction, MessageNumber request, protocol::Commit commit,
                        Time now) {
   transaction.phase = Phase::committing;
   transaction.commit_request = request;
   transaction.commit_id = {store_.history(), store_.epochs().back().id, transaction.session,
                            commit.sequence};
-  if (!upload(transaction, std::move(commit.last_part), now)) return;
+  if (!upload(transaction, std::move(commit.last_part), now)) return false;
   if (transaction.parts.empty()) transaction.parts.emplace_back();
 
   Transaction::Step step;
+  step.wanted.reserve(transaction.parts.front().pages().size());
   transaction.for_each_page([&](const PageRedo& redo) {
     step.wanted.push_back({Granule::of(redo.page), Lock::writing(redo.objects)});
   });
-  transactions_.add_step(transaction, std::move(step));
+  transaction.steps.push_back(std::move(step));
+  return true;
 }
 
 void Committer::certify(Transaction& transaction, Time now) {

@@ -19,9 +19,9 @@ class Committer {
             Transactions& transactions, Callbacks& callbacks, Caches& caches,
             const ClaimTable& claims, const SpaceMap& space, WatchTable& watches, Time now);
 
-  // Says whether the transaction survived.
+  // These say whether the transaction survived.
   bool upload(Transaction& transaction, Redo part, Time now);
-  void commit(Transaction& transaction, MessageNumber request, protocol::Commit commit, Time now);
+  bool commit(Transaction& transaction, MessageNumber request, protocol::Commit commit, Time now);
   // Goes as far as it can, for a transaction that has its X locks.
   void certify(Transaction& transaction, Time now);
 

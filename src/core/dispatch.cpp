@@ -20,12 +20,29 @@ void require(bool holds, const char* otherwise) {
   if (!holds) throw Violation(otherwise);
 }
 
+void run(Parts& core, Transaction& transaction, Time now) {
+  while (!transaction.steps.empty()) {
+    if (!core.transactions.acquire(transaction, now)) return;
+    const Transaction::Step step = std::move(transaction.steps.front());
+    transaction.steps.pop_front();
+    const Asker asker{transaction.session, step.request};
+    if (const auto* fetch = std::get_if<Fetch>(&step.then)) {
+      core.caches.serve(asker, *fetch, core.caches.visible(), now);
+    } else if (const auto* list = std::get_if<ListPages>(&step.then)) {
+      core.sessions.reply(asker, PageList{core.space.pages_of(list->file)});
+    }
+  }
+  if (transaction.phase == Phase::committing || transaction.phase == Phase::certifying) {
+    core.committer.certify(transaction, now);
+  }
+}
+
 class Dispatcher {
  public:
   Dispatcher(Parts& core, Session& session, Time now)
       : core_(core), session_(session), asker_{session.id, session.received}, now_(now) {}
 
-  void take_in(Disclosure disclosure, CommitNumber horizon) {
+  void take_in(Disclosure disclosure, CommitNumber horizon, const Commit* commit) {
     for (const Key key : disclosure.ended) end(key);
     for (const Key key : disclosure.anchored) {
       require_new(key);
@@ -40,8 +57,12 @@ class Dispatcher {
     for (Progress& progress : disclosure.progress) {
       // C6: a transaction that has lost takes no more locks.
       Transaction* transaction = running(progress.key);
-      if (transaction == nullptr) continue;
-      if (core_.transactions.adopt_reads(*transaction, progress.read, horizon, now_)) {
+      if (transaction == nullptr ||
+          !core_.transactions.verify_reads(*transaction, progress.read, horizon))
+        continue;
+      if (commit != nullptr && commit->key == progress.key && transaction->parts.empty()) {
+        last_reads_ = std::move(progress.read);
+      } else if (core_.transactions.lock_reads(*transaction, progress.read, now_)) {
         lock_writes(*transaction, progress.written);
       }
     }
@@ -117,8 +138,15 @@ class Dispatcher {
   void operator()(Commit& commit) {
     require(commit.sequence < std::numeric_limits<std::uint64_t>::max(),
             "a transaction id is out of range");
-    if (Transaction* transaction = running_or_reply(commit.key)) {
-      core_.committer.commit(*transaction, asker_.request, std::move(commit), now_);
+    Transaction* transaction = running_or_reply(commit.key);
+    if (transaction == nullptr) return;
+    const std::uint64_t id = transaction->id();
+    if (!core_.committer.commit(*transaction, asker_.request, std::move(commit), now_)) return;
+    // Most commits enter the log at once, and so would release these S locks as they took them.
+    run(core_, *transaction, now_);
+    transaction = core_.transactions.find(id);
+    if (transaction != nullptr && transaction->phase != Phase::logged) {
+      core_.transactions.lock_reads(*transaction, last_reads_, now_);
     }
   }
 
@@ -285,24 +313,8 @@ class Dispatcher {
   Session& session_;
   Asker asker_;
   Time now_;
+  std::vector<PageObjects> last_reads_;  // Of the transaction that the message commits.
 };
-
-void run(Parts& core, Transaction& transaction, Time now) {
-  while (!transaction.steps.empty()) {
-    if (!core.transactions.acquire(transaction, now)) return;
-    const Transaction::Step step = std::move(transaction.steps.front());
-    transaction.steps.pop_front();
-    const Asker asker{transaction.session, step.request};
-    if (const auto* fetch = std::get_if<Fetch>(&step.then)) {
-      core.caches.serve(asker, *fetch, core.caches.visible(), now);
-    } else if (const auto* list = std::get_if<ListPages>(&step.then)) {
-      core.sessions.reply(asker, PageList{core.space.pages_of(list->file)});
-    }
-  }
-  if (transaction.phase == Phase::committing || transaction.phase == Phase::certifying) {
-    core.committer.certify(transaction, now);
-  }
-}
 
 }  // namespace
 
@@ -321,7 +333,8 @@ void dispatch(Parts& core, Session& session, ClientMessage message, Time now) {
     session.read_lease_end = now + core.settings.read_lease_with_margin();
   }
   Dispatcher dispatcher(core, session, now);
-  dispatcher.take_in(std::move(message.disclosure), message.horizon);
+  dispatcher.take_in(std::move(message.disclosure), message.horizon,
+                     std::get_if<Commit>(&message.request));
   core.callbacks.on_answer(session, message.seen);
   std::visit(dispatcher, message.request);
 }

@@ -66,20 +66,26 @@ bool LockTable::acquire(Locker& locker, Granule granule, const Lock& lock, Time 
   return true;
 }
 
-std::optional<ObjectId> LockTable::impose(Locker& locker, Granule granule, const Lock& lock,
-                                          Time now) {
-  Entry& entry = entry_for(granule);
-  std::optional<ObjectId> overwritten;
-  any_holder(locker, entry, lock, [&](const Blocker& blocker) {
-    overwritten = blocker.object;
+std::optional<ObjectId> LockTable::overwritten(const Locker& reader, PageId page,
+                                               const ObjectSet& read) const {
+  const auto* entry = find_in(entries_, Granule::of(page));
+  if (entry == nullptr) return std::nullopt;
+  std::optional<ObjectId> object;
+  any_holder(reader, **entry, Lock::reading(read), [&](const Blocker& blocker) {
+    object = blocker.object;
     return true;
   });
-  if (!overwritten) grant(locker, entry, lock, now);
-  return overwritten;
+  return object;
+}
+
+void LockTable::impose(Locker& locker, Granule granule, const Lock& lock, Time now) {
+  if (const Lock* held = locker.lock_on(granule); held != nullptr && held->covers(lock)) return;
+  grant(locker, entry_for(granule), lock, now);
 }
 
 void LockTable::await_certification(Locker& locker) {
   check(!locker.waiting(), "a locker certifies only once it has all its locks");
+  locker.waits_.reserve(locker.holds_.size());
   for (const auto& [granule, hold] : locker.holds_) {
     if (hold->lock.write.empty()) continue;
     Wait& wait = locker.waits_.emplace_back();

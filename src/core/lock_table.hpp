@@ -45,10 +45,11 @@ class LockTable {
  public:
   // Grants the lock, or else queues for it: watch(), and ask again when woken.
   [[nodiscard]] bool acquire(Locker& locker, Granule granule, const Lock& lock, Time now);
-  // Records a read that has already happened, ahead of the queue. If a certified writer has
-  // overwritten it, gives the object instead.
-  [[nodiscard]] std::optional<ObjectId> impose(Locker& locker, Granule granule, const Lock& lock,
-                                               Time now);
+  // An object in `read` that a certified writer has overwritten.
+  [[nodiscard]] std::optional<ObjectId> overwritten(const Locker& reader, PageId page,
+                                                    const ObjectSet& read) const;
+  // Records a read that has already happened and is not overwritten, ahead of the queue.
+  void impose(Locker& locker, Granule granule, const Lock& lock, Time now);
 
   // Queues to turn X into C, IX into IC and SIX into SIC.
   void await_certification(Locker& locker);

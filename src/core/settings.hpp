@@ -45,7 +45,7 @@ struct Settings {
 
   std::size_t sessions = 65536;
   std::size_t tracked_runs = std::size_t{16} << 20;  // Of 64 pages, in all caches together.
-  std::size_t remembered_changes = std::size_t{128} << 10;
+  std::size_t remembered_changes = std::size_t{32} << 10;
   std::size_t waiting_redo_bytes = 512 * limits::mib;
   // New commits are refused while one has waited this long for the store.
   Duration longest_throttle = 1s;

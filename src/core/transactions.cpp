@@ -37,28 +37,33 @@ Transaction* Transactions::find(std::uint64_t id) const {
   return found != nullptr ? found->get() : nullptr;
 }
 
-bool Transactions::adopt_reads(Transaction& transaction, std::span<protocol::PageObjects> reads,
-                               CommitNumber horizon, Time now) {
+bool Transactions::verify_reads(Transaction& transaction,
+                                std::span<const protocol::PageObjects> reads,
+                                CommitNumber horizon) {
+  std::optional<ObjectId> lost = caches_.overwritten(reads, horizon);
+  for (const auto& [page, objects] : reads) {
+    if (!lost) lost = locks_.overwritten(transaction, page, objects);
+  }
+  if (!lost) return true;
+  probe<"retained read overwritten">();
+  abort(transaction,
+        {Cause::conflict,
+         fmt::format("{} changed after this transaction read it; run it again", describe(*lost)),
+         *lost});
+  return false;
+}
+
+bool Transactions::lock_reads(Transaction& transaction, std::span<protocol::PageObjects> reads,
+                              Time now) {
   for (protocol::PageObjects& read : reads) {
-    std::optional<ObjectId> lost = caches_.overwritten(read, horizon);
     const Granule page = Granule::of(read.page);
     const Lock lock = Lock::reading(std::move(read.objects));
-    if (!lost && !covered_from_above(transaction, page, lock)) {
-      if (!charge(transaction, lock)) return false;
-      for (const Granule parent : above(page)) {
-        if (!lost) lost = locks_.impose(transaction, parent, lock.intention(), now);
-      }
-      if (!lost) lost = locks_.impose(transaction, page, lock, now);
-      escalate(transaction, page);
-    }
-    if (lost) {
-      probe<"retained read overwritten">();
-      abort(transaction, {Cause::conflict,
-                          fmt::format("{} changed after this transaction read it; run it again",
-                                      describe(*lost)),
-                          *lost});
-      return false;
-    }
+    if (covered_from_above(transaction, page, lock)) continue;
+    if (!charge(transaction, lock)) return false;
+    for (const Granule parent : above(page))
+      locks_.impose(transaction, parent, lock.intention(), now);
+    locks_.impose(transaction, page, lock, now);
+    escalate(transaction, page);
   }
   if (transaction.waiting() && !reads.empty()) {  // C14: others may now wait for a waiter.
     transaction.search_for_deadlock = true;

@@ -27,9 +27,12 @@ class Transactions {
   [[nodiscard]] Transaction* find(std::uint64_t id) const;
   [[nodiscard]] const auto& all() const { return transactions_; }
 
-  // C2: turns reads under retained locks into S locks, unless they have been overwritten.
-  [[nodiscard]] bool adopt_reads(Transaction& transaction, std::span<protocol::PageObjects> reads,
-                                 CommitNumber horizon, Time now);
+  // C2: reads under retained locks stand unless they have been overwritten in the log.
+  [[nodiscard]] bool verify_reads(Transaction& transaction,
+                                  std::span<const protocol::PageObjects> reads,
+                                  CommitNumber horizon);
+  // Turns them into S locks, before any other transaction runs.
+  bool lock_reads(Transaction& transaction, std::span<protocol::PageObjects> reads, Time now);
   void add_step(Transaction& transaction, Transaction::Step step);
   // Takes the first step's locks, and says whether it has them all.
   [[nodiscard]] bool acquire(Transaction& transaction, Time now);
