@@ -12,8 +12,8 @@ using namespace std::chrono_literals;
 enum class Retention : std::uint8_t { always, never, adaptive };
 
 struct Settings {
-  Retention retention = Retention::adaptive;
-  bool overrule = true;
+  Retention retention = Retention::always;
+  bool overrule = false;
 
   std::string signing_key;  // Secret, and the same in every epoch.
 
