@@ -31,7 +31,7 @@ void for_each_run(std::span<const ObjectId> ids, Each each) {
 }  // namespace
 
 // The textbook policy: a view locks what it reads, like an update.
-constexpr bool views_lock = true;
+constexpr bool views_lock = false;
 
 Reader::Reader(Client& client, std::optional<protocol::Begin> begin)
     : client_(client), is_view_(!begin && !views_lock) {

@@ -13,7 +13,7 @@ enum class Retention : std::uint8_t { always, never, adaptive };
 
 struct Settings {
   Retention retention = Retention::always;
-  bool overrule = false;
+  bool overrule = true;
 
   std::string signing_key;  // Secret, and the same in every epoch.
 
