@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 enum class Retention : std::uint8_t { always, never, adaptive };
 
 struct Settings {
-  Retention retention = Retention::never;
+  Retention retention = Retention::adaptive;
   bool overrule = true;
 
   std::string signing_key;  // Secret, and the same in every epoch.
