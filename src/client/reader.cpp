@@ -30,11 +30,8 @@ void for_each_run(std::span<const ObjectId> ids, Each each) {
 
 }  // namespace
 
-// The textbook policy: a view locks what it reads, like an update.
-constexpr bool views_lock = false;
-
 Reader::Reader(Client& client, std::optional<protocol::Begin> begin)
-    : client_(client), is_view_(!begin && !views_lock) {
+    : client_(client), is_view_(!begin) {
   Lock lock(client.mutex_);
   if (!client.current_) client.await_session(lock, client.deadline());
   Session& session = client.current_->session;

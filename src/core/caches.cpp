@@ -80,7 +80,6 @@ Standing Caches::track(PageId page, SessionId session, Use use, Time now) {
 
 // Retaining saves the holder an exchange at each use, and costs the next writer a callback.
 bool Caches::worth_retaining(PageId page, SessionId session, Use use, Time now) const {
-  if (settings_.retention != Retention::adaptive) return settings_.retention == Retention::always;
   if (use == Use::piecemeal) return true;
   if (use == Use::first) {
     const auto [writer, when] = copies_.last_writer(page);

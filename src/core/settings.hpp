@@ -9,12 +9,7 @@ namespace strake::core {
 
 using namespace std::chrono_literals;
 
-enum class Retention : std::uint8_t { always, never, adaptive };
-
 struct Settings {
-  Retention retention = Retention::adaptive;
-  bool overrule = true;
-
   std::string signing_key;  // Secret, and the same in every epoch.
 
   Duration read_lease = 500ms;

@@ -167,7 +167,7 @@ void Transactions::review(Transaction& waiter, Time now) {
   Time next = never;
   for (const Blocker& blocker : LockTable::watch(waiter)) {
     Transaction& holder = owner(blocker);
-    if (holder.phase != Phase::running || !settings_.overrule) continue;
+    if (holder.phase != Phase::running) continue;
     const Time spent = *blocker.held_since + patience(holder);
     if (spent <= now && waiter.yields) {
       return abort(waiter, {Cause::conflict, "it gave way to another transaction", blocker.object});
