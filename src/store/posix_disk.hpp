@@ -7,7 +7,7 @@ namespace strake {
 
 // A real folder, read and written past the operating system's cache. The store keeps its files in
 // the subfolders log, pages and state; any of them may be a mount or a symbolic link.
-class PosixDisk final : public Disk {
+class PosixDisk : public Disk {
  public:
   // Locks the folder for this object's lifetime. Throws DiskError if it is missing or locked.
   explicit PosixDisk(std::filesystem::path folder);

@@ -1,5 +1,7 @@
 #include "store/pages/page_index.hpp"
 
+#include "model/limits.hpp"
+
 namespace strake::storage {
 
 // Locks a page and lends its chain, which it makes if need be. Afterwards it brings the page
@@ -148,8 +150,9 @@ void PageIndex::place(const Image& image, Location location, bool cache) {
 void PageIndex::prune(PageId id) { Access(*this, id).prune(); }
 
 std::uint64_t PageIndex::cache_allowance() const {
-  // A tenth is left for the allocator's slack, queues and buffers.
-  const std::uint64_t others = memory_bytes_ / 10 + table_bytes() + unfolded_ + old_memory_;
+  // For the allocator's fragments, and for queues and buffers, which grow little with memory.
+  const std::uint64_t slack = memory_bytes_ / 16 + std::min(memory_bytes_ / 8, 512 * limits::mib);
+  const std::uint64_t others = slack + table_bytes() + unfolded_ + old_memory_;
   return std::max(excess(memory_bytes_, others), memory_bytes_ / 16);
 }
 

@@ -2,7 +2,8 @@
 #include <fmt/format.h>
 #include <CLI/CLI.hpp>
 
-#include "store/posix_disk.hpp"
+#include "heap/ready_memory.hpp"
+#include "slow_disk.hpp"
 #include "store/state/journal.hpp"
 #include "traffic.hpp"
 
@@ -41,6 +42,8 @@ int main(int argc, char** argv) {
   Traffic traffic;
   StoreOptions options;
   bool synthetic = false;
+  double iops = 1e9;
+  double bandwidth = 1e6;
   app.option_defaults()->always_capture_default();
   app.add_option("folder", folder)->required();
   app.add_option("--pages", traffic.pages);
@@ -51,11 +54,14 @@ int main(int argc, char** argv) {
   app.add_option("--seconds", traffic.seconds);
   app.add_option("--memory", options.memory_bytes)->transform(CLI::AsSizeValue(false));
   app.add_option("--batch", options.batch_bytes)->transform(CLI::AsSizeValue(false));
+  app.add_option("--iops", iops, "Slows the disk. A forced write counts as two");
+  app.add_option("--mb-per-second", bandwidth, "Slows the disk");
   app.add_flag("--synthetic", synthetic, "Only time the start, with a page table but no pages");
   CLI11_PARSE(app, argc, argv);
 
   const bool fresh = std::filesystem::create_directory(folder);
-  PosixDisk disk(folder);
+  heap::keep_memory_ready();
+  SlowDisk disk(folder, iops, bandwidth * 1e6);
   if (fresh) Store::create(disk, 1, options);
   if (fresh && synthetic) fake_page_table(disk, traffic.pages);
 
