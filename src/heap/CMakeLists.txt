@@ -1,2 +1,3 @@
-add_library(strake_heap OBJECT $<IF:$<BOOL:${STRAKE_SANITIZE}>,sanitized.cpp,jemalloc.cpp>)
+string(LENGTH "${STRAKE_SANITIZE}" sanitizers)  # A comma would split the expression below.
+add_library(strake_heap OBJECT $<IF:$<BOOL:${sanitizers}>,sanitized.cpp,jemalloc.cpp>)
 target_link_libraries(strake_heap PUBLIC strake_base strake_allocator)
