@@ -86,8 +86,8 @@ std::size_t Chunks::length(std::size_t index) const {
 }
 
 void Chunks::read(std::uint64_t offset, std::span<std::byte> into) const {
-  // Streaming a very large object must not flush the cache.
-  const bool bulk = !is_direct(size_) && into.size() >= chunk_size;
+  // Streaming a large object must not flush the cache.
+  const bool bulk = size_ > work_->cache_capacity() / 2 && into.size() > chunk_size;
   const std::size_t end = chunks_for(offset + into.size());
   while (!into.empty()) {
     std::size_t index = offset / chunk_size;

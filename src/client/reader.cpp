@@ -120,7 +120,8 @@ std::optional<Object> Reader::find_slowly(ObjectId id, bool for_update) {
   for (Lock lock(client_.mutex_);; for_update = false) {
     raise_failure();
     if (!footprint_.locking) {
-      if (const Page* image = view_page(page)) return find_in_page(*image, serial_of(id));
+      if (const Page* image = view_page(page, serial_of(id)))
+        return find_in_page(*image, serial_of(id));
     } else if (!for_update) {
       Footprint::Hold& hold = footprint_.holds[page];
       if (hold.image && hold.locked.contains(serial_of(id)))
@@ -137,12 +138,12 @@ std::optional<Object> Reader::find_slowly(ObjectId id, bool for_update) {
   }
 }
 
-const Page* Reader::view_page(PageId page) {
+const Page* Reader::view_page(PageId page, Serial wanted) {
   if (const Page* seen = image_of(page)) return seen;
   const Page* image = client_.current_->session.for_view(footprint_, page, client_.now());
   if (image == nullptr) return nullptr;
   ++client_.counters_.page_hits;
-  image->warm_slots();
+  image->warm_for(wanted);
   viewed_ = nullptr;
   return &footprint_.seen[page].emplace(*image);
 }

@@ -76,7 +76,7 @@ class Reader {
   [[nodiscard]] std::optional<Object> find_slowly(ObjectId id, bool for_update);
   // The image that the transaction last took of the page.
   [[nodiscard]] const Page* image_of(PageId page) const;
-  [[nodiscard]] const Page* view_page(PageId page);
+  [[nodiscard]] const Page* view_page(PageId page, Serial wanted = 0);
   [[nodiscard]] std::optional<Page> whole_page(PageId page);
   // Whether the hold's image is the retained one, or can be made so.
   [[nodiscard]] bool retain(PageId page, Footprint::Hold& hold);

@@ -40,6 +40,7 @@ class Work {
   // their bytes alive. A `bulk` read leaves the caches as they are.
   [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk);
   [[nodiscard]] Page read_page(PageId page) { return read_pages({&page, 1}, false).front(); }
+  [[nodiscard]] std::size_t cache_capacity() const { return client_.cache_.capacity(); }
   // Lets go of the bytes returned so far.
   void release();
 

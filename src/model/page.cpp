@@ -6,6 +6,12 @@
 #include "base/codec.hpp"
 
 namespace strake {
+namespace {
+
+// In a page of 250 hashes, 19 in 20 are within this many slots of the guess.
+constexpr std::size_t reach = 16;
+
+}  // namespace
 
 Page Page::build(std::span<const Object> objects) {
   if (objects.empty()) return {};
@@ -51,17 +57,21 @@ Page Page::parse(Buffer image) {
   return page;
 }
 
+void Page::warm_around(std::size_t index) const {
+  const auto warm_near = [](Bytes bytes, std::size_t offset, std::size_t radius) {
+    const Bytes rest = bytes.subspan(offset - std::min(offset, radius));
+    warm(rest.first(std::min(rest.size(), 2 * radius)));
+  };
+  const Bytes objects = image_.bytes().subspan(slot_offset(count_));
+  warm_near(image_.bytes(), slot_offset(index), (reach + 4) * sizeof(Slot));
+  warm_near(objects, objects.size() * index / count_, 256);
+}
+
 Page::Window Page::window(Serial wanted) const {
-  constexpr std::size_t reach = 16;
   const std::size_t middle = guess(wanted);
+  warm_around(middle);
   const std::size_t low = middle - std::min(middle, reach);
   const std::size_t high = std::min<std::size_t>(middle + reach, count_);
-  const Bytes image = image_.bytes();
-  warm(image.subspan(slot_offset(low), (high - low) * sizeof(Slot)));
-  const Bytes objects = image.subspan(slot_offset(count_));
-  const std::size_t likely = objects.size() * middle / count_;
-  warm(objects.subspan(likely - std::min<std::size_t>(likely, 256)));
-
   const bool within =
       (low == 0 || serial(low) < wanted) && (high == count_ || serial(high - 1) >= wanted);
   return within ? Window{low, high - low} : Window{0, count_};

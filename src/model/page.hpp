@@ -70,6 +70,11 @@ class Page {
   // Starts bringing the slots into the processor's cache.
   void warm_slots() const { warm({image_.data(), std::min(slot_offset(count_), size())}); }
 
+  // Likewise, for one serial.
+  void warm_for(Serial wanted) const {
+    guess(wanted) == 0 ? warm_slots() : warm_around(guess(wanted));
+  }
+
   [[nodiscard]] std::vector<Object> objects() const;
   // Only the objects in `serials`.
   [[nodiscard]] Page select(const ObjectSet& serials) const;
@@ -94,6 +99,7 @@ class Page {
   [[nodiscard]] std::size_t guess(Serial wanted) const {
     return std::uint64_t{wanted} * count_ >> 32;
   }
+  void warm_around(std::size_t index) const;
   // The slots to search: a few around the guess if those will do, which spares memory misses.
   [[nodiscard]] Window window(Serial wanted) const;
 

@@ -91,6 +91,10 @@ std::vector<Branch::Child> Branch::children() const {
 
 std::size_t Branch::index_for(Key key) const {
   if (count() == 1) return 0;
+  // Lets the memory misses of the search's first three steps overlap.
+  for (std::size_t eighth = 1; eighth < 8; ++eighth)
+    warm({heads_ + (count() * eighth / 8 * head_size), 1});
+  warm(bytes_of(keys_.substr(0, 1)));
   if (header_.prefix != 0) {
     const int order = key.substr(0, header_.prefix).compare(low(1).substr(0, header_.prefix));
     if (order != 0) return order < 0 ? 0 : count() - 1;
