@@ -24,6 +24,10 @@ function(strake_fuzzers library)
 endfunction()
 
 file(GLOB suites CONFIGURE_DEPENDS */CMakeLists.txt)
+if(STRAKE_SANITIZE MATCHES thread)
+  # These run on one thread. The simulator's fibers also make this sanitizer grow without bound.
+  list(FILTER suites EXCLUDE REGEX "/(model|rules|sim)/CMakeLists.txt$")
+endif()
 foreach(suite ${suites})
   cmake_path(GET suite PARENT_PATH folder)
   add_subdirectory(${folder})

@@ -19,13 +19,16 @@ namespace {
 class ServerLog {
  public:
   ServerLog() {
-    spdlog::set_default_logger(
-        spdlog::create_async_nb<spdlog::sinks::stderr_color_sink_mt>("strake"));
+    spdlog::set_default_logger(std::make_shared<spdlog::async_logger>(
+        "strake", std::make_shared<spdlog::sinks::stderr_color_sink_mt>(), writer_,
+        spdlog::async_overflow_policy::overrun_oldest));
     spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
   }
-  ServerLog(const ServerLog&) = delete;
-  ServerLog& operator=(const ServerLog&) = delete;
-  ~ServerLog() { spdlog::shutdown(); }
+
+ private:
+  // Writes what is queued before it is destroyed.
+  std::shared_ptr<spdlog::details::thread_pool> writer_ =
+      std::make_shared<spdlog::details::thread_pool>(/*q_max_items=*/1024, /*threads_n=*/1);
 };
 
 net::Address address_for(const server::Folder& folder, const std::optional<std::string>& given) {

@@ -88,6 +88,15 @@ TEST_F(Strangers, CannotFloodTheLog) {
   EXPECT_LT(std::ranges::count(server.log(), '\n'), 200);
 }
 
+TEST_F(Strangers, WhoArriveInACrowdAreAllLetIn) {
+  std::vector<std::jthread> crowd;
+  for (int group = 0; group < 20; ++group) {
+    crowd.emplace_back([this] {
+      for (int i = 0; i < 50; ++i) EXPECT_NO_THROW(RawClient{server.url()});
+    });
+  }
+}
+
 class FewFiles : public GuardedServer {
  protected:
   FewFiles() : GuardedServer({"--nofile=256"}) {}
@@ -102,7 +111,10 @@ TEST_F(FewFiles, SilentConnectionsCannotBlockTheDoor) {
 TEST_F(FewFiles, AFullServerSaysSoAndRecovers) {
   std::deque<RawClient> clients;
   const auto fill = [&] {
-    while (clients.size() < 256) clients.emplace_back(server.url());
+    while (clients.size() < 256) {
+      clients.emplace_back(server.url());
+      for (RawClient& client : clients) client.send({});  // Keeps its lease, and so its seat.
+    }
   };
   EXPECT_THAT(fill, testing::ThrowsMessage<Unavailable>(HasSubstr("limit on open files")));
   expect_bystander_served();
