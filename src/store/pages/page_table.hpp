@@ -3,6 +3,8 @@
 #include <array>
 #include <atomic>
 #include <cstring>
+#include <deque>
+#include <vector>
 
 #include "model/address.hpp"
 #include "store/pages/location.hpp"
@@ -56,53 +58,48 @@ class PageTable {
   template <class Visit>
   void for_each_extent(Visit visit) const {
     for (ExtentIndex high = 0; high < fan_out; ++high) {
-      const Directory* directory = root_[high].get();
+      const Directory* directory = root_[high];
       for (ExtentIndex low = 0; directory != nullptr && low < fan_out; ++low) {
-        if ((*directory)[low].get()) visit(high * fan_out + low);
+        if ((*directory)[low].load()) visit(high * fan_out + low);
       }
     }
   }
 
  private:
-  // Owns a T that one thread makes when first needed, while others may look.
-  template <class T>
-  class Lazy {
-   public:
-    Lazy() = default;
-    Lazy(const Lazy&) = delete;
-    Lazy& operator=(const Lazy&) = delete;
-    ~Lazy() { delete get(); }
-    [[nodiscard]] T* get() const { return pointer_.load(std::memory_order_acquire); }
-    T& make() {
-      if (!get()) pointer_.store(new T(), std::memory_order_release);
-      return *get();
-    }
-
-   private:
-    std::atomic<T*> pointer_ = nullptr;
-  };
-
   struct Rows {
     std::array<std::atomic<Head>, extent_pages> heads;
     std::array<std::array<std::byte, Location::bytes>, extent_pages> locations;
   };
   static constexpr ExtentIndex fan_out = 4096;
-  using Directory = std::array<Lazy<Rows>, fan_out>;
+  using Directory = std::array<std::atomic<Rows*>, fan_out>;
+  // An allocator would round one extent's rows up to 16 bytes a page.
+  static constexpr std::uint64_t most_rows_per_allocation = (2 << 20) / sizeof(Rows);
 
   [[nodiscard]] Rows* find(ExtentIndex extent) const {
-    const Directory* directory = root_[extent / fan_out].get();
-    return directory ? (*directory)[extent % fan_out].get() : nullptr;
+    const Directory* directory = root_[extent / fan_out];
+    return directory ? (*directory)[extent % fan_out].load() : nullptr;
   }
 
   // Only the thread that indexes redo meets new extents.
   Rows& rows_of(PageId page) {
     const ExtentIndex extent = extent_of(page);
     if (Rows* rows = find(extent)) return *rows;
+    if (unused_.empty()) {
+      unused_ = allocations_.emplace_back(std::min(extents_ + 1, most_rows_per_allocation));
+    }
+    Rows& rows = unused_.front();
+    unused_ = unused_.subspan(1);
     ++extents_;
-    return root_[extent / fan_out].make()[extent % fan_out].make();
+    auto& directory = root_[extent / fan_out];
+    if (!directory.load()) directory = &directories_.emplace_back();
+    (*directory.load())[extent % fan_out] = &rows;
+    return rows;
   }
 
-  std::array<Lazy<Directory>, fan_out> root_;
+  std::array<std::atomic<Directory*>, fan_out> root_{};
+  std::deque<Directory> directories_;
+  std::deque<std::vector<Rows>> allocations_;
+  std::span<Rows> unused_;
   std::atomic<std::uint64_t> extents_ = 0;
 };
 
