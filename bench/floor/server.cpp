@@ -37,7 +37,7 @@ class Log {
   void append(Bytes bytes, std::function<void()> done) {
     const std::scoped_lock lock(mutex_);
     if (filling_.size() < used_ + bytes.size() + sector) filling_.resize(2 * filling_.size());
-    std::ranges::copy(bytes, filling_.data() + used_);
+    std::memcpy(&filling_[used_], bytes.data(), bytes.size());
     used_ += bytes.size();
     waiting_.push_back(std::move(done));
     ready_.notify_one();
