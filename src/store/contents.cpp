@@ -21,8 +21,7 @@ void Contents::apply(Group group, bool serving) {
   Backlog::Entry entry;
   for (LogRecord& record : group.records) {
     if (auto* part = std::get_if<PartRecord>(&record)) {
-      auto& transaction = unfinished_.try_emplace(part->id, Unfinished{group.begin}).first->second;
-      transaction.parts.push_back(std::move(part->redo));
+      unfinished_.add(std::move(*part), group.begin);
     } else if (auto* last = std::get_if<CommitRecord>(&record)) {
       commit(std::move(*last), entry, serving);
     } else if (const auto* extent = std::get_if<ExtentRecord>(&record)) {
@@ -33,12 +32,7 @@ void Contents::apply(Group group, bool serving) {
     }
   }
 
-  entry.after = {last_commit_, group.end};
-  for (const auto& [id, transaction] : unfinished_) {
-    if (transaction.first_group.address < entry.after.resume.address) {
-      entry.after.resume = transaction.first_group;
-    }
-  }
+  entry.after = {last_commit_, unfinished_.resume(group.end)};
   entry.weight = std::max(entry.weight, group.end.address - group.begin.address);
   // The cleaner may fold whatever is in the backlog, so a snapshot must never be taken before it.
   if (serving) publish();
@@ -46,7 +40,7 @@ void Contents::apply(Group group, bool serving) {
 }
 
 void Contents::commit(CommitRecord record, Backlog::Entry& entry, bool serving) {
-  const auto leading = unfinished_.extract(record.id);
+  const auto leading = unfinished_.take(record.id);
   // Replay may begin before commits that the checkpoint holds, for a later one's first part.
   if (!serving && record.commit <= last_commit_) return;
   if (record.commit != last_commit_ + 1) throw Malformed("a commit is missing before this one");
@@ -61,7 +55,7 @@ void Contents::commit(CommitRecord record, Backlog::Entry& entry, bool serving) 
     if (serving) page_limit.indexed(part);
     entry.weight += part.size() + (part.pages().size() + 1) * index_overhead;
   };
-  if (leading) std::ranges::for_each(leading.mapped().parts, index_part);
+  std::ranges::for_each(leading, index_part);
   index_part(record.redo);
   ledger.add(Receipt{{record.id.epoch, record.id.session}, record.id.sequence, record.commit});
 }

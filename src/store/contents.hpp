@@ -1,5 +1,6 @@
 #pragma once
 #include "store/backlog.hpp"
+#include "store/log/unfinished.hpp"
 #include "store/pages/page_limit.hpp"
 #include "store/state/ledger.hpp"
 #include "store/state/root.hpp"
@@ -29,14 +30,9 @@ class Contents {
   PageLimit page_limit;
 
  private:
-  struct Unfinished {
-    LogPoint first_group;
-    std::vector<Redo> parts;
-  };
-
   void commit(CommitRecord record, Backlog::Entry& entry, bool serving);
 
-  std::map<TransactionId, Unfinished> unfinished_;
+  Unfinished unfinished_;
   CommitNumber last_commit_;
   mutable std::mutex mutex_;
   std::optional<Snapshot> newest_;

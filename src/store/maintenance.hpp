@@ -1,5 +1,6 @@
 #pragma once
 #include "store/cleaner.hpp"
+#include "store/log_tail.hpp"
 #include "store/pacer.hpp"
 #include "store/space.hpp"
 #include "store/state/checkpoints.hpp"
@@ -10,7 +11,7 @@ namespace strake::storage {
 class Maintenance {
  public:
   Maintenance(const StoreOptions& options, Contents& contents, Segments& segments,
-              const LogWriter& log, Checkpoints& checkpoints, Space& space);
+              const LogWriter& log, Checkpoints& checkpoints, Space& space, LogTail& tail);
 
   // Says whether it got anything done.
   bool step();
@@ -44,8 +45,10 @@ class Maintenance {
   const LogWriter& log_;
   Checkpoints& checkpoints_;
   Space& space_;
+  LogTail& tail_;
   Cleaner cleaner_;
   Pacer pacer_;
+  std::uint64_t cleaned_at_checkpoint_;
   std::atomic<std::uint64_t> backlog_limit_ = 0;
   Turn changing_segments_;
   Turn checkpointing_;

@@ -4,10 +4,12 @@
 
 namespace strake {
 
-// Only `memory_bytes` is meant for operators. The rest let tests make rare paths common.
+// Only the first two are meant for operators. The rest let tests make rare paths common.
 struct StoreOptions {
   // Bounds the page table, redo, cached pages and old versions together.
   std::size_t memory_bytes = std::size_t{8} << 30;
+  // The most cleaned log that is kept for Store::read_log(). Zero if nobody calls that.
+  std::uint64_t kept_log_bytes = 0;
   // Past this much kept for snapshots, in memory and on disk, the oldest snapshot expires.
   std::uint64_t old_version_bytes = std::uint64_t{64} << 30;
 

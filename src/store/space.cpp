@@ -1,5 +1,7 @@
 #include "store/space.hpp"
 
+#include "model/limits.hpp"
+
 namespace strake::storage {
 namespace {
 
@@ -49,6 +51,11 @@ Admission Space::check_log(std::uint64_t bytes) {
   if (!can_grow) scarce = true;
   const bool can_recycle = log_.promised() >= segments_.begin() + segments_.size();
   return !stuck && (can_grow || can_recycle) ? Admission::later : Admission::disk_full;
+}
+
+bool Space::full() const {
+  return stuck || free_for_pages_ + dead_slab_bytes_ < margin_ + limits::page ||
+         (log_room() < block_size && !log_may_grow());
 }
 
 void Space::survey(const Root& root) {

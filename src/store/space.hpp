@@ -24,6 +24,8 @@ class Space {
   [[nodiscard]] bool log_may_grow() const { return log_can_grow_by(contents_.backlog.growth()); }
   // Whether commits will soon wait for the log to grow.
   [[nodiscard]] bool log_nearly_full() const;
+  // Whether there is no room for even one more page.
+  [[nodiscard]] bool full() const;
 
   // Set when space is short, until all that can be reclaimed has been.
   std::atomic<bool> scarce = false;

@@ -20,8 +20,8 @@ constexpr std::uint64_t most_groups_queued = 16;
   throw StorageFull(fmt::format("{} has no room. Free some space", disk.path(folder)));
 }
 
-// Loads the checkpoint and scans the log, changing nothing until both have proved whole.
-LogPoint recover(const Root& root, Segments& segments, Checkpoints& checkpoints,
+// Loads the checkpoint and scans the log, changing nothing.
+LogPoint replay(const Root& root, Segments& segments, Checkpoints& checkpoints,
                  Contents& contents) {
   const CommitNumber traced = checkpoints.load();
   LogReader reader(segments, root.identity, root.replay.resume);
@@ -37,6 +37,12 @@ LogPoint recover(const Root& root, Segments& segments, Checkpoints& checkpoints,
   if (traced > contents.last_commit()) {
     segments.report_damage(end.address, "the log lacks commits that its checkpoint holds");
   }
+  return end;
+}
+
+LogPoint recover(const Root& root, Segments& segments, Checkpoints& checkpoints,
+                 Contents& contents) {
+  const LogPoint end = replay(root, segments, checkpoints, contents);
   checkpoints.confirm();
   segments.remove_strays();
   return end;
@@ -54,7 +60,8 @@ struct Store::State {
         segments(disk, root.identity, root.replay.resume.address),
         log(segments, root.identity, epoch, recover(root, segments, checkpoints, contents)),
         space(disk, root.identity, contents, segments, log),
-        maintenance(options, contents, segments, log, checkpoints, space),
+        tail(disk, segments, log, root, options.kept_log_bytes),
+maintenance(options, contents, segments, log, checkpoints, space, tail),
         log_begin(log.forced()) {}
 
   void begin_epoch(std::uint64_t epoch) {
@@ -63,7 +70,7 @@ struct Store::State {
     }
     const EpochRecord record{contents.ledger.epochs().size(), {epoch, contents.last_commit()}};
     log.reserve(LogWriter::room_for(0));
-    contents.apply(log.write({record}), true);
+    contents.apply(log.write({record}, disk.now()), true);
     epochs = contents.ledger.epochs();
     space.survey(checkpoints.root());
   }
@@ -100,6 +107,7 @@ struct Store::State {
   Segments segments;
   LogWriter log;
   Space space;
+  LogTail tail;
   Maintenance maintenance;
 
   const std::uint64_t log_begin;
@@ -141,6 +149,26 @@ Store::Store(Disk& disk, const StoreOptions& options, std::uint64_t epoch)
 }
 
 Store::~Store() = default;
+
+CommitNumber Store::verify(Disk& disk, const OnProgress& progress) {
+  const Root root = read_root(disk);
+  Contents contents(disk, root, StoreOptions{}.memory_bytes);
+  Checkpoints checkpoints(disk, root, contents.index, contents.file, contents.ledger);
+  Segments segments(disk, root.identity, root.replay.resume.address);
+  replay(root, segments, checkpoints, contents);
+  contents.ledger.receipts().verify_blocks();
+
+  const auto extents = contents.index.written_extents();
+  for (std::size_t done = 0; done < extents.size(); progress(++done, extents.size())) {
+    std::vector<Recipe> recipes;
+    for (PageId page = 0; page < extent_pages; ++page) {
+      const PageId id = (extents[done] * extent_pages) + page;
+      recipes.push_back(contents.index.recipe(id, contents.last_commit(), false).value());
+    }
+    std::ignore = contents.builder.build(std::move(recipes));
+  }
+  return contents.last_commit();
+}
 
 std::uint64_t Store::history() const { return state_->history; }
 const std::vector<Epoch>& Store::epochs() const { return state_->epochs; }
@@ -188,7 +216,7 @@ std::optional<Forced> Store::flush() {
     auto records = state.log.take(state.options.group_bytes);
     if (records.empty()) return std::nullopt;
     state.forced += records.size();
-    state.contents.apply(state.log.write(std::move(records)), true);
+    state.contents.apply(state.log.write(std::move(records), state.disk.now()), true);
     ++state.flushes;
     return Forced{state.forced, state.contents.newest()};
   });
@@ -215,6 +243,8 @@ Verdict Store::outcome(const TransactionId& id) {
   return state_->contents.ledger.verdict(id);
 }
 
+LogExcerpt Store::read_log() { return state_->tail.read(); }
+
 StoreStatus Store::status() const {
   const State& state = *state_;
   const Root root = state.checkpoints.root();
@@ -228,7 +258,11 @@ StoreStatus Store::status() const {
           .page_bytes_written = state.contents.file.bytes_written(),
           .live_bytes = excess(slabs.live, kept.old_disk),
           .disk_bytes = slabs.file + root.journal_bytes,
-          .old_version_bytes = kept.old_memory + kept.old_disk};
+          .old_version_bytes = kept.old_memory + kept.old_disk,
+.backlog_bytes = state.contents.backlog.weight(),
+.backlog_limit = state.maintenance.backlog_limit(),
+.kept_log_bytes = state.tail.held_bytes(),
+.disk_full = state.space.full()};
 }
 
 }  // namespace strake

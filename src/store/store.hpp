@@ -1,10 +1,12 @@
 #pragma once
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "model/redo.hpp"
+#include "store/log_excerpt.hpp"
 #include "store/options.hpp"
 
 namespace strake {
@@ -58,7 +60,14 @@ struct StoreStatus {
   std::uint64_t live_bytes = 0;
   std::uint64_t disk_bytes = 0;
   std::uint64_t old_version_bytes = 0;
+  std::uint64_t backlog_bytes = 0;  // What the cleaner has yet to fold into pages.
+  std::uint64_t backlog_limit = 0;  // Commits wait at this much.
+  std::uint64_t kept_log_bytes = 0;  // For read_log().
+  bool disk_full = false;
 };
+
+// Told how far a long job has come, in any unit.
+using OnProgress = std::function<void(std::uint64_t done, std::uint64_t total)>;
 
 // The durable database: a page is its base image plus the committed redo since.
 //
@@ -71,6 +80,9 @@ class Store {
   // Recovers, forces what it found and durably begins `epoch`. Throws Corrupt, naming the place.
   Store(Disk& disk, const StoreOptions& options, std::uint64_t epoch);
   ~Store();
+  // Reads all of a database that is not open, changing nothing, and returns its newest commit.
+  // Throws Corrupt, naming the place.
+  static CommitNumber verify(Disk& disk, const OnProgress& progress);
 
   // What recovery found. The last epoch is this one. Extents are by index, and include the two
   // that begin the system files.
@@ -104,6 +116,9 @@ class Store {
   [[nodiscard]] std::optional<Page> try_read(PageId page, const Snapshot& state, bool bulk);
   // Whether `id` is among the forced commits. From any thread; may wait for the disk.
   [[nodiscard]] Verdict outcome(const TransactionId& id);
+  // The next stretch of the forced log, for one follower, which thereby says that it has made the
+  // last one safe. After a restart it may repeat, and past `kept_log_bytes` it skips.
+  [[nodiscard]] LogExcerpt read_log();
   [[nodiscard]] StoreStatus status() const;
 
  private:

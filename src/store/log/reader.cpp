@@ -4,13 +4,13 @@
 
 namespace strake::storage {
 
-LogReader::LogReader(const Segments& segments, const Identity& identity, LogPoint from)
+LogReader::LogReader(const Segments& segments, const Identity& identity, LogPoint from, std::uint64_t until)
     : segments_(segments),
       identity_(identity),
       point_(from),
       last_group_(from.address),
       bytes_([&segments](std::uint64_t address) { return std::pair(segments.open(address), 0); },
-             segments.size(), segments.end()) {}
+             segments.size(), std::min(until, segments.end())) {}
 
 std::optional<Group> LogReader::next() {
   const auto header = header_at(point_.address);
@@ -30,6 +30,7 @@ std::optional<Group> LogReader::next() {
   }
 
   Group group{point_, {point_.address + bytes.size(), load<std::uint64_t>(bytes.data())}};
+  group.time = header->time;
   try {
     group.records = decode<std::vector<LogRecord>>(body);
   } catch (const Malformed& error) {

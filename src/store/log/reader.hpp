@@ -8,7 +8,9 @@ namespace strake::storage {
 // One forward scan of the log.
 class LogReader {
  public:
-  LogReader(const Segments& segments, const Identity& identity, LogPoint from);
+  // It does not read ahead past `until`.
+  LogReader(const Segments& segments, const Identity& identity, LogPoint from,
+ std::uint64_t until = std::numeric_limits<std::uint64_t>::max());
 
   // The next whole group, or nothing at the end or at a torn tail. Throws Corrupt.
   [[nodiscard]] std::optional<Group> next();

@@ -23,11 +23,6 @@ struct CommitRecord {
   Redo redo;
 };
 
-struct ExtentRecord {
-  ExtentIndex index = 0;
-  Extent extent;
-};
-
 struct EpochRecord {
   std::uint64_t index = 0;  // How many epochs came before.
   Epoch epoch;
@@ -40,6 +35,7 @@ struct Group {
   LogPoint begin;
   LogPoint end;
   std::vector<LogRecord> records;
+  std::chrono::system_clock::time_point time;
 };
 
 // Begins a group, at a block boundary, in a frame of its own. The records follow.
@@ -50,7 +46,8 @@ struct GroupHeader {
   LogPoint begin;
   std::uint64_t size = 0;      // Of the records.
   std::uint64_t checksum = 0;  // Of the records, seeded with `begin.chain`.
+  std::chrono::system_clock::time_point time;  // For restoring to a time of day.
 };
-inline constexpr std::size_t group_header = 60;
+inline constexpr std::size_t group_header = 68;
 
 }  // namespace strake::storage

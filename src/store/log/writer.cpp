@@ -44,8 +44,9 @@ std::vector<LogRecord> LogWriter::take(std::uint64_t limit) {
   return records;
 }
 
-Group LogWriter::write(std::vector<LogRecord> records) {
+Group LogWriter::write(std::vector<LogRecord> records, std::chrono::system_clock::time_point time) {
   GroupHeader header{identity_.history, epoch_, {forced_, chain_}, encoded_size(records)};
+  header.time = time;
   const auto group = memory_.get(group_header + header.size);
   const auto body = group.subspan(group_header, header.size);
   encode_into(body.data(), records);
@@ -62,7 +63,7 @@ Group LogWriter::write(std::vector<LogRecord> records) {
   std::uint64_t room = 0;
   for (const LogRecord& record : records) room += room_for(redo_size(record));
   check(reserved_.fetch_sub(room) >= room, "every record was admitted");
-  return {header.begin, {forced_, chain_}, std::move(records)};
+  return {header.begin, {forced_, chain_}, std::move(records), time};
 }
 
 void LogWriter::force(std::uint64_t address, Bytes bytes) {

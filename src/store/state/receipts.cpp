@@ -92,14 +92,9 @@ std::optional<CommitNumber> Receipts::find(SessionKey session, std::uint64_t seq
 
 std::optional<CommitNumber> Receipts::search(const ReceiptFile& file, const Receipt& wanted) {
   const auto opened = disk_.open(name_of(file));
-  Blocks memory;
   for (std::uint64_t low = 0, high = opened ? blocks_in(file) : 0; low < high;) {
     const std::uint64_t middle = (low + high) / 2;
-    const std::uint64_t offset = middle * block_size;
-    const auto payload =
-        unseal(memory.read(*opened, offset, block_size), (salt_ ^ file.first) + offset);
-    if (!payload) report_damage(disk_, name_of(file), offset, "a block fails its checksum");
-    const auto block = decode<std::vector<Receipt>>(*payload);
+    const auto block = read_block(*opened, file, middle);
     const auto found = std::ranges::lower_bound(block, transaction_of(wanted), {}, transaction_of);
     if (found == block.end()) {
       low = middle + 1;
@@ -110,6 +105,21 @@ std::optional<CommitNumber> Receipts::search(const ReceiptFile& file, const Rece
     }
   }
   return std::nullopt;
+}
+
+std::vector<Receipt> Receipts::read_block(File& opened, const ReceiptFile& file, std::uint64_t index) const {
+  Blocks memory;
+  const std::uint64_t offset = index * block_size;
+  const auto payload = unseal(memory.read(opened, offset, block_size), (salt_ ^ file.first) + offset);
+  if (!payload) report_damage(disk_, name_of(file), offset, "a block fails its checksum");
+  return decode<std::vector<Receipt>>(*payload);
+}
+
+void Receipts::verify_blocks() {
+  for (const ReceiptFile& file : files()) {
+    const auto opened = open_existing(disk_, name_of(file));
+    for (std::uint64_t i = 0; i < blocks_in(file); ++i) std::ignore = read_block(*opened, file, i);
+  }
 }
 
 bool Receipts::file(std::size_t count, CommitNumber through) {

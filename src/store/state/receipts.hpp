@@ -52,9 +52,12 @@ class Receipts {
   void restore(std::vector<ReceiptFile> files, CommitNumber filed_through);
   // Throws Corrupt if a file in use is missing or short.
   void verify_files();
+  // Reads all of them. Throws Corrupt.
+  void verify_blocks();
 
  private:
   [[nodiscard]] std::optional<CommitNumber> search(const ReceiptFile& file, const Receipt& wanted);
+  [[nodiscard]] std::vector<Receipt> read_block(File& opened, const ReceiptFile& file, std::uint64_t index) const;
   void forget_filed(CommitNumber through);
 
   Disk& disk_;
