@@ -7,6 +7,7 @@ if(STRAKE_PROGRAMS)
   find_package(CLI11 2 REQUIRED)
   find_package(nlohmann_json 3 REQUIRED)
   find_package(spdlog REQUIRED)
+  find_package(tomlplusplus 3 REQUIRED)
 
   # For programs only: a library must not choose its user's allocator, and sanitizers bring their own.
   add_library(strake_allocator INTERFACE)

@@ -6,7 +6,7 @@
 #include <fmt/core.h>
 #include <strake/strake.hpp>
 
-#include "cli/status_text.hpp"
+#include "api/connect/connect.hpp"
 #include "cli/streams.hpp"
 
 namespace strake::cli {
@@ -17,14 +17,7 @@ constexpr std::string_view put_file = "strake put";
 constexpr std::uint64_t output_block = std::uint64_t{8} << 20;
 
 Database connect(const Target& target, std::string label) {
-  if (target.url.empty()) {
-    throw Misuse(
-        "no server is named; give --url, or set STRAKE_URL, to what `strake url DIR` prints");
-  }
-  const std::chrono::duration<double> timeout(target.timeout_seconds);
-  return Database::connect(target.url,
-                           {.timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout),
-                            .label = std::move(label)});
+  return Database(open_client(target, std::move(label)));
 }
 
 void store_under(Transaction& transaction, const std::string& name, const Upload& content) {
@@ -43,6 +36,16 @@ void store_under(Transaction& transaction, const std::string& name, const Upload
 }
 
 }  // namespace
+
+std::shared_ptr<client::Client> open_client(const Target& target, std::string label) {
+  if (target.url.empty()) {
+    throw Misuse(
+        "no server is named; give --url, or set STRAKE_URL, to what `strake url DIR` prints");
+  }
+  const std::chrono::duration<double> timeout(target.timeout_seconds);
+  return api::connect(target.url, {.timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout),
+                                   .label = std::move(label)});
+}
 
 void put(const Target& target, const std::string& name, const std::string& path) {
   Input input(path);
@@ -83,11 +86,6 @@ void outcome(const Target& target, const std::string& id) {
     write_output(verdict.commit ? fmt::format("committed as commit {}\n", *verdict.commit)
                                 : "committed\n");
   }
-}
-
-void status(const Target& target, bool as_json) {
-  const std::string json = connect(target, "strake status").status_json();
-  write_output(as_json ? json + '\n' : status_text(json));
 }
 
 }  // namespace strake::cli

@@ -1,5 +1,10 @@
 #pragma once
+#include <memory>
 #include <string>
+
+namespace strake::client {
+class Client;
+}
 
 // The commands that talk to a server, through the public library.
 namespace strake::cli {
@@ -9,9 +14,11 @@ struct Target {
   double timeout_seconds = 10;
 };
 
+// For the commands that work beneath the public library.
+[[nodiscard]] std::shared_ptr<client::Client> open_client(const Target& target, std::string label);
+
 void put(const Target& target, const std::string& name, const std::string& path);
 void get(const Target& target, const std::string& name);
 void outcome(const Target& target, const std::string& id);
-void status(const Target& target, bool as_json);
 
 }  // namespace strake::cli

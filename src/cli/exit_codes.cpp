@@ -38,7 +38,7 @@ constexpr std::array kinds = {
     Kind{12, is<Corrupt>, "stored data is damaged"},
     Kind{13, is<HistoryDiscarded>, "the id is from a history that the server does not have"},
     Kind{14, is<SnapshotExpired>, "the state being read is no longer kept"},
-    Kind{15, is<server::WrongFolder>, "the folder holds no database or, for init, holds one"},
+    Kind{15, is<server::WrongFolder>, "the folder holds no database or, to make one, is not empty"},
     Kind{16, is<server::FolderInUse>, "another server is using the folder"},
     Kind{17, is<server::CannotListen>, "the port is in use, or the address is not this machine's"},
     Kind{18, is<DiskError>, "the database's files cannot be read or written"},

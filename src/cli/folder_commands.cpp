@@ -10,7 +10,6 @@
 #include "cli/streams.hpp"
 #include "heap/ready_memory.hpp"
 #include "server/folder.hpp"
-#include "server/serve.hpp"
 
 namespace strake::cli {
 namespace {
@@ -46,12 +45,12 @@ void init(const std::string& folder) {
              printable(folder));
 }
 
-void serve(const std::string& folder, const std::string& listen, std::size_t memory_bytes) {
+void serve(const server::ServeOptions& options) {
   // Neither a log that nobody reads nor a limit on file size may kill the server.
   for (const int ignored : {SIGPIPE, SIGXFSZ}) std::ignore = std::signal(ignored, SIG_IGN);
   const ServerLog log;
   heap::keep_memory_ready();
-  server::serve({folder, net::Address::parse(listen), {.memory_bytes = memory_bytes}});
+  server::serve(options);
 }
 
 void url(const std::string& folder, const std::string& account,

@@ -1,13 +1,14 @@
 #pragma once
-#include <cstddef>
 #include <optional>
 #include <string>
+
+#include "server/serve.hpp"
 
 // The commands that work on a database's folder.
 namespace strake::cli {
 
 void init(const std::string& folder);
-void serve(const std::string& folder, const std::string& listen, std::size_t memory_bytes);
+void serve(const server::ServeOptions& options);
 
 // Without an address, a URL has that of the folder's running server, or else the default.
 void url(const std::string& folder, const std::string& account,

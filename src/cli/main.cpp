@@ -2,24 +2,28 @@
 #include <fmt/core.h>
 #include <CLI/CLI.hpp>
 
+#include "cli/backup_commands.hpp"
 #include "cli/client_commands.hpp"
+#include "cli/config_file.hpp"
 #include "cli/exit_codes.hpp"
 #include "cli/folder_commands.hpp"
 #include "cli/streams.hpp"
+#include "cli/watch_commands.hpp"
 #include "net/url.hpp"
 #include "server/accounts.hpp"
-#include "store/store.hpp"
 
 namespace strake::cli {
 namespace {
 
-constexpr std::size_t least_memory = std::size_t{16} << 20;
-constexpr std::size_t most_memory = std::size_t{64} << 40;
+constexpr std::size_t least_size = std::size_t{16} << 20;
+constexpr std::size_t most_size = std::size_t{64} << 40;
 
 struct Arguments {
   std::string folder;
-  std::string listen = net::Address{}.to_string();
-  std::size_t memory_bytes = StoreOptions{}.memory_bytes;
+  server::ServeOptions serving{.metrics = {.port = 0}};
+  std::optional<std::string> config;
+  std::optional<std::string> archive;
+  std::size_t archive_limit = std::size_t{16} << 30;
   std::optional<std::string> address;
   std::string account{server::first_administrator};
   std::string role{server::name_of(core::Role::read_write)};
@@ -28,7 +32,15 @@ struct Arguments {
   std::string name;
   std::string input = "-";
   std::string id;
+
+  std::string path;
+  std::optional<std::string> until;
+
   bool json = false;
+  double interval_seconds = 1;
+  std::optional<unsigned> count;
+  std::uint64_t session = 0;
+  std::optional<std::uint64_t> snapshot;
 };
 
 CLI::App& folder_command(CLI::App& parent, const char* name, const char* help, Arguments& args) {
@@ -55,24 +67,55 @@ void add_address_option(CLI::App& command, Arguments& args) {
       ->option_text("HOST:PORT");
 }
 
+void add_size_option(CLI::App& command, const std::string& name, std::size_t& size,
+                     const char* help) {
+  const auto set = [name, &size](std::size_t given) {
+    if (given < least_size || given > most_size) {
+      throw Misuse(
+          fmt::format("{} must be from {}MiB to {}TiB", name, least_size >> 20, most_size >> 40));
+    }
+    size = given;
+  };
+  command.add_option_function<std::size_t>(name, set, help)
+      ->option_text(fmt::format("SIZE={}GiB", size >> 30))
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
+}
+
+void add_port_option(CLI::App& command, const char* name, net::Address& address, const char* help) {
+  const auto set = [&address](const std::string& given) { address = net::Address::parse(given); };
+  command.add_option_function<std::string>(name, set, help)
+      ->option_text("HOST:PORT=" + address.to_string());
+}
+
+void add_serve_command(CLI::App& app, Arguments& args) {
+  auto& serving = folder_command(app, "serve", "Recover a database and serve it", args);
+  server::ServeOptions& options = args.serving;
+  add_port_option(serving, "--listen", options.listen, "Where to listen; port 0 takes a free one");
+  add_size_option(serving, "--memory", options.store.memory_bytes,
+                  "Memory for pages and recent commits");
+  add_port_option(serving, "--metrics", options.metrics, "Where to answer /metrics and /health");
+  serving.add_option("--archive", args.archive, "Copy the log here, to carry backups forward")
+      ->option_text("FOLDER");
+  add_size_option(serving, "--archive-limit", args.archive_limit,
+                  "The most log to keep for an archive that is stuck");
+  serving.add_option("--config", args.config, "A TOML file of these settings; flags override it")
+      ->option_text("FILE")
+      ->configurable(false);
+  serving.callback([&] {
+    if (args.config) apply_config_file(*args.config, serving);
+    options.folder = args.folder;
+    options.archive = args.archive;
+    if (args.archive) options.store.kept_log_bytes = args.archive_limit;
+    cli::serve(options);
+  });
+}
+
 void add_server_commands(CLI::App& app, Arguments& args) {
   folder_command(app, "init", "Create an empty database", args).callback([&] {
     init(args.folder);
   });
 
-  auto& serving = folder_command(app, "serve", "Recover a database and serve it", args);
-  serving.add_option("--listen", args.listen, "Where to listen; port 0 takes a free one")
-      ->option_text("HOST:PORT=" + args.listen);
-  serving.add_option("--memory", args.memory_bytes, "Memory for pages and recent commits")
-      ->option_text(fmt::format("SIZE={}GiB", args.memory_bytes >> 30))
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
-  serving.callback([&] {
-    if (args.memory_bytes < least_memory || args.memory_bytes > most_memory) {
-      throw Misuse(fmt::format("--memory must be from {}MiB to {}TiB", least_memory >> 20,
-                               most_memory >> 40));
-    }
-    serve(args.folder, args.listen, args.memory_bytes);
-  });
+  add_serve_command(app, args);
 
   auto& locating = folder_command(app, "url", "Print the URL that a client connects with", args);
   add_address_option(locating, args);
@@ -114,11 +157,47 @@ void add_client_commands(CLI::App& app, Arguments& args) {
   auto& asking = client_command(app, "outcome", "Say whether a transaction committed", args);
   asking.add_option("ID", args.id, "The transaction; asking aborts an undecided one")->required();
   asking.callback([&] { outcome(args.target, args.id); });
+}
 
+void add_watch_commands(CLI::App& app, Arguments& args) {
   auto& watching =
       client_command(app, "status", "Show sessions, waits, snapshots and the log", args);
   watching.add_flag("--json", args.json, "Print all of it, as JSON");
   watching.callback([&] { status(args.target, args.json); });
+
+  auto& following = client_command(app, "top", "Show the status live, with rates", args);
+  following.add_option("--interval", args.interval_seconds, "The time between updates")
+      ->option_text("SECONDS=1")
+      ->check(CLI::Range(0.1, 3600.0));
+  following.add_option("--count", args.count, "Stop after this many updates")->option_text("N");
+  following.callback([&] { top(args.target, args.interval_seconds, args.count); });
+
+  auto& ending = client_command(app, "end", "End a session, or one of its snapshots", args);
+  ending.add_option("SESSION", args.session, "Its number, from `strake status`")->required();
+  ending.add_option("--snapshot", args.snapshot, "End only this snapshot")->option_text("NUMBER");
+  ending.callback([&] { end(args.target, args.session, args.snapshot); });
+}
+
+void add_backup_commands(CLI::App& app, Arguments& args) {
+  auto& saving = client_command(app, "backup", "Copy one state of a running server", args);
+  saving.add_option("DEST", args.path, "A new or empty folder")->required();
+  saving.callback([&] { take_backup(args.target, args.path); });
+
+  auto& restoring = *app.add_subcommand("restore", "Make a database from a backup");
+  restoring.add_option("BACKUP", args.path, "The backup's folder")->required();
+  restoring.add_option("DIR", args.folder, "A new or empty folder")->required();
+  restoring.add_option("--archive", args.archive, "Carry the backup forward with this archive")
+      ->option_text("FOLDER");
+  restoring
+      .add_option("--until", args.until,
+                  "Stop after this commit, or at a time such as 2031-05-17T09:30Z")
+      ->option_text("COMMIT-OR-TIME");
+  restoring.callback([&] { restore(args.path, args.folder, args.archive, args.until); });
+
+  auto& checking =
+      *app.add_subcommand("verify", "Check a backup, an archive or a stopped database");
+  checking.add_option("PATH", args.path, "Its folder")->required();
+  checking.callback([&] { verify(args.path); });
 }
 
 void run(int argc, char** argv) {
@@ -129,6 +208,8 @@ void run(int argc, char** argv) {
   add_server_commands(app, args);
   add_user_commands(app, args);
   add_client_commands(app, args);
+  add_watch_commands(app, args);
+  add_backup_commands(app, args);
   app.footer(describe_exit_codes());
   try {
     app.parse(argc, argv);

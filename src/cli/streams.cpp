@@ -1,5 +1,6 @@
 #include "cli/streams.hpp"
 
+#include <array>
 #include <system_error>
 
 #include <fmt/core.h>
@@ -56,6 +57,14 @@ std::string printable(std::string_view text) {
     }
   }
   return shown;
+}
+
+std::string size_text(std::uint64_t bytes) {
+  constexpr std::array units = {"KiB", "MiB", "GiB", "TiB"};
+  double size = static_cast<double>(bytes) / 1024;
+  std::size_t unit = 0;
+  for (; size >= 1024 && unit + 1 < units.size(); ++unit) size /= 1024;
+  return fmt::format("{:.1f} {}", size, units[unit]);
 }
 
 std::string without_secrets(std::string text) {

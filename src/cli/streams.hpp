@@ -1,4 +1,5 @@
 #pragma once
+#include <cstdint>
 #include <cstdio>
 #include <memory>
 #include <string>
@@ -24,6 +25,8 @@ void write_output(std::string_view bytes);
 
 // Makes text from users safe for one line of a terminal, by escaping control characters.
 [[nodiscard]] std::string printable(std::string_view text);
+// Such as "1.5 GiB".
+[[nodiscard]] std::string size_text(std::uint64_t bytes);
 // Hides the account and secret of every URL in `text`.
 [[nodiscard]] std::string without_secrets(std::string text);
 

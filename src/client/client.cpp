@@ -79,6 +79,11 @@ std::string Client::status_json() {
   return insist<protocol::Status>(lock, protocol::AskStatus{}).json;
 }
 
+void Client::end(protocol::End what) {
+  Lock lock(mutex_);
+  std::ignore = insist<protocol::Done>(lock, what);
+}
+
 protocol::Key Client::claim(std::span<const ObjectId> objects, const std::string& label) {
   check_label(label);
   if (objects.size() >= limits::claimed_objects) {
@@ -156,6 +161,7 @@ void Client::take(protocol::ServerFrame frame) {
     if (current_) throw Malformed("a second welcome");
     if (witness_ && witness_->history != welcome->state.history) {
       probe<"cache dropped for a new history">();
+      ++counters_.restores;
       cache_.clear();
     }
     // Sequences start at random, so that nobody can abort a transaction by guessing its id.

@@ -32,6 +32,8 @@ class Client final : private Link::Listener {
   [[nodiscard]] TransactionId new_transaction_id();
   [[nodiscard]] Verdict outcome(const TransactionId& id);
   [[nodiscard]] std::string status_json();
+  // For an administrator. Throws Denied or NotFound.
+  void end(protocol::End what);
 
   [[nodiscard]] protocol::Key claim(std::span<const ObjectId> objects, const std::string& label);
   // False once the claim's session has ended.

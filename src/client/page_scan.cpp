@@ -13,8 +13,11 @@ constexpr Duration queueing_allowed = std::chrono::milliseconds(10);
 
 }  // namespace
 
-PageScan::PageScan(Work& work, FileId file) : work_(work) {
-  for (const PageRun run : work.reader_.list_pages(file)) unasked_.push_back(run);
+PageScan::PageScan(Work& work, FileId file) : PageScan(work, work.reader_.list_pages(file)) {}
+
+PageScan::PageScan(Work& view, std::span<const PageRun> runs) : work_(view) {
+  std::ranges::copy_if(runs, std::back_inserter(unasked_),
+                       [](PageRun run) { return run.count > 0; });
 }
 
 std::optional<PageScan::Step> PageScan::next() {

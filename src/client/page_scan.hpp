@@ -15,6 +15,7 @@ class PageScan {
   };
 
   PageScan(Work& work, FileId file);  // Throws NotFound for an id that no file ever had.
+  PageScan(Work& view, std::span<const PageRun> runs);
   [[nodiscard]] std::optional<Step> next();
 
  private:

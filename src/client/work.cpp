@@ -100,6 +100,14 @@ std::vector<Page> Work::read_pages(std::span<const PageId> pages, bool bulk) {
   return images;
 }
 
+protocol::Inventory Work::inventory(bool credentials) {
+  Lock lock = reader_.lock();
+  reader_.raise_failure();
+  Footprint& footprint = reader_.footprint();
+  const auto call = client_.ask(protocol::AskInventory{footprint.key, credentials}, &footprint);
+  return std::move(expect<protocol::Inventory>(reader_.await(lock, *call)));
+}
+
 void Work::release() { reader_.release(); }
 
 void Work::put(ObjectId id, Kind kind, Bytes bytes) {

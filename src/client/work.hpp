@@ -41,6 +41,8 @@ class Work {
   [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk);
   [[nodiscard]] Page read_page(PageId page) { return read_pages({&page, 1}, false).front(); }
   [[nodiscard]] std::size_t cache_capacity() const { return client_.cache_.capacity(); }
+  // Of a view. Only an administrator may have the credentials.
+  [[nodiscard]] protocol::Inventory inventory(bool credentials);
   // Lets go of the bytes returned so far.
   void release();
 

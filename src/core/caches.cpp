@@ -51,13 +51,16 @@ protocol::PageReply Caches::page_reply(SessionId session, const protocol::PageRe
 }
 
 Standing Caches::publish(const PageRedo& redo, CommitNumber commit, SessionId writer, Time now) {
-  bool shared = false;
+  std::uint64_t outdated = 0;
   copies_.invalidate(redo.page, {writer, now}, [&](SessionId id) {
-    shared = true;
     Session& holder = *sessions_.find(id);
     if (holder.open) holder.notices.changes.push_back({redo.page, commit});
+    ++outdated;
   });
-  if (shared) history_.follow(redo.page, commit - 1);
+  if (outdated > 0) {
+    history_.follow(redo.page, commit - 1);
+    hot_pages_.note(redo.page, writer, outdated, now);
+  }
   history_.record(redo.page, commit, writer, now, redo.objects);
   const Standing standing = copies_.standing(redo.page, writer);
   return standing == Standing::unretained ? track(redo.page, writer, Use::repeated, now) : standing;

@@ -1,6 +1,7 @@
 #pragma once
 #include "core/callbacks.hpp"
 #include "core/change_history.hpp"
+#include "core/hot_pages.hpp"
 
 namespace strake::core {
 
@@ -24,6 +25,7 @@ class Caches {
                                                     CommitNumber horizon) const;
 
   [[nodiscard]] std::uint64_t pages_sent() const { return pages_sent_; }
+  [[nodiscard]] const HotPages& hot_pages() const { return hot_pages_; }
 
  private:
   // Why a client is about to have a copy.
@@ -45,6 +47,7 @@ class Caches {
   const Callbacks& callbacks_;
   Snapshot visible_;
   ChangeHistory history_;
+  HotPages hot_pages_;
   std::uint64_t pages_sent_ = 0;
 };
 

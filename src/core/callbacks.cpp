@@ -15,7 +15,7 @@ void Callbacks::start(PageId page, SessionId writer, Time now) {
     if (holder.read_lease_end <= now) return probe<"lock broken after its lease">();
 
     // C13: a later renewal does not move the deadline.
-    holder.callbacks.push_back({page, holder.sent + 1, holder.read_lease_end});
+    holder.callbacks.push_back({page, holder.sent + 1, holder.read_lease_end, now});
     deadlines_.emplace(holder.read_lease_end, id);
     holder.notices.answer = true;
     ++contested.unanswered;
@@ -40,9 +40,9 @@ bool Callbacks::settled(PageId page, std::uint64_t transaction) {
   return false;
 }
 
-void Callbacks::on_answer(Session& session, MessageNumber seen) {
+void Callbacks::on_answer(Session& session, MessageNumber seen, Time now) {
   while (!session.callbacks.empty() && session.callbacks.front().sent_in <= seen) {
-    settle_oldest(session);
+    settle_oldest(session, now);
   }
 }
 
@@ -52,7 +52,7 @@ void Callbacks::on_timer(Time now) {
     while (holder != nullptr && !holder->callbacks.empty() &&
            holder->callbacks.front().deadline <= now) {
       probe<"callback outwaited">();
-      settle_oldest(*holder);
+      settle_oldest(*holder, now);
     }
   }
   if (paced_.empty() || now < next_burst_) return;
@@ -71,8 +71,13 @@ Time Callbacks::next_timer() const {
                   paced_.empty() ? never : next_burst_);
 }
 
-void Callbacks::settle_oldest(Session& session) {
+void Callbacks::settle_oldest(Session& session, Time now) {
   const PageId page = session.callbacks.front().page;
+  const Duration delay = now - session.callbacks.front().called;
+  delays_.add(delay);
+  if (!session.slow_callback.recent(now) || delay >= session.slow_callback.delay) {
+    session.slow_callback = {page, delay, now};
+  }
   session.callbacks.pop_front();
   Contested& contested = pages_.at(page);
   if (--contested.unanswered > 0) return;

@@ -3,6 +3,7 @@
 #include <queue>
 #include <vector>
 
+#include "base/latencies.hpp"
 #include "core/copy_table.hpp"
 #include "core/sessions.hpp"
 #include "core/settings.hpp"
@@ -29,10 +30,11 @@ class Callbacks {
   [[nodiscard]] bool may_retain(PageId page) const { return !pages_.contains(page); }
 
   // The client has seen messages up to `seen`. Take in its disclosure first (C6).
-  void on_answer(Session& session, MessageNumber seen);
+  void on_answer(Session& session, MessageNumber seen, Time now);
   void on_timer(Time now);
   [[nodiscard]] Time next_timer() const;
   [[nodiscard]] std::uint64_t sent() const { return sent_; }
+  [[nodiscard]] const Latencies& delays() const { return delays_; }
 
  private:
   struct Contested {
@@ -42,7 +44,7 @@ class Callbacks {
   };
   using Deadline = std::pair<Time, SessionId>;
 
-  void settle_oldest(Session& session);
+  void settle_oldest(Session& session, Time now);
 
   const Settings& settings_;
   Sessions& sessions_;
@@ -53,6 +55,7 @@ class Callbacks {
   Time next_burst_;
   std::vector<std::uint64_t> woken_;
   std::uint64_t sent_ = 0;
+  Latencies delays_;
 };
 
 }  // namespace strake::core

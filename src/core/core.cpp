@@ -8,6 +8,7 @@
 
 #include "base/probe.hpp"
 #include "core/dispatch.hpp"
+#include "core/status.hpp"
 
 namespace strake::core {
 namespace {
@@ -73,7 +74,7 @@ struct Core::State : Parts {
   // C12: the client has stopped trusting its cache, so nobody need wait for it.
   void say_goodbye(Session& session, Time now) {
     session.read_lease_end = now;
-    callbacks.on_answer(session, std::numeric_limits<MessageNumber>::max());
+    callbacks.on_answer(session, std::numeric_limits<MessageNumber>::max(), now);
     end(session);
     host.close(session.connection);
   }
@@ -145,6 +146,9 @@ void Core::on_message(ConnectionId connection, protocol::ClientMessage message, 
     core.expel(*session,
                {Cause::misuse, fmt::format("the client broke the protocol: {}", violation.what())});
   }
+  if (Session* dismissed = std::exchange(core.dismissed, nullptr)) {
+    core.expel(*dismissed, {Cause::unavailable, "an administrator ended the session"});
+  }
   core.settle(now);
 }
 
@@ -181,6 +185,10 @@ void Core::on_timer(Time now) {
   core.committer.on_timer(now);
   core.watches.on_timer(now);
   core.settle(now);
+}
+
+std::shared_ptr<const Report> Core::report(Time now) const {
+  return std::make_shared<Report>(*state_, now);
 }
 
 Time Core::next_timer() const {

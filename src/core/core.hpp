@@ -24,6 +24,7 @@ class Core {
   // Due at next_timer(), which any event may move.
   void on_timer(Time now);
   [[nodiscard]] Time next_timer() const;
+  [[nodiscard]] std::shared_ptr<const Report> report(Time now) const;
 
  private:
   struct State;

@@ -203,33 +203,48 @@ class Dispatcher {
   }
 
   void operator()(AskStatus /*ask*/) {
-    auto report = std::make_shared<Report>(Report{.state = core_.sessions.witness()});
-    report->add_sessions(core_.sessions, now_);
-    report->add_waits(core_.transactions, core_.sessions, now_);
-    report->add_claims(core_.claims, now_);
-    report->counters = {{"commits", core_.committer.commits()},
-                        {"messages_received", core_.messages_received},
-                        {"messages_sent", core_.sessions.messages_sent()},
-                        {"pages_sent", core_.caches.pages_sent()},
-                        {"callbacks", core_.callbacks.sent()},
-                        {"locks_granted", core_.transactions.locks().grants()},
-                        {"deadlocks", core_.transactions.deadlocks()},
-                        {"overrulings", core_.transactions.overrulings()},
-                        {"open_transactions", core_.transactions.all().size()},
-                        {"locked_granules", core_.transactions.locks().size()},
-                        {"watches", core_.watches.size()},
-                        {"watch_lapses", core_.watches.lapses()},
-                        {"tracked_runs", core_.copies.size()}};
-    core_.sessions.reply(asker_, Status{}, {.report = std::move(report)});
+    core_.sessions.reply(asker_, Status{}, {.report = std::make_shared<Report>(core_, now_)});
+  }
+
+  void operator()(AskInventory ask) {
+    if (ask.credentials && !is_administrator()) return reply(only_administrators());
+    const auto* reader = find_in(session_.readers, ask.key);
+    if (reader == nullptr) return reply(lost());
+    core_.sessions.reply(
+        asker_, Inventory{core_.store.history(), reader->snapshot.commit(), core_.space.all()},
+        {.with_credentials = ask.credentials});
+  }
+
+  void operator()(End end) {
+    if (!is_administrator()) return reply(only_administrators());
+    Session* target = core_.sessions.find(end.session);
+    if (target == nullptr || !target->open || target == &session_ ||
+        (end.snapshot && target->readers.erase(*end.snapshot) == 0)) {
+      return reply(
+          Failure{Cause::not_found, "it is not open; `strake status` shows those that are"});
+    }
+    if (end.snapshot) {
+      target->notices.losses.push_back(
+          {*end.snapshot, {Cause::snapshot_expired, "an administrator ended the view's snapshot"}});
+      core_.sessions.hurry(*target);
+    } else {
+      core_.dismissed = target;
+    }
+    reply(Done{});
   }
 
  private:
   static Failure lost() { return {Cause::conflict, "the transaction has aborted; run it again"}; }
+  static Failure only_administrators() {
+    return {Cause::denied,
+            "only an administrator may do that; use the URL that `strake url DIR` prints"};
+  }
   static Failure no_such(FileId file) {
     return {Cause::not_found, fmt::format("there is no file {}", fmt::underlying(file))};
   }
 
   void reply(Reply reply) { core_.sessions.reply(asker_, std::move(reply)); }
+  [[nodiscard]] bool is_administrator() const { return session_.peer.role == Role::administrator; }
   [[nodiscard]] bool may_write() const { return session_.peer.role != Role::read_only; }
 
   bool may_allocate() {
@@ -335,7 +350,7 @@ void dispatch(Parts& core, Session& session, ClientMessage message, Time now) {
   Dispatcher dispatcher(core, session, now);
   dispatcher.take_in(std::move(message.disclosure), message.horizon,
                      std::get_if<Commit>(&message.request));
-  core.callbacks.on_answer(session, message.seen);
+  core.callbacks.on_answer(session, message.seen, now);
   std::visit(dispatcher, message.request);
 }
 

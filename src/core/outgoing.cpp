@@ -33,8 +33,6 @@ bool fill_pages(Outgoing& outgoing, Read read) {
     if (outgoing.pages_from->expired()) reply = expired();
   } catch (const SnapshotExpired&) {
     reply = expired();
-  } catch (const Corrupt& error) {
-    reply = Failure{Cause::corrupt, error.what()};
   }
   outgoing.pages_from.reset();
   return true;
@@ -43,22 +41,27 @@ bool fill_pages(Outgoing& outgoing, Read read) {
 }  // namespace
 
 bool Outgoing::try_complete(Store& store) {
-  if (!pages_from) return !verdict_of && !report;
+  if (!pages_from) return !verdict_of && !report && !with_credentials;
   return fill_pages(*this, [&](PageId page) { return store.try_read(page, *pages_from, bulk); });
 }
 
-void Outgoing::complete(Store& store) {
-  if (pages_from)
-    fill_pages(*this, [&](PageId page) { return store.read(page, *pages_from, bulk); });
-  if (report)
-    reply_in(frame) = protocol::Status{std::exchange(report, {})->to_json(store.status())};
-  if (!verdict_of) return;
+void Outgoing::complete(Store& store, Premises* premises) {
   try {
-    reply_in(frame) = store.outcome(*verdict_of);
-  } catch (const Corrupt& error) {
+    if (pages_from) {
+      fill_pages(*this, [&](PageId page) { return store.read(page, *pages_from, bulk); });
+    } else if (verdict_of) {
+      reply_in(frame) = store.outcome(*verdict_of);
+    } else if (report) {
+      const HostReport host = premises != nullptr ? premises->report() : HostReport{};
+      reply_in(frame) = protocol::Status{report->to_json(store.status(), host)};
+    } else if (with_credentials && premises != nullptr) {
+      std::get<protocol::Inventory>(reply_in(frame)).credentials = premises->credentials();
+    }
+  } catch (const Error& error) {
+    if (premises != nullptr) premises->on_damage(error.what());
     reply_in(frame) = Failure{Cause::corrupt, error.what()};
   }
-  verdict_of.reset();
+  *this = Outgoing{.frame = std::move(frame), .bulk = bulk};
 }
 
 }  // namespace strake::core

@@ -6,6 +6,7 @@
 
 namespace strake::core {
 
+class Premises;
 struct Report;
 
 // A frame that the core has decided on. Whatever it needs from the store is filled in afterwards,
@@ -17,11 +18,12 @@ struct Outgoing {
   std::size_t pages_filled = 0;
   std::optional<TransactionId> verdict_of;
   std::shared_ptr<const Report> report;
+  bool with_credentials = false;
 
   // Completes `frame` if that needs no wait for the disk.
   [[nodiscard]] bool try_complete(Store& store);
   // Completes `frame`. A page that cannot be read turns the reply into a Failure.
-  void complete(Store& store);
+  void complete(Store& store, Premises* premises = nullptr);
 };
 
 }  // namespace strake::core

@@ -26,6 +26,7 @@ struct Parts {
   Caches caches{settings, store, sessions, copies, callbacks};
   Transactions transactions{settings, sessions, space, caches, callbacks};
   Committer committer;
+  Session* dismissed = nullptr;  // By the message that is being dispatched.
   std::uint64_t messages_received = 0;
 };
 

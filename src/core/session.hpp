@@ -31,6 +31,18 @@ struct Session {
     PageId page = 0;
     MessageNumber sent_in = 0;
     Time deadline;
+    Time called;
+  };
+
+  // The longest that it has lately kept writers waiting, if that was long enough to matter.
+  struct SlowCallback {
+    static constexpr Duration shortest = std::chrono::milliseconds(20);
+    PageId page = 0;
+    Duration delay{};
+    Time ended;
+    [[nodiscard]] bool recent(Time now) const {
+      return delay >= shortest && now - ended < std::chrono::minutes(1);
+    }
   };
 
   struct Reader {
@@ -53,6 +65,7 @@ struct Session {
   std::size_t unanswered = 0;  // Requests.
   protocol::Notices notices;
   std::deque<Callback> callbacks;  // Not yet answered, oldest first.
+  SlowCallback slow_callback;
 
   HashMap<Key, Reader> readers;
   HashMap<Key, Transaction*> transactions;

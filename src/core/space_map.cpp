@@ -28,10 +28,7 @@ std::vector<PageRun> SpaceMap::pages_of(FileId file) const {
 }
 
 bool SpaceMap::issued(const PageRedo& redo) const {
-  if (!exists(extent_of(redo.page))) return false;
-  const Extent& extent = extents_[extent_of(redo.page)];
-  return redo.page % extent_pages < extent.pages &&
-         (extent.file == tree_file || redo.objects.ranges().back().last < extent.next_serial);
+  return strake::issued(extents_, object_id(redo.page, redo.objects.ranges().back().last));
 }
 
 std::optional<PageRun> SpaceMap::take_pages(std::optional<FileId> file, std::uint32_t count) {

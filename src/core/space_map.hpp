@@ -14,6 +14,7 @@ class SpaceMap {
   explicit SpaceMap(std::vector<Extent> extents);
 
   [[nodiscard]] const Extent& operator[](ExtentIndex index) const { return extents_[index]; }
+  [[nodiscard]] const std::vector<Extent>& all() const { return extents_; }
   [[nodiscard]] bool exists(ExtentIndex index) const { return index < extents_.size(); }
   [[nodiscard]] bool exists(FileId file) const { return files_.contains(file); }
   [[nodiscard]] std::vector<PageRun> pages_of(FileId file) const;

@@ -2,7 +2,8 @@
 #include <string>
 #include <vector>
 
-#include "core/committer.hpp"
+#include "core/parts.hpp"
+#include "core/premises.hpp"
 
 namespace strake::core {
 
@@ -24,8 +25,20 @@ struct Report {
     SessionId holder_session = 0;
     std::string holder;
   };
+  struct Laggard {
+    SessionId session = 0;
+    std::string holder;
+    PageId page = 0;
+    Duration delay{};
+    std::optional<Duration> ago;  // Unless writers are still waiting.
+  };
+  struct HotPage {
+    HotPages::Page counts;
+    std::string last_writer;
+  };
   struct Reader {
     SessionId session = 0;
+    Key key = 0;
     std::string holder;
     CommitNumber commit = 0;
     Duration age{};
@@ -38,17 +51,23 @@ struct Report {
     Duration age{};
   };
 
+  Report(const Parts& core, Time now);
+  [[nodiscard]] std::string to_json(const StoreStatus& store, const HostReport& host) const;
+
   protocol::Witness state;
   std::vector<Client> clients;
   std::vector<Wait> waits;
+  std::vector<Laggard> laggards;
+  std::vector<HotPage> hot_pages;
   std::vector<Reader> snapshots;
   std::vector<Claim> claims;
+  Latencies callback_delays;
   std::vector<std::pair<const char*, std::uint64_t>> counters;
 
-  void add_sessions(const Sessions& sessions, Time now);
+ private:
+  void add_session(const Session& session, Time now);
   void add_waits(const Transactions& transactions, const Sessions& sessions, Time now);
   void add_claims(const ClaimTable& table, Time now);
-  [[nodiscard]] std::string to_json(const StoreStatus& store) const;
 };
 
 }  // namespace strake::core

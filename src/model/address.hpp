@@ -1,5 +1,6 @@
 #pragma once
 #include <cstdint>
+#include <span>
 
 #include <strake/ids.hpp>
 
@@ -44,5 +45,13 @@ inline constexpr FileId tree_file{0};
 inline constexpr FileId chunk_file{1};
 inline constexpr std::uint32_t system_files = 2;
 inline constexpr std::uint32_t system_pages = 16;
+
+// Whether the id has been handed out, by the extents in order of index.
+constexpr bool issued(std::span<const Extent> extents, ObjectId id) {
+  if (extent_of(page_of(id)) >= extents.size()) return false;
+  const Extent& extent = extents[extent_of(page_of(id))];
+  return page_of(id) % extent_pages < extent.pages &&
+         (extent.file == tree_file || serial_of(id) < extent.next_serial);
+}
 
 }  // namespace strake

@@ -46,9 +46,23 @@ struct Status {
   std::string json;
 };
 
+// The texts of the files that let clients in.
+struct Credentials {
+  std::string keys;
+  std::string accounts;
+};
+
+struct Inventory {
+  std::uint64_t history = 0;
+  CommitNumber commit = 0;
+  std::vector<Extent> extents;  // All that has been handed out, in that state or since.
+  std::optional<Credentials> credentials;
+};
+
 struct Done {};
 
-using Reply = std::variant<Done, Failure, Pages, PageList, Serials, Committed, Verdict, Status>;
+using Reply =
+    std::variant<Done, Failure, Pages, PageList, Serials, Committed, Verdict, Status, Inventory>;
 
 struct Anchor {
   Key key = 0;

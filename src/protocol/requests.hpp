@@ -131,14 +131,26 @@ struct JoinSnapshot {
   SnapshotName name;
 };
 
+// What a copy of view `key`'s state needs besides its pages. Answered by Inventory.
+struct AskInventory {
+  Key key = 0;
+  bool credentials = false;  // Only for an administrator.
+};
+
+// An administrator ends a session, or only one of its snapshots. Answered by Done.
+struct End {
+  std::uint64_t session = 0;
+  std::optional<Key> snapshot;
+};
+
 struct AskStatus {};  // Answered by Status.
 struct Ping {};       // Answered by Done.
 struct Goodbye {};    // The client no longer trusts its cache. Not answered.
 
 // No request at all just delivers the disclosure, and is not answered.
-using Request =
-    std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, Upload, Commit,
-                 AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch, JoinSnapshot>;
+using Request = std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, Upload,
+                             Commit, AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch,
+                             JoinSnapshot, AskInventory, End>;
 
 struct ClientMessage {
   MessageNumber seen = 0;     // Answers the callbacks in the server's messages up to this one.

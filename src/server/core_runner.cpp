@@ -129,6 +129,7 @@ void CoreRunner::apply(Paused& event, Time /*now*/) { deliver(event.connection, 
 void CoreRunner::apply(Closed& event, Time now) { core_.on_close(event.connection, now); }
 void CoreRunner::apply(Revoked& event, Time now) { core_.on_revoked(event.account, now); }
 void CoreRunner::apply(Forced& event, Time now) { core_.on_forced(std::move(event), now); }
+void CoreRunner::apply(Inspection& event, Time now) { event.report.set_value(core_.report(now)); }
 void CoreRunner::apply(Draining& /*event*/, Time /*now*/) { draining_ = true; }
 
 template <class Item>

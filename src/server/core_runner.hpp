@@ -53,6 +53,7 @@ class CoreRunner final : private core::Host {
   void apply(Closed& event, Time now);
   void apply(Revoked& event, Time now);
   void apply(Forced& event, Time now);
+  void apply(Inspection& event, Time now);
   void apply(Draining& event, Time now);
   template <class Item>
   void deliver(ConnectionId connection, Item item);

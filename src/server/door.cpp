@@ -52,16 +52,16 @@ std::string address_of(const net::Socket& socket) {
 
 }  // namespace
 
-tcp::acceptor listen_on(asio::io_context& context, const net::Address& address) {
+tcp::acceptor listen_on(asio::io_context& context, const net::Address& address, const char* flag) {
   try {
     const auto found = tcp::resolver(context).resolve(address.host, std::to_string(address.port),
                                                       tcp::resolver::numeric_service);
     return {context, found.begin()->endpoint(), /*reuse_addr=*/true};
   } catch (const boost::system::system_error& error) {
     const bool taken = error.code() == asio::error::address_in_use;
-    throw CannotListen(
-        fmt::format("cannot listen on {}: {}; choose another address with --listen HOST:PORT",
-                    address.to_string(), taken ? "the port is in use" : error.code().message()));
+    throw CannotListen(fmt::format(
+        "cannot listen on {}: {}; choose another address with {} HOST:PORT", address.to_string(),
+        taken ? "the port is in use" : error.code().message(), flag));
   }
 }
 

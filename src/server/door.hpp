@@ -9,9 +9,9 @@
 
 namespace strake::server {
 
-// Listens on `address`, without accepting yet. Throws CannotListen.
+// Listens on `address`, without accepting yet. Throws CannotListen, which names `flag`.
 [[nodiscard]] net::asio::ip::tcp::acceptor listen_on(net::asio::io_context& context,
-                                                     const net::Address& address);
+                                                     const net::Address& address, const char* flag);
 
 // Accepts connections, shakes hands and checks accounts, all on a thread that serves no admitted
 // client: whatever strangers do, they slow only each other. Also ends revoked accounts' sessions.

@@ -1,4 +1,5 @@
 #pragma once
+#include <future>
 #include <memory>
 #include <variant>
 #include <vector>
@@ -49,7 +50,11 @@ struct Revoked {
 // The server is stopping: messages from now on are dropped, as if the network had lost them.
 struct Draining {};
 
-using Event = std::variant<Opened, Received, Paused, Closed, Revoked, Forced, Draining>;
+struct Inspection {
+  std::promise<std::shared_ptr<const core::Report>> report;
+};
+
+using Event = std::variant<Opened, Received, Paused, Closed, Revoked, Forced, Draining, Inspection>;
 
 struct Resume {};
 struct Close {};

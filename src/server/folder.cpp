@@ -16,7 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Written last by create(), so it marks a whole database. Its lock guards the accounts.
+// Written last, so it marks a whole database. Its lock guards the accounts.
 constexpr const char* keys_file = "keys.json";
 constexpr const char* accounts_file = "accounts.json";
 // Locked while the address in it is good. It is rewritten in place, which works on a full disk.
@@ -40,17 +40,6 @@ bool holds_database(const fs::path& path) {
   return found;
 }
 
-void make_folder(const fs::path& path) {
-  std::error_code error;
-  if (fs::create_directories(path, error)) {
-    fs::permissions(path, fs::perms::owner_all);
-    PrivateFile(path / "..", O_RDONLY | O_DIRECTORY).force();
-  }
-  if (error) {
-    throw WrongFolder(fmt::format("cannot make the folder {}: {}", path.string(), error.message()));
-  }
-}
-
 Accounts::iterator find_account(Accounts& accounts, const std::string& name) {
   const auto found = accounts.find(name);
   if (found == accounts.end()) {
@@ -61,6 +50,23 @@ Accounts::iterator find_account(Accounts& accounts, const std::string& name) {
 }
 
 }  // namespace
+
+void make_folder(const fs::path& path) {
+  std::error_code error;
+  if (fs::create_directories(path, error)) {
+    fs::permissions(path, fs::perms::owner_all);
+    force_folder(path / "..");
+  }
+  if (error) {
+    throw WrongFolder(fmt::format("cannot make the folder {}: {}", path.string(), error.message()));
+  }
+}
+
+protocol::Credentials new_credentials() {
+  const Accounts accounts = {
+      {std::string(first_administrator), new_account(core::Role::administrator)}};
+  return {to_text(new_keys()), to_text(accounts)};
+}
 
 void Folder::create(const fs::path& path) {
   if (holds_database(path)) {
@@ -74,11 +80,13 @@ void Folder::create(const fs::path& path) {
   } catch (const AlreadyExists& error) {
     throw WrongFolder(error.what());
   }
-  const Accounts accounts = {
-      {std::string(first_administrator), new_account(core::Role::administrator)}};
-  replace_file(path / accounts_file, to_text(accounts));
+  complete(path, new_credentials());
+}
+
+void Folder::complete(const fs::path& path, const protocol::Credentials& credentials) {
+  replace_file(path / accounts_file, credentials.accounts);
   replace_file(path / address_file, "\n");
-  replace_file(path / keys_file, to_text(new_keys()));
+  replace_file(path / keys_file, credentials.keys);
 }
 
 Folder::Folder(fs::path path) : path_(std::move(path)) {
@@ -96,6 +104,8 @@ Accounts Folder::accounts() const {
   const fs::path file = path_ / accounts_file;
   return parse_file(file, PrivateFile(file, O_RDONLY).read(), parse_accounts);
 }
+
+protocol::Credentials Folder::credentials() const { return {to_text(keys_), to_text(accounts())}; }
 
 std::optional<Accounts> Folder::accounts_if_changed(std::string& seen) const {
   const fs::path file = path_ / accounts_file;

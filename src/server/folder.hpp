@@ -9,12 +9,19 @@
 
 namespace strake::server {
 
+// With the folders above it, for its owner alone. Throws WrongFolder.
+void make_folder(const std::filesystem::path& path);
+// New keys, and one administrator.
+[[nodiscard]] protocol::Credentials new_credentials();
+
 // A database's folder, apart from what the store keeps there. Any number of processes may use it,
 // whether or not a server is running. Calls throw DiskError, or Corrupt for a damaged file.
 class Folder {
  public:
   // Makes an empty database with one administrator. Throws WrongFolder if there is one.
   static void create(const std::filesystem::path& path);
+  // Makes a database of a folder that holds only a store.
+  static void complete(const std::filesystem::path& path, const protocol::Credentials& credentials);
   // Throws WrongFolder if there is no database.
   explicit Folder(std::filesystem::path path);
 
@@ -22,6 +29,7 @@ class Folder {
   [[nodiscard]] const Keys& keys() const { return keys_; }
 
   [[nodiscard]] Accounts accounts() const;
+  [[nodiscard]] protocol::Credentials credentials() const;
   // Nothing if the accounts file still has the text `seen`, which this brings up to date.
   [[nodiscard]] std::optional<Accounts> accounts_if_changed(std::string& seen) const;
   // Throws Misuse or AlreadyExists.

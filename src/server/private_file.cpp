@@ -38,22 +38,43 @@ PrivateFile::PrivateFile(std::filesystem::path path, int flags)
 PrivateFile::~PrivateFile() { close(descriptor_); }
 
 std::string PrivateFile::read() const {
-  struct stat status{};
-  require(fstat(descriptor_, &status) == 0, "read");
-  std::string text(status.st_size, '\0');
-  const ssize_t size = pread(descriptor_, text.data(), text.size(), 0);
-  require(size >= 0, "read");
-  text.resize(size);
+  std::string text(size(), '\0');
+  text.resize(read(std::as_writable_bytes(std::span(text)), 0));
   return text;
 }
 
-void PrivateFile::write(std::string_view text) const {
+std::size_t PrivateFile::read(std::span<std::byte> into, std::uint64_t offset) const {
+  const ssize_t size = pread(descriptor_, into.data(), into.size(), static_cast<off_t>(offset));
+  require(size >= 0, "read");
+  return size;
+}
+
+std::uint64_t PrivateFile::size() const {
+  struct stat status{};
+  require(fstat(descriptor_, &status) == 0, "read");
+  return status.st_size;
+}
+
+void PrivateFile::write(std::string_view text, std::uint64_t offset) const {
   for (std::size_t done = 0; done < text.size();) {
-    const ssize_t size =
-        pwrite(descriptor_, text.data() + done, text.size() - done, static_cast<off_t>(done));
+    const ssize_t size = pwrite(descriptor_, text.data() + done, text.size() - done,
+                                static_cast<off_t>(offset + done));
     require(size > 0, "write");
     done += size;
   }
+}
+
+void PrivateFile::write_behind(std::uint64_t offset) const {
+  constexpr off_t in_flight = 2 << 20;
+  const off_t settled = static_cast<off_t>(offset) - in_flight;
+  require(sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WRITE) == 0, "write");
+  if (settled <= 0) return;
+  require(sync_file_range(descriptor_, 0, settled, SYNC_FILE_RANGE_WAIT_BEFORE) == 0, "write");
+  posix_fadvise(descriptor_, 0, settled, POSIX_FADV_DONTNEED);
+}
+
+void PrivateFile::truncate(std::uint64_t size) const {
+  require(ftruncate(descriptor_, static_cast<off_t>(size)) == 0, "shorten");
 }
 
 void PrivateFile::force() const { require(fsync(descriptor_) == 0, "force"); }
@@ -73,6 +94,10 @@ void PrivateFile::require(bool succeeded, std::string_view action) const {
   if (!succeeded) fail(action, path_);
 }
 
+void force_folder(const std::filesystem::path& path) {
+  PrivateFile(path, O_RDONLY | O_DIRECTORY).force();
+}
+
 void replace_file(const std::filesystem::path& path, std::string_view text) {
   auto draft = path;
   draft += ".new";
@@ -82,7 +107,7 @@ void replace_file(const std::filesystem::path& path, std::string_view text) {
   file.write(text);
   file.force();
   if (std::rename(draft.c_str(), path.c_str()) != 0) fail("replace", path);
-  PrivateFile(path.parent_path(), O_RDONLY | O_DIRECTORY).force();
+  force_folder(path.parent_path());
 }
 
 }  // namespace strake::server

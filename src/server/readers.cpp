@@ -15,8 +15,9 @@ constexpr unsigned fewest_bulk_threads = 4;
 
 }  // namespace
 
-Readers::Readers(Store& store, Alarm& alarm)
+Readers::Readers(Store& store, core::Premises& premises, Alarm& alarm)
     : store_(store),
+      premises_(premises),
       alarm_(alarm),
       urgent_("strake-read", urgent_threads),
       bulk_("strake-scan", std::max(fewest_bulk_threads, net::usable_cpus() / 2)) {}
@@ -30,7 +31,7 @@ void Readers::build(core::Outgoing outgoing, std::function<void(Buffer)> done) {
   Pool& pool = outgoing.bulk ? bulk_ : urgent_;
   pool.post([this, outgoing = std::move(outgoing), done = std::move(done)]() mutable {
     alarm_.guard([&] {
-      outgoing.complete(store_);
+      outgoing.complete(store_, &premises_);
       done(encode(outgoing.frame));
     });
   });

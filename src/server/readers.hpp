@@ -15,7 +15,7 @@ namespace strake::server {
 // are bounded by the few frames that each connection builds at a time.
 class Readers {
  public:
-  Readers(Store& store, Alarm& alarm);
+  Readers(Store& store, core::Premises& premises, Alarm& alarm);
 
   // The encoded frame, if it is quick to build.
   [[nodiscard]] std::optional<Buffer> try_build(core::Outgoing& outgoing);
@@ -41,6 +41,7 @@ class Readers {
   };
 
   Store& store_;
+  core::Premises& premises_;
   Alarm& alarm_;
   Pool urgent_;
   Pool bulk_;

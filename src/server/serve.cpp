@@ -6,10 +6,13 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <boost/asio/signal_set.hpp>
 
+#include "core/status.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
+#include "server/archive/archiver.hpp"
 #include "server/door.hpp"
 #include "server/errors.hpp"
+#include "server/monitor/monitor.hpp"
 #include "server/network_thread.hpp"
 #include "server/store_threads.hpp"
 #include "store/posix_disk.hpp"
@@ -36,15 +39,15 @@ unsigned network_thread_count() { return std::clamp(net::usable_cpus() * 5 / 8, 
 // Every thread but the door's, started and stopped in a safe order.
 class Engine {
  public:
-  Engine(const Folder& folder, Store& store, Alarm& alarm)
+  Engine(const Folder& folder, Store& store, Vitals& vitals, Alarm& alarm)
       : core_({.signing_key = folder.keys().signing}, store, flush_wanted_, alarm),
-        readers_(store, alarm) {
+        readers_(store, vitals, alarm) {
     std::vector<Outlet*> outlets;
     for (unsigned i = network_thread_count(); i > 0; --i) {
       outlets.push_back(&network_.emplace_back(core_, readers_, alarm));
     }
     core_.start(outlets);
-    store_threads_.emplace(store, flush_wanted_, core_, alarm);
+    store_threads_.emplace(store, flush_wanted_, core_, vitals, alarm);
   }
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;
@@ -69,6 +72,14 @@ class Engine {
   std::optional<StoreThreads> store_threads_;
 };
 
+std::optional<std::string> status_json(CoreRunner& core, const Store& store, Vitals& vitals) {
+  Inspection inspection;
+  auto report = inspection.report.get_future();
+  core.submit(std::move(inspection));
+  if (report.wait_for(std::chrono::seconds(3)) != std::future_status::ready) return std::nullopt;
+  return report.get()->to_json(store.status(), vitals.report());
+}
+
 // Where clients can reach a server that listens on `endpoint`.
 net::Address public_address(const asio::ip::tcp::endpoint& endpoint) {
   const auto address = endpoint.address();
@@ -88,7 +99,7 @@ void serve(const ServeOptions& options) {
 
   // The port is taken first: a mistake shows at once, and early clients wait out the recovery.
   asio::io_context context{1};
-  auto acceptor = listen_on(context, options.listen);
+  auto acceptor = listen_on(context, options.listen, "--listen");
   const auto endpoint = acceptor.local_endpoint();
   const auto announcement = folder.announce(public_address(endpoint));
 
@@ -96,7 +107,14 @@ void serve(const ServeOptions& options) {
   Store store(disk, options.store, net::random_number());
   Alarm alarm([&context] { context.stop(); });
   {
-    Engine engine(folder, store, alarm);
+    Vitals vitals(folder);
+    std::optional<Archiver> archiver;
+    if (options.archive) archiver.emplace(*options.archive, store, vitals);
+    Engine engine(folder, store, vitals, alarm);
+    const Monitor monitor(options.metrics,
+                          [&] { return status_json(engine.core(), store, vitals); });
+    vitals.on_monitor(monitor.address().to_string());
+    spdlog::info("metrics on http://{}/metrics", monitor.address().to_string());
     Door door(context, std::move(acceptor), folder, capacity, engine.core());
     // Once these are gone, a second signal ends the process at once, which is just as safe.
     asio::signal_set signals(context, SIGTERM, SIGINT);

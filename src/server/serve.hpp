@@ -1,5 +1,6 @@
 #pragma once
 #include <filesystem>
+#include <optional>
 
 #include "net/url.hpp"
 #include "store/store.hpp"
@@ -9,6 +10,8 @@ namespace strake::server {
 struct ServeOptions {
   std::filesystem::path folder;
   net::Address listen;
+  net::Address metrics;
+  std::optional<std::filesystem::path> archive;
   StoreOptions store;
 };
 

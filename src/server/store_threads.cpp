@@ -10,8 +10,9 @@ constexpr auto maintainer_rest = std::chrono::milliseconds(5);
 
 }  // namespace
 
-StoreThreads::StoreThreads(Store& store, Signal& flush_wanted, CoreRunner& core, Alarm& alarm)
-    : store_(store), flush_wanted_(flush_wanted), core_(core), alarm_(alarm) {
+StoreThreads::StoreThreads(Store& store, Signal& flush_wanted, CoreRunner& core, Vitals& vitals,
+                           Alarm& alarm)
+    : store_(store), flush_wanted_(flush_wanted), core_(core), vitals_(vitals), alarm_(alarm) {
   const auto start = [this](const char* name, void (StoreThreads::*job)()) {
     alarm_.guard([&] {
       threads_.push_back(
@@ -31,7 +32,9 @@ StoreThreads::~StoreThreads() {
 void StoreThreads::flush() {
   while (flush_wanted_.wait()) {
     while (!alarm_.sounded()) {
+      vitals_.flush_begins();
       auto forced = store_.flush();
+      vitals_.flush_ends(forced.has_value());
       if (!forced) break;
       core_.submit(std::move(*forced));
     }

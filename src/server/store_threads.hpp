@@ -4,13 +4,14 @@
 #include <vector>
 
 #include "server/core_runner.hpp"
+#include "server/vitals.hpp"
 
 namespace strake::server {
 
 // The threads that the store lacks: one forces the log, and others clean and checkpoint.
 class StoreThreads {
  public:
-  StoreThreads(Store& store, Signal& flush_wanted, CoreRunner& core, Alarm& alarm);
+  StoreThreads(Store& store, Signal& flush_wanted, CoreRunner& core, Vitals& vitals, Alarm& alarm);
   StoreThreads(const StoreThreads&) = delete;
   StoreThreads& operator=(const StoreThreads&) = delete;
   // Forces what has been appended, and tells the core, before it returns.
@@ -23,6 +24,7 @@ class StoreThreads {
   Store& store_;
   Signal& flush_wanted_;
   CoreRunner& core_;
+  Vitals& vitals_;
   Alarm& alarm_;
   std::atomic<bool> stopping_ = false;
   std::vector<std::jthread> threads_;

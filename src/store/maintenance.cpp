@@ -3,17 +3,18 @@
 namespace strake::storage {
 
 Maintenance::Maintenance(const StoreOptions& options, Contents& contents, Segments& segments,
-                         const LogWriter& log, Checkpoints& checkpoints, Space& space, LogTail& tail)
+                         const LogWriter& log, Checkpoints& checkpoints, Space& space,
+                         LogTail& tail)
     : options_(options),
       contents_(contents),
       segments_(segments),
       log_(log),
       checkpoints_(checkpoints),
       space_(space),
-tail_(tail),
+      tail_(tail),
       cleaner_(contents, options),
       pacer_(options, contents.backlog),
-cleaned_at_checkpoint_(checkpoints.root().replay.resume.address) {
+      cleaned_at_checkpoint_(checkpoints.root().replay.resume.address) {
   set_backlog_limit();
 }
 
@@ -75,13 +76,15 @@ Progress Maintenance::extend_log() {
 
 Progress Maintenance::checkpoint(bool eager) {
   const ReplayPoint cleaned = contents_.backlog.cleaned();
-  const ReplayPoint replay = tail_.releasable(cleaned, eager);
+  const ReplayPoint replay = tail_.releasable(cleaned, space_.scarce);
   const std::uint64_t dead = contents_.file.slabs().usage().dead;
   const std::uint64_t freed = replay.resume.address - segments_.begin();
   const std::uint64_t advanced = replay.resume.address - checkpoints_.root().replay.resume.address;
 
   const std::uint64_t distance = std::min(options_.checkpoint_bytes, backlog_limit_ / 4);
-  const bool due = std::max(advanced, cleaned.resume.address - cleaned_at_checkpoint_) >= distance || dead >= 2 * distance;
+  const bool due =
+      std::max(advanced, cleaned.resume.address - cleaned_at_checkpoint_) >= distance ||
+      dead >= 2 * distance;
   const bool frees_space = dead > 0 || (advanced > 0 && freed >= segments_.size());
   if (!due && !(eager && frees_space)) return Progress::none;
   if (!checkpoints_.write(replay, log_, options_.receipts_per_file)) return Progress::no_room;

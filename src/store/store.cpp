@@ -22,7 +22,7 @@ constexpr std::uint64_t most_groups_queued = 16;
 
 // Loads the checkpoint and scans the log, changing nothing.
 LogPoint replay(const Root& root, Segments& segments, Checkpoints& checkpoints,
-                 Contents& contents) {
+                Contents& contents) {
   const CommitNumber traced = checkpoints.load();
   LogReader reader(segments, root.identity, root.replay.resume);
   while (auto group = reader.next()) {
@@ -61,7 +61,7 @@ struct Store::State {
         log(segments, root.identity, epoch, recover(root, segments, checkpoints, contents)),
         space(disk, root.identity, contents, segments, log),
         tail(disk, segments, log, root, options.kept_log_bytes),
-maintenance(options, contents, segments, log, checkpoints, space, tail),
+        maintenance(options, contents, segments, log, checkpoints, space, tail),
         log_begin(log.forced()) {}
 
   void begin_epoch(std::uint64_t epoch) {
@@ -259,10 +259,10 @@ StoreStatus Store::status() const {
           .live_bytes = excess(slabs.live, kept.old_disk),
           .disk_bytes = slabs.file + root.journal_bytes,
           .old_version_bytes = kept.old_memory + kept.old_disk,
-.backlog_bytes = state.contents.backlog.weight(),
-.backlog_limit = state.maintenance.backlog_limit(),
-.kept_log_bytes = state.tail.held_bytes(),
-.disk_full = state.space.full()};
+          .backlog_bytes = state.contents.backlog.weight(),
+          .backlog_limit = state.maintenance.backlog_limit(),
+          .kept_log_bytes = state.tail.held_bytes(),
+          .disk_full = state.space.full()};
 }
 
 }  // namespace strake

@@ -60,8 +60,8 @@ struct StoreStatus {
   std::uint64_t live_bytes = 0;
   std::uint64_t disk_bytes = 0;
   std::uint64_t old_version_bytes = 0;
-  std::uint64_t backlog_bytes = 0;  // What the cleaner has yet to fold into pages.
-  std::uint64_t backlog_limit = 0;  // Commits wait at this much.
+  std::uint64_t backlog_bytes = 0;   // What the cleaner has yet to fold into pages.
+  std::uint64_t backlog_limit = 0;   // Commits wait at this much.
   std::uint64_t kept_log_bytes = 0;  // For read_log().
   bool disk_full = false;
 };

@@ -1,16 +1,29 @@
 #include "store/log/reader.hpp"
 
+#include <numeric>
+
 #include "base/probe.hpp"
 
 namespace strake::storage {
+namespace {
 
-LogReader::LogReader(const Segments& segments, const Identity& identity, LogPoint from, std::uint64_t until)
+// A force may have to queue behind one read of a log that is in use.
+constexpr std::uint64_t live_read_bytes = 256 << 10;
+
+}  // namespace
+
+LogReader::LogReader(const Segments& segments, const Identity& identity, LogPoint from,
+                     std::optional<std::uint64_t> until)
     : segments_(segments),
       identity_(identity),
       point_(from),
       last_group_(from.address),
-      bytes_([&segments](std::uint64_t address) { return std::pair(segments.open(address), 0); },
-             segments.size(), std::min(until, segments.end())) {}
+      bytes_(
+          [&segments](std::uint64_t address) {
+            return std::pair(segments.open(address), address % segments.size());
+          },
+          until ? std::gcd(segments.size(), live_read_bytes) : segments.size(),
+          until.value_or(segments.end())) {}
 
 std::optional<Group> LogReader::next() {
   const auto header = header_at(point_.address);

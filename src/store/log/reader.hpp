@@ -8,9 +8,9 @@ namespace strake::storage {
 // One forward scan of the log.
 class LogReader {
  public:
-  // It does not read ahead past `until`.
+  // For a log that is in use, `until` is how far it is forced.
   LogReader(const Segments& segments, const Identity& identity, LogPoint from,
- std::uint64_t until = std::numeric_limits<std::uint64_t>::max());
+            std::optional<std::uint64_t> until = {});
 
   // The next whole group, or nothing at the end or at a torn tail. Throws Corrupt.
   [[nodiscard]] std::optional<Group> next();

@@ -44,8 +44,8 @@ struct GroupHeader {
   std::uint64_t epoch = 0;
   // Where the group lies. All that comes before was forced before this was written.
   LogPoint begin;
-  std::uint64_t size = 0;      // Of the records.
-  std::uint64_t checksum = 0;  // Of the records, seeded with `begin.chain`.
+  std::uint64_t size = 0;                      // Of the records.
+  std::uint64_t checksum = 0;                  // Of the records, seeded with `begin.chain`.
   std::chrono::system_clock::time_point time;  // For restoring to a time of day.
 };
 inline constexpr std::size_t group_header = 68;

@@ -27,7 +27,8 @@ class LogWriter {
   // Takes about `limit` bytes of records from the queue, and at least one if there is any.
   [[nodiscard]] std::vector<LogRecord> take(std::uint64_t limit);
   // Writes and forces one group. One thread at a time.
-  [[nodiscard]] Group write(std::vector<LogRecord> records, std::chrono::system_clock::time_point time);
+  [[nodiscard]] Group write(std::vector<LogRecord> records,
+                            std::chrono::system_clock::time_point time);
 
   // The address up to which the log is forced.
   [[nodiscard]] std::uint64_t forced() const { return forced_; }

@@ -107,10 +107,12 @@ std::optional<CommitNumber> Receipts::search(const ReceiptFile& file, const Rece
   return std::nullopt;
 }
 
-std::vector<Receipt> Receipts::read_block(File& opened, const ReceiptFile& file, std::uint64_t index) const {
+std::vector<Receipt> Receipts::read_block(File& opened, const ReceiptFile& file,
+                                          std::uint64_t index) const {
   Blocks memory;
   const std::uint64_t offset = index * block_size;
-  const auto payload = unseal(memory.read(opened, offset, block_size), (salt_ ^ file.first) + offset);
+  const auto payload =
+      unseal(memory.read(opened, offset, block_size), (salt_ ^ file.first) + offset);
   if (!payload) report_damage(disk_, name_of(file), offset, "a block fails its checksum");
   return decode<std::vector<Receipt>>(*payload);
 }

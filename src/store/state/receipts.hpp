@@ -57,7 +57,8 @@ class Receipts {
 
  private:
   [[nodiscard]] std::optional<CommitNumber> search(const ReceiptFile& file, const Receipt& wanted);
-  [[nodiscard]] std::vector<Receipt> read_block(File& opened, const ReceiptFile& file, std::uint64_t index) const;
+  [[nodiscard]] std::vector<Receipt> read_block(File& opened, const ReceiptFile& file,
+                                                std::uint64_t index) const;
   void forget_filed(CommitNumber through);
 
   Disk& disk_;

@@ -1,0 +1,53 @@
+#include "backup/format.hpp"
+
+#include <fmt/core.h>
+
+#include "server/errors.hpp"
+
+namespace strake::backup {
+
+namespace fs = std::filesystem;
+
+std::string page_file_name(std::size_t number) { return fmt::format("pages-{:06}", number); }
+
+bool looks_like_backup(const fs::path& folder) {
+  return fs::exists(folder / manifest_name) || fs::exists(folder / page_file_name(0));
+}
+
+BackupReader::BackupReader(fs::path folder) : folder_(std::move(folder)) {
+  if (!looks_like_backup(folder_)) {
+    throw server::WrongFolder(fmt::format(
+        "there is no backup in {}; name a folder that `strake backup` made", folder_.string()));
+  }
+  const fs::path path = folder_ / manifest_name;
+  if (!fs::exists(path)) {
+    throw Corrupt(
+        fmt::format("{} is missing, so the backup was never finished or has lost it. "
+                    "Use another backup",
+                    path.string()));
+  }
+  server::RecordReader file(path, manifest_kind);
+  auto manifest = file.next<Manifest>();
+  if (!manifest || !manifest->inventory.credentials || file.next<Manifest>()) {
+    file.report_damage("it is not one manifest");
+  }
+  manifest_ = std::move(*manifest);
+}
+
+void BackupReader::read_pages(const std::function<void(const PageRecord&)>& each,
+                              const OnProgress& progress) const {
+  std::uint64_t total = 0;
+  for (const server::RecordPoint& end : manifest_.page_files) total += end.offset;
+  std::uint64_t done = 0;
+  for (std::size_t number = 0; const server::RecordPoint& end : manifest_.page_files) {
+    server::RecordReader file(folder_ / page_file_name(number++), pages_kind);
+    while (const auto record = file.next<PageRecord>()) {
+      each(*record);
+      progress(done + file.end().offset, total);
+    }
+    if (file.end() != end) file.report_damage("it is not the file that the manifest lists");
+    done += end.offset;
+  }
+}
+
+}  // namespace strake::backup

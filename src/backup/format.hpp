@@ -1,0 +1,49 @@
+#pragma once
+#include <chrono>
+
+#include "protocol/replies.hpp"
+#include "server/archive/record_file.hpp"
+#include "store/store.hpp"
+
+// A backup is a folder of record files: the pages of one committed state, and a manifest. That is
+// written last, and vouches for every other file.
+namespace strake::backup {
+
+using WallTime = std::chrono::system_clock::time_point;
+
+struct PageRecord {
+  PageId page = 0;
+  Page image;
+};
+
+struct Manifest {
+  protocol::Inventory inventory;
+  WallTime taken;                               // No commit in the state is later.
+  std::vector<server::RecordPoint> page_files;  // Where each one ends.
+};
+
+inline constexpr const char* manifest_name = "manifest";
+inline constexpr server::FileKind manifest_kind = {'S', 'T', 'R', 'A', 'K', 'M', 'A', 'N'};
+inline constexpr server::FileKind pages_kind = {'S', 'T', 'R', 'A', 'K', 'P', 'G', 'S'};
+
+[[nodiscard]] std::string page_file_name(std::size_t number);
+// Whether the folder holds any file of a backup.
+[[nodiscard]] bool looks_like_backup(const std::filesystem::path& folder);
+
+// Checks all that it reads. Throws Corrupt, naming the file and the place, or DiskError.
+class BackupReader {
+ public:
+  // Throws WrongFolder if there is no trace of a backup.
+  explicit BackupReader(std::filesystem::path folder);
+
+  [[nodiscard]] const Manifest& manifest() const { return manifest_; }
+  // Gives each page that is not empty, in ascending order.
+  void read_pages(const std::function<void(const PageRecord&)>& each,
+                  const OnProgress& progress) const;
+
+ private:
+  std::filesystem::path folder_;
+  Manifest manifest_;
+};
+
+}  // namespace strake::backup

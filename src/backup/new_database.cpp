@@ -1,0 +1,99 @@
+#include "backup/new_database.hpp"
+
+#include <fmt/core.h>
+
+#include "net/crypto.hpp"
+#include "net/threads.hpp"
+#include "server/folder.hpp"
+
+namespace strake::backup {
+namespace {
+
+constexpr int maintainers = 3;
+constexpr auto rest = std::chrono::milliseconds(1);
+
+// Most pages are written once, so a long tail of log would save nothing, and slow the first start.
+constexpr StoreOptions options{.memory_bytes = std::size_t{1} << 30, .max_tail_bytes = 256 << 20};
+
+Disk& with_empty_store(Disk& disk) {
+  Store::create(disk, net::random_number());
+  return disk;
+}
+
+}  // namespace
+
+NewDatabase::NewDatabase(const std::filesystem::path& path)
+    : folder_(path),
+      disk_(path),
+      store_(with_empty_store(disk_), options, net::random_number()),
+      forced_{0, store_.newest()} {
+  keep_doing("strake-log", [this] { return flush_a_group(); });
+  for (int i = 0; i < maintainers; ++i) {
+    keep_doing("strake-clean", [this] { return store_.maintain(); });
+  }
+}
+
+void NewDatabase::keep_doing(const char* name, std::function<bool()> job) {
+  const auto loop = [this, job = std::move(job)] {
+    while (!stopping_ && !alarm_.sounded()) {
+      if (!job()) std::this_thread::sleep_for(rest);
+    }
+  };
+  alarm_.guard(
+      [&] { threads_.push_back(net::start_thread(name, [this, loop] { alarm_.guard(loop); })); });
+}
+
+void NewDatabase::admit(std::span<const Redo> parts) {
+  for (;; std::this_thread::sleep_for(rest)) {
+    alarm_.rethrow_if_sounded();
+    switch (store_.admit(parts)) {
+      case Admission::granted: return;
+      case Admission::later: continue;
+      case Admission::page_too_large: throw LimitExceeded("a page is larger than any can be");
+      case Admission::disk_full:
+        throw StorageFull(fmt::format("{} has too little room; free some space and try again",
+                                      folder_.path().string()));
+    }
+  }
+}
+
+void NewDatabase::append(const ExtentRecord& record) {
+  admit({});
+  store_.append_extent(record.index, record.extent);
+}
+
+void NewDatabase::commit(std::span<const Redo> parts) {
+  admit(parts);
+  const TransactionId id{store_.history(), store_.epochs().back().id, 0, ++last_commit_};
+  for (const Redo& part : parts.first(parts.size() - 1)) store_.append_part(id, part);
+  store_.append_commit(id, last_commit_, parts.back());
+}
+
+bool NewDatabase::flush_a_group() {
+  const std::scoped_lock lock(flushing_);
+  const auto forced = store_.flush();
+  if (forced) forced_ = *forced;
+  return forced.has_value();
+}
+
+Forced NewDatabase::flush() {
+  alarm_.rethrow_if_sounded();
+  while (flush_a_group()) {
+  }
+  const std::scoped_lock lock(flushing_);
+  return forced_;
+}
+
+void NewDatabase::stop() {
+  stopping_ = true;
+  threads_.clear();
+}
+
+void NewDatabase::finish(const protocol::Credentials& credentials) {
+  stop();
+  flush();
+  server::Folder::complete(folder_.path(), credentials);
+  folder_.keep();
+}
+
+}  // namespace strake::backup

@@ -1,0 +1,51 @@
+#pragma once
+#include <atomic>
+#include <thread>
+
+#include "backup/new_folder.hpp"
+#include "protocol/replies.hpp"
+#include "server/alarm.hpp"
+#include "store/posix_disk.hpp"
+#include "store/store.hpp"
+
+namespace strake::backup {
+
+// A database with a new history that is being filled, through the store's ordinary calls. It has
+// no keys until finish(), so a crash leaves nothing that can be served, and a failure nothing at
+// all. For one thread. Calls throw DiskError or StorageFull.
+class NewDatabase {
+ public:
+  // Throws WrongFolder unless the folder is new or empty.
+  explicit NewDatabase(const std::filesystem::path& path);
+  NewDatabase(const NewDatabase&) = delete;
+  NewDatabase& operator=(const NewDatabase&) = delete;
+  ~NewDatabase() { stop(); }
+
+  void append(const ExtentRecord& record);
+  void commit(std::span<const Redo> parts);
+  // Forces all that has been appended.
+  Forced flush();
+  // For a core to take over from the calls above, all but flush().
+  [[nodiscard]] Store& store() { return store_; }
+
+  void finish(const protocol::Credentials& credentials);
+
+ private:
+  void admit(std::span<const Redo> parts);
+  void keep_doing(const char* name, std::function<bool()> job);
+  bool flush_a_group();
+  void stop();
+
+  NewFolder folder_;
+  PosixDisk disk_;
+  Store store_;
+  CommitNumber last_commit_ = 0;
+
+  std::mutex flushing_;
+  Forced forced_;
+  server::Alarm alarm_{[] {}};
+  std::atomic<bool> stopping_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace strake::backup

@@ -1,0 +1,31 @@
+#pragma once
+#include <variant>
+
+#include "backup/format.hpp"
+
+namespace strake::backup {
+
+// The last commit to restore, or the last moment whose commits are.
+using Until = std::variant<CommitNumber, WallTime>;
+
+struct RestoreOptions {
+  std::filesystem::path backup;
+  std::filesystem::path folder;
+  std::optional<std::filesystem::path> archive;
+  std::optional<Until> until;  // By default, the end of the archive.
+};
+
+// The state that was restored, in the terms of the history that it came from.
+struct Restored {
+  CommitNumber commit = 0;
+  WallTime time;
+};
+
+// Makes a database with a new history, and the backup's keys and accounts, in a new or empty
+// folder. Leaves nothing behind if it throws: Corrupt, or Misuse if it cannot stop at `until`.
+Restored restore(const RestoreOptions& options, const OnProgress& progress);
+
+// As 2031-05-17T09:30:00.250Z.
+[[nodiscard]] std::string to_string(WallTime time);
+
+}  // namespace strake::backup

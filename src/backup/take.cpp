@@ -1,0 +1,68 @@
+#include "backup/take.hpp"
+
+#include "backup/new_folder.hpp"
+#include "client/page_scan.hpp"
+
+namespace strake::backup {
+namespace {
+
+constexpr std::uint64_t page_file_bytes = std::uint64_t{1} << 30;
+
+class PageFiles {
+ public:
+  explicit PageFiles(std::filesystem::path folder) : folder_(std::move(folder)) { begin(); }
+
+  void add(const PageRecord& record) {
+    if (file_->end().offset >= page_file_bytes) {
+      end();
+      begin();
+    }
+    file_->add(record);
+  }
+
+  [[nodiscard]] std::vector<server::RecordPoint> finish() {
+    end();
+    return std::move(ends_);
+  }
+
+ private:
+  void begin() { file_.emplace(folder_ / page_file_name(ends_.size()), pages_kind); }
+  void end() {
+    ends_.push_back(file_->end());
+    file_->seal();
+  }
+
+  std::filesystem::path folder_;
+  std::optional<server::RecordWriter> file_;
+  std::vector<server::RecordPoint> ends_;
+};
+
+}  // namespace
+
+Manifest take(client::Client& client, const std::filesystem::path& destination,
+              const OnProgress& progress) {
+  NewFolder folder(destination);
+  client::Work view(client);
+  Manifest manifest{view.inventory(/*credentials=*/true), std::chrono::system_clock::now()};
+
+  std::vector<PageRun> runs;
+  std::uint64_t total = 0;
+  for (const Extent& extent : manifest.inventory.extents) {
+    runs.push_back({static_cast<PageId>(runs.size() * extent_pages), extent.pages});
+    total += extent.pages;
+  }
+  PageFiles files(destination);
+  client::PageScan scan(view, runs);
+  for (std::uint64_t done = 0; auto step = scan.next(); progress(++done, total)) {
+    if (step->page.count() > 0) files.add({step->id, std::move(step->page)});
+  }
+  manifest.page_files = files.finish();
+
+  server::RecordWriter file(destination / manifest_name, manifest_kind);
+  file.add(manifest);
+  file.seal();
+  folder.keep();
+  return manifest;
+}
+
+}  // namespace strake::backup

@@ -1,0 +1,71 @@
+#include "cli/backup_commands.hpp"
+
+#include <ctime>
+#include <regex>
+
+#include <fmt/core.h>
+#include <strake/errors.hpp>
+
+#include "backup/restore.hpp"
+#include "backup/take.hpp"
+#include "backup/verify.hpp"
+#include "cli/progress_bar.hpp"
+#include "cli/streams.hpp"
+
+namespace strake::cli {
+namespace {
+
+std::optional<backup::WallTime> parse_time(const std::string& text) {
+  const std::regex form(
+      R"((\d{4}-\d\d-\d\d)[T ](\d\d:\d\d)(:\d\d)?([.,]\d{1,9})? ?(Z|[+-]\d\d(?::?\d\d)?)?)");
+  std::smatch part;
+  if (!std::regex_match(text, part, form)) return std::nullopt;
+  const bool zoned = part[5].matched;
+  const std::string whole =
+      fmt::format("{} {}{} {}", part.str(1), part.str(2), part[3].matched ? part.str(3) : ":00",
+                  zoned ? part.str(5) : "Z");
+  std::tm fields{.tm_isdst = -1};
+  if (strptime(whole.c_str(), "%F %T %z", &fields) == nullptr) return std::nullopt;
+  const std::tm given = fields;
+  const std::time_t second = zoned ? timegm(&fields) - given.tm_gmtoff : std::mktime(&fields);
+  constexpr int last_year = 2200 - 1900;  // Later ones overflow the clock.
+  if (fields.tm_mday != given.tm_mday || second < 0 || given.tm_year > last_year)
+    return std::nullopt;
+  const std::string fraction = (part.str(4) + "0000000000").substr(1, 9);
+  return std::chrono::system_clock::from_time_t(second) +
+         std::chrono::nanoseconds(std::stol(fraction));
+}
+
+backup::Until parse_until(const std::string& text) {
+  if (std::regex_match(text, std::regex(R"(\d{1,19})"))) return CommitNumber{std::stoull(text)};
+  if (const auto time = parse_time(text)) return *time;
+  throw Misuse(fmt::format(
+      "--until takes a commit's number, or a time such as 2031-05-17T09:30:00Z, not \"{}\"", text));
+}
+
+}  // namespace
+
+void take_backup(const Target& target, const std::string& destination) {
+  const auto client = open_client(target, "strake backup");
+  const auto manifest = backup::take(*client, destination, ProgressBar("Backing up").listener());
+  write_output(fmt::format("Backed up commit {} to {}\n", manifest.inventory.commit,
+                           printable(destination)));
+}
+
+void restore(const std::string& source, const std::string& folder,
+             const std::optional<std::string>& archive, const std::optional<std::string>& until) {
+  backup::RestoreOptions options{source, folder, archive};
+  if (until) options.until = parse_until(*until);
+  const auto restored = backup::restore(options, ProgressBar("Restoring").listener());
+  write_output(
+      fmt::format("Restored commit {} of {} to {}, as a new history.\n"
+                  "Its accounts are those of the backup: check them with `strake user list`.\n",
+                  restored.commit, backup::to_string(restored.time), printable(folder)));
+}
+
+void verify(const std::string& path) {
+  const std::string found = backup::verify(path, ProgressBar("Verifying").listener());
+  write_output(found);
+}
+
+}  // namespace strake::cli

@@ -1,0 +1,15 @@
+#pragma once
+#include <optional>
+#include <string>
+
+#include "cli/client_commands.hpp"
+
+// The commands that copy a whole database, or check a copy.
+namespace strake::cli {
+
+void take_backup(const Target& target, const std::string& destination);
+void restore(const std::string& source, const std::string& folder,
+             const std::optional<std::string>& archive, const std::optional<std::string>& until);
+void verify(const std::string& path);
+
+}  // namespace strake::cli

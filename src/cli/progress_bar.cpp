@@ -1,0 +1,49 @@
+#include "cli/progress_bar.hpp"
+
+#include <unistd.h>
+
+#include <iostream>
+
+#include <fmt/chrono.h>
+
+#include "cli/streams.hpp"
+
+namespace strake::cli {
+namespace {
+
+constexpr auto interval = std::chrono::milliseconds(200);
+constexpr int width = 30;
+constexpr const char* erase_line = "\r\x1b[K";
+
+}  // namespace
+
+ProgressBar::ProgressBar(std::string title) : title_(std::move(title)) {}
+
+ProgressBar::~ProgressBar() {
+  if (visible_) std::cerr << erase_line;
+}
+
+OnProgress ProgressBar::listener() {
+  if (isatty(STDERR_FILENO) == 0) return [](std::uint64_t, std::uint64_t) {};
+  return [this](std::uint64_t done, std::uint64_t total) { draw(done, total); };
+}
+
+void ProgressBar::draw(std::uint64_t done, std::uint64_t total) {
+  const Clock::time_point now = Clock::now();
+  if (std::exchange(total_, total) != total) began_ = now;  // The work has entered a new stage.
+  if (now - drawn_ < interval) return;
+  drawn_ = now;
+  visible_ = true;
+  std::string line = size_text(done);
+  if (total > 0) {
+    const double part =
+        std::clamp(static_cast<double>(done) / static_cast<double>(total), 1e-6, 1.0);
+    const auto left = std::chrono::ceil<std::chrono::seconds>((now - began_) * ((1 - part) / part));
+    line = fmt::format("[{:<{}}] {:3.0f}%  {}:{:%M:%S} left",
+                       std::string(static_cast<std::size_t>(part * width), '#'), width, 100 * part,
+                       left / std::chrono::hours(1), left);
+  }
+  std::cerr << fmt::format("{}{} {}", erase_line, title_, line);
+}
+
+}  // namespace strake::cli

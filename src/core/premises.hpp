@@ -1,0 +1,34 @@
+#pragma once
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/latencies.hpp"
+#include "protocol/replies.hpp"
+
+namespace strake::core {
+
+struct HostReport {
+  struct Archive {
+    CommitNumber through = 0;
+    std::uint64_t gaps = 0;
+  };
+
+  std::vector<std::string> problems;  // What an operator should act on.
+  Latencies flushes;
+  std::optional<Archive> archive;
+  std::string metrics_address;
+};
+
+// What only the host knows. It is asked while a frame is completed, never on the core's thread.
+class Premises {
+ public:
+  virtual ~Premises() = default;
+  [[nodiscard]] virtual HostReport report() = 0;
+  // For a backup that is beginning. Throws Error.
+  [[nodiscard]] virtual protocol::Credentials credentials() = 0;
+  // A client was told that stored data is damaged or cannot be read.
+  virtual void on_damage(const std::string& message) = 0;
+};
+
+}  // namespace strake::core
