@@ -1,1 +1,5 @@
+if(STRAKE_SANITIZE MATCHES thread)
+  return()  # The simulator has one thread.
+endif()
+
 strake_test(rules_test strake_sim)

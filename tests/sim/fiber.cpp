@@ -19,20 +19,21 @@ namespace context = boost::context;
 
 constexpr std::size_t stack_size = std::size_t{1} << 20;
 
-std::vector<context::stack_context>& spare_stacks() {
-  static std::vector<context::stack_context> stacks;
-  return stacks;
+// Stacks are reused, since most fibers are short.
+std::vector<Fiber::Memory>& spares() {
+  static std::vector<Fiber::Memory> memories;
+  return memories;
 }
 
-context::stack_context take_stack() {
-  if (spare_stacks().empty()) return context::protected_fixedsize_stack(stack_size).allocate();
-  const context::stack_context stack = spare_stacks().back();
-  spare_stacks().pop_back();
-  return stack;
+Fiber::Memory take_memory() {
+  if (spares().empty()) return {context::protected_fixedsize_stack(stack_size).allocate()};
+  const Fiber::Memory memory = spares().back();
+  spares().pop_back();
+  return memory;
 }
 
-struct Recycler {
-  static void deallocate(context::stack_context& stack) { spare_stacks().push_back(stack); }
+struct KeepStack {
+  static void deallocate(context::stack_context& /*stack*/) {}
 };
 
 void leave_for(void** saved, const void* bottom, std::size_t size) {
@@ -49,14 +50,13 @@ void arrive(void* saved, const void** from_bottom, std::size_t* from_size) {
 
 Fiber::Fiber(std::function<void()> body)
     : body_(std::move(body)),
-      memory_(take_stack()),
-      inside_(std::allocator_arg, context::preallocated(memory_.sp, memory_.size, memory_),
-              Recycler{}, [this](context::fiber&& outside) {
-                arrive(nullptr, &outer_stack_.bottom, &outer_stack_.size);
+      memory_(take_memory()),
+      inside_(std::allocator_arg, context::preallocated(memory_.stack.sp, memory_.stack.size, memory_.stack),
+              KeepStack{}, [this](context::fiber&& outside) {
+                arrive(memory_.sanitizer, &outer_stack_.bottom, &outer_stack_.size);
                 outside_ = std::move(outside);
                 std::exchange(body_, nullptr)();
-                void* saved = nullptr;
-                leave_for(&saved, outer_stack_.bottom, outer_stack_.size);
+                leave_for(&memory_.sanitizer, outer_stack_.bottom, outer_stack_.size);
                 return std::move(outside_);
               }) {}
 
@@ -65,17 +65,17 @@ Fiber::~Fiber() { check(done(), "a fiber runs to its end"); }
 void Fiber::resume() {
   swap_exceptions();
   void* saved = nullptr;
-  leave_for(&saved, static_cast<char*>(memory_.sp) - memory_.size, memory_.size);
+  leave_for(&saved, static_cast<char*>(memory_.stack.sp) - memory_.stack.size, memory_.stack.size);
   inside_ = std::move(inside_).resume();
   arrive(saved, nullptr, nullptr);
   swap_exceptions();
+  if (done()) spares().push_back(memory_);
 }
 
 void Fiber::suspend() {
-  void* saved = nullptr;
-  leave_for(&saved, outer_stack_.bottom, outer_stack_.size);
+  leave_for(&memory_.sanitizer, outer_stack_.bottom, outer_stack_.size);
   outside_ = std::move(outside_).resume();
-  arrive(saved, &outer_stack_.bottom, &outer_stack_.size);
+  arrive(memory_.sanitizer, &outer_stack_.bottom, &outer_stack_.size);
 }
 
 void Fiber::swap_exceptions() {

@@ -8,6 +8,11 @@ namespace strake::sim {
 // A stack of its own for code that blocks. It must run to its end before it is destroyed.
 class Fiber {
  public:
+  struct Memory {
+    boost::context::stack_context stack;
+    void* sanitizer = nullptr;  // The address sanitizer's own stack for it.
+  };
+
   explicit Fiber(std::function<void()> body);
   Fiber(const Fiber&) = delete;
   Fiber& operator=(const Fiber&) = delete;
@@ -34,7 +39,7 @@ class Fiber {
   void swap_exceptions();
 
   std::function<void()> body_;
-  boost::context::stack_context memory_;
+  Memory memory_;
   boost::context::fiber inside_;
   boost::context::fiber outside_;
   Exceptions exceptions_;

@@ -6,7 +6,7 @@
 namespace strake::sim {
 namespace {
 
-constexpr std::uint64_t seeds_per_batch = 100;
+constexpr std::uint64_t seeds_per_batch = STRAKE_SEEDS_PER_BATCH;
 
 class FixedSeeds : public testing::TestWithParam<std::uint64_t> {};
 
