@@ -4,6 +4,8 @@
 
 #include <fmt/format.h>
 
+#include "base/probe.hpp"
+
 namespace strake::storage {
 namespace {
 
@@ -137,7 +139,11 @@ std::optional<Slabs::Room> PageFile::find_room(Stream stream, std::uint64_t size
 }
 
 bool PageFile::grow(std::uint64_t size) {
-  if (!slabs_.begin_growing()) return false;
+  if (!slabs_.begin_growing()) {
+    probe<"page file wanted while it shrinks">();
+    file_->force();  // About as long as the shrinking takes. The disk is not full, so ask again.
+    return true;
+  }
   const std::uint64_t slab = identity_.slab_bytes;
   const std::uint64_t before = slabs_.usage().file;
   const std::uint64_t ahead = std::min(round_down(before / 32, slab), most_slabs_per_growth * slab);
