@@ -37,7 +37,7 @@ std::optional<std::string> fault_in(const Telling& telling, Writers writers, Dur
     if (commit > told.back().first) break;
     const Duration error = attempt->machine == telling.machine ? Duration{} : clock_error;
     due = due || commit >= told.front().first || attempt->end - error > telling.begin;
-    for (const auto [object, value] : writes_of(*attempt, telling.watched)) {
+    for (const auto& [object, value] : writes_of(*attempt, telling.watched)) {
       const bool changed = std::exchange(values[object], value) != value;
       if (unexplained.erase({commit, object}) == 0 && changed && due) {
         return fmt::format("missed o{:x} in commit {}", fmt::underlying(object), commit);

@@ -5,7 +5,6 @@ namespace strake::sim {
 namespace {
 
 using protocol::Standing;
-using testing::AnyOf;
 
 // What a view reads next, or "failed" if it fails retryably.
 std::string next_read(View& view, ObjectId id) {
@@ -54,7 +53,7 @@ TEST_F(C1, ARenewalDuringTheForceRestoresNothing) {
   pass(2 * lease);
   stall_disk();
   auto write = b.start_write(p, "1");
-  a.exchange();
+  a.read(q);
   a.hold(to_client);
   resume_disk();
   write.get();
@@ -148,9 +147,9 @@ TEST_F(C4, AViewDoesNotBorrowAnExchangeThatWasSentBeforeItBegan) {
   a.hold(to_client);
   auto earlier = a.start_read(p);
   b.write({p}, "1");
-  auto later = a.start_read(p);
   a.station.route.pass(to_client, 1);
   pass(moment);
+  auto later = a.start_read(p);
   a.rejoin();
   EXPECT_EQ(later.get(), "1");
 }
@@ -211,10 +210,6 @@ using C7 = Stage;
 TEST_F(C7, APageIsNotEvictedWhileARequestForItIsOutstanding) {
   Actor small(world, "small", 32 * limits::kib);
   small.retain({p});
-  pass(2 * lease);
-  b.write({p}, "1");
-  pass(15s);
-  small.retain({p, q});
   // p is now cached but not retained, since a commit that was about to change it aborted.
   RawClient slow(world, "slow");
   slow.fetch(page_of(p));
@@ -226,9 +221,11 @@ TEST_F(C7, APageIsNotEvictedWhileARequestForItIsOutstanding) {
   pass(2 * lease);
 
   small.hold(to_client);
-  auto flood = small.start([&] { small.db.begin_view().prefetch(objects.many); });
+  constexpr int floods = 3;
+  for (int i = 0; i < floods; ++i)
+    small.start([&] { small.db.begin_view().prefetch(objects.many); });
   auto lock = small.start([&] { small.db.update([&](Transaction& txn) { get(txn, p); }); });
-  small.station.route.pass(to_client, 1);
+  small.station.route.pass(to_client, floods);
   pass(moment);
   small.rejoin();
   lock.get();
@@ -268,7 +265,7 @@ TEST_F(C10, ChangesApplyBeforeTheLeaseThatComesWithThem) {
   a.retain({p, q});
   pass(2 * lease);
   b.write({p, q}, "1");
-  a.exchange();
+  a.read(r);
   EXPECT_EQ(a.read(p), "1");
   EXPECT_EQ(a.read(q), "1");
 }
@@ -327,12 +324,12 @@ TEST_F(C12, AReconnectEndsAnUnanchoredView) {
   a.retain({p});
   View view = a.db.begin_view();
   ASSERT_EQ(get(view, p), "0");
-  a.isolate();
+  a.hold(to_server);
   for (const Direction way : {to_server, to_client}) a.station.route.connection()->sever(way, true);
   b.write({p, q}, "1");
   a.rejoin();
   a.exchange();
-  EXPECT_THAT(next_read(view, q), AnyOf("failed", "0"));
+  EXPECT_EQ(next_read(view, q), "failed");
 }
 
 using C13 = Stage;

@@ -12,18 +12,22 @@ constexpr std::uint64_t most_events = 50 * million;
 
 }  // namespace
 
-void Scheduler::post(Duration delay, Action action) {
+void Scheduler::post(Duration delay, Action action, Machine* machine) {
   check(++posted_ < most_events, "a simulation does not spin");
-  events_.push_back({now_ + delay, posted_, std::move(action)});
+  events_.push_back({now_ + delay, posted_, machine, std::move(action)});
   std::push_heap(events_.begin(), events_.end());
 }
 
 void Scheduler::run_one() {
   std::pop_heap(events_.begin(), events_.end());
-  const Event event = std::move(events_.back());
+  Event event = std::move(events_.back());
   events_.pop_back();
   now_ = std::max(now_, event.at);
-  event.action();
+  if (event.machine != nullptr && event.machine->paused_) {
+    event.machine->overdue_.push_back(std::move(event.action));
+  } else {
+    event.action();
+  }
 }
 
 std::shared_ptr<Task> Scheduler::spawn(Machine& machine, Action body) {
@@ -43,16 +47,18 @@ std::function<void(Duration)> Scheduler::waker() {
 
 void Scheduler::wake(const std::shared_ptr<Task>& task, std::uint64_t wakings, Duration delay) {
   if (task->wakings != wakings) return;
-  const Action resume = [this, task, wakings] {
+  Action resume = [this, task, wakings] {
     if (task->wakings != wakings) return;
     ++task->wakings;
     if (task == main_) return;
     current_ = task;
+    in_task_ = this;
     task->fiber->resume();
+    in_task_ = nullptr;
     current_ = main_;
     if (task->done()) --running_tasks_;
   };
-  task == main_ ? post(delay, resume) : task->machine->post(delay, resume);
+  post(delay, std::move(resume), task->machine);
 }
 
 void Scheduler::suspend() {
@@ -63,8 +69,22 @@ void Scheduler::suspend() {
 }
 
 void Scheduler::sleep(Duration span) {
+  if (events_.empty() || events_.front().at > now_ + span) {  // Nothing else can run first.
+    check(++posted_ < most_events, "a simulation does not spin");
+    now_ += span;
+    ++current_->wakings;
+    return;
+  }
   wake(current_, current_->wakings, span);
   suspend();
+}
+
+void Scheduler::maybe_preempt() {
+  Scheduler* const self = in_task_;
+  if (self == nullptr || self->preemption_odds == 0) return;
+  if (self->dice_.below(self->preemption_odds) == 0) {
+    self->sleep(self->dice_.scale(1us, self->longest_preemption));
+  }
 }
 
 bool Scheduler::wait_until(const std::function<bool()>& holds, Duration limit) {
@@ -89,12 +109,6 @@ Time Machine::now() const {
 Duration Machine::until(Time deadline) const {
   if (deadline <= now()) return {};
   return std::min<Duration>(deadline - now(), 1h) * million / (million + drift_ppm_) + 2ns;
-}
-
-void Machine::post(Duration delay, Action action) {
-  scheduler_.post(delay, [this, action = std::move(action)] {
-    paused_ ? overdue_.push_back(action) : action();
-  });
 }
 
 void Machine::pause() {

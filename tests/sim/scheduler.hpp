@@ -38,7 +38,8 @@ class Scheduler {
   [[nodiscard]] Duration stamp() { return ++now_; }
   [[nodiscard]] std::size_t running_tasks() const { return running_tasks_; }
 
-  void post(Duration delay, Action action);
+  // An action for a machine waits while that is paused.
+  void post(Duration delay, Action action, Machine* machine = nullptr);
   std::shared_ptr<Task> spawn(Machine& machine, Action body);
   // Ends the caller's next suspend().
   [[nodiscard]] std::function<void(Duration delay)> waker();
@@ -46,6 +47,11 @@ class Scheduler {
   void sleep(Duration span);
   // False if `limit` passes first.
   bool wait_until(const std::function<bool()>& holds, Duration limit);
+
+  // With one chance in `preemption_odds`, unless that is zero, delays the running task.
+  static void maybe_preempt();
+  std::uint64_t preemption_odds = 0;
+  Duration longest_preemption{};
 
   Tracer tracer;
   template <class... Args>
@@ -59,6 +65,7 @@ class Scheduler {
   struct Event {
     Duration at;
     std::uint64_t number;
+    Machine* machine;
     Action action;
     bool operator<(const Event& other) const {
       return std::tie(at, number) > std::tie(other.at, other.number);
@@ -74,6 +81,7 @@ class Scheduler {
   std::vector<Event> events_;  // A heap.
   std::shared_ptr<Task> main_ = std::make_shared<Task>();
   std::shared_ptr<Task> current_ = main_;
+  static inline Scheduler* in_task_ = nullptr;  // NOLINT: whichever is running a task now.
   std::size_t running_tasks_ = 0;
   bool main_waits_ = false;
 };
@@ -89,12 +97,13 @@ class Machine {
   // The true time that must pass before now() reaches `deadline`; an hour at most.
   [[nodiscard]] Duration until(Time deadline) const;
 
-  void post(Duration delay, Action action);
+  void post(Duration delay, Action action) { scheduler_.post(delay, std::move(action), this); }
   // The clock runs on. What falls due meanwhile runs at resume(), in any order.
   void pause();
   void resume();
 
  private:
+  friend Scheduler;
   Scheduler& scheduler_;
   std::string name_;
   Duration boot_;

@@ -40,6 +40,19 @@ Recording::~Recording() {
   world_.record(std::move(attempt_));
 }
 
+void Recording::try_out(const std::function<void()>& steps) {
+  const Savepoint savepoint = transaction_->savepoint();
+  const auto before = std::pair(own_, growth_);
+  std::vector<Operation>& operations = attempt_.operations;
+  const auto kept = std::ssize(operations);
+  steps();
+  transaction_->roll_back(savepoint);
+  std::tie(own_, growth_) = before;
+  const auto is_change = [](const Operation& it) { return it.kind != Operation::Kind::read; };
+  operations.erase(std::remove_if(operations.begin() + kept, operations.end(), is_change),
+                   operations.end());
+}
+
 std::optional<Bytes> Recording::find(ObjectId id) {
   const std::optional<Bytes> bytes = view_.find(id);
   const Value value = value_of(bytes);

@@ -24,6 +24,9 @@ class Recording {
   // The caller is about to commit.
   void offer() { attempt_.id = transaction_->id(); }
 
+  // Runs `steps` and rolls them back.
+  void try_out(const std::function<void()>& steps);
+
   std::optional<Bytes> find(ObjectId id);
   Bytes read_for_update(ObjectId id);
   // Reads an object that exists, in pieces of `piece` bytes.

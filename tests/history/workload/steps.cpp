@@ -52,6 +52,12 @@ void Steps::any(Recording& txn) {
   if (dice_.percent(30)) world_.sleep(dice_.scale(10us, 5ms));
   if (dice_.percent(3)) txn.release();
 
+  if (writing && dice_.percent(3)) {
+    return txn.try_out([&] {
+      change_named(txn);
+      rewrite(txn, any_fixture());
+    });
+  }
   if (dice_.percent(shape_.thoughts)) return think();
   if (dice_.percent(shape_.scans)) return scan(txn);
   if (dice_.percent(shape_.named)) return writing ? change_named(txn) : read_named(txn);

@@ -98,6 +98,8 @@ Plan draw_plan(Dice& dice) {
   plan.longest_rest = dice.scale(1ms, 2s);
   plan.slowest_route = dice.scale(100us, 30ms);
   plan.slowest_disk = dice.scale(50us, 10ms);
+  vary(dice, plan.preemption_odds, 3, 100, 70);
+  plan.longest_preemption = dice.scale(50us, 20ms);
   plan.clients = dice.between(2, 5);
   plan.most_threads = dice.between(1, 3);
   plan.transactions = dice.between(40, 300);

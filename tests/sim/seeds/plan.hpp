@@ -30,6 +30,8 @@ struct Plan {
   Duration longest_rest{};  // Between a thread's transactions.
   Duration slowest_route{};
   Duration slowest_disk{};
+  std::uint64_t preemption_odds = 0;
+  Duration longest_preemption{};
   unsigned clients = 0;
   unsigned most_threads = 0;  // In each.
   unsigned transactions = 0;  // In all, while faults last.

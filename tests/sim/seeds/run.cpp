@@ -49,6 +49,8 @@ class Run {
   }
 
   void work_under_faults() {
+    world_.scheduler().preemption_odds = plan_.preemption_odds;
+    world_.scheduler().longest_preemption = plan_.longest_preemption;
     server_.slowest_disk_operation = plan_.slowest_disk;
     for (unsigned i = 0; i < plan_.clients; ++i) crew_.hire();
     saboteur_.run();

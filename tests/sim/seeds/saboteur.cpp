@@ -24,6 +24,7 @@ void Saboteur::run() {
   crash_in_ = fail_in_ = 0;
   scheduler.wait_until([&] { return unmended_ == 0; }, 1h);
   server.before_disk = nullptr;
+  scheduler.wait_until([&] { return server.serving() || !server.running(); }, 1h);
   restart_if_down();
   scheduler.trace("the faults are over");
 }
