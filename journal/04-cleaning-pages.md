@@ -43,6 +43,12 @@ Each page's redo is copied out of its commit for this, so that it can be freed o
 of log leaves 1.8 GB resident. Short snapshots cost nothing, because folding stops short of the newest
 eighth of the backlog.
 
+**What still fails.** With the driver's disk slowed to 500 operations and 200 MB a second, reads and
+writes together, the peak ran for 55 s at a p99 of 35-55 ms. Then the three snapshots' redo pushed
+pages out of the cache, the cleaner needed random reads, and throughput fell to 700 commits/s. The
+process also grew to 9.8 GB, probably because the holes that evicted pages leave do not suit redo.
+Writing old redo to disk as it is, at a third of the size of images, is the next thing to try.
+
 ## The page limit
 
 The commit path reads no page, so it can only add up how much redo might grow one. By that sum a
