@@ -191,7 +191,7 @@ void Client::on_closed(Link::Attempt attempt, const Failure& why) {
 void Client::on_tick() {
   const Lock lock(mutex_);
   const Time time = now();
-  if (current_ ? !current_->session.alive(time) : connecting_ && time >= next_step_) {
+  if (current_ ? current_->session.silent(time) : connecting_ && time >= next_step_) {
     drop({Cause::unavailable, "it has stopped answering"});
   } else if (current_) {
     if (const auto message = current_->session.tick(time)) send(*message);

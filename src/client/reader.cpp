@@ -15,6 +15,9 @@ using protocol::Failure;
 
 namespace {
 
+// Few enough that even a reply of 64 KB chunks crosses a slow link well within a lease.
+constexpr std::size_t pages_per_request = 32;
+static_assert(pages_per_request <= limits::pages_per_fetch);
 constexpr std::size_t usual_pages = 28;  // Room for these saves a transaction two rehashes.
 
 // Calls `each(page, ids)` for every stretch of ids that share a page.
@@ -202,7 +205,10 @@ bool Reader::prefetch(std::span<const ObjectId> ids) {
   raise_failure();
   // Memory is a round trip too. Asking for it early lets the misses overlap.
   for_each_run(ids, [&](PageId page, auto /*run*/) {
-    if (const PageCache::Copy* copy = client_.cache_.find(page)) copy->image.warm_slots();
+    if (const PageCache::Copy* copy = client_.cache_.find(page)) {
+      __builtin_prefetch(&copy->standing);
+      copy->image.warm_slots();
+    }
   });
   std::vector<ObjectId> missing;
   for_each_run(ids, [&](PageId page, auto run) {
@@ -284,17 +290,17 @@ std::optional<std::vector<Page>> Reader::fetch(Lock& lock, std::span<const Wante
                                                bool bulk, bool for_update) {
   const bool locking = footprint_.locking;
   std::vector<std::shared_ptr<Call>> calls;
-  for (std::size_t first = 0; first < wanted.size(); first += limits::pages_per_fetch) {
+  for (std::size_t first = 0; first < wanted.size(); first += pages_per_request) {
     protocol::Fetch request{.key = footprint_.key, .bulk = bulk, .for_update = for_update};
     for (const auto& [page, objects] :
-         wanted.subspan(first, std::min(limits::pages_per_fetch, wanted.size() - first))) {
+         wanted.subspan(first, std::min(pages_per_request, wanted.size() - first))) {
       request.pages.push_back({page});
       if (!locking) continue;
       request.pages.back().objects = objects;
       request.pages.back().again = !footprint_.holds[page].locked.empty();
     }
     // A window, so that a huge prefetch stays within what the server will queue.
-    constexpr std::size_t window = 32;
+    constexpr std::size_t window = 128;
     if (calls.size() >= window) await(lock, *calls[calls.size() - window]);
     calls.push_back(client_.ask(std::move(request), &footprint_));
   }

@@ -35,6 +35,7 @@ Session::Session(PageCache& cache, const Welcome& welcome, Time greeted)
       session_lease_(welcome.session_lease),
       witness_(welcome.state),
       horizon_(welcome.state.commit),
+      heard_(greeted),
       acknowledged_(greeted),
       asked_(greeted),
       renewal_asked_(greeted),
@@ -149,6 +150,7 @@ void Session::prepare(Fetch& fetch, const Footprint& reader, Call& call) {
 
 bool Session::receive(ServerMessage message, Time now) {
   ++received_;
+  heard_ = now;
   witness_ = message.witness;
   take_notices(message.notices, message.seen);
   if (message.reply_to != 0) {

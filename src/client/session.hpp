@@ -57,6 +57,8 @@ class Session {
 
   // Whether the server is sure to have kept the session until now.
   [[nodiscard]] bool alive(Time now) const { return now - acknowledged_ < session_lease_ * 7 / 8; }
+  // On a slow link an answer may be far behind other messages, so any message counts.
+  [[nodiscard]] bool silent(Time now) const { return now - heard_ >= session_lease_ * 7 / 8; }
   [[nodiscard]] const protocol::Witness& witness() const { return witness_; }
   [[nodiscard]] std::uint64_t id() const { return id_; }
 
@@ -78,6 +80,7 @@ class Session {
   protocol::Witness witness_;
   CommitNumber horizon_;
 
+  Time heard_;
   Time acknowledged_;  // When the newest answered request was sent.
   Time asked_;         // When the newest request was sent.
   Time renewal_asked_;
