@@ -39,7 +39,8 @@ class View {
   // Throws NotFound.
   Bytes read(ObjectId id) &;
   std::optional<Bytes> find(ObjectId id) &;
-  // Throws NotFound.
+  // These two fetch none of a large object's bytes. size() throws NotFound.
+  bool contains(ObjectId id);
   std::uint64_t size(ObjectId id);
   // Copies the object's bytes from `offset` on, fetching no others, and returns how many there
   // were, up to the size of `into`. Streams any object in bounded memory. Throws NotFound.

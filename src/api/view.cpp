@@ -103,6 +103,8 @@ std::optional<Bytes> View::find(ObjectId id) & {
   return stored ? std::optional(objects.bytes(id, *stored)) : std::nullopt;
 }
 
+bool View::contains(ObjectId id) { return attempt().open().objects.find(id).has_value(); }
+
 std::uint64_t View::size(ObjectId id) { return attempt().open().objects.size(id); }
 
 std::size_t View::read_range(ObjectId id, std::uint64_t offset, std::span<std::byte> into) {

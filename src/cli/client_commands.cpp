@@ -22,7 +22,7 @@ Database connect(const Target& target, std::string label) {
 
 void store_under(Transaction& transaction, const std::string& name, const Upload& content) {
   const auto named = transaction.lookup(name);
-  if (named && transaction.find(*named)) {
+  if (named && transaction.contains(*named)) {
     transaction.write(*named, content);
     return;
   }

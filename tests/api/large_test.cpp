@@ -79,6 +79,7 @@ TEST_F(Large, RangesAreReadAndPatchedLikeAString) {
 TEST_F(Large, ARangeFetchesLittleElse) {
   const ObjectId id = create(dice.text(8 * mib));
   std::array<std::byte, 100> into{};
+  EXPECT_TRUE(other.begin_view().contains(id));
   other.begin_view().read_range(id, 5 * mib, into);
   EXPECT_LT(other.counters().bytes_received, 200'000);
 }

@@ -43,7 +43,7 @@ TEST_F(Objects, ThatAreMissingAreNotFoundAndTheTransactionCarriesOn) {
   Transaction tx = other.begin();
   for (const ObjectId id : {erased, ObjectId{}, ObjectId{12345}, ObjectId{~0ULL}}) {
     tx.prefetch({&id, 1});
-    EXPECT_FALSE(tx.find(id));
+    EXPECT_FALSE(tx.find(id) || tx.contains(id));
     EXPECT_EQ(thrown<NotFound>([&] { tx.read(id); }).object(), id);
     EXPECT_THROW(tx.size(id), NotFound);
     EXPECT_THROW(tx.read_for_update(id), NotFound);
