@@ -28,7 +28,7 @@ inline constexpr bool borrows<Scan<T>> = true;
 template <class T, std::size_t Size>
 inline constexpr bool borrows<std::array<T, Size>> = borrows<T>;
 template <template <class...> class Holder, class... T>
-inline constexpr bool borrows<Holder<T...>> = (borrows<T> || ...);
+inline constexpr bool borrows<Holder<T...>> = std::disjunction_v<std::bool_constant<borrows<T>>...>;
 
 template <class F, class Argument>
 using Result = std::decay_t<std::invoke_result_t<F&, Argument&>>;

@@ -161,9 +161,9 @@ void Transaction::unbind(std::string_view name) & {
 IndexId Transaction::create_index(std::string_view name) {
   return attempt().change([&](Open& open) {
     api::require_free(open, roots::indexes, name, "index");
-    const PageId root = open.editor.create(open.work).root();
-    api::assign_key(open, roots::indexes, name, root);
-    return IndexId{root};
+    const PageId value = open.editor.create(open.work).root();
+    api::assign_key(open, roots::indexes, name, value);
+    return IndexId{value};
   });
 }
 

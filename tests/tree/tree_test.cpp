@@ -25,7 +25,7 @@ class Trees : public DatabaseTest {
   };
 
   // Checks the tree's rules as it goes.
-  Shape shape() {
+  Shape shape() const {
     Work work(*raw);
     const tree::Tree tree(work, root);
     Shape found;
