@@ -37,7 +37,7 @@ class Log {
   void append(Bytes bytes, std::function<void()> done) {
     const std::scoped_lock lock(mutex_);
     if (filling_.size() < used_ + bytes.size() + sector) filling_.resize(2 * filling_.size());
-    std::memcpy(&filling_[used_], bytes.data(), bytes.size());
+    copy_bytes(bytes, &filling_[used_]);
     used_ += bytes.size();
     waiting_.push_back(std::move(done));
     ready_.notify_one();
