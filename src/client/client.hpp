@@ -8,6 +8,7 @@
 #include "client/feeds.hpp"
 #include "client/id_pool.hpp"
 #include "client/link.hpp"
+#include "client/pace.hpp"
 #include "client/session.hpp"
 
 namespace strake::client {
@@ -89,6 +90,7 @@ class Client final : private Link::Listener {
   const Settings settings_;
   std::mutex mutex_;
   PageCache cache_;
+  Pace pace_;
   std::optional<Current> current_;
   Counters counters_;  // `sessions` also tells one session from the next.
   protocol::Key last_key_ = 0;

@@ -15,7 +15,7 @@ using protocol::Failure;
 
 namespace {
 
-// Few enough that even a reply of 64 KB chunks crosses a slow link well within a lease.
+// Few enough that replies keep coming, and show that the server is there, if the link slows down.
 constexpr std::size_t pages_per_request = 32;
 static_assert(pages_per_request <= limits::pages_per_fetch);
 constexpr std::size_t usual_pages = 28;  // Room for these saves a transaction two rehashes.
@@ -260,7 +260,7 @@ std::vector<Page> Reader::read_pages(std::span<const PageId> pages, bool bulk) {
         gaps.push_back(&images[i]);
       }
     }
-    auto fetched = fetch(lock, wanted, bulk, false);
+    auto fetched = fetch(lock, wanted, {.page_bytes = limits::stored_object, .bulk = bulk});
     if (!fetched) continue;
     for (std::size_t i = 0; i < gaps.size(); ++i) *gaps[i] = std::move((*fetched)[i]);
     return images;
@@ -286,12 +286,12 @@ std::optional<Page> Reader::whole_page(PageId page) {
   return *image;
 }
 
-std::optional<std::vector<Page>> Reader::fetch(Lock& lock, std::span<const Wanted> wanted,
-                                               bool bulk, bool for_update) {
-  const bool locking = footprint_.locking;
-  std::vector<std::shared_ptr<Call>> calls;
+void Reader::fetch_round(Lock& lock, std::span<const Wanted> wanted, const FetchOptions& options,
+                         bool locking, std::vector<std::shared_ptr<Call>>& calls) {
+  const std::size_t earlier = calls.size();
   for (std::size_t first = 0; first < wanted.size(); first += pages_per_request) {
-    protocol::Fetch request{.key = footprint_.key, .bulk = bulk, .for_update = for_update};
+    protocol::Fetch request{
+        .key = footprint_.key, .bulk = options.bulk, .for_update = options.for_update};
     for (const auto& [page, objects] :
          wanted.subspan(first, std::min(pages_per_request, wanted.size() - first))) {
       request.pages.push_back({page});
@@ -299,13 +299,23 @@ std::optional<std::vector<Page>> Reader::fetch(Lock& lock, std::span<const Wante
       request.pages.back().objects = objects;
       request.pages.back().again = !footprint_.holds[page].locked.empty();
     }
-    // A window, so that a huge prefetch stays within what the server will queue.
-    constexpr std::size_t window = 128;
-    if (calls.size() >= window) await(lock, *calls[calls.size() - window]);
     calls.push_back(client_.ask(std::move(request), &footprint_));
   }
+  for (const auto& call : std::span(calls).subspan(earlier)) await(lock, *call);
+  client_.pace_.note(wanted.size() * options.page_bytes,
+                     calls.back()->answered - calls[earlier]->sent);
+}
+
+std::optional<std::vector<Page>> Reader::fetch(Lock& lock, std::span<const Wanted> wanted,
+                                               const FetchOptions& options) {
+  const bool locking = footprint_.locking;
   client_.counters_.page_misses += wanted.size();
-  for (const auto& call : calls) await(lock, *call);
+  std::vector<std::shared_ptr<Call>> calls;
+  for (auto rest = wanted; !rest.empty();) {
+    const std::size_t count = std::min(rest.size(), client_.pace_.bytes() / options.page_bytes);
+    fetch_round(lock, rest.first(count), options, locking, calls);
+    rest = rest.subspan(count);
+  }
   if (footprint_.locking != locking) {
     probe<"read on after being overruled">();
     return std::nullopt;
@@ -327,7 +337,7 @@ std::optional<std::vector<Page>> Reader::fetch(Lock& lock, std::span<const Wante
 }
 
 void Reader::fetch_and_keep(Lock& lock, std::span<const Wanted> wanted, bool for_update) {
-  auto images = fetch(lock, wanted, would_flush_cache(), for_update);
+  auto images = fetch(lock, wanted, {.bulk = would_flush_cache(), .for_update = for_update});
   viewed_ = nullptr;
   for (std::size_t i = 0; images && i < wanted.size(); ++i) {
     if (footprint_.locking) {

@@ -60,6 +60,11 @@ class Reader {
   void finish(bool server_knows);
 
  private:
+  struct FetchOptions {
+    std::size_t page_bytes = limits::page;  // What each page is likely to hold.
+    bool bulk = false;
+    bool for_update = false;
+  };
   struct Wanted {
     PageId page = 0;
     ObjectSet objects;
@@ -85,7 +90,10 @@ class Reader {
   void replace_image(Footprint::Hold& hold, const Page& image);
   // The pages, or nothing if the transaction was overruled meanwhile.
   [[nodiscard]] std::optional<std::vector<Page>> fetch(Lock& lock, std::span<const Wanted> wanted,
-                                                       bool bulk, bool for_update);
+                                                       const FetchOptions& options);
+  // Asks for all of `wanted` at once, and adds the calls, answered, to `calls`.
+  void fetch_round(Lock& lock, std::span<const Wanted> wanted, const FetchOptions& options,
+                   bool locking, std::vector<std::shared_ptr<Call>>& calls);
   void fetch_and_keep(Lock& lock, std::span<const Wanted> wanted, bool for_update);
   [[nodiscard]] bool would_flush_cache() const;
 

@@ -25,7 +25,8 @@ using asio::ip::tcp;
 
 class Relay::Pumps {
  public:
-  explicit Pumps(std::uint16_t server_port) : server_(loopback(server_port)) {
+  Pumps(std::uint16_t server_port, std::optional<std::size_t> bytes_per_second)
+      : server_(loopback(server_port)), bytes_per_second_(bytes_per_second) {
     asio::co_spawn(context_, accept(), asio::detached);
     thread_ = std::jthread([this] { context_.run(); });
   }
@@ -83,6 +84,10 @@ class Relay::Pumps {
     std::array<std::byte, 16384> bytes{};
     for (bool delivering = true;;) {
       const auto [ended, size] = co_await from.async_read_some(asio::buffer(bytes), result);
+      if (bytes_per_second_) {
+        pause.expires_after(std::chrono::microseconds(size * 1'000'000 / *bytes_per_second_));
+        co_await pause.async_wait(asio::use_awaitable);
+      }
       while (cut_ == way || cut_ == Cut::both_ways) {
         pause.expires_after(std::chrono::milliseconds(5));
         co_await pause.async_wait(asio::use_awaitable);
@@ -98,12 +103,14 @@ class Relay::Pumps {
   tcp::acceptor acceptor_{context_, loopback(0)};
   std::uint16_t port_ = acceptor_.local_endpoint().port();
   tcp::endpoint server_;
+  std::optional<std::size_t> bytes_per_second_;
   std::atomic<Cut> cut_ = Cut::none;
   std::vector<std::weak_ptr<Pair>> pairs_;
   std::jthread thread_;
 };
 
-Relay::Relay(std::uint16_t server_port) : pumps_(std::make_unique<Pumps>(server_port)) {}
+Relay::Relay(std::uint16_t server_port, std::optional<std::size_t> bytes_per_second)
+    : pumps_(std::make_unique<Pumps>(server_port, bytes_per_second)) {}
 Relay::~Relay() = default;
 
 std::string Relay::divert(const std::string& url) const {

@@ -1,6 +1,7 @@
 #pragma once
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 
 namespace strake::faults {
@@ -10,7 +11,8 @@ enum class Cut : std::uint8_t { none, to_server, to_client, both_ways };
 // Carries connections to a loopback port, as a network that can fail. Any thread may call it.
 class Relay {
  public:
-  explicit Relay(std::uint16_t server_port);
+  // Each connection carries at most `bytes_per_second` each way.
+  explicit Relay(std::uint16_t server_port, std::optional<std::size_t> bytes_per_second = {});
   Relay(const Relay&) = delete;
   Relay& operator=(const Relay&) = delete;
   ~Relay();

@@ -1,0 +1,92 @@
+#include <gmock/gmock.h>
+
+#include "faults/site.hpp"
+
+namespace strake::faults {
+namespace {
+
+constexpr std::size_t link_bytes_per_second = 250'000;
+// More than the link carries within a session's lease.
+constexpr std::size_t bulk = 12 * link_bytes_per_second;
+constexpr std::size_t part_bytes = 1000;
+
+// H5. A client moves bulk over a slow link while another rewrites an object that it caches.
+class OnASlowLink : public testing::Test {
+ protected:
+  void SetUp() override {
+    claim = distant.claim(claimed);
+    EXPECT_EQ(distant_count(), 0);
+    writer = std::jthread([this](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(20ms)) {
+        near.update(
+            [&](Transaction& tx) { tx.write(counter, bytes_of(std::to_string(count + 1))); });
+        ++count;
+      }
+    });
+  }
+
+  void TearDown() override {
+    writer = {};
+    EXPECT_EQ(distant_count(), count);
+    EXPECT_EQ(distant.counters().sessions, 1);
+    EXPECT_TRUE(claim->held());
+  }
+
+  ObjectId create(const std::string& file_name, std::string_view text) {
+    return near.update(
+        [&](Transaction& tx) { return tx.create(tx.create_file(file_name), bytes_of(text)); });
+  }
+
+  static std::vector<ObjectId> create_parts(Transaction& tx) {
+    const FileId file = tx.create_file("parts");
+    std::vector<ObjectId> ids(bulk / part_bytes);
+    for (ObjectId& id : ids) id = tx.create(file, bytes_of(std::string(part_bytes, 'p')));
+    return ids;
+  }
+
+  int distant_count() {
+    return distant.view(
+        [&](View& view) { return std::stoi(std::string(text_of(view.read(counter)))); });
+  }
+
+  test::ServerProcess server;
+  Relay relay{server.port().number(), link_bytes_per_second};
+  Database near = Database::connect(server.url());
+  Database distant = Database::connect(relay.divert(server.url()));
+  ObjectId claimed = create("claimed", "");
+  ObjectId counter = create("counter", "0");
+  std::optional<Claim> claim;
+  int count = 0;
+  std::jthread writer;
+};
+
+TEST_F(OnASlowLink, AScanKeepsItsSession) {
+  near.update(create_parts);
+  View view = distant.begin_view();
+  std::size_t bytes = 0;
+  for (const Entry& entry : view.scan(view.file("parts").value())) bytes += entry.bytes.size();
+  EXPECT_EQ(bytes, bulk);
+}
+
+TEST_F(OnASlowLink, APrefetchKeepsItsSession) {
+  const std::vector<ObjectId> ids = near.update(create_parts);
+  View view = distant.begin_view();
+  view.prefetch(ids);
+  EXPECT_EQ(view.read(ids.back()).size(), part_bytes);
+}
+
+TEST_F(OnASlowLink, AReadOfALargeObjectKeepsItsSession) {
+  const ObjectId mesh = create("mesh", std::string(bulk, 'm'));
+  View view = distant.begin_view();
+  EXPECT_EQ(view.read(mesh).size(), bulk);
+}
+
+TEST_F(OnASlowLink, ALargeCommitKeepsItsSession) {
+  Transaction transaction = distant.begin();
+  const std::vector<ObjectId> ids = create_parts(transaction);
+  transaction.commit();
+  EXPECT_EQ(near.view([&](View& view) { return view.read(ids.back()).size(); }), part_bytes);
+}
+
+}  // namespace
+}  // namespace strake::faults
