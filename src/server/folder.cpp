@@ -21,6 +21,7 @@ constexpr const char* keys_file = "keys.json";
 constexpr const char* accounts_file = "accounts.json";
 // Locked while the address in it is good. It is rewritten in place, which works on a full disk.
 constexpr const char* address_file = "address";
+constexpr const char* behind_file = "behind";
 
 template <class Parse>
 auto parse_file(const fs::path& path, std::string_view text, Parse parse) {
@@ -151,6 +152,18 @@ std::unique_ptr<PrivateFile> Folder::announce(const net::Address& address) const
   file->write(address.to_string() + '\n');
   file->lock();
   return file;
+}
+
+void Folder::mark_behind(std::string_view reason) const {
+  replace_file(path_ / behind_file, fmt::format("{}\n", reason));
+}
+
+void Folder::require_current() const {
+  if (!fs::exists(path_ / behind_file)) return;
+  throw Halted(fmt::format(
+      "a client has shown that {} is an old disk. Serve the current one, or restore a backup to "
+      "start a new history. If this is the current one after all, remove {}",
+      path_.string(), (path_ / behind_file).string()));
 }
 
 std::optional<net::Address> Folder::announced() const {

@@ -42,6 +42,11 @@ class Folder {
   [[nodiscard]] std::unique_ptr<PrivateFile> announce(const net::Address& address) const;
   [[nodiscard]] std::optional<net::Address> announced() const;
 
+  // Records that the folder lacks acknowledged commits. From then on require_current() throws
+  // Halted, so that a restart does not serve it to clients that cannot know better.
+  void mark_behind(std::string_view reason) const;
+  void require_current() const;
+
  private:
   template <class Change>
   void change_accounts(Change change) const;

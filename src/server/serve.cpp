@@ -95,6 +95,7 @@ void serve(const ServeOptions& options) {
     throw FolderInUse(fmt::format("another server is using {}, at {}; stop it first",
                                   options.folder.string(), address->to_string()));
   }
+  folder.require_current();
   PosixDisk disk(options.folder);
 
   // The port is taken first: a mistake shows at once, and early clients wait out the recovery.
@@ -125,7 +126,12 @@ void serve(const ServeOptions& options) {
     alarm.guard([&context] { context.run(); });
     spdlog::info("stopping");
   }
-  alarm.rethrow_if_sounded();
+  try {
+    alarm.rethrow_if_sounded();
+  } catch (const Halted& halted) {
+    folder.mark_behind(halted.what());
+    throw;
+  }
 }
 
 }  // namespace strake::server

@@ -46,6 +46,8 @@ TEST_F(UnderLoad, AServerOnADiskFromAnEarlierRunAnswersNobodyAndStops) {
   site.await_commits();
   server.kill();
   EXPECT_EQ(serve_from(other_disk.path()), 19);
+  // Where no client finds it, it must remember by itself.
+  EXPECT_EQ(test::run_strake({"serve", other_disk.path(), "--listen", "127.0.0.1:0"}).code, 19);
   server.start();
 }
 
