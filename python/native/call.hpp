@@ -1,0 +1,106 @@
+#pragma once
+#include <pybind11/pybind11.h>
+#include <unistd.h>
+
+#include <exception>
+#include <optional>
+#include <variant>
+
+#include "client/link.hpp"
+
+namespace strake::python {
+
+namespace py = pybind11;
+
+// Counts the forks that led to this process. What was opened under another count is the parent's.
+[[nodiscard]] unsigned forks();
+
+// Runs `f`, a call to Python's C API. While the interpreter shuts down, it ends any daemon thread
+// that wants its lock by unwinding the stack, which C++ frames do not survive. That stops here.
+template <class F>
+auto or_hang(F f) {
+  struct Hang {
+    bool armed = true;
+    ~Hang() {
+      while (armed) pause();
+    }
+  } hang;
+  const auto result = f();
+  hang.armed = false;
+  return result;
+}
+
+// Takes a new reference from the C API, or throws its error.
+[[nodiscard]] py::object steal(PyObject* result);
+
+template <class... Arguments>
+py::object invoke(py::handle function, Arguments&&... arguments) {
+  const py::tuple tuple = py::make_tuple(std::forward<Arguments>(arguments)...);
+  return steal(or_hang([&] { return PyObject_CallObject(function.ptr(), tuple.ptr()); }));
+}
+
+// One call from Python into the library. It keeps the interpreter's lock until it first has to
+// wait, so a cached read pays nothing for letting other threads run.
+//
+// 1. No thread asks for the interpreter's lock while it holds a client's mutex.
+// 2. Once a signal handler has raised, this call and those around it give up as they would at a
+//    timeout, which the library handles at every wait. Then they raise what the handler did.
+class Call {
+ public:
+  Call() : outer_(std::exchange(current_, this)) {}
+  Call(const Call&) = delete;
+  Call& operator=(const Call&) = delete;
+  ~Call() { current_ = outer_; }
+
+  [[nodiscard]] static Call& current() { return *current_; }
+
+  // Let go of the interpreter's lock, and take it back. Each may be repeated.
+  void leave();
+  void rejoin();
+
+  // Runs signal handlers now and then. It has left, before and after.
+  void mind_signals();
+  [[nodiscard]] bool interrupted() const { return static_cast<bool>(interruption_); }
+  void interrupt(const py::object& exception);
+
+  // Rejoins, and throws the interruption or else `error`, if there is either.
+  void finish(const std::exception_ptr& error) {
+    if (saved_ != nullptr) rejoin();
+    if (interruption_ || error) [[unlikely]] {
+      raise(error);
+    }
+  }
+
+ private:
+  [[noreturn]] void raise(const std::exception_ptr& error);
+
+  static inline thread_local Call* current_ = nullptr;
+  Call* outer_;
+  PyThreadState* saved_ = nullptr;
+  std::optional<Time> signals_due_;
+  py::object interruption_;
+};
+
+// Every use of the library goes through here. `f` must not touch Python's objects.
+template <class F>
+auto call(F f) {
+  if constexpr (std::is_void_v<decltype(f())>) {
+    call([&] { return f(), std::monostate{}; });
+  } else {
+    Call scope;
+    std::optional<decltype(f())> result;
+    std::exception_ptr error;
+    try {
+      result.emplace(f());
+    } catch (const std::exception&) {
+      error = std::current_exception();
+    }
+    scope.finish(error);
+    return std::move(*result);
+  }
+}
+
+// Makes a link's waits those of the present Call.
+[[nodiscard]] std::unique_ptr<client::Link> for_python(std::unique_ptr<client::Link> link);
+
+}  // namespace strake::python

@@ -1,0 +1,125 @@
+#pragma once
+#include <pybind11/stl.h>
+
+#include <strake/strake.hpp>
+
+#include "native/call.hpp"
+
+// Python's values as the library's, and back. What goes to Python is always a copy, so no script
+// can reach a transaction's memory. A wrong argument raises TypeError or ValueError.
+namespace strake::python {
+
+// A class of strake.values.
+[[nodiscard]] py::object value_class(const char* name);
+
+[[nodiscard]] std::uint64_t to_number(py::handle value, std::uint64_t most, const char* noun);
+[[nodiscard]] inline std::uint64_t to_size(py::handle value) {
+  return to_number(value, UINT64_MAX, "a size or offset");
+}
+[[nodiscard]] std::chrono::milliseconds to_duration(py::handle seconds);
+// A str as UTF-8, or bytes as they are.
+[[nodiscard]] std::string to_text(py::handle value);
+
+template <class Id>
+[[nodiscard]] Id to_id(py::handle value) {
+  return static_cast<Id>(
+      to_number(value, std::numeric_limits<std::underlying_type_t<Id>>::max(), "an id"));
+}
+
+template <class Id>
+[[nodiscard]] std::vector<Id> to_ids(py::handle one_or_many) {
+  if (PyLong_Check(one_or_many.ptr())) return {to_id<Id>(one_or_many)};
+  const py::tuple items = steal(or_hang([&] { return PySequence_Tuple(one_or_many.ptr()); }));
+  std::vector<Id> ids;
+  ids.reserve(items.size());
+  for (const py::handle item : items) ids.push_back(to_id<Id>(item));
+  return ids;
+}
+
+// The memory of a bytes-like object, which cannot be resized or freed meanwhile.
+class Borrowed {
+ public:
+  explicit Borrowed(py::handle object, int flags = PyBUF_SIMPLE) {
+    if (PyObject_GetBuffer(object.ptr(), &buffer_, flags) != 0) throw py::error_already_set();
+  }
+  Borrowed(const Borrowed&) = delete;
+  Borrowed& operator=(const Borrowed&) = delete;
+  ~Borrowed() { PyBuffer_Release(&buffer_); }
+
+  [[nodiscard]] std::span<std::byte> bytes() const {
+    return {static_cast<std::byte*>(buffer_.buf), static_cast<std::size_t>(buffer_.len)};
+  }
+
+ private:
+  Py_buffer buffer_{};
+};
+
+[[nodiscard]] inline py::object to_bytes(Bytes bytes) {
+  return steal(PyBytes_FromStringAndSize(text_of(bytes).data(), std::ssize(bytes)));
+}
+// By default, bytes that are not UTF-8 survive the way back through to_text().
+[[nodiscard]] py::object to_str(std::string_view text, const char* errors = "surrogateescape");
+// An instance of a named tuple of two fields, made without running its constructor.
+[[nodiscard]] py::object to_pair(py::handle type, py::object first, py::object second);
+
+// A name, key, label or token.
+struct Text {
+  std::string text;
+};
+
+}  // namespace strake::python
+
+namespace pybind11::detail {
+
+template <class Id>
+struct IdCaster {
+  PYBIND11_TYPE_CASTER(Id, const_name("int"));
+
+  bool load(handle source, bool /*convert*/) {
+    value = strake::python::to_id<Id>(source);
+    return true;
+  }
+  static handle cast(Id id, return_value_policy /*policy*/, handle /*parent*/) {
+    int_ number(static_cast<std::uint64_t>(id));
+    if constexpr (std::is_same_v<Id, strake::IndexId>) {
+      return strake::python::invoke(strake::python::value_class("IndexId"), number).release();
+    }
+    return number.release();
+  }
+};
+
+template <>
+struct type_caster<strake::ObjectId> : IdCaster<strake::ObjectId> {};
+template <>
+struct type_caster<strake::FileId> : IdCaster<strake::FileId> {};
+template <>
+struct type_caster<strake::IndexId> : IdCaster<strake::IndexId> {};
+template <>
+struct type_caster<strake::Savepoint> : IdCaster<strake::Savepoint> {};
+
+template <>
+struct type_caster<strake::python::Text> {
+  PYBIND11_TYPE_CASTER(strake::python::Text, const_name("str | bytes"));
+
+  bool load(handle source, bool /*convert*/) {
+    value.text = strake::python::to_text(source);
+    return true;
+  }
+};
+
+template <>
+struct type_caster<strake::TransactionId> {
+  PYBIND11_TYPE_CASTER(strake::TransactionId, const_name("TransactionId"));
+
+  bool load(handle source, bool /*convert*/) {
+    value = strake::TransactionId::parse(strake::python::to_text(source));
+    return true;
+  }
+  static handle cast(const strake::TransactionId& id, return_value_policy /*policy*/,
+                     handle /*parent*/) {
+    return strake::python::invoke(strake::python::value_class("TransactionId"), id.to_string())
+        .release();
+  }
+};
+
+}  // namespace pybind11::detail

@@ -1,0 +1,57 @@
+#include "native/errors.hpp"
+
+#include <boost/core/demangle.hpp>
+
+#include "native/convert.hpp"
+
+namespace strake::python {
+namespace {
+
+void set_exception(const py::object& exception) {
+  PyErr_SetObject(py::type::handle_of(exception).ptr(), exception.ptr());
+}
+
+}  // namespace
+
+py::object to_exception(const Error& error) {
+  const std::string name = boost::core::demangle(typeid(error).name());
+  const py::object errors = py::module_::import("strake.errors");
+  const py::object type =
+      py::getattr(errors, name.substr(name.rfind(':') + 1).c_str(), errors.attr("Error"));
+  const py::object exception = invoke(type, to_str(error.what(), "replace"));
+  if (const auto* conflict = dynamic_cast<const Conflict*>(&error)) {
+    exception.attr("object") = conflict->object();
+  } else if (const auto* missing = dynamic_cast<const NotFound*>(&error)) {
+    exception.attr("object") = missing->object();
+  } else if (const auto* claimed = dynamic_cast<const Claimed*>(&error)) {
+    exception.attr("object") = claimed->object();
+    exception.attr("holder") = to_str(claimed->holder(), "replace");
+  } else if (const auto* doubt = dynamic_cast<const OutcomeUnknown*>(&error)) {
+    exception.attr("id") = doubt->id();
+  }
+  return exception;
+}
+
+py::object take_exception() {
+  const py::error_already_set error;
+  if (error.trace()) PyException_SetTraceback(error.value().ptr(), error.trace().ptr());
+  return error.value();
+}
+
+void throw_exception(const py::object& exception) {
+  set_exception(exception);
+  throw py::error_already_set();
+}
+
+void translate_errors() {
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): pybind11 fixes the signature.
+  py::register_local_exception_translator([](std::exception_ptr thrown) {
+    try {
+      std::rethrow_exception(thrown);
+    } catch (const Error& error) {
+      set_exception(to_exception(error));
+    }
+  });
+}
+
+}  // namespace strake::python

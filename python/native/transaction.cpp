@@ -1,0 +1,160 @@
+#include "native/transactions.hpp"
+
+namespace strake::python {
+namespace {
+
+using namespace py::literals;
+
+template <class F>
+auto writing(PyTransaction& self, F f) {
+  return self.use([&](Reading& open) { return f(static_cast<Transaction&>(*open.view)); });
+}
+
+// Calls `f(Transaction&, Bytes)`.
+template <class F>
+auto with_bytes(PyTransaction& self, py::handle data, F f) {
+  const Borrowed borrowed(data);
+  return writing(self, [&](Transaction& tx) { return f(tx, Bytes(borrowed.bytes())); });
+}
+
+// The same, or `f(Transaction&, Upload&)`.
+template <class F>
+auto with_content(PyTransaction& self, py::handle data, F f) {
+  if (PyObject_CheckBuffer(data.ptr()) != 0 || !py::isinstance<PyUpload>(data)) {
+    return with_bytes(self, data, f);
+  }
+  const auto upload = data.cast<PyUpload&>().hold();
+  return writing(self, [&](Transaction& tx) { return f(tx, *upload.value); });
+}
+
+py::object read_for_update(PyTransaction& self, ObjectId id) {
+  const auto open = self.hold();
+  return to_bytes(call([&] { return static_cast<Transaction&>(*open->view).read_for_update(id); }));
+}
+
+// Calls `f(Transaction&, key...)`, where the key is a name, or an index and a key in it.
+template <class F>
+void with_key(PyTransaction& self, const py::args& arguments, std::size_t others, F f) {
+  if (arguments.size() == others + 1) {
+    const std::string name = to_text(arguments[0]);
+    writing(self, [&](Transaction& tx) { f(tx, name); });
+  } else if (arguments.size() == others + 2) {
+    const auto index = to_id<IndexId>(arguments[0]);
+    const std::string key = to_text(arguments[1]);
+    writing(self, [&](Transaction& tx) { f(tx, index, key); });
+  } else {
+    throw py::type_error(others == 0 ? "expected (name) or (index, key)"
+                                     : "expected (name, id) or (index, key, id)");
+  }
+}
+
+template <bool replace>
+void bind(PyTransaction& self, const py::args& arguments) {
+  const auto id =
+      arguments.size() < 2 ? ObjectId{} : to_id<ObjectId>(arguments[arguments.size() - 1]);
+  with_key(self, arguments, 1, [&](Transaction& tx, const auto&... key) {
+    replace ? tx.rebind(key..., id) : tx.bind(key..., id);
+  });
+}
+
+template <auto member>
+auto by_name(PyTransaction& self, const Text& name) {
+  return writing(self, [&](Transaction& tx) { return (tx.*member)(name.text); });
+}
+
+template <auto member>
+auto decide(PyTransaction& self) {
+  self.decided = true;
+  return writing(self, std::mem_fn(member));
+}
+
+void leave_block(PyTransaction& self, py::handle exception_type, const py::args& /*rest*/) {
+  try {
+    if (exception_type.is_none() && !self.decided && !self.closed()) {
+      decide<&Transaction::commit>(self);
+    }
+  } catch (const std::exception&) {
+    self.close();
+    throw;
+  }
+  self.close();
+}
+
+}  // namespace
+
+void define_transaction(py::module_& module) {
+  py::class_<PyTransaction, PyView, std::shared_ptr<PyTransaction>> type(module, "Transaction");
+  type.def("id", [](PyTransaction& self) { return self.id; });
+  type.def("read_for_update", read_for_update, "id"_a);
+
+  type.def(
+      "create",
+      [](PyTransaction& self, FileId file, py::handle data) {
+        return with_content(self, data,
+                            [&](Transaction& tx, const auto& it) { return tx.create(file, it); });
+      },
+      "file"_a, "data"_a);
+  type.def(
+      "create_near",
+      [](PyTransaction& self, ObjectId neighbour, py::handle data) {
+        return with_bytes(self, data,
+                          [&](Transaction& tx, Bytes it) { return tx.create_near(neighbour, it); });
+      },
+      "neighbour"_a, "data"_a);
+  type.def(
+      "reserve",
+      [](PyTransaction& self, FileId file, py::handle size) {
+        return writing(
+            self, [&, bytes = to_size(size)](Transaction& tx) { return tx.reserve(file, bytes); });
+      },
+      "file"_a, "size"_a);
+  type.def(
+      "create_at",
+      [](PyTransaction& self, ObjectId id, py::handle data) {
+        with_bytes(self, data, [&](Transaction& tx, Bytes it) { tx.create_at(id, it); });
+      },
+      "id"_a, "data"_a);
+  type.def(
+      "write",
+      [](PyTransaction& self, ObjectId id, py::handle data) {
+        with_content(self, data, [&](Transaction& tx, const auto& it) { tx.write(id, it); });
+      },
+      "id"_a, "data"_a);
+  type.def(
+      "patch",
+      [](PyTransaction& self, ObjectId id, py::handle offset, py::handle data) {
+        with_bytes(self, data,
+                   [&, at = to_size(offset)](Transaction& tx, Bytes it) { tx.patch(id, at, it); });
+      },
+      "id"_a, "offset"_a, "data"_a);
+  type.def(
+      "erase",
+      [](PyTransaction& self, ObjectId id) {
+        writing(self, [&](Transaction& tx) { tx.erase(id); });
+      },
+      "id"_a);
+
+  type.def("create_file", by_name<&Transaction::create_file>, "name"_a);
+  type.def("drop_file", by_name<&Transaction::drop_file>, "name"_a);
+  type.def("create_index", by_name<&Transaction::create_index>, "name"_a);
+  type.def("drop_index", by_name<&Transaction::drop_index>, "name"_a);
+  type.def("bind", bind<false>);
+  type.def("rebind", bind<true>);
+  type.def("unbind", [](PyTransaction& self, const py::args& arguments) {
+    with_key(self, arguments, 0, [](Transaction& tx, const auto&... key) { tx.unbind(key...); });
+  });
+
+  type.def("savepoint",
+           [](PyTransaction& self) { return writing(self, std::mem_fn(&Transaction::savepoint)); });
+  type.def(
+      "roll_back",
+      [](PyTransaction& self, Savepoint savepoint) {
+        writing(self, [&](Transaction& tx) { tx.roll_back(savepoint); });
+      },
+      "savepoint"_a);
+  type.def("commit", decide<&Transaction::commit>);
+  type.def("abort", decide<&Transaction::abort>);
+  type.def("__exit__", leave_block);
+}
+
+}  // namespace strake::python

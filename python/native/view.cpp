@@ -1,0 +1,185 @@
+#include "native/transactions.hpp"
+
+namespace strake::python {
+namespace {
+
+using namespace py::literals;
+
+struct PyScan {
+  std::function<py::object()> next;
+};
+
+template <class F>
+auto reading(PyView& self, F f) {
+  return self.use([&](Reading& open) { return f(*open.view); });
+}
+
+py::object read(PyView& self, ObjectId id) {
+  const auto open = self.hold();
+  return to_bytes(call([&] { return open->view->read(id); }));
+}
+
+py::object find(PyView& self, ObjectId id) {
+  const auto open = self.hold();
+  const auto bytes = call([&] { return open->view->find(id); });
+  return bytes ? to_bytes(*bytes) : py::none();
+}
+
+template <auto get>
+py::list many(PyView& self, py::handle objects) {
+  const auto ids = to_ids<ObjectId>(objects);
+  const auto open = self.hold();
+  const auto found = call([&] {
+    open->view->prefetch(ids);
+    std::vector<std::optional<Bytes>> all;
+    all.reserve(ids.size());
+    for (const ObjectId id : ids) all.emplace_back(std::invoke(get, *open->view, id));
+    return all;
+  });
+  py::list list;
+  for (const auto& bytes : found) list.append(bytes ? to_bytes(*bytes) : py::none());
+  return list;
+}
+
+py::object read_range(PyView& self, ObjectId id, py::handle offset, py::handle size) {
+  const std::uint64_t from = to_size(offset);
+  const std::uint64_t most = to_size(size);
+  const auto open = self.hold();
+  const std::uint64_t whole = call([&] { return open->view->size(id); });
+  const std::size_t count = std::min(most, whole - std::min(from, whole));
+  py::object bytes = steal(PyBytes_FromStringAndSize(nullptr, static_cast<Py_ssize_t>(count)));
+  const auto into = std::as_writable_bytes(std::span(PyBytes_AS_STRING(bytes.ptr()), count));
+  call([&] { return open->view->read_range(id, from, into); });
+  return bytes;
+}
+
+std::size_t read_into(PyView& self, ObjectId id, py::handle offset, py::handle buffer) {
+  const std::uint64_t from = to_size(offset);
+  const Borrowed into(buffer, PyBUF_WRITABLE);
+  return reading(self, [&](View& view) { return view.read_range(id, from, into.bytes()); });
+}
+
+// An iterator over what `begin(View&)` scans, each entry turned into a `type` by `convert`.
+template <class Begin, class Convert>
+std::shared_ptr<PyScan> iterate(PyView& self, const char* type, Begin begin, Convert convert) {
+  auto iterator = std::make_shared<PyScan>();
+  auto* scan = self.use([&](Reading& open) {
+    std::erase_if(open.cursors, [](const auto& cursor) { return cursor.iterator.expired(); });
+    const auto made = std::make_shared<decltype(begin(*open.view))>(begin(*open.view));
+    open.cursors.push_back({iterator, made});
+    return made.get();
+  });
+  iterator->next = [&self, keep = py::cast(self, py::return_value_policy::reference), scan,
+                    pair = value_class(type), convert] {
+    const auto open = self.hold();
+    const auto* entry = call([&] { return scan->next(); });
+    return entry != nullptr ? convert(pair, *entry) : py::object();
+  };
+  return iterator;
+}
+
+KeyRange to_range(const std::optional<Text>& start, const std::optional<Text>& before,
+                  const std::optional<Text>& prefix) {
+  KeyRange range = prefix ? KeyRange::prefix(prefix->text) : KeyRange{};
+  if (start) range.from = std::max(range.from, start->text);
+  if (before) range.before = std::min(range.before.value_or(before->text), before->text);
+  return range;
+}
+
+std::shared_ptr<PyScan> scan(PyView& self, py::handle what, const std::optional<Text>& start,
+                             const std::optional<Text>& before, const std::optional<Text>& prefix) {
+  if (start || before || prefix || py::isinstance(what, value_class("IndexId"))) {
+    const auto index = to_id<IndexId>(what);
+    return iterate(
+        self, "Binding",
+        [&](View& view) { return view.scan(index, to_range(start, before, prefix)); },
+        [](py::handle type, const Binding<ObjectId>& binding) {
+          return to_pair(type, to_bytes(bytes_of(binding.key)), py::cast(binding.id));
+        });
+  }
+  const auto file = to_id<FileId>(what);
+  return iterate(
+      self, "Entry", [&](View& view) { return view.scan(file); },
+      [](py::handle type, const Entry& entry) {
+        return to_pair(type, py::cast(entry.id), to_bytes(entry.bytes));
+      });
+}
+
+template <auto list>
+std::shared_ptr<PyScan> named(PyView& self, const std::optional<Text>& start,
+                              const std::optional<Text>& before,
+                              const std::optional<Text>& prefix) {
+  return iterate(
+      self, "Named", [&](View& view) { return (view.*list)(to_range(start, before, prefix)); },
+      [](py::handle type, const auto& binding) {
+        return to_pair(type, to_str(binding.key), py::cast(binding.id));
+      });
+}
+
+std::optional<ObjectId> lookup(PyView& self, py::handle where, const std::optional<Text>& key) {
+  if (key) {
+    const auto index = to_id<IndexId>(where);
+    return reading(self, [&](View& view) { return view.lookup(index, key->text); });
+  }
+  const std::string name = to_text(where);
+  return reading(self, [&](View& view) { return view.lookup(name); });
+}
+
+}  // namespace
+
+void define_view(py::module_& module) {
+  py::class_<PyScan, std::shared_ptr<PyScan>>(module, "Scan")
+      .def("__iter__", [](py::object self) { return self; })
+      .def("__next__", [](PyScan& self) {
+        py::object entry = self.next();
+        if (!entry) throw py::stop_iteration();
+        return entry;
+      });
+
+  auto view = closable<PyView>(module, "View");
+  view.def("read", read, "id"_a)
+      .def("find", find, "id"_a)
+      .def("read_many", many<&View::read>, "ids"_a)
+      .def("find_many", many<&View::find>, "ids"_a)
+      .def(
+          "size",
+          [](PyView& self, ObjectId id) {
+            return reading(self, [&](View& v) { return v.size(id); });
+          },
+          "id"_a)
+      .def("read_range", read_range, "id"_a, "offset"_a, "size"_a)
+      .def("read_into", read_into, "id"_a, "offset"_a, "buffer"_a)
+      .def(
+          "prefetch",
+          [](PyView& self, py::handle objects) {
+            const auto ids = to_ids<ObjectId>(objects);
+            reading(self, [&](View& v) { v.prefetch(ids); });
+          },
+          "ids"_a)
+      .def("release", [](PyView& self) { reading(self, std::mem_fn(&View::release)); })
+      .def("share", [](PyView& self) { return reading(self, std::mem_fn(&View::share)); })
+      .def("lookup", lookup, "name"_a, "key"_a = py::none())
+      .def(
+          "file",
+          [](PyView& self, const Text& name) {
+            return reading(self, [&](View& v) { return v.file(name.text); });
+          },
+          "name"_a)
+      .def(
+          "index",
+          [](PyView& self, const Text& name) {
+            return reading(self, [&](View& v) { return v.index(name.text); });
+          },
+          "name"_a);
+
+  const auto define_scan = [&](const char* name, auto function, const auto&... first) {
+    view.def(name, function, first..., py::kw_only(), "start"_a = py::none(),
+             "before"_a = py::none(), "prefix"_a = py::none());
+  };
+  define_scan("scan", scan, "source"_a);
+  define_scan("names", named<&View::names>);
+  define_scan("files", named<&View::files>);
+  define_scan("indexes", named<&View::indexes>);
+}
+
+}  // namespace strake::python

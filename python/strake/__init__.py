@@ -1,0 +1,102 @@
+"""The Python client of the Strake object store. Start at connect()."""
+
+from strake import _native
+from strake._native import (
+    Claim,
+    Database,
+    Scan,
+    Transaction,
+    Upload,
+    View,
+    Watch,
+    max_bytes,
+    max_key,
+    max_object,
+)
+from strake.errors import (
+    AlreadyExists,
+    Claimed,
+    Conflict,
+    Corrupt,
+    Denied,
+    Error,
+    HistoryDiscarded,
+    LimitExceeded,
+    Misuse,
+    NotFound,
+    OutcomeUnknown,
+    SnapshotExpired,
+    StorageFull,
+    Unavailable,
+)
+from strake.values import (
+    Binding,
+    Change,
+    CommitNumber,
+    Counters,
+    Entry,
+    FileId,
+    IndexId,
+    Named,
+    News,
+    ObjectId,
+    Outcome,
+    Savepoint,
+    TransactionId,
+    Verdict,
+)
+
+__all__ = [
+    "AlreadyExists",
+    "Binding",
+    "Change",
+    "Claim",
+    "Claimed",
+    "CommitNumber",
+    "Conflict",
+    "Corrupt",
+    "Counters",
+    "Database",
+    "Denied",
+    "Entry",
+    "Error",
+    "FileId",
+    "HistoryDiscarded",
+    "IndexId",
+    "LimitExceeded",
+    "Misuse",
+    "Named",
+    "News",
+    "NotFound",
+    "ObjectId",
+    "Outcome",
+    "OutcomeUnknown",
+    "Savepoint",
+    "Scan",
+    "SnapshotExpired",
+    "StorageFull",
+    "Transaction",
+    "TransactionId",
+    "Unavailable",
+    "Upload",
+    "Verdict",
+    "View",
+    "Watch",
+    "connect",
+    "max_bytes",
+    "max_key",
+    "max_object",
+]
+__version__ = _native.version
+
+
+def connect(
+    url: str, *, cache_bytes: int | None = None, timeout: float | None = None, label: str = ""
+) -> Database:
+    """Connect to the server at a URL from `strake url`.
+
+    `cache_bytes` is 256 MiB by default. `timeout`, 30 seconds by default, bounds each wait and the
+    rerunning, never how long a transaction may last. `label` names the connection in
+    `strake status`. Raises Misuse if `url` is not a URL, Denied or Unavailable.
+    """
+    return _native.connect(url, cache_bytes, timeout, label)

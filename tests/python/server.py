@@ -1,0 +1,113 @@
+"""A real server for the Python tests."""
+
+import contextlib
+import os
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import textwrap
+import time
+import unittest
+from pathlib import Path
+
+import strake
+
+BIN = Path(os.environ["STRAKE_BIN"])
+DIES_WITH_US = ("setpriv", "--pdeathsig", "KILL")
+HANG_TIME = 60  # Only a hang takes this long.
+
+
+def run(*command, **options):
+    """The output of a command, which must succeed."""
+    done = subprocess.run(
+        command, capture_output=True, text=True, timeout=HANG_TIME, check=False, **options
+    )
+    assert done.returncode == 0, f"exit code {done.returncode}\n{done.stdout}\n{done.stderr}"
+    return done.stdout
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + HANG_TIME
+    while not condition():
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.005)
+
+
+class Server:
+    """A new database in a temporary folder. Its URL holds across restarts."""
+
+    def __init__(self):
+        self._home = tempfile.TemporaryDirectory()
+        self.folder = Path(self._home.name, "db")
+        # Bound but not listening, which keeps other tests off the port.
+        self._port = socket.socket()
+        self._port.bind(("127.0.0.1", 0))
+        self._port.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self.address = f"127.0.0.1:{self._port.getsockname()[1]}"
+        run(BIN / "strake", "init", self.folder)
+        self.url = run(BIN / "strake", "url", self.folder, "--address", self.address).strip()
+        self.start()
+
+    def start(self):
+        log = Path(self._home.name, "log")
+        options = ["--listen", self.address, "--memory", "256MiB"]
+        with log.open("w") as output:
+            command = [*DIES_WITH_US, BIN / "strake", "serve", self.folder, *options]
+            self.process = subprocess.Popen(command, stderr=output)
+        wait_until(lambda: " ready " in log.read_text() or self.process.poll() is not None)
+        assert self.process.poll() is None, log.read_text()
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+    def freeze(self):
+        self.process.send_signal(signal.SIGSTOP)
+        os.waitpid(self.process.pid, os.WUNTRACED)
+
+    def thaw(self):
+        self.process.send_signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def frozen(self):
+        self.freeze()
+        try:
+            yield
+        finally:
+            self.thaw()
+
+    def close(self):
+        self.kill()
+        self._port.close()
+        self._home.cleanup()
+
+
+class ServerTest(unittest.TestCase):
+    """Starts with a file that holds one object, which is named "bolt"."""
+
+    def setUp(self):
+        self.server = Server()
+        self.addCleanup(self.server.close)
+        self.db = self.connect()
+        with self.db.begin() as tx:
+            self.file = tx.create_file("parts")
+            self.bolt = tx.create(self.file, b"bolt")
+            tx.bind("bolt", self.bolt)
+
+    def connect(self, **options):
+        db = strake.connect(self.server.url, **options)
+        self.addCleanup(db.close)
+        return db
+
+    def read(self, object_id):
+        return self.db.view(lambda view: view.find(object_id))
+
+    def python(self, *arguments):
+        return run(sys.executable, *arguments, env={**os.environ, "STRAKE_URL": self.server.url})
+
+    def script(self, text):
+        """Runs a script, with `db` connected, in an interpreter that must end well."""
+        prelude = "import os, strake\ndb = strake.connect(os.environ['STRAKE_URL'])\n"
+        return self.python("-c", prelude + textwrap.dedent(text))
