@@ -4,6 +4,9 @@ set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 jobs=$(nproc)
+# For the interpreter that packages.txt installs.
+# shellcheck disable=SC2034
+with_python=(-DSTRAKE_PYTHON=ON -DPython_EXECUTABLE=/usr/bin/python3)
 
 say() { printf '\n== %s\n' "$*"; }
 

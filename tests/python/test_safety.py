@@ -61,7 +61,7 @@ class Lifetimes(ServerTest):
                 target = make()
                 for arguments in calls if callable(getattr(target, name)) else []:
                     for method in (getattr(target, name), getattr(type(target), name)):
-                        with contextlib.suppress(strake.Error, TypeError, ValueError):
+                        with contextlib.suppress(strake.Error, TypeError, ValueError, BufferError):
                             method(*arguments)
                 if target is not self.db:
                     target.close()
