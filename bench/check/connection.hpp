@@ -2,6 +2,7 @@
 #include <functional>
 
 #include <strake/counters.hpp>
+#include <strake/watch.hpp>
 
 #include "bench/model/objects.hpp"
 
@@ -30,6 +31,8 @@ class Connection {
   // Reruns `body` until it has committed, serializably and durably.
   virtual void transact(Purpose purpose, const std::function<void(Access&)>& body) = 0;
   [[nodiscard]] virtual Counters counters() = 0;
+  // As Client::watch.
+  [[nodiscard]] virtual std::optional<Watch> watch(std::span<const RunNumber>) { return {}; }
 };
 
 }  // namespace strake::bench

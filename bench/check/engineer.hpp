@@ -13,6 +13,9 @@ class Engineer final : public Client {
   void execute(const Plan& plan, std::uint32_t& attempts) override;
   void inspect(const Tour& tour, std::uint32_t& attempts) override;
   Counters counters() override { return connection_->counters(); }
+  std::optional<Watch> watch(std::span<const RunNumber> runs) override {
+    return connection_->watch(runs);
+  }
 
  private:
   // What the transaction knows of one run that it reads.

@@ -164,6 +164,7 @@ class Program {
     add("--drift", workload_.drift, 0, "Objects a second by which each home area moves");
     add("--burst", workload_.burst, 1, "A multiple of the load, for one second in ten");
     add("--large-save", workload_.large_save_seconds, 0.01, "Seconds between 10,000-object saves");
+    group.add_flag("--watch", workload_.watch, "Every client watches its blocks and the hot page");
     group.add_flag("--uniform", workload_.uniform, "Read and edit anywhere in the model");
   }
 

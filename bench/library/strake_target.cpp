@@ -44,6 +44,14 @@ class StrakeConnection final : public Connection, Access {
 
   Counters counters() override { return database_.counters(); }
 
+  std::optional<Watch> watch(std::span<const RunNumber> runs) override {
+    std::vector<ObjectId> tops;
+    for (const RunNumber top : vessel_.shape.tops()) tops.push_back(vessel_.assemblies[top]);
+    std::vector<FileId> files;
+    for (const RunNumber run : runs) files.push_back(vessel_.files[vessel_.shape.block_of(run)]);
+    return database_.watch(tops, files);
+  }
+
  private:
   // The ids of parts are learned from their assembly, so a miss can take two round trips.
   void read(std::span<const RunNumber> numbers, std::span<Run> runs) override {

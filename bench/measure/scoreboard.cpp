@@ -48,6 +48,17 @@ void Scoreboard::record(const Result& result) {
   }
 }
 
+void Scoreboard::record(const News& heard, Duration at) {
+  if (heard.reread) record_in(news, {.due = at, .ended = at, .end = Result::End::failed});
+  CommitNumber last = 0;
+  for (const auto& change : heard.changes) {
+    if (std::exchange(last, change.commit) == change.commit) continue;
+    Duration first{};
+    if (first_heard_[last % first_heard_.size()].compare_exchange_strong(first, at)) continue;
+    record_in(news, {.due = first, .ended = std::max(first, at)});
+  }
+}
+
 void Scoreboard::record_in(Kind kind, const Result& result) {
   Series& series = totals_->series[kind];
   const bool done = result.end == Result::End::done;
@@ -101,8 +112,8 @@ std::string Scoreboard::progress(std::size_t second) const {
 
 Json Scoreboard::counts() const {
   static constexpr std::array<const char*, kinds> names{
-      "view",        "cached_view", "asking_view", "edit",     "hot_edit",
-      "quiet_write", "thinker",     "large_save",  "far_view", "far_edit"};
+      "view",    "cached_view", "asking_view", "edit",     "hot_edit", "quiet_write",
+      "thinker", "large_save",  "far_view",    "far_edit", "news"};
   Json counts{{"wrong_answers", wrong_answers()},
               {"acknowledged_edits", totals_->acknowledged_edits.get()},
               {"transactions", totals_->transactions.get()},

@@ -2,6 +2,7 @@
 #include <exception>
 
 #include <strake/counters.hpp>
+#include <strake/watch.hpp>
 
 #include "bench/measure/histogram.hpp"
 #include "bench/work/arrivals.hpp"
@@ -34,6 +35,9 @@ class Scoreboard {
   explicit Scoreboard(const Workload& workload);
 
   void record(const Result& result);
+  // A commit's writer hears of it with the acknowledgement, so each other watcher's wait is counted
+  // from when it was first heard of. A reread counts as a failure.
+  void record(const News& heard, Duration at);
   // Counts a WrongAnswer, and prints the first few errors of each sort.
   void complain(const std::exception& error);
 
@@ -58,6 +62,7 @@ class Scoreboard {
     large_save,
     far_view,
     far_edit,
+    news,
     kinds
   };
   struct Series {
@@ -86,6 +91,7 @@ class Scoreboard {
   Workload workload_;
   Shared<Totals> totals_;
   Shared<Second> seconds_;
+  Shared<std::atomic<Duration>> first_heard_{std::size_t{1} << 28};  // By commit, modulo its size.
 };
 
 }  // namespace strake::bench

@@ -204,7 +204,6 @@ void time_sessions(Lab& lab) {
              View view = database.begin_view();
              other.view([&](View& joined) { read_one(joined, ids[0]); }, view.share());
            }));
-  lab.time("watch 1", "call", once([&] { std::ignore = other.watch(ids[0]); }));
 }
 
 void time_objects(Lab& lab) {

@@ -14,13 +14,10 @@ struct Group {
   const char* name;
   void (*time)(Lab&);
 };
-constexpr std::array groups{Group{"sessions", time_sessions},
-                            Group{"objects", time_objects},
-                            Group{"large", time_large_objects},
-                            Group{"names", time_names},
-                            Group{"indexes", time_indexes},
-                            Group{"bulk", time_bulk},
-                            Group{"oo7", time_oo7}};
+constexpr std::array groups{Group{"sessions", time_sessions},   Group{"objects", time_objects},
+                            Group{"large", time_large_objects}, Group{"names", time_names},
+                            Group{"editing", time_editing},     Group{"indexes", time_indexes},
+                            Group{"bulk", time_bulk},           Group{"oo7", time_oo7}};
 
 }  // namespace
 

@@ -31,6 +31,7 @@ class Member {
         target_(target),
         url_(std::move(url)),
         number_(number),
+        territory_(territory),
         planner_(territory, number) {}
 
   void fill_cache() {
@@ -50,6 +51,8 @@ class Member {
     std::this_thread::sleep_until(origin +
                                   std::min(connection_time(workload, number_), workload.end()));
     attempt([&] { client(); });
+    std::jthread screen;
+    if (workload.watch) attempt([&] { screen = follow(origin); });
     for (Arrivals& schedule = stage_.schedules[number_]; !schedule.over();
          schedule.advance(workload)) {
       Result result{.client = number_, .job = schedule.job(), .due = schedule.at()};
@@ -80,6 +83,21 @@ class Member {
     return *client_;
   }
 
+  std::jthread follow(Clock::time_point origin) {
+    const std::uint64_t home = territory_.home(number_, {});
+    std::optional<Watch> watch = client().watch(std::array{
+        territory_.yard_run(home), territory_.yard_run(home + territory_.home_runs() - 1)});
+    if (!watch) throw std::runtime_error("this store has no watches: leave out --watch");
+    return std::jthread([this, origin, watch = std::move(*watch)]() mutable {
+      attempt([&] {
+        while (Clock::now() < origin + stage_.workload.end() + grace / 4) {
+          const News news = watch.next(std::chrono::milliseconds(500));
+          stage_.score.record(news, Clock::now() - origin);
+        }
+      });
+    });
+  }
+
   template <class Action>
   bool attempt(Action action) {
     try {
@@ -95,6 +113,7 @@ class Member {
   Target& target_;
   std::string url_;
   ClientNumber number_;
+  const Territory& territory_;
   Planner planner_;
   std::unique_ptr<Client> client_;
   Counters counted_;

@@ -3,6 +3,7 @@
 #include <string>
 
 #include <strake/counters.hpp>
+#include <strake/watch.hpp>
 
 #include "bench/work/plan.hpp"
 #include "bench/work/tour.hpp"
@@ -19,6 +20,8 @@ class Client {
   virtual void execute(const Plan& plan, std::uint32_t& attempts) = 0;
   virtual void inspect(const Tour& tour, std::uint32_t& attempts) = 0;
   [[nodiscard]] virtual Counters counters() = 0;
+  // Watches the top assemblies and the blocks of some runs, if the store can.
+  [[nodiscard]] virtual std::optional<Watch> watch(std::span<const RunNumber>) { return {}; }
 };
 
 // What a server has used since it started.

@@ -51,6 +51,7 @@ struct Workload {
   double burst = 0;               // For one second in ten, arrivals are this many times as dense.
   bool uniform = false;           // Every run is drawn from the whole model.
   double large_save_seconds = 0;  // An importer saves this often.
+  bool watch = false;  // Each client watches the top assemblies, and the blocks of its home.
 
   [[nodiscard]] Duration start() const {
     return std::chrono::seconds(profile == Profile::morning ? 0 : warmup_seconds);

@@ -11,8 +11,9 @@ import shutil
 import subprocess
 import sys
 import tempfile
-import tomllib
 from pathlib import Path
+
+import tomllib
 
 HERE = Path(__file__).resolve().parent
 RULES = [f"S{n}" for n in range(1, 7)] + [f"C{n}" for n in range(1, 15)]
@@ -36,13 +37,23 @@ class Copy:
 
     def __init__(self, folder):
         self.source = Path(folder)
-        shutil.copytree(HERE.parents[1], self.source, dirs_exist_ok=True,
-                        ignore=shutil.ignore_patterns(".git", "build*"))
+        shutil.copytree(
+            HERE.parents[1],
+            self.source,
+            dirs_exist_ok=True,
+            ignore=shutil.ignore_patterns(".git", "build*"),
+        )
         self.cmake("-S", ".", "-B", "build", "-DSTRAKE_TESTS=ON", "-DCMAKE_CXX_FLAGS_RELEASE=-O1")
 
     def cmake(self, *arguments):
-        done = subprocess.run(["cmake", *arguments], cwd=self.source, text=True, check=False,
-                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        done = subprocess.run(
+            ["cmake", *arguments],
+            cwd=self.source,
+            text=True,
+            check=False,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+        )
         if done.returncode != 0:
             sys.exit(done.stdout)
 
