@@ -11,23 +11,22 @@ using client::Work;
 
 constexpr std::size_t chores_per_commit = 64;
 
-// A view reads the items, so that the update locks no more than it changes. Were it to lock a
-// whole leaf, it would deadlock with everyone who is adding to it.
+// Views lock too, so the update reads the items itself: it would wait for a view of its own.
 class Round {
  public:
   explicit Round(client::Client& client)
-      : view_(client), update_(client, {.label = "index upkeep", .yields = true}) {}
+      : update_(client, {.label = "index upkeep", .yields = true}) {}
 
   void perform(const Chore& chore) {
-    const auto [leaf, page] = Tree(view_, chore.root).whole_leaf(chore.key);
-    const Contents contents(view_, leaf, page);
+    const auto [leaf, page] = Tree(update_, chore.root).whole_leaf(chore.key);
+    const Contents contents(update_, leaf, page);
     const std::vector<Key> cuts = choose_cuts(contents.items(), chore.key);
     if (leaf.donor == 0 && cuts.empty() && !contents.items().empty()) return;
     if (Leaf::parse(leaf.page, update_.find_for_update(leaf.header())) != leaf) return;
 
     const Tree tree(update_, chore.root);
     if (leaf.donor != 0) {
-      const Page donor = view_.read_page(leaf.donor);  // The items point into it.
+      const Page donor = update_.read_page(leaf.donor);  // The items point into it.
       std::vector<Item> left;
       collect(donor, leaf.bounds, left);
       drain(tree, leaf, left);
@@ -47,7 +46,6 @@ class Round {
   }
 
  private:
-  Work view_;
   Work update_;
   std::vector<Chore> next_;
 };
