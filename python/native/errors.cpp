@@ -43,15 +43,17 @@ void throw_exception(const py::object& exception) {
   throw py::error_already_set();
 }
 
-void translate_errors() {
-  // NOLINTNEXTLINE(performance-unnecessary-value-param): pybind11 fixes the signature.
-  py::register_local_exception_translator([](std::exception_ptr thrown) {
+// NOLINTNEXTLINE(performance-unnecessary-value-param): pybind11 fixes a translator's signature.
+void set_error(std::exception_ptr thrown) {
+  try {
     try {
       std::rethrow_exception(thrown);
     } catch (const Error& error) {
       set_exception(to_exception(error));
     }
-  });
+  } catch (const std::exception&) {
+    py::detail::translate_exception(std::current_exception());
+  }
 }
 
 }  // namespace strake::python

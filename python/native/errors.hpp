@@ -11,6 +11,7 @@ namespace strake::python {
 [[nodiscard]] pybind11::object take_exception();
 [[noreturn]] void throw_exception(const pybind11::object& exception);
 
-void translate_errors();
+// Sets Python's error indicator from whatever a call may throw.
+void set_error(std::exception_ptr thrown);
 
 }  // namespace strake::python

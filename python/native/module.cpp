@@ -22,7 +22,7 @@ void seal(PyTypeObject* type) {
 }
 
 void define(py::module_& module) {
-  translate_errors();
+  py::register_local_exception_translator(set_error);
   define_view(module);
   define_transaction(module);
   define_database(module);

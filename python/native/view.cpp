@@ -1,3 +1,4 @@
+#include "native/errors.hpp"
 #include "native/transactions.hpp"
 
 namespace strake::python {
@@ -23,6 +24,26 @@ py::object find(PyView& self, ObjectId id) {
   const auto open = self.hold();
   const auto bytes = call([&] { return open->view->find(id); });
   return bytes ? to_bytes(*bytes) : py::none();
+}
+
+// pybind11's dispatch takes longer than a cached read, so those are methods of the plainest kind.
+// Python has checked the type of `self`.
+template <auto function>
+PyObject* directly(PyObject* self, PyObject* id) {
+  try {
+    auto* instance = reinterpret_cast<py::detail::instance*>(self);
+    PyView& view = *instance->get_value_and_holder().value_ptr<PyView>();
+    return function(view, to_id<ObjectId>(id)).release().ptr();
+  } catch (const std::exception&) {
+    set_error(std::current_exception());
+    return nullptr;
+  }
+}
+
+template <auto function>
+void define_directly(py::handle type, const char* name) {
+  static PyMethodDef method{name, directly<function>, METH_O, nullptr};
+  type.attr(name) = steal(PyDescr_NewMethod(reinterpret_cast<PyTypeObject*>(type.ptr()), &method));
 }
 
 template <auto get>
@@ -137,9 +158,9 @@ void define_view(py::module_& module) {
       });
 
   auto view = closable<PyView>(module, "View");
-  view.def("read", read, "id"_a)
-      .def("find", find, "id"_a)
-      .def("read_many", many<&View::read>, "ids"_a)
+  define_directly<read>(view, "read");
+  define_directly<find>(view, "find");
+  view.def("read_many", many<&View::read>, "ids"_a)
       .def("find_many", many<&View::find>, "ids"_a)
       .def(
           "size",

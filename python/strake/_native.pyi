@@ -44,9 +44,9 @@ class Scan(Generic[_T]):
 class View(_Closable):
     """A read-only transaction. All its reads see one committed state."""
 
-    def read(self, id: ObjectId) -> bytes:
+    def read(self, id: ObjectId, /) -> bytes:
         """Raises NotFound."""
-    def find(self, id: ObjectId) -> bytes | None: ...
+    def find(self, id: ObjectId, /) -> bytes | None: ...
     def read_many(self, ids: Iterable[ObjectId]) -> list[bytes]:
         """In the order given, with one round trip for whatever is not cached."""
     def find_many(self, ids: Iterable[ObjectId]) -> list[bytes | None]: ...

@@ -23,7 +23,7 @@ class Objects(ServerTest):
             self.assertEqual(view.find_many([nut + 1, nut]), [None, b"nut"])
             view.release()
             view.prefetch([nut])
-            self.assertEqual(view.read(id=nut), b"nut")
+            self.assertEqual(view.read(nut), b"nut")
             entries = [(entry.id, entry.bytes) for entry in view.scan(view.file("parts"))]
             self.assertEqual(entries, [(self.bolt, b"long bolt"), (nut, b"nut")])
 
