@@ -15,15 +15,23 @@ auto reading(PyView& self, F f) {
   return self.use([&](Reading& open) { return f(*open.view); });
 }
 
+// A transaction keeps each large object that it has put together. The script has its own copy.
+py::object copy_out(View& view, Bytes bytes) {
+  constexpr std::size_t worth_releasing = std::size_t{4} << 20;
+  py::object copy = to_bytes(bytes);
+  if (bytes.size() > worth_releasing) call([&] { view.release(); });
+  return copy;
+}
+
 py::object read(PyView& self, ObjectId id) {
   const auto open = self.hold();
-  return to_bytes(call([&] { return open->view->read(id); }));
+  return copy_out(*open->view, call([&] { return open->view->read(id); }));
 }
 
 py::object find(PyView& self, ObjectId id) {
   const auto open = self.hold();
   const auto bytes = call([&] { return open->view->find(id); });
-  return bytes ? to_bytes(*bytes) : py::none();
+  return bytes ? copy_out(*open->view, *bytes) : py::none();
 }
 
 // pybind11's dispatch takes longer than a cached read, so those are methods of the plainest kind.
@@ -166,6 +174,12 @@ void define_view(py::module_& module) {
           "size",
           [](PyView& self, ObjectId id) {
             return reading(self, [&](View& v) { return v.size(id); });
+          },
+          "id"_a)
+      .def(
+          "contains",
+          [](PyView& self, ObjectId id) {
+            return reading(self, [&](View& v) { return v.contains(id); });
           },
           "id"_a)
       .def("read_range", read_range, "id"_a, "offset"_a, "size"_a)

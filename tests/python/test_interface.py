@@ -84,6 +84,8 @@ class Objects(ServerTest):
             mesh = self.db.update(lambda tx: tx.create(self.file, upload))
         self.db.update(lambda tx: tx.patch(mesh, 5 << 20, b"hole"))
         with self.db.view() as view:
+            self.assertEqual([view.contains(mesh), view.contains(mesh + 1)], [True, False])
+            self.assertEqual([view.read(mesh)[-1], view.find(mesh)[-1]], [255, 255])
             self.assertEqual(view.size(mesh), 9 << 20)
             self.assertEqual(view.read_range(mesh, (5 << 20) - 1, 6), b"\xffhole\x04")
             self.assertEqual(view.read_range(mesh, 8 << 20, 1 << 60), piece)
