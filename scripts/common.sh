@@ -69,10 +69,10 @@ await() {
   done
 }
 
-# start_server FOLDER HOST:PORT: returns once it is ready. Sets $server and $STRAKE_URL.
+# start_server FOLDER HOST:PORT [FLAG...]: returns once it is ready. Sets $server and $STRAKE_URL.
 start_server() {
   : >"$scratch/server.log"
-  strake serve "$1" --listen "$2" --memory 1GiB 2>>"$scratch/server.log" &
+  strake serve "$1" --listen "$2" --memory 1GiB "${@:3}" 2>>"$scratch/server.log" &
   server=$!
   await "$server" grep -qw ready "$scratch/server.log" || fail "$(<"$scratch/server.log")"
   STRAKE_URL=$(strake url "$1")

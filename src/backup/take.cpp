@@ -1,5 +1,7 @@
 #include "backup/take.hpp"
 
+#include <thread>
+
 #include "backup/new_folder.hpp"
 #include "client/page_scan.hpp"
 
@@ -7,6 +9,34 @@ namespace strake::backup {
 namespace {
 
 constexpr std::uint64_t page_file_bytes = std::uint64_t{1} << 30;
+
+// While others are committing, it rests in proportion to its work: so it takes a bounded share of
+// whichever disk, network or server is the slowest, with no rate to configure.
+class Pacer {
+ public:
+  explicit Pacer(client::Client& client) : client_(client) {}
+
+  void after(std::size_t bytes) {
+    if ((since_rest_ += bytes) < step_bytes) return;
+    since_rest_ = 0;
+    const CommitNumber newest = client_.newest_commit();
+    if (std::exchange(newest_, newest) != newest) {
+      std::this_thread::sleep_for(
+          std::min(rest_per_work * (client_.now() - rested_), longest_rest));
+    }
+    rested_ = client_.now();
+  }
+
+ private:
+  static constexpr std::size_t step_bytes = 512 << 10;
+  static constexpr int rest_per_work = 3;
+  static constexpr Duration longest_rest = std::chrono::milliseconds(200);
+
+  client::Client& client_;
+  CommitNumber newest_ = client_.newest_commit();
+  Time rested_ = client_.now();
+  std::size_t since_rest_ = 0;
+};
 
 class PageFiles {
  public:
@@ -52,8 +82,10 @@ Manifest take(client::Client& client, const std::filesystem::path& destination,
     total += extent.pages;
   }
   PageFiles files(destination);
+  Pacer pacer(client);
   client::PageScan scan(view, runs);
   for (std::uint64_t done = 0; auto step = scan.next(); progress(++done, total)) {
+    pacer.after(step->page.size());
     if (step->page.count() > 0) files.add({step->id, std::move(step->page)});
   }
   manifest.page_files = files.finish();

@@ -11,6 +11,9 @@
 #include "backup/verify.hpp"
 #include "cli/progress_bar.hpp"
 #include "cli/streams.hpp"
+#include "dump/dump.hpp"
+#include "dump/load.hpp"
+#include "server/accounts.hpp"
 
 namespace strake::cli {
 namespace {
@@ -66,6 +69,27 @@ void restore(const std::string& source, const std::string& folder,
 void verify(const std::string& path) {
   const std::string found = backup::verify(path, ProgressBar("Verifying").listener());
   write_output(found);
+}
+
+void dump(const Target& target) {
+  dump::write_dump(open_client(target, "strake dump"), write_output,
+                   ProgressBar("Dumping").listener());
+}
+
+void load(const std::string& path, const std::string& folder) {
+  Input input(path);
+  std::error_code unknown;
+  const std::uint64_t size = std::filesystem::file_size(path, unknown);
+  std::optional<ProgressBar> bar("Loading");
+  const auto read = [&, progress = bar->listener(), done = std::uint64_t{0}]() mutable {
+    const std::string_view block = input.read();
+    progress(done += block.size(), unknown ? 0 : size);
+    return block;
+  };
+  const std::uint64_t objects = dump::load_dump(read, input.name(), folder);
+  bar.reset();
+  write_output(fmt::format("Loaded {} objects into {}, with new keys and one account, {}\n",
+                           objects, printable(folder), server::first_administrator));
 }
 
 }  // namespace strake::cli

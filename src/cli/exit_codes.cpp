@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "dump/load.hpp"
 #include "server/errors.hpp"
 #include "store/disk.hpp"
 
@@ -42,8 +43,10 @@ constexpr std::array kinds = {
     Kind{16, is<server::FolderInUse>, "another server is using the folder"},
     Kind{17, is<server::CannotListen>, "the port is in use, or the address is not this machine's"},
     Kind{18, is<DiskError>, "the database's files cannot be read or written"},
+    Kind{18, is<std::filesystem::filesystem_error>, nullptr},  // The same.
     Kind{19, is<server::Halted>, "the server found that it is behind what it acknowledged"},
     Kind{20, is<StreamError>, "the input cannot be read, or the output written"},
+    Kind{21, is<dump::BadDump>, "a line of the dump cannot be loaded"},
 };
 
 }  // namespace
@@ -58,7 +61,9 @@ int exit_code_of(const std::exception& error) {
 std::string describe_exit_codes() {
   std::string text = fmt::format("Exit codes:\n{:4}  success\n", 0);
   text += fmt::format("{:4}  a failure of no other kind", other_failure);
-  for (const Kind& kind : kinds) text += fmt::format("\n{:4}  {}", kind.code, kind.meaning);
+  for (const Kind& kind : kinds) {
+    if (kind.meaning != nullptr) text += fmt::format("\n{:4}  {}", kind.code, kind.meaning);
+  }
   return text;
 }
 

@@ -95,7 +95,8 @@ void add_serve_command(CLI::App& app, Arguments& args) {
                   "Memory for pages and recent commits");
   add_port_option(serving, "--metrics", options.metrics, "Where to answer /metrics and /health");
   serving.add_option("--archive", args.archive, "Copy the log here, to carry backups forward")
-      ->option_text("FOLDER");
+      ->option_text("FOLDER")
+      ->check([](const std::string& given) { return given.empty() ? "it names no folder" : ""; });
   add_size_option(serving, "--archive-limit", args.archive_limit,
                   "The most log to keep for an archive that is stuck");
   serving.add_option("--config", args.config, "A TOML file of these settings; flags override it")
@@ -198,6 +199,14 @@ void add_backup_commands(CLI::App& app, Arguments& args) {
       *app.add_subcommand("verify", "Check a backup, an archive or a stopped database");
   checking.add_option("PATH", args.path, "Its folder")->required();
   checking.callback([&] { verify(args.path); });
+
+  client_command(app, "dump", "Write one state to standard output, as JSON Lines", args)
+      .callback([&] { dump(args.target); });
+
+  auto& loading = *app.add_subcommand("load", "Make a database from a dump");
+  loading.add_option("FILE", args.path, "The dump, or - for standard input")->required();
+  loading.add_option("DIR", args.folder, "A new or empty folder")->required();
+  loading.callback([&] { load(args.path, args.folder); });
 }
 
 void run(int argc, char** argv) {

@@ -13,6 +13,7 @@ class Input {
   explicit Input(const std::string& path);
   // The next bytes, which last until the next call. Empty at the end.
   [[nodiscard]] std::string_view read();
+  [[nodiscard]] const std::string& name() const { return name_; }
 
  private:
   std::string name_;

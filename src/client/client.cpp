@@ -116,6 +116,11 @@ void Client::release(protocol::Key claim) {
   std::ignore = await(lock, *ask(protocol::Ping{}), deadline());
 }
 
+CommitNumber Client::newest_commit() {
+  const Lock lock(mutex_);
+  return current_ ? current_->session.witness().commit : 0;
+}
+
 Counters Client::counters() {
   const Lock lock(mutex_);
   counters_.cached_bytes = cache_.bytes();

@@ -42,6 +42,8 @@ class Client final : private Link::Listener {
   void release(protocol::Key claim);
 
   [[nodiscard]] Counters counters();
+  // The newest commit that the present session has heard of.
+  [[nodiscard]] CommitNumber newest_commit();
   [[nodiscard]] Duration timeout() const { return settings_.timeout; }
   [[nodiscard]] Time now() { return link_->now(); }
   // Whether it is time to stop waiting or rerunning.

@@ -19,7 +19,14 @@ Space::Space(Disk& disk, const Identity& identity, const Contents& contents,
 
 Admission Space::check(std::uint64_t log_bytes, std::uint64_t growth) {
   const Admission pages = check_pages(growth);
-  return pages == Admission::granted ? check_log(log_bytes + block_size) : pages;
+  const Admission admission =
+      pages == Admission::granted ? check_log(log_bytes + block_size) : pages;
+  if (admission == Admission::disk_full) {
+    room_wanted_ = free_for_log_ + free_for_pages_ + margin_;
+  } else if (admission == Admission::granted && growth > 0 && room_wanted_ != 0) {
+    room_wanted_ = 0;
+  }
+  return admission;
 }
 
 Admission Space::check_small_record() {
@@ -55,7 +62,7 @@ Admission Space::check_log(std::uint64_t bytes) {
 
 bool Space::full() const {
   return stuck || free_for_pages_ + dead_slab_bytes_ < margin_ + limits::page ||
-         (log_room() < block_size && !log_may_grow());
+         free_for_log_ + free_for_pages_ < room_wanted_;
 }
 
 void Space::survey(const Root& root) {

@@ -24,7 +24,7 @@ class Space {
   [[nodiscard]] bool log_may_grow() const { return log_can_grow_by(contents_.backlog.growth()); }
   // Whether commits will soon wait for the log to grow.
   [[nodiscard]] bool log_nearly_full() const;
-  // Whether there is no room for even one more page.
+  // Whether there is no room for a page, or was none for the last commit and is little more now.
   [[nodiscard]] bool full() const;
 
   // Set when space is short, until all that can be reclaimed has been.
@@ -50,6 +50,7 @@ class Space {
   std::atomic<std::uint64_t> free_for_log_ = 0;
   std::atomic<std::uint64_t> free_for_pages_ = 0;
   std::atomic<std::uint64_t> dead_slab_bytes_ = 0;
+  std::atomic<std::uint64_t> room_wanted_ = 0;
   std::atomic<std::uint64_t> largest_refused_ = 0;
 };
 

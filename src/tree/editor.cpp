@@ -27,8 +27,8 @@ bool looks_empty(client::Work& work, PageId page) {
 
 }  // namespace
 
-Tree Editor::create(client::Work& work) {
-  const Tree tree = Tree::create(work);
+Tree Editor::create(client::Work& work, std::optional<PageId> at) {
+  const Tree tree = Tree::create(work, at);
   unshared_.insert(tree.whole_leaf({}).leaf.page);
   return tree;
 }

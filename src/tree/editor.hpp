@@ -11,7 +11,7 @@ namespace strake::tree {
 // adding to the leaf, so it lets shared leaves spill, and notes them for upkeep after the commit.
 class Editor {
  public:
-  [[nodiscard]] Tree create(client::Work& work);
+  [[nodiscard]] Tree create(client::Work& work, std::optional<PageId> at = {});
   // False, with nothing changed, if the key is there.
   bool insert(const Tree& tree, Key key, Value value);
   void assign(const Tree& tree, Key key, Value value);

@@ -33,8 +33,8 @@ void no_such_tree(PageId root) {
   throw NotFound(fmt::format("index {} does not exist: take its id from index()", root), {});
 }
 
-Tree Tree::create(Work& work) {
-  const PageId root = work.fresh_page(tree_file);
+Tree Tree::create(Work& work, std::optional<PageId> at) {
+  const PageId root = at ? *at : work.fresh_page(tree_file);
   const Leaf first{.page = work.fresh_page(tree_file)};
   first.save(work);
   work.put(object_id(root, branch_serial), Kind::internal,

@@ -39,7 +39,8 @@ class Tree {
 
   // Every member throws NotFound if no tree has this root.
   Tree(client::Work& work, PageId root) : work_(&work), root_(root) {}
-  [[nodiscard]] static Tree create(client::Work& work);
+  // At a fresh page, or at an empty one that has been handed out.
+  [[nodiscard]] static Tree create(client::Work& work, std::optional<PageId> at = {});
   // Erases every node and item.
   void destroy() const;
 

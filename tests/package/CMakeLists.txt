@@ -8,6 +8,8 @@ if(NOT STRAKE_SANITIZE)
     set_tests_properties(Package.${way} PROPERTIES ENVIRONMENT CXX=${CMAKE_CXX_COMPILER})
   endforeach()
   set_tests_properties(Package.FetchContent PROPERTIES PROCESSORS 4 COST 1000)
+  add_test(NAME Package.Debian
+    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/debian_packages ${PROJECT_BINARY_DIR})
 
   # Also built here, so that it is linted.
   add_executable(package_consumer consumer/main.cpp)

@@ -13,6 +13,7 @@ enum Exit {
   denied = 5,
   already_exists = 9,
   limit_exceeded = 10,
+  storage_full = 11,
   corrupt = 12,
   history_discarded = 13,
   wrong_folder = 15,
@@ -21,6 +22,7 @@ enum Exit {
   disk_error = 18,
   halted = 19,
   stream_error = 20,
+  bad_dump = 21,
 };
 
 inline void PrintTo(const Ran& ran, std::ostream* to) {

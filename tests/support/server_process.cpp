@@ -68,8 +68,9 @@ std::string ServerProcess::add_user(const std::string& name, const std::string& 
 void ServerProcess::start() {
   check(!up_, "a test starts one server at a time");
   process_.emplace(
-      joined(options_.wrapper, strake_command({"serve", folder(), "--listen", port_.address(),
-                                               "--memory", options_.memory})));
+      joined(options_.wrapper, strake_command(joined({"serve", folder(), "--listen",
+                                                      port_.address(), "--memory", options_.memory},
+                                                     options_.flags))));
   const auto ready = [this] { return log().find(" ready ") != std::string::npos; };
   if (!eventually([&] { return ready() || !process_->running(); }) || !ready()) {
     throw std::runtime_error("the server did not start:\n" + log());

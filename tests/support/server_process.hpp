@@ -29,6 +29,7 @@ class ReservedPort {
 struct ServerOptions {
   std::string memory = "256MiB";
   Command wrapper{};  // Goes before `strake serve`, such as {"prlimit", "--nofile=256"}.
+  Command flags{};    // Go after it.
 };
 
 // A real server on a new database in a temporary folder. Its URL holds across restarts.

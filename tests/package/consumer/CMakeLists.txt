@@ -3,7 +3,7 @@ project(Consumer LANGUAGES CXX)
 
 if(STRAKE_CHECKOUT)
   include(FetchContent)
-  FetchContent_Declare(Strake SOURCE_DIR ${STRAKE_CHECKOUT})
+  FetchContent_Declare(Strake GIT_REPOSITORY file://${STRAKE_CHECKOUT} GIT_TAG main)
   FetchContent_MakeAvailable(Strake)
 else()
   find_package(Strake 0.1 REQUIRED)

@@ -1,0 +1,22 @@
+#pragma once
+#include <filesystem>
+#include <functional>
+#include <string>
+
+#include <strake/errors.hpp>
+
+namespace strake::dump {
+
+// A line of a dump cannot be loaded.
+class BadDump : public Error {
+ public:
+  using Error::Error;
+};
+
+// Makes a database with new keys in a new or empty folder, from the dump that `read` gives a block
+// at a time until it gives nothing. Returns how many objects it has. Leaves nothing behind if it
+// throws: BadDump names `source` and the line.
+std::uint64_t load_dump(const std::function<std::string_view()>& read, const std::string& source,
+                        const std::filesystem::path& folder);
+
+}  // namespace strake::dump

@@ -1,0 +1,145 @@
+#include <fstream>
+
+#include "operations/fixture.hpp"
+
+namespace strake::test {
+namespace {
+
+using Backup = Operations;
+
+TEST_F(Backup, RestoresEverythingAndReusesNoId) {
+  const std::vector<ObjectId> used = use_up_ids();
+  const Contents before = contents_of(db);
+  ASSERT_THAT(ask({"backup", backup}), succeeds());
+  EXPECT_THAT(run_strake({"verify", backup}), prints(StartsWith("ok: a backup")));
+  replace_database({"restore", backup});
+  EXPECT_EQ(contents_of(db), before);
+  expect_fresh_ids(db, used);
+}
+
+TEST_F(Backup, HoldsOneStateWhileOthersCommit) {
+  std::atomic<int> commits = 0;
+  std::jthread writer([&](const std::stop_token& stop) {
+    for (Database mine = connect(); !stop.stop_requested(); ++commits) {
+      const std::string value = std::to_string(commits);
+      mine.update([&](Transaction& tx) {
+        tx.write(parts.front(), bytes_of(value));
+        tx.write(tx.lookup("empty").value(), bytes_of(value));
+      });
+    }
+  });
+  ASSERT_TRUE(eventually([&] { return commits > 0; }));
+  ASSERT_THAT(ask({"backup", backup}), succeeds());
+  writer = {};
+  replace_database({"restore", backup});
+  db.view(
+      [&](View& view) { EXPECT_EQ(text(view, parts.front()), text(view, *view.lookup("empty"))); });
+}
+
+class Returning : public Backup, public testing::WithParamInterface<int> {};
+
+// H3, with and without new commits that reuse the old versions' numbers.
+TEST_P(Returning, ClientDropsItsCacheAndItsOutcomes) {
+  ASSERT_THAT(ask({"backup", backup}), succeeds());
+  const TransactionId id = db.new_transaction_id();
+  db.update([&](Transaction& tx) { tx.write(parts[0], bytes_of("lost")); }, {.id = id});
+  for (int i = 1; i < 100; ++i) set(db, parts[i], "lost");
+  ASSERT_EQ(text(db, parts[0]), "lost");
+
+  replace_database({"restore", backup});
+  Database other = connect();
+  for (int i = 0; i < GetParam(); ++i) set(other, parts.back(), std::to_string(i));
+  for (int i = 0; i < 100; ++i) EXPECT_EQ(text(db, parts[i]), "part " + std::to_string(i));
+  EXPECT_EQ(db.counters().restores, 1);
+  EXPECT_THROW(db.outcome(id), HistoryDiscarded);
+}
+INSTANTIATE_TEST_SUITE_P(Backup, Returning, testing::Values(0, 200));
+
+// H20.
+TEST_F(Backup, ThatIsDamagedNeitherVerifiesNorRestores) {
+  const fs::path another = scratch.path() / "another";
+  ASSERT_THAT(ask({"backup", backup}), succeeds());
+  set(db, parts[0], "PART 0");
+  ASSERT_THAT(ask({"backup", another}), succeeds());
+  const auto expect_refusal = [&](const fs::path& path) {
+    EXPECT_THAT(run_strake({"verify", backup}), fails(corrupt, path));
+    EXPECT_THAT(run_strake({"restore", backup, target}), fails(corrupt, path));
+    EXPECT_FALSE(fs::exists(target));
+  };
+  for (const fs::path& path : {backup / "manifest", backup / "pages-000000"}) {
+    const std::string sound = read_file(path);
+    for (const std::size_t at :
+         {0UL, 9UL, 28UL, sound.size() / 2, sound.size() - 16, sound.size() - 1}) {
+      SCOPED_TRACE(at);
+      flip_byte(path, at);
+      expect_refusal(path);
+      write_file(path, sound.substr(0, at));
+      expect_refusal(path);
+      write_file(path, sound);
+    }
+    fs::remove(path);
+    expect_refusal(path);
+    write_file(path, sound);
+  }
+  write_file(backup / "pages-000000", read_file(another / "pages-000000"));
+  expect_refusal(backup / "pages-000000");
+}
+
+TEST_F(Backup, AndRestoreLeaveAFolderThatIsInUseAlone) {
+  ASSERT_THAT(ask({"backup", backup}), succeeds());
+  EXPECT_THAT(ask({"backup", backup}), fails(wrong_folder, "not empty"));
+  EXPECT_THAT(run_strake({"restore", backup, server.folder()}), fails(wrong_folder, "not empty"));
+  EXPECT_THAT(run_strake({"verify", backup}), succeeds());
+  server.restart();
+  EXPECT_EQ(text(db, parts[0]), "part 0");
+}
+
+TEST_F(Backup, RestoreThatIsKilledCannotBeServed) {
+  ASSERT_THAT(ask({"backup", backup}), succeeds());
+  // It stops for good at a pipe that nobody writes to.
+  fs::remove(backup / "pages-000000");
+  ASSERT_THAT(run({"mkfifo", backup / "pages-000000"}), succeeds());
+  {
+    const Process restoring(strake_command({"restore", backup, target}));
+    ASSERT_TRUE(eventually([&] { return fs::exists(target / "state/root"); }));
+  }
+  EXPECT_THAT(run_serve(target), fails(wrong_folder, "no database"));
+  EXPECT_THAT(run_strake({"verify", target}), fails(wrong_folder, "no database"));
+}
+
+TEST_F(Backup, IsForAdministrators) {
+  EXPECT_THAT(run_at(server.add_user("anna", "read-write"), {"backup", backup}),
+              fails(denied, "administrator"));
+  EXPECT_FALSE(fs::exists(backup));
+}
+
+TEST(RottenPage, IsNamedAndNeverServed) {
+  ServerProcess server({.memory = "16MiB"});
+  const std::string mark = "a mark that only one page has";
+  ASSERT_THAT(run_at(server.url(), {"put", "marked"}, std::string(3000, '.') + mark), succeeds());
+  // More than the server's memory holds, so that the page has to come from its disk again.
+  for (const char* name : {"first", "second"}) {
+    ASSERT_THAT(run_at(server.url(), {"put", name}, std::string(24 << 20, 'x')), succeeds());
+  }
+  EXPECT_THAT(run_strake({"verify", server.folder()}), fails(folder_in_use, "stop it"));
+  server.stop();
+  EXPECT_THAT(run_strake({"verify", server.folder()}), prints(StartsWith("ok: a database")));
+  server.start();
+
+  const fs::path pages = fs::directory_iterator(server.folder() / "pages")->path();
+  const std::size_t at = read_file(pages).find(mark);
+  ASSERT_NE(at, std::string::npos);
+  std::fstream(pages, std::ios::in | std::ios::out).seekp(static_cast<std::streamoff>(at)) << 'A';
+
+  EXPECT_THAT(run_at(server.url(), {"get", "marked"}), fails(corrupt, pages));
+  EXPECT_THAT(run_at(server.url(), {"get", "first"}), prints(testing::SizeIs(24 << 20)));
+  EXPECT_THAT(run_at(server.url(), {"status"}), prints(StartsWith("PROBLEM: " + pages.string())));
+  const TempFolder backup;
+  EXPECT_THAT(run_at(server.url(), {"backup", backup.path()}), fails(corrupt, pages));
+  EXPECT_TRUE(fs::is_empty(backup.path()));
+  server.stop();
+  EXPECT_THAT(run_strake({"verify", server.folder()}), fails(corrupt, pages));
+}
+
+}  // namespace
+}  // namespace strake::test
