@@ -10,6 +10,8 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-
 if(STRAKE_SANITIZE)
   add_compile_options(-fsanitize=${STRAKE_SANITIZE} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer -g1 -D_GLIBCXX_ASSERTIONS)
+  # This check opens a pipe, so it reports sound objects when a test has used up the open files.
+  add_compile_options(-fno-sanitize=vptr)
   add_link_options(-fsanitize=${STRAKE_SANITIZE})
 endif()
 if(STRAKE_SANITIZE MATCHES thread)

@@ -17,6 +17,9 @@ namespace {
 constexpr unsigned stall_limit_ms = 30'000;
 // Room for the headers and tags of one slice's records.
 constexpr std::size_t sealing_overhead = 256;
+// Enough for all but bulk frames.
+constexpr std::size_t first_room = std::size_t{320} << 10;
+constexpr std::size_t room_growth = 8;
 
 void append(std::vector<std::byte>& to, Bytes bytes) {
   to.insert(to.end(), bytes.begin(), bytes.end());
@@ -94,10 +97,22 @@ std::optional<Buffer> Channel::receive(std::size_t limit) {
   if (size > limit) {
     throw Malformed(fmt::format("it has {} bytes, and the limit is {}", size, limit));
   }
-  if (body_ == nullptr) body_ = std::make_shared_for_overwrite<std::byte[]>(size);
-  const std::span body(body_.get(), size);
-  if (!fill(body)) return std::nullopt;
+  do {
+    if (body_ == nullptr || filled_ == room_) make_room(size);
+    if (!fill({body_.get(), room_})) return std::nullopt;
+  } while (filled_ < size);
+  filled_ = 0;
+  const Bytes body(body_.get(), size);
   return Buffer(std::exchange(body_, nullptr), body);
+}
+
+// Memory follows the bytes that have come, not the size that the other end claims.
+void Channel::make_room(std::size_t size) {
+  if (body_ == nullptr) filled_ = 0;
+  room_ = std::min(size, std::max(first_room, room_growth * filled_));
+  auto larger = std::make_shared_for_overwrite<std::byte[]>(room_);
+  std::copy_n(body_.get(), filled_, larger.get());
+  body_ = std::move(larger);
 }
 
 bool Channel::fill(std::span<std::byte> part) {
@@ -109,7 +124,6 @@ bool Channel::fill(std::span<std::byte> part) {
     }
     filled_ += size;
   }
-  filled_ = 0;
   return true;
 }
 

@@ -82,6 +82,7 @@ class Channel {
   }
 
   bool fill(std::span<std::byte> part);
+  void make_room(std::size_t size);
   void end_turn();
   void seal();
   void abandon_output();
@@ -93,6 +94,7 @@ class Channel {
   std::optional<int> read_error_;  // Zero for the end of the stream.
   std::array<std::byte, sizeof(std::uint32_t)> header_{};
   std::shared_ptr<std::byte[]> body_;  // Set once the header is whole.
+  std::size_t room_ = 0;               // Of `body_`.
   std::size_t filled_ = 0;             // Of the header or the body.
 
   std::deque<Buffer> queued_;

@@ -103,7 +103,8 @@ TEST(Link, CarriesFramesOfEverySizeInOrder) {
   ASSERT_TRUE(eventually([&] { return client.connected == 1; }));
 
   std::vector<std::size_t> sizes = {1, limits::client_frame, 2, limits::client_frame};
-  for (const std::size_t edge : {Channel::slice / 4, Channel::slice, 2 * Channel::slice}) {
+  for (const std::size_t edge :
+       {Channel::slice / 4, Channel::slice, 2 * Channel::slice, 5 * Channel::slice}) {
     for (std::size_t size = edge - 9; size <= edge + 9; ++size) sizes.push_back(size);
   }
   for (const std::size_t size : sizes) client.link->send(patterned(size));
