@@ -136,8 +136,19 @@ std::optional<Object> Reader::find_slowly(ObjectId id, bool for_update) {
         continue;
       }
     }
-    const Wanted wanted{page, ObjectSet(serial_of(id))};  // C8
-    fetch_and_keep(lock, {&wanted, 1}, for_update);
+    fetch_object(lock, id, for_update);
+  }
+}
+
+void Reader::fetch_object(Lock& lock, ObjectId id, bool for_update) {
+  SmallVector<Wanted, 1> wanted{{page_of(id), ObjectSet(serial_of(id))}};  // C8
+  const PageRun ahead = read_ahead_.after(page_of(id));
+  for (std::uint32_t i = 0; i < ahead.count; ++i) wanted.push_back({ahead.first + i});
+  try {
+    fetch_and_keep(lock, {wanted.data(), wanted.size()}, for_update);
+  } catch (const Corrupt&) {
+    if (ahead.count == 0) throw;
+    fetch_and_keep(lock, {wanted.data(), 1}, for_update);  // The damage may be a neighbour's.
   }
 }
 

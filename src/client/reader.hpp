@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "client/client.hpp"
+#include "client/read_ahead.hpp"
 
 namespace strake::client {
 
@@ -94,6 +95,7 @@ class Reader {
   // Asks for all of `wanted` at once, and adds the calls, answered, to `calls`.
   void fetch_round(Lock& lock, std::span<const Wanted> wanted, const FetchOptions& options,
                    bool locking, std::vector<std::shared_ptr<Call>>& calls);
+  void fetch_object(Lock& lock, ObjectId id, bool for_update);
   void fetch_and_keep(Lock& lock, std::span<const Wanted> wanted, bool for_update);
   [[nodiscard]] bool would_flush_cache() const;
 
@@ -105,6 +107,7 @@ class Reader {
   Footprint footprint_;
   std::vector<Page> retired_;  // Images that bytes have been lent from.
   std::size_t fetched_bytes_ = 0;
+  ReadAhead read_ahead_;
 
   PageId viewed_id_ = 0;
   const Page* viewed_ = nullptr;

@@ -89,9 +89,11 @@ bool Caches::worth_retaining(PageId page, SessionId session, Use use, Time now) 
     if (writer != 0 && writer != session && now - when < settings_.neighbourhood_unrest)
       return false;
   }
-  return std::ranges::none_of(history_.of(page), [&](const ChangeHistory::Change& change) {
-    return change.writer != session && now - change.when < settings_.page_unrest;
-  });
+  // A write now and then costs fewer messages in callbacks than its readers would spend asking.
+  constexpr std::ptrdiff_t occasional = 2;
+  return std::ranges::count_if(history_.of(page), [&](const ChangeHistory::Change& change) {
+           return change.writer != session && now - change.when < settings_.page_unrest;
+         }) <= occasional;
 }
 
 }  // namespace strake::core

@@ -1,0 +1,29 @@
+#pragma once
+#include <algorithm>
+
+#include "model/address.hpp"
+
+namespace strake::client {
+
+// Notices a transaction that misses its way along consecutive pages, as one does that follows
+// objects in the order of their creation.
+class ReadAhead {
+ public:
+  // The pages to fetch along with one that has missed. None at first: a run of objects often
+  // straddles two pages, and ends there.
+  [[nodiscard]] PageRun after(PageId missed) {
+    if (missed == last_missed_) return {};
+    stretch_ = missed == expected_ ? stretch_ + 1 : 0;
+    const std::uint32_t count = stretch_ < 2 ? 0 : (1U << std::min(stretch_, 5U)) - 1;
+    last_missed_ = missed;
+    expected_ = missed + 1 + count;
+    return {missed + 1, count};
+  }
+
+ private:
+  PageId last_missed_ = 0;
+  PageId expected_ = 0;
+  std::uint32_t stretch_ = 0;
+};
+
+}  // namespace strake::client
