@@ -59,7 +59,9 @@ void Outgoing::complete(Store& store, Premises* premises) {
     }
   } catch (const Error& error) {
     if (premises != nullptr) premises->on_damage(error.what());
-    reply_in(frame) = Failure{Cause::corrupt, error.what()};
+    // A read that failed may succeed next time. One that gave the wrong bytes will not.
+    const bool corrupt = dynamic_cast<const Corrupt*>(&error) != nullptr;
+    reply_in(frame) = Failure{corrupt ? Cause::corrupt : Cause::unavailable, error.what()};
   }
   *this = Outgoing{.frame = std::move(frame), .bulk = bulk};
 }
