@@ -18,6 +18,13 @@ commits, so neither knows the store's formats, and a backup outlives them.
   signing key can stay too, since a witness of another history is ignored.
 - The keys are written last. A restore that is killed therefore leaves a folder that `serve` refuses.
 
+## Pacing
+
+The scan's own pacing only keeps its connection responsive. Unpaced, a backup to the log's disk ran
+at 290-380 MB/s and took an edit's p99 at peak from 6.2 ms to 90 ms. Resting three times as long as
+it works, and only while others commit, gave 162 MB/s and 7.2 ms. These are single runs. A fixed rate
+would have needed a setting, and would slow a backup at night for nothing.
+
 ## The archive
 
 | Option | Against it |

@@ -17,7 +17,8 @@ class Pacer {
   explicit Pacer(client::Client& client) : client_(client) {}
 
   void after(std::size_t bytes) {
-    if ((since_rest_ += bytes) < step_bytes) return;
+    since_rest_ += bytes;
+    if (since_rest_ < step_bytes) return;
     since_rest_ = 0;
     const CommitNumber newest = client_.newest_commit();
     if (std::exchange(newest_, newest) != newest) {

@@ -27,7 +27,8 @@ template <class Render>
 void show(Render render) {
   winsize window{};
   if (ioctl(STDOUT_FILENO, TIOCGWINSZ, &window) != 0 || window.ws_row == 0) {
-    return write_output(render(most_rows) + '\n');
+    write_output(render(most_rows) + '\n');
+    return;
   }
   std::string text;
   for (std::size_t rows = most_rows; rows > 0; --rows) {

@@ -37,8 +37,11 @@ void append_value(std::string& text, Bytes bytes) {
 }
 
 void append_value(std::string& text, std::string_view name) {
-  if (!simdjson::validate_utf8(name)) return append_value(text, bytes_of(name));
-  text.append("\":").append(nlohmann::json(name).dump(-1, ' ', /*ensure_ascii=*/true));
+  if (simdjson::validate_utf8(name)) {
+    text.append("\":").append(nlohmann::json(name).dump(-1, ' ', /*ensure_ascii=*/true));
+  } else {
+    append_value(text, bytes_of(name));
+  }
 }
 
 Bytes bytes_in(Bytes bytes) { return bytes; }

@@ -114,7 +114,7 @@ void Loader::add(const IndexLine& line) {
           "index {} lies in no extent of file 0", root);
   require(indexes_.insert(line.index).second, "index {} comes twice", root);
   api::Attempt::Open& into = open(line.name.size());
-  api::insert_key(into, api::roots::indexes, line.name, root, "index");
+  api::insert_key(into, api::roots::indexes, line.name, underlying(line.index), "index");
   std::ignore = into.editor.create(into.work, root);
 }
 

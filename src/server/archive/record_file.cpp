@@ -28,7 +28,7 @@ struct Stamp {
   std::uint32_t version = format_version;
 };
 
-const fs::path& existing(const fs::path& path) {
+fs::path existing(fs::path path) {
   if (!fs::exists(path)) {
     throw Corrupt(fmt::format("{} is missing. Put it back, or use another copy", path.string()));
   }

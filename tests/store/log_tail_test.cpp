@@ -1,0 +1,85 @@
+#include <gtest/gtest.h>
+
+#include "store/rig.hpp"
+
+namespace strake::test {
+namespace {
+
+// A copy of the database that knows only what read_log() gives it.
+struct Follower {
+  // Says whether there is more.
+  bool follow(Store& store) {
+    const LogExcerpt excerpt = store.read_log();
+    if (excerpt.after > through) ++gaps;
+    for (const WholeCommit& commit : excerpt.commits) {
+      if (commit.number <= through) continue;
+      through = commit.number;
+      for (const Redo& part : commit.parts) {
+        for (const PageRedo& redo : part.pages()) {
+          pages[redo.page] = apply_redo(pages[redo.page], {&redo.records, 1});
+        }
+      }
+    }
+    return excerpt.more;
+  }
+
+  CommitNumber through = 0;
+  int gaps = 0;
+  std::map<PageId, Page> pages;
+};
+
+StoreOptions keeping(std::uint64_t bytes) {
+  StoreOptions options = StoreOptions::tiny();
+  options.kept_log_bytes = bytes;
+  return options;
+}
+
+TEST(LogTail, GivesEveryCommitWholeAcrossPowerLosses) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    Rig rig(seed, keeping(1 << 30));
+    Follower follower;
+    for (int round = 0; round < 20; ++round) {
+      rig.churn(static_cast<int>(rig.draw(30)));
+      if (rig.draw(2) == 0) follower.follow(*rig.store);
+      if (rig.draw(3) == 0) rig.restart();
+    }
+    rig.flush_all();
+    while (follower.follow(*rig.store)) {
+    }
+    EXPECT_EQ(follower.gaps, 0) << seed;
+    ASSERT_EQ(follower.through, rig.acknowledged()) << seed;
+    for (const auto& [id, page] : follower.pages) {
+      const Page stored = rig.store->read(id, rig.store->newest(), false);
+      EXPECT_TRUE(std::ranges::equal(page.encoded().bytes(), stored.encoded().bytes())) << seed;
+    }
+  }
+}
+
+TEST(LogTail, LeavesAFollowerBehindAtItsLimit) {
+  constexpr std::uint64_t limit = 128 << 10;
+  Rig rig(1, keeping(limit));
+  rig.churn(500);
+  ASSERT_GT(rig.store->status().log_bytes_written, 8 * limit);
+  EXPECT_LT(rig.store->status().log_bytes, 3 * limit);
+  Follower follower;
+  follower.follow(*rig.store);
+  EXPECT_EQ(follower.gaps, 1);
+  EXPECT_EQ(follower.through, rig.acknowledged());
+}
+
+TEST(LogTail, StalledFollowerDoesNotKeepADiskFull) {
+  Rig rig(1, keeping(1 << 30));
+  rig.disk.set_capacity(2 << 20);
+  const auto rewrite = Rig::put(object_id(1, 1), std::string(4000, 'x'));
+  auto now = rig.disk.now();
+  for (int commits = 0, tries = 0; commits < 2000; ++tries) {
+    ASSERT_LT(tries, 20'000);
+    commits += rig.try_append(rewrite) == Admission::granted ? 1 : 0;
+    rig.flush();
+    rig.store->maintain();
+    rig.disk.set_now(now += std::chrono::milliseconds(100));
+  }
+}
+
+}  // namespace
+}  // namespace strake::test
