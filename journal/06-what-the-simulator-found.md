@@ -16,7 +16,7 @@ proposal is a breach too, since commit numbers are public. A million two-operati
 take about 2 s. Only this design was built.
 
 **Fibers, so that the public library runs too.** Driving the state machines alone would have been
-simpler, but four of the five bugs below lay outside them. Each fiber keeps its own record of
+simpler, but four of the five bugs below lay in the library or the store. Each fiber keeps its own record of
 exceptions in flight, because the library waits inside `catch` blocks.
 
 **Switching at every mutex.** Threads at first switched only where they wait. The linker now sends
@@ -39,6 +39,12 @@ only client-side faults, and shrinking the retention windows, made that 16.
 
 None was a breach of rules C1-C14.
 
+## A hundred thousand fresh seeds
+
+Seeds 2,000,000 to 2,099,999, shortly before `0ee5ed5`, checked 23.6 million attempts and 5.4
+million commits. No history had a breach. One seed failed the test of progress, for the third
+reason below.
+
 ## Where the tests were wrong
 
 - Removing each rule showed that four scripts passed without theirs (parts of C1, C4 and C12, and
@@ -47,6 +53,7 @@ None was a breach of rules C1-C14.
   claimed again during the call looked like a lock that had outlived it. The whole call must now lie
   within the silence.
 - The store learns that a full disk has room at its next maintenance step, so progress is demanded
-  only after that.
+  only after that. At first the test waited two rests between steps instead, and one seed in 100,000
+  had a single step outlast them. It now waits for the step itself.
 - Each restart takes a block of the log. Small segments keep room for only a few restarts on a full
   disk, so a server that refuses to start then is excused, if it starts once there is room.

@@ -19,6 +19,9 @@ class Server {
   [[nodiscard]] SimDisk& disk() { return *disk_; }
   [[nodiscard]] bool running() const { return process_ && !process_->ended(); }
   [[nodiscard]] bool serving() const { return process_ && process_->serving(); }
+  [[nodiscard]] bool maintained_since(Duration time) const {
+    return serving() && process_->maintained_since(time);
+  }
   [[nodiscard]] Store& store() { return process_->store(); }
 
   // Waits for the last process's threads to end, but not for recovery.

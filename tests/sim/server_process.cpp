@@ -70,7 +70,7 @@ void ServerProcess::recover(Disk& disk) {
   core_.emplace(options_.core, *store_, *this, machine_.now());
   arm_timer();
   thread([this] { write_log(); });
-  for (unsigned i = 0; i < options_.maintainers; ++i) thread([this] { maintain(); });
+  for (Duration& last_step : last_steps_) thread([this, &last_step] { maintain(last_step); });
 }
 
 void ServerProcess::flush() {
@@ -96,10 +96,18 @@ void ServerProcess::write_log() {
   }
 }
 
-void ServerProcess::maintain() {
+void ServerProcess::maintain(Duration& last_step) {
   const Duration interval = options_.maintenance_interval;
-  while (true)
-    rest(store_->maintain() ? latency() : scheduler_.dice().scale(interval / 2, interval));
+  while (true) {
+    const Duration began = scheduler_.now();
+    const bool found_work = store_->maintain();
+    last_step = began;
+    rest(found_work ? latency() : scheduler_.dice().scale(interval / 2, interval));
+  }
+}
+
+bool ServerProcess::maintained_since(Duration time) const {
+  return std::ranges::min(last_steps_) >= time;
 }
 
 void ServerProcess::arm_timer() {

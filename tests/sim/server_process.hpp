@@ -35,6 +35,8 @@ class ServerProcess final : public core::Host, public std::enable_shared_from_th
   [[nodiscard]] bool serving() const { return core_ && !ended_; }
   [[nodiscard]] bool ended() const { return ended_; }
   [[nodiscard]] bool has_threads() const { return threads_ > 0; }
+  // Whether every maintainer has finished a step that it began at true time `time` or later.
+  [[nodiscard]] bool maintained_since(Duration time) const;
   [[nodiscard]] Store& store() { return *store_; }
 
   // Takes a connection's first packet.
@@ -63,7 +65,7 @@ class ServerProcess final : public core::Host, public std::enable_shared_from_th
 
   void recover(Disk& disk);
   void write_log();
-  void maintain();
+  void maintain(Duration& last_step);
   void receive(core::ConnectionId id, const Packet& packet);
   void take_frame(core::ConnectionId id, Socket& socket, Bytes frame);
   void start_sending(Socket& socket);
@@ -78,6 +80,7 @@ class ServerProcess final : public core::Host, public std::enable_shared_from_th
   std::optional<core::Core> core_;
   std::map<core::ConnectionId, Socket> sockets_;  // Closed ones too.
   std::deque<Forced> forced_;
+  std::vector<Duration> last_steps_ = std::vector<Duration>(options_.maintainers);
   Signal flush_signal_;
   bool flush_wanted_ = false;
   Time timer_ = never;

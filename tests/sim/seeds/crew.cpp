@@ -97,10 +97,11 @@ void Crew::run_thread(Workstation& station, Database& database, Duration timeout
 
 bool Crew::finish() {
   Scheduler& scheduler = world_.scheduler();
+  const Duration mended = scheduler.now();
   left_ = 0;
   if (!scheduler.wait_until([&] { return busy_ == 0; }, 10min)) return false;
   // The store learns that there is room at its next step, and a dead client's claims must lapse.
-  scheduler.sleep(2 * plan_.server.maintenance_interval);
+  scheduler.wait_until([&] { return world_.server().maintained_since(mended); }, lock_limit);
   if (plan_.shape.claims > 0 && !plan_.faults.empty()) scheduler.sleep(lock_limit);
   is_calm_ = true;
   calm_.notify(1ms);
