@@ -16,12 +16,11 @@ proposal is a breach too, since commit numbers are public. A million two-operati
 take about 2 s. Only this design was built.
 
 **Fibers, so that the public library runs too.** Driving the state machines alone would have been
-simpler, but four of the five bugs below lay in the library or the store. Each fiber keeps its own record of
+simpler, but four of the six bugs below lay in the library or the store. Each fiber keeps its own record of
 exceptions in flight, because the library waits inside `catch` blocks.
 
 **Switching at every mutex.** Threads at first switched only where they wait. The linker now sends
-`pthread_mutex_lock` through the scheduler, which adds no hook to the product. The last bug below
-appeared after that change.
+`pthread_mutex_lock` through the scheduler, which adds no hook to the product. The false "disk is full" below appeared after that change.
 
 **Seeds that leave things out.** With every fault and every small limit equally likely, servers
 crashed too often for leases to lapse: 300 seeds read under a broken lock once. Giving 40% of seeds
@@ -36,6 +35,7 @@ only client-side faults, and shrinking the retention windows, made that 16.
 | A claim's holder lost its transaction | Another writer took its X lock, and overruled the holder, before the claim refused it | A script |
 | An update with a given id gave up on a healthy server | Any `Unavailable` was taken to mean that the id was dead | 47 of the first 2,000 seeds |
 | "The disk is full" on a disk with room | By reading, not by replay: the page file could not grow while another thread shrank it, and that was reported as no room | 1 seed in 10,000 |
+| One failed read told a client that data was corrupt | A later change reported every error of a read as `Corrupt`, which is not rerun | 11 of 800 fixed seeds |
 
 None was a breach of rules C1-C14.
 
