@@ -57,6 +57,11 @@ CommitNumber Attempt::commit() {
   return number;
 }
 
+void Attempt::end() noexcept {
+  if (open_) lost_write_ = open_->work.lost_write();
+  open_.reset();
+}
+
 void Attempt::abort() {
   if (may_have_committed_) refuse();
   end();

@@ -71,7 +71,9 @@ class Attempt {
   CommitNumber commit();
   // Throws Misuse if it has committed, or may have.
   void abort();
-  void end() noexcept { open_.reset(); }
+  void end() noexcept;
+  // After the end: what it wrote and lost to another transaction.
+  [[nodiscard]] std::optional<ObjectId> lost_write() const { return lost_write_; }
 
  private:
   struct Mark {
@@ -86,6 +88,7 @@ class Attempt {
   std::optional<Open> open_;
   std::optional<TransactionId> id_;
   std::map<std::uint64_t, Mark> savepoints_;
+  std::optional<ObjectId> lost_write_;
   bool managed_ = false;
   bool may_have_committed_ = false;
 };

@@ -18,9 +18,8 @@ class Reruns {
   void pause_or_throw(Time began, bool could_begin) {
     try {
       throw;
-    } catch (const Conflict& conflict) {
+    } catch (const Conflict&) {
       if (is_late_since(client_.now())) throw;
-      note(conflict.object());
     } catch (const SnapshotExpired&) {
       if (one_state_ || is_late_since(client_.now())) throw;
     } catch (const Unavailable&) {
@@ -32,17 +31,16 @@ class Reruns {
     client_.back_off(lineage_.retries++);
   }
 
+  // The next attempt will queue for the object before reading it. That is only for objects that it
+  // writes: mere readers in the writers' queue would make it longer than it can serve.
+  void contest(ObjectId object) {
+    if (std::ranges::count(lineage_.contested, object) == 0) lineage_.contested.push_back(object);
+  }
+
  private:
   bool is_late_since(Time start) {
     deadline_ = std::min(deadline_, start + client_.timeout());
     return client_.over(deadline_);
-  }
-
-  void note(ObjectId object) {
-    std::vector<ObjectId>& contested = lineage_.contested;
-    if (object != ObjectId{} && std::ranges::count(contested, object) == 0) {
-      contested.push_back(object);
-    }
   }
 
   Client& client_;
@@ -93,7 +91,10 @@ void run(Client& client, Reruns reruns, const Body& body, Begin begin, Finish fi
       finish(*attempt);
       return;
     } catch (...) {
-      if (attempt) attempt->end();
+      if (attempt) {
+        attempt->end();
+        if (const auto object = attempt->lost_write()) reruns.contest(*object);
+      }
       reruns.pause_or_throw(began, attempt != nullptr);
     }
   }

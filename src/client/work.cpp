@@ -215,6 +215,14 @@ FileId Work::new_file() {
   return file;
 }
 
+std::optional<ObjectId> Work::lost_write() {
+  if (writes_.empty()) return std::nullopt;
+  const Lock lock = reader_.lock();
+  const auto& failure = reader_.footprint().failure;
+  return failure && writes_.find(failure->object) != nullptr ? std::optional(failure->object)
+                                                             : std::nullopt;
+}
+
 void Work::upload(Lock& lock, std::span<const Redo> parts) {
   std::deque<std::shared_ptr<Call>> calls;
   for (auto next = parts.begin(); next != parts.end() || !calls.empty();) {

@@ -70,6 +70,8 @@ class Work {
   [[nodiscard]] TransactionId id() const { return id_; }
   // Throws OutcomeUnknown if the commit was sent and not answered.
   CommitNumber commit();
+  // The object that it failed over, if it had written that.
+  [[nodiscard]] std::optional<ObjectId> lost_write();
   // Throws if the transaction has failed.
   void verify() { reader_.verify(); }
   // For views, as in Reader.

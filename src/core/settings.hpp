@@ -24,7 +24,7 @@ struct Settings {
   Duration neighbourhood_unrest = 10s;
 
   // Callbacks for a page in more than `callback_burst` caches go out in bursts of that size.
-  std::size_t callback_burst = 32;
+  std::size_t callback_burst = 24;
   Duration callback_interval = 1ms;
 
   // A transaction with this many locks goes on to lock whole files, and then the database.
