@@ -43,11 +43,44 @@ Each page's redo is copied out of its commit for this, so that it can be freed o
 of log leaves 1.8 GB resident. Short snapshots cost nothing, because folding stops short of the newest
 eighth of the backlog.
 
-**What still fails.** With the driver's disk slowed to 500 operations and 200 MB a second, reads and
-writes together, the peak ran for 55 s at a p99 of 35-55 ms. Then the three snapshots' redo pushed
-pages out of the cache, the cleaner needed random reads, and throughput fell to 700 commits/s. The
-process also grew to 9.8 GB, probably because the holes that evicted pages leave do not suit redo.
-Writing old redo to disk as it is, at a third of the size of images, is the next thing to try.
+## Old versions on a slow disk
+
+**Problem.** With the driver's disk slowed to 500 operations and 200 MB a second, reads and writes
+together, the peak ran for 55 s. Then the three snapshots' redo pushed pages out of the cache, the
+cleaner needed random reads, and throughput fell to 700 commits/s. The process also grew to 9.8 GB.
+Pages take 4.9 GB of memory and unfolded redo 1.9, so the 2.4 GB of old redo cannot fit.
+
+| Option | Result |
+|---|---|
+| Write old redo out as it is | Not built. On paper 56 MB/s on top of 165, and a snapshot's read takes 2-3 reads |
+| Point at the redo in the log | Not built. It costs no writes, but a long snapshot would hold the log, and reads are as above |
+| Keep undo from the newest image | Not built. On paper 1-2.4 GB, which does not fit either |
+| Always fold as of the next snapshot | Not built. No old redo, but 144 MB/s of pages on paper |
+| Fold as of the newest long snapshot while there is some room, and as of the next when there is none | 4,000 commits/s for the 140 s of the run, with the log level at 2.4-2.75 GB, 2.1-2.7 bytes written per byte of log, and 8.52 GB resident of 8.59 |
+
+In that run, on a modelled disk in memory, p99 was 36-78 ms, except for 15 s around the end of the
+first snapshot, when it reached 0.8 s. The margin is thin: at a quarter of the size and twice the
+pace, on busy cores, variants carried about 80% of the load. There, one snapshot that never ended
+cost 10 s of slower commits and nothing after.
+
+**The price is disk space.** Old images are seldom cached, so compacting their slabs takes reads.
+Compaction therefore lets them lie while the backlog is over 7/8 full, and the page file reached 3.6
+times the live pages. With the mark at 15/16, a fast disk levelled at 2.5 times, but wrote 2.3-2.9
+bytes per byte of log.
+
+**A wrong guess.** We first counted all of the heap's active memory against the backlog's limit.
+Folding frees redo but leaves holes in the allocator's slabs, so each fold lowered the limit by what
+it gained, and commits stopped for 45 s. Holes now count against the cache alone.
+
+**The bound on memory.** The holes that 8 KB pages leave do not suit redo's 20 KB slabs, so no count
+of live bytes bounds the process. The heap now returns free memory near the bound. The real server
+with 384 MiB, 2 million objects and 200 clients peaked at 385 MiB.
+
+## A damaged image
+
+The cleaner cannot fold redo into a page that it cannot read. Keeping that redo would hold the log
+for ever, and stopping took every other page down too. After three failed reads it writes a blank,
+which reads as `Corrupt`. The page's commits then survive only in the archive.
 
 ## The page limit
 

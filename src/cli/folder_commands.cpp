@@ -49,8 +49,10 @@ void serve(const server::ServeOptions& options) {
   // Neither a log that nobody reads nor a limit on file size may kill the server.
   for (const int ignored : {SIGPIPE, SIGXFSZ}) std::ignore = std::signal(ignored, SIG_IGN);
   const ServerLog log;
-  heap::keep_memory_ready();
-  server::serve(options);
+  heap::keep_memory_ready(options.store.memory_bytes);
+  server::ServeOptions measured = options;
+  measured.store.measure_heap = heap::measure;
+  server::serve(measured);
 }
 
 void url(const std::string& folder, const std::string& account,

@@ -91,8 +91,7 @@ void add_serve_command(CLI::App& app, Arguments& args) {
   auto& serving = folder_command(app, "serve", "Recover a database and serve it", args);
   server::ServeOptions& options = args.serving;
   add_port_option(serving, "--listen", options.listen, "Where to listen; port 0 takes a free one");
-  add_size_option(serving, "--memory", options.store.memory_bytes,
-                  "Memory for pages and recent commits");
+  add_size_option(serving, "--memory", options.store.memory_bytes, "Memory for the whole server");
   add_port_option(serving, "--metrics", options.metrics, "Where to answer /metrics and /health");
   serving.add_option("--archive", args.archive, "Copy the log here, to carry backups forward")
       ->option_text("FOLDER")

@@ -1,10 +1,14 @@
 #include <pthread.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
+#include <chrono>
 #include <condition_variable>
 #include <csignal>
 #include <cstdint>
+#include <fstream>
 #include <mutex>
 #include <thread>
 #include <utility>
@@ -24,6 +28,7 @@ namespace {
 constexpr std::size_t huge_page = std::size_t{2} << 20;
 constexpr std::size_t region_size = 128 * huge_page;
 constexpr std::size_t longest_lead = 32 * huge_page;
+constexpr std::chrono::milliseconds measuring_interval{50};
 
 std::byte* align_up(std::byte* address, std::size_t alignment) {
   return address + -reinterpret_cast<std::uintptr_t>(address) % alignment;
@@ -32,6 +37,8 @@ std::byte* align_up(std::byte* address, std::size_t alignment) {
 // Hands out address space in order, and touches it ahead of time. It never calls the allocator.
 class Frontier {
  public:
+  explicit Frontier(std::size_t lead) : lead_(lead) {}
+
   void* take(std::size_t size, std::size_t alignment) {
     const std::scoped_lock lock(mutex_);
     taken_ += size;
@@ -86,8 +93,9 @@ class Frontier {
   }
 
   // A small server stays small.
-  [[nodiscard]] std::size_t wanted_lead() const { return std::min(taken_ / 2, longest_lead); }
+  [[nodiscard]] std::size_t wanted_lead() const { return std::min(taken_ / 2, lead_); }
 
+  const std::size_t lead_;
   std::mutex mutex_;
   std::condition_variable behind_;
   Region now_;
@@ -105,23 +113,73 @@ extent_hooks_t hooks{
       *zeroed = *committed = true;
       return frontier->take(size, alignment);
     },
+    .purge_forced =
+        [](extent_hooks_t*, void* extent, std::size_t, std::size_t offset, std::size_t size,
+           unsigned) {
+          return madvise(static_cast<std::byte*>(extent) + offset, size, MADV_DONTNEED) != 0;
+        },
     .split = [](extent_hooks_t*, void*, std::size_t, std::size_t, std::size_t, bool,
                 unsigned) { return false; },
     .merge = [](extent_hooks_t*, void*, std::size_t, void*, std::size_t, bool,
                 unsigned) { return false; },
 };
 
-}  // namespace
+std::size_t statistic(const char* name) {
+  std::size_t value = 0;
+  std::size_t size = sizeof value;
+  check(mallctl(name, &value, &size, nullptr, 0) == 0, "jemalloc keeps statistics");
+  return value;
+}
 
-void keep_memory_ready() {
-  frontier = new Frontier;
-  std::thread([] {
+std::uint64_t resident_bytes() {
+  std::uint64_t mapped = 0;
+  std::uint64_t resident = 0;
+  std::ifstream("/proc/self/statm") >> mapped >> resident;
+  return resident * getpagesize();
+}
+
+// The holes that one size of object leaves may suit no other, so the heap can grow though its
+// contents do not.
+[[noreturn]] void stay_within(std::uint64_t limit) {
+  for (;;) {
+    std::this_thread::sleep_for(measuring_interval);
+    if (resident_bytes() > limit - limit / 128)
+      mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0);
+  }
+}
+
+template <class Work>
+void run_for_ever(const char* name, Work work) {
+  std::thread([name, work] {
     sigset_t all;
     sigfillset(&all);
     pthread_sigmask(SIG_BLOCK, &all, nullptr);
-    pthread_setname_np(pthread_self(), "strake-heap");
-    frontier->touch_ahead();
+    pthread_setname_np(pthread_self(), name);
+    work();
   }).detach();
+}
+
+}  // namespace
+
+std::optional<HeapUse> measure() {
+  using Clock = std::chrono::steady_clock;
+  static std::atomic<Clock::time_point> due;
+  const auto now = Clock::now();
+  if (auto was = due.load();
+      now < was || !due.compare_exchange_strong(was, now + measuring_interval)) {
+    return std::nullopt;
+  }
+  std::uint64_t refresh = 1;
+  mallctl("epoch", nullptr, nullptr, &refresh, sizeof refresh);
+  const std::size_t allocated = statistic("stats.allocated");
+  const std::size_t active = std::max(statistic("stats.active"), allocated);
+  return HeapUse{allocated + statistic("stats.metadata"), active - allocated};
+}
+
+void keep_memory_ready(std::uint64_t limit) {
+  frontier = new Frontier(std::min(limit / 64, longest_lead));
+  run_for_ever("strake-heap", [] { frontier->touch_ahead(); });
+  run_for_ever("strake-trim", [limit] { stay_within(limit); });
 
   extent_hooks_t* chosen = &hooks;
   ssize_t for_ever = -1;

@@ -14,11 +14,21 @@ constexpr std::ptrdiff_t reads_worth_a_scan = 16;
 Cleaner::Cleaner(Contents& contents, const StoreOptions& options)
     : contents_(contents), options_(options) {}
 
-// Folding stops short of the recent snapshots, which then need no old versions.
+// Folding past a snapshot leaves redo in memory for it, whereas an image written as of the
+// snapshot serves it for nothing. So the less room there is, the sooner folding stops.
 CommitNumber Cleaner::horizon(CommitNumber oldest_unfolded) const {
+  const Snapshots& snapshots = *contents_.snapshots;
   const CommitNumber newest = contents_.newest().commit();
   const CommitNumber recent = newest - (newest - oldest_unfolded) / 8;
-  return contents_.snapshots->oldest_from(recent).value_or(newest);
+  const Footprint kept = contents_.index.footprint();
+  const std::uint64_t room = contents_.index.budget().for_old_redo(kept.unfolded);
+
+  if (kept.old_memory >= room) return snapshots.oldest_from(oldest_unfolded).value_or(newest);
+  if (kept.old_memory >= room / 4) {
+    const auto last_long = snapshots.newest_before(recent);
+    if (last_long >= oldest_unfolded) return *last_long;
+  }
+  return snapshots.oldest_from(recent).value_or(newest);
 }
 
 Progress Cleaner::fold(std::uint64_t bytes) {
@@ -83,9 +93,12 @@ std::optional<std::uint64_t> Cleaner::write(Stream stream, std::span<const Image
   return total;
 }
 
-Progress Cleaner::compact(bool eager) {
+// Images that only snapshots need must be read to be moved, and most soon die by themselves. So
+// they cost space rather than a busy disk's time.
+Progress Cleaner::compact(bool eager, bool folding_lags) {
   Slabs& slabs = contents_.file.slabs();
-  const auto victim = slabs.pick_victim(eager);
+  const std::uint64_t tolerated = folding_lags ? 3 * contents_.index.footprint().old_disk : 0;
+  const auto victim = slabs.pick_victim(eager, tolerated);
   if (!victim) return Progress::none;
   const auto images = images_in(*victim);
   if (!write(Stream::compacted, images)) return Progress::no_room;

@@ -15,6 +15,7 @@ Maintenance::Maintenance(const StoreOptions& options, Contents& contents, Segmen
       cleaner_(contents, options),
       pacer_(options, contents.backlog),
       cleaned_at_checkpoint_(checkpoints.root().replay.resume.address) {
+  contents_.index.balance_memory(std::nullopt);
   set_backlog_limit();
 }
 
@@ -22,16 +23,15 @@ Maintenance::Maintenance(const StoreOptions& options, Contents& contents, Segmen
 // takes memory, disk and time to replay.
 void Maintenance::set_backlog_limit() {
   const std::uint64_t useful = 2 * contents_.file.slabs().usage().live;
-  const std::uint64_t memory = excess(options_.memory_bytes, contents_.index.table_bytes());
-  const std::uint64_t affordable = std::max(memory * 2 / 5, options_.memory_bytes / 10);
+  const std::uint64_t affordable = contents_.index.budget().for_backlog();
   backlog_limit_ =
       std::min(std::clamp(useful, options_.min_tail_bytes, options_.max_tail_bytes), affordable);
 }
 
 bool Maintenance::step() {
   space_.survey(checkpoints_.root());
+  contents_.index.balance_memory(options_.measure_heap ? options_.measure_heap() : std::nullopt);
   set_backlog_limit();
-  contents_.index.trim_cache();
   const bool eager = space_.scarce;
 
   bool progressed = contents_.builder.refresh_postponed();
@@ -93,7 +93,8 @@ Progress Maintenance::checkpoint(bool eager) {
 }
 
 Progress Maintenance::compact(bool eager) {
-  return contents_.file.shrink() ? Progress::some : cleaner_.compact(eager);
+  const bool folding_lags = contents_.backlog.weight() > backlog_limit_ / 8 * 7;
+  return contents_.file.shrink() ? Progress::some : cleaner_.compact(eager, folding_lags);
 }
 
 }  // namespace strake::storage

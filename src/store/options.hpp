@@ -1,13 +1,18 @@
 #pragma once
 #include <cstddef>
 #include <cstdint>
+#include <optional>
+
+#include "base/heap_use.hpp"
 
 namespace strake {
 
-// Only the first two are meant for operators. The rest let tests make rare paths common.
+// Only the first few are for the server to set. The rest let tests make rare paths common.
 struct StoreOptions {
-  // Bounds the page table, redo, cached pages and old versions together.
+  // Bounds the process: the store makes do with what the rest of the heap leaves.
   std::size_t memory_bytes = std::size_t{8} << 30;
+  // Measures the whole heap as it is just now. It is asked often, and may decline.
+  std::optional<HeapUse> (*measure_heap)() = nullptr;
   // The most cleaned log that is kept for Store::read_log(). Zero if nobody calls that.
   std::uint64_t kept_log_bytes = 0;
   // Past this much kept for snapshots, in memory and on disk, the oldest snapshot expires.

@@ -165,7 +165,7 @@ CommitNumber Store::verify(Disk& disk, const OnProgress& progress) {
       const PageId id = (extents[done] * extent_pages) + page;
       recipes.push_back(contents.index.recipe(id, contents.last_commit(), false).value());
     }
-    std::ignore = contents.builder.build(std::move(recipes));
+    std::ignore = contents.builder.build(std::move(recipes), PageBuilder::OnDamage::throw_corrupt);
   }
   return contents.last_commit();
 }

@@ -164,6 +164,32 @@ TEST_F(StoreDamage, S4DamagedPageIsNeverServed) {
               ThrowsMessage<Corrupt>(HasSubstr("pages/images is damaged at byte")));
 }
 
+TEST(StoreRot, S4CommitsToADamagedPageHarmNoOther) {
+  Rig rig(1);
+  const std::string doomed(3000, '!');
+  rig.commit(Rig::put(object_id(0, 0), doomed));
+  rig.churn(50);
+  rig.idle();
+  rig.store = std::make_unique<Store>(rig.disk, rig.options, 1);
+  auto& images = rig.disk.contents("pages/images");
+  while (const auto found = std::ranges::search(images, std::as_bytes(std::span(doomed)))) {
+    found.front() = {};
+  }
+
+  for (std::uint64_t epoch = 2; epoch < 5; ++epoch) {
+    ASSERT_EQ(rig.commit(Rig::put(object_id(0, epoch), "more")), Admission::granted);
+    rig.churn(100);
+    rig.idle();
+    EXPECT_EQ(rig.store->status().backlog_bytes, 0);
+    const Snapshot state = rig.store->newest();
+    EXPECT_THROW(std::ignore = rig.store->read(0, state, false), Corrupt);
+    for (PageId n = 0; n < Rig::page_count; ++n) rig.verify_page(Rig::nth_page(n), state);
+    rig.store.reset();
+    EXPECT_THROW(Store::verify(rig.disk, [](auto, auto) {}), Corrupt);
+    rig.store = std::make_unique<Store>(rig.disk, rig.options, epoch);
+  }
+}
+
 TEST(StoreFolder, S5OpeningNeverCreates) {
   SimDisk disk(1);
   EXPECT_THAT([&] { Store(disk, {}, 1); }, ThrowsMessage<NotFound>(HasSubstr("strake init")));

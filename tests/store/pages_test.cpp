@@ -78,6 +78,49 @@ TEST(StoreSnapshots, OldRedoMovesToDiskWhenMemoryIsShort) {
   for (const Snapshot& state : held) rig.verify(state);
 }
 
+TEST(StoreSnapshots, OldRedoLeavesCurrentPagesInMemory) {
+  constexpr PageId pages = 1000;
+  StoreOptions options = roomy();
+  options.memory_bytes = 17 << 20;
+  options.max_tail_bytes = 4 << 20;
+  Rig rig(1, options);
+  for (PageId page = 0; page < pages; ++page) rewrite(rig, page);
+
+  std::deque<Snapshot> held;
+  for (int i = 0; i < 8000; ++i) {
+    if (i % 500 == 0) held.push_back(rig.store->newest());
+    if (held.size() > 6) held.pop_front();
+    rig.commit(Rig::put(object_id(rig.draw(pages), 1), std::string(1500, static_cast<char>(i))));
+    rig.store->maintain();
+  }
+  for (PageId page = 0; page < pages; ++page) {
+    ASSERT_TRUE(rig.store->try_read(page, rig.store->newest(), true)) << page;
+  }
+  for (const Snapshot& state : held) rig.verify(state);
+}
+
+TEST(StorePages, CacheYieldsToTheRestOfTheHeap) {
+  static std::uint64_t heap_bytes = 0;
+  StoreOptions options = StoreOptions::tiny();
+  options.memory_bytes = 4 << 20;
+  options.measure_heap = [] { return std::optional(HeapUse{heap_bytes}); };
+  Rig rig(1, options);
+  const auto cached_pages = [&] {
+    int count = 0;
+    for (PageId page = 0; page < 200; ++page) {
+      if (rig.store->try_read(page, rig.store->newest(), true)) ++count;
+    }
+    return count;
+  };
+  for (PageId page = 0; page < 200; ++page) rewrite(rig, page);
+  rig.idle();
+  EXPECT_EQ(cached_pages(), 200);
+  heap_bytes = options.memory_bytes;
+  rig.idle();
+  EXPECT_LT(cached_pages(), 50);
+  heap_bytes = 0;
+}
+
 TEST(StoreSnapshots, MayOutliveTheStore) {
   Rig rig(1);
   const Snapshot state = rig.store->newest();

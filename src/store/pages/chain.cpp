@@ -11,7 +11,7 @@ constexpr std::uint64_t growth_between_measures = limits::spilled_page / 16;
 
 // With spare capacity and a share of the page's entry in the index.
 std::uint64_t memory_of(const Version& version) {
-  return 3 * sizeof(Version) + allocated_size(version.redo.size());
+  return 2 * sizeof(Version) + (version.stored() ? 0 : allocated_size(version.redo.size()));
 }
 
 }  // namespace

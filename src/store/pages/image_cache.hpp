@@ -74,10 +74,16 @@ class ImageCache {
     return queues_[0].bytes + queues_[1].bytes + queues_[2].bytes;
   }
 
+  [[nodiscard]] std::uint64_t bytes_in(Tier tier) const {
+    return queues_[static_cast<std::size_t>(tier)].bytes;
+  }
+
   // The entry to drop next, while the cache is over `allowance`.
   [[nodiscard]] Entry* victim(std::uint64_t allowance) {
     Queue& derived = queue(Tier::derived);
-    if (derived.bytes > allowance / 32 && derived.entries.size() > 1) return &coldest(derived);
+    const bool crowded = bytes() - bytes_in(Tier::old) > allowance;
+    if (derived.bytes > allowance / (crowded ? 128 : 32) && derived.entries.size() > 1)
+      return &coldest(derived);
     if (bytes() <= allowance) return nullptr;
     return &coldest(*std::ranges::find_if(queues_, [](const Queue& q) { return q.bytes > 0; }));
   }

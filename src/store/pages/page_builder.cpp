@@ -54,7 +54,7 @@ bool PageBuilder::fetch_start(Recipe& recipe) {
   return true;
 }
 
-std::vector<Image> PageBuilder::build(std::vector<Recipe> recipes) {
+std::vector<Image> PageBuilder::build(std::vector<Recipe> recipes, OnDamage on_damage) {
   std::vector<ImageAddress> sources;
   for (const Recipe& recipe : recipes) {
     if (!recipe.start) sources.push_back(recipe.source);
@@ -65,7 +65,12 @@ std::vector<Image> PageBuilder::build(std::vector<Recipe> recipes) {
   images.reserve(recipes.size());
   for (auto start = starts.begin(); Recipe & recipe : recipes) {
     if (!recipe.start) recipe.start = std::move(*start++);
-    if (fetch_start(recipe)) images.push_back(cook(recipe));
+    try {
+      if (fetch_start(recipe)) images.push_back(cook(recipe));
+    } catch (const Corrupt&) {
+      if (on_damage == OnDamage::throw_corrupt) throw;
+      images.push_back({.id = recipe.id, .commit = recipe.commit, .damaged = true});
+    }
   }
   return images;
 }

@@ -13,8 +13,10 @@ class PageBuilder {
   // As Store::read, but gives nothing rather than wait for the disk unless `may_wait`.
   [[nodiscard]] std::optional<Page> read(PageId id, const Snapshot& state, bool bulk,
                                          bool may_wait);
-  // Leaves out the versions that have been dropped meanwhile. Throws Corrupt.
-  [[nodiscard]] std::vector<Image> build(std::vector<Recipe> recipes);
+  // Leaves out the versions that have been dropped meanwhile.
+  enum class OnDamage : std::uint8_t { mark_image, throw_corrupt };
+  [[nodiscard]] std::vector<Image> build(std::vector<Recipe> recipes,
+                                         OnDamage on_damage = OnDamage::mark_image);
 
   // Builds a page's newest version, so that the index learns its size and readers find it ready.
   // Never waits for the disk: what needs that is left for refresh_postponed().

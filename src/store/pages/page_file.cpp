@@ -16,11 +16,13 @@ constexpr std::uint64_t scan_read_bytes = 1 << 20;
 constexpr std::uint64_t most_slabs_per_growth = 16;
 
 std::uint64_t stored_size(const Image& image) {
+  if (image.damaged) return Location::unit;
   if (image.page.size() == 0) return 0;
   return round_up(frame_header + image_header + image.page.size(), Location::unit);
 }
 
 void encode_image(std::span<std::byte> frame, const Image& image, std::uint64_t salt) {
+  if (image.damaged) return std::fill(frame.begin(), frame.end(), std::byte{});
   std::byte* payload = frame.data() + frame_header;
   store(payload, image.id);
   store(payload + sizeof image.id, image.commit);

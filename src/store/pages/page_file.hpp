@@ -13,6 +13,8 @@ struct Image {
   PageId id = 0;
   CommitNumber commit = 0;
   Page page;
+  // It cannot be built. It is written as a blank, which reads as damaged in its turn.
+  bool damaged = false;
 };
 
 // Where an image should be.

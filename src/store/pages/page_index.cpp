@@ -1,6 +1,6 @@
 #include "store/pages/page_index.hpp"
 
-#include "model/limits.hpp"
+#include <numeric>
 
 namespace strake::storage {
 
@@ -38,10 +38,10 @@ class PageIndex::Access {
 
   [[nodiscard]] Chain& chain() const { return chain_->second; }
 
-  void cache(Version& version, const Page& page) {
-    if (version.cached || version.commit == 0) return;
+  void cache(Version& version, const Image& image) {
+    if (version.cached || image.damaged || version.commit == 0) return;
     version.cached = std::make_unique<ImageCache::Entry>(shard_.cache, chain().tier_of(version),
-                                                         id_, version.commit, page);
+                                                         id_, version.commit, image.page);
     cache_grew_ = true;
   }
 
@@ -66,7 +66,7 @@ class PageIndex::Access {
 };
 
 PageIndex::PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& slabs)
-    : memory_bytes_(memory_bytes), snapshots_(snapshots), slabs_(slabs) {}
+    : budget_(memory_bytes), snapshots_(snapshots), slabs_(slabs) {}
 
 bool PageIndex::append(CommitNumber commit, const PageRedo& redo) {
   if (commit <= head(redo.page).newest) return false;
@@ -129,7 +129,7 @@ bool PageIndex::holds(const ImageAddress& address) {
 void PageIndex::remember(const Image& image) {
   Access access(*this, image.id);
   access.chain().note_size(image.commit, image.page.size());
-  if (Version* version = access.chain().exactly(image.commit)) access.cache(*version, image.page);
+  if (Version* version = access.chain().exactly(image.commit)) access.cache(*version, image);
 }
 
 void PageIndex::place(const Image& image, Location location, bool cache) {
@@ -140,7 +140,7 @@ void PageIndex::place(const Image& image, Location location, bool cache) {
       location = chain.store(*version, location);
       chain.note_size(image.commit, image.page.size());
       if (version == &chain.base()) access.publish_base();
-      if (cache) access.cache(*version, image.page);
+      if (cache) access.cache(*version, image);
       access.prune();
     }
   }
@@ -150,15 +150,16 @@ void PageIndex::place(const Image& image, Location location, bool cache) {
 void PageIndex::prune(PageId id) { Access(*this, id).prune(); }
 
 std::uint64_t PageIndex::cache_allowance() const {
-  // For the allocator's fragments, and for queues and buffers, which grow little with memory.
-  const std::uint64_t slack = memory_bytes_ / 16 + std::min(memory_bytes_ / 8, 512 * limits::mib);
-  const std::uint64_t others = slack + table_bytes() + unfolded_ + old_memory_;
-  return std::max(excess(memory_bytes_, others), memory_bytes_ / 16);
+  return budget_.for_cache(unfolded_ + old_memory_);
+}
+
+std::int64_t PageIndex::shards_in_use() const {
+  return static_cast<std::int64_t>(std::clamp<std::uint64_t>(table_.extents(), 1, shard_count));
 }
 
 void PageIndex::trim(Shard& shard) {
-  const std::uint64_t shards_in_use = std::clamp<std::uint64_t>(table_.extents(), 1, shard_count);
-  const std::uint64_t allowance = cache_allowance() / shards_in_use;
+  const std::int64_t share = static_cast<std::int64_t>(cache_allowance()) / shards_in_use();
+  const std::uint64_t allowance = std::max(share + shard.extra_allowance, share / 4);
   while (const ImageCache::Entry* victim = shard.cache.victim(allowance)) {
     const auto chain = shard.chains.find(victim->id());
     chain->second.exactly(victim->commit())->cached.reset();
@@ -166,10 +167,26 @@ void PageIndex::trim(Shard& shard) {
   }
 }
 
-void PageIndex::trim_cache() {
-  for (Shard& shard : shards_) {
-    const std::lock_guard lock(shard.mutex);
-    trim(shard);
+void PageIndex::balance_memory(std::optional<HeapUse> heap) {
+  std::array<std::int64_t, shard_count> current{};
+  std::uint64_t counted = table_bytes() + unfolded_ + old_memory_;
+  for (std::size_t i = 0; i < shard_count; ++i) {
+    const std::lock_guard lock(shards_[i].mutex);
+    counted += shards_[i].cache.bytes();
+    current[i] = static_cast<std::int64_t>(shards_[i].cache.bytes_in(ImageCache::Tier::current));
+  }
+  if (heap) budget_.note_heap(*heap, counted);
+  budget_.note_database(table_bytes(), excess(slabs_.usage().live, old_disk_));
+
+  // A shard with more than its share of the pages keeps them while all fit. Otherwise the shares
+  // drift back to equal.
+  const std::int64_t total = std::reduce(current.begin(), current.end());
+  const bool fits = std::cmp_less(total + total / 64, cache_allowance());
+  for (std::size_t i = 0; i < shard_count; ++i) {
+    const std::int64_t extra = current[i] - total / shards_in_use();
+    const std::lock_guard lock(shards_[i].mutex);
+    shards_[i].extra_allowance = fits ? extra : extra - extra / 16;
+    trim(shards_[i]);
   }
 }
 

@@ -2,6 +2,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "store/pages/chain.hpp"
+#include "store/pages/memory_budget.hpp"
 #include "store/pages/page_table.hpp"
 
 namespace strake::storage {
@@ -45,8 +46,8 @@ class PageIndex {
   void place(const Image& image, Location location, bool cache);
   // Drops the page's old versions that no snapshot needs any more.
   void prune(PageId id);
-  // Has the cache yield to redo that has come since it last grew.
-  void trim_cache();
+  // Shares memory out anew, given the heap's size if that is known, and trims the cache to suit.
+  void balance_memory(std::optional<HeapUse> heap);
 
   // The pages whose rows have changed since the last call, in no order.
   [[nodiscard]] std::vector<PageId> take_changed();
@@ -59,6 +60,7 @@ class PageIndex {
 
   [[nodiscard]] Footprint footprint() const { return {unfolded_, old_memory_, old_disk_}; }
   [[nodiscard]] std::uint64_t table_bytes() const { return table_.memory_bytes(); }
+  [[nodiscard]] const MemoryBudget& budget() const { return budget_; }
   // The memory that is left for cached images.
   [[nodiscard]] std::uint64_t cache_allowance() const;
 
@@ -69,14 +71,16 @@ class PageIndex {
     ImageCache cache;  // Outlives the chains, which own its entries.
     boost::unordered_flat_map<PageId, Chain> chains;
     std::vector<PageId> changed;
+    std::int64_t extra_allowance = 0;  // Beyond an equal share. They sum to zero.
   };
   class Access;
 
   [[nodiscard]] Shard& shard_of(PageId id) { return shards_[extent_of(id) % shard_count]; }
   [[nodiscard]] PageRow row(Shard& shard, PageId id) const;
+  [[nodiscard]] std::int64_t shards_in_use() const;
   void trim(Shard& shard);
 
-  const std::uint64_t memory_bytes_;
+  MemoryBudget budget_;
   Snapshots& snapshots_;
   Slabs& slabs_;
   PageTable table_;

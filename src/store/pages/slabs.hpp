@@ -62,7 +62,8 @@ class Slabs {
   void end_shrinking();
 
   // A closed slab whose images are worth moving, if there is one. `eager` lowers the bar.
-  [[nodiscard]] std::optional<Index> pick_victim(bool eager);
+  // Otherwise `tolerated` dead bytes count as live.
+  [[nodiscard]] std::optional<Index> pick_victim(bool eager, std::uint64_t tolerated);
   // The pages that were written to a slab, if that is remembered.
   [[nodiscard]] std::optional<std::vector<PageId>> pages_in(Index slab) const;
   // After the victim's images have moved. If one was unreadable, it is not picked again.

@@ -60,7 +60,8 @@ int main(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
 
   const bool fresh = std::filesystem::create_directory(folder);
-  heap::keep_memory_ready();
+  heap::keep_memory_ready(options.memory_bytes);
+  options.measure_heap = heap::measure;
   SlowDisk disk(folder, iops, bandwidth * 1e6);
   if (fresh) Store::create(disk, 1, options);
   if (fresh && synthetic) fake_page_table(disk, traffic.pages);

@@ -1,0 +1,66 @@
+#pragma once
+#include <algorithm>
+#include <atomic>
+
+#include "base/heap_use.hpp"
+#include "store/frame.hpp"
+
+namespace strake::storage {
+
+// Shares the process's memory between redo and cached images. No I/O. Thread-safe.
+//
+// Current pages come first if they nearly fit, since the cleaner must read each one that is
+// evicted, at random. Redo makes do with the rest, at the price of more large writes.
+class MemoryBudget {
+ public:
+  explicit MemoryBudget(std::uint64_t total) : total_(total), foreign_(total / 8) {}
+
+  // `counted` is the store's own idea of its part of the heap.
+  void note_heap(HeapUse heap, std::uint64_t counted) {
+    foreign_ = (3 * foreign_ + excess(heap.allocated, counted)) / 4;
+    holes_ = heap.holes;
+  }
+  void note_database(std::uint64_t table_bytes, std::uint64_t page_bytes) {
+    table_ = table_bytes;
+    // With the allocator's rounding, the index, and images derived for readers.
+    pages_ = page_bytes + page_bytes / 8;
+  }
+
+  // Only the cache yields to holes. Folding makes them, so a backlog that yielded too would chase
+  // its own limit down.
+  [[nodiscard]] std::uint64_t for_cache(std::uint64_t redo) const {
+    return std::max(excess(shared(), redo + holes_), total_ / 16);
+  }
+  // The less hope there is of caching every page, the less reason to keep the backlog short.
+  [[nodiscard]] std::uint64_t for_backlog() const {
+    const std::uint64_t shared = this->shared();
+    const std::uint64_t wanted = std::max(beside_pages() / 10 * 9, excess(pages_, shared));
+    return std::max(std::clamp(wanted, shared / 4, shared / 20 * 9), total_ / 10);
+  }
+  // Redo that is folded early leaves the backlog's memory about a quarter empty.
+  [[nodiscard]] std::uint64_t for_old_redo(std::uint64_t unfolded) const {
+    const std::uint64_t backlog = std::max(unfolded, for_backlog() / 4 * 3);
+    return std::clamp(excess(beside_pages(), backlog), total_ / 32, total_ / 4);
+  }
+
+ private:
+  // The slack is for free memory in the heap, stacks, code, and bursts between two measurements.
+  [[nodiscard]] std::uint64_t shared() const {
+    constexpr std::uint64_t fixed_slack = 128 << 20;
+    const std::uint64_t slack = total_ / 64 + std::min(total_ / 8, fixed_slack);
+    return excess(total_, slack + foreign_ + table_);
+  }
+
+  // Less the holes that there are at the best of times.
+  [[nodiscard]] std::uint64_t beside_pages() const {
+    return excess(shared(), pages_ + total_ / 64);
+  }
+
+  const std::uint64_t total_;
+  std::atomic<std::uint64_t> foreign_;  // What the rest of the server has allocated.
+  std::atomic<std::uint64_t> holes_ = 0;
+  std::atomic<std::uint64_t> table_ = 0;
+  std::atomic<std::uint64_t> pages_ = 0;
+};
+
+}  // namespace strake::storage
