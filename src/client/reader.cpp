@@ -353,8 +353,8 @@ void Reader::fetch_and_keep(Lock& lock, std::span<const Wanted> wanted, bool for
   for (std::size_t i = 0; images && i < wanted.size(); ++i) {
     if (footprint_.locking) {
       replace_image(footprint_.holds.at(wanted[i].page), (*images)[i]);
-    } else {
-      footprint_.seen[wanted[i].page] = std::move((*images)[i]);
+    } else if (auto& seen = footprint_.seen[wanted[i].page]; !seen) {
+      seen = std::move((*images)[i]);  // Reading ahead may bring a page whose bytes are in use.
     }
   }
 }
