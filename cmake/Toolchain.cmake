@@ -28,5 +28,7 @@ function(strake_library name)
   target_link_libraries(${name} PUBLIC ${ARGN})
 endfunction()
 
+# In a unity build GCC takes source files for headers.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
 # GCC 12 sees overreads that cannot happen in Boost's small_vector.
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overread>)

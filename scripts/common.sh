@@ -3,9 +3,8 @@
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
-jobs=$(nproc)
+jobs=${JOBS:-$(nproc)}
 # For the interpreter that packages.txt installs.
-# shellcheck disable=SC2034
 with_python=(-DSTRAKE_PYTHON=ON -DPython_EXECUTABLE=/usr/bin/python3)
 
 say() { printf '\n== %s\n' "$*"; }
@@ -51,6 +50,21 @@ build() {
   local folder=$1
   shift
   cmake --build "$folder" --parallel "$jobs" --target "${@:-all}"
+}
+
+# Builds the programs and all tests, with the sanitizers in $SANITIZE. Sets $folder.
+build_tests() {
+  local options=(-DSTRAKE_TESTS=ON)
+  folder=build
+  if [[ -n ${SANITIZE:-} ]]; then
+    folder=build-${SANITIZE%%,*}
+    options+=(-DSTRAKE_SANITIZE="$SANITIZE" -DCMAKE_CXX_FLAGS_RELEASE=-O1 -DCMAKE_UNITY_BUILD=ON)
+  fi
+  # The interpreter is not built with ThreadSanitizer, which would then miss its locks.
+  [[ ${SANITIZE:-} == thread ]] || options+=("${with_python[@]}")
+  say "Building in $folder"
+  configure "$folder" "${options[@]}" -DCMAKE_UNITY_BUILD_BATCH_SIZE=10
+  build "$folder"
 }
 
 # Sets $scratch to a new folder. At exit, background jobs are ended and the folder is removed.

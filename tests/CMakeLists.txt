@@ -1,6 +1,9 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 
+# Most of the time that a test takes to compile goes on headers, so several files share a unit.
+set(CMAKE_UNITY_BUILD ON)
+
 # Declares a test program made of every source file in the calling folder.
 function(strake_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)

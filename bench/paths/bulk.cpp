@@ -8,7 +8,6 @@ namespace strake::bench {
 namespace {
 
 constexpr std::size_t connections = 8;
-constexpr std::size_t object_size = 200;
 constexpr std::size_t objects_per_commit = 10'000;
 
 // One connection, with a file of its own.

@@ -6,8 +6,6 @@
 namespace strake::bench {
 namespace {
 
-constexpr std::size_t object_size = 200;
-
 // Repeats a call that is too quick to time alone.
 template <class Call>
 auto thousand(Call call) {

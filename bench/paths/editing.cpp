@@ -6,8 +6,6 @@
 namespace strake::bench {
 namespace {
 
-constexpr std::size_t object_size = 200;
-
 std::size_t write_all(Lab& lab, Transaction& update, std::span<const ObjectId> ids) {
   const auto bytes = lab.noise(object_size);
   for (const ObjectId id : ids) update.write(id, bytes);

@@ -10,14 +10,15 @@ namespace {
 constexpr Duration time_for_each = std::chrono::milliseconds(200);
 constexpr std::size_t bytes_per_commit = std::size_t{4} << 20;
 
-struct Group {
+struct PathGroup {
   const char* name;
   void (*time)(Lab&);
 };
-constexpr std::array groups{Group{"sessions", time_sessions},   Group{"objects", time_objects},
-                            Group{"large", time_large_objects}, Group{"names", time_names},
-                            Group{"editing", time_editing},     Group{"indexes", time_indexes},
-                            Group{"bulk", time_bulk},           Group{"oo7", time_oo7}};
+constexpr std::array groups{
+    PathGroup{"sessions", time_sessions},   PathGroup{"objects", time_objects},
+    PathGroup{"large", time_large_objects}, PathGroup{"names", time_names},
+    PathGroup{"editing", time_editing},     PathGroup{"indexes", time_indexes},
+    PathGroup{"bulk", time_bulk},           PathGroup{"oo7", time_oo7}};
 
 }  // namespace
 
@@ -100,12 +101,12 @@ std::size_t expect(std::size_t found, std::size_t wanted, std::string_view what)
 
 std::vector<std::string> path_groups() {
   std::vector<std::string> names(groups.size());
-  std::ranges::transform(groups, names.begin(), &Group::name);
+  std::ranges::transform(groups, names.begin(), &PathGroup::name);
   return names;
 }
 
 void time_paths(const PathOptions& options, const std::function<void(const Timing&)>& report) {
-  for (const Group& group : groups) {
+  for (const PathGroup& group : groups) {
     if (!options.groups.empty() && std::ranges::count(options.groups, group.name) == 0) continue;
     Lab lab(options, report);
     group.time(lab);

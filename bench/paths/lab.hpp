@@ -6,6 +6,9 @@
 
 namespace strake::bench {
 
+// The size of the objects that most paths work on.
+constexpr std::size_t object_size = 200;
+
 // What each group of paths works with.
 class Lab {
  public:

@@ -43,7 +43,7 @@ News Watcher::poll() {
     return {};
   }
   Feeds& feeds = client_->current_->feeds;
-  std::vector<Change>* feed = feeds.find(request_.key);
+  auto* feed = feeds.find(request_.key);
   if (feed == nullptr) {
     request_.key = ++client_->last_key_;
     feeds.open(request_.key);

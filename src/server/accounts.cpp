@@ -13,10 +13,10 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr int format_version = 1;
+constexpr int accounts_format = 1;
 
 std::string with_version(Json fields) {
-  fields["format"] = format_version;
+  fields["format"] = accounts_format;
   return fields.dump(2) + '\n';
 }
 
@@ -25,9 +25,9 @@ template <class Read>
 auto parse_with(std::string_view text, Read read) {
   try {
     const Json fields = Json::parse(text);
-    if (const int format = fields.at("format"); format != format_version) {
+    if (const int format = fields.at("format"); format != accounts_format) {
       throw Malformed(fmt::format("it has format {}, and this version reads only format {}", format,
-                                  format_version));
+                                  accounts_format));
     }
     return read(fields);
   } catch (const Json::parse_error& error) {

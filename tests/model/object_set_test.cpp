@@ -7,7 +7,7 @@ namespace {
 
 using PlainSet = std::set<Serial>;
 
-PlainSet plain(const ObjectSet& set) {
+PlainSet plain_set(const ObjectSet& set) {
   PlainSet members;
   for (const Serial serial : serials) {
     if (set.contains(serial)) members.insert(serial);
@@ -25,7 +25,7 @@ TEST(ObjectSet, AddingRangesMatchesAPlainSet) {
       const std::size_t last = std::min(first + dice.below(6), serials.size() - 1);
       set.add({serials[first], serials[last]});
       for (std::size_t i = first; i <= last; ++i) model.insert(serials[i]);
-      ASSERT_EQ(plain(set), model);
+      ASSERT_EQ(plain_set(set), model);
       ASSERT_EQ(ObjectSet::parse(set.encoded()), set);
     }
   }
@@ -37,14 +37,14 @@ TEST(ObjectSet, UnionAndOverlapMatchAPlainSet) {
     const ObjectSet one = random_set(dice);
     const ObjectSet other = random_set(dice);
     std::vector<Serial> shared;
-    std::ranges::set_intersection(plain(one), plain(other), std::back_inserter(shared));
+    std::ranges::set_intersection(plain_set(one), plain_set(other), std::back_inserter(shared));
     ASSERT_EQ(one.overlap(other), shared.empty() ? std::nullopt : std::optional(shared.front()));
 
     ObjectSet both = one;
     both.add(other);
-    PlainSet model = plain(one);
-    model.merge(plain(other));
-    ASSERT_EQ(plain(both), model);
+    PlainSet model = plain_set(one);
+    model.merge(plain_set(other));
+    ASSERT_EQ(plain_set(both), model);
     ASSERT_TRUE(both.contains(one) && both.contains(other));
     ASSERT_EQ(one.contains(other), both == one);
   }

@@ -6,7 +6,7 @@
 namespace strake::test {
 namespace {
 
-using Kind = SimDisk::Operation::Kind;
+using Call = SimDisk::Operation::Kind;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
@@ -15,7 +15,7 @@ struct Killed {};
 // Has the nth operation that changes the disk fail, or kills the server just before it.
 void plant_fault(SimDisk& disk, int n, bool kill) {
   disk.before = [n, kill](const SimDisk::Operation& operation) mutable {
-    if (operation.kind == Kind::examine || operation.kind == Kind::read || n-- != 0) return false;
+    if (operation.kind == Call::examine || operation.kind == Call::read || n-- != 0) return false;
     if (kill) throw Killed();
     return true;
   };

@@ -6,7 +6,7 @@
 namespace strake::test {
 namespace {
 
-using Kind = SimDisk::Operation::Kind;
+using Call = SimDisk::Operation::Kind;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
@@ -85,7 +85,7 @@ TEST_F(StoreLog, H11MissingEndOfTheLogIsNoticed) {
 TEST_F(StoreLog, S4RefusedStartChangesNothing) {
   rig.disk.contents(second)[group + 5000] ^= std::byte{1};
   rig.disk.before = [](const SimDisk::Operation& operation) {
-    EXPECT_THAT(operation.kind, testing::AnyOf(Kind::examine, Kind::read)) << operation.name;
+    EXPECT_THAT(operation.kind, testing::AnyOf(Call::examine, Call::read)) << operation.name;
     return false;
   };
   expect_refusal(second);
@@ -99,7 +99,7 @@ TEST_F(StoreLog, S1NothingUnforcedIsVisible) {
   rig.append(Rig::put(id, "new"));
   int checks = 0;
   rig.disk.before = [&](const SimDisk::Operation& operation) {
-    if (operation.kind != Kind::force) return false;
+    if (operation.kind != Call::force) return false;
     ++checks;
     EXPECT_EQ(rig.store->newest().commit(), 20);
     EXPECT_EQ(rig.store->try_read(2, rig.store->newest(), false)->count(), 0);
@@ -116,7 +116,7 @@ TEST(StoreLogReuse, S1RecoveryForcesWhatItFound) {
     Rig rig(seed);
     rig.append(Rig::put(object_id(1, 0), std::string(9000, 'x')));
     rig.disk.before = [](const SimDisk::Operation& operation) -> bool {
-      if (operation.kind == Kind::force) throw std::runtime_error("killed");
+      if (operation.kind == Call::force) throw std::runtime_error("killed");
       return false;
     };
     EXPECT_THROW(rig.flush(), std::runtime_error);
@@ -177,7 +177,7 @@ TEST(StoreLogReuse, CommitsThatArriveTogetherShareOneForce) {
   for (Serial i = 0; i < 100; ++i) rig.try_append(Rig::put(object_id(1, i), "small"));
   int forces = 0;
   rig.disk.before = [&](const SimDisk::Operation& operation) {
-    forces += static_cast<int>(operation.kind == Kind::force);
+    forces += static_cast<int>(operation.kind == Call::force);
     return false;
   };
   EXPECT_EQ(rig.store->flush()->through, 100);

@@ -7,7 +7,7 @@
 namespace strake::test {
 namespace {
 
-using Kind = SimDisk::Operation::Kind;
+using Call = SimDisk::Operation::Kind;
 
 StoreOptions roomy() {
   StoreOptions options = StoreOptions::tiny();
@@ -143,7 +143,7 @@ TEST(StorePages, S2OnlyAPageThatWouldPassItsLimitIsRefused) {
   const std::string chunk(limits::stored_object, 'x');
   RedoBuilder redo;
   for (Serial serial = 0; serial < 62; ++serial) {
-    redo.put(object_id(1, serial), strake::Kind::plain, std::as_bytes(std::span(chunk)));
+    redo.put(object_id(1, serial), Kind::plain, std::as_bytes(std::span(chunk)));
   }
   Rig::Transaction nearly_full{{redo.finish()}};
   for (Serial serial = 0; serial < 62; ++serial) nearly_full.writes[object_id(1, serial)] = chunk;
@@ -164,7 +164,7 @@ TEST(StorePages, WithMemoryToSpareNothingIsRead) {
   Rig rig(1, options);
   rig.settle();
   rig.disk.before = [](const SimDisk::Operation& operation) {
-    EXPECT_NE(operation.kind, Kind::read);
+    EXPECT_NE(operation.kind, Call::read);
     return false;
   };
   for (PageId i = 0; i < 500; ++i) rewrite(rig, i % 50);
@@ -207,7 +207,7 @@ TEST(StorePages, ImageThatMovesDuringAReadIsFoundAgain) {
   int reads = 0;
   bool overtaking = false;
   rig.disk.before = [&](const SimDisk::Operation& operation) {
-    if (overtaking || operation.kind != Kind::read || ++reads > 1) return false;
+    if (overtaking || operation.kind != Call::read || ++reads > 1) return false;
     overtaking = true;
     rig.idle();
     overtaking = false;

@@ -13,7 +13,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::uint32_t format_version = 1;
+constexpr std::uint32_t record_format = 1;
 // Small enough that a log on the same disk never queues behind much.
 constexpr std::size_t write_bytes = 512 << 10;
 
@@ -25,7 +25,7 @@ struct FrameHeader {
 
 struct Stamp {
   std::uint64_t kind = 0;
-  std::uint32_t version = format_version;
+  std::uint32_t version = record_format;
 };
 
 fs::path existing(fs::path path) {
@@ -86,9 +86,9 @@ RecordReader::RecordReader(fs::path path, FileKind kind, bool unsealed)
   if (!stamp || stamp->kind != std::bit_cast<std::uint64_t>(kind)) {
     report_damage("it is another kind of file");
   }
-  if (stamp->version != format_version) {
+  if (stamp->version != record_format) {
     throw Corrupt(fmt::format("{} has format {}, and this program reads {}. Use a matching program",
-                              path_.string(), stamp->version, format_version));
+                              path_.string(), stamp->version, record_format));
   }
 }
 

@@ -7,7 +7,7 @@
 namespace strake::storage {
 namespace {
 
-constexpr std::string_view prefix = "log/segment-";
+constexpr std::string_view segment_prefix = "log/segment-";
 constexpr const char* unfinished = "log/segment-new";
 constexpr std::uint64_t fill_bytes = 512 << 10;
 
@@ -30,7 +30,7 @@ Segments::Segments(Disk& disk, const Identity& identity, std::uint64_t address)
 
 void Segments::remove_strays() {
   for (const std::string& file : disk_.list(folder)) {
-    if (file.starts_with(prefix) && (file < name(begin()) || file >= name(end()))) {
+    if (file.starts_with(segment_prefix) && (file < name(begin()) || file >= name(end()))) {
       disk_.remove(file);
     }
   }
@@ -38,7 +38,7 @@ void Segments::remove_strays() {
 }
 
 std::string Segments::name(std::uint64_t address) const {
-  return fmt::format("{}{:016x}", prefix, address / size_);
+  return fmt::format("{}{:016x}", segment_prefix, address / size_);
 }
 
 std::unique_ptr<File> Segments::open(std::uint64_t address) const {

@@ -7,7 +7,7 @@
 namespace strake::storage {
 namespace {
 
-constexpr std::string_view prefix = "state/journal-";
+constexpr std::string_view journal_prefix = "state/journal-";
 constexpr std::size_t frame_bytes = 1 << 20;
 constexpr std::uint64_t read_bytes = 8 << 20;
 
@@ -18,11 +18,13 @@ std::uint64_t seed_of(const Root& root, std::uint64_t offset) {
 
 }  // namespace
 
-std::string journal_name(std::uint64_t number) { return fmt::format("{}{:016x}", prefix, number); }
+std::string journal_name(std::uint64_t number) {
+  return fmt::format("{}{:016x}", journal_prefix, number);
+}
 
 void remove_other_journals(Disk& disk, const Root& root) {
   for (const std::string& name : disk.list(state_folder)) {
-    if (name.starts_with(prefix) && name != journal_name(root.journal)) disk.remove(name);
+    if (name.starts_with(journal_prefix) && name != journal_name(root.journal)) disk.remove(name);
   }
 }
 

@@ -11,7 +11,7 @@
 namespace strake::storage {
 namespace {
 
-constexpr std::string_view prefix = "state/receipts-";
+constexpr std::string_view receipts_prefix = "state/receipts-";
 constexpr std::size_t receipts_per_block = (block_size - frame_header - 4) / sizeof(Receipt);
 constexpr std::size_t blocks_per_write = 256;
 // Receipts are copied out of memory in steps, so that adding one never waits for long.
@@ -19,7 +19,7 @@ constexpr std::size_t receipts_per_step = 4096;
 constexpr auto retention = std::chrono::hours(25);
 
 std::string name_of(const ReceiptFile& file) {
-  return fmt::format("{}{:016x}", prefix, file.first);
+  return fmt::format("{}{:016x}", receipts_prefix, file.first);
 }
 
 std::uint64_t blocks_in(const ReceiptFile& file) {
@@ -171,7 +171,8 @@ CommitNumber Receipts::filed_through() const {
 void Receipts::remove_strays() {
   const auto in_use = files();
   for (const std::string& name : disk_.list(state_folder)) {
-    if (name.starts_with(prefix) && !std::ranges::binary_search(in_use, name, {}, name_of)) {
+    if (name.starts_with(receipts_prefix) &&
+        !std::ranges::binary_search(in_use, name, {}, name_of)) {
       disk_.remove(name);
     }
   }
