@@ -74,7 +74,7 @@ class Call {
  private:
   [[noreturn]] void raise(const std::exception_ptr& error);
 
-  static inline thread_local Call* current_ = nullptr;
+  static inline thread_local Call* current_ = nullptr;  // NOLINT(readability-identifier-naming)
   Call* outer_;
   PyThreadState* saved_ = nullptr;
   std::optional<Time> signals_due_;

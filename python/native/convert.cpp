@@ -38,6 +38,7 @@ std::string to_text(py::handle value) {
 }
 
 py::object to_str(std::string_view text, const char* errors) {
+  // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): the size goes with it.
   return steal(PyUnicode_DecodeUTF8(text.data(), std::ssize(text), errors));
 }
 

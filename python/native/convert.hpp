@@ -55,7 +55,8 @@ class Borrowed {
 };
 
 [[nodiscard]] inline py::object to_bytes(Bytes bytes) {
-  return steal(PyBytes_FromStringAndSize(text_of(bytes).data(), std::ssize(bytes)));
+  return steal(
+      PyBytes_FromStringAndSize(reinterpret_cast<const char*>(bytes.data()), std::ssize(bytes)));
 }
 // By default, bytes that are not UTF-8 survive the way back through to_text().
 [[nodiscard]] py::object to_str(std::string_view text, const char* errors = "surrogateescape");

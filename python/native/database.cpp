@@ -45,7 +45,7 @@ class Body {
         or_hang([&] { return PyObject_CallOneArg(function_.ptr(), argument.ptr()); });
     outcome_ = result != nullptr ? steal(result) : take_exception();
     const bool abandoned = wrapper->closed();
-    wrapper->close();
+    wrapper->close(true);  // No other thread may be using it when the library goes on.
     // No rerun may swallow an exception that is meant to end the program.
     if (result == nullptr && PyErr_GivenExceptionMatches(outcome_.ptr(), PyExc_Exception) == 0) {
       call.interrupt(outcome_);

@@ -20,10 +20,10 @@ void Turn::lock(bool patient) {
   owner_ = std::this_thread::get_id();
 }
 
-void Owner::close() {
+void Owner::close(bool patient) {
   closed_ = true;
   if (born_ != forks()) return;
-  turn_.lock(true);
+  turn_.lock(patient);
   const std::unique_lock turn(turn_, std::adopt_lock);
   call([value = std::move(value_)]() mutable { value.reset(); });
 }

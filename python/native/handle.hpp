@@ -33,8 +33,8 @@ class Owner {
   virtual ~Owner();
 
   [[nodiscard]] bool closed() const { return closed_; }
-  // Lets a call that is under way finish first.
-  void close();
+  // Lets a call that is under way finish first. See Turn::lock for `patient`.
+  void close(bool patient = false);
   // Throws Misuse after close() or a fork.
   void check() const {
     if (closed_ || born_ != forks()) [[unlikely]] {

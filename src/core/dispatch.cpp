@@ -279,7 +279,7 @@ class Dispatcher {
   void end(Key key) {
     session_.readers.erase(key);
     core_.claims.release({session_.id, key});
-    if (session_.watches > 0) core_.watches.remove(session_.id, key);
+    core_.watches.remove(session_.id, key);
     Transaction* const* found = find_in(session_.transactions, key);
     if (found != nullptr && (*found)->phase == Phase::running)
       core_.transactions.withdraw(**found, lost());

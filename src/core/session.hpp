@@ -64,16 +64,13 @@ struct Session {
   MessageNumber sent = 0;
   std::size_t unanswered = 0;  // Requests.
   protocol::Notices notices;
+  bool has_news = false;           // For its watches, and not yet in `notices`.
   std::deque<Callback> callbacks;  // Not yet answered, oldest first.
   SlowCallback slow_callback;
 
   HashMap<Key, Reader> readers;
   HashMap<Key, Transaction*> transactions;
   std::size_t locked_ranges = 0;
-
-  std::size_t watches = 0;
-  std::size_t watched = 0;  // Files, and ranges of objects.
-  bool watch_due = false;   // A message is planned for its watches' notes.
 
   // Sequences of transaction ids that are in the log, and that must never be (S3).
   boost::icl::interval_set<std::uint64_t> logged;

@@ -57,6 +57,7 @@ void Sessions::send_urgent() {
 void Sessions::send(Session& session, MessageNumber reply_to, protocol::Reply reply,
                     Outgoing rest) {
   if (!session.open) return;
+  if (session.has_news) collect_(session);
   ++session.sent;
   ++messages_sent_;
   rest.frame = protocol::ServerMessage{.seen = session.received,

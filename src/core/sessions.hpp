@@ -1,4 +1,5 @@
 #pragma once
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -32,6 +33,8 @@ class Sessions {
   // Has send_urgent() send the session's notices, unless a reply takes them first.
   void hurry(const Session& session) { urgent_.push_back(session.id); }
   void send_urgent();
+  // `collect` adds to the notices of a session that has news, just before they are sent.
+  void collect_news_with(std::function<void(Session&)> collect) { collect_ = std::move(collect); }
   // Sends the session's notices now.
   void notify(Session& session) { send(session, 0, protocol::Done{}, {}); }
 
@@ -41,6 +44,7 @@ class Sessions {
   void send(Session& session, MessageNumber reply_to, protocol::Reply reply, Outgoing rest);
 
   Host& host_;
+  std::function<void(Session&)> collect_;
   HashMap<SessionId, std::unique_ptr<Session>> sessions_;
   HashMap<ConnectionId, Session*> connected_;
   SessionId last_id_ = 0;

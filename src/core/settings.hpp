@@ -34,8 +34,8 @@ struct Settings {
   std::size_t waiting_requests = 8192;               // Likewise.
 
   // Watchers hear of a commit within an interval, in which all together get about `watch_notes`.
-  Duration watch_interval = 128ms;
-  std::size_t watch_notes = std::size_t{128} << 10;
+  Duration watch_interval = 192ms;
+  std::size_t watch_notes = std::size_t{1} << 20;
   std::size_t watched = std::size_t{4} << 20;  // Files and ranges of objects, in all watches.
 
   std::size_t sessions = 65536;

@@ -9,10 +9,23 @@
 namespace strake::core {
 namespace {
 
-// Sessions take turns at this many moments of an interval.
-constexpr std::int64_t moments = 128;
+// Sessions take turns at this many moments, in the first third of an interval.
+constexpr std::int64_t moments = 64;
 
-std::size_t weight(const protocol::TakeWatch& request) {
+std::uint64_t subject_of(FileId file) { return std::uint64_t{1} << 32 | fmt::underlying(file); }
+
+// So that no change is told twice.
+void drop_repeats(protocol::TakeWatch& request, const SpaceMap& space) {
+  std::vector<FileId>& files = request.files;
+  std::ranges::sort(files);
+  files.erase(std::ranges::unique(files).begin(), files.end());
+  std::erase_if(request.objects, [&](const protocol::PageObjects& part) {
+    const ExtentIndex extent = extent_of(part.page);
+    return space.exists(extent) && std::ranges::binary_search(files, space[extent].file);
+  });
+}
+
+std::size_t weight_of(const protocol::TakeWatch& request) {
   std::size_t ranges = request.files.size();
   for (const auto& [page, objects] : request.objects) {
     ranges += std::max<std::size_t>(objects.ranges().size(), 1);
@@ -20,141 +33,168 @@ std::size_t weight(const protocol::TakeWatch& request) {
   return std::max<std::size_t>(ranges, 1);
 }
 
-template <class Index, class Predicate>
-void unlist(Index& index, const typename Index::key_type& key, Predicate is_it) {
-  auto& list = index[key];
-  list.erase(std::remove_if(list.begin(), list.end(), is_it), list.end());
-  if (list.empty()) index.erase(key);
-}
-
-// Calls `each(first, last)` for each run of serials that is in both sets.
+// Calls `each(first, count)` for each run of serials that is in both.
 template <class Each>
-void intersect(const ObjectSet& one, const ObjectSet& other, Each each) {
-  auto a = one.ranges().begin();
-  auto b = other.ranges().begin();
-  while (a != one.ranges().end() && b != other.ranges().end()) {
-    const Serial first = std::max(a->first, b->first);
-    const Serial last = std::min(a->last, b->last);
-    if (first <= last) each(first, last);
-    ++(a->last == last ? a : b);
+void intersect(const ObjectSet& set, ObjectSet::Range range, Each each) {
+  auto run = std::ranges::lower_bound(set.ranges(), range.first, {}, &ObjectSet::Range::last);
+  for (; run != set.ranges().end() && run->first <= range.last; ++run) {
+    const Serial first = std::max(run->first, range.first);
+    each(first, std::min(run->last, range.last) - first + 1);
   }
 }
 
 }  // namespace
 
+WatchTable::WatchTable(const Settings& settings, Sessions& sessions, const SpaceMap& space)
+    : settings_(settings), sessions_(sessions), space_(space) {
+  sessions.collect_news_with([this](Session& session) { collect(session); });
+}
+
 std::optional<Failure> WatchTable::add(Session& session, protocol::TakeWatch request) {
-  if (watches_.contains({session.id, request.key})) {
+  drop_repeats(request, space_);
+  const std::size_t weight = weight_of(request);
+  Watcher& watcher = watchers_.try_emplace(session.id, Watcher{&session}).first->second;
+  if (watcher.watches.contains(request.key)) {
     return Failure{Cause::misuse, "that key already names a watch"};
   }
-  // So that no change is told twice.
-  std::vector<FileId>& files = request.files;
-  std::ranges::sort(files);
-  files.erase(std::ranges::unique(files).begin(), files.end());
-  std::erase_if(request.objects, [&](const protocol::PageObjects& part) {
-    const ExtentIndex extent = extent_of(part.page);
-    return space_.exists(extent) && std::ranges::binary_search(files, space_[extent].file);
-  });
-
-  const std::size_t added = weight(request);
-  if (session.watches >= limits::watches || session.watched + added > limits::watched) {
+  if (watcher.watches.size() >= limits::watches || watcher.weight + weight > limits::watched) {
     return Failure{Cause::limit_exceeded,
                    fmt::format("a connection may have {} watches on {} objects and files; end some",
                                limits::watches, limits::watched)};
   }
-  if (watched_ + added > settings_.watched) {
+  if (weight_ + weight > settings_.watched) {
     return Failure{Cause::limit_exceeded,
                    "the server has no room to watch so many objects; watch whole files instead"};
   }
-  ++session.watches;
-  session.watched += added;
-  watched_ += added;
-  Watch& watch = watches_[{session.id, request.key}];
-  watch = {&session, std::move(request)};
-  for (const auto& [page, objects] : watch.request.objects) {
-    pages_[page].push_back({&watch, objects});
-  }
-  for (const FileId file : watch.request.files) files_[file].push_back(&watch);
+  ++watches_;
+  watcher.weight += weight;
+  weight_ += weight;
+  Watch& watch = watcher.watches[request.key] = {&watcher, request.key, weight};
+  const auto follow = [&](Subject subject, ObjectSet objects) {
+    watch.interests.push_back({&watch, subject, &topics_[subject], std::move(objects)});
+  };
+  for (auto& [page, objects] : request.objects) follow(page, std::move(objects));
+  for (const FileId file : request.files) follow(subject_of(file), ObjectSet::all());
+  for (Interest& interest : watch.interests) interest.topic->wait(&interest);
   return std::nullopt;
 }
 
 void WatchTable::remove(SessionId session, Key key) {
-  const auto found = watches_.find({session, key});
-  if (found == watches_.end()) return;
-  const Watch& watch = found->second;
-  for (const auto& [page, objects] : watch.request.objects) {
-    unlist(pages_, page, [&](const Interest& interest) { return interest.watch == &watch; });
+  Watcher* watcher = find_in(watchers_, session);
+  Watch* watch = watcher != nullptr ? find_in(watcher->watches, key) : nullptr;
+  if (watch == nullptr) return;
+  for (const Interest& interest : watch->interests) {
+    if (interest.behind_from) {
+      interest.topic->release(*interest.behind_from);
+    } else {
+      interest.topic->stop_waiting(&interest);
+    }
+    if (interest.topic->unread()) topics_.erase(interest.subject);
   }
-  for (const FileId file : watch.request.files) {
-    unlist(files_, file, [&](const Watch* other) { return other == &watch; });
-  }
-  const std::size_t removed = weight(watch.request);
-  --watch.session->watches;
-  watch.session->watched -= removed;
-  watched_ -= removed;
-  watches_.erase(found);
+  auto& behind = watcher->behind;
+  behind.erase(std::ranges::remove(behind, watch).begin(), behind.end());
+  --watches_;
+  watcher->weight -= watch->weight;
+  weight_ -= watch->weight;
+  watcher->watches.erase(key);
 }
 
 void WatchTable::remove_all(SessionId session) {
-  for (auto watch = watches_.lower_bound({session, 0});
-       watch != watches_.end() && watch->first.first == session;) {
-    remove(session, (watch++)->first.second);
-  }
+  const Watcher* watcher = find_in(watchers_, session);
+  if (watcher == nullptr) return;
+  while (!watcher->watches.empty()) remove(session, watcher->watches.begin()->first);
+  watchers_.erase(session);
+}
+
+void WatchTable::advance(Time now) {
+  now_ = now;
+  if (now - interval_ < settings_.watch_interval) return;
+  interval_ = now;
+  notes_ = 0;
 }
 
 void WatchTable::publish(const PageRedo& redo, CommitNumber commit, Time now) {
-  if (watches_.empty()) return;
-  const std::int64_t interval = now.time_since_epoch() / settings_.watch_interval;
-  if (std::exchange(interval_, interval) != interval) notes_ = 0;
+  if (topics_.empty()) return;
+  advance(now);
+  for (const Subject subject :
+       {Subject{redo.page}, subject_of(space_[extent_of(redo.page)].file)}) {
+    if (Changes* topic = find_in(topics_, subject)) {
+      topic->append(redo, commit, std::bind_front(&WatchTable::fall_behind, this));
+    }
+  }
+}
 
-  if (const auto* interests = find_in(pages_, redo.page)) {
-    for (const auto& [watch, objects] : *interests) note(*watch, redo, objects, commit, now);
-  }
-  if (const auto* watches = find_in(files_, space_[extent_of(redo.page)].file)) {
-    for (Watch* watch : *watches) note(*watch, redo, redo.objects, commit, now);
-  }
-  for (const Watch* watch : std::exchange(lapsing_, {})) {
+void WatchTable::fall_behind(Interest& interest, Changes::Position position) {
+  Watch& watch = *interest.watch;
+  Watcher& watcher = *watch.watcher;
+  interest.behind_from = position;
+  if (watch.behind.empty()) watcher.behind.push_back(&watch);
+  watch.behind.push_back(&interest);
+  if (watcher.due != never) return;
+  Session& session = *watcher.session;
+  const auto moment = static_cast<std::int64_t>(session.id % moments);
+  watcher.due = std::max(now_ + settings_.watch_interval / 3 * moment / moments,
+                         watcher.told + settings_.watch_interval);
+  session.has_news = true;
+  due_.emplace(watcher.due, session.id);
+}
+
+void WatchTable::collect(Session& session) {
+  Watcher& watcher = watchers_.at(session.id);
+  session.has_news = false;
+  watcher.due = never;
+  for (Watch* watch : std::exchange(watcher.behind, {})) {
+    const std::size_t before = session.notices.touches.size();
+    if (catch_up(*watch, session.notices.touches)) continue;
     probe<"watch lapsed at the server">();
     ++lapses_;
-    watch->session->notices.lapsed.push_back(watch->request.key);
-    remove(watch->session->id, watch->request.key);
+    session.notices.touches.resize(before);
+    session.notices.lapsed.push_back(watch->key);
+    remove(session.id, watch->key);
   }
+  if (!session.notices.touches.empty()) watcher.told = now_;
 }
 
-void WatchTable::note(Watch& watch, const PageRedo& redo, const ObjectSet& wanted,
-                      CommitNumber commit, Time now) {
-  intersect(redo.objects, wanted, [&](Serial first, Serial last) {
-    if (std::exchange(watch.interval, interval_) != interval_) watch.notes = watch.changes = 0;
-    const std::uint32_t count = last - first + 1;
-    watch.session->notices.touches.push_back(
-        {watch.request.key, commit, object_id(redo.page, first), count});
-    watch.changes += count;
-    ++watch.notes;
-    ++notes_;
-    send_soon(*watch.session, now);
-    if (too_busy(watch) && std::ranges::count(lapsing_, &watch) == 0) lapsing_.push_back(&watch);
+bool WatchTable::catch_up(Watch& watch, std::vector<protocol::Touch>& touches) {
+  std::size_t notes = 0;
+  for (const Interest* interest : watch.behind) {
+    notes += interest->topic->since(*interest->behind_from).size();
+  }
+  if (std::exchange(watch.interval, interval_) != interval_) watch.notes = 0;
+  watch.notes += notes;
+  // Once the interval's notes are spent, only a watch that wants more than its share loses.
+  const std::size_t most = settings_.watch_notes;
+  if (notes_ + notes > most && watch.notes * watches_ > most) return false;
+  notes_ += notes;
+
+  const auto start = std::ssize(touches);
+  std::size_t changes = 0;
+  for (Interest* interest : std::exchange(watch.behind, {})) {
+    for (const Changes::Note& note : interest->topic->since(*interest->behind_from)) {
+      intersect(interest->objects, note.serials, [&](Serial first, std::uint32_t count) {
+        touches.push_back({watch.key, note.commit, object_id(note.page, first), count});
+        changes += count;
+      });
+    }
+    interest->topic->release(*std::exchange(interest->behind_from, std::nullopt));
+    interest->topic->wait(interest);
+  }
+  std::ranges::sort(std::span(touches).subspan(start), {}, [](const protocol::Touch& touch) {
+    return std::pair(touch.commit, touch.first);
   });
-}
-
-// Once the interval's notes are spent, only a watch that has had more than its share loses.
-bool WatchTable::too_busy(const Watch& watch) const {
-  return watch.changes > limits::watch_backlog ||
-         (notes_ > settings_.watch_notes && watch.notes * watches_.size() > settings_.watch_notes);
-}
-
-void WatchTable::send_soon(Session& session, Time now) {
-  if (std::exchange(session.watch_due, true)) return;
-  const Duration interval = settings_.watch_interval;
-  const Time moment(interval_ * interval +
-                    interval * static_cast<std::int64_t>(session.id % moments) / moments);
-  due_.emplace(moment > now ? moment : moment + interval, session.id);
+  return changes <= limits::watch_backlog;
 }
 
 void WatchTable::on_timer(Time now) {
+  advance(now);
   for (; next_timer() <= now; due_.pop()) {
-    Session* session = sessions_.find(due_.top().second);
-    if (session == nullptr) continue;
-    session->watch_due = false;
-    if (!session->notices.touches.empty()) sessions_.notify(*session);
+    const Watcher* watcher = find_in(watchers_, due_.top().second);
+    if (watcher == nullptr || watcher->due > now) continue;
+    Session& session = *watcher->session;
+    collect(session);
+    if (!session.notices.touches.empty() || !session.notices.lapsed.empty()) {
+      sessions_.notify(session);
+    }
   }
 }
 

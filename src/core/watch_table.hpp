@@ -1,23 +1,25 @@
 #pragma once
 #include <map>
 #include <queue>
+#include <unordered_map>
 
 #include "core/sessions.hpp"
 #include "core/settings.hpp"
 #include "core/space_map.hpp"
+#include "core/topic.hpp"
 
 namespace strake::core {
 
-// Notes each commit's changes for the sessions that watch them.
+// Tells sessions of the commits to what they watch.
 //
-// 1. Notes ride with whatever is sent to the session next. If nothing is, they go at the session's
-//    own moment in each watch interval, so one write to a popular object makes no burst.
-// 2. The notes of an interval are bounded. A watch that would take too many lapses: it is
-//    forgotten, and its client is told.
+// 1. A commit only notes its changes, once. Each session takes its share when it is next sent to.
+// 2. A session with news gets a message of its own only if none is going anyway, a watch interval
+//    after its last news, and at its own moment: one write to a popular object makes no burst.
+// 3. The work of an interval is bounded. A watch that would take too much lapses: it is forgotten,
+//    and its client is told.
 class WatchTable {
  public:
-  WatchTable(const Settings& settings, Sessions& sessions, const SpaceMap& space)
-      : settings_(settings), sessions_(sessions), space_(space) {}
+  WatchTable(const Settings& settings, Sessions& sessions, const SpaceMap& space);
 
   [[nodiscard]] std::optional<Failure> add(Session& session, protocol::TakeWatch request);
   void remove(SessionId session, Key key);
@@ -28,39 +30,60 @@ class WatchTable {
   void on_timer(Time now);
   [[nodiscard]] Time next_timer() const { return due_.empty() ? never : due_.top().first; }
 
-  [[nodiscard]] std::size_t size() const { return watches_.size(); }
+  [[nodiscard]] std::size_t size() const { return watches_; }
   [[nodiscard]] std::uint64_t lapses() const { return lapses_; }
 
  private:
-  struct Watch {
-    Session* session = nullptr;
-    protocol::TakeWatch request;
-    std::int64_t interval = 0;  // In which it last took notes, and how many, of how many objects.
-    std::size_t notes = 0;
-    std::size_t changes = 0;
-  };
-  struct Interest {
-    Watch* watch;
-    ObjectSet objects;
-  };
+  struct Interest;
+  struct Watch;
+  struct Watcher;
+  using Changes = Topic<Interest>;
+  using Subject = std::uint64_t;  // A page or a file.
   using Due = std::pair<Time, SessionId>;
 
-  void note(Watch& watch, const PageRedo& redo, const ObjectSet& wanted, CommitNumber commit,
-            Time now);
-  [[nodiscard]] bool too_busy(const Watch& watch) const;
-  void send_soon(Session& session, Time now);
+  struct Interest {
+    Watch* watch;
+    Subject subject;
+    Changes* topic;
+    ObjectSet objects;
+    std::optional<Changes::Position> behind_from;
+  };
+  struct Watch {
+    Watcher* watcher = nullptr;
+    Key key = 0;
+    std::size_t weight = 0;
+    std::vector<Interest> interests;
+    SmallVector<Interest*, 4> behind;
+    Time interval;  // In which it last took notes, and how many.
+    std::size_t notes = 0;
+  };
+  struct Watcher {
+    Session* session = nullptr;
+    std::map<Key, Watch> watches;
+    std::size_t weight = 0;
+    SmallVector<Watch*, 1> behind;
+    Time told = Time::min();
+    Time due = never;
+  };
+
+  void advance(Time now);
+  void fall_behind(Interest& interest, Changes::Position position);
+  // Puts the session's news into its notices.
+  void collect(Session& session);
+  // Says whether the watch is within its bounds.
+  [[nodiscard]] bool catch_up(Watch& watch, std::vector<protocol::Touch>& touches);
 
   const Settings& settings_;
   Sessions& sessions_;
   const SpaceMap& space_;
-  std::map<std::pair<SessionId, Key>, Watch> watches_;
-  HashMap<PageId, SmallVector<Interest, 1>> pages_;
-  HashMap<FileId, std::vector<Watch*>> files_;
-  std::size_t watched_ = 0;
+  std::unordered_map<SessionId, Watcher> watchers_;
+  std::unordered_map<Subject, Changes> topics_;
+  std::size_t watches_ = 0;
+  std::size_t weight_ = 0;
 
-  std::int64_t interval_ = 0;
-  std::size_t notes_ = 0;  // In this interval.
-  std::vector<Watch*> lapsing_;
+  Time now_;       // Of the last commit or timer.
+  Time interval_;  // When the present one began.
+  std::size_t notes_ = 0;
   std::uint64_t lapses_ = 0;
   std::priority_queue<Due, std::vector<Due>, std::greater<>> due_;
 };
