@@ -44,10 +44,15 @@ protocol::PageReply Caches::page_reply(SessionId session, const protocol::PageRe
     ++pages_sent_;
   }
   if (newest && !bulk) {  // C5
-    const Use use = request.again ? Use::piecemeal : (unchanged ? Use::repeated : Use::first);
-    reply.standing = track(page, session, use, now);
+    reply.standing = track(page, session, use_of(request, unchanged), now);
   }
   return reply;
+}
+
+Caches::Use Caches::use_of(const protocol::PageRequest& request, bool unchanged) {
+  if (!request.again) return unchanged ? Use::repeated : Use::first;
+  const auto& ranges = request.objects.ranges();
+  return ranges.size() == 1 && ranges[0].first == ranges[0].last ? Use::piecemeal : Use::first;
 }
 
 Standing Caches::publish(const PageRedo& redo, CommitNumber commit, SessionId writer, Time now) {
@@ -62,8 +67,7 @@ Standing Caches::publish(const PageRedo& redo, CommitNumber commit, SessionId wr
     hot_pages_.note(redo.page, writer, outdated, now);
   }
   history_.record(redo.page, commit, writer, now, redo.objects);
-  const Standing standing = copies_.standing(redo.page, writer);
-  return standing == Standing::unretained ? track(redo.page, writer, Use::repeated, now) : standing;
+  return copies_.standing(redo.page, writer);
 }
 
 std::optional<ObjectId> Caches::overwritten(std::span<const protocol::PageObjects> reads,

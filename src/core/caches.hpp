@@ -31,12 +31,13 @@ class Caches {
   // Why a client is about to have a copy.
   enum class Use : std::uint8_t {
     first,
-    repeated,   // It had the same version already, or has just written it.
+    repeated,   // An earlier transaction of its used the same version.
     piecemeal,  // An update transaction is locking the page one object at a time.
   };
 
   protocol::PageReply page_reply(SessionId session, const protocol::PageRequest& request, bool bulk,
                                  const Snapshot& state, Time now);
+  [[nodiscard]] static Use use_of(const protocol::PageRequest& request, bool unchanged);
   Standing track(PageId page, SessionId session, Use use, Time now);
   [[nodiscard]] bool worth_retaining(PageId page, SessionId session, Use use, Time now) const;
 
