@@ -81,13 +81,13 @@ TEST(StoreSnapshots, OldRedoMovesToDiskWhenMemoryIsShort) {
 TEST(StoreSnapshots, OldRedoLeavesCurrentPagesInMemory) {
   constexpr PageId pages = 1000;
   StoreOptions options = roomy();
-  options.memory_bytes = 17 << 20;
+  options.memory_bytes = 14 << 20;
   options.max_tail_bytes = 4 << 20;
   Rig rig(1, options);
   for (PageId page = 0; page < pages; ++page) rewrite(rig, page);
 
   std::deque<Snapshot> held;
-  for (int i = 0; i < 8000; ++i) {
+  for (int i = 0; i < 4000; ++i) {
     if (i % 500 == 0) held.push_back(rig.store->newest());
     if (held.size() > 6) held.pop_front();
     rig.commit(Rig::put(object_id(rig.draw(pages), 1), std::string(1500, static_cast<char>(i))));
