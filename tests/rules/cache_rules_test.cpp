@@ -328,7 +328,8 @@ TEST_F(C12, AReconnectEndsAnUnanchoredView) {
   for (const Direction way : {to_server, to_client}) a.station.route.connection()->sever(way, true);
   b.write({p, q}, "1");
   a.rejoin();
-  a.exchange();
+  pass(15s);
+  a.retain({q});
   EXPECT_EQ(next_read(view, q), "failed");
 }
 
