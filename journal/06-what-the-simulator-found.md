@@ -16,7 +16,7 @@ proposal is a breach too, since commit numbers are public. A million two-operati
 take about 2 s. Only this design was built.
 
 **Fibers, so that the public library runs too.** Driving the state machines alone would have been
-simpler, but four of the six bugs below lay in the library or the store. Each fiber keeps its own record of
+simpler, but four of the seven bugs below lay in the library or the store. Each fiber keeps its own record of
 exceptions in flight, because the library waits inside `catch` blocks.
 
 **Switching at every mutex.** Threads at first switched only where they wait. The linker now sends
@@ -36,6 +36,7 @@ only client-side faults, and shrinking the retention windows, made that 16.
 | An update with a given id gave up on a healthy server | Any `Unavailable` was taken to mean that the id was dead | 47 of the first 2,000 seeds |
 | "The disk is full" on a disk with room | By reading, not by replay: the page file could not grow while another thread shrank it, and that was reported as no room | 1 seed in 10,000 |
 | One failed read told a client that data was corrupt | A later change reported every error of a read as `Corrupt`, which is not rerun | 11 of 800 fixed seeds |
+| Bytes changed under a view | Reading ahead fetched a page that the view already held, and freed its image | 1 of 800 fixed seeds, and separately in other work |
 
 None was a breach of rules C1-C14.
 
