@@ -187,6 +187,7 @@ void Session::take_notices(const Notices& notices, MessageNumber seen) {
     Footprint* loser = find(loss.key);
     if (loser == nullptr) continue;
     if (!loss.snapshot || loser->wrote) loser->fail(loss.failure);
+    if (!loser->locking) continue;  // A view, whose thread reads the rest without the mutex.
     loser->overruled = loss.failure;
     loser->snapshot = loss.snapshot;
     loser->locking = false;
