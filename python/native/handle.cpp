@@ -28,6 +28,7 @@ void Owner::close(bool patient) {
   call([value = std::move(value_)]() mutable { value.reset(); });
 }
 
+// NOLINTNEXTLINE(bugprone-exception-escape): a destructor has nobody to tell of other failures.
 Owner::~Owner() {
   if (born_ != forks()) {
     // Ending it would speak on the parent's connection.

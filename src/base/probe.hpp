@@ -18,9 +18,8 @@ inline Probes& probes() {
 
 template <std::size_t size>
 struct ProbeName {
-  constexpr ProbeName(const char (&name)[size]) {
-    std::ranges::copy(name, text.begin());
-  }  // NOLINT
+  // NOLINTNEXTLINE(google-explicit-constructor): a literal is the template's argument.
+  constexpr ProbeName(const char (&name)[size]) { std::ranges::copy(name, text.begin()); }
   std::array<char, size> text{};
 };
 

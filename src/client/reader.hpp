@@ -72,7 +72,8 @@ class Reader {
   };
 
   [[nodiscard]] std::optional<Object> find_in_page(const Page& page, Serial serial) {
-    if (++index_ >= page.count() || page.serial(index_) != serial) {
+    ++index_;
+    if (index_ >= page.count() || page.serial(index_) != serial) {
       index_ = page.lower_bound(serial);
       if (index_ == page.count() || page.serial(index_) != serial) return std::nullopt;
     }

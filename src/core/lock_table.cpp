@@ -83,6 +83,7 @@ void LockTable::impose(Locker& locker, Granule granule, const Lock& lock, Time n
   grant(locker, entry_for(granule), lock, now);
 }
 
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): it changes the table's entries.
 void LockTable::await_certification(Locker& locker) {
   check(!locker.waiting(), "a locker certifies only once it has all its locks");
   locker.waits_.reserve(locker.holds_.size());

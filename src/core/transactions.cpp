@@ -138,9 +138,9 @@ bool Transactions::charge(Transaction& transaction, const Lock& lock) {
   const std::size_t ranges =
       overhead + lock.read.objects.ranges().size() + lock.write.objects.ranges().size();
   transaction.locked_ranges += ranges;
-  if ((sessions_.find(transaction.session)->locked_ranges += ranges) <= settings_.locked_ranges) {
-    return true;
-  }
+  auto& locked = sessions_.find(transaction.session)->locked_ranges;
+  locked += ranges;
+  if (locked <= settings_.locked_ranges) return true;
   abort(transaction,
         {Cause::limit_exceeded,
          "this connection's transactions hold too many locks; use smaller ones, or a view"});

@@ -31,7 +31,7 @@ void ObjectSet::add(Range range) {
     back.last = std::max(back.last, range.last);
     return;
   }
-  const auto [first, last] = std::equal_range(ranges_.begin(), ranges_.end(), range, well_before);
+  const auto [first, last] = std::ranges::equal_range(ranges_, range, well_before);
   if (first == last) {
     ranges_.insert(first, range);
   } else {

@@ -18,6 +18,7 @@ class TlsLink final : public client::Link {
       : line_(std::make_shared<Line>(next_reactor(), url.address, url.server_key)) {}
   TlsLink(const TlsLink&) = delete;
   TlsLink& operator=(const TlsLink&) = delete;
+  // NOLINTNEXTLINE(bugprone-exception-escape): a line that cannot be stopped must end the process.
   ~TlsLink() override { line_->stop(); }
 
   void start(Listener& listener) override { line_->start(listener); }

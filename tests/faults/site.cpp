@@ -74,6 +74,7 @@ void Site::restart(Workstation& station) {
 
 void Site::await_commits() {
   std::vector<std::uintmax_t> sizes;
+  sizes.reserve(workstations_.size());
   for (const Workstation& station : workstations_) sizes.push_back(file_size(station.record));
   for (auto size = sizes.begin(); const Workstation& station : workstations_) {
     if (!test::eventually([&] { return has_commit(station.record, *size); })) {

@@ -90,6 +90,7 @@ TEST_F(Watching, ConcurrentCommitsComeInOrder) {
   {
     std::vector<std::jthread> editors;
     editors.reserve(ids.size());
+    editors.reserve(ids.size());
     for (std::size_t editor = 0; editor < ids.size(); ++editor) {
       editors.emplace_back([&, editor] {
         for (std::size_t i = editor; i < expected.size(); i += ids.size()) {

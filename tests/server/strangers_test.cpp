@@ -90,6 +90,7 @@ TEST_F(Strangers, CannotFloodTheLog) {
 
 TEST_F(Strangers, WhoArriveInACrowdAreAllLetIn) {
   std::vector<std::jthread> crowd;
+  crowd.reserve(20);
   for (int group = 0; group < 20; ++group) {
     crowd.emplace_back([this] {
       for (int i = 0; i < 50; ++i) EXPECT_NO_THROW(RawClient{server.url()});

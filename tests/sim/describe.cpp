@@ -80,6 +80,7 @@ struct Show {
 
   static std::string join(const auto& elements, auto show) {
     std::vector<std::string> shown;
+    shown.reserve(elements.size());
     for (const auto& element : elements) shown.push_back(show(element));
     return fmt::format("{}", fmt::join(shown, " "));
   }

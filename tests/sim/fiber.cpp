@@ -51,7 +51,8 @@ void arrive(void* saved, const void** from_bottom, std::size_t* from_size) {
 Fiber::Fiber(std::function<void()> body)
     : body_(std::move(body)),
       memory_(take_memory()),
-      inside_(std::allocator_arg, context::preallocated(memory_.stack.sp, memory_.stack.size, memory_.stack),
+      inside_(std::allocator_arg,
+              context::preallocated(memory_.stack.sp, memory_.stack.size, memory_.stack),
               KeepStack{}, [this](context::fiber&& outside) {
                 arrive(memory_.sanitizer, &outer_stack_.bottom, &outer_stack_.size);
                 outside_ = std::move(outside);

@@ -15,11 +15,11 @@ constexpr std::uint64_t most_events = 50 * million;
 void Scheduler::post(Duration delay, Action action, Machine* machine) {
   check(++posted_ < most_events, "a simulation does not spin");
   events_.push_back({now_ + delay, posted_, machine, std::move(action)});
-  std::push_heap(events_.begin(), events_.end());
+  std::ranges::push_heap(events_, std::less{});
 }
 
 void Scheduler::run_one() {
-  std::pop_heap(events_.begin(), events_.end());
+  std::ranges::pop_heap(events_, std::less{});
   Event event = std::move(events_.back());
   events_.pop_back();
   now_ = std::max(now_, event.at);

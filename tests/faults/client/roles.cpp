@@ -55,6 +55,7 @@ class Team {
   // Calls `task` on each of the job's threads, and passes on what any of them throws.
   void run(const std::function<void(history::Worker&, unsigned thread)>& task) {
     std::vector<std::future<void>> threads;
+    threads.reserve(job_.threads);
     for (unsigned thread = 0; thread < job_.threads; ++thread) {
       threads.push_back(std::async(std::launch::async, [this, &task, thread] {
         history::Worker worker = hire(thread);

@@ -5,7 +5,10 @@ namespace {
 
 constexpr Duration longest_run = 60s;
 
-bool strikes(std::uint64_t& countdown) { return countdown > 0 && --countdown == 0; }
+bool strikes(std::uint64_t& countdown) {
+  if (countdown == 0) return false;
+  return --countdown == 0;
+}
 Crash any_crash(Dice& dice) { return dice.percent(70) ? Crash::power_loss : Crash::kill; }
 
 }  // namespace
