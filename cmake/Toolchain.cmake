@@ -12,6 +12,8 @@ if(STRAKE_SANITIZE)
                       -fno-omit-frame-pointer -g1 -D_GLIBCXX_ASSERTIONS)
   # This check opens a pipe, so it reports sound objects when a test has used up the open files.
   add_compile_options(-fno-sanitize=vptr)
+  # The instrumentation misleads this warning.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
   add_link_options(-fsanitize=${STRAKE_SANITIZE})
 endif()
 if(STRAKE_SANITIZE MATCHES thread)

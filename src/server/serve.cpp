@@ -53,6 +53,7 @@ class Engine {
   Engine& operator=(const Engine&) = delete;
 
   // Commits that are in the log are forced and acknowledged before the clients are dismissed.
+  // NOLINTNEXTLINE(bugprone-exception-escape): failing here is a crash, which recovery handles.
   ~Engine() {
     core_.submit(Draining{});
     store_threads_.reset();

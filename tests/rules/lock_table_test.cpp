@@ -20,8 +20,10 @@ constexpr std::array<std::string_view, modes.size()> matrix{
 };
 
 class Locks : public testing::Test {
- protected:
+ public:
   ~Locks() override { release_all(); }
+
+ protected:
   void release_all() {
     for (Locker* locker : {&a, &b, &c}) table.release(*locker);
     EXPECT_EQ(table.size(), 0U);

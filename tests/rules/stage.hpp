@@ -9,9 +9,11 @@ namespace strake::sim {
 // A server with default settings, three idle clients and a few quiet objects that all hold "0".
 // Time is simulated: it passes only while a test waits. Set STRAKE_TRACE to see every message.
 class Stage : public testing::Test {
+ public:
+  ~Stage() override;
+
  protected:
   explicit Stage(ServerOptions options = {}, std::uint64_t seed = 1);
-  ~Stage() override;
 
   [[nodiscard]] Duration now() { return scheduler.now(); }
   void pass(Duration span) { scheduler.sleep(span); }

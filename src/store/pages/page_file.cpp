@@ -22,7 +22,10 @@ std::uint64_t stored_size(const Image& image) {
 }
 
 void encode_image(std::span<std::byte> frame, const Image& image, std::uint64_t salt) {
-  if (image.damaged) return std::fill(frame.begin(), frame.end(), std::byte{});
+  if (image.damaged) {
+    std::ranges::fill(frame, std::byte{});
+    return;
+  }
   std::byte* payload = frame.data() + frame_header;
   store(payload, image.id);
   store(payload + sizeof image.id, image.commit);
