@@ -8,6 +8,7 @@
 
 #include "base/probe.hpp"
 #include "core/dispatch.hpp"
+#include "core/runner.hpp"
 #include "core/status.hpp"
 
 namespace strake::core {

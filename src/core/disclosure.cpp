@@ -1,0 +1,67 @@
+#include "core/disclosure.hpp"
+
+namespace strake::core {
+namespace {
+
+using protocol::PageObjects;
+
+void end(Parts& core, Session& session, Key key) {
+  session.readers.erase(key);
+  core.claims.release({session.id, key});
+  core.watches.remove(session.id, key);
+  Transaction* const* found = find_in(session.transactions, key);
+  if (found != nullptr && (*found)->phase == Transaction::Phase::running) {
+    core.transactions.withdraw(**found, Exchange::lost());
+  }
+}
+
+void lock_writes(const Exchange& exchange, Transaction& transaction,
+                 std::span<PageObjects> written) {
+  Parts& core = exchange.core;
+  if (written.empty()) return;
+  if (!exchange.may_write()) return core.transactions.abort(transaction, read_only_account());
+  Transaction::Step step;
+  for (auto& [page, objects] : written) {
+    if (const auto claimed = core.claims.obstacle(transaction.session, page, objects)) {
+      return core.transactions.abort(transaction, *claimed);
+    }
+    if (objects.empty()) continue;
+    step.wanted.push_back({Granule::of(page), Lock::writing(std::move(objects))});
+  }
+  core.transactions.add_step(transaction, std::move(step));
+}
+
+}  // namespace
+
+std::vector<PageObjects> take_in_disclosure(const Exchange& exchange,
+                                            protocol::ClientMessage& message) {
+  const auto& [core, session, asker, now] = exchange;
+  protocol::Disclosure disclosure = std::move(message.disclosure);
+  for (const Key key : disclosure.ended) end(core, session, key);
+  for (const Key key : disclosure.anchored) {
+    exchange.require_new(key);
+    session.readers[key] = {core.caches.visible(), now};
+    session.notices.anchors.push_back({key, core.caches.visible().commit()});
+  }
+  for (protocol::Begin& begin : disclosure.begun) {
+    exchange.require_new(begin.key);
+    require(begin.label.size() <= limits::label, "a label is too long");
+    core.transactions.begin(session, std::move(begin), now);
+  }
+  const auto* commit = std::get_if<protocol::Commit>(&message.request);
+  std::vector<PageObjects> last_reads;
+  for (protocol::Progress& progress : disclosure.progress) {
+    Transaction* transaction = exchange.running(progress.key);
+    if (transaction == nullptr) continue;  // C6: one that has lost takes no more locks.
+    if (!core.transactions.verify_reads(*transaction, progress.read, message.horizon)) continue;
+    if (commit != nullptr && commit->key == progress.key && transaction->parts.empty()) {
+      last_reads = std::move(progress.read);
+    } else if (core.transactions.lock_reads(*transaction, progress.read, now)) {
+      lock_writes(exchange, *transaction, progress.written);
+    }
+  }
+  for (const PageId page : disclosure.evicted) core.copies.evict(page, session.id);
+  return last_reads;
+}
+
+}  // namespace strake::core

@@ -1,0 +1,12 @@
+#pragma once
+#include "core/parts.hpp"
+
+namespace strake::core {
+
+// Takes a transaction through its steps and its commit, until it must wait. It may be destroyed.
+void run_transaction(Parts& core, Transaction& transaction, Time now);
+
+// Runs every transaction that can go on, until none can.
+void run_transactions(Parts& core, Time now);
+
+}  // namespace strake::core
