@@ -269,6 +269,9 @@ void Client::send(const protocol::ClientMessage& message) {
 
 std::shared_ptr<Call> Client::ask(protocol::Request request, Footprint* asker,
                                   std::vector<Redo> parts) {
+  if (const auto* fetch = std::get_if<protocol::Fetch>(&request)) {
+    counters_.page_misses += fetch->pages.size();
+  }
   auto call = std::make_shared<Call>(Call{.parts = std::move(parts)});
   send(current_->session.ask(std::move(request), call, asker, now()));
   return call;

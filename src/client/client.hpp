@@ -52,6 +52,7 @@ class Client final : private Link::Listener {
   void back_off(unsigned retries);
 
  private:
+  friend class Participant;
   friend class Reader;
   friend class Watcher;
   friend class Work;

@@ -11,9 +11,38 @@ constexpr std::size_t batches_in_flight = 4;
 // How long the scan may make the connection's other messages queue behind its pages.
 constexpr Duration queueing_allowed = std::chrono::milliseconds(10);
 
+// An update thereby locks the file, after which it may fetch its pages without more locks.
+std::vector<PageRun> list_pages(Participant& participant, FileId file) {
+  for (Participant::Lock lock = participant.lock();;) {
+    participant.raise_failure();
+    const Footprint& footprint = participant.footprint();
+    const bool locking = footprint.locking;
+    const auto call = participant.ask(protocol::ListPages{footprint.key, file});
+    protocol::Reply& reply = participant.await(lock, *call);
+    if (footprint.locking == locking) return std::move(expect<protocol::PageList>(reply).runs);
+  }
+}
+
+std::shared_ptr<Call> ask_for(Participant& participant, PageRun pages) {
+  protocol::Fetch request{.bulk = true};
+  for (std::uint32_t i = 0; i < pages.count; ++i) request.pages.push_back({pages.first + i});
+  const Participant::Lock lock = participant.lock();
+  participant.raise_failure();
+  request.key = participant.footprint().key;
+  return participant.ask(std::move(request));
+}
+
+// Says whether the request was cut short by an overruling, and so must be made again. Pages that
+// came before one were still locked, so they belong to its snapshot.
+bool await_overruled(Participant& participant, Call& call) {
+  Participant::Lock lock = participant.lock();
+  const auto* failure = std::get_if<protocol::Failure>(&participant.await(lock, call));
+  return failure != nullptr && failure->cause == protocol::Cause::conflict;
+}
+
 }  // namespace
 
-PageScan::PageScan(Work& work, FileId file) : PageScan(work, work.reader_.list_pages(file)) {}
+PageScan::PageScan(Work& work, FileId file) : PageScan(work, list_pages(work.participant_, file)) {}
 
 PageScan::PageScan(Work& view, std::span<const PageRun> runs) : work_(view) {
   std::ranges::copy_if(runs, std::back_inserter(unasked_),
@@ -24,7 +53,11 @@ std::optional<PageScan::Step> PageScan::next() {
   if (next_ == arrived_.size()) {
     read_ahead();
     if (asked_.empty()) return std::nullopt;
-    const auto call = work_.reader_.finish_bulk(asked_.front().pages, asked_.front().call);
+    auto [pages, call] = asked_.front();
+    if (await_overruled(work_.participant_, *call)) {
+      call = ask_for(work_.participant_, pages);
+      await_overruled(work_.participant_, *call);  // A transaction is overruled only once.
+    }
     arrived_ = std::move(expect<protocol::Pages>(*call->reply).pages);
     next_ = 0;
     asked_.pop_front();
@@ -40,7 +73,7 @@ void PageScan::read_ahead() {
   while (asked_.size() < batches_in_flight && !unasked_.empty()) {
     PageRun& run = unasked_.front();
     const PageRun pages{run.first, std::min(run.count, batch_pages_)};
-    asked_.push_back({pages, work_.reader_.start_bulk(pages)});
+    asked_.push_back({pages, ask_for(work_.participant_, pages)});
     run = {run.first + pages.count, run.count - pages.count};
     if (run.count == 0) unasked_.pop_front();
   }

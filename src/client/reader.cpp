@@ -2,23 +2,17 @@
 
 #include <algorithm>
 
-#include <fmt/format.h>
 #include <strake/errors.hpp>
 
 #include "base/probe.hpp"
 #include "model/limits.hpp"
 
 namespace strake::client {
-
-using protocol::Cause;
-using protocol::Failure;
-
 namespace {
 
 // Few enough that replies keep coming, and show that the server is there, if the link slows down.
 constexpr std::size_t pages_per_request = 32;
 static_assert(pages_per_request <= limits::pages_per_fetch);
-constexpr std::size_t usual_pages = 28;  // Room for these saves a transaction two rehashes.
 
 // Calls `each(page, ids)` for every stretch of ids that share a page.
 template <class Each>
@@ -33,85 +27,11 @@ void for_each_run(std::span<const ObjectId> ids, Each each) {
 
 }  // namespace
 
-Reader::Reader(Client& client, std::optional<protocol::Begin> begin)
-    : client_(client), is_view_(!begin) {
-  Lock lock(client.mutex_);
-  if (!client.current_) client.await_session(lock, client.deadline());
-  Session& session = client.current_->session;
-  if (session.open_transactions() >= limits::open_transactions) {
-    throw LimitExceeded(fmt::format("a connection may have {} transactions open; end some",
-                                    limits::open_transactions));
-  }
-  session_ = client.counters_.sessions;
-  footprint_.key = ++client.last_key_;
-  footprint_.began = client.now();
-  footprint_.locking = !is_view_;
-  if (is_view_) {
-    footprint_.seen.reserve(usual_pages);
-  } else {
-    footprint_.holds.reserve(usual_pages);
-  }
-  if (begin) footprint_.begin = std::move(*begin);
-  session.attach(footprint_);
-  attached_ = true;
-}
-
-Reader::~Reader() {
-  if (!attached_) return;
-  const Lock lock(client_.mutex_);
-  finish(false);
-}
-
-void Reader::finish(bool server_knows) {
-  Client::Current* now = current();
-  if (!std::exchange(attached_, false) || now == nullptr) return;
-  now->session.detach(footprint_, !server_knows);
-  // Others may be waiting for its locks. A snapshot that is not shared can go later.
-  if (footprint_.known && (footprint_.locking || shared_) && !server_knows) {
-    client_.send(now->session.tell({}, client_.now()));
-  }
-}
-
-void Reader::start_afresh() {
-  current()->session.announce_end(std::exchange(footprint_.key, ++client_.last_key_));
-  footprint_.locking = true;
-  footprint_.known = false;
-  footprint_.overruled.reset();
-  footprint_.undisclosed_pages.clear();
-}
-
-Client::Current* Reader::current() {
-  return client_.current_ && client_.counters_.sessions == session_ ? &*client_.current_ : nullptr;
-}
-
-void Reader::raise_failure() const {
-  if (footprint_.failure) footprint_.failure->raise();
-}
-
-void Reader::verify() {
-  const Lock lock(client_.mutex_);
-  raise_failure();
-}
-
-protocol::SnapshotName Reader::share() {
-  Lock lock(client_.mutex_);
-  raise_failure();
-  if (!footprint_.snapshot) await(lock, *client_.ask(protocol::Ping{}, &footprint_));  // C4
-  shared_ = true;
-  const Session& session = client_.current_->session;
-  return {session.witness().history, session.witness().epoch, session.id(), footprint_.key,
-          footprint_.snapshot.value()};
-}
-
-// The reply puts the horizon at or after the snapshot, which is all that Copy::valid_at needs.
-void Reader::join(const protocol::SnapshotName& name) {
-  Lock lock(client_.mutex_);
-  raise_failure();
-  footprint_.known = true;
-  footprint_.snapshot = name.commit;
-  const auto call = client_.ask(protocol::JoinSnapshot{footprint_.key, name}, &footprint_);
-  std::ignore = expect<protocol::Done>(await(lock, *call));
-}
+Reader::Reader(Client& client, Participant& participant)
+    : client_(client),
+      participant_(participant),
+      footprint_(participant.footprint()),
+      is_view_(participant.is_view()) {}
 
 std::optional<Object> Reader::find_slowly(ObjectId id, bool for_update) {
   const PageId page = page_of(id);
@@ -121,7 +41,7 @@ std::optional<Object> Reader::find_slowly(ObjectId id, bool for_update) {
     return find_in_page(*viewed_, serial_of(id));
   }
   for (Lock lock(client_.mutex_);; for_update = false) {
-    raise_failure();
+    participant_.raise_failure();
     if (!footprint_.locking) {
       if (const Page* image = view_page(page, serial_of(id)))
         return find_in_page(*image, serial_of(id));
@@ -198,7 +118,7 @@ std::optional<Object> Reader::peek(ObjectId id) {
   const PageId page = page_of(id);
   if (is_view_) return find(id);
   Lock lock(client_.mutex_);
-  raise_failure();
+  participant_.raise_failure();
   if (footprint_.locking) {
     Footprint::Hold& hold = footprint_.holds[page];
     if (!hold.image && !retain(page, hold)) {
@@ -213,7 +133,7 @@ std::optional<Object> Reader::peek(ObjectId id) {
 
 bool Reader::prefetch(std::span<const ObjectId> ids) {
   Lock lock(client_.mutex_);
-  raise_failure();
+  participant_.raise_failure();
   // Memory is a round trip too. Asking for it early lets the misses overlap.
   for_each_run(ids, [&](PageId page, auto /*run*/) {
     if (const PageCache::Copy* copy = client_.cache_.find(page)) {
@@ -259,7 +179,7 @@ const Page* Reader::image_of(PageId page) const {
 
 std::vector<Page> Reader::read_pages(std::span<const PageId> pages, bool bulk) {
   for (Lock lock(client_.mutex_);;) {
-    raise_failure();
+    participant_.raise_failure();
     std::vector<Page> images(pages.size());
     std::vector<Wanted> wanted;
     std::vector<Page*> gaps;
@@ -310,9 +230,9 @@ void Reader::fetch_round(Lock& lock, std::span<const Wanted> wanted, const Fetch
       request.pages.back().objects = objects;
       request.pages.back().again = !footprint_.holds[page].locked.empty();
     }
-    calls.push_back(client_.ask(std::move(request), &footprint_));
+    calls.push_back(participant_.ask(std::move(request)));
   }
-  for (const auto& call : std::span(calls).subspan(earlier)) await(lock, *call);
+  for (const auto& call : std::span(calls).subspan(earlier)) participant_.await(lock, *call);
   client_.pace_.note(wanted.size() * options.page_bytes,
                      calls.back()->answered - calls[earlier]->sent);
 }
@@ -320,7 +240,6 @@ void Reader::fetch_round(Lock& lock, std::span<const Wanted> wanted, const Fetch
 std::optional<std::vector<Page>> Reader::fetch(Lock& lock, std::span<const Wanted> wanted,
                                                const FetchOptions& options) {
   const bool locking = footprint_.locking;
-  client_.counters_.page_misses += wanted.size();
   std::vector<std::shared_ptr<Call>> calls;
   for (auto rest = wanted; !rest.empty();) {
     const std::size_t count = std::min(rest.size(), client_.pace_.bytes() / options.page_bytes);
@@ -364,50 +283,6 @@ bool Reader::would_flush_cache() const {
   const PageCache& cache = client_.cache_;
   return !footprint_.locking && fetched_bytes_ > cache.capacity() / 4 &&
          cache.bytes() > cache.capacity() / 8 * 7;
-}
-
-protocol::Reply& Reader::await(Lock& lock, Call& call) {
-  if (!client_.await(lock, call, client_.deadline())) {
-    footprint_.fail(
-        {Cause::unavailable, "the server did not answer in time; run the transaction again"});
-  } else if (const auto* failure = std::get_if<Failure>(&*call.reply)) {
-    if (failure->cause == Cause::snapshot_expired) footprint_.fail(*failure);
-  }
-  raise_failure();
-  return *call.reply;
-}
-
-std::vector<PageRun> Reader::list_pages(FileId file) {
-  for (Lock lock(client_.mutex_);;) {
-    raise_failure();
-    const bool locking = footprint_.locking;
-    const auto call = client_.ask(protocol::ListPages{footprint_.key, file}, &footprint_);
-    protocol::Reply& reply = await(lock, *call);
-    if (footprint_.locking == locking) return std::move(expect<protocol::PageList>(reply).runs);
-  }
-}
-
-std::shared_ptr<Call> Reader::start_bulk(PageRun pages) {
-  protocol::Fetch request{.bulk = true};
-  for (PageId page = pages.first; page < pages.first + pages.count; ++page)
-    request.pages.push_back({page});
-  const Lock lock(client_.mutex_);
-  raise_failure();
-  request.key = footprint_.key;
-  client_.counters_.page_misses += pages.count;
-  return client_.ask(std::move(request), &footprint_);
-}
-
-std::shared_ptr<Call> Reader::finish_bulk(PageRun pages, std::shared_ptr<Call> call) {
-  Lock lock(client_.mutex_);
-  // Pages that came before an overruling were still locked, so they belong to its snapshot.
-  const auto* failure = std::get_if<Failure>(&await(lock, *call));
-  if (failure == nullptr || failure->cause != Cause::conflict) return call;
-  lock.unlock();
-  call = start_bulk(pages);
-  lock.lock();
-  await(lock, *call);
-  return call;
 }
 
 void Reader::release() {

@@ -2,7 +2,7 @@
 #include <optional>
 #include <vector>
 
-#include "client/client.hpp"
+#include "client/participant.hpp"
 #include "client/read_ahead.hpp"
 
 namespace strake::client {
@@ -11,13 +11,7 @@ namespace strake::client {
 // its snapshot, and an update under locks. Used by one thread at a time.
 class Reader {
  public:
-  using Lock = Client::Lock;
-
-  // A view, or an update that `begin` describes. Waits for a session.
-  Reader(Client& client, std::optional<protocol::Begin> begin);
-  ~Reader();
-  Reader(const Reader&) = delete;
-  Reader& operator=(const Reader&) = delete;
+  Reader(Client& client, Participant& participant);
 
   [[nodiscard]] std::optional<Object> find(ObjectId id) {
     // A page that a view has seen stays right for it, so this takes no mutex.
@@ -32,35 +26,17 @@ class Reader {
   // Whole pages, in one round trip. It keeps nothing of them.
   [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk);
   void release();
-  // Throws if the transaction has failed.
-  void verify();
-
-  // For views. share() anchors it, and join() anchors one that has read nothing at another's state.
-  [[nodiscard]] protocol::SnapshotName share();
-  void join(const protocol::SnapshotName& name);
-
-  // For scans. An update locks the file, after which it may fetch its pages without more locks.
-  [[nodiscard]] std::vector<PageRun> list_pages(FileId file);
-  [[nodiscard]] std::shared_ptr<Call> start_bulk(PageRun pages);
-  [[nodiscard]] std::shared_ptr<Call> finish_bulk(PageRun pages, std::shared_ptr<Call> call);
+  // The page that a scan is at, under its file's lock. Reading from it needs no request.
   void scanning(PageId id, const Page& page) { scanned_ = {id, page}; }
 
-  // For the writing half. Each of these but the first needs the mutex.
-  [[nodiscard]] Lock lock() { return Lock(client_.mutex_); }
-  [[nodiscard]] Footprint& footprint() { return footprint_; }
-  // The session that it belongs to, unless that has ended.
-  [[nodiscard]] Client::Current* current();
-  void raise_failure() const;
-  // Waits for a reply. If none comes, the transaction fails.
-  protocol::Reply& await(Lock& lock, Call& call);
-  // The object as the transaction has locked it.
+  // For the writing half: the object as the transaction has locked it.
   [[nodiscard]] std::optional<Object> locked(ObjectId id) const;
+  // Needs the mutex.
   [[nodiscard]] std::size_t known_size(PageId page);
-  // Makes an overruled transaction a new one that holds nothing.
-  void start_afresh();
-  void finish(bool server_knows);
 
  private:
+  using Lock = Client::Lock;
+
   struct FetchOptions {
     std::size_t page_bytes = limits::page;  // What each page is likely to hold.
     bool bulk = false;
@@ -101,11 +77,9 @@ class Reader {
   [[nodiscard]] bool would_flush_cache() const;
 
   Client& client_;
+  Participant& participant_;
+  Footprint& footprint_;
   const bool is_view_;
-  std::uint64_t session_ = 0;
-  bool attached_ = false;
-  bool shared_ = false;
-  Footprint footprint_;
   std::vector<Page> retired_;  // Images that bytes have been lent from.
   std::size_t fetched_bytes_ = 0;
   ReadAhead read_ahead_;

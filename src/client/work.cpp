@@ -30,14 +30,14 @@ protocol::Begin introduce(const Lineage& lineage, Time now) {
 
 }  // namespace
 
-Work::Work(Client& client) : client_(client), reader_(client, std::nullopt) {}
+Work::Work(Client& client) : client_(client), participant_(client, std::nullopt) {}
 
 Work::Work(Client& client, Lineage lineage)
     : client_(client),
-      reader_(client, introduce(lineage, client.now())),
+      participant_(client, introduce(lineage, client.now())),
       contested_(std::move(lineage.contested)) {
-  Lock lock = reader_.lock();
-  reader_.raise_failure();
+  Lock lock = participant_.lock();
+  participant_.raise_failure();
   id_ = lineage.id ? *lineage.id : client.next_id();
   if (client.issued_now(id_) && !client.current_->settled.contains(id_.sequence)) return;
   lock.unlock();
@@ -50,8 +50,8 @@ Work::Work(Client& client, Lineage lineage)
 
 Work::~Work() {
   if (open_pages_.empty()) return;
-  const Lock lock = reader_.lock();
-  if (Client::Current* current = reader_.current()) {
+  const Lock lock = participant_.lock();
+  if (Client::Current* current = participant_.current()) {
     for (const auto& [file, page] : open_pages_) current->ids.give_back(file, page);
   }
 }
@@ -101,11 +101,11 @@ std::vector<Page> Work::read_pages(std::span<const PageId> pages, bool bulk) {
 }
 
 protocol::Inventory Work::inventory(bool credentials) {
-  Lock lock = reader_.lock();
-  reader_.raise_failure();
-  Footprint& footprint = reader_.footprint();
-  const auto call = client_.ask(protocol::AskInventory{footprint.key, credentials}, &footprint);
-  return std::move(expect<protocol::Inventory>(reader_.await(lock, *call)));
+  Lock lock = participant_.lock();
+  participant_.raise_failure();
+  const auto call =
+      participant_.ask(protocol::AskInventory{participant_.footprint().key, credentials});
+  return std::move(expect<protocol::Inventory>(participant_.await(lock, *call)));
 }
 
 void Work::release() { reader_.release(); }
@@ -119,23 +119,23 @@ void Work::erase(ObjectId id) { write(page_of(id), {serial_of(id)}); }
 
 void Work::write(PageId page, WriteSet::Write write) {
   const ObjectId id = object_id(page, write.serial);
-  const Lock lock = reader_.lock();
+  const Lock lock = participant_.lock();
   std::ignore = writable();
   const std::optional<Object> committed = reader_.locked(id);
   const bool first = writes_.set(page, std::move(write), committed);
-  reader_.footprint().wrote = true;
-  if (first && committed) reader_.footprint().undisclosed_writes.push_back(id);
+  participant_.footprint().wrote = true;
+  if (first && committed) participant_.footprint().undisclosed_writes.push_back(id);
 }
 
 IdPool& Work::writable() {
-  Footprint& footprint = reader_.footprint();
+  Footprint& footprint = participant_.footprint();
   if (footprint.overruled) footprint.fail(*footprint.overruled);
-  reader_.raise_failure();
+  participant_.raise_failure();
   return client_.current_->ids;
 }
 
 std::size_t Work::page_size(PageId page) {
-  const Lock lock = reader_.lock();
+  const Lock lock = participant_.lock();
   return std::max<std::ptrdiff_t>(
       static_cast<std::ptrdiff_t>(reader_.known_size(page)) + writes_.growth(page), 0);
 }
@@ -143,14 +143,14 @@ std::size_t Work::page_size(PageId page) {
 template <class Reply>
 Reply Work::exchange(Lock& lock, protocol::Request request) {
   const auto call = client_.ask(std::move(request));
-  return std::move(expect<Reply>(reader_.await(lock, *call)));
+  return std::move(expect<Reply>(participant_.await(lock, *call)));
 }
 
 ObjectId Work::place(FileId file, std::size_t size) {
   const std::size_t footprint = Page::footprint(size);
   OpenPage* open = find_in(open_pages_, file);
   if (open == nullptr) {
-    const Lock lock = reader_.lock();
+    const Lock lock = participant_.lock();
     if (const auto borrowed = writable().borrow(file)) open = &(open_pages_[file] = *borrowed);
   }
   if (open == nullptr || open->size + footprint > load_limit) {
@@ -171,7 +171,7 @@ ObjectId Work::place_near(ObjectId neighbour, std::size_t size) {
     return object_id(page, open.next_serial++);
   }
   if (!fits) return place(file_of(page), size);
-  Lock lock = reader_.lock();
+  Lock lock = participant_.lock();
   std::optional<Serial> serial = writable().take_serial(page);
   if (!serial) {
     take_serials(lock, page);
@@ -182,7 +182,7 @@ ObjectId Work::place_near(ObjectId neighbour, std::size_t size) {
 }
 
 FileId Work::file_of(PageId page) {
-  for (Lock lock = reader_.lock();; take_serials(lock, page)) {
+  for (Lock lock = participant_.lock();; take_serials(lock, page)) {
     if (const auto file = writable().file_of(page)) return *file;
   }
 }
@@ -193,7 +193,7 @@ void Work::take_serials(Lock& lock, PageId page) {
 }
 
 PageId Work::fresh_page(FileId file) {
-  for (Lock lock = reader_.lock();;) {
+  for (Lock lock = participant_.lock();;) {
     if (const auto page = writable().take_page(file)) {
       // An id on a user's page may reach another transaction before this one ends.
       if (file == tree_file || file == chunk_file) writes_.add_private(*page);
@@ -206,7 +206,7 @@ PageId Work::fresh_page(FileId file) {
 }
 
 FileId Work::new_file() {
-  Lock lock = reader_.lock();
+  Lock lock = participant_.lock();
   std::ignore = writable();
   const PageRun run =
       exchange<protocol::PageList>(lock, protocol::TakePages{.count = 1}).runs.at(0);
@@ -217,8 +217,8 @@ FileId Work::new_file() {
 
 std::optional<ObjectId> Work::lost_write() {
   if (writes_.empty()) return std::nullopt;
-  const Lock lock = reader_.lock();
-  const auto& failure = reader_.footprint().failure;
+  const Lock lock = participant_.lock();
+  const auto& failure = participant_.footprint().failure;
   return failure && writes_.find(failure->object) != nullptr ? std::optional(failure->object)
                                                              : std::nullopt;
 }
@@ -227,10 +227,9 @@ void Work::upload(Lock& lock, std::span<const Redo> parts) {
   std::deque<std::shared_ptr<Call>> calls;
   for (auto next = parts.begin(); next != parts.end() || !calls.empty();) {
     if (next != parts.end() && calls.size() < uploads_in_flight) {
-      calls.push_back(
-          client_.ask(protocol::Upload{reader_.footprint().key, *next++}, &reader_.footprint()));
+      calls.push_back(participant_.ask(protocol::Upload{participant_.footprint().key, *next++}));
     } else {
-      std::ignore = expect<protocol::Done>(reader_.await(lock, *calls.front()));
+      std::ignore = expect<protocol::Done>(participant_.await(lock, *calls.front()));
       calls.pop_front();
     }
   }
@@ -239,16 +238,16 @@ void Work::upload(Lock& lock, std::span<const Redo> parts) {
 CommitNumber Work::commit() {
   // Only this thread changes what locked() looks at.
   std::vector<Redo> parts = writes_.redo([&](ObjectId id) { return reader_.locked(id); });
-  Lock lock = reader_.lock();
-  reader_.raise_failure();
-  Footprint& footprint = reader_.footprint();
+  Lock lock = participant_.lock();
+  participant_.raise_failure();
+  Footprint& footprint = participant_.footprint();
   // An overruled reader was a view after all. It commits only to make its id's outcome true.
-  if (footprint.overruled) reader_.start_afresh();
+  if (footprint.overruled) participant_.start_afresh();
   footprint.undisclosed_writes.clear();  // The redo names them.
   upload(lock, std::span(parts).first(parts.size() - 1));
 
   const protocol::Commit request{footprint.key, id_.sequence, parts.back()};
-  const auto call = client_.ask(request, &footprint, std::move(parts));
+  const auto call = participant_.ask(request, std::move(parts));
   if (!client_.await(lock, *call, client_.deadline())) {
     throw OutcomeUnknown(
         fmt::format("the commit of transaction {} was not answered; ask for its outcome",
@@ -260,9 +259,9 @@ CommitNumber Work::commit() {
       client_.current_->settled.insert(id_.sequence);
     // A Loss, which comes first, says more than the reply to a commit that crossed it.
     footprint.fail(footprint.overruled.value_or(*failure));
-    reader_.raise_failure();
+    participant_.raise_failure();
   }
-  reader_.finish(true);
+  participant_.finish(true);
   return expect<protocol::Committed>(*call->reply).commit;
 }
 

@@ -73,10 +73,10 @@ class Work {
   // The object that it failed over, if it had written that.
   [[nodiscard]] std::optional<ObjectId> lost_write();
   // Throws if the transaction has failed.
-  void verify() { reader_.verify(); }
-  // For views, as in Reader.
-  [[nodiscard]] protocol::SnapshotName share() { return reader_.share(); }
-  void join(const protocol::SnapshotName& name) { reader_.join(name); }
+  void verify() { participant_.verify(); }
+  // For views, as in Participant.
+  [[nodiscard]] protocol::SnapshotName share() { return participant_.share(); }
+  void join(const protocol::SnapshotName& name) { participant_.join(name); }
 
  private:
   friend class PageScan;
@@ -93,7 +93,8 @@ class Work {
   void upload(Lock& lock, std::span<const Redo> parts);
 
   Client& client_;
-  Reader reader_;
+  Participant participant_;
+  Reader reader_{client_, participant_};
   TransactionId id_;
   std::vector<ObjectId> contested_;
   WriteSet writes_;

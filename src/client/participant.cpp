@@ -1,0 +1,110 @@
+#include "client/participant.hpp"
+
+#include <fmt/format.h>
+#include <strake/errors.hpp>
+
+#include "model/limits.hpp"
+
+namespace strake::client {
+namespace {
+
+constexpr std::size_t usual_pages = 28;  // Room for these saves a transaction two rehashes.
+
+}  // namespace
+
+Participant::Participant(Client& client, std::optional<protocol::Begin> begin)
+    : client_(client), is_view_(!begin) {
+  Lock lock(client.mutex_);
+  if (!client.current_) client.await_session(lock, client.deadline());
+  Session& session = client.current_->session;
+  if (session.open_transactions() >= limits::open_transactions) {
+    throw LimitExceeded(fmt::format("a connection may have {} transactions open; end some",
+                                    limits::open_transactions));
+  }
+  session_ = client.counters_.sessions;
+  footprint_.key = ++client.last_key_;
+  footprint_.began = client.now();
+  footprint_.locking = !is_view_;
+  if (is_view_) {
+    footprint_.seen.reserve(usual_pages);
+  } else {
+    footprint_.holds.reserve(usual_pages);
+  }
+  if (begin) footprint_.begin = std::move(*begin);
+  session.attach(footprint_);
+  attached_ = true;
+}
+
+Participant::~Participant() {
+  if (!attached_) return;
+  const Lock lock(client_.mutex_);
+  finish(false);
+}
+
+void Participant::finish(bool server_knows) {
+  Client::Current* now = current();
+  if (!std::exchange(attached_, false) || now == nullptr) return;
+  now->session.detach(footprint_, !server_knows);
+  // Others may be waiting for its locks. A snapshot that is not shared can go later.
+  if (footprint_.known && (footprint_.locking || shared_) && !server_knows) {
+    client_.send(now->session.tell({}, client_.now()));
+  }
+}
+
+void Participant::start_afresh() {
+  current()->session.announce_end(std::exchange(footprint_.key, ++client_.last_key_));
+  footprint_.locking = true;
+  footprint_.known = false;
+  footprint_.overruled.reset();
+  footprint_.undisclosed_pages.clear();
+}
+
+Client::Current* Participant::current() {
+  return client_.current_ && client_.counters_.sessions == session_ ? &*client_.current_ : nullptr;
+}
+
+void Participant::raise_failure() const {
+  if (footprint_.failure) footprint_.failure->raise();
+}
+
+void Participant::verify() {
+  const Lock lock(client_.mutex_);
+  raise_failure();
+}
+
+protocol::SnapshotName Participant::share() {
+  Lock lock(client_.mutex_);
+  raise_failure();
+  if (!footprint_.snapshot) await(lock, *ask(protocol::Ping{}));  // C4
+  shared_ = true;
+  const Session& session = client_.current_->session;
+  return {session.witness().history, session.witness().epoch, session.id(), footprint_.key,
+          footprint_.snapshot.value()};
+}
+
+// The reply puts the horizon at or after the snapshot, which is all that Copy::valid_at needs.
+void Participant::join(const protocol::SnapshotName& name) {
+  Lock lock(client_.mutex_);
+  raise_failure();
+  footprint_.known = true;
+  footprint_.snapshot = name.commit;
+  const auto call = ask(protocol::JoinSnapshot{footprint_.key, name});
+  std::ignore = expect<protocol::Done>(await(lock, *call));
+}
+
+std::shared_ptr<Call> Participant::ask(protocol::Request request, std::vector<Redo> parts) {
+  return client_.ask(std::move(request), &footprint_, std::move(parts));
+}
+
+protocol::Reply& Participant::await(Lock& lock, Call& call) {
+  if (!client_.await(lock, call, client_.deadline())) {
+    footprint_.fail({protocol::Cause::unavailable,
+                     "the server did not answer in time; run the transaction again"});
+  } else if (const auto* failure = std::get_if<protocol::Failure>(&*call.reply)) {
+    if (failure->cause == protocol::Cause::snapshot_expired) footprint_.fail(*failure);
+  }
+  raise_failure();
+  return *call.reply;
+}
+
+}  // namespace strake::client

@@ -1,0 +1,50 @@
+#pragma once
+#include <optional>
+
+#include "client/client.hpp"
+
+namespace strake::client {
+
+// A transaction's part in its session: it keeps the footprint attached, sends the transaction's
+// requests and raises its failure. Used by one thread at a time.
+class Participant {
+ public:
+  using Lock = Client::Lock;
+
+  // A view, or an update that `begin` describes. Waits for a session.
+  Participant(Client& client, std::optional<protocol::Begin> begin);
+  ~Participant();
+  Participant(const Participant&) = delete;
+  Participant& operator=(const Participant&) = delete;
+
+  [[nodiscard]] bool is_view() const { return is_view_; }
+  // Throws if the transaction has failed.
+  void verify();
+  // For views. share() anchors it, and join() anchors one that has read nothing at another's state.
+  [[nodiscard]] protocol::SnapshotName share();
+  void join(const protocol::SnapshotName& name);
+
+  // The rest need this lock.
+  [[nodiscard]] Lock lock() { return Lock(client_.mutex_); }
+  [[nodiscard]] Footprint& footprint() { return footprint_; }
+  // The session that it belongs to, unless that has ended.
+  [[nodiscard]] Client::Current* current();
+  void raise_failure() const;
+  // Makes the transaction known to the server, if it is not yet. It must not have failed.
+  [[nodiscard]] std::shared_ptr<Call> ask(protocol::Request request, std::vector<Redo> parts = {});
+  // Waits for a reply. If none comes, the transaction fails.
+  protocol::Reply& await(Lock& lock, Call& call);
+  // Makes an overruled transaction a new one that holds nothing.
+  void start_afresh();
+  void finish(bool server_knows);
+
+ private:
+  Client& client_;
+  const bool is_view_;
+  std::uint64_t session_ = 0;
+  bool attached_ = false;
+  bool shared_ = false;
+  Footprint footprint_;
+};
+
+}  // namespace strake::client
