@@ -51,6 +51,11 @@ void Participant::finish(bool server_knows) {
   }
 }
 
+void Participant::note_news() {
+  Session& session = client_.current_->session;
+  if (session.note_news()) client_.send(session.tell({}, client_.now()));
+}
+
 void Participant::start_afresh() {
   current()->session.announce_end(std::exchange(footprint_.key, ++client_.last_key_));
   footprint_.locking = true;

@@ -34,6 +34,8 @@ class Participant {
   [[nodiscard]] std::shared_ptr<Call> ask(protocol::Request request, std::vector<Redo> parts = {});
   // Waits for a reply. If none comes, the transaction fails.
   protocol::Reply& await(Lock& lock, Call& call);
+  // Call after adding a read or write to the footprint. Discloses before too many pile up.
+  void note_news();
   // Makes an overruled transaction a new one that holds nothing.
   void start_afresh();
   void finish(bool server_knows);

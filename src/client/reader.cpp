@@ -105,6 +105,7 @@ void Reader::note_read(PageId page, Footprint::Hold& hold, ObjectSet::Range rang
   if (hold.undisclosed.empty()) footprint_.undisclosed_pages.push_back(page);
   hold.undisclosed.add(range);
   hold.locked.add(range);
+  participant_.note_news();
 }
 
 void Reader::replace_image(Footprint::Hold& hold, const Page& image) {

@@ -105,6 +105,7 @@ std::optional<ClientMessage> Session::tick(Time now) {
 
 ClientMessage Session::compose(Request request, Footprint* asker, Time now) {
   ++sent_;
+  news_ = 0;
   ClientMessage message{.seen = received_, .horizon = horizon_, .request = std::move(request)};
   for (Footprint* footprint : open_) {
     if (footprint == asker || footprint->has_news()) disclose(*footprint, message.disclosure, now);

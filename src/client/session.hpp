@@ -3,6 +3,7 @@
 
 #include "client/footprint.hpp"
 #include "client/page_cache.hpp"
+#include "model/limits.hpp"
 
 namespace strake::client {
 
@@ -52,6 +53,8 @@ class Session {
   [[nodiscard]] protocol::ClientMessage tell(protocol::Request request, Time now);
   // What time alone has made due: a renewal, a heartbeat or the news of a long transaction.
   [[nodiscard]] std::optional<protocol::ClientMessage> tick(Time now);
+  // Counts one more read or write to disclose, and says whether there are enough for a message.
+  [[nodiscard]] bool note_news() { return ++news_ >= most_news; }
   // Says whether a callback needs an answer. Throws Malformed.
   [[nodiscard]] bool receive(protocol::ServerMessage message, Time now);
 
@@ -63,6 +66,9 @@ class Session {
   [[nodiscard]] std::uint64_t id() const { return id_; }
 
  private:
+  // Each takes at most 16 bytes, so a disclosure fills at most a quarter of a frame.
+  static constexpr std::size_t most_news = limits::client_frame / 4 / 16;
+
   [[nodiscard]] protocol::ClientMessage compose(protocol::Request request, Footprint* asker,
                                                 Time now);
   void disclose(Footprint& footprint, protocol::Disclosure& disclosure, Time now) const;
@@ -91,6 +97,7 @@ class Session {
   protocol::MessageNumber received_ = 0;
   HashMap<protocol::MessageNumber, std::shared_ptr<Call>> calls_;
   std::vector<Footprint*> open_;
+  std::size_t news_ = 0;  // Since the last message.
   std::vector<protocol::Key> ended_;
   HashMap<PageId, std::uint32_t> committing_;  // C9: not retained until the outcome is known.
 };

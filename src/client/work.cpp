@@ -124,7 +124,9 @@ void Work::write(PageId page, WriteSet::Write write) {
   const std::optional<Object> committed = reader_.locked(id);
   const bool first = writes_.set(page, std::move(write), committed);
   participant_.footprint().wrote = true;
-  if (first && committed) participant_.footprint().undisclosed_writes.push_back(id);
+  if (!first || !committed) return;
+  participant_.footprint().undisclosed_writes.push_back(id);
+  participant_.note_news();
 }
 
 IdPool& Work::writable() {
