@@ -10,6 +10,13 @@ namespace {
 
 constexpr std::size_t usual_pages = 28;  // Room for these saves a transaction two rehashes.
 
+// A conflict does not, since an overruled reader carries on: its Loss says which it is.
+bool fails_transaction(protocol::Cause cause) {
+  using enum protocol::Failure::Cause;
+  return cause == snapshot_expired || cause == unavailable || cause == storage_full ||
+         cause == denied;
+}
+
 }  // namespace
 
 Participant::Participant(Client& client, std::optional<protocol::Begin> begin)
@@ -106,7 +113,7 @@ protocol::Reply& Participant::await(Lock& lock, Call& call) {
     footprint_.fail({protocol::Cause::unavailable,
                      "the server did not answer in time; run the transaction again"});
   } else if (const auto* failure = std::get_if<protocol::Failure>(&*call.reply)) {
-    if (failure->cause == protocol::Cause::snapshot_expired) footprint_.fail(*failure);
+    if (fails_transaction(failure->cause)) footprint_.fail(*failure);
   }
   raise_failure();
   return *call.reply;

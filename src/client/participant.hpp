@@ -32,7 +32,7 @@ class Participant {
   void raise_failure() const;
   // Makes the transaction known to the server, if it is not yet. It must not have failed.
   [[nodiscard]] std::shared_ptr<Call> ask(protocol::Request request, std::vector<Redo> parts = {});
-  // Waits for a reply. If none comes, the transaction fails.
+  // Waits for a reply. Throws if the transaction has failed, as it does if none comes.
   protocol::Reply& await(Lock& lock, Call& call);
   // Call after adding a read or write to the footprint. Discloses before too many pile up.
   void note_news();
