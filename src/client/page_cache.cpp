@@ -52,7 +52,7 @@ void PageCache::trim() {
       continue;
     }
     probe<"page evicted">();
-    if (copy.tracked()) evicted_.push_back(page);
+    evicted_.push_back(page);
     bytes_ -= bookkeeping + copy.image.size();
     copies_.erase(page);
     advance_generation();

@@ -40,7 +40,7 @@ class PageCache {
   void unpin(PageId page);
   // Evicts down to the limit.
   void trim();
-  // The tracked pages that have been evicted since the last call.
+  // The pages evicted since the last call. Outdated ones count: the server keeps their entries.
   [[nodiscard]] std::vector<PageId> take_evicted() { return std::exchange(evicted_, {}); }
 
   // The session has ended, so the server tracks nothing any more.

@@ -1,3 +1,4 @@
+#include "client/page_cache.hpp"
 #include "rules/stage.hpp"
 
 namespace strake::sim {
@@ -29,6 +30,14 @@ TEST_F(ClientLimits, AnUpdateThatSwallowsAFullDiskDoesNotCommitTheRest) {
   pass(2s);
   EXPECT_THROW(txn.commit(), StorageFull);
   EXPECT_EQ(truth(p), "0");
+}
+
+TEST_F(ClientLimits, TheServerForgetsAnOutdatedCopyOnceItIsEvicted) {
+  client::PageCache cache(0);
+  cache.install(page_of(p), {}, 1, protocol::Standing::unretained);
+  cache.outdate(page_of(p), 2);
+  cache.trim();
+  EXPECT_THAT(cache.take_evicted(), testing::ElementsAre(page_of(p)));
 }
 
 }  // namespace
