@@ -13,8 +13,7 @@ struct Counters {
   std::uint64_t callbacks = 0;
   std::uint64_t sessions = 0;
   std::uint64_t cached_bytes = 0;
-  std::uint64_t restores =
-      0;  // Times that it dropped its cache because a backup had been restored.
+  std::uint64_t restores = 0;  // Times that it found a backup restored, and dropped its cache.
 
   // From 0 to 1.
   [[nodiscard]] double hit_rate() const {

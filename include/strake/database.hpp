@@ -50,8 +50,9 @@ class Database {
   // Runs f(View&) and returns its result.
   //
   // If the transaction fails with Conflict, Unavailable or SnapshotExpired, even if `f` swallows
-  // the error, `f` is run again, until the timeout has passed since the first failure. Any other
-  // exception from `f` ends the transaction and passes through.
+  // the error, `f` is run again, until the timeout has passed since the first failure or, for
+  // Unavailable, since that attempt began. Any other exception from `f` ends the transaction and
+  // passes through.
   template <class F>
     requires OutlivesItsTransaction<api::Result<F, View>>
   auto view(F&& f) {

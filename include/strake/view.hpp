@@ -23,9 +23,9 @@ class Attempt;
 // Bytes      point into the cache, are 8-byte aligned, and stay unchanged until the transaction
 //            ends or calls release().
 // Threads    One at a time.
-// Failures   Any call that reads can throw Conflict, Unavailable, SnapshotExpired or Corrupt,
-//            which fail the transaction for good. A call after its end, or after a move, throws
-//            Misuse.
+// Failures   Any call that reads can throw Conflict, Unavailable or SnapshotExpired, which fail
+//            the transaction for good, or Corrupt, after which it can read other objects. A call
+//            after its end, or after a move, throws Misuse.
 class View {
  public:
   View(View&& other) noexcept;
@@ -46,7 +46,8 @@ class View {
   // were, up to the size of `into`. Streams any object in bounded memory. Throws NotFound.
   std::size_t read_range(ObjectId id, std::uint64_t offset, std::span<std::byte> into);
   // Fetches whichever of the objects are not cached, in one round trip, and one more if some are
-  // over 2 KB. Ignores unknown ids, and the bytes of objects over 4 MB.
+  // over 2 KB. Past what the link carries in half a second, it takes further rounds. Ignores
+  // unknown ids, and the bytes of objects over 4 MB.
   void prefetch(std::span<const ObjectId> ids);
   // Lets go of all Bytes read so far, so that a long transaction needs bounded memory. It still
   // sees the same state, and its scans carry on.
