@@ -3,7 +3,6 @@
 #include <strake/errors.hpp>
 
 #include "core/status.hpp"
-#include "store/disk.hpp"
 
 namespace strake::core {
 namespace {
@@ -58,9 +57,6 @@ void Outgoing::complete(Store& store, Premises* premises) {
     } else if (with_credentials && premises != nullptr) {
       std::get<protocol::Inventory>(reply_in(frame)).credentials = premises->credentials();
     }
-  } catch (const DiskError& error) {  // It says nothing of the data, and the next read may work.
-    if (premises != nullptr) premises->on_damage(error.what());
-    reply_in(frame) = Failure{Cause::unavailable, error.what()};
   } catch (const Error& error) {
     if (premises != nullptr) premises->on_damage(error.what());
     // A read that failed may succeed next time. One that gave the wrong bytes will not.
