@@ -148,6 +148,14 @@ TEST_F(Connecting, AReaderMayNotWrite) {
   EXPECT_EQ(text(db, id), "0");
 }
 
+TEST_F(Connecting, ARefusalOfNewIdsFailsTheUpdateEvenIfItIsSwallowed) {
+  Database reader = Database::connect(server.add_user("rita", "read-only"));
+  const auto swallow = [&](Transaction& tx) {
+    EXPECT_THROW(tx.create(file, bytes_of("x")), Denied);
+  };
+  EXPECT_THROW(reader.update(swallow), Denied);
+}
+
 TEST_F(Connecting, CountsHitsAndShowsInTheStatus) {
   const ObjectId id = create("0");
   // A page is retained only once it has been quiet for a while.

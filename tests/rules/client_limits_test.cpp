@@ -20,18 +20,6 @@ TEST_F(ClientLimits, AnUpdateMayReadMoreFromItsCacheThanOneMessageCanTell) {
   EXPECT_EQ(truth(p), "1");
 }
 
-TEST_F(ClientLimits, AnUpdateThatSwallowsAFullDiskDoesNotCommitTheRest) {
-  Transaction txn = a.db.begin();
-  set(txn, p, "1");
-  server.disk().set_capacity(0);
-  pass(2s);
-  EXPECT_THROW(txn.create_file("more"), StorageFull);
-  server.disk().set_capacity(std::uint64_t{1} << 40);
-  pass(2s);
-  EXPECT_THROW(txn.commit(), StorageFull);
-  EXPECT_EQ(truth(p), "0");
-}
-
 TEST_F(ClientLimits, TheServerForgetsAnOutdatedCopyOnceItIsEvicted) {
   client::PageCache cache(0);
   cache.install(page_of(p), {}, 1, protocol::Standing::unretained);
