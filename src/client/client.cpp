@@ -79,9 +79,15 @@ std::string Client::status_json() {
   return insist<protocol::Status>(lock, protocol::AskStatus{}).json;
 }
 
+// Asked only once: after a restart, the same number would name someone else.
 void Client::end(protocol::End what) {
   Lock lock(mutex_);
-  std::ignore = insist<protocol::Done>(lock, what);
+  await_session(lock, deadline());
+  const std::shared_ptr<Call> call = ask(what);
+  if (!await(lock, *call, deadline())) {
+    throw Unavailable("the server did not answer; see whether `strake status` still shows it");
+  }
+  std::ignore = expect<protocol::Done>(*call->reply);
 }
 
 protocol::Key Client::claim(std::span<const ObjectId> objects, const std::string& label) {
