@@ -24,6 +24,8 @@ struct Key {
     name = 'n',       // The object that it is bound to.
     file_name = 'f',  // The file that has it.
     file_size = 's',  // How many objects are in it. A scan reads this, so phantoms show.
+    index = 'i',      // The workload's one index, which comes and goes.
+    index_key = 'k',  // The object that it is bound to there.
   };
   Space space = Space::object;
   std::uint64_t index = 0;

@@ -89,7 +89,7 @@ class Words {
 Operation parse_operation(Words& words) {
   const std::string_view head = words.next('=');
   require(head.size() > 2 && std::string_view("rwca").find(head[0]) != std::string_view::npos &&
-              std::string_view("onfs").find(head[1]) != std::string_view::npos,
+              std::string_view("onfsik").find(head[1]) != std::string_view::npos,
           "an operation");
   return {Operation::Kind{head[0]},
           {Key::Space{head[1]}, to_number<std::uint64_t>(head.substr(2), 16)},

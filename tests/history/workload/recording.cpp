@@ -13,11 +13,22 @@ Value value_of(std::optional<Bytes> bytes) {
 }
 Value value_of(std::optional<ObjectId> id) { return static_cast<Value>(id.value_or(ObjectId{})); }
 Value value_of(std::optional<FileId> file) { return file ? static_cast<Value>(*file) + 1 : absent; }
+Value value_of(std::optional<IndexId> index) {
+  return index ? static_cast<Value>(*index) + 1 : absent;
+}
 
 // Long names, so that a few dozen of them split the tree's nodes.
 std::string name_of(std::uint64_t number) {
   return fmt::format("{}/{}", number, std::string(number * 97 % 240, 'n'));
 }
+
+// Likewise, and in the order of their numbers.
+std::string index_key(std::uint64_t number) {
+  return fmt::format("{:08}{}", number, name_of(number));
+}
+
+constexpr std::string_view index_name = "keys";
+constexpr Key the_index{Key::Space::index, 0};
 
 }  // namespace
 
@@ -38,6 +49,10 @@ Recording::~Recording() {
   check_held_bytes();
   attempt_.end = world_.now();
   world_.record(std::move(attempt_));
+}
+
+bool Recording::has_changed(ObjectId id) const {
+  return own_.contains({Key::Space::object, key_of(id).index});
 }
 
 void Recording::try_out(const std::function<void()>& steps) {
@@ -102,17 +117,16 @@ std::optional<FileId> Recording::file(std::uint64_t name) {
   return file;
 }
 
-void Recording::scan(FileId file, const std::function<void()>& between) {
-  Value count = 0;
-  ObjectId last{};
+std::vector<ObjectId> Recording::scan(FileId file, const std::function<void()>& between) {
+  std::vector<ObjectId> ids;
   for (const Entry& entry : view_.scan(file)) {
-    if (entry.id <= last) complain("a scan went backwards");
-    last = entry.id;
-    ++count;
+    if (!ids.empty() && entry.id <= ids.back()) complain("a scan went backwards");
+    ids.push_back(entry.id);
     saw(key_of(entry.id), value_of(entry.bytes));
     between();
   }
-  saw(key_of(file), count - growth_[file]);
+  saw(key_of(file), ids.size() - growth_[file]);
+  return ids;
 }
 
 std::optional<FileId> Recording::create_file(std::uint64_t name) {
@@ -129,12 +143,44 @@ std::optional<FileId> Recording::create_file(std::uint64_t name) {
   }
 }
 
+void Recording::drop_file(std::uint64_t name, FileId file) {
+  for (const ObjectId id : scan(file)) set(key_of(id), absent);
+  transaction_->drop_file(name_of(name));
+  set({Key::Space::file_name, name}, absent);
+}
+
 ObjectId Recording::create(FileId file, Bytes bytes, std::optional<ObjectId> neighbour) {
   const ObjectId id =
       neighbour ? transaction_->create_near(*neighbour, bytes) : transaction_->create(file, bytes);
   set(key_of(id), value_of(bytes), Operation::Kind::create);
   resize(file, 1);
   return id;
+}
+
+ObjectId Recording::reserve_and_create(FileId file, Bytes bytes) {
+  const ObjectId id = transaction_->reserve(file, bytes.size());
+  transaction_->create_at(id, bytes);
+  set(key_of(id), value_of(bytes), Operation::Kind::create);
+  resize(file, 1);
+  return id;
+}
+
+bool Recording::revive(const Grave& grave, Bytes bytes) {
+  try {
+    transaction_->create_at(grave.id, bytes);
+    saw(key_of(grave.id), absent);
+    set(key_of(grave.id), value_of(bytes));
+    resize(grave.file, 1);
+    return true;
+  } catch (const AlreadyExists&) {
+    if (!find(grave.id)) complain("an id was both taken and free");
+    return false;
+  }
+}
+
+void Recording::write(ObjectId id, const Upload& upload, Bytes bytes) {
+  transaction_->write(id, upload);
+  set(key_of(id), value_of(bytes));
 }
 
 void Recording::write(ObjectId id, Bytes bytes) {
@@ -176,6 +222,50 @@ void Recording::rebind(std::uint64_t name, ObjectId id) {
 void Recording::unbind(std::uint64_t name) {
   transaction_->unbind(name_of(name));
   set({Key::Space::name, name}, absent);
+}
+
+std::optional<IndexId> Recording::index() {
+  const std::optional<IndexId> index = view_.index(index_name);
+  saw(the_index, value_of(index));
+  return index;
+}
+
+IndexId Recording::create_index() {
+  const IndexId made = transaction_->create_index(index_name);
+  set(the_index, value_of(made));
+  return made;
+}
+
+void Recording::drop_index(std::uint64_t keys) {
+  transaction_->drop_index(index_name);
+  set(the_index, absent);
+  for (std::uint64_t key = 0; key < keys; ++key) set({Key::Space::index_key, key}, absent);
+}
+
+std::optional<ObjectId> Recording::lookup(IndexId index, std::uint64_t key) {
+  const std::optional<ObjectId> id = view_.lookup(index, index_key(key));
+  saw({Key::Space::index_key, key}, value_of(id));
+  return id;
+}
+
+void Recording::scan(IndexId index, std::uint64_t from, std::uint64_t before) {
+  std::uint64_t next = from;
+  for (const auto& [key, id] : view_.scan(index, {index_key(from), index_key(before)})) {
+    while (next < before && index_key(next) != key) saw({Key::Space::index_key, next++}, absent);
+    if (next == before) complain("a scan gave a key out of order, or out of range");
+    saw({Key::Space::index_key, next++}, value_of(id));
+  }
+  while (next < before) saw({Key::Space::index_key, next++}, absent);
+}
+
+void Recording::rebind(IndexId index, std::uint64_t key, ObjectId id) {
+  transaction_->rebind(index, index_key(key), id);
+  set({Key::Space::index_key, key}, value_of(id));
+}
+
+void Recording::unbind(IndexId index, std::uint64_t key) {
+  transaction_->unbind(index, index_key(key));
+  set({Key::Space::index_key, key}, absent);
 }
 
 void Recording::saw(Key key, Value value) {

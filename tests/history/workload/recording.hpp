@@ -21,6 +21,7 @@ class Recording {
   ~Recording();  // Records the attempt.
 
   [[nodiscard]] bool updating() const { return transaction_ != nullptr; }
+  [[nodiscard]] bool has_changed(ObjectId id) const;
   // The caller is about to commit.
   void offer() { attempt_.id = transaction_->id(); }
 
@@ -39,17 +40,31 @@ class Recording {
   void scan_names(const std::string& prefix, std::uint64_t names);
   std::optional<FileId> file(std::uint64_t name);
   // Calls `between` after each step.
-  void scan(FileId file, const std::function<void()>& between = [] {});
+  std::vector<ObjectId> scan(FileId file, const std::function<void()>& between = [] {});
 
   std::optional<FileId> create_file(std::uint64_t name);  // Nothing if the name is taken.
+  void drop_file(std::uint64_t name, FileId file);
   ObjectId create(FileId file, Bytes bytes, std::optional<ObjectId> neighbour = {});
+  ObjectId reserve_and_create(FileId file, Bytes bytes);
+  bool revive(const Grave& grave, Bytes bytes);  // False if the object exists.
   void write(ObjectId id, Bytes bytes);
+  // `bytes` is what was appended to the upload.
+  void write(ObjectId id, const Upload& upload, Bytes bytes);
   // `old` is what the object holds.
   void patch(ObjectId id, Bytes old, std::size_t offset, Bytes bytes);
   void erase(ObjectId id, FileId file);
   bool bind(std::uint64_t name, ObjectId id);  // False if the name is taken.
   void rebind(std::uint64_t name, ObjectId id);
   void unbind(std::uint64_t name);
+
+  // The index has the keys below `keys`.
+  std::optional<IndexId> index();
+  IndexId create_index();
+  void drop_index(std::uint64_t keys);
+  std::optional<ObjectId> lookup(IndexId index, std::uint64_t key);
+  void scan(IndexId index, std::uint64_t from, std::uint64_t before);
+  void rebind(IndexId index, std::uint64_t key, ObjectId id);
+  void unbind(IndexId index, std::uint64_t key);
 
  private:
   void saw(Key key, Value value);

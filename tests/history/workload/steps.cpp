@@ -44,7 +44,11 @@ void Steps::read_everything(Recording& txn) {
   for (const FileId file : layout_.files) txn.scan(file);
   for (const Layout::Fixture& fixture : layout_.fixtures) txn.find(fixture.id);
   for (std::uint64_t name = 0; name < shape_.names; ++name) txn.lookup(name);
-  for (std::uint64_t name = 0; name <= shape_.files + spare_file_names; ++name) txn.file(name);
+  for (std::uint64_t name = 0; name <= shape_.files + spare_file_names; ++name) {
+    const std::optional<FileId> file = txn.file(name);
+    if (file && name > shape_.files) txn.scan(*file);
+  }
+  if (const auto index = txn.index()) txn.scan(*index, 0, keys());
 }
 
 void Steps::any(Recording& txn) {
@@ -55,11 +59,13 @@ void Steps::any(Recording& txn) {
   if (writing && dice_.percent(3)) {
     return txn.try_out([&] {
       change_named(txn);
+      if (dice_.percent(30)) change_index(txn);
       rewrite(txn, any_fixture());
     });
   }
   if (dice_.percent(shape_.thoughts)) return think();
   if (dice_.percent(shape_.scans)) return scan(txn);
+  if (dice_.percent(shape_.indexed)) return writing ? change_index(txn) : read_index(txn);
   if (dice_.percent(shape_.named)) return writing ? change_named(txn) : read_named(txn);
   return writing ? rewrite(txn, any_fixture()) : read_fixtures(txn);
 }
@@ -104,9 +110,7 @@ void Steps::rewrite(Recording& txn, const Layout::Fixture& fixture) {
 
 void Steps::read_named(Recording& txn) {
   if (dice_.percent(10)) {
-    const std::uint64_t name = shape_.files + 1 + dice_.below(spare_file_names);
-    if (txn.updating() && dice_.percent(30)) txn.create_file(name);
-    if (const auto file = txn.file(name)) txn.scan(*file);
+    use_spare_file(txn);
   } else if (dice_.percent(shape_.scans * 2)) {
     txn.scan_names(dice_.percent(30) ? "" : std::to_string(dice_.below(10)), shape_.names);
   } else if (const auto id = txn.lookup(dice_.below(shape_.names))) {
@@ -126,16 +130,67 @@ void Steps::change_named(Recording& txn) {
   if (old->size() < shape_.large_object && dice_.percent(20)) {
     return txn.patch(*id, *old, dice_.between(sizeof(Header), old->size()), fresh_bytes(file));
   }
+  if (!txn.has_changed(*id)) grapevine_.graves.tell({*id, file});
   txn.erase(*id, file);
   return dice_.percent(50) ? txn.unbind(name) : add_named(txn, name, true);
 }
 
 void Steps::add_named(Recording& txn, std::uint64_t name, bool taken) {
-  const Layout::Fixture& near = any_fixture();
-  const ObjectId id = txn.create(near.file, fresh_bytes(near.file),
-                                 dice_.percent(50) ? std::optional(near.id) : std::nullopt);
+  const ObjectId id = new_object(txn);
   grapevine_.objects.tell(id);
   if ((taken && dice_.percent(50)) || !txn.bind(name, id)) txn.rebind(name, id);
+}
+
+ObjectId Steps::new_object(Recording& txn) {
+  if (const auto grave = grapevine_.graves.hear(dice_); grave && dice_.percent(30)) {
+    if (txn.revive(*grave, fresh_bytes(grave->file))) return grave->id;
+  }
+  const Layout::Fixture& near = any_fixture();
+  const std::vector<std::byte> bytes = fresh_bytes(near.file);
+  if (dice_.percent(20)) return txn.reserve_and_create(near.file, bytes);
+  return txn.create(near.file, bytes, dice_.percent(50) ? std::optional(near.id) : std::nullopt);
+}
+
+void Steps::use_spare_file(Recording& txn) {
+  const std::uint64_t name = shape_.files + 1 + dice_.below(spare_file_names);
+  if (txn.updating() && dice_.percent(30)) txn.create_file(name);
+  const std::optional<FileId> file = txn.file(name);
+  if (!file) return;
+  if (!txn.updating() || dice_.percent(25)) {
+    txn.scan(*file);
+  } else if (dice_.percent(30)) {
+    txn.drop_file(name, *file);
+  } else {
+    grapevine_.objects.tell(txn.create(*file, fresh_bytes(*file)));
+  }
+}
+
+void Steps::read_index(Recording& txn) {
+  const std::optional<IndexId> index = txn.index();
+  if (!index) return;
+  const std::uint64_t key = dice_.below(keys());
+  if (dice_.percent(50)) {
+    txn.lookup(*index, key);
+  } else {
+    txn.scan(*index, key, key + dice_.scale(1, keys() - key));
+  }
+}
+
+// Fills or empties a run of keys, so that leaves split and merge.
+void Steps::change_index(Recording& txn) {
+  const std::optional<IndexId> found = txn.index();
+  const IndexId index = found ? *found : txn.create_index();
+  if (dice_.percent(2)) return txn.drop_index(keys());
+  const std::uint64_t from = dice_.below(keys());
+  const std::uint64_t before = from + dice_.scale(1, keys() - from);
+  const bool filling = dice_.percent(60);
+  for (std::uint64_t key = from; key < before; ++key) {
+    if (filling) {
+      txn.rebind(index, key, ObjectId{dice_.next() | 1});
+    } else if (txn.lookup(index, key)) {
+      txn.unbind(index, key);
+    }
+  }
 }
 
 void Steps::scan(Recording& txn) {
@@ -146,9 +201,13 @@ void Steps::scan(Recording& txn) {
 }
 
 std::vector<std::byte> Steps::fresh_bytes(FileId file) {
-  std::vector<std::byte> bytes(dice_.percent(shape_.large)
-                                   ? dice_.scale(shape_.small_object, shape_.large_object)
-                                   : dice_.between(sizeof(Header), shape_.small_object));
+  return fresh_bytes(file, dice_.percent(shape_.large)
+                               ? dice_.scale(shape_.small_object, shape_.large_object)
+                               : dice_.between(sizeof(Header), shape_.small_object));
+}
+
+std::vector<std::byte> Steps::fresh_bytes(FileId file, std::size_t size) {
+  std::vector<std::byte> bytes(size);
   std::uint64_t word = dice_.next();
   store(bytes.data(), Header{word, file, world_.process});
   for (std::size_t at = sizeof(Header); at + sizeof word <= bytes.size(); at += sizeof word) {

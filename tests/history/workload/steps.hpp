@@ -18,9 +18,11 @@ struct Shape {
   std::uint32_t claims = 3;     // ... a worker takes a claim,
   std::uint32_t watches = 2;    // ... or watches for a while,
   std::uint32_t shares = 3;     // ... or shares a snapshot (it joins one twice as often),
+  std::uint32_t uploads = 1;    // ... or uploads an object,
   std::uint32_t questions = 5;  // ... or asks about another's transaction;
   std::uint32_t thoughts = 3;   // ... a step is a pause,
   std::uint32_t scans = 4;      // ... or a scan,
+  std::uint32_t indexed = 12;   // ... or uses the index,
   std::uint32_t named = 30;     // ... or goes through a name;
   std::uint32_t large = 2;      // ... and an object is large.
 };
@@ -51,6 +53,7 @@ class Steps {
   [[nodiscard]] const Layout::Fixture& any_fixture();
   void think();
   [[nodiscard]] std::vector<std::byte> fresh_bytes(FileId file);
+  [[nodiscard]] std::vector<std::byte> fresh_bytes(FileId file, std::size_t size);
   // The process whose transaction wrote `object`, unless the object is too small to say.
   [[nodiscard]] static std::optional<Process> writer_of(Bytes object);
 
@@ -59,6 +62,11 @@ class Steps {
   void read_named(Recording& txn);
   void change_named(Recording& txn);
   void add_named(Recording& txn, std::uint64_t name, bool taken);
+  [[nodiscard]] ObjectId new_object(Recording& txn);
+  void use_spare_file(Recording& txn);
+  void read_index(Recording& txn);
+  void change_index(Recording& txn);
+  [[nodiscard]] std::uint64_t keys() const { return std::uint64_t{4} * shape_.names; }
   void scan(Recording& txn);
   [[nodiscard]] std::vector<std::byte> changed(Bytes old, FileId file);
 

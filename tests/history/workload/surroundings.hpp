@@ -60,10 +60,16 @@ struct SharedView {
   std::vector<Operation> reads;
 };
 
+struct Grave {
+  ObjectId id{};
+  FileId file{};
+};
+
 // Lets workers meddle with each other's transactions and objects before they are committed.
 struct Grapevine {
   Rumours<TransactionId> transactions;
   Rumours<ObjectId> objects;
+  Rumours<Grave> graves;  // Of committed objects that someone set out to erase.
   Rumours<SharedView> snapshots;
 };
 

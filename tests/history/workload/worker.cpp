@@ -65,6 +65,7 @@ void Worker::audit(std::span<const TransactionId> ids) {
 void Worker::act() {
   if (!steps_.has_layout()) return view([&](Recording& txn) { steps_.load_layout(txn); });
   if (dice_.percent(shape_.claims)) return work_under_claim();
+  if (dice_.percent(shape_.uploads)) return upload();
   if (dice_.percent(shape_.watches)) return watch();
   if (dice_.percent(shape_.shares)) return share_snapshot();
   if (dice_.percent(shape_.shares * 2)) return join_snapshot();
@@ -151,6 +152,35 @@ void Worker::work_under_claim() {
                               static_cast<std::uint64_t>(fixture.id), world_.process)});
   }
   update([&](Recording& txn) { steps_.rewrite(txn, fixture); });
+}
+
+// With large enough objects, it takes several commits to stage.
+void Worker::upload() {
+  const Layout::Fixture fixture = steps_.any_fixture();
+  const std::size_t size = dice_.between(shape_.small_object, 8UL * shape_.large_object);
+  const std::vector<std::byte> bytes = steps_.fresh_bytes(fixture.file, size);
+  const std::uint64_t session = database_.counters().sessions;
+  Upload upload = database_.upload();
+  bool staged = false;
+  try {
+    upload.append(bytes);
+    staged = true;
+    update([&](Recording& txn) { txn.write(fixture.id, upload, bytes); });
+  } catch (const OutcomeUnknown&) {
+    if (staged) throw;
+    return;  // The id is the library's own, so the history has no attempt for it.
+  } catch (const NotFound&) {
+    if (database_.counters().sessions == session) throw;
+    return;  // Its session ended, and another upload swept it away.
+  }
+  update([&](Recording& txn) {
+    const Bytes old = txn.read_for_update(fixture.id);
+    if (!std::ranges::equal(old, bytes)) return;
+    const std::size_t offset = dice_.between(shape_.small_object, size);
+    txn.patch(fixture.id, old, offset, steps_.fresh_bytes(fixture.file));
+  });
+  view([&](Recording& txn) { txn.read_in_pieces(fixture.id, dice_.scale(10'000, 1'000'000)); });
+  update([&](Recording& txn) { txn.write(fixture.id, steps_.fresh_bytes(fixture.file)); });
 }
 
 void Worker::ask(const TransactionId& id) { answer(id, database_.outcome(id)); }

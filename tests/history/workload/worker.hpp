@@ -37,6 +37,7 @@ class Worker {
   void update(const Body& body, const UpdateOptions& options = {});
   void update_once(const Body& body);
   void work_under_claim();
+  void upload();
   void watch();
   void share_snapshot();
   void join_snapshot();
