@@ -98,7 +98,8 @@ TEST_F(Lifetimes, TransactionsAndClaimsOutliveTheirDatabase) {
   const Claim claim = brief->claim(id);
   Transaction tx = brief->begin();
   std::optional<Database> moved = std::move(brief);
-  // NOLINTNEXTLINE(bugprone-use-after-move): that is what is tested.
+  // NOLINTNEXTLINE(bugprone-use-after-move): that is what is tested.  //
+  // NOLINT(bugprone-use-after-move)
   EXPECT_THROW(std::ignore = brief->begin(), Misuse);
   EXPECT_THROW(brief->view([](View&) {}), Misuse);
   brief.reset();
