@@ -97,9 +97,7 @@ TEST_F(Lifetimes, TransactionsAndClaimsOutliveTheirDatabase) {
   std::optional<Database> brief = connect();
   const Claim claim = brief->claim(id);
   Transaction tx = brief->begin();
-  std::optional<Database> moved = std::move(brief);
-  // NOLINTNEXTLINE(bugprone-use-after-move): that is what is tested.  //
-  // NOLINT(bugprone-use-after-move)
+  auto moved = std::make_unique<Database>(std::move(*brief));
   EXPECT_THROW(std::ignore = brief->begin(), Misuse);
   EXPECT_THROW(brief->view([](View&) {}), Misuse);
   brief.reset();

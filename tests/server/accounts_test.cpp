@@ -1,5 +1,6 @@
 #include <deque>
 
+#include <fmt/format.h>
 #include <strake/strake.hpp>
 
 #include "net/url.hpp"
@@ -74,7 +75,8 @@ TEST_F(Accounts, CanBeChangedWhileTheServerIsDown) {
 TEST_F(Accounts, ChangesAtTheSameMomentAreAllKept) {
   std::deque<Process> adders;
   for (int i = 0; i < 12; ++i) {
-    adders.emplace_back(strake_command({"user", "add", server.folder(), "u" + std::to_string(i)}));
+    const std::string name = fmt::format("u{}", i);
+    adders.emplace_back(strake_command({"user", "add", server.folder(), name}));
   }
   for (const Process& adder : adders) ASSERT_EQ(adder.wait(), 0) << adder.err();
   for (const Process& adder : adders) EXPECT_NO_THROW(RawClient{adder.out()});
