@@ -1,0 +1,54 @@
+# Commit log pressure
+
+**Problem.** A disk that forces 500 times a second cannot force each of 4,000 commits. The baseline
+already had group flush, so we reproduced the failure with a build that takes one record a flush.
+
+All figures are from separate machines. The disk was capped at 200 MB/s, shared by log and pages.
+The cap counts a forced write as two operations, so we ran it at 500 forces/s and, literally, at 500
+operations/s.
+
+| At 500 forces/s | Edits/s of 4,000 | Edit p99 |
+|---|---|---|
+| One flush for each commit, 30 s | 398 | 35 s |
+| Baseline `f7d88ec`, no checks, 60 s | 3,504 | 31 s |
+| `88ad5a3`, with checks, 10 minutes | 3,897, in about 220 flushes/s; log level at 2.0-2.4 GB | 94 s |
+| The floor | 4,004 | 90 ms |
+
+At 500 operations/s it did 3,700 commits/s for six minutes, and then 2,000 as the page file grew to
+24 GB and nearly filled the disk.
+
+A group is whatever arrived during the last flush, with no timer, so it sizes itself: two commits on
+a fast disk, and some 70 at the literal cap.
+
+**T6 is missed, but not by the log.** `strake status` showed 700 of 702 lock waits on one top
+assembly. Even the floor's median edit takes 40 ms on that disk, and that object
+[needs a turn every 43 ms](15-certification-stalls.md#what-is-left). The cleaner's own collapse on
+this disk, and its cure, are in [cleaning pages](06-cleaning-pages.md). That cure has a price that
+we underrated: with long views the page file reached 19-37 GB for 4.3 GB of pages, where it had
+levelled at 14.
+
+## Overload (T11)
+
+With the server on 2 cores and 153,000 transactions a second offered:
+
+| | Best | Under overload | Waits recover after a 1 s burst |
+|---|---|---|---|
+| Baseline | 50,900/s | 99% | 5 s or more |
+| `88ad5a3` | 55,600/s | 99%, in 7.6 GB | 3-6 s |
+
+Each client has one transaction open, so the excess waits in the clients. The server's own refusal,
+after 512 MiB or 1 s of waiting commits, is exercised by the simulator and not by this run.
+
+## Power loss at peak (T8)
+
+| 10 million objects | Returning client's first commit | New connection's | Edit p99 back to usual |
+|---|---|---|---|
+| Baseline, no checks | 1.7-2.7 s | 7.4 s | 31 s |
+| `d8edd6d`, before the fix to the hot queue | 0.3-1.3 s | 2.6 s | 46 s |
+| `2dffca9` | 0.8-1.8 s | 6.2 s | 9 s |
+
+Caches survive: the server sent no more pages in the 11 s after the restart than in steady state. We
+did not find why a new connection takes 6 s; it competes with 2,000 handshakes.
+
+`morning` on one machine peaks at a p99 of 4.8 s while the caches fill, and has settled by 20 s. The
+baseline was still stalled when its 15 s ended, and on separate machines after 45 s.
