@@ -14,6 +14,7 @@ thinker who has already written would otherwise block a writer for as long as it
 | `stall`, one machine: edits/s; edit p99 | 801; stalled | 4,037; 6.0 ms (`yard`: 7.5) | 1.1 ms |
 | T4, separate machines: edits/s; thinkers saved | 489; 996 of 1,371 in 60 s | 4,002; all 23,618 in 20 minutes (`d8edd6d`) | |
 | T4: edit p99; longest hot edit | 61 s; 61 s | 60 ms; **7.3 s** | 19 ms |
+| T4 again, on `88ad5a3` | | The check and all 23,436 thinkers finished; **3.4 s**; **44 s** | |
 | T5: a check's speed, idle; at peak | Not timed unpaced: at peak it stops the writers | 5.07; **2.31** million objects/s | |
 | T7: a writer's wait for a silent cache; a silent lock | 0.28 s; 8.3 s | 0.2-0.44 s; 0.46 s | |
 
@@ -32,6 +33,12 @@ grew without end, and the near clients' edit p99 reached 2-6 s on separate machi
 only an object that the attempt wrote is locked early, and that p99 is 52-86 ms (361 in one run).
 
 ## What is left
+
+**T4 got worse after it first passed.** `012139c` made `--memory` a true bound and saved the cleaner
+on a slow disk, by writing old versions out instead of keeping their redo in memory. With a
+20-minute snapshot that writes 1.8 bytes of pages for each byte of log, and the page file grew to
+22 GB of the 24 that the machine had. Before it, the same run used 14 GB of disk but 9.8 GB of
+memory. How much of the 3.4 s is the nearly full disk has not been separated.
 
 An object still takes one write at a time: a batch of readers, then a flush. At 23 writes a second
 that allows 43 ms a turn. Past that, on a slow disk or a saturated network, the queue grows; we

@@ -20,6 +20,7 @@ and hosts differ, so compare along a row.
 | `storm`, the noisier host | | 45 (30-638) | 26 (24-28) |
 | A hot set that moves (adaptive on another host) | 8.1 (7.3-8.7) | 9.7 (8.9-24) | 4.9 (4.5-5.5) |
 | A tenth 40 ms away; near clients (likewise) | 2,349 (1,913-2,684) | 3,355 (1,946-3,758) | 43 (42-43) |
+| `yard` at twice peak | | Finishes 72% | 7.9 (7.6-8.7) |
 | Messages a transaction, `yard` | 1.28 | 2.52 | 0.93 |
 | Server CPU a transaction, `yard` | 81 µs | 123 µs | 62-70 µs |
 
@@ -32,7 +33,7 @@ last two rows have the client of `ef59714`; before it, all three collapsed in mo
 |---|---|---|---|---|
 | `yard` | 29, 33, 231 | 28, 37, 10,469 | 19, 27, 52 | 17, 19, 50 |
 | A hot set that moves | 13, 51, 210 | 24, 1,443, 1,745 | 12, 20, 43 | 26, 27, 43 |
-| `storm` | 2,349, 2,886 | 3,355, 5,637, 6,711 | 61, 147, 260, and one collapse | 64, 113, 528 |
+| `storm` | 101, 2,349, 2,886 | 3,355, 5,637, 6,711 | 61, 147, 260, and one collapse | 64, 113, 528 |
 | A tenth 40 ms away | 3,892 and two collapses | three collapses | 52, 56, 86, 143, 361 | 22 |
 
 **We kept adaptive.** It has the fewest messages in every case. Never wins only the quiet write (5 ms

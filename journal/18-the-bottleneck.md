@@ -11,7 +11,7 @@ and waking a thread 13 µs. The floor is 1.0-1.2 ms.
 
 The last row's changes were timed together, and on another host than the first two rows.
 
-**Wrong guesses.** Huge pages alone made the tail worse, since each fault now took up to a
+**Wrong guesses.** Huge pages alone did not help the tail, and each fault now took up to a
 millisecond. Prefetching was meant to save a fifth of a client's time, and saved a twenty-fifth.
 And our first way of recording changes only for shared pages dated the record from the start of the
 flush group, which could refresh a copy wrongly; the simulator failed 9 of 1,200 seeds before it was
