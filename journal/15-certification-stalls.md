@@ -38,7 +38,8 @@ only an object that the attempt wrote is locked early, and that p99 is 52-86 ms 
 on a slow disk, by writing old versions out instead of keeping their redo in memory. With a
 20-minute snapshot that writes 1.8 bytes of pages for each byte of log, and the page file grew to
 22 GB of the 24 that the machine had. Before it, the same run used 14 GB of disk but 9.8 GB of
-memory. How much of the 3.4 s is the nearly full disk has not been separated.
+memory. How much of the 3.4 s is the nearly full disk has not been separated. With 10 million
+objects, where the redo fits, edit p99 was 47 ms and the longest hot edit 1.7 s.
 
 An object still takes one write at a time: a batch of readers, then a flush. At 23 writes a second
 that allows 43 ms a turn. Past that, on a slow disk or a saturated network, the queue grows; we
