@@ -79,6 +79,9 @@ class Server:
             self.thaw()
 
     def close(self):
+        if self.process.poll() is not None:
+            log = Path(self._home.name, "log").read_text()
+            print(f"the server had ended with {self.process.returncode}:\n{log}", file=sys.stderr)
         self.kill()
         self._port.close()
         self._home.cleanup()
