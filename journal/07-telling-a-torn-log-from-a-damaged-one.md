@@ -15,7 +15,10 @@ We chose the third. Three details came from counterexamples.
   after the next torn write. Checksums are seeded with a random salt that no client sees.
 - Removing the last segment leaves a log that ends cleanly. So the last segment is never written,
   and a log that ends there has lost a file.
-- Damage to the very last group still looks like a tear. Closing that gap takes the second write.
+- Damage to the very last group looks like a tear, and at first lost its commits in silence, however
+  long the server had been idle or stopped. A busy log proves each group by the next, so only an
+  idle one needs the second write: an empty group after 0.1 s, and at a stop. What remains is a
+  crash within that time together with damage to that very group.
 
 ## What the tests found
 

@@ -92,6 +92,7 @@ void NewDatabase::stop() {
 void NewDatabase::finish(const protocol::Credentials& credentials) {
   stop();
   flush();
+  store_.cap_log();
   server::Folder::complete(folder_.path(), credentials);
   folder_.keep();
 }

@@ -18,6 +18,12 @@ class Signal {
     return std::exchange(raised_, false);
   }
 
+  // Says whether `span` passes without its being raised or closed.
+  [[nodiscard]] bool quiet_for(std::chrono::milliseconds span) {
+    std::unique_lock lock(mutex_);
+    return !changed_.wait_for(lock, span, [this] { return raised_ || closed_; });
+  }
+
  private:
   void set(bool& flag) {
     {

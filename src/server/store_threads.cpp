@@ -38,7 +38,16 @@ void StoreThreads::flush() {
       if (!forced) break;
       core_.submit(std::move(*forced));
     }
+    if (flush_wanted_.quiet_for(Store::cap_after)) cap_log();
   }
+  cap_log();
+}
+
+void StoreThreads::cap_log() {
+  if (alarm_.sounded()) return;
+  vitals_.flush_begins();
+  store_.cap_log();
+  vitals_.flush_ends(false);
 }
 
 void StoreThreads::maintain() {

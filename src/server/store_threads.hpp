@@ -19,6 +19,7 @@ class StoreThreads {
 
  private:
   void flush();
+  void cap_log();
   void maintain();
 
   Store& store_;

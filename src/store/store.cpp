@@ -114,6 +114,7 @@ struct Store::State {
   std::vector<Epoch> epochs;
   CommitNumber appended_commit = contents.last_commit();
   LogPosition forced = 0;
+  LogPosition capped = 0;
   std::atomic<std::uint64_t> flushes = 0;
   std::atomic<bool> failed = false;
 };
@@ -220,6 +221,14 @@ std::optional<Forced> Store::flush() {
     ++state.flushes;
     return Forced{state.forced, state.contents.newest()};
   });
+}
+
+void Store::cap_log() {
+  State& state = *state_;
+  if (state.capped == state.forced || state.space.check_small_record() != Admission::granted)
+    return;
+  state.unless_failed([&] { state.contents.apply(state.log.write({}, state.disk.now()), true); });
+  state.capped = state.forced;
 }
 
 bool Store::maintain() {

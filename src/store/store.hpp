@@ -103,6 +103,10 @@ class Store {
 
   // Forces one group of appended records, if there are any. After it throws, stop the server.
   [[nodiscard]] std::optional<Forced> flush();
+  // Follows the last group with an empty one, so that damage to it cannot pass for a torn write.
+  // For the flushing thread, when it has been idle for `cap_after` and before it stops.
+  void cap_log();
+  static constexpr std::chrono::milliseconds cap_after{100};
   // Does one bounded step of cleaning, compaction or checkpointing, and says whether it found
   // any. After it throws, stop the server.
   bool maintain();

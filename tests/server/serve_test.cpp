@@ -61,6 +61,35 @@ TEST(Serve, RefusesADatabaseWhoseLogIsGone) {
   EXPECT_THAT(run_serve(server.folder()), fails(corrupt, server.folder() / "log"));
 }
 
+// Commits, lets `end` end the server, and damages that commit in the log.
+void expect_damage_to_the_last_commit_to_be_named(auto end) {
+  ServerProcess server;
+  const std::string value = "the last acknowledged commit";
+  ASSERT_THAT(run_at(server.url(), {"put", "keel"}, value), succeeds());
+  const fs::path segment = server.folder() / "log/segment-0000000000000000";
+  std::string log = read_file(segment);
+  const std::size_t place = log.find(value);
+  ASSERT_NE(place, std::string::npos);
+  end(server, [&] { return read_file(segment).at((place / 4096 + 1) * 4096 + 8) != 0; });
+  log = read_file(segment);
+  log[place] ^= 1;
+  write_file(segment, log);
+  const Ran ran = run_strake({"verify", server.folder()});
+  ASSERT_THAT(ran, fails(corrupt, segment.string() + " is damaged at byte"));
+  EXPECT_THAT(run_serve(server.folder()), fails(corrupt, segment));
+}
+
+TEST(Serve, NamesDamageToTheLastCommitBeforeAStop) {
+  expect_damage_to_the_last_commit_to_be_named([](ServerProcess& server, auto) { server.stop(); });
+}
+
+TEST(Serve, NamesDamageToTheLastCommitOfAnIdleServerThatCrashed) {
+  expect_damage_to_the_last_commit_to_be_named([](ServerProcess& server, auto group_follows) {
+    EXPECT_TRUE(eventually(group_follows));
+    server.kill();
+  });
+}
+
 TEST(Serve, NamesDamagedKeysWithoutShowingThem) {
   const TempFolder folder;
   ASSERT_THAT(run_strake({"init", folder.path()}), succeeds());

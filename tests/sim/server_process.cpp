@@ -81,7 +81,9 @@ void ServerProcess::flush() {
 void ServerProcess::write_log() {
   while (!ended_) {
     if (!std::exchange(flush_wanted_, false)) {
-      flush_signal_.wait(1h);
+      flush_signal_.wait(Store::cap_after);
+      if (!flush_wanted_ && !ended_) store_->cap_log();
+      if (!flush_wanted_ && !ended_) flush_signal_.wait(1h);
       continue;
     }
     while (std::optional<Forced> forced = store_->flush()) {

@@ -44,6 +44,22 @@ TEST_F(StoreLog, H11AnyBlockOfTheLastGroupMayBeMissing) {
   }
 }
 
+TEST_F(StoreLog, H11DamageToTheLastCommitIsNamedOnceTheLogIsCapped) {
+  rig.store->cap_log();
+  rig.disk.contents(last_written)[9 * block_size] ^= std::byte{1};
+  expect_refusal(last_written + " is damaged at byte 32768");
+}
+
+TEST_F(StoreLog, H11ACapIsWrittenOnceAndMayBeTorn) {
+  const std::uint64_t before = rig.store->status().log_bytes_written;
+  rig.store->cap_log();
+  rig.store->cap_log();
+  EXPECT_EQ(rig.store->status().log_bytes_written, before + block_size);
+  rig.disk.contents(last_written)[10 * block_size] ^= std::byte{1};
+  rig.restart();
+  EXPECT_EQ(rig.store->newest().commit(), 20);
+}
+
 TEST_F(StoreLog, H11DamagedRecordBeforeTheTailIsNamed) {
   rig.disk.contents(second)[group + 5000] ^= std::byte{1};
   expect_refusal(second + " is damaged at byte 8192");
