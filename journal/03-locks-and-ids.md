@@ -39,3 +39,18 @@ We chose the third. A home area is one or two extents, and the counters of 600 G
 A server on an old disk stops when a client shows a later commit. Taken literally, any account
 could stop the yard with one forged number. The server therefore signs what it tells clients, once
 for each flush, and believes only its own signature.
+
+## Ids that the caller chooses
+
+`create_at` checked that its object was absent and that its id lay within the grants. But `create`
+does not look, so an id from the unused part of a grant, or from an uncommitted create, was later
+overwritten in silence. Adding one to an id was enough.
+
+| Option | Against it |
+|---|---|
+| `create` locks the absence | A message for each create on an unretained page |
+| The server tracks which granted ids have been used | Work for every commit, and a message for `reserve` |
+| Ask the grant's holder | A silent holder would delay others |
+| Tell the holders, whose own creates then lose | A wrong id within a grant is made harmless, not refused |
+
+We chose the last. An ordinary create only adds its id to a list.

@@ -42,8 +42,9 @@ class Transaction : public View {
   // An id for an object of about `size` bytes that does not exist yet, so that others can refer
   // to it. It is good for any later transaction too. Throws NotFound for the file.
   ObjectId reserve(FileId file, std::size_t size) &;
-  // Creates an object under a reserved id, or revives an erased one under its old id. The id must
-  // be one that Strake gave out. Throws AlreadyExists, or NotFound if its file is gone.
+  // Creates an object under a reserved id, or revives an erased one under its old id. Throws
+  // AlreadyExists, or NotFound if its file is gone. Any other id harms nothing: either it is
+  // beyond those given out, and the transaction fails with Misuse, or no other object gets it.
   void create_at(ObjectId id, Bytes bytes) &;
 
   // The size may change; the id does not. Throws NotFound.

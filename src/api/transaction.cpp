@@ -116,6 +116,7 @@ void Transaction::create_at(ObjectId id, Bytes bytes) & {
     if (open.objects.find(id)) {
       throw AlreadyExists(fmt::format("object {} exists: write it instead", value_of(id)));
     }
+    open.work.adopt(id);
     open.objects.put(id, std::nullopt, bytes);
   });
 }

@@ -185,6 +185,7 @@ void Client::take(protocol::ServerFrame frame) {
   }
   if (!current_) throw Malformed("no welcome");
   auto& message = std::get<protocol::ServerMessage>(frame);
+  current_->ids.note_adopted(message.notices.adopted);
   for (const protocol::Key watch : current_->feeds.take(message.notices)) {
     current_->session.announce_end(watch);
   }

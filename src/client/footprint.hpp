@@ -35,10 +35,12 @@ struct Footprint {
   HashMap<PageId, Hold> holds;
   std::vector<PageId> undisclosed_pages;
   std::vector<ObjectId> undisclosed_writes;
+  std::vector<ObjectId> undisclosed_adoptions;
 
   [[nodiscard]] bool has_news() const {
     if (failure) return false;
-    return locking ? !undisclosed_pages.empty() || !undisclosed_writes.empty()
+    return locking ? !undisclosed_pages.empty() || !undisclosed_writes.empty() ||
+                         !undisclosed_adoptions.empty()
                    : !known && !seen.empty();
   }
 

@@ -43,4 +43,18 @@ void IdPool::add_serials(ExtentIndex extent, protocol::Serials serials) {
   blocks_[extent] = {serials};
 }
 
+void IdPool::note_adopted(std::span<const protocol::PageObjects> adopted) {
+  for (const auto& [page, objects] : adopted) adopted_[page].add(objects);
+}
+
+bool IdPool::is_adopted(ObjectId id) const {
+  const ObjectSet* objects = find_in(adopted_, page_of(id));
+  return objects != nullptr && objects->contains(serial_of(id));
+}
+
+void IdPool::drain() {
+  files_.clear();
+  blocks_.clear();
+}
+
 }  // namespace strake::client

@@ -31,6 +31,13 @@ class IdPool {
   [[nodiscard]] std::optional<FileId> file_of(PageId page) const;
   void add_serials(ExtentIndex extent, protocol::Serials serials);
 
+  // Ids that some transaction has chosen for itself, though they may be here or have just left.
+  void note_adopted(std::span<const protocol::PageObjects> adopted);
+  [[nodiscard]] std::size_t adopted_pages() const { return adopted_.size(); }
+  [[nodiscard]] bool is_adopted(ObjectId id) const;
+  // Lets go of every page and serial.
+  void drain();
+
  private:
   struct File {
     std::vector<PageRun> fresh;
@@ -45,6 +52,7 @@ class IdPool {
 
   HashMap<FileId, File> files_;
   HashMap<ExtentIndex, Block> blocks_;
+  HashMap<PageId, ObjectSet> adopted_;
 };
 
 }  // namespace strake::client

@@ -134,6 +134,7 @@ void Session::disclose(Footprint& footprint, Disclosure& disclosure, Time now) c
     hold.disclosed_in = sent_;
   }
   progress.written = by_page(std::exchange(footprint.undisclosed_writes, {}));
+  progress.adopted = by_page(std::exchange(footprint.undisclosed_adoptions, {}));
 }
 
 void Session::prepare(Fetch& fetch, const Footprint& reader, Call& call) {

@@ -41,6 +41,10 @@ class Session {
   void detach(Footprint& footprint, bool ended);
   void announce_end(protocol::Key key) { ended_.push_back(key); }
   [[nodiscard]] std::size_t open_transactions() const { return open_.size(); }
+  [[nodiscard]] std::size_t open_updates() const {
+    return std::ranges::count_if(open_,
+                                 [](auto* open) { return open->locking || open->overruled; });
+  }
 
   // The page, if it is retained under a lease that is running.
   [[nodiscard]] const Page* retained(PageId page, Time now);

@@ -19,6 +19,7 @@ constexpr std::size_t load_limit = limits::page * 9 / 10;
 constexpr std::size_t near_limit = limits::page * 3 / 2;
 // Few enough that a callback's answer is never far behind them.
 constexpr std::size_t uploads_in_flight = 4;
+constexpr std::size_t most_adopted_pages = 16384;
 
 protocol::Begin introduce(const Lineage& lineage, Time now) {
   check_label(lineage.label);
@@ -38,6 +39,11 @@ Work::Work(Client& client, Lineage lineage)
       contested_(std::move(lineage.contested)) {
   Lock lock = participant_.lock();
   participant_.raise_failure();
+  // Adoptions can be forgotten only along with every id that they might concern.
+  if (client.current_->ids.adopted_pages() > most_adopted_pages &&
+      client.current_->session.open_updates() == 1) {
+    client.current_->ids = {};
+  }
   id_ = lineage.id ? *lineage.id : client.next_id();
   if (client.issued_now(id_) && !client.current_->settled.contains(id_.sequence)) return;
   lock.unlock();
@@ -148,7 +154,44 @@ Reply Work::exchange(Lock& lock, protocol::Request request) {
   return std::move(expect<Reply>(participant_.await(lock, *call)));
 }
 
+template <class Next>
+ObjectId Work::take_id(Next next) {
+  ObjectId id = next();
+  while (!adopted_.empty() && adopted_.contains(id)) id = next();
+  return taken_.emplace_back(id);
+}
+
 ObjectId Work::place(FileId file, std::size_t size) {
+  return take_id([&] { return next_in(file, size); });
+}
+
+ObjectId Work::place_near(ObjectId neighbour, std::size_t size) {
+  return take_id([&] { return next_near(neighbour, size); });
+}
+
+void Work::adopt(ObjectId id) {
+  if (!adopted_.insert(id).second) return;
+  const Lock lock = participant_.lock();
+  std::ignore = writable();
+  participant_.footprint().undisclosed_adoptions.push_back(id);
+  participant_.note_news();
+}
+
+void Work::check_taken_ids() {
+  IdPool& ids = client_.current_->ids;
+  if (ids.adopted_pages() == 0) return;
+  const auto lost = std::ranges::find_if(taken_, [&](ObjectId id) {
+    return ids.is_adopted(id) && !adopted_.contains(id) && writes_.find(id) != nullptr;
+  });
+  if (lost == taken_.end()) return;
+  // The ids that follow it may have gone the same way.
+  ids.drain();
+  open_pages_.clear();
+  participant_.footprint().fail(protocol::lost_to_adoption(*lost));
+  participant_.raise_failure();
+}
+
+ObjectId Work::next_in(FileId file, std::size_t size) {
   const std::size_t footprint = Page::footprint(size);
   OpenPage* open = find_in(open_pages_, file);
   if (open == nullptr) {
@@ -163,16 +206,16 @@ ObjectId Work::place(FileId file, std::size_t size) {
   return object_id(open->page, open->next_serial++);
 }
 
-ObjectId Work::place_near(ObjectId neighbour, std::size_t size) {
+ObjectId Work::next_near(ObjectId neighbour, std::size_t size) {
   const PageId page = page_of(neighbour);
   const bool fits = page_size(page) + Page::footprint(size) <= near_limit;
   for (auto& [file, open] : open_pages_) {
     if (open.page != page) continue;
-    if (!fits || open.next_serial == first_shared_serial) return place(FileId{file}, size);
+    if (!fits || open.next_serial == first_shared_serial) return next_in(FileId{file}, size);
     open.size += Page::footprint(size);
     return object_id(page, open.next_serial++);
   }
-  if (!fits) return place(file_of(page), size);
+  if (!fits) return next_in(file_of(page), size);
   Lock lock = participant_.lock();
   std::optional<Serial> serial = writable().take_serial(page);
   if (!serial) {
@@ -180,7 +223,7 @@ ObjectId Work::place_near(ObjectId neighbour, std::size_t size) {
     serial = writable().take_serial(page);
   }
   lock.unlock();
-  return serial ? object_id(page, *serial) : place(file_of(page), size);
+  return serial ? object_id(page, *serial) : next_in(file_of(page), size);
 }
 
 FileId Work::file_of(PageId page) {
@@ -247,6 +290,7 @@ CommitNumber Work::commit() {
   if (footprint.overruled) participant_.start_afresh();
   footprint.undisclosed_writes.clear();  // The redo names them.
   upload(lock, std::span(parts).first(parts.size() - 1));
+  check_taken_ids();
 
   const protocol::Commit request{footprint.key, id_.sequence, parts.back()};
   const auto call = participant_.ask(request, std::move(parts));

@@ -61,6 +61,8 @@ class Work {
   // New ids, for objects that will store `size` bytes.
   [[nodiscard]] ObjectId place(FileId file, std::size_t size);
   [[nodiscard]] ObjectId place_near(ObjectId neighbour, std::size_t size);
+  // Call before put() under an id that the user chose, and that find() has found absent (S7).
+  void adopt(ObjectId id);
   // An empty page that nobody else will be given.
   [[nodiscard]] PageId fresh_page(FileId file);
   [[nodiscard]] FileId new_file();
@@ -89,6 +91,13 @@ class Work {
   [[nodiscard]] IdPool& writable();
   template <class Reply>
   [[nodiscard]] Reply exchange(Lock& lock, protocol::Request request);
+  [[nodiscard]] ObjectId next_in(FileId file, std::size_t size);
+  [[nodiscard]] ObjectId next_near(ObjectId neighbour, std::size_t size);
+  // The first id from `next()` that this transaction has not adopted.
+  template <class Next>
+  [[nodiscard]] ObjectId take_id(Next next);
+  // Fails the transaction if another has adopted an id that it took and used. Needs the mutex.
+  void check_taken_ids();
   void take_serials(Lock& lock, PageId page);
   void upload(Lock& lock, std::span<const Redo> parts);
 
@@ -100,6 +109,8 @@ class Work {
   WriteSet writes_;
   std::vector<Buffer> lent_;
   HashMap<FileId, OpenPage> open_pages_;
+  SmallVector<ObjectId, 8> taken_;
+  HashSet<ObjectId> adopted_;
 };
 
 }  // namespace strake::client

@@ -37,6 +37,8 @@ std::vector<PageObjects> take_in_disclosure(const Exchange& exchange,
                                             protocol::ClientMessage& message) {
   const auto& [core, session, asker, now] = exchange;
   protocol::Disclosure disclosure = std::move(message.disclosure);
+  Adoptions::on_answer(session, message.seen);
+  require(session.adoptions.size() <= core.settings.locked_ranges, "it does not read its notices");
   for (const Key key : disclosure.ended) end(core, session, key);
   for (const Key key : disclosure.anchored) {
     exchange.require_new(key);
@@ -54,6 +56,7 @@ std::vector<PageObjects> take_in_disclosure(const Exchange& exchange,
     Transaction* transaction = exchange.running(progress.key);
     if (transaction == nullptr) continue;  // C6: one that has lost takes no more locks.
     if (!core.transactions.verify_reads(*transaction, progress.read, message.horizon)) continue;
+    if (!core.adoptions.adopt(*transaction, progress.adopted)) continue;
     if (commit != nullptr && commit->key == progress.key && transaction->parts.empty()) {
       last_reads = std::move(progress.read);
     } else if (core.transactions.lock_reads(*transaction, progress.read, now)) {

@@ -69,6 +69,7 @@ class Dispatcher : private Exchange {
     const auto run = core.space.take_pages(take.file, take.count);
     if (!run)
       return reply(Failure{Cause::limit_exceeded, "the database has used all its page numbers"});
+    core.adoptions.note_grant(extent_of(run->first), session.id);
     core.committer.log_extent(extent_of(run->first));
     core.committer.reply_when_forced(asker, PageList{{*run}});
   }
@@ -78,6 +79,7 @@ class Dispatcher : private Exchange {
       return reply(Failure{Cause::not_found, "there is no such page"});
     if (!may_allocate()) return;
     const Serials serials = core.space.take_serials(take.extent);
+    core.adoptions.note_grant(take.extent, session.id);
     core.committer.log_extent(take.extent);
     core.committer.reply_when_forced(asker, serials);
   }
@@ -96,6 +98,7 @@ class Dispatcher : private Exchange {
     if (transaction == nullptr) return;
     const std::uint64_t id = transaction->id();
     if (!core.committer.commit(*transaction, asker.request, std::move(commit), now)) return;
+    if (!core.adoptions.vet(session, *transaction)) return;
     // Most commits enter the log at once, and so would release these S locks as they took them.
     run_transaction(core, *transaction, now);
     transaction = core.transactions.find(id);

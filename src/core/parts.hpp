@@ -1,4 +1,5 @@
 #pragma once
+#include "core/adoptions.hpp"
 #include "core/committer.hpp"
 #include "core/notary.hpp"
 
@@ -25,6 +26,7 @@ struct Parts {
   Callbacks callbacks{settings, sessions, copies};
   Caches caches{settings, store, sessions, copies, callbacks};
   Transactions transactions{settings, sessions, space, caches, callbacks};
+  Adoptions adoptions{sessions, space, transactions};
   Committer committer;
   Session* dismissed = nullptr;  // By the message that is being dispatched.
   std::uint64_t messages_received = 0;

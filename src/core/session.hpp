@@ -45,6 +45,12 @@ struct Session {
     }
   };
 
+  struct Adoption {
+    protocol::PageObjects ids;
+    std::uint64_t adopter = 0;
+    MessageNumber sent_in = 0;
+  };
+
   struct Reader {
     Snapshot snapshot;
     Time since;
@@ -67,6 +73,7 @@ struct Session {
   bool has_news = false;           // For its watches, and not yet in `notices`.
   std::deque<Callback> callbacks;  // Not yet answered, oldest first.
   SlowCallback slow_callback;
+  std::vector<Adoption> adoptions;  // Not yet seen, oldest first.
 
   HashMap<Key, Reader> readers;
   HashMap<Key, Transaction*> transactions;

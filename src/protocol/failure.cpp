@@ -1,5 +1,6 @@
 #include "protocol/failure.hpp"
 
+#include <fmt/format.h>
 #include <strake/errors.hpp>
 
 namespace strake::protocol {
@@ -20,6 +21,13 @@ void Failure::raise() const {
     case Cause::misuse: throw Misuse(message);
   }
   throw Error(message);
+}
+
+Failure lost_to_adoption(ObjectId id) {
+  return {Cause::conflict,
+          fmt::format("another transaction gave id {} to create_at meanwhile; run this one again",
+                      fmt::underlying(id)),
+          id};
 }
 
 }  // namespace strake::protocol

@@ -33,4 +33,6 @@ struct Failure {
 
 using Cause = Failure::Cause;
 
+[[nodiscard]] Failure lost_to_adoption(ObjectId id);
+
 }  // namespace strake::protocol

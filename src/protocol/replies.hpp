@@ -96,9 +96,10 @@ struct Notices {
   std::vector<PageId> recalled;  // No longer retained.
   std::vector<Change> changes;
   std::vector<Loss> losses;
-  std::vector<Touch> touches;  // In commit order. A message has all of a commit's or none.
-  std::vector<Key> lapsed;     // Watches that the server has given up.
-  bool answer = false;         // A certifier is waiting to hear that the client has seen this.
+  std::vector<Touch> touches;        // In commit order. A message has all of a commit's or none.
+  std::vector<Key> lapsed;           // Watches that the server has given up.
+  std::vector<PageObjects> adopted;  // In extents where the session has been granted ids (S7).
+  bool answer = false;  // A certifier is waiting to hear that the client has seen this.
 };
 
 struct ServerMessage {

@@ -34,6 +34,7 @@ struct Progress {
   Key key = 0;
   std::vector<PageObjects> read;     // Under retained locks. These become S locks.
   std::vector<PageObjects> written;  // Asks for X locks.
+  std::vector<PageObjects> adopted;  // Ids that it chose for new objects, instead of taking them.
 };
 
 // Every message discloses all that the client has done since its last one.

@@ -1,0 +1,96 @@
+// create_at under an id that a connection has yet to use, or has used without committing.
+#include "rules/stage.hpp"
+
+namespace strake::sim {
+namespace {
+
+class S7 : public PatientStage {
+ protected:
+  static ObjectId after(ObjectId id) { return ObjectId{static_cast<std::uint64_t>(id) + 1}; }
+  ObjectId create(Actor& actor) {
+    return actor.db.update([&](Transaction& tx) { return tx.create(file, bytes_of("created")); });
+  }
+  static void adopt(Actor& actor, ObjectId id) {
+    actor.db.update([&](Transaction& tx) { tx.create_at(id, bytes_of("adopted")); });
+  }
+};
+
+TEST_F(S7, ACreateAvoidsAnIdThatWasAdoptedFromItsPage) {
+  for (Actor* adopter : {&a, &b}) {
+    const ObjectId guess = after(create(a));
+    adopt(*adopter, guess);
+    EXPECT_NE(create(a), guess);
+    EXPECT_EQ(truth(guess), "adopted");
+  }
+}
+
+TEST_F(S7, ACreateAvoidsAnIdThatWasAdoptedFromItsBlock) {
+  const auto near = [&](Transaction& tx) { return tx.create_near(p, bytes_of("created")); };
+  const ObjectId guess = after(a.db.update(near));
+  adopt(b, guess);
+  EXPECT_NE(a.db.update(near), guess);
+  EXPECT_EQ(truth(guess), "adopted");
+}
+
+TEST_F(S7, ACreateAvoidsAnIdThatItsOwnTransactionAdopted) {
+  Transaction tx = a.db.begin();
+  const ObjectId guess = after(tx.create(file, {}));
+  tx.create_at(guess, bytes_of("adopted"));
+  EXPECT_NE(tx.create(file, {}), guess);
+  const ObjectId near = after(tx.create_near(p, {}));
+  tx.create_at(near, bytes_of("adopted"));
+  EXPECT_NE(tx.create_near(p, {}), near);
+  tx.commit();
+  EXPECT_EQ(truth(guess) + truth(near), "adoptedadopted");
+}
+
+TEST_F(S7, AnUncommittedCreateLosesWhetherOrNotItsClientHasHeard) {
+  for (const bool heard : {false, true}) {
+    Transaction tx = a.db.begin();
+    const ObjectId id = tx.create(file, bytes_of("created"));
+    adopt(b, id);
+    if (heard) a.exchange();
+    EXPECT_TRUE(a.start_commit(tx).conflicts());
+    EXPECT_EQ(truth(id), "adopted");
+  }
+}
+
+TEST_F(S7, ACreateThatIsWaitingToCommitLoses) {
+  Transaction blocker = c.db.begin();
+  std::ignore = blocker.read_for_update(p);
+  Transaction tx = a.db.begin();
+  const ObjectId id = tx.create(file, bytes_of("created"));
+  set(tx, p, "1");
+  auto commit = a.start_commit(tx);
+  adopt(b, id);
+  blocker.abort();
+  EXPECT_TRUE(commit.conflicts());
+  EXPECT_EQ(truth(id), "adopted");
+}
+
+TEST_F(S7, ARevivalDisturbsNeitherTheCreatorNorItself) {
+  const ObjectId id = create(a);
+  b.db.update([&](Transaction& tx) { tx.erase(id); });
+  adopt(b, id);
+  Transaction tx = a.db.begin();
+  set(tx, id, "1");
+  const Savepoint before = tx.savepoint();
+  const ObjectId undone = tx.create(file, {});
+  tx.roll_back(before);
+  tx.create_at(undone, bytes_of("2"));
+  a.exchange();
+  tx.commit();
+  EXPECT_EQ(truth(id) + truth(undone), "12");
+}
+
+TEST_F(S7, AnIdThatIsGrantedOnlyLaterIsRefused) {
+  const ObjectId future = object_id(page_of(create(a)) + 1, 0);
+  Transaction tx = b.db.begin();
+  tx.create_at(future, bytes_of("adopted"));
+  b.exchange();
+  ASSERT_EQ(create(c), future);
+  EXPECT_THROW(tx.commit(), Misuse);
+}
+
+}  // namespace
+}  // namespace strake::sim
