@@ -50,8 +50,8 @@ class Database {
   // Runs f(View&) and returns its result.
   //
   // If the transaction fails with Conflict, Unavailable or SnapshotExpired, even if `f` swallows
-  // the error, `f` is run again, until the timeout has passed since the first failure or, for
-  // Unavailable, since that attempt began. Any other exception from `f` ends the transaction and
+  // the error, `f` is run again, until the timeout has passed since the first failure, or one wait
+  // for the server has taken all of it. Any other exception from `f` ends the transaction and
   // passes through.
   template <class F>
     requires OutlivesItsTransaction<api::Result<F, View>>

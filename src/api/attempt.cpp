@@ -58,7 +58,9 @@ CommitNumber Attempt::commit() {
 }
 
 void Attempt::end() noexcept {
-  if (open_) lost_write_ = open_->work.lost_write();
+  if (!open_) return;
+  lost_write_ = open_->work.lost_write();
+  timed_out_ = open_->work.timed_out();
   open_.reset();
 }
 

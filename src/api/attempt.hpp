@@ -74,6 +74,8 @@ class Attempt {
   void end() noexcept;
   // After the end: what it wrote and lost to another transaction.
   [[nodiscard]] std::optional<ObjectId> lost_write() const { return lost_write_; }
+  // After the end: whether one of its waits for the server took the whole timeout.
+  [[nodiscard]] bool timed_out() const { return timed_out_; }
 
  private:
   struct Mark {
@@ -89,6 +91,7 @@ class Attempt {
   std::optional<TransactionId> id_;
   std::map<std::uint64_t, Mark> savepoints_;
   std::optional<ObjectId> lost_write_;
+  bool timed_out_ = false;
   bool managed_ = false;
   bool may_have_committed_ = false;
 };

@@ -14,8 +14,8 @@ class Reruns {
   [[nodiscard]] const client::Lineage& lineage() const { return lineage_; }
 
   // Called while the failure is being handled. Returns when it is time for the next attempt, or
-  // throws the failure again.
-  void pause_or_throw(Time began, bool could_begin) {
+  // throws the failure again. `attempt` has ended, or is null if it could not begin.
+  void pause_or_throw(Time began, const Attempt* attempt) {
     try {
       throw;
     } catch (const Conflict&) {
@@ -25,7 +25,9 @@ class Reruns {
     } catch (const Unavailable&) {
       // The attempt may have spent the whole timeout waiting for the server. And a caller's id
       // does not outlive its session or a verdict, which the next beginning finds out.
-      if ((lineage_.id && !could_begin) || is_late_since(began)) throw;
+      const bool waited = attempt == nullptr || attempt->timed_out();
+      if ((lineage_.id && attempt == nullptr) || is_late_since(waited ? began : client_.now()))
+        throw;
     }
     lineage_.born = lineage_.born.value_or(began);
     client_.back_off(lineage_.retries++);
@@ -95,7 +97,7 @@ void run(Client& client, Reruns reruns, const Body& body, Begin begin, Finish fi
         attempt->end();
         if (const auto object = attempt->lost_write()) reruns.contest(*object);
       }
-      reruns.pause_or_throw(began, attempt != nullptr);
+      reruns.pause_or_throw(began, attempt.get());
     }
   }
 }

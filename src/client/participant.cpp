@@ -108,8 +108,14 @@ std::shared_ptr<Call> Participant::ask(protocol::Request request, std::vector<Re
   return client_.ask(std::move(request), &footprint_, std::move(parts));
 }
 
+bool Participant::answered(Lock& lock, const Call& call) {
+  if (client_.await(lock, call, client_.deadline())) return true;
+  timed_out_ |= !call.lost;
+  return false;
+}
+
 protocol::Reply& Participant::await(Lock& lock, Call& call) {
-  if (!client_.await(lock, call, client_.deadline())) {
+  if (!answered(lock, call)) {
     footprint_.fail({protocol::Cause::unavailable,
                      "the server did not answer in time; run the transaction again"});
   } else if (const auto* failure = std::get_if<protocol::Failure>(&*call.reply)) {

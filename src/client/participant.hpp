@@ -18,6 +18,8 @@ class Participant {
   Participant& operator=(const Participant&) = delete;
 
   [[nodiscard]] bool is_view() const { return is_view_; }
+  // Whether one of its waits took the whole timeout.
+  [[nodiscard]] bool timed_out() const { return timed_out_; }
   // Throws if the transaction has failed.
   void verify();
   // For views. share() anchors it, and join() anchors one that has read nothing at another's state.
@@ -32,6 +34,8 @@ class Participant {
   void raise_failure() const;
   // Makes the transaction known to the server, if it is not yet. It must not have failed.
   [[nodiscard]] std::shared_ptr<Call> ask(protocol::Request request, std::vector<Redo> parts = {});
+  // Waits for a reply, and says whether it came.
+  [[nodiscard]] bool answered(Lock& lock, const Call& call);
   // Waits for a reply. Throws if the transaction has failed, as it does if none comes.
   protocol::Reply& await(Lock& lock, Call& call);
   // Call after adding a read or write to the footprint. Discloses before too many pile up.
@@ -46,6 +50,7 @@ class Participant {
   std::uint64_t session_ = 0;
   bool attached_ = false;
   bool shared_ = false;
+  bool timed_out_ = false;
   Footprint footprint_;
 };
 

@@ -294,7 +294,7 @@ CommitNumber Work::commit() {
 
   const protocol::Commit request{footprint.key, id_.sequence, parts.back()};
   const auto call = participant_.ask(request, std::move(parts));
-  if (!client_.await(lock, *call, client_.deadline())) {
+  if (!participant_.answered(lock, *call)) {
     throw OutcomeUnknown(
         fmt::format("the commit of transaction {} was not answered; ask for its outcome",
                     id_.to_string()),

@@ -74,6 +74,7 @@ class Work {
   CommitNumber commit();
   // The object that it failed over, if it had written that.
   [[nodiscard]] std::optional<ObjectId> lost_write();
+  [[nodiscard]] bool timed_out() const { return participant_.timed_out(); }
   // Throws if the transaction has failed.
   void verify() { participant_.verify(); }
   // For views, as in Participant.

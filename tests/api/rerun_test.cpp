@@ -175,6 +175,30 @@ TEST_F(Reruns, FollowARestart) {
   EXPECT_EQ(runs, 4);
 }
 
+TEST_F(Reruns, FollowALossThatEndsAnAttemptLongerThanTheTimeout) {
+  Database client = lossy(2s);
+  client.update([&](Transaction& tx) {
+    count(tx);
+    if (runs > 1) return;
+    std::this_thread::sleep_for(2100ms);
+    loss = Loss::commit;
+  });
+  EXPECT_EQ(runs, 2);
+  EXPECT_EQ(text(db, counter), "1");
+}
+
+TEST_F(Reruns, DoNotFollowAWaitThatTookTheWholeTimeout) {
+  Database hasty = connect({.timeout = 1s});
+  server.freeze();
+  const auto ask_until_it_is_frozen = [&](Transaction& tx) {
+    ++runs;
+    for (int file = 0;; ++file) tx.create_file(std::to_string(file));
+  };
+  EXPECT_THROW(hasty.update(ask_until_it_is_frozen), Unavailable);
+  server.thaw();
+  EXPECT_EQ(runs, 1);
+}
+
 TEST_F(Reruns, GiveUpWhileTheServerIsDown) {
   Database hasty = connect({.timeout = 1s});
   server.kill();
