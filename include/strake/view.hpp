@@ -46,8 +46,8 @@ class View {
   // were, up to the size of `into`. Streams any object in bounded memory. Throws NotFound.
   std::size_t read_range(ObjectId id, std::uint64_t offset, std::span<std::byte> into);
   // Fetches whichever of the objects are not cached, in one round trip, and one more if some are
-  // over 2 KB. Past what the link carries in half a second, it takes further rounds. Ignores
-  // unknown ids, and the bytes of objects over 4 MB.
+  // over 2 KB. Past 32 MB, or what a link that has proved slow carries in half a second, it takes
+  // further rounds. Ignores unknown ids, and the bytes of objects over 4 MB.
   void prefetch(std::span<const ObjectId> ids);
   // Lets go of all Bytes read so far, so that a long transaction needs bounded memory. It still
   // sees the same state, and its scans carry on.

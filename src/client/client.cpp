@@ -178,6 +178,7 @@ void Client::take(protocol::ServerFrame frame) {
     // Sequences start at random, so that nobody can abort a transaction by guessing its id.
     current_.emplace(
         Current{.session = {cache_, *welcome, greeted_}, .next_sequence = link_->random() >> 24});
+    pace_.note_handshake(now() - greeted_);
     ++counters_.sessions;
     connecting_ = false;
     failed_attempts_ = 0;

@@ -65,10 +65,11 @@ void Reader::fetch_object(Lock& lock, ObjectId id, bool for_update) {
   const PageRun ahead = read_ahead_.after(page_of(id));
   for (std::uint32_t i = 0; i < ahead.count; ++i) wanted.push_back({ahead.first + i});
   try {
-    fetch_and_keep(lock, {wanted.data(), wanted.size()}, for_update);
+    fetch_and_keep(lock, {wanted.data(), wanted.size()}, {.for_update = for_update});
   } catch (const Corrupt&) {
     if (ahead.count == 0) throw;
-    fetch_and_keep(lock, {wanted.data(), 1}, for_update);  // The damage may be a neighbour's.
+    // The damage may be a neighbour's.
+    fetch_and_keep(lock, {wanted.data(), 1}, {.for_update = for_update});
   }
 }
 
@@ -124,7 +125,7 @@ std::optional<Object> Reader::peek(ObjectId id) {
     Footprint::Hold& hold = footprint_.holds[page];
     if (!hold.image && !retain(page, hold)) {
       const Wanted wanted{page};
-      fetch_and_keep(lock, {&wanted, 1}, false);
+      fetch_and_keep(lock, {&wanted, 1}, {});
     }
     if (footprint_.locking) return footprint_.holds.at(page).image->find(serial_of(id));
   }
@@ -155,7 +156,7 @@ bool Reader::prefetch(std::span<const ObjectId> ids) {
       wanted.push_back({page, std::move(objects)});
     }
   }
-  if (!wanted.empty()) fetch_and_keep(lock, wanted, false);
+  if (!wanted.empty()) fetch_and_keep(lock, wanted, {.prefetch = true});
 
   bool stubs = false;
   for_each_run(ids, [&](PageId page, auto run) {
@@ -221,6 +222,7 @@ std::optional<Page> Reader::whole_page(PageId page) {
 void Reader::fetch_round(Lock& lock, std::span<const Wanted> wanted, const FetchOptions& options,
                          bool locking, std::vector<std::shared_ptr<Call>>& calls) {
   const std::size_t earlier = calls.size();
+  const std::uint64_t received = client_.counters_.bytes_received;
   for (std::size_t first = 0; first < wanted.size(); first += pages_per_request) {
     protocol::Fetch request{
         .key = footprint_.key, .bulk = options.bulk, .for_update = options.for_update};
@@ -235,6 +237,7 @@ void Reader::fetch_round(Lock& lock, std::span<const Wanted> wanted, const Fetch
   }
   for (const auto& call : std::span(calls).subspan(earlier)) participant_.await(lock, *call);
   client_.pace_.note(wanted.size() * options.page_bytes,
+                     client_.counters_.bytes_received - received,
                      calls.back()->answered - calls[earlier]->sent);
 }
 
@@ -243,7 +246,9 @@ std::optional<std::vector<Page>> Reader::fetch(Lock& lock, std::span<const Wante
   const bool locking = footprint_.locking;
   std::vector<std::shared_ptr<Call>> calls;
   for (auto rest = wanted; !rest.empty();) {
-    const std::size_t count = std::min(rest.size(), client_.pace_.bytes() / options.page_bytes);
+    const Pace& pace = client_.pace_;
+    const std::size_t bytes = options.prefetch ? pace.prefetch_bytes() : pace.bytes();
+    const std::size_t count = std::min(rest.size(), bytes / options.page_bytes);
     fetch_round(lock, rest.first(count), options, locking, calls);
     rest = rest.subspan(count);
   }
@@ -267,8 +272,9 @@ std::optional<std::vector<Page>> Reader::fetch(Lock& lock, std::span<const Wante
   return images;
 }
 
-void Reader::fetch_and_keep(Lock& lock, std::span<const Wanted> wanted, bool for_update) {
-  auto images = fetch(lock, wanted, {.bulk = would_flush_cache(), .for_update = for_update});
+void Reader::fetch_and_keep(Lock& lock, std::span<const Wanted> wanted, FetchOptions options) {
+  options.bulk = would_flush_cache();
+  auto images = fetch(lock, wanted, options);
   viewed_ = nullptr;
   for (std::size_t i = 0; images && i < wanted.size(); ++i) {
     if (footprint_.locking) {

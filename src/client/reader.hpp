@@ -41,6 +41,7 @@ class Reader {
     std::size_t page_bytes = limits::page;  // What each page is likely to hold.
     bool bulk = false;
     bool for_update = false;
+    bool prefetch = false;
   };
   struct Wanted {
     PageId page = 0;
@@ -73,7 +74,7 @@ class Reader {
   void fetch_round(Lock& lock, std::span<const Wanted> wanted, const FetchOptions& options,
                    bool locking, std::vector<std::shared_ptr<Call>>& calls);
   void fetch_object(Lock& lock, ObjectId id, bool for_update);
-  void fetch_and_keep(Lock& lock, std::span<const Wanted> wanted, bool for_update);
+  void fetch_and_keep(Lock& lock, std::span<const Wanted> wanted, FetchOptions options);
   [[nodiscard]] bool would_flush_cache() const;
 
   Client& client_;

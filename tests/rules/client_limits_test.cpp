@@ -20,6 +20,38 @@ TEST_F(ClientLimits, AnUpdateMayReadMoreFromItsCacheThanOneMessageCanTell) {
   EXPECT_EQ(truth(p), "1");
 }
 
+class Prefetch : public Stage {
+ protected:
+  static constexpr Duration round_trip = 40ms;
+
+  Prefetch() { a.station.route.least_delay = a.station.route.most_delay = round_trip / 2; }
+
+  std::int64_t round_trips(std::span<const ObjectId> some) {
+    View view = a.db.begin_view();
+    return timed([&] { view.prefetch(some); }) / round_trip;
+  }
+
+  const std::vector<ObjectId> ids = b.db.update([&](Transaction& tx) {
+    std::vector<ObjectId> made(3000);  // On 1,000 pages.
+    for (ObjectId& id : made) id = tx.create(file, bytes_of(std::string(2000, 'x')));
+    return made;
+  });
+};
+
+TEST_F(Prefetch, TakesOneRoundTripEvenIfItIsAConnectionsFirst) {
+  EXPECT_EQ(round_trips(std::span(ids).first(600)), 1);
+  EXPECT_EQ(round_trips(std::span(ids).subspan(600)), 1);
+}
+
+TEST_F(Prefetch, IsPacedOnceAPageHasComeSlowly) {
+  a.hold(to_client);
+  auto read = a.start_read(ids.front());
+  pass(2 * round_trip);
+  a.rejoin();
+  read.get();
+  EXPECT_GT(round_trips(ids), 1);
+}
+
 TEST_F(ClientLimits, TheServerForgetsAnOutdatedCopyOnceItIsEvicted) {
   client::PageCache cache(0);
   cache.install(page_of(p), {}, 1, protocol::Standing::unretained);
