@@ -61,3 +61,22 @@ delivery and waking the client), `epoll_wait` 9%, `recvfrom` 2%, OpenSSL 8% and 
   transport, and the test checks the reason.
 - The first program to commit from a static destructor crashed, on a static table in the name tree.
   Everything that the client library shares between connections is now never destroyed.
+
+## The crowd at the door
+
+After a restart at peak, a new connection's first commit took 6-7.5 s. The guesses were the listen
+backlog, the check of secrets and the clients' back-off. A profile showed the door's thread busy
+throughout in OpenSSL's big numbers: the machine's OpenSSL settings put P-384 first, and we had not
+chosen a group. 2,000 clients queued for it, and the newcomer behind them.
+
+| 2,000 clients, 5 million objects, loopback; from the restart's start | First commit, s |
+|---|---|
+| The system's choice, P-384 | 10.4, 7.4, 7.8, 8.3 |
+| X25519 | 2.7, 2.8, 2.7, of which 1.3-1.6 is recovery |
+
+More threads at the door were not tried: they would spend the same seconds of CPU when the returning
+clients need it. The price is that a newer OpenSSL's post-quantum default is not used.
+
+The clients that stayed away after a second power cut had a different cause. The port opens before
+recovery, so their greetings were acknowledged and then forgotten. With nothing to resend they never
+met a reset, and waited out 5-20 s of patience. TCP now probes each second during a handshake.

@@ -24,5 +24,6 @@ was checked with an allowance of 50 ms; smaller allowances report breaches that 
 explains. The power cuts kept direct writes and tore no block, so only the simulator tests lost and
 torn writes.
 
-**Not explained.** After 7 of 49 timed restarts, mostly following a cut during recovery, few clients
-had reconnected for 5 s or more.
+**Slow returns.** After 7 of 49 timed restarts, mostly following a cut during recovery, few clients
+had reconnected for 5 s or more. [The crowd at the door](08-threads-of-the-server.md#the-crowd-at-the-door)
+gives two causes, both since removed.

@@ -84,6 +84,15 @@ Channel::Channel(const TlsContext& tls, Socket socket)
   SSL_set_bio(tls_.get(), transport, transport);
 }
 
+void Channel::probe_silence(bool wanted) {
+  const int descriptor = socket_.native_handle();
+  const int on = static_cast<int>(wanted);
+  const int seconds = 1;
+  setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, &seconds, sizeof seconds);
+  setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, &seconds, sizeof seconds);
+  setsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
+}
+
 bool Channel::handshake() {
   const bool done = SSL_do_handshake(tls_.get()) == 1;
   flush();  // A new socket has room for all of a handshake.

@@ -161,6 +161,9 @@ void Line::reach(const CallPointer& call, const std::vector<tcp::endpoint>& endp
                             // registered afresh.
                             call->channel.emplace(line.reactor_.tls, std::move(call->socket));
                             call->channel->move_to(line.reactor_.context);
+                            // A recovering server leaves it waiting, with nothing to resend. If
+                            // that server loses power again, only a probe finds out.
+                            call->channel->probe_silence(true);
                             line.shake_hands(call);
                           }));
 }
@@ -183,6 +186,7 @@ void Line::shake_hands(const CallPointer& call) {
     return;
   }
   call->deadline = never;
+  call->channel->probe_silence(false);
   {
     const std::scoped_lock lock(mutex_);
     call->open = true;

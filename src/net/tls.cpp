@@ -61,6 +61,8 @@ TlsContext::TlsContext(const SSL_METHOD* method) : context_(nullptr, SSL_CTX_fre
           SSL_CTX_set_ciphersuites(
               context,
               "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256") == 1 &&
+          // As strong as the server's key. P-384 would keep a returning crowd waiting for seconds.
+          SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
           SSL_CTX_set_num_tickets(context, 0) == 1);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_read_ahead(context, 1);

@@ -135,6 +135,25 @@ TEST(Link, ReportsAServerThatIsNotThere) {
   EXPECT_THAT(client.failure.message, testing::HasSubstr(port.address()));
 }
 
+TEST(Link, NoticesAServerThatLostPowerBeforeItsHandshake) {
+  asio::io_context context;
+  tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
+  Url url = EchoServer().url();
+  url.address.port = acceptor.local_endpoint().port();
+  const Recorder client(url);
+  tcp::socket socket = acceptor.accept();
+  socket.wait(tcp::socket::wait_read);
+  // It acknowledges what has come, and then closes without a word.
+  const int on = 1;
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
+  if (setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_REPAIR, &on, sizeof on) != 0) {
+    GTEST_SKIP() << "it needs CAP_NET_ADMIN";
+  }
+  socket.close();
+  ASSERT_TRUE(eventually([&] { return client.closed == 1; }));
+  EXPECT_THAT(client.failure.message, testing::HasSubstr("reset"));
+}
+
 TEST(Link, ResolvesNames) {
   const EchoServer server;
   Url url = server.url();

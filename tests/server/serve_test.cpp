@@ -45,6 +45,15 @@ TEST(Init, RefusesAFile) {
   EXPECT_THAT(run_strake({"init", home.path() / "file"}), fails(wrong_folder, "cannot make"));
 }
 
+TEST(Serve, AgreesOnKeysTheCheapWayWhateverOpenSslPrefers) {
+  const TempFolder folder;
+  const fs::path settings = folder.path() / "openssl.cnf";
+  write_file(settings,
+             "openssl_conf = a\n[a]\nssl_conf = b\n[b]\nsystem_default = c\n[c]\nGroups = P-384\n");
+  const ServerProcess server({.wrapper = {"env", "OPENSSL_CONF=" + settings.string()}});
+  EXPECT_THAT(run_at(server.url(), {"status"}), succeeds());
+}
+
 TEST(Serve, NeverCreatesADatabase) {
   const TempFolder empty;
   EXPECT_THAT(run_serve(empty.path()), fails(wrong_folder, "strake init"));
