@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "server/errors.hpp"
+#include "folder/errors.hpp"
 
 namespace strake::backup {
 
@@ -16,7 +16,7 @@ bool looks_like_backup(const fs::path& folder) {
 
 BackupReader::BackupReader(fs::path folder) : folder_(std::move(folder)) {
   if (!looks_like_backup(folder_)) {
-    throw server::WrongFolder(fmt::format(
+    throw WrongFolder(fmt::format(
         "there is no backup in {}; name a folder that `strake backup` made", folder_.string()));
   }
   const fs::path path = folder_ / manifest_name;
@@ -26,7 +26,7 @@ BackupReader::BackupReader(fs::path folder) : folder_(std::move(folder)) {
                     "Use another backup",
                     path.string()));
   }
-  server::RecordReader file(path, manifest_kind);
+  RecordReader file(path, manifest_kind);
   auto manifest = file.next<Manifest>();
   if (!manifest || !manifest->inventory.credentials || file.next<Manifest>()) {
     file.report_damage("it is not one manifest");
@@ -37,10 +37,10 @@ BackupReader::BackupReader(fs::path folder) : folder_(std::move(folder)) {
 void BackupReader::read_pages(const std::function<void(const PageRecord&)>& each,
                               const OnProgress& progress) const {
   std::uint64_t total = 0;
-  for (const server::RecordPoint& end : manifest_.page_files) total += end.offset;
+  for (const RecordPoint& end : manifest_.page_files) total += end.offset;
   std::uint64_t done = 0;
-  for (std::size_t number = 0; const server::RecordPoint& end : manifest_.page_files) {
-    server::RecordReader file(folder_ / page_file_name(number++), pages_kind);
+  for (std::size_t number = 0; const RecordPoint& end : manifest_.page_files) {
+    RecordReader file(folder_ / page_file_name(number++), pages_kind);
     while (const auto record = file.next<PageRecord>()) {
       each(*record);
       progress(done + file.end().offset, total);

@@ -1,8 +1,8 @@
 #pragma once
 #include <chrono>
 
+#include "folder/record_file.hpp"
 #include "protocol/replies.hpp"
-#include "server/archive/record_file.hpp"
 #include "store/store.hpp"
 
 // A backup is a folder of record files: the pages of one committed state, and a manifest. That is
@@ -18,13 +18,13 @@ struct PageRecord {
 
 struct Manifest {
   protocol::Inventory inventory;
-  WallTime taken;                               // No commit in the state is later.
-  std::vector<server::RecordPoint> page_files;  // Where each one ends.
+  WallTime taken;                       // No commit in the state is later.
+  std::vector<RecordPoint> page_files;  // Where each one ends.
 };
 
 inline constexpr const char* manifest_name = "manifest";
-inline constexpr server::FileKind manifest_kind = {'S', 'T', 'R', 'A', 'K', 'M', 'A', 'N'};
-inline constexpr server::FileKind pages_kind = {'S', 'T', 'R', 'A', 'K', 'P', 'G', 'S'};
+inline constexpr FileKind manifest_kind = {'S', 'T', 'R', 'A', 'K', 'M', 'A', 'N'};
+inline constexpr FileKind pages_kind = {'S', 'T', 'R', 'A', 'K', 'P', 'G', 'S'};
 
 [[nodiscard]] std::string page_file_name(std::size_t number);
 // Whether the folder holds any file of a backup.

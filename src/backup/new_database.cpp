@@ -2,9 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "folder/folder.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
-#include "server/folder.hpp"
 
 namespace strake::backup {
 namespace {
@@ -93,7 +93,7 @@ void NewDatabase::finish(const protocol::Credentials& credentials) {
   stop();
   flush();
   store_.cap_log();
-  server::Folder::complete(folder_.path(), credentials);
+  Folder::complete(folder_.path(), credentials);
   folder_.keep();
 }
 

@@ -3,8 +3,8 @@
 #include <thread>
 
 #include "backup/new_folder.hpp"
+#include "base/alarm.hpp"
 #include "protocol/replies.hpp"
-#include "server/alarm.hpp"
 #include "store/posix_disk.hpp"
 #include "store/store.hpp"
 
@@ -43,7 +43,7 @@ class NewDatabase {
 
   std::mutex flushing_;
   Forced forced_;
-  server::Alarm alarm_{[] {}};
+  Alarm alarm_{[] {}};
   std::atomic<bool> stopping_ = false;
   std::vector<std::jthread> threads_;
 };

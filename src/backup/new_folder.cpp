@@ -6,8 +6,8 @@
 
 #include <fmt/core.h>
 
-#include "server/errors.hpp"
-#include "server/folder.hpp"
+#include "folder/errors.hpp"
+#include "folder/folder.hpp"
 
 namespace strake::backup {
 namespace {
@@ -23,15 +23,15 @@ constexpr auto walk =
 
 NewFolder::NewFolder(fs::path path) : path_(std::move(path)) {
   if (fs::is_directory(path_)) found_.push_back(path_);
-  server::make_folder(path_);
+  make_folder(path_);
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path_, walk)) {
     if (!entry.is_directory()) {
-      throw server::WrongFolder(fmt::format("{} is not empty: it holds {}; choose a new folder",
-                                            path_.string(), entry.path().string()));
+      throw WrongFolder(fmt::format("{} is not empty: it holds {}; choose a new folder",
+                                    path_.string(), entry.path().string()));
     }
     found_.push_back(entry.path());
   }
-  const server::PrivateFile claim(path_ / marker, O_WRONLY | O_CREAT | O_EXCL);
+  const PrivateFile claim(path_ / marker, O_WRONLY | O_CREAT | O_EXCL);
 }
 
 void NewFolder::keep() {

@@ -3,14 +3,12 @@
 #include <fmt/chrono.h>
 
 #include "backup/new_database.hpp"
+#include "folder/archive.hpp"
+#include "folder/errors.hpp"
 #include "model/limits.hpp"
-#include "server/archive/archive.hpp"
-#include "server/errors.hpp"
 
 namespace strake::backup {
 namespace {
-
-using server::ArchiveFile;
 
 constexpr std::size_t commit_bytes = limits::mib;
 
@@ -69,7 +67,7 @@ class Restorer {
  private:
   void replay(const ArchiveFile& file) {
     try {
-      server::ArchiveFileReader reader(file, history_);
+      ArchiveFileReader reader(file, history_);
       while (!arrived_) {
         const auto record = reader.next();
         if (!record) return;
@@ -117,9 +115,9 @@ class Restorer {
 // From the one that holds the backup's commit: ids may have been handed out just after that.
 std::vector<ArchiveFile> files_to_replay(const std::filesystem::path& archive,
                                          const protocol::Inventory& state) {
-  std::vector<ArchiveFile> files = server::archived_files(archive, state.history);
+  std::vector<ArchiveFile> files = archived_files(archive, state.history);
   if (files.empty()) {
-    throw server::WrongFolder(
+    throw WrongFolder(
         fmt::format("{} holds no log of the backup's history, {:016x}; name the folder that the "
                     "server's --archive named",
                     archive.string(), state.history));

@@ -51,7 +51,7 @@ class PageFiles {
     file_->add(record);
   }
 
-  [[nodiscard]] std::vector<server::RecordPoint> finish() {
+  [[nodiscard]] std::vector<RecordPoint> finish() {
     end();
     return std::move(ends_);
   }
@@ -64,8 +64,8 @@ class PageFiles {
   }
 
   std::filesystem::path folder_;
-  std::optional<server::RecordWriter> file_;
-  std::vector<server::RecordPoint> ends_;
+  std::optional<RecordWriter> file_;
+  std::vector<RecordPoint> ends_;
 };
 
 }  // namespace
@@ -91,7 +91,7 @@ Manifest take(client::Client& client, const std::filesystem::path& destination,
   }
   manifest.page_files = files.finish();
 
-  server::RecordWriter file(destination / manifest_name, manifest_kind);
+  RecordWriter file(destination / manifest_name, manifest_kind);
   file.add(manifest);
   file.seal();
   folder.keep();

@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 
 #include "backup/restore.hpp"
-#include "server/archive/archive.hpp"
-#include "server/errors.hpp"
-#include "server/folder.hpp"
+#include "folder/archive.hpp"
+#include "folder/errors.hpp"
+#include "folder/folder.hpp"
 #include "store/posix_disk.hpp"
 
 namespace strake::backup {
@@ -25,17 +25,17 @@ std::string verify_backup(const fs::path& path, const OnProgress& progress) {
 
 std::string verify_archive(const fs::path& path, std::uint64_t history,
                            const OnProgress& progress) {
-  const std::vector<server::ArchiveFile> files = server::archived_files(path, history);
+  const std::vector<ArchiveFile> files = archived_files(path, history);
   if (files.empty()) return {};
   CommitNumber through = files.front().after;
-  for (std::size_t done = 0; const server::ArchiveFile& file : files) {
+  for (std::size_t done = 0; const ArchiveFile& file : files) {
     if (file.after != through) {
       throw Corrupt(fmt::format(
           "the archive lacks commits {} to {}, before {}. Put its files back, or take a new "
           "backup and remove the files before that one",
           through + 1, file.after, file.path.string()));
     }
-    server::ArchiveFileReader reader(file, history);
+    ArchiveFileReader reader(file, history);
     while (reader.next()) {
     }
     through = reader.through();
@@ -46,9 +46,9 @@ std::string verify_archive(const fs::path& path, std::uint64_t history,
 }
 
 std::string verify_database(const fs::path& path, const OnProgress& progress) {
-  const server::Folder folder(path);
+  const Folder folder(path);
   if (folder.announced()) {
-    throw server::FolderInUse(
+    throw FolderInUse(
         fmt::format("a server is using {}; stop it first, or take a backup, which reads every page",
                     path.string()));
   }
@@ -66,12 +66,12 @@ std::string verify(const fs::path& path, const OnProgress& progress) {
   }
   std::string found;
   if (fs::is_directory(path)) {
-    for (const std::uint64_t history : server::archived_histories(path)) {
+    for (const std::uint64_t history : archived_histories(path)) {
       found += verify_archive(path, history, progress);
     }
   }
   if (!found.empty()) return found;
-  throw server::WrongFolder(fmt::format(
+  throw WrongFolder(fmt::format(
       "{} is not the folder of a backup, an archive or a database; check the path", path.string()));
 }
 

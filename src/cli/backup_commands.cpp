@@ -13,7 +13,7 @@
 #include "cli/streams.hpp"
 #include "dump/dump.hpp"
 #include "dump/load.hpp"
-#include "server/accounts.hpp"
+#include "folder/accounts.hpp"
 
 namespace strake::cli {
 namespace {
@@ -89,7 +89,7 @@ void load(const std::string& path, const std::string& folder) {
   const std::uint64_t objects = dump::load_dump(read, input.name(), folder);
   bar.reset();
   write_output(fmt::format("Loaded {} objects into {}, with new keys and one account, {}\n",
-                           objects, printable(folder), server::first_administrator));
+                           objects, printable(folder), first_administrator));
 }
 
 }  // namespace strake::cli

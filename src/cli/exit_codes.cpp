@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "dump/load.hpp"
+#include "folder/errors.hpp"
 #include "server/errors.hpp"
 #include "store/disk.hpp"
 
@@ -39,12 +40,12 @@ constexpr std::array kinds = {
     Kind{12, is<Corrupt>, "stored data is damaged"},
     Kind{13, is<HistoryDiscarded>, "the id is from a history that the server does not have"},
     Kind{14, is<SnapshotExpired>, "the state being read is no longer kept"},
-    Kind{15, is<server::WrongFolder>, "the folder holds no database or, to make one, is not empty"},
-    Kind{16, is<server::FolderInUse>, "another server is using the folder"},
+    Kind{15, is<WrongFolder>, "the folder holds no database or, to make one, is not empty"},
+    Kind{16, is<FolderInUse>, "another server is using the folder"},
     Kind{17, is<server::CannotListen>, "the port is in use, or the address is not this machine's"},
     Kind{18, is<DiskError>, "the database's files cannot be read or written"},
     Kind{18, is<std::filesystem::filesystem_error>, nullptr},  // The same.
-    Kind{19, is<server::Halted>, "the server found that it is behind what it acknowledged"},
+    Kind{19, is<Halted>, "the server found that it is behind what it acknowledged"},
     Kind{20, is<StreamError>, "the input cannot be read, or the output written"},
     Kind{21, is<dump::BadDump>, "a line of the dump cannot be loaded"},
 };

@@ -8,8 +8,8 @@
 #include <strake/errors.hpp>
 
 #include "cli/streams.hpp"
+#include "folder/folder.hpp"
 #include "heap/ready_memory.hpp"
-#include "server/folder.hpp"
 
 namespace strake::cli {
 namespace {
@@ -30,7 +30,7 @@ class ServerLog {
       std::make_shared<spdlog::details::thread_pool>(/*q_max_items=*/1024, /*threads_n=*/1);
 };
 
-net::Address address_for(const server::Folder& folder, const std::optional<std::string>& given) {
+net::Address address_for(const Folder& folder, const std::optional<std::string>& given) {
   if (!given) return folder.announced().value_or(net::Address{});
   auto address = net::Address::parse(*given);
   if (address.port == 0) throw Misuse("--address needs the port that the server listens on, not 0");
@@ -40,7 +40,7 @@ net::Address address_for(const server::Folder& folder, const std::optional<std::
 }  // namespace
 
 void init(const std::string& folder) {
-  server::Folder::create(folder);
+  Folder::create(folder);
   fmt::print(stderr, "Made an empty database. Start it with `strake serve {}`.\n",
              printable(folder));
 }
@@ -57,26 +57,26 @@ void serve(const server::ServeOptions& options) {
 
 void url(const std::string& folder, const std::string& account,
          const std::optional<std::string>& address) {
-  const server::Folder database(folder);
+  const Folder database(folder);
   write_output(database.url(account, address_for(database, address)).to_string() + '\n');
 }
 
 void add_user(const std::string& folder, const std::string& account, const std::string& role,
               const std::optional<std::string>& address) {
-  const server::Folder database(folder);
+  const Folder database(folder);
   const net::Address where = address_for(database, address);
-  database.add_account(account, server::role_named(role));
+  database.add_account(account, role_named(role));
   write_output(database.url(account, where).to_string() + '\n');
 }
 
 void list_users(const std::string& folder) {
-  for (const auto& [name, account] : server::Folder(folder).accounts()) {
-    write_output(fmt::format("{:<24} {}\n", name, server::name_of(account.role)));
+  for (const auto& [name, account] : Folder(folder).accounts()) {
+    write_output(fmt::format("{:<24} {}\n", name, name_of(account.role)));
   }
 }
 
 void revoke_user(const std::string& folder, const std::string& account) {
-  server::Folder(folder).revoke_account(account);
+  Folder(folder).revoke_account(account);
 }
 
 }  // namespace strake::cli

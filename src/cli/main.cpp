@@ -9,8 +9,8 @@
 #include "cli/folder_commands.hpp"
 #include "cli/streams.hpp"
 #include "cli/watch_commands.hpp"
+#include "folder/accounts.hpp"
 #include "net/url.hpp"
-#include "server/accounts.hpp"
 
 namespace strake::cli {
 namespace {
@@ -25,8 +25,8 @@ struct Arguments {
   std::optional<std::string> archive;
   std::size_t archive_limit = std::size_t{16} << 30;
   std::optional<std::string> address;
-  std::string account{server::first_administrator};
-  std::string role{server::name_of(core::Role::read_write)};
+  std::string account{first_administrator};
+  std::string role{name_of(Role::read_write)};
 
   Target target;
   std::string name;

@@ -7,6 +7,8 @@
 
 namespace strake::core {
 
+struct Report;
+
 // The server's protocol logic: events in, effects out through the Host. It has no I/O, clock or
 // thread of its own, and is called from one thread at a time.
 class Core {

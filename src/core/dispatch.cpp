@@ -160,7 +160,8 @@ class Dispatcher : private Exchange {
   }
 
   void operator()(AskStatus /*ask*/) {
-    core.sessions.reply(asker, Status{}, {.report = std::make_shared<Report>(core, now)});
+    core.sessions.reply(asker, Status{},
+                        {.status = std::bind_front(&Report::to_json, Report(core, now))});
   }
 
   void operator()(AskInventory ask) {

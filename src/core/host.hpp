@@ -3,13 +3,12 @@
 #include <string>
 
 #include "core/outgoing.hpp"
+#include "model/role.hpp"
 
 namespace strake::core {
 
 // Chosen by the host, and never reused within an epoch.
 using ConnectionId = std::uint64_t;
-
-enum class Role : std::uint8_t { read_only, read_write, administrator };
 
 // Who is at the other end of a connection, as the host has verified.
 struct Peer {

@@ -2,16 +2,16 @@
 
 #include <strake/errors.hpp>
 
-#include "core/status.hpp"
-
 namespace strake::core {
 namespace {
+
+using protocol::Cause;
 
 protocol::Reply& reply_in(protocol::ServerFrame& frame) {
   return std::get<protocol::ServerMessage>(frame).reply;
 }
 
-Failure expired() {
+protocol::Failure expired() {
   return {Cause::snapshot_expired,
           "the view lasted too long for the server to keep its old versions; run it again"};
 }
@@ -41,7 +41,7 @@ bool fill_pages(Outgoing& outgoing, Read read) {
 }  // namespace
 
 bool Outgoing::try_complete(Store& store) {
-  if (!pages_from) return !verdict_of && !report && !with_credentials;
+  if (!pages_from) return !verdict_of && !status && !with_credentials;
   return fill_pages(*this, [&](PageId page) { return store.try_read(page, *pages_from, bulk); });
 }
 
@@ -51,9 +51,9 @@ void Outgoing::complete(Store& store, Premises* premises) {
       fill_pages(*this, [&](PageId page) { return store.read(page, *pages_from, bulk); });
     } else if (verdict_of) {
       reply_in(frame) = store.outcome(*verdict_of);
-    } else if (report) {
+    } else if (status) {
       const HostReport host = premises != nullptr ? premises->report() : HostReport{};
-      reply_in(frame) = protocol::Status{report->to_json(store.status(), host)};
+      reply_in(frame) = protocol::Status{status(store.status(), host)};
     } else if (with_credentials && premises != nullptr) {
       std::get<protocol::Inventory>(reply_in(frame)).credentials = premises->credentials();
     }
@@ -61,7 +61,8 @@ void Outgoing::complete(Store& store, Premises* premises) {
     if (premises != nullptr) premises->on_damage(error.what());
     // A read that failed may succeed next time. One that gave the wrong bytes will not.
     const bool corrupt = dynamic_cast<const Corrupt*>(&error) != nullptr;
-    reply_in(frame) = Failure{corrupt ? Cause::corrupt : Cause::unavailable, error.what()};
+    reply_in(frame) =
+        protocol::Failure{corrupt ? Cause::corrupt : Cause::unavailable, error.what()};
   }
   *this = Outgoing{.frame = std::move(frame), .bulk = bulk};
 }

@@ -1,13 +1,12 @@
 #pragma once
+#include <functional>
 #include <optional>
 
+#include "core/premises.hpp"
 #include "protocol/replies.hpp"
 #include "store/store.hpp"
 
 namespace strake::core {
-
-class Premises;
-struct Report;
 
 // A frame that the core has decided on. Whatever it needs from the store is filled in afterwards,
 // on another thread. A connection sends its frames in the order that the core decided them.
@@ -17,7 +16,7 @@ struct Outgoing {
   bool bulk = false;  // Other connections' frames may go first.
   std::size_t pages_filled = 0;
   std::optional<TransactionId> verdict_of;
-  std::shared_ptr<const Report> report;
+  std::function<std::string(const StoreStatus&, const HostReport&)> status;
   bool with_credentials = false;
 
   // Completes `frame` if that needs no wait for the disk.

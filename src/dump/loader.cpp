@@ -5,7 +5,7 @@
 #include "api/catalogue.hpp"
 #include "base/codec.hpp"
 #include "dump/local_client.hpp"
-#include "server/folder.hpp"
+#include "folder/folder.hpp"
 
 namespace strake::dump {
 namespace {
@@ -34,7 +34,7 @@ void Loader::finish() {
   require(stage_ == Stage::ended, "the dump stops here, with no line of type \"end\"");
   if (attempt_) attempt_->commit();
   client_.reset();
-  database_.finish(server::new_credentials());
+  database_.finish(new_credentials());
 }
 
 api::Attempt::Open& Loader::open(std::size_t bytes) {

@@ -53,7 +53,7 @@ class LocalLink final : public client::Link, private core::Host {
       if (std::exchange(greeted_, true)) {
         core_.on_message(connection, decode<protocol::ClientMessage>(frame), now());
       } else {
-        core_.on_open(connection, {.role = core::Role::read_write}, {}, now());
+        core_.on_open(connection, {.role = Role::read_write}, {}, now());
       }
     }
     must_flush_ = false;

@@ -1,4 +1,4 @@
-strake_library(strake_server strake_core strake_store strake_net nlohmann_json::nlohmann_json
+strake_library(strake_server strake_core strake_folder nlohmann_json::nlohmann_json
                spdlog::spdlog)
 file(GLOB parts CONFIGURE_DEPENDS */*.cpp)
 target_sources(strake_server PRIVATE ${parts})

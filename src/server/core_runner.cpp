@@ -4,8 +4,8 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "folder/errors.hpp"
 #include "net/threads.hpp"
-#include "server/errors.hpp"
 
 namespace strake::server {
 namespace {

@@ -4,8 +4,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/alarm.hpp"
 #include "core/core.hpp"
-#include "server/alarm.hpp"
 #include "server/events.hpp"
 #include "server/signal.hpp"
 

@@ -3,26 +3,8 @@
 
 namespace strake::server {
 
-// The folder is not a database, or cannot be made into one.
-class WrongFolder : public Error {
- public:
-  using Error::Error;
-};
-
-// Another server is running on the folder.
-class FolderInUse : public Error {
- public:
-  using Error::Error;
-};
-
 // The port is taken, or the address is not this machine's.
 class CannotListen : public Error {
- public:
-  using Error::Error;
-};
-
-// The server has found that it must not go on serving.
-class Halted : public Error {
  public:
   using Error::Error;
 };

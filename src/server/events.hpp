@@ -4,7 +4,7 @@
 #include <variant>
 #include <vector>
 
-#include "core/host.hpp"
+#include "core/core.hpp"
 
 namespace strake::net {
 class Channel;

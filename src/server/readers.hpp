@@ -5,8 +5,8 @@
 
 #include <boost/asio/io_context.hpp>
 
+#include "base/alarm.hpp"
 #include "core/outgoing.hpp"
-#include "server/alarm.hpp"
 
 namespace strake::server {
 

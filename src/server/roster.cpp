@@ -30,7 +30,7 @@ std::vector<std::string> Roster::refresh() {
   return revoked;
 }
 
-std::optional<core::Role> Roster::verify(const std::string& name, std::string_view secret) const {
+std::optional<Role> Roster::verify(const std::string& name, std::string_view secret) const {
   // An unknown name costs the same work, so the time taken does not tell which names exist.
   const auto found = accounts_.find(name);
   const bool known = found != accounts_.end();

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "server/folder.hpp"
+#include "folder/folder.hpp"
 
 namespace strake::server {
 
@@ -16,8 +16,7 @@ class Roster {
   // used, the accounts stay as they were and the log says so.
   [[nodiscard]] std::vector<std::string> refresh();
   // Nothing if there is no such account or the secret is wrong.
-  [[nodiscard]] std::optional<core::Role> verify(const std::string& name,
-                                                 std::string_view secret) const;
+  [[nodiscard]] std::optional<Role> verify(const std::string& name, std::string_view secret) const;
 
  private:
   const Folder& folder_;

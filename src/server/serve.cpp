@@ -7,11 +7,11 @@
 #include <boost/asio/signal_set.hpp>
 
 #include "core/status.hpp"
+#include "folder/errors.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
-#include "server/archive/archiver.hpp"
+#include "server/archiver.hpp"
 #include "server/door.hpp"
-#include "server/errors.hpp"
 #include "server/monitor/monitor.hpp"
 #include "server/network_thread.hpp"
 #include "server/store_threads.hpp"

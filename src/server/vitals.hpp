@@ -3,7 +3,7 @@
 #include <mutex>
 
 #include "core/premises.hpp"
-#include "server/folder.hpp"
+#include "folder/folder.hpp"
 
 namespace strake::server {
 

@@ -1,4 +1,4 @@
-strake_test(operations_test strake_api strake_server strake_test_support)
+strake_test(operations_test strake_api strake_folder strake_test_support)
 target_compile_definitions(operations_test PRIVATE STRAKE_SOURCE="${PROJECT_SOURCE_DIR}")
 
 add_test(NAME FullDisk.RefusesCommitsServesReadsAndRecovers

@@ -1,7 +1,7 @@
 #include <fmt/chrono.h>
 
+#include "folder/archive.hpp"
 #include "operations/fixture.hpp"
-#include "server/archive/archive.hpp"
 
 namespace strake::test {
 namespace {
@@ -38,7 +38,7 @@ TEST_F(Archive, CarriesABackupForwardAcrossACrash) {
   expect_fresh_ids(db, used);
   ASSERT_TRUE(caught_up());
   EXPECT_THAT(run_strake({"verify", archive}), prints(StartsWith("ok: an archive")));
-  EXPECT_EQ(server::archived_histories(archive).size(), 2);
+  EXPECT_EQ(archived_histories(archive).size(), 2);
 }
 
 TEST_F(Archive, StopsAtACommit) {
@@ -120,11 +120,11 @@ class ArchiveFiles : public testing::Test {
 
   // As a server would that has just started.
   void append(CommitNumber after, CommitNumber through) const {
-    server::ArchiveWriter writer(folder.path(), history, /*file_bytes=*/200);
+    ArchiveWriter writer(folder.path(), history, /*file_bytes=*/200);
     for (; after < through; ++after) writer.append({after, {}, {{after + 1, {}, {Redo()}}}});
   }
   [[nodiscard]] Ran verify() const { return run_strake({"verify", folder.path()}); }
-  [[nodiscard]] auto files() const { return server::archived_files(folder.path(), history); }
+  [[nodiscard]] auto files() const { return archived_files(folder.path(), history); }
 
   TempFolder folder;
 };

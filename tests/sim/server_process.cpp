@@ -156,8 +156,8 @@ void ServerProcess::take_frame(core::ConnectionId id, Socket& socket, Bytes fram
     return core_->on_message(id, decode<protocol::ClientMessage>(frame), machine_.now());
   }
   const auto hello = decode<protocol::Hello>(frame);
-  core_->on_open(id, {hello.account, core::Role::administrator, socket.connection->route().name()},
-                 hello, machine_.now());
+  core_->on_open(id, {hello.account, Role::administrator, socket.connection->route().name()}, hello,
+                 machine_.now());
 }
 
 void ServerProcess::send(core::ConnectionId id, core::Outgoing outgoing) {

@@ -3,11 +3,12 @@
 #include <memory>
 #include <optional>
 
+#include "folder/accounts.hpp"
+#include "folder/private_file.hpp"
 #include "net/url.hpp"
-#include "server/accounts.hpp"
-#include "server/private_file.hpp"
+#include "protocol/replies.hpp"
 
-namespace strake::server {
+namespace strake {
 
 // With the folders above it, for its owner alone. Throws WrongFolder.
 void make_folder(const std::filesystem::path& path);
@@ -33,7 +34,7 @@ class Folder {
   // Nothing if the accounts file still has the text `seen`, which this brings up to date.
   [[nodiscard]] std::optional<Accounts> accounts_if_changed(std::string& seen) const;
   // Throws Misuse or AlreadyExists.
-  void add_account(const std::string& name, core::Role role) const;
+  void add_account(const std::string& name, Role role) const;
   // Both throw NotFound.
   void revoke_account(const std::string& name) const;
   [[nodiscard]] net::Url url(const std::string& account, const net::Address& address) const;
@@ -55,4 +56,4 @@ class Folder {
   Keys keys_;
 };
 
-}  // namespace strake::server
+}  // namespace strake

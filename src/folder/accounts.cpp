@@ -1,4 +1,4 @@
-#include "server/accounts.hpp"
+#include "folder/accounts.hpp"
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
@@ -8,7 +8,7 @@
 #include "net/crypto.hpp"
 #include "net/url.hpp"
 
-namespace strake::server {
+namespace strake {
 namespace {
 
 using Json = nlohmann::json;
@@ -47,12 +47,12 @@ std::string hex_field(const Json& fields, const char* name, std::size_t bytes) {
 
 }  // namespace
 
-std::string_view name_of(core::Role role) { return role_names.at(static_cast<std::size_t>(role)); }
+std::string_view name_of(Role role) { return role_names.at(static_cast<std::size_t>(role)); }
 
-core::Role role_named(std::string_view name) {
+Role role_named(std::string_view name) {
   const auto* found = std::ranges::find(role_names, name);
   if (found == role_names.end()) throw Misuse("a role is read-only, read-write or administrator");
-  return static_cast<core::Role>(found - role_names.begin());
+  return static_cast<Role>(found - role_names.begin());
 }
 
 Keys new_keys() {
@@ -60,7 +60,7 @@ Keys new_keys() {
           net::random_hex(net::key_bytes)};
 }
 
-Account new_account(core::Role role) { return {role, net::random_hex(net::secret_bytes)}; }
+Account new_account(Role role) { return {role, net::random_hex(net::secret_bytes)}; }
 
 std::string secret_of(const Keys& keys, std::string_view name, const Account& account) {
   return net::derive_secret(keys.accounts, fmt::format("{}:{}", name, account.salt));
@@ -98,4 +98,4 @@ Accounts parse_accounts(std::string_view text) {
   });
 }
 
-}  // namespace strake::server
+}  // namespace strake

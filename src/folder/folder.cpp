@@ -1,17 +1,17 @@
-#include "server/folder.hpp"
+#include "folder/folder.hpp"
 
 #include <fcntl.h>
 
 #include <fmt/core.h>
 
 #include "base/codec.hpp"
+#include "folder/errors.hpp"
 #include "net/crypto.hpp"
 #include "net/tls.hpp"
-#include "server/errors.hpp"
 #include "store/posix_disk.hpp"
 #include "store/store.hpp"
 
-namespace strake::server {
+namespace strake {
 namespace {
 
 namespace fs = std::filesystem;
@@ -64,8 +64,7 @@ void make_folder(const fs::path& path) {
 }
 
 protocol::Credentials new_credentials() {
-  const Accounts accounts = {
-      {std::string(first_administrator), new_account(core::Role::administrator)}};
+  const Accounts accounts = {{std::string(first_administrator), new_account(Role::administrator)}};
   return {to_text(new_keys()), to_text(accounts)};
 }
 
@@ -125,7 +124,7 @@ void Folder::change_accounts(Change change) const {
   replace_file(path_ / accounts_file, to_text(changed));
 }
 
-void Folder::add_account(const std::string& name, core::Role role) const {
+void Folder::add_account(const std::string& name, Role role) const {
   if (!net::is_account_name(name)) {
     throw Misuse("an account's name is 1 to 64 letters, digits, dots, dashes and underscores");
   }
@@ -174,4 +173,4 @@ std::optional<net::Address> Folder::announced() const {
   return net::Address::parse(text.substr(0, text.find('\n')));
 }
 
-}  // namespace strake::server
+}  // namespace strake

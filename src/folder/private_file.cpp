@@ -1,4 +1,4 @@
-#include "server/private_file.hpp"
+#include "folder/private_file.hpp"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -10,7 +10,7 @@
 
 #include "store/disk.hpp"
 
-namespace strake::server {
+namespace strake {
 namespace {
 
 [[noreturn]] void fail(std::string_view action, const std::filesystem::path& path) {
@@ -110,4 +110,4 @@ void replace_file(const std::filesystem::path& path, std::string_view text) {
   force_folder(path.parent_path());
 }
 
-}  // namespace strake::server
+}  // namespace strake

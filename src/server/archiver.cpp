@@ -1,4 +1,4 @@
-#include "server/archive/archiver.hpp"
+#include "server/archiver.hpp"
 
 #include <fmt/core.h>
 #include <strake/errors.hpp>

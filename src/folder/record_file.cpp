@@ -1,4 +1,4 @@
-#include "server/archive/record_file.hpp"
+#include "folder/record_file.hpp"
 
 #include <fcntl.h>
 
@@ -8,7 +8,7 @@
 
 #include "store/frame.hpp"
 
-namespace strake::server {
+namespace strake {
 namespace {
 
 namespace fs = std::filesystem;
@@ -126,4 +126,4 @@ void RecordReader::report_damage(std::string_view what) const {
       fmt::format("{} is damaged at byte {}: {}. Use another copy", path_.string(), frame_, what));
 }
 
-}  // namespace strake::server
+}  // namespace strake

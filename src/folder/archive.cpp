@@ -1,4 +1,4 @@
-#include "server/archive/archive.hpp"
+#include "folder/archive.hpp"
 
 #include <charconv>
 
@@ -6,7 +6,7 @@
 
 #include "store/disk.hpp"
 
-namespace strake::server {
+namespace strake {
 namespace {
 
 namespace fs = std::filesystem;
@@ -114,4 +114,4 @@ void ArchiveWriter::begin_file(CommitNumber after) {
   file_.emplace(folder_ / file_name(after + 1), kind).force();
 }
 
-}  // namespace strake::server
+}  // namespace strake

@@ -2,7 +2,7 @@
 #include <semaphore>
 #include <thread>
 
-#include "server/archive/archive.hpp"
+#include "folder/archive.hpp"
 #include "server/vitals.hpp"
 #include "store/store.hpp"
 

@@ -4,7 +4,7 @@
 #include <functional>
 #include <mutex>
 
-namespace strake::server {
+namespace strake {
 
 // Carries the first fatal error from any thread to the one that stops the server.
 class Alarm {
@@ -38,4 +38,4 @@ class Alarm {
   std::atomic<bool> sounded_ = false;
 };
 
-}  // namespace strake::server
+}  // namespace strake

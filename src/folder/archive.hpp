@@ -1,12 +1,12 @@
 #pragma once
 #include <variant>
 
-#include "server/archive/record_file.hpp"
+#include "folder/record_file.hpp"
 #include "store/log_excerpt.hpp"
 
 // An archive holds a folder for each history, and in it record files of consecutive commits. Each
 // is named after its first commit, and all but the newest are sealed.
-namespace strake::server {
+namespace strake {
 
 using ArchiveRecord = std::variant<ExtentRecord, WholeCommit>;
 
@@ -60,4 +60,4 @@ class ArchiveWriter {
   std::optional<RecordWriter> file_;
 };
 
-}  // namespace strake::server
+}  // namespace strake

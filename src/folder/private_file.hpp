@@ -6,7 +6,7 @@
 #include <string_view>
 
 // Files other than the store's. Everything here throws DiskError.
-namespace strake::server {
+namespace strake {
 
 // An open file that only the owner of its folder may read.
 class PrivateFile {
@@ -44,4 +44,4 @@ void force_folder(const std::filesystem::path& path);
 // Durably gives the file this text. A reader, or a crash, finds all of the old or all of the new.
 void replace_file(const std::filesystem::path& path, std::string_view text);
 
-}  // namespace strake::server
+}  // namespace strake

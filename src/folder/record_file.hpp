@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/codec.hpp"
-#include "server/private_file.hpp"
+#include "folder/private_file.hpp"
 
 // The files of backups and archives: a stamp, any number of records, and a seal. Each is a frame:
 //
@@ -12,7 +12,7 @@
 //
 // The stamp is eight letters for the kind of file, and a u32 version. The seal is an empty frame.
 // So no frame can be changed, moved or left out unnoticed, and a sealed file cannot be shortened.
-namespace strake::server {
+namespace strake {
 
 using FileKind = std::array<char, 8>;
 
@@ -90,4 +90,4 @@ class RecordReader {
   std::vector<std::byte> buffer_;
 };
 
-}  // namespace strake::server
+}  // namespace strake

@@ -4,9 +4,9 @@
 #include <string>
 #include <string_view>
 
-#include "core/host.hpp"
+#include "model/role.hpp"
 
-namespace strake::server {
+namespace strake {
 
 // Made once, by `strake init`.
 struct Keys {
@@ -17,7 +17,7 @@ struct Keys {
 
 // Holds nothing secret. A name that is revoked and added again gets a new salt, so a new secret.
 struct Account {
-  core::Role role = core::Role::read_only;
+  Role role = Role::read_only;
   std::string salt;
 
   bool operator==(const Account&) const = default;
@@ -26,16 +26,16 @@ struct Account {
 using Accounts = std::map<std::string, Account, std::less<>>;
 
 inline constexpr std::string_view first_administrator = "admin";
-// In the order of core::Role.
+// In the order of Role.
 inline constexpr std::array<std::string_view, 3> role_names = {"read-only", "read-write",
                                                                "administrator"};
 
-[[nodiscard]] std::string_view name_of(core::Role role);
+[[nodiscard]] std::string_view name_of(Role role);
 // Throws Misuse.
-[[nodiscard]] core::Role role_named(std::string_view name);
+[[nodiscard]] Role role_named(std::string_view name);
 
 [[nodiscard]] Keys new_keys();
-[[nodiscard]] Account new_account(core::Role role);
+[[nodiscard]] Account new_account(Role role);
 [[nodiscard]] std::string secret_of(const Keys& keys, std::string_view name,
                                     const Account& account);
 
@@ -45,4 +45,4 @@ inline constexpr std::array<std::string_view, 3> role_names = {"read-only", "rea
 [[nodiscard]] Keys parse_keys(std::string_view text);
 [[nodiscard]] Accounts parse_accounts(std::string_view text);
 
-}  // namespace strake::server
+}  // namespace strake
