@@ -14,21 +14,11 @@ constexpr std::ptrdiff_t reads_worth_a_scan = 16;
 Cleaner::Cleaner(Contents& contents, const StoreOptions& options)
     : contents_(contents), options_(options) {}
 
-// Folding past a snapshot leaves redo in memory for it, whereas an image written as of the
-// snapshot serves it for nothing. So the less room there is, the sooner folding stops.
+// Folding stops short of recent snapshots, since most end in a moment.
 CommitNumber Cleaner::horizon(CommitNumber oldest_unfolded) const {
-  const Snapshots& snapshots = *contents_.snapshots;
   const CommitNumber newest = contents_.newest().commit();
   const CommitNumber recent = newest - (newest - oldest_unfolded) / 8;
-  const Footprint kept = contents_.index.footprint();
-  const std::uint64_t room = contents_.index.budget().for_old_redo(kept.unfolded);
-
-  if (kept.old_memory >= room) return snapshots.oldest_from(oldest_unfolded).value_or(newest);
-  if (kept.old_memory >= room / 4) {
-    const auto last_long = snapshots.newest_before(recent);
-    if (last_long >= oldest_unfolded) return *last_long;
-  }
-  return snapshots.oldest_from(recent).value_or(newest);
+  return contents_.snapshots->oldest_from(recent).value_or(newest);
 }
 
 Progress Cleaner::fold(std::uint64_t bytes) {
@@ -48,7 +38,7 @@ Progress Cleaner::fold(std::uint64_t bytes) {
     if (recipe && !recipe->stored) recipes.push_back(std::move(*recipe));
   }
 
-  const auto written = build_and_write(Stream::cleaned, std::move(recipes));
+  const auto written = build_and_write(std::move(recipes));
   contents_.backlog.hand_back(*batch, written.has_value());
   if (!written) return Progress::no_room;
   bytes_per_change_ = (3 * bytes_per_change_ + *written / batch->changes.size()) / 4 + 1;
@@ -56,17 +46,17 @@ Progress Cleaner::fold(std::uint64_t bytes) {
   return Progress::some;
 }
 
-std::optional<std::uint64_t> Cleaner::build_and_write(Stream stream, std::vector<Recipe> recipes) {
+std::optional<std::uint64_t> Cleaner::build_and_write(std::vector<Recipe> recipes) {
   std::uint64_t total = 0;
   for (auto next = recipes.begin(); next != recipes.end();) {
     std::vector<Recipe> some;
     for (std::uint64_t size = 0; next != recipes.end() && size < options_.batch_bytes * 3 / 2;
          ++next) {
       size += next->start ? next->start->size() : next->source.location.size();
-      size += next->changes.empty() ? 0 : next->changes.front().size();
+      size += next->changes.empty() ? 0 : next->changes.front().place.size;
       some.push_back(std::move(*next));
     }
-    const auto written = write(stream, contents_.builder.build(std::move(some)));
+    const auto written = write(Stream::cleaned, contents_.builder.build(std::move(some)));
     if (!written) return std::nullopt;
     total += *written;
   }
@@ -93,12 +83,9 @@ std::optional<std::uint64_t> Cleaner::write(Stream stream, std::span<const Image
   return total;
 }
 
-// Images that only snapshots need must be read to be moved, and most soon die by themselves. So
-// they cost space rather than a busy disk's time.
-Progress Cleaner::compact(bool eager, bool folding_lags) {
+Progress Cleaner::compact(bool eager) {
   Slabs& slabs = contents_.file.slabs();
-  const std::uint64_t tolerated = folding_lags ? 3 * contents_.index.footprint().old_disk : 0;
-  const auto victim = slabs.pick_victim(eager, tolerated);
+  const auto victim = slabs.pick_victim(eager);
   if (!victim) return Progress::none;
   const auto images = images_in(*victim);
   if (!write(Stream::compacted, images)) return Progress::no_room;
@@ -127,26 +114,9 @@ Progress Cleaner::tend_old_versions() {
   for (const PageId page : released) contents_.index.prune(page);
   if (!released.empty()) return Progress::some;
 
-  const Footprint kept = contents_.index.footprint();
-  if (kept.old_memory + kept.old_disk <= options_.old_version_bytes) {
-    if (kept.old_memory <= options_.memory_bytes / 4) return Progress::none;
-    const Progress progress = spill();
-    if (progress == Progress::some || kept.old_memory <= options_.memory_bytes / 3) return progress;
-  }
-  return contents_.snapshots->expire_oldest() ? Progress::some : Progress::none;
-}
-
-// Old redo is kept in memory at first, since most snapshots end before it is worth a write.
-Progress Cleaner::spill() {
-  const auto [snapshot, pages] =
-      contents_.snapshots->take_oldest_kept(options_.batch_bytes / 2 / limits::page + 1);
-  std::vector<Recipe> recipes;
-  for (const PageId page : pages) {
-    auto recipe = contents_.index.recipe(page, snapshot, false);
-    if (recipe && !recipe->stored) recipes.push_back(std::move(*recipe));
-  }
-  if (!build_and_write(Stream::old_versions, std::move(recipes))) return Progress::no_room;
-  return pages.empty() ? Progress::none : Progress::some;
+  const bool within_limits = contents_.old_version_bytes() <= options_.old_version_bytes &&
+                             contents_.index.footprint().old_memory <= options_.memory_bytes / 3;
+  return !within_limits && contents_.snapshots->expire_oldest() ? Progress::some : Progress::none;
 }
 
 Progress Cleaner::warm() {

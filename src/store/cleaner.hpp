@@ -16,7 +16,7 @@ class Cleaner {
   Progress fold(std::uint64_t bytes);
   [[nodiscard]] std::uint64_t bytes_folded() const { return bytes_folded_; }
   // Moves the images out of one slab that is largely dead.
-  Progress compact(bool eager, bool folding_lags);
+  Progress compact(bool eager);
   // Drops the old versions that ended snapshots kept, and holds the rest within their limits.
   Progress tend_old_versions();
   // After a restart, reads one more slab into the cache, if the whole database fits there.
@@ -25,11 +25,10 @@ class Cleaner {
  private:
   [[nodiscard]] CommitNumber horizon(CommitNumber oldest_unfolded) const;
   // Both return the bytes that they wrote, or nothing if the disk has no room.
-  std::optional<std::uint64_t> build_and_write(Stream stream, std::vector<Recipe> recipes);
+  std::optional<std::uint64_t> build_and_write(std::vector<Recipe> recipes);
   std::optional<std::uint64_t> write(Stream stream, std::span<const Image> images);
   [[nodiscard]] std::vector<Image> images_in(Slabs::Index slab);
   [[nodiscard]] std::vector<Image> scan(Slabs::Index slab);
-  Progress spill();
 
   Contents& contents_;
   const StoreOptions options_;

@@ -8,10 +8,11 @@ constexpr std::uint64_t index_overhead = 192;
 
 }  // namespace
 
-Contents::Contents(Disk& disk, const Root& root, std::uint64_t memory_bytes)
+Contents::Contents(Disk& disk, const Root& root, const Segments& segments, std::uint64_t memory_bytes)
     : file(disk, root.identity, memory_bytes),
-      index(memory_bytes, *snapshots, file.slabs()),
-      builder(index, file),
+      kept_log(segments),
+      index(memory_bytes, *snapshots, file.slabs(), kept_log),
+      builder(index, file, kept_log),
       ledger(disk, root.identity.salt),
       backlog(root.replay),
       page_limit(index, builder),
@@ -19,45 +20,39 @@ Contents::Contents(Disk& disk, const Root& root, std::uint64_t memory_bytes)
 
 void Contents::apply(Group group, bool serving) {
   Backlog::Entry entry;
-  for (LogRecord& record : group.records) {
-    if (auto* part = std::get_if<PartRecord>(&record)) {
-      unfinished_.add(std::move(*part), group.begin);
-    } else if (auto* last = std::get_if<CommitRecord>(&record)) {
-      commit(std::move(*last), entry, serving);
-    } else if (const auto* extent = std::get_if<ExtentRecord>(&record)) {
-      ledger.add(*extent);
+  reassembler_.read(group, [&]<class Item>(const Item& item) {
+    if constexpr (std::is_same_v<Item, Reassembled>) {
+      commit(item, entry, serving);
     } else {
-      ledger.add(std::get<EpochRecord>(record));
-      unfinished_.clear();
+      ledger.add(item);
     }
-  }
+  });
 
-  entry.after = {last_commit_, unfinished_.resume(group.end)};
+  entry.after = {last_commit_, reassembler_.resume(group.end)};
   entry.weight = std::max(entry.weight, group.end.address - group.begin.address);
   // The cleaner may fold whatever is in the backlog, so a snapshot must never be taken before it.
   if (serving) publish();
   backlog.add(entry);
 }
 
-void Contents::commit(CommitRecord record, Backlog::Entry& entry, bool serving) {
-  const auto leading = unfinished_.take(record.id);
+void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serving) {
+  const auto& [id, number, parts] = whole;
   // Replay may begin before commits that the checkpoint holds, for a later one's first part.
-  if (!serving && record.commit <= last_commit_) return;
-  if (record.commit != last_commit_ + 1) throw Malformed("a commit is missing before this one");
-  last_commit_ = record.commit;
+  if (!serving && number <= last_commit_) return;
+  if (number != last_commit_ + 1) throw Malformed("a commit is missing before this one");
+  last_commit_ = number;
 
-  const auto index_part = [&](const Redo& part) {
+  for (const auto& [part, address] : parts) {
     for (const PageRedo& page : part.pages()) {
-      if (index.append(record.commit, page) && serving) builder.refresh(page.page);
-      entry.changes.push_back({page.page, record.commit});
+      const std::uint64_t offset = page.records.data() - part.encoded().data();
+      if (index.append(number, page, address + offset) && serving) builder.refresh(page.page);
+      entry.changes.push_back({page.page, number});
       entry.growth += page.growth;
     }
     if (serving) page_limit.indexed(part);
     entry.weight += part.size() + (part.pages().size() + 1) * index_overhead;
-  };
-  std::ranges::for_each(leading, index_part);
-  index_part(record.redo);
-  ledger.add(Receipt{{record.id.epoch, record.id.session}, record.id.sequence, record.commit});
+  }
+  ledger.add(Receipt{{id.epoch, id.session}, id.sequence, number});
 }
 
 Snapshot Contents::publish() {
@@ -73,6 +68,11 @@ Snapshot Contents::publish() {
 Snapshot Contents::newest() const {
   const std::lock_guard lock(mutex_);
   return *newest_;
+}
+
+std::uint64_t Contents::old_version_bytes() const {
+  const Footprint kept = index.footprint();
+  return kept.old_memory + kept.old_disk + kept_log.bytes();
 }
 
 }  // namespace strake::storage

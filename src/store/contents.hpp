@@ -1,6 +1,6 @@
 #pragma once
 #include "store/backlog.hpp"
-#include "store/log/unfinished.hpp"
+#include "store/log/reassembler.hpp"
 #include "store/pages/page_limit.hpp"
 #include "store/state/ledger.hpp"
 #include "store/state/root.hpp"
@@ -12,7 +12,7 @@ namespace strake::storage {
 class Contents {
  public:
   // Empty until the checkpoint is loaded into it.
-  Contents(Disk& disk, const Root& root, std::uint64_t memory_bytes);
+  Contents(Disk& disk, const Root& root, const Segments& segments, std::uint64_t memory_bytes);
 
   // Throws Malformed if commit numbers skip. `serving` keeps hot pages built.
   void apply(Group group, bool serving);
@@ -20,9 +20,12 @@ class Contents {
   // Lets readers see all that has been applied.
   Snapshot publish();
   [[nodiscard]] Snapshot newest() const;
+  // What snapshots keep, in memory and on disk.
+  [[nodiscard]] std::uint64_t old_version_bytes() const;
 
   const std::shared_ptr<Snapshots> snapshots = std::make_shared<Snapshots>();
   PageFile file;
+  KeptLog kept_log;
   PageIndex index;
   PageBuilder builder;
   Ledger ledger;
@@ -30,9 +33,9 @@ class Contents {
   PageLimit page_limit;
 
  private:
-  void commit(CommitRecord record, Backlog::Entry& entry, bool serving);
+  void commit(const Reassembled& whole, Backlog::Entry& entry, bool serving);
 
-  Unfinished unfinished_;
+  Reassembler reassembler_;
   CommitNumber last_commit_;
   mutable std::mutex mutex_;
   std::optional<Snapshot> newest_;

@@ -43,21 +43,16 @@ LogExcerpt LogTail::read() {
 }
 
 void LogTail::take(Group group, LogExcerpt& excerpt) {
-  for (LogRecord& record : group.records) {
-    if (auto* part = std::get_if<PartRecord>(&record)) {
-      unfinished_.add(std::move(*part), group.begin);
-    } else if (auto* last = std::get_if<CommitRecord>(&record)) {
-      WholeCommit commit{last->commit, group.time, unfinished_.take(last->id)};
-      if (commit.number <= commit_) continue;
-      commit_ = commit.number;
-      commit.parts.push_back(std::move(last->redo));
-      excerpt.commits.push_back(std::move(commit));
-    } else if (const auto* extent = std::get_if<ExtentRecord>(&record)) {
-      excerpt.extents.push_back(*extent);
-    } else {
-      unfinished_.clear();
+  reassembler_.read(group, [&]<class Item>(const Item& item) {
+    if constexpr (std::is_same_v<Item, Reassembled>) {
+      if (item.number <= commit_) return;
+      commit_ = item.number;
+      WholeCommit& commit = excerpt.commits.emplace_back(WholeCommit{item.number, group.time});
+      for (const Reassembled::Part& part : item.parts) commit.parts.push_back(part.redo);
+    } else if constexpr (std::is_same_v<Item, ExtentRecord>) {
+      excerpt.extents.push_back(item);
     }
-  }
+  });
   next_ = group.end;
 }
 
@@ -67,9 +62,9 @@ void LogTail::release_or_skip() {
   if (std::exchange(left_behind_, false)) {
     next_ = held_.resume;
     commit_ = held_.commit;
-    unfinished_.clear();
+    reassembler_ = {};
   }
-  held_ = {commit_, unfinished_.resume(next_)};
+  held_ = {commit_, reassembler_.resume(next_)};
 }
 
 bool LogTail::left_behind() const {

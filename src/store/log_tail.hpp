@@ -1,5 +1,5 @@
 #pragma once
-#include "store/log/unfinished.hpp"
+#include "store/log/reassembler.hpp"
 #include "store/log/writer.hpp"
 #include "store/state/root.hpp"
 
@@ -35,7 +35,7 @@ class LogTail {
   // The follower's.
   LogPoint next_;
   CommitNumber commit_;
-  Unfinished unfinished_;
+  Reassembler reassembler_;
 
   mutable std::mutex mutex_;
   ReplayPoint held_;

@@ -58,15 +58,18 @@ bool Maintenance::step() {
 }
 
 Progress Maintenance::extend_log() {
+  const auto retired = segments_.retire(checkpoints_.root().replay.resume.address);
+  segments_.add_spares(contents_.kept_log.sift(retired));
   const std::uint64_t wanted = space_.wanted_log_end();
-  const std::uint64_t resume = checkpoints_.root().replay.resume.address;
-  if (segments_.begin() + segments_.size() <= resume) {
-    // What is surplus now is wanted again before the next checkpoint.
-    const std::uint64_t freed = space_.scarce ? 0 : resume - segments_.begin();
-    segments_.release(resume, wanted + freed + segments_.size());
-    return Progress::some;
+  if (segments_.end() >= wanted) {
+    // Spares come in bursts, as checkpoints and snapshots end, and are soon wanted again.
+    const bool in_demand = !space_.scarce && contents_.backlog.weight() > 0;
+    const bool removed = segments_.remove_spares(in_demand ? backlog_limit() : 0);
+    return removed || !retired.empty() ? Progress::some : Progress::none;
   }
-  if (segments_.end() >= wanted) return Progress::none;
+  // Several share one force of the folder.
+  const std::uint64_t ahead = space_.scarce ? 0 : space_.wanted_spare() / 4;
+  if (segments_.reuse_spares(wanted + ahead)) return Progress::some;
   if (!space_.log_may_grow()) {
     if (space_.log_nearly_full()) space_.scarce = true;
     return Progress::none;
@@ -93,8 +96,7 @@ Progress Maintenance::checkpoint(bool eager) {
 }
 
 Progress Maintenance::compact(bool eager) {
-  const bool folding_lags = contents_.backlog.weight() > backlog_limit_ / 8 * 7;
-  return contents_.file.shrink() ? Progress::some : cleaner_.compact(eager, folding_lags);
+  return contents_.file.shrink() ? Progress::some : cleaner_.compact(eager);
 }
 
 }  // namespace strake::storage

@@ -67,7 +67,7 @@ bool Space::full() const {
 
 void Space::survey(const Root& root) {
   margin_ = 8 * root.identity.slab_bytes + 2 * root.journal_bytes;
-  free_for_log_ = disk_.free_bytes(Segments::folder);
+  free_for_log_ = disk_.free_bytes(Segments::folder) + segments_.spare_bytes();
   const std::uint64_t free = disk_.free_bytes(PageFile::folder);
   const Slabs::Usage slabs = contents_.file.slabs().usage();
   free_for_pages_ = free + slabs.free;

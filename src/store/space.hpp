@@ -19,7 +19,8 @@ class Space {
 
   // The rest is for maintenance. This asks the disk what is free.
   void survey(const Root& root);
-  // How far the log's files should reach.
+  // How far the log's files should reach, and how much of that is to be in hand.
+  [[nodiscard]] std::uint64_t wanted_spare() const;
   [[nodiscard]] std::uint64_t wanted_log_end() const;
   [[nodiscard]] bool log_may_grow() const { return log_can_grow_by(contents_.backlog.growth()); }
   // Whether commits will soon wait for the log to grow.
@@ -37,7 +38,6 @@ class Space {
   [[nodiscard]] Admission check_pages(std::uint64_t growth);
   [[nodiscard]] bool log_can_grow_by(std::uint64_t bytes) const;
   [[nodiscard]] std::uint64_t log_room() const;
-  [[nodiscard]] std::uint64_t wanted_spare() const;
 
   Disk& disk_;
   const Contents& contents_;

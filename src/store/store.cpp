@@ -55,9 +55,9 @@ struct Store::State {
       : disk(the_disk),
         options(the_options),
         history(root.identity.history),
-        contents(disk, root, options.memory_bytes),
-        checkpoints(disk, root, contents.index, contents.file, contents.ledger),
         segments(disk, root.identity, root.replay.resume.address),
+        contents(disk, root, segments, options.memory_bytes),
+        checkpoints(disk, root, contents.index, contents.file, contents.ledger),
         log(segments, root.identity, epoch, recover(root, segments, checkpoints, contents)),
         space(disk, root.identity, contents, segments, log),
         tail(disk, segments, log, root, options.kept_log_bytes),
@@ -102,9 +102,9 @@ struct Store::State {
   Disk& disk;
   const StoreOptions options;
   const std::uint64_t history;
+  Segments segments;
   Contents contents;
   Checkpoints checkpoints;
-  Segments segments;
   LogWriter log;
   Space space;
   LogTail tail;
@@ -153,9 +153,9 @@ Store::~Store() = default;
 
 CommitNumber Store::verify(Disk& disk, const OnProgress& progress) {
   const Root root = read_root(disk);
-  Contents contents(disk, root, StoreOptions{}.memory_bytes);
-  Checkpoints checkpoints(disk, root, contents.index, contents.file, contents.ledger);
   Segments segments(disk, root.identity, root.replay.resume.address);
+  Contents contents(disk, root, segments, StoreOptions{}.memory_bytes);
+  Checkpoints checkpoints(disk, root, contents.index, contents.file, contents.ledger);
   replay(root, segments, checkpoints, contents);
   contents.ledger.receipts().verify_blocks();
 
@@ -267,7 +267,7 @@ StoreStatus Store::status() const {
           .page_bytes_written = state.contents.file.bytes_written(),
           .live_bytes = excess(slabs.live, kept.old_disk),
           .disk_bytes = slabs.file + root.journal_bytes,
-          .old_version_bytes = kept.old_memory + kept.old_disk,
+          .old_version_bytes = state.contents.old_version_bytes(),
           .backlog_bytes = state.contents.backlog.weight(),
           .backlog_limit = state.maintenance.backlog_limit(),
           .kept_log_bytes = state.tail.held_bytes(),

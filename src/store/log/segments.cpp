@@ -10,6 +10,7 @@ namespace {
 constexpr std::string_view segment_prefix = "log/segment-";
 constexpr const char* unfinished = "log/segment-new";
 constexpr std::uint64_t fill_bytes = 512 << 10;
+constexpr int removals_per_step = 4;
 
 void fill_with_zeros(File& file, std::uint64_t size) {
   Blocks memory;
@@ -41,6 +42,10 @@ std::string Segments::name(std::uint64_t address) const {
   return fmt::format("{}{:016x}", segment_prefix, address / size_);
 }
 
+std::unique_ptr<File> Segments::find(Index segment) const {
+  return disk_.open(name(segment * size_));
+}
+
 std::unique_ptr<File> Segments::open(std::uint64_t address) const {
   auto file = open_existing(disk_, name(address));
   if (const std::uint64_t size = file->size(); size != size_) {
@@ -65,22 +70,41 @@ bool Segments::extend(bool fill) {
   return true;
 }
 
-void Segments::release(std::uint64_t address, std::uint64_t wanted_end) {
-  if (begin() + size_ > address) return;
+std::vector<Segments::Index> Segments::retire(std::uint64_t address) {
+  std::vector<Index> retired;
+  while (begin() + size_ <= address) retired.push_back(first_++);
+  return retired;
+}
+
+void Segments::add_spares(const std::vector<Index>& segments) {
+  spares_.insert(spares_.end(), segments.begin(), segments.end());
+  spare_bytes_ = spares_.size() * size_;
+}
+
+std::string Segments::take_spare() {
+  const Index spare = spares_.back();
+  spares_.pop_back();
+  spare_bytes_ -= size_;
+  return name(spare * size_);
+}
+
+bool Segments::reuse_spares(std::uint64_t wanted_end) {
   std::uint64_t new_end = end();
-  std::uint64_t old = begin();
-  for (; old + size_ <= address; old += size_) {
-    if (new_end < wanted_end) {
-      probe<"log segment reused">();
-      disk_.rename(name(old), name(new_end));
-      new_end += size_;
-    } else {
-      disk_.remove(name(old));
-    }
+  for (; new_end < wanted_end && !spares_.empty(); new_end += size_) {
+    probe<"log segment reused">();
+    disk_.rename(take_spare(), name(new_end));
   }
+  if (new_end == end()) return false;
   disk_.force_folder(folder);
   end_ = new_end / size_;
-  first_ = old / size_;
+  return true;
+}
+
+bool Segments::remove_spares(std::uint64_t allowed) {
+  if (spare_bytes_ <= allowed) return false;
+  for (int i = 0; i < removals_per_step && spare_bytes_ > allowed; ++i) disk_.remove(take_spare());
+  disk_.force_folder(folder);
+  return true;
 }
 
 }  // namespace strake::storage

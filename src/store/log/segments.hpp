@@ -1,5 +1,6 @@
 #pragma once
 #include <atomic>
+#include <vector>
 
 #include "store/frame.hpp"
 #include "store/identity.hpp"
@@ -10,11 +11,13 @@ namespace strake::storage {
 //
 // 1. A segment gets its name only once it has its full size.
 // 2. The last one is never written. So a log that ends in its last file has lost a file.
+// 3. Those before begin() are retired. They keep their names until they are reused or removed.
 //
 // One thread at a time may call the functions that change the set of files.
 class Segments {
  public:
   static constexpr const char* folder = "log";
+  using Index = std::uint64_t;
 
   // Finds the files from the one that holds `address` up to the first that is missing.
   Segments(Disk& disk, const Identity& identity, std::uint64_t address);
@@ -25,6 +28,9 @@ class Segments {
   [[nodiscard]] std::uint64_t begin() const { return first_ * size_; }
   [[nodiscard]] std::uint64_t end() const { return end_ * size_; }
   [[nodiscard]] std::uint64_t writable_end() const { return excess(end(), size_); }
+  [[nodiscard]] std::uint64_t spare_bytes() const { return spare_bytes_; }
+  // Null if there is no such file.
+  [[nodiscard]] std::unique_ptr<File> find(Index segment) const;
 
   // These take an address, and mean the segment that holds it.
   [[nodiscard]] std::string name(std::uint64_t address) const;
@@ -35,14 +41,24 @@ class Segments {
   // Adds a segment, or says that there is no room. Forced writes to one that was filled with
   // zeros spare the file system a journal entry.
   [[nodiscard]] bool extend(bool fill);
-  // Gives up the segments before `address`, reusing them until the log reaches `wanted_end`.
-  void release(std::uint64_t address, std::uint64_t wanted_end);
+  // Retires the segments that end by `address`, and gives them.
+  [[nodiscard]] std::vector<Index> retire(std::uint64_t address);
+  // Takes retired segments that nothing needs as spares.
+  void add_spares(const std::vector<Index>& segments);
+  // Reuses spares until the log reaches `wanted_end`. This and the next say whether they did any.
+  bool reuse_spares(std::uint64_t wanted_end);
+  // Removes a few of the spares beyond `allowed` bytes.
+  bool remove_spares(std::uint64_t allowed);
 
  private:
+  [[nodiscard]] std::string take_spare();
+
   Disk& disk_;
   const std::uint64_t size_;
   std::atomic<std::uint64_t> first_;
   std::atomic<std::uint64_t> end_;
+  std::vector<Index> spares_;
+  std::atomic<std::uint64_t> spare_bytes_ = 0;
 };
 
 }  // namespace strake::storage

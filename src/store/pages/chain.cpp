@@ -11,7 +11,8 @@ constexpr std::uint64_t growth_between_measures = limits::spilled_page / 16;
 
 // With spare capacity and a share of the page's entry in the index.
 std::uint64_t memory_of(const Version& version) {
-  return 2 * sizeof(Version) + (version.stored() ? 0 : allocated_size(version.redo.size()));
+  const std::size_t redo = version.change.redo.size();
+  return 2 * sizeof(Version) + (redo == 0 ? 0 : allocated_size(redo));
 }
 
 }  // namespace
@@ -52,13 +53,13 @@ Recipe Chain::recipe(PageId id, const Version& version, bool touch) const {
     recipe.source = {id, start->commit, start->location};
   }
   recipe.changes.reserve(&version - start);
-  while (start != &version) recipe.changes.push_back((++start)->redo);
+  while (start != &version) recipe.changes.push_back((++start)->change);
   return recipe;
 }
 
-bool Chain::append(CommitNumber commit, Buffer redo, std::size_t growth) {
+bool Chain::append(CommitNumber commit, Change change, std::size_t growth) {
   if (base().cached) base().cached->touch();  // The cleaner will want it.
-  versions_.push_back({.commit = commit, .redo = std::move(redo)});
+  versions_.push_back({.commit = commit, .change = std::move(change)});
   footprint_.unfolded += memory_of(newest());
   const std::uint64_t before = std::exchange(growth_, growth_ + growth + 1);
   return (index_of(newest()) - base_) % milestone_interval == 0 ||
@@ -72,7 +73,7 @@ void Chain::note_size(CommitNumber commit, std::size_t size) {
 }
 
 Location Chain::store(Version& version, Location location) {
-  version.redo = {};
+  version.change = {};
   const Location former = std::exchange(version.location, location);
   for (; base_ < index_of(version); ++base_) {
     auto& cached = versions_[base_].cached;
@@ -82,6 +83,14 @@ Location Chain::store(Version& version, Location location) {
   }
   if (version.cached) version.cached->move_to(tier_of(version));
   return former;
+}
+
+void Chain::shelve(CommitNumber commit, KeptLog& log) {
+  for (Version& version : std::span(versions_).first(base_)) {
+    if (version.commit <= commit || version.stored()) continue;
+    version.change = {{}, log.keep(version.change.place.address, version.change.redo.bytes())};
+  }
+  recount();
 }
 
 std::vector<Version> Chain::prune(PageId id, Snapshots& snapshots) {

@@ -1,11 +1,20 @@
 #pragma once
 #include <limits>
 
+#include "store/log/kept_log.hpp"
 #include "store/pages/image_cache.hpp"
 #include "store/pages/page_file.hpp"
 #include "store/pages/snapshots.hpp"
 
 namespace strake::storage {
+
+// One commit's redo for one page.
+struct Change {
+  Buffer redo;  // Empty if only the log has it.
+  LogPlace place;
+
+  [[nodiscard]] bool only_in_log() const { return redo.size() != place.size; }
+};
 
 // How to build one version of a page, without holding any lock.
 struct Recipe {
@@ -13,20 +22,24 @@ struct Recipe {
   CommitNumber commit = 0;
   std::optional<Page> start;  // If absent, it must be read from `source`.
   ImageAddress source;
-  std::vector<Buffer> changes;  // The redo to apply to it, oldest first.
+  std::vector<Change> changes;  // To apply to it, oldest first.
   bool stored = false;          // Whether this very version is in the page file.
+
+  [[nodiscard]] bool in_memory() const {
+    return start && std::ranges::none_of(changes, &Change::only_in_log);
+  }
 };
 
 struct Version {
   static constexpr CommitNumber nobody = std::numeric_limits<CommitNumber>::max();
 
   CommitNumber commit = 0;
-  Buffer redo;        // Turns the version before into this one. Empty once this one is stored.
+  Change change;      // Turns the version before into this one. Empty once this one is stored.
   Location location;  // If it is stored.
   std::unique_ptr<ImageCache::Entry> cached;
   CommitNumber keeper = nobody;  // The snapshot whose end will have this version looked at again.
 
-  [[nodiscard]] bool stored() const { return redo.size() == 0; }
+  [[nodiscard]] bool stored() const { return change.place.size == 0; }
 };
 
 // What versions occupy, cached images aside.
@@ -71,10 +84,12 @@ class Chain {
   [[nodiscard]] Recipe recipe(PageId id, const Version& version, bool touch) const;
 
   // Says whether the new version should be built at once, as a milestone or to measure it.
-  bool append(CommitNumber commit, Buffer redo, std::size_t growth);
+  bool append(CommitNumber commit, Change change, std::size_t growth);
   void note_size(CommitNumber commit, std::size_t size);
   // Records where a version is now stored. Returns where it was before.
   Location store(Version& version, Location location);
+  // Leaves the redo of the old versions after `commit` to the log, which must still have it.
+  void shelve(CommitNumber commit, KeptLog& log);
   // Drops the old versions that rule 3 does not need, and returns them without cached images.
   [[nodiscard]] std::vector<Version> prune(PageId id, Snapshots& snapshots);
 

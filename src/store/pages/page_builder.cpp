@@ -9,7 +9,7 @@ namespace {
 
 Image cook(const Recipe& recipe) {
   boost::container::small_vector<Bytes, Chain::milestone_interval> changes;
-  for (const Buffer& change : recipe.changes) changes.push_back(change.bytes());
+  for (const Change& change : recipe.changes) changes.push_back(change.redo.bytes());
   return {recipe.id, recipe.commit, apply_redo(*recipe.start, {changes.data(), changes.size()})};
 }
 
@@ -27,9 +27,9 @@ std::optional<Page> PageBuilder::read(PageId id, const Snapshot& state, bool bul
   if (state.expired()) report_expiry();
   check(recipe.has_value(), "a live snapshot's versions are kept");
 
-  if (!recipe->start) {
+  if (!recipe->in_memory()) {
     if (!may_wait) return std::nullopt;
-    if (!fetch_start(*recipe)) report_expiry();
+    if (!fetch(*recipe)) report_expiry();
     if (!bulk && recipe->source.commit != 0) {
       index_.remember({id, recipe->source.commit, *recipe->start});
     }
@@ -40,18 +40,33 @@ std::optional<Page> PageBuilder::read(PageId id, const Snapshot& state, bool bul
   return std::move(image.page);
 }
 
-bool PageBuilder::fetch_start(Recipe& recipe) {
-  // An image may move, and its place be reused, during the read. One that stays put is damaged.
-  for (int misses_here = 0; !recipe.start;) {
-    recipe.start = std::move(file_.read({&recipe.source, 1}).front());
-    if (recipe.start) break;
+bool PageBuilder::fetch(Recipe& recipe) {
+  // What it reads may move, and its place be reused, meanwhile. What stays put is damaged.
+  for (int misses_here = 0; !try_fetch(recipe);) {
     auto again = index_.recipe(recipe.id, recipe.commit, false);
     if (!again || again->commit != recipe.commit) return false;
-    misses_here = again->source.location == recipe.source.location ? misses_here + 1 : 0;
-    if (misses_here == 2) file_.report_damage(recipe.source);
+    const bool same = again->source.location == recipe.source.location &&
+                      again->changes.size() == recipe.changes.size();
+    misses_here = same ? misses_here + 1 : 0;
+    if (misses_here == 2) report_damage(recipe);
     recipe = std::move(*again);
   }
   return true;
+}
+
+bool PageBuilder::try_fetch(Recipe& recipe) {
+  if (!recipe.start) recipe.start = std::move(file_.read({&recipe.source, 1}).front());
+  if (!recipe.start) return false;
+  for (Change& change : recipe.changes) {
+    if (change.only_in_log()) change.redo = log_.read(change.place).value_or(Buffer());
+    if (change.only_in_log()) return false;
+  }
+  return true;
+}
+
+void PageBuilder::report_damage(const Recipe& recipe) const {
+  if (!recipe.start) file_.report_damage(recipe.source);
+  log_.report_damage(std::ranges::find_if(recipe.changes, &Change::only_in_log)->place);
 }
 
 std::vector<Image> PageBuilder::build(std::vector<Recipe> recipes, OnDamage on_damage) {
@@ -66,7 +81,7 @@ std::vector<Image> PageBuilder::build(std::vector<Recipe> recipes, OnDamage on_d
   for (auto start = starts.begin(); Recipe & recipe : recipes) {
     if (!recipe.start) recipe.start = std::move(*start++);
     try {
-      if (fetch_start(recipe)) images.push_back(cook(recipe));
+      if (fetch(recipe)) images.push_back(cook(recipe));
     } catch (const Corrupt&) {
       if (on_damage == OnDamage::throw_corrupt) throw;
       images.push_back({.id = recipe.id, .commit = recipe.commit, .damaged = true});

@@ -5,10 +5,11 @@
 
 namespace strake::storage {
 
-// Turns recipes into images, reading the page file where it must. Thread-safe.
+// Turns recipes into images, reading the disk where it must. Thread-safe.
 class PageBuilder {
  public:
-  PageBuilder(PageIndex& index, PageFile& file) : index_(index), file_(file) {}
+  PageBuilder(PageIndex& index, PageFile& file, const KeptLog& log)
+      : index_(index), file_(file), log_(log) {}
 
   // As Store::read, but gives nothing rather than wait for the disk unless `may_wait`.
   [[nodiscard]] std::optional<Page> read(PageId id, const Snapshot& state, bool bulk,
@@ -25,12 +26,15 @@ class PageBuilder {
   bool refresh_postponed();
 
  private:
-  // Reads the start of a recipe that has none. Fails if the version has been dropped.
-  [[nodiscard]] bool fetch_start(Recipe& recipe);
+  // Reads what a recipe lacks. Fails if the version has been dropped.
+  [[nodiscard]] bool fetch(Recipe& recipe);
+  [[nodiscard]] bool try_fetch(Recipe& recipe);
+  [[noreturn]] void report_damage(const Recipe& recipe) const;
   [[nodiscard]] std::optional<Recipe> newest_recipe(PageId id);
 
   PageIndex& index_;
   PageFile& file_;
+  const KeptLog& log_;
   std::mutex mutex_;
   std::set<PageId> postponed_;
 };

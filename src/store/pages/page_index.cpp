@@ -33,7 +33,10 @@ class PageIndex::Access {
     if (cache_grew_) index_.trim(shard_);
 
     lock_.unlock();
-    for (const Version& version : dropped_) index_.slabs_.release(version.location);
+    for (const Version& version : dropped_) {
+      index_.slabs_.release(version.location);
+      if (version.change.only_in_log()) index_.log_.release(version.change.place);
+    }
   }
 
   [[nodiscard]] Chain& chain() const { return chain_->second; }
@@ -65,14 +68,15 @@ class PageIndex::Access {
   bool cache_grew_ = false;
 };
 
-PageIndex::PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& slabs)
-    : budget_(memory_bytes), snapshots_(snapshots), slabs_(slabs) {}
+PageIndex::PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& slabs, KeptLog& log)
+    : budget_(memory_bytes), snapshots_(snapshots), slabs_(slabs), log_(log) {}
 
-bool PageIndex::append(CommitNumber commit, const PageRedo& redo) {
+bool PageIndex::append(CommitNumber commit, const PageRedo& redo, std::uint64_t address) {
   if (commit <= head(redo.page).newest) return false;
   // A copy, so that each page's redo is freed when that page is cleaned.
-  Buffer records = Buffer::copy(redo.records);
-  return Access(*this, redo.page).chain().append(commit, std::move(records), redo.growth);
+  Change change{Buffer::copy(redo.records),
+                {address, static_cast<std::uint32_t>(redo.records.size())}};
+  return Access(*this, redo.page).chain().append(commit, std::move(change), redo.growth);
 }
 
 CommitNumber PageIndex::version(PageId id, CommitNumber as_of) {
@@ -137,11 +141,14 @@ void PageIndex::place(const Image& image, Location location, bool cache) {
     Access access(*this, image.id);
     Chain& chain = access.chain();
     if (Version* version = chain.exactly(image.commit)) {
+      const CommitNumber former_base = chain.base().commit;
+      if (version->change.only_in_log()) log_.release(version->change.place);
       location = chain.store(*version, location);
       chain.note_size(image.commit, image.page.size());
       if (version == &chain.base()) access.publish_base();
       if (cache) access.cache(*version, image);
       access.prune();
+      if (old_memory_ >= budget_.for_old_redo(unfolded_)) chain.shelve(former_base, log_);
     }
   }
   slabs_.release(location);  // The former copy, or this one if nobody needs it any more.

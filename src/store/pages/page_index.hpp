@@ -22,11 +22,11 @@ struct PageRow {
 // versions or a cached image. No I/O. Thread-safe, but only one thread may append.
 class PageIndex {
  public:
-  PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& slabs);
+  PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& slabs, KeptLog& log);
 
-  // Indexes forced redo, unless the base image already holds it. Says whether the new version
-  // should be built at once.
-  bool append(CommitNumber commit, const PageRedo& redo);
+  // Indexes the forced redo at a log address, unless the base image already holds it. Says
+  // whether the new version should be built at once.
+  bool append(CommitNumber commit, const PageRedo& redo, std::uint64_t address);
 
   [[nodiscard]] PageTable::Head head(PageId id) const { return table_.head(id); }
   [[nodiscard]] CommitNumber version(PageId id, CommitNumber as_of);
@@ -83,6 +83,7 @@ class PageIndex {
   MemoryBudget budget_;
   Snapshots& snapshots_;
   Slabs& slabs_;
+  KeptLog& log_;
   PageTable table_;
   std::array<Shard, shard_count> shards_;
   std::atomic<std::uint64_t> unfolded_ = 0;

@@ -193,10 +193,10 @@ void Slabs::rank_victims() {
   std::ranges::reverse(victims_);
 }
 
-std::optional<Slabs::Index> Slabs::pick_victim(bool eager, std::uint64_t tolerated) {
+std::optional<Slabs::Index> Slabs::pick_victim(bool eager) {
   const std::lock_guard lock(mutex_);
   const std::uint64_t in_use = excess(slabs_.size() - free_.size() - dead_slabs_, slack_slabs);
-  const double target = static_cast<double>(live_bytes_ + tolerated) * space_target;
+  const double target = static_cast<double>(live_bytes_) * space_target;
   if (eager || static_cast<double>(in_use * slab_bytes_) > target) {
     while (!victims_.empty() && !worth_compacting(victims_.back())) victims_.pop_back();
     if (victims_.empty() && released_since_ranking_ > 0) rank_victims();

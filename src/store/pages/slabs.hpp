@@ -13,7 +13,7 @@
 namespace strake::storage {
 
 // Images that tend to die together are written together.
-enum class Stream : std::uint8_t { cleaned, compacted, old_versions };
+enum class Stream : std::uint8_t { cleaned, compacted };
 
 // Accounts for the page file's space, in equal slabs. No I/O. Thread-safe.
 //
@@ -62,8 +62,7 @@ class Slabs {
   void end_shrinking();
 
   // A closed slab whose images are worth moving, if there is one. `eager` lowers the bar.
-  // Otherwise `tolerated` dead bytes count as live.
-  [[nodiscard]] std::optional<Index> pick_victim(bool eager, std::uint64_t tolerated);
+  [[nodiscard]] std::optional<Index> pick_victim(bool eager);
   // The pages that were written to a slab, if that is remembered.
   [[nodiscard]] std::optional<std::vector<PageId>> pages_in(Index slab) const;
   // After the victim's images have moved. If one was unreadable, it is not picked again.
@@ -96,7 +95,7 @@ class Slabs {
   std::vector<Slab> slabs_;
   std::set<Index> free_;
   std::map<Index, std::vector<PageId>> listed_;
-  std::array<std::vector<Room>, 3> open_;
+  std::array<std::vector<Room>, 2> open_;
   std::vector<Index> newly_dead_;
   std::vector<Index> victims_;       // The emptiest last.
   std::optional<Index> compacting_;  // Until it dies.

@@ -67,18 +67,6 @@ std::vector<PageId> Snapshots::take_released(std::size_t limit) {
   return taken;
 }
 
-Snapshots::Kept Snapshots::take_oldest_kept(std::size_t limit) {
-  const std::lock_guard lock(mutex_);
-  for (auto& [commit, live] : live_) {
-    const auto rest = std::span(live.pages).subspan(live.taken);
-    if (rest.empty()) continue;
-    const auto some = rest.first(std::min(limit, rest.size()));
-    live.taken += some.size();
-    return {commit, {some.begin(), some.end()}};
-  }
-  return {};
-}
-
 bool Snapshots::expire_oldest() {
   const std::lock_guard lock(mutex_);
   if (live_.empty()) return false;

@@ -11,11 +11,6 @@ namespace strake::storage {
 // Snapshots begin only at the newest state, so what none of them can see is unseen for ever.
 class Snapshots : public std::enable_shared_from_this<Snapshots> {
  public:
-  struct Kept {
-    CommitNumber snapshot = 0;
-    std::vector<PageId> pages;
-  };
-
   // Pins a state that is later than all before it.
   [[nodiscard]] Snapshot pin(CommitNumber commit);
 
@@ -25,8 +20,6 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
   // Has `page` turn up in take_released() once `snapshot` has ended.
   void keep(CommitNumber snapshot, PageId page);
   [[nodiscard]] std::vector<PageId> take_released(std::size_t limit);
-  // Kept pages that no earlier call has returned, of the oldest snapshot that has any.
-  [[nodiscard]] Kept take_oldest_kept(std::size_t limit);
 
   // Ends the oldest snapshot, unless the store's owner may still regard it as the newest state.
   bool expire_oldest();
@@ -37,7 +30,6 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
     Snapshot::Pin* pin = nullptr;
     std::uint64_t ordinal = 0;
     std::vector<PageId> pages;
-    std::size_t taken = 0;
   };
 
   void unpin(CommitNumber commit);

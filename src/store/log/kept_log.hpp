@@ -1,0 +1,54 @@
+#pragma once
+#include <map>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "store/log/segments.hpp"
+
+namespace strake::storage {
+
+// Where one page's redo lies in the log.
+struct LogPlace {
+  std::uint64_t address = 0;
+  std::uint32_t size = 0;
+  std::uint32_t checksum = 0;  // Once it is kept.
+};
+
+// Redo that is folded, but that a snapshot needs and memory has no room for. It is on disk already,
+// so keeping it takes no write: its segment is just not reused. A snapshot needs only what was
+// unfolded when it began, so it keeps at most one backlog of log however long it lasts. Thread-safe.
+class KeptLog {
+ public:
+  explicit KeptLog(const Segments& segments) : segments_(segments) {}
+
+  // `redo` lies at `address`, which no checkpoint has passed yet.
+  [[nodiscard]] LogPlace keep(std::uint64_t address, Bytes redo);
+  void release(const LogPlace& place);
+  // Nothing if it is not there: it has been released, or is damaged.
+  [[nodiscard]] std::optional<Buffer> read(const LogPlace& place) const;
+  [[noreturn]] void report_damage(const LogPlace& place) const;
+
+  // Takes segments that recovery no longer needs, and gives those that nothing needs any more.
+  [[nodiscard]] std::vector<Segments::Index> sift(const std::vector<Segments::Index>& retired);
+  // Of the segments that are kept for snapshots alone.
+  [[nodiscard]] std::uint64_t bytes() const { return retired_ * segments_.size(); }
+
+ private:
+  struct Use {
+    std::uint64_t places = 0;
+    bool retired = false;
+  };
+
+  // Calls `visit(segment, offset, size)` for each piece of the place.
+  template <class Visit>
+  void for_each_piece(const LogPlace& place, Visit visit) const;
+
+  const Segments& segments_;
+  std::mutex mutex_;
+  std::map<Segments::Index, Use> uses_;
+  std::vector<Segments::Index> freed_;
+  std::atomic<std::uint64_t> retired_ = 0;
+};
+
+}  // namespace strake::storage

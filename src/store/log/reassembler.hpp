@@ -1,0 +1,69 @@
+#pragma once
+#include <map>
+
+#include "base/codec.hpp"
+#include "base/containers.hpp"
+#include "store/log/records.hpp"
+
+namespace strake::storage {
+
+// A commit with all of its parts.
+struct Reassembled {
+  struct Part {
+    Redo redo;
+    std::uint64_t address = 0;  // Of its bytes, in the log.
+  };
+
+  TransactionId id;
+  CommitNumber number = 0;
+  SmallVector<Part, 1> parts;
+};
+
+// Puts transactions together for a reader of the log, who meets their parts among other records.
+class Reassembler {
+ public:
+  // Takes the group's redo, and calls `visit` with each Reassembled, ExtentRecord and EpochRecord.
+  template <class Visit>
+  void read(Group& group, Visit visit) {
+    std::uint64_t end = group.begin.address + group_header + encoded_size(std::vector<LogRecord>());
+    for (LogRecord& record : group.records) {
+      end += encoded_size(record);
+      const auto take = [end](Redo& redo) {  // It is the last field of its record.
+        const std::uint64_t address = end - redo.size();
+        return Reassembled::Part{std::move(redo), address};
+      };
+      if (auto* part = std::get_if<PartRecord>(&record)) {
+        const auto found = unfinished_.try_emplace(part->id, Unfinished{group.begin}).first;
+        found->second.parts.push_back(take(part->redo));
+      } else if (auto* last = std::get_if<CommitRecord>(&record)) {
+        Reassembled whole{last->id, last->commit};
+        if (auto found = unfinished_.extract(last->id)) whole.parts = std::move(found.mapped().parts);
+        whole.parts.push_back(take(last->redo));
+        visit(whole);
+      } else if (const auto* extent = std::get_if<ExtentRecord>(&record)) {
+        visit(*extent);
+      } else {
+        unfinished_.clear();
+        visit(std::get<EpochRecord>(record));
+      }
+    }
+  }
+
+  // Where a reader that has come to `end` would have to begin again.
+  [[nodiscard]] LogPoint resume(LogPoint end) const {
+    for (const auto& [id, transaction] : unfinished_) {
+      if (transaction.first_group.address < end.address) end = transaction.first_group;
+    }
+    return end;
+  }
+
+ private:
+  struct Unfinished {
+    LogPoint first_group;
+    decltype(Reassembled::parts) parts;
+  };
+
+  std::map<TransactionId, Unfinished> unfinished_;
+};
+
+}  // namespace strake::storage
