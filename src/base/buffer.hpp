@@ -23,10 +23,11 @@ void store(std::byte* to, const T& value) {
   std::memcpy(to, &value, sizeof value);
 }
 
-// Starts bringing the first of the bytes into the processor's cache, which then streams the rest.
-inline void warm(Bytes bytes) {
+// Starts bringing up to `most` of the bytes into the processor's cache. A few are enough for a
+// reader that goes straight through, but not for one that hops.
+inline void warm(Bytes bytes, std::size_t most = 512) {
   constexpr std::size_t line = 64;
-  const std::size_t size = std::min(bytes.size(), 8 * line);
+  const std::size_t size = std::min(bytes.size(), most);
   for (std::size_t offset = 0; offset < size; offset += line) __builtin_prefetch(&bytes[offset]);
 }
 

@@ -95,6 +95,7 @@ class Draft {
 Redo Redo::parse(Buffer bytes) {
   Redo redo;
   redo.bytes_ = std::move(bytes);
+  redo.pages_.reserve(std::min<std::size_t>(redo.size() / 1024, 16));
   for (Decoder decoder(redo.bytes_.bytes()); !decoder.done();) {
     PageRedo section = next_section(decoder);
     if (!redo.pages_.empty() && section.page <= redo.pages_.back().page) {
@@ -137,6 +138,8 @@ Redo RedoBuilder::finish() {
 
 Page apply_redo(const Page& base, std::span<const Bytes> changes) {
   if (changes.empty()) return base;
+  warm(base.encoded().bytes());
+  for (const Bytes change : changes) warm(change, limits::page);
   Draft draft(base);
   for (const Bytes change : changes) draft.apply(change);
   return draft.finish();

@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 
 // How long a borrowed thread goes on taking other threads' events. About the cost of a wake-up.
 constexpr Duration borrowed_share = 50us;
+const Duration longest_spin = std::chrono::microseconds(getenv("SPIN") ? atoi(getenv("SPIN")) : 50);
 constexpr Duration timer_slack = 1us;
 constexpr Duration longest_sleep = 1s;
 
@@ -54,13 +55,16 @@ void CoreRunner::submit(std::vector<Event>& events) {
     return;
   }
   move_all(events, inbox_);
-  if (busy_) return;
+  has_mail_ = true;
+  if (runner_ != Runner::nobody) return;
 
   const Time enough = LeaseClock::now() + borrowed_share;
   do {
-    take_turn(lock);
-  } while (!busy_ && !inbox_.empty() && LeaseClock::now() < enough);
-  const bool own_thread_needed = !busy_ && (!inbox_.empty() || due_ < armed_ || stopping_);
+    take_turn(lock, Runner::nobody);
+  } while (runner_ == Runner::nobody && !inbox_.empty() && LeaseClock::now() < enough);
+  if (runner_ != Runner::nobody) return;
+  if (!inbox_.empty()) runner_ = Runner::own;
+  const bool own_thread_needed = runner_ == Runner::own || due_ < armed_ || stopping_;
   lock.unlock();
   if (own_thread_needed) changed_.notify_one();
 }
@@ -68,10 +72,15 @@ void CoreRunner::submit(std::vector<Event>& events) {
 void CoreRunner::run() {
   prctl(PR_SET_TIMERSLACK, timer_slack.count());
   std::unique_lock lock(mutex_);
-  while (busy_ || !inbox_.empty() || !stopping_) {
+  while (runner_ != Runner::nobody || !inbox_.empty() || !stopping_) {
     const Time now = LeaseClock::now();
-    if (!busy_ && (!inbox_.empty() || due_ <= now)) {
-      take_turn(lock);
+    if (runner_ == Runner::own) {
+      do {
+        take_turn(lock, Runner::own);
+      } while (expect_mail(lock));
+      runner_ = Runner::nobody;
+    } else if (runner_ == Runner::nobody && (!inbox_.empty() || due_ <= now)) {
+      take_turn(lock, Runner::nobody);
     } else {
       // A borrowed thread that is running the core will see whether this one is needed.
       armed_ = std::min(due_ <= now ? never : due_, now + longest_sleep);
@@ -80,9 +89,21 @@ void CoreRunner::run() {
   }
 }
 
+// Spins for a moment, and says whether there are events.
+bool CoreRunner::expect_mail(std::unique_lock<std::mutex>& lock) {
+  if (!inbox_.empty()) return true;
+  has_mail_ = false;
+  lock.unlock();
+  const Time until = LeaseClock::now() + longest_spin;
+  while (!has_mail_ && LeaseClock::now() < until) {
+  }
+  lock.lock();
+  return !inbox_.empty();
+}
+
 // Feeds the inbox to the core, with `lock` released meanwhile.
-void CoreRunner::take_turn(std::unique_lock<std::mutex>& lock) {
-  busy_ = true;
+void CoreRunner::take_turn(std::unique_lock<std::mutex>& lock, Runner afterwards) {
+  runner_ = Runner::at_work;
   batch_.swap(inbox_);
   lock.unlock();
 
@@ -97,7 +118,7 @@ void CoreRunner::take_turn(std::unique_lock<std::mutex>& lock) {
   const Time due = alarm_.sounded() ? never : core_.next_timer();
 
   lock.lock();
-  busy_ = false;
+  runner_ = afterwards;
   due_ = due;
   if (asleep.empty()) return;
   // Waking takes system calls, during which another thread may run the core.

@@ -34,6 +34,11 @@ class CoreRunner final : private core::Host {
   void submit(Event event);
 
  private:
+  enum class Runner : std::uint8_t {
+    nobody,
+    at_work,  // Some thread is taking a turn.
+    own,      // It is reserved for the runner's own thread.
+  };
   struct Route {
     Outlet* outlet = nullptr;
     std::vector<Delivery> staged;
@@ -45,7 +50,8 @@ class CoreRunner final : private core::Host {
   void halt(const std::string& reason) override;
 
   void run();
-  void take_turn(std::unique_lock<std::mutex>& lock);
+  [[nodiscard]] bool expect_mail(std::unique_lock<std::mutex>& lock);
+  void take_turn(std::unique_lock<std::mutex>& lock, Runner afterwards);
   void feed_core();
   void apply(Opened& event, Time now);
   void apply(Received& event, Time now);
@@ -61,7 +67,7 @@ class CoreRunner final : private core::Host {
   Signal& flush_wanted_;
   Alarm& alarm_;
 
-  // These belong to the thread that set `busy_`.
+  // These belong to the thread that is taking a turn.
   std::vector<Route> routes_;
   std::vector<Event> batch_;
   ConnectionId last_connection_ = 0;
@@ -72,7 +78,8 @@ class CoreRunner final : private core::Host {
   alignas(64) std::mutex mutex_;
   std::condition_variable changed_;
   std::vector<Event> inbox_;
-  bool busy_ = false;
+  std::atomic<bool> has_mail_ = false;
+  Runner runner_ = Runner::nobody;
   bool stopping_ = false;
   Time due_;            // The core's next timer, as of its last turn.
   Time armed_ = never;  // The own thread will look again by then.

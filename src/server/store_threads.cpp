@@ -19,7 +19,8 @@ StoreThreads::StoreThreads(Store& store, Signal& flush_wanted, CoreRunner& core,
           net::start_thread(name, [this, job] { alarm_.guard([&] { (this->*job)(); }); }));
     });
   };
-  start("strake-log", &StoreThreads::flush);
+  start("strake-log", &StoreThreads::force);
+  start("strake-index", &StoreThreads::index_when_asked);
   for (int i = 0; i < maintainers; ++i) start("strake-clean", &StoreThreads::maintain);
 }
 
@@ -27,20 +28,35 @@ StoreThreads::~StoreThreads() {
   stopping_ = true;
   flush_wanted_.raise();
   flush_wanted_.close();
+  index_wanted_.close();  // The log's thread indexes its last group, and all before it.
 }
 
-void StoreThreads::flush() {
+void StoreThreads::force() {
   while (flush_wanted_.wait()) {
     while (!alarm_.sounded()) {
       vitals_.flush_begins();
-      auto forced = store_.flush();
-      vitals_.flush_ends(forced.has_value());
+      const bool forced = store_.force();
+      vitals_.flush_ends(forced);
       if (!forced) break;
-      core_.submit(std::move(*forced));
+      // The disk should not stand idle for the indexing, nor a lone commit wait for a wake-up.
+      if (store_.has_unforced()) {
+        index_wanted_.raise();
+      } else {
+        index();
+      }
     }
     if (flush_wanted_.quiet_for(Store::cap_after)) cap_log();
   }
   cap_log();
+}
+
+void StoreThreads::index_when_asked() {
+  while (index_wanted_.wait()) index();
+}
+
+void StoreThreads::index() {
+  const std::scoped_lock lock(indexing_);
+  if (auto forced = store_.index()) core_.submit(std::move(*forced));
 }
 
 void StoreThreads::cap_log() {

@@ -8,7 +8,7 @@
 
 namespace strake::server {
 
-// The threads that the store lacks: one forces the log, and others clean and checkpoint.
+// The threads that the store lacks: one forces the log, one indexes it, and others clean and checkpoint.
 class StoreThreads {
  public:
   StoreThreads(Store& store, Signal& flush_wanted, CoreRunner& core, Vitals& vitals, Alarm& alarm);
@@ -18,7 +18,9 @@ class StoreThreads {
   ~StoreThreads();
 
  private:
-  void flush();
+  void force();
+  void index_when_asked();
+  void index();
   void cap_log();
   void maintain();
 
@@ -27,6 +29,8 @@ class StoreThreads {
   CoreRunner& core_;
   Vitals& vitals_;
   Alarm& alarm_;
+  Signal index_wanted_;
+  std::mutex indexing_;  // Keeps the forced states in order on their way to the core.
   std::atomic<bool> stopping_ = false;
   std::vector<std::jthread> threads_;
 };

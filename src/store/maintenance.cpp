@@ -61,15 +61,17 @@ Progress Maintenance::extend_log() {
   const auto retired = segments_.retire(checkpoints_.root().replay.resume.address);
   segments_.add_spares(contents_.kept_log.sift(retired));
   const std::uint64_t wanted = space_.wanted_log_end();
+  // A spare costs no space to reuse, and several can share one force of the folder.
+  const std::uint64_t ample = wanted + segments_.size();
+  if (segments_.end() < ample && segments_.reuse_spares(ample + space_.wanted_spare() / 4)) {
+    return Progress::some;
+  }
   if (segments_.end() >= wanted) {
     // Spares come in bursts, as checkpoints and snapshots end, and are soon wanted again.
     const bool in_demand = !space_.scarce && contents_.backlog.weight() > 0;
     const bool removed = segments_.remove_spares(in_demand ? backlog_limit() : 0);
     return removed || !retired.empty() ? Progress::some : Progress::none;
   }
-  // Several share one force of the folder.
-  const std::uint64_t ahead = space_.scarce ? 0 : space_.wanted_spare() / 4;
-  if (segments_.reuse_spares(wanted + ahead)) return Progress::some;
   if (!space_.log_may_grow()) {
     if (space_.log_nearly_full()) space_.scarce = true;
     return Progress::none;

@@ -75,6 +75,17 @@ struct Store::State {
     space.survey(checkpoints.root());
   }
 
+  void force(std::vector<LogRecord> records) {
+    Group group = log.write(std::move(records), disk.now());
+    const std::lock_guard lock(mutex);
+    unindexed.push_back(std::move(group));
+  }
+
+  [[nodiscard]] std::vector<Group> take_unindexed() {
+    const std::lock_guard lock(mutex);
+    return std::exchange(unindexed, {});
+  }
+
   // Holds commits back while the log's disk or the cleaner is behind. A large transaction takes
   // a while to log, so those under way count against another, but not against a small one.
   [[nodiscard]] Admission throttle(bool large) const {
@@ -115,6 +126,9 @@ struct Store::State {
   CommitNumber appended_commit = contents.last_commit();
   LogPosition forced = 0;
   LogPosition capped = 0;
+  LogPosition indexed = 0;
+  std::mutex mutex;  // Guards `unindexed`.
+  std::vector<Group> unindexed;
   std::atomic<std::uint64_t> flushes = 0;
   std::atomic<bool> failed = false;
 };
@@ -211,15 +225,30 @@ LogPosition Store::append_extent(ExtentIndex index, const Extent& extent) {
   return state_->log.append(ExtentRecord{index, extent});
 }
 
-std::optional<Forced> Store::flush() {
+bool Store::force() {
+  State& state = *state_;
+  return state.unless_failed([&] {
+    auto records = state.log.take(state.options.group_bytes);
+    if (records.empty()) return false;
+    state.forced += records.size();
+    state.force(std::move(records));
+    ++state.flushes;
+    return true;
+  });
+}
+
+bool Store::has_unforced() const { return state_->log.queued_bytes() > 0; }
+
+std::optional<Forced> Store::index() {
   State& state = *state_;
   return state.unless_failed([&]() -> std::optional<Forced> {
-    auto records = state.log.take(state.options.group_bytes);
-    if (records.empty()) return std::nullopt;
-    state.forced += records.size();
-    state.contents.apply(state.log.write(std::move(records), state.disk.now()), true);
-    ++state.flushes;
-    return Forced{state.forced, state.contents.newest()};
+    const LogPosition before = state.indexed;
+    for (Group& group : state.take_unindexed()) {
+      state.indexed += group.records.size();
+      state.contents.apply(std::move(group), true);
+    }
+    if (state.indexed == before) return std::nullopt;
+    return Forced{state.indexed, state.contents.newest()};
   });
 }
 
@@ -227,7 +256,7 @@ void Store::cap_log() {
   State& state = *state_;
   if (state.capped == state.forced || state.space.check_small_record() != Admission::granted)
     return;
-  state.unless_failed([&] { state.contents.apply(state.log.write({}, state.disk.now()), true); });
+  state.unless_failed([&] { state.force({}); });
   state.capped = state.forced;
 }
 

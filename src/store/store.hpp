@@ -71,8 +71,8 @@ using OnProgress = std::function<void(std::uint64_t done, std::uint64_t total)>;
 
 // The durable database: a page is its base image plus the committed redo since.
 //
-// The store has no thread and holds no mutex across a disk operation. Its owner calls flush()
-// from one thread, maintain() from others, and the appending calls from one more, the core's.
+// The store has no thread and holds no mutex across a disk operation. Its owner may use a thread
+// each for appending, force() and index(), and any number for maintain() and for reading.
 class Store {
  public:
   // Makes an empty database. Refuses a disk that holds one.
@@ -101,10 +101,15 @@ class Store {
   // Needs an admit({}) that was granted. New extents come in the order of their indexes.
   LogPosition append_extent(ExtentIndex index, const Extent& extent);
 
-  // Forces one group of appended records, if there are any. After it throws, stop the server.
-  [[nodiscard]] std::optional<Forced> flush();
+  // Forces one group of appended records, and says whether there were any. After it throws, stop
+  // the server.
+  bool force();
+  [[nodiscard]] bool has_unforced() const;
+  // Makes readable the groups forced since the last call, if any. Never waits for the disk.
+  [[nodiscard]] std::optional<Forced> index();
+  [[nodiscard]] std::optional<Forced> flush() { return force() ? index() : std::nullopt; }
   // Follows the last group with an empty one, so that damage to it cannot pass for a torn write.
-  // For the flushing thread, when it has been idle for `cap_after` and before it stops.
+  // For the forcing thread, when it has been idle for `cap_after` and before it stops.
   void cap_log();
   static constexpr std::chrono::milliseconds cap_after{100};
   // Does one bounded step of cleaning, compaction or checkpointing, and says whether it found

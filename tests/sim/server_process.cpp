@@ -86,16 +86,20 @@ void ServerProcess::write_log() {
       if (!flush_wanted_ && !ended_) flush_signal_.wait(1h);
       continue;
     }
-    while (std::optional<Forced> forced = store_->flush()) {
-      scheduler_.trace("server has forced commit {}", forced->state.commit());
-      forced_.push_back(std::move(*forced));
-      later(latency(), [this] {
-        Forced oldest = std::move(forced_.front());
-        forced_.pop_front();
-        core_->on_forced(std::move(oldest), machine_.now());
-      });
-    }
+    while (store_->force()) later(latency(), [this] { index(); });
   }
+}
+
+void ServerProcess::index() {
+  std::optional<Forced> forced = store_->index();
+  if (!forced) return;
+  scheduler_.trace("server has forced commit {}", forced->state.commit());
+  forced_.push_back(std::move(*forced));
+  later(latency(), [this] {
+    Forced oldest = std::move(forced_.front());
+    forced_.pop_front();
+    core_->on_forced(std::move(oldest), machine_.now());
+  });
 }
 
 void ServerProcess::maintain(Duration& last_step) {

@@ -65,6 +65,7 @@ class ServerProcess final : public core::Host, public std::enable_shared_from_th
 
   void recover(Disk& disk);
   void write_log();
+  void index();
   void maintain(Duration& last_step);
   void receive(core::ConnectionId id, const Packet& packet);
   void take_frame(core::ConnectionId id, Socket& socket, Bytes frame);
