@@ -61,6 +61,10 @@ class Buffer {
   [[nodiscard]] const std::byte* data() const { return data_.get(); }
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] Bytes bytes() const { return {data(), size_}; }
+  // Keeps all of the bytes alive.
+  [[nodiscard]] Buffer part(std::size_t offset, std::size_t size) const {
+    return {data_, bytes().subspan(offset, size)};
+  }
 
  private:
   std::shared_ptr<const std::byte> data_;

@@ -79,6 +79,8 @@ class Encoder {
 class Decoder {
  public:
   explicit Decoder(Bytes bytes) : rest_(bytes) {}
+  // A Buffer that is most of `source` then shares its memory, and so may be unaligned.
+  explicit Decoder(const Buffer& source) : rest_(source.bytes()), source_(&source) {}
   [[nodiscard]] bool done() const { return rest_.empty(); }
 
   template <class T>
@@ -117,7 +119,12 @@ class Decoder {
     value = byte == 1;
   }
 
-  void get(Buffer& buffer) { buffer = Buffer::copy(take(get<std::uint32_t>())); }
+  void get(Buffer& buffer) {
+    const Bytes bytes = take(get<std::uint32_t>());
+    const bool shares = source_ != nullptr && bytes.size() > source_->size() / 4 * 3;
+    buffer = shares ? source_->part(bytes.data() - source_->data(), bytes.size())
+                    : Buffer::copy(bytes);
+  }
 
   template <class T>
   void get(std::optional<T>& value) {
@@ -133,6 +140,7 @@ class Decoder {
   }
 
   Bytes rest_;
+  const Buffer* source_ = nullptr;
 };
 
 template <class T>
@@ -153,13 +161,17 @@ template <class T>
   return Buffer::build(encoded_size(value), [&](std::byte* to) { encode_into(to, value); });
 }
 
-// Throws Malformed unless `bytes` are exactly one T.
+// Throws Malformed unless the bytes are exactly one T.
 template <class T>
-[[nodiscard]] T decode(Bytes bytes) {
-  Decoder decoder(bytes);
+[[nodiscard]] T decode(Decoder decoder) {
   T value = decoder.get<T>();
   if (!decoder.done()) throw Malformed("it has bytes left over");
   return value;
+}
+
+template <class T>
+[[nodiscard]] T decode(Bytes bytes) {
+  return decode<T>(Decoder(bytes));
 }
 
 }  // namespace strake

@@ -110,7 +110,7 @@ void Reader::note_read(PageId page, Footprint::Hold& hold, ObjectSet::Range rang
 }
 
 void Reader::replace_image(Footprint::Hold& hold, const Page& image) {
-  if (hold.image && hold.image->encoded().data() == image.encoded().data()) return;
+  if (hold.image && hold.image->same_as(image)) return;
   if (hold.image) retired_.push_back(std::move(*hold.image));
   hold.image = image;
   hold.retained_in = 0;

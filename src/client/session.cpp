@@ -239,8 +239,11 @@ void Session::take_commit(const Committed& reply, const Call& call) {
       if (standing == reply.standings.end()) throw Malformed("it acknowledges too few pages");
       const PageCache::Copy* copy = cache_.find(redo.page);
       if (copy != nullptr && copy->tracked()) {
-        cache_.install(redo.page, apply_redo(copy->image, {&redo.records, 1}), reply.commit,
-                       *standing);
+        const auto* built = find_in(call.foreseen, redo.page);
+        const bool usable = built != nullptr && built->first.same_as(copy->image);
+        cache_.install(redo.page,
+                       usable ? built->second : apply_redo(copy->image, {&redo.records, 1}),
+                       reply.commit, *standing);
       }
       ++standing;
     }

@@ -17,7 +17,10 @@ struct Call {
 
   std::vector<std::pair<PageId, Page>> bases;  // A Fetch's pages, as the cache had them.
   std::vector<protocol::Copy> confirming;
+
   std::vector<Redo> parts;  // A Commit's.
+  // Cached pages before and after those, if they were built while the commit was on its way.
+  HashMap<PageId, std::pair<Page, Page>> foreseen;
 
   [[nodiscard]] bool done() const { return reply || lost; }
 };

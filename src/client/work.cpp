@@ -280,6 +280,22 @@ void Work::upload(Lock& lock, std::span<const Redo> parts) {
   }
 }
 
+// Builds the pages as the commit will leave them, on a thread that would otherwise only wait.
+void Work::foresee(Lock& lock, Call& commit) {
+  decltype(commit.foreseen) pages;
+  const auto changes = commit.parts.back().pages();
+  for (const PageRedo& redo : changes) {
+    if (const auto* copy = client_.cache_.find(redo.page)) pages[redo.page].first = copy->image;
+  }
+  lock.unlock();
+  for (const PageRedo& redo : changes) {
+    auto* page = find_in(pages, redo.page);
+    if (page != nullptr) page->second = apply_redo(page->first, {&redo.records, 1});
+  }
+  lock.lock();
+  commit.foreseen = std::move(pages);
+}
+
 CommitNumber Work::commit() {
   // Only this thread changes what locked() looks at.
   std::vector<Redo> parts = writes_.redo([&](ObjectId id) { return reader_.locked(id); });
@@ -294,6 +310,7 @@ CommitNumber Work::commit() {
 
   const protocol::Commit request{footprint.key, id_.sequence, parts.back()};
   const auto call = participant_.ask(request, std::move(parts));
+  foresee(lock, *call);
   if (!participant_.answered(lock, *call)) {
     throw OutcomeUnknown(
         fmt::format("the commit of transaction {} was not answered; ask for its outcome",

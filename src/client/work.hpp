@@ -100,6 +100,7 @@ class Work {
   // Fails the transaction if another has adopted an id that it took and used. Needs the mutex.
   void check_taken_ids();
   void take_serials(Lock& lock, PageId page);
+  void foresee(Lock& lock, Call& commit);
   void upload(Lock& lock, std::span<const Redo> parts);
 
   Client& client_;

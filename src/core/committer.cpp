@@ -231,7 +231,8 @@ void Committer::publish(Transaction& transaction, CommitNumber commit, Time now)
     watches_.publish(redo, commit, now);
   });
   sessions_.set_visible(commit);
-  sessions_.reply({transaction.session, transaction.commit_request}, std::move(reply));
+  sessions_.reply({transaction.session, transaction.commit_request}, std::move(reply),
+                  {.spent = std::move(transaction.parts)});
   transactions_.end(transaction);
   ++commits_;
 }

@@ -127,7 +127,7 @@ class LockTable {
 // A transaction, as the lock table knows it. Release it before destroying it.
 class Locker {
  public:
-  explicit Locker(std::uint64_t id) : id_(id) {}
+  explicit Locker(std::uint64_t id) : id_(id) { holds_.reserve(usual_holds); }
 
   [[nodiscard]] std::uint64_t id() const { return id_; }
   [[nodiscard]] std::size_t lock_count() const { return holds_.size(); }
@@ -142,6 +142,8 @@ class Locker {
 
  private:
   friend class LockTable;
+  static constexpr std::size_t usual_holds = 24;
+
   std::uint64_t id_;
   HashMap<Granule, std::unique_ptr<LockTable::Hold>> holds_;
   std::vector<LockTable::Wait> waits_;

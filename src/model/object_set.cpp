@@ -42,6 +42,10 @@ void ObjectSet::add(Range range) {
 
 void ObjectSet::add(const ObjectSet& other) {
   if (other.empty()) return;
+  if (empty()) {
+    ranges_ = other.ranges_;
+    return;
+  }
   Ranges both(ranges_.size() + other.ranges_.size());
   std::ranges::merge(ranges_, other.ranges_, both.begin(), {}, &Range::first, &Range::first);
   clear();

@@ -16,7 +16,7 @@ class ObjectSet {
     Serial last = 0;
     bool operator==(const Range&) const = default;
   };
-  using Ranges = boost::container::small_vector<Range, 2>;
+  using Ranges = boost::container::small_vector<Range, 4>;
 
   ObjectSet() = default;
   explicit ObjectSet(Serial serial) : ranges_{{serial, serial}} {}

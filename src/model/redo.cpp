@@ -93,16 +93,18 @@ class Draft {
 }  // namespace
 
 Redo Redo::parse(Buffer bytes) {
-  Redo redo;
-  redo.bytes_ = std::move(bytes);
-  redo.pages_.reserve(std::min<std::size_t>(redo.size() / 1024, 16));
-  for (Decoder decoder(redo.bytes_.bytes()); !decoder.done();) {
+  std::vector<PageRedo> pages;
+  pages.reserve(std::min<std::size_t>(bytes.size() / 1024, 16));
+  for (Decoder decoder(bytes.bytes()); !decoder.done();) {
     PageRedo section = next_section(decoder);
-    if (!redo.pages_.empty() && section.page <= redo.pages_.back().page) {
+    if (!pages.empty() && section.page <= pages.back().page) {
       throw Malformed("redo pages are out of order");
     }
-    redo.pages_.push_back(std::move(section));
+    pages.push_back(std::move(section));
   }
+  Redo redo;
+  redo.bytes_ = std::move(bytes);
+  redo.pages_ = std::make_shared<std::vector<PageRedo>>(std::move(pages));
   return redo;
 }
 

@@ -27,11 +27,13 @@ class Redo {
   [[nodiscard]] static Redo parse(Buffer bytes);  // Throws Malformed.
   [[nodiscard]] const Buffer& encoded() const { return bytes_; }
   [[nodiscard]] std::size_t size() const { return bytes_.size(); }
-  [[nodiscard]] const std::vector<PageRedo>& pages() const { return pages_; }
+  [[nodiscard]] std::span<const PageRedo> pages() const {
+    return pages_ ? std::span(*pages_) : std::span<const PageRedo>();
+  }
 
  private:
   Buffer bytes_;
-  std::vector<PageRedo> pages_;
+  std::shared_ptr<const std::vector<PageRedo>> pages_;  // Shared, so that copies are cheap.
 };
 
 // Takes changes in ascending order of id, at most one for each object.

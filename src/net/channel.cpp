@@ -126,6 +126,10 @@ void Channel::make_room(std::size_t size) {
 
 bool Channel::fill(std::span<std::byte> part) {
   while (filled_ < part.size()) {
+    if (has_read_ && !read_error_ && SSL_has_pending(tls_.get()) == 0) {
+      has_read_ = false;  // Asking OpenSSL would cost about as much as a small message does.
+      return false;
+    }
     std::size_t size = 0;
     if (SSL_read_ex(tls_.get(), part.data() + filled_, part.size() - filled_, &size) != 1) {
       end_turn();

@@ -92,7 +92,7 @@ void Connection::receive(std::vector<Event>& events) {
       guest_.channel->when_readable([self = shared_from_this()] { self->read(); });
       return;
     }
-    events.emplace_back(Received{id_, decode<protocol::ClientMessage>(frame->bytes())});
+    events.emplace_back(Received{id_, decode<protocol::ClientMessage>(Decoder(*frame))});
     quota_used_ += std::max(frame->size(), least_message_cost);
     if (quota_used_ >= quota) {
       quota_used_ = 0;

@@ -26,7 +26,7 @@ class Backlog {
   struct Entry {
     ReplayPoint after;
     std::vector<Change> changes;
-    std::uint64_t weight = 0;  // The larger of the log and the memory that it takes.
+    std::uint64_t weight = 0;  // The memory that it takes: its log, and the index to that.
     std::uint64_t growth = 0;  // The most that it adds to the live pages.
   };
   struct Batch {

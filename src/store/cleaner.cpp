@@ -56,25 +56,22 @@ std::optional<std::uint64_t> Cleaner::build_and_write(std::vector<Recipe> recipe
       size += next->changes.empty() ? 0 : next->changes.front().place.size;
       some.push_back(std::move(*next));
     }
-    const auto written = write(Stream::cleaned, contents_.builder.build(std::move(some)));
+    const auto written = write(Stream::cleaned, contents_.builder.build(std::move(some)), 2 * options_.batch_bytes);
     if (!written) return std::nullopt;
     total += *written;
   }
   return total;
 }
 
-std::optional<std::uint64_t> Cleaner::write(Stream stream, std::span<const Image> images) {
+std::optional<std::uint64_t> Cleaner::write(Stream stream, std::span<const Image> images, std::uint64_t bytes_per_write) {
   std::uint64_t total = 0;
   const auto place = [&](const Image& image, Location location) {
     contents_.index.place(image, location, stream == Stream::cleaned);
     total += location.size();
   };
-  // Only folding is ever in a hurry.
-  const std::uint64_t limit =
-      stream == Stream::cleaned ? 2 * options_.batch_bytes : options_.batch_bytes / 4;
   while (!images.empty()) {
     std::size_t count = 0;
-    for (std::uint64_t size = 0; count < images.size() && size < limit;) {
+    for (std::uint64_t size = 0; count < images.size() && size < bytes_per_write;) {
       size += images[count++].page.size();
     }
     if (!contents_.file.write(stream, images.first(count), place)) return std::nullopt;
@@ -87,11 +84,35 @@ Progress Cleaner::compact(bool eager) {
   Slabs& slabs = contents_.file.slabs();
   const auto victim = slabs.pick_victim(eager);
   if (!victim) return Progress::none;
-  const auto images = images_in(*victim);
-  if (!write(Stream::compacted, images)) return Progress::no_room;
+
+  // An image that has redo waiting would soon be written again, so it is folded, not copied.
+  std::vector<Image> copies;
+  std::vector<Recipe> successors;
+  for (Image& image : images_in(*victim)) {
+    if (auto recipe = successor(image)) {
+      successors.push_back(std::move(*recipe));
+    } else {
+      copies.push_back(std::move(image));
+    }
+  }
+  const std::uint64_t unhurried = options_.batch_bytes / 4;
+  if (!write(Stream::cleaned, contents_.builder.build(std::move(successors)), unhurried) ||
+      !write(Stream::compacted, copies, unhurried)) {
+    return Progress::no_room;
+  }
   slabs.finish_compacting();
   probe<"slab compacted">();
   return Progress::some;
+}
+
+std::optional<Recipe> Cleaner::successor(const Image& image) {
+  const auto as_of = contents_.snapshots->oldest_from(image.commit);
+  auto recipe = as_of ? contents_.index.recipe(image.id, *as_of, false) : std::nullopt;
+  if (!recipe || recipe->stored) return std::nullopt;
+  if (!recipe->start && recipe->source.commit == image.commit) recipe->start = image.page;
+  if (!recipe->in_memory()) return std::nullopt;
+  probe<"image folded by compaction">();
+  return recipe;
 }
 
 // From the cache, where that has nearly all of them.

@@ -26,7 +26,10 @@ class Cleaner {
   [[nodiscard]] CommitNumber horizon(CommitNumber oldest_unfolded) const;
   // Both return the bytes that they wrote, or nothing if the disk has no room.
   std::optional<std::uint64_t> build_and_write(std::vector<Recipe> recipes);
-  std::optional<std::uint64_t> write(Stream stream, std::span<const Image> images);
+  std::optional<std::uint64_t> write(Stream stream, std::span<const Image> images,
+                                     std::uint64_t bytes_per_write);
+  // A later version that would serve every snapshot that needs this image.
+  [[nodiscard]] std::optional<Recipe> successor(const Image& image);
   [[nodiscard]] std::vector<Image> images_in(Slabs::Index slab);
   [[nodiscard]] std::vector<Image> scan(Slabs::Index slab);
 

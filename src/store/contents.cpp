@@ -29,7 +29,7 @@ void Contents::apply(Group group, bool serving) {
   });
 
   entry.after = {last_commit_, reassembler_.resume(group.end)};
-  entry.weight = std::max(entry.weight, group.end.address - group.begin.address);
+  entry.weight += group.bytes.size();
   // The cleaner may fold whatever is in the backlog, so a snapshot must never be taken before it.
   if (serving) publish();
   backlog.add(entry);
@@ -42,15 +42,19 @@ void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serv
   if (number != last_commit_ + 1) throw Malformed("a commit is missing before this one");
   last_commit_ = number;
 
-  for (const auto& [part, address] : parts) {
+  for (const auto& [part, logged, address] : parts) {
     for (const PageRedo& page : part.pages()) {
       const std::uint64_t offset = page.records.data() - part.encoded().data();
-      if (index.append(number, page, address + offset) && serving) builder.refresh(page.page);
+      const auto size = static_cast<std::uint32_t>(page.records.size());
+      Change change{logged.part(offset, size), {address + offset, size}};
+      if (index.append(page.page, number, std::move(change), page.growth) && serving) {
+        builder.refresh(page.page);
+      }
       entry.changes.push_back({page.page, number});
       entry.growth += page.growth;
     }
     if (serving) page_limit.indexed(part);
-    entry.weight += part.size() + (part.pages().size() + 1) * index_overhead;
+    entry.weight += (part.pages().size() + 1) * index_overhead;
   }
   ledger.add(Receipt{{id.epoch, id.session}, id.sequence, number});
 }

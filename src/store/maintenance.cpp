@@ -15,7 +15,7 @@ Maintenance::Maintenance(const StoreOptions& options, Contents& contents, Segmen
       cleaner_(contents, options),
       pacer_(options, contents.backlog),
       cleaned_at_checkpoint_(checkpoints.root().replay.resume.address) {
-  contents_.index.balance_memory(std::nullopt);
+  contents_.index.balance_memory(contents.backlog.weight(), std::nullopt);
   set_backlog_limit();
 }
 
@@ -30,7 +30,7 @@ void Maintenance::set_backlog_limit() {
 
 bool Maintenance::step() {
   space_.survey(checkpoints_.root());
-  contents_.index.balance_memory(options_.measure_heap ? options_.measure_heap() : std::nullopt);
+  contents_.index.balance_memory(contents_.backlog.weight(), options_.measure_heap ? options_.measure_heap() : std::nullopt);
   set_backlog_limit();
   const bool eager = space_.scarce;
 

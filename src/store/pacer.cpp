@@ -6,7 +6,7 @@ namespace strake::storage {
 namespace {
 
 // Folding begins when the backlog is this full, and runs flat out from the second mark.
-constexpr double begin_folding = 0.6;
+constexpr double begin_folding = 0.7;
 constexpr double fold_flat_out = 0.95;
 // Between them, the bytes written for each byte of new log rise evenly to this.
 constexpr double most_bytes_per_log_byte = 2;

@@ -44,6 +44,7 @@ std::optional<Group> LogReader::next() {
 
   Group group{point_, {point_.address + bytes.size(), load<std::uint64_t>(bytes.data())}};
   group.time = header->time;
+  group.bytes = Buffer::copy(bytes);
   try {
     group.records = decode<std::vector<LogRecord>>(body);
   } catch (const Malformed& error) {

@@ -11,7 +11,8 @@ namespace strake::storage {
 struct Reassembled {
   struct Part {
     Redo redo;
-    std::uint64_t address = 0;  // Of its bytes, in the log.
+    Buffer logged;  // The same bytes, within their group's.
+    std::uint64_t address = 0;
   };
 
   TransactionId id;
@@ -25,12 +26,13 @@ class Reassembler {
   // Takes the group's redo, and calls `visit` with each Reassembled, ExtentRecord and EpochRecord.
   template <class Visit>
   void read(Group& group, Visit visit) {
-    std::uint64_t end = group.begin.address + group_header + encoded_size(std::vector<LogRecord>());
+    std::uint64_t end = group_header + encoded_size(std::vector<LogRecord>());
     for (LogRecord& record : group.records) {
       end += encoded_size(record);
-      const auto take = [end](Redo& redo) {  // It is the last field of its record.
-        const std::uint64_t address = end - redo.size();
-        return Reassembled::Part{std::move(redo), address};
+      const auto take = [&](Redo& redo) {  // It is the last field of its record.
+        const std::uint64_t offset = end - redo.size();
+        Buffer logged = group.bytes.part(offset, redo.size());
+        return Reassembled::Part{std::move(redo), std::move(logged), group.begin.address + offset};
       };
       if (auto* part = std::get_if<PartRecord>(&record)) {
         const auto found = unfinished_.try_emplace(part->id, Unfinished{group.begin}).first;

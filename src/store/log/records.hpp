@@ -36,6 +36,7 @@ struct Group {
   LogPoint end;
   std::vector<LogRecord> records;
   std::chrono::system_clock::time_point time;
+  Buffer bytes;  // As they lie in the log.
 };
 
 // Begins a group, at a block boundary, in a frame of its own. The records follow.

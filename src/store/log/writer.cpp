@@ -16,12 +16,13 @@ std::size_t memory_of(const LogRecord& record) { return sizeof record + redo_siz
 }  // namespace
 
 LogWriter::LogWriter(const Segments& segments, const Identity& identity, std::uint64_t epoch,
-                     LogPoint end)
+                     LogPoint end, std::size_t chunk_bytes)
     : segments_(segments),
       identity_(identity),
       epoch_(epoch),
       forced_(end.address),
-      chain_(end.chain) {}
+      chain_(end.chain),
+      chunk_bytes_(chunk_bytes) {}
 
 LogPosition LogWriter::append(LogRecord record) {
   if (redo_size(record) == 0) reserve(room_for(0));
@@ -47,7 +48,7 @@ std::vector<LogRecord> LogWriter::take(std::uint64_t limit) {
 Group LogWriter::write(std::vector<LogRecord> records, std::chrono::system_clock::time_point time) {
   GroupHeader header{identity_.history, epoch_, {forced_, chain_}, encoded_size(records)};
   header.time = time;
-  const auto group = memory_.get(group_header + header.size);
+  auto [group, bytes] = allocate(round_up(group_header + header.size));
   const auto body = group.subspan(group_header, header.size);
   encode_into(body.data(), records);
   std::ranges::fill(group.subspan(group_header + header.size), std::byte{});
@@ -63,7 +64,17 @@ Group LogWriter::write(std::vector<LogRecord> records, std::chrono::system_clock
   std::uint64_t room = 0;
   for (const LogRecord& record : records) room += room_for(redo_size(record));
   check(reserved_.fetch_sub(room) >= room, "every record was admitted");
-  return {header.begin, {forced_, chain_}, std::move(records), time};
+  return {header.begin, {forced_, chain_}, std::move(records), time, std::move(bytes)};
+}
+
+std::pair<std::span<std::byte>, Buffer> LogWriter::allocate(std::size_t size) {
+  if (size > unused_.size()) {
+    chunk_ = std::make_shared<Blocks>();
+    unused_ = chunk_->get(size > chunk_bytes_ / 4 ? size : chunk_bytes_);
+  }
+  const auto room = unused_.first(size);
+  unused_ = unused_.subspan(size);
+  return {room, Buffer(chunk_, room)};
 }
 
 void LogWriter::force(std::uint64_t address, Bytes bytes) {

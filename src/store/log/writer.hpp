@@ -11,8 +11,9 @@ namespace strake::storage {
 // Only one group is in flight at a time, so only the last can be torn.
 class LogWriter {
  public:
-  // Continues the log at `end`.
-  LogWriter(const Segments& segments, const Identity& identity, std::uint64_t epoch, LogPoint end);
+  // Continues the log at `end`. Groups are laid out in chunks of memory, which their readers share.
+  LogWriter(const Segments& segments, const Identity& identity, std::uint64_t epoch, LogPoint end,
+            std::size_t chunk_bytes);
 
   // The most log that a record with `redo_size` bytes of redo can take.
   [[nodiscard]] static constexpr std::uint64_t room_for(std::size_t redo_size) {
@@ -42,6 +43,8 @@ class LogWriter {
   }
 
  private:
+  // Room for a group, in whole blocks, and what keeps it alive.
+  [[nodiscard]] std::pair<std::span<std::byte>, Buffer> allocate(std::size_t size);
   void force(std::uint64_t address, Bytes bytes);
 
   const Segments& segments_;
@@ -56,7 +59,9 @@ class LogWriter {
   LogPosition appended_ = 0;
 
   std::uint64_t chain_;
-  Blocks memory_;
+  const std::size_t chunk_bytes_;
+  std::shared_ptr<Blocks> chunk_;
+  std::span<std::byte> unused_;  // Of `chunk_`.
   std::unique_ptr<File> file_;  // The segment that holds `forced_`, if it is open.
 };
 

@@ -44,6 +44,7 @@ Recipe Chain::recipe(PageId id, const Version& version, bool touch) const {
   while (!start->cached && !start->stored()) --start;
 
   Recipe recipe{.id = id, .commit = version.commit, .stored = version.stored()};
+  if (touch) recipe.used_before = std::exchange(version.used, true);
   if (start->cached) {
     recipe.start = start->cached->page();
     if (touch) start->cached->touch();
@@ -60,7 +61,6 @@ Recipe Chain::recipe(PageId id, const Version& version, bool touch) const {
 bool Chain::append(CommitNumber commit, Change change, std::size_t growth) {
   if (base().cached) base().cached->touch();  // The cleaner will want it.
   versions_.push_back({.commit = commit, .change = std::move(change)});
-  footprint_.unfolded += memory_of(newest());
   const std::uint64_t before = std::exchange(growth_, growth_ + growth + 1);
   return (index_of(newest()) - base_) % milestone_interval == 0 ||
          before / growth_between_measures != growth_ / growth_between_measures;
@@ -85,10 +85,12 @@ Location Chain::store(Version& version, Location location) {
   return former;
 }
 
-void Chain::shelve(CommitNumber commit, KeptLog& log) {
+void Chain::detach(CommitNumber commit, KeptLog* log) {
   for (Version& version : std::span(versions_).first(base_)) {
     if (version.commit <= commit || version.stored()) continue;
-    version.change = {{}, log.keep(version.change.place.address, version.change.redo.bytes())};
+    auto& [redo, place] = version.change;
+    if (log != nullptr) place = log->keep(place.address, redo.bytes());
+    redo = log != nullptr ? Buffer() : Buffer::copy(redo.bytes());
   }
   recount();
 }
@@ -114,7 +116,7 @@ std::vector<Version> Chain::prune(PageId id, Snapshots& snapshots) {
     }
   }
   versions_.erase(versions_.begin(), versions_.begin() + static_cast<std::ptrdiff_t>(kept));
-  if (versions_.capacity() > 2 * versions_.size() + 2) versions_.shrink_to_fit();
+  if (versions_.capacity() > 2 * versions_.size() + 4) versions_.shrink_to_fit();
   base_ -= kept;
   recount();
   return dropped;
@@ -125,9 +127,6 @@ void Chain::recount() {
   for (const Version& version : std::span(versions_).first(base_)) {
     footprint_.old_memory += memory_of(version);
     footprint_.old_disk += version.location.size();
-  }
-  for (const Version& version : std::span(versions_).subspan(base_ + 1)) {
-    footprint_.unfolded += memory_of(version);
   }
 }
 

@@ -10,7 +10,7 @@ namespace strake::storage {
 
 // One commit's redo for one page.
 struct Change {
-  Buffer redo;  // Empty if only the log has it.
+  Buffer redo;  // Until it is folded, a part of the log in memory. Empty if only the disk has it.
   LogPlace place;
 
   [[nodiscard]] bool only_in_log() const { return redo.size() != place.size; }
@@ -24,6 +24,7 @@ struct Recipe {
   ImageAddress source;
   std::vector<Change> changes;  // To apply to it, oldest first.
   bool stored = false;          // Whether this very version is in the page file.
+  bool used_before = false;
 
   [[nodiscard]] bool in_memory() const {
     return start && std::ranges::none_of(changes, &Change::only_in_log);
@@ -38,13 +39,13 @@ struct Version {
   Location location;  // If it is stored.
   std::unique_ptr<ImageCache::Entry> cached;
   CommitNumber keeper = nobody;  // The snapshot whose end will have this version looked at again.
+  mutable bool used = false;
 
   [[nodiscard]] bool stored() const { return change.place.size == 0; }
 };
 
-// What versions occupy, cached images aside.
+// What old versions occupy, cached images aside.
 struct Footprint {
-  std::uint64_t unfolded = 0;  // Memory, for those after the base.
   std::uint64_t old_memory = 0;
   std::uint64_t old_disk = 0;
 };
@@ -88,8 +89,9 @@ class Chain {
   void note_size(CommitNumber commit, std::size_t size);
   // Records where a version is now stored. Returns where it was before.
   Location store(Version& version, Location location);
-  // Leaves the redo of the old versions after `commit` to the log, which must still have it.
-  void shelve(CommitNumber commit, KeptLog& log);
+  // Has the redo of the old versions after `commit` let go of the log in memory. It is copied, or
+  // else kept in `log`, which must still have it.
+  void detach(CommitNumber commit, KeptLog* log);
   // Drops the old versions that rule 3 does not need, and returns them without cached images.
   [[nodiscard]] std::vector<Version> prune(PageId id, Snapshots& snapshots);
 

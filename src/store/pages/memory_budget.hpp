@@ -20,10 +20,11 @@ class MemoryBudget {
     foreign_ = (3 * foreign_ + excess(heap.allocated, counted)) / 4;
     holes_ = heap.holes;
   }
-  void note_database(std::uint64_t table_bytes, std::uint64_t page_bytes) {
+  void note_database(std::uint64_t table_bytes, std::uint64_t page_bytes, std::uint64_t old_bytes) {
     table_ = table_bytes;
     // With the allocator's rounding, the index, and images derived for readers.
     pages_ = page_bytes + page_bytes / 8;
+    old_ = old_bytes;
   }
 
   // Only the cache yields to holes. Folding makes them, so a backlog that yielded too would chase
@@ -34,13 +35,12 @@ class MemoryBudget {
   // The less hope there is of caching every page, the less reason to keep the backlog short.
   [[nodiscard]] std::uint64_t for_backlog() const {
     const std::uint64_t shared = this->shared();
-    const std::uint64_t wanted = std::max(beside_pages() / 10 * 9, excess(pages_, shared));
-    return std::max(std::clamp(wanted, shared / 4, shared / 20 * 9), total_ / 10);
+    const std::uint64_t wanted = std::max(excess(beside_pages(), old_), excess(pages_, shared));
+    return std::max(std::clamp(wanted, shared / 8, most_for_backlog()), total_ / 10);
   }
-  // Redo that is folded early leaves the backlog's memory about a quarter empty.
-  [[nodiscard]] std::uint64_t for_old_redo(std::uint64_t unfolded) const {
-    const std::uint64_t backlog = std::max(unfolded, for_backlog() / 4 * 3);
-    return std::clamp(excess(beside_pages(), backlog), total_ / 32, total_ / 4);
+  // Only what the backlog has no use for, since the log can serve the rest.
+  [[nodiscard]] std::uint64_t for_old_redo() const {
+    return std::clamp(excess(beside_pages(), most_for_backlog()), total_ / 128, total_ / 4);
   }
 
  private:
@@ -50,6 +50,8 @@ class MemoryBudget {
     const std::uint64_t slack = total_ / 64 + std::min(total_ / 8, fixed_slack);
     return excess(total_, slack + foreign_ + table_);
   }
+
+  [[nodiscard]] std::uint64_t most_for_backlog() const { return shared() / 20 * 9; }
 
   // Less the holes that there are at the best of times.
   [[nodiscard]] std::uint64_t beside_pages() const {
@@ -61,6 +63,7 @@ class MemoryBudget {
   std::atomic<std::uint64_t> holes_ = 0;
   std::atomic<std::uint64_t> table_ = 0;
   std::atomic<std::uint64_t> pages_ = 0;
+  std::atomic<std::uint64_t> old_ = 0;  // Memory that old versions take.
 };
 
 }  // namespace strake::storage

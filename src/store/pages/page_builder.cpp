@@ -36,7 +36,7 @@ std::optional<Page> PageBuilder::read(PageId id, const Snapshot& state, bool bul
   }
   if (recipe->changes.empty()) return std::move(recipe->start);
   Image image = cook(*recipe);
-  if (!bulk) index_.remember(image);
+  if (recipe->used_before) index_.remember(image);  // Most versions are read once or never.
   return std::move(image.page);
 }
 

@@ -21,8 +21,7 @@ class PageIndex::Access {
   Access& operator=(const Access&) = delete;
 
   ~Access() {
-    const auto& [unfolded, old_memory, old_disk] = chain().footprint();
-    if (unfolded != before_.unfolded) index_.unfolded_ += unfolded - before_.unfolded;
+    const auto& [old_memory, old_disk] = chain().footprint();
     if (old_memory != before_.old_memory) index_.old_memory_ += old_memory - before_.old_memory;
     if (old_disk != before_.old_disk) index_.old_disk_ += old_disk - before_.old_disk;
     if (const CommitNumber newest = chain().newest().commit; newest != 0) {
@@ -71,12 +70,9 @@ class PageIndex::Access {
 PageIndex::PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& slabs, KeptLog& log)
     : budget_(memory_bytes), snapshots_(snapshots), slabs_(slabs), log_(log) {}
 
-bool PageIndex::append(CommitNumber commit, const PageRedo& redo, std::uint64_t address) {
-  if (commit <= head(redo.page).newest) return false;
-  // A copy, so that each page's redo is freed when that page is cleaned.
-  Change change{Buffer::copy(redo.records),
-                {address, static_cast<std::uint32_t>(redo.records.size())}};
-  return Access(*this, redo.page).chain().append(commit, std::move(change), redo.growth);
+bool PageIndex::append(PageId id, CommitNumber commit, Change change, std::size_t growth) {
+  if (commit <= head(id).newest) return false;
+  return Access(*this, id).chain().append(commit, std::move(change), growth);
 }
 
 CommitNumber PageIndex::version(PageId id, CommitNumber as_of) {
@@ -148,7 +144,8 @@ void PageIndex::place(const Image& image, Location location, bool cache) {
       if (version == &chain.base()) access.publish_base();
       if (cache) access.cache(*version, image);
       access.prune();
-      if (old_memory_ >= budget_.for_old_redo(unfolded_)) chain.shelve(former_base, log_);
+      const bool has_room = old_memory_ < budget_.for_old_redo();
+      chain.detach(former_base, has_room ? nullptr : &log_);
     }
   }
   slabs_.release(location);  // The former copy, or this one if nobody needs it any more.
@@ -157,7 +154,7 @@ void PageIndex::place(const Image& image, Location location, bool cache) {
 void PageIndex::prune(PageId id) { Access(*this, id).prune(); }
 
 std::uint64_t PageIndex::cache_allowance() const {
-  return budget_.for_cache(unfolded_ + old_memory_);
+  return budget_.for_cache(backlog_bytes_ + old_memory_);
 }
 
 std::int64_t PageIndex::shards_in_use() const {
@@ -174,16 +171,17 @@ void PageIndex::trim(Shard& shard) {
   }
 }
 
-void PageIndex::balance_memory(std::optional<HeapUse> heap) {
+void PageIndex::balance_memory(std::uint64_t backlog_bytes, std::optional<HeapUse> heap) {
+  backlog_bytes_ = backlog_bytes;
   std::array<std::int64_t, shard_count> current{};
-  std::uint64_t counted = table_bytes() + unfolded_ + old_memory_;
+  std::uint64_t counted = table_bytes() + backlog_bytes_ + old_memory_;
   for (std::size_t i = 0; i < shard_count; ++i) {
     const std::lock_guard lock(shards_[i].mutex);
     counted += shards_[i].cache.bytes();
     current[i] = static_cast<std::int64_t>(shards_[i].cache.bytes_in(ImageCache::Tier::current));
   }
   if (heap) budget_.note_heap(*heap, counted);
-  budget_.note_database(table_bytes(), excess(slabs_.usage().live, old_disk_));
+  budget_.note_database(table_bytes(), excess(slabs_.usage().live, old_disk_), old_memory_);
 
   // A shard with more than its share of the pages keeps them while all fit. Otherwise the shares
   // drift back to equal.

@@ -24,9 +24,9 @@ class PageIndex {
  public:
   PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& slabs, KeptLog& log);
 
-  // Indexes the forced redo at a log address, unless the base image already holds it. Says
-  // whether the new version should be built at once.
-  bool append(CommitNumber commit, const PageRedo& redo, std::uint64_t address);
+  // Indexes forced redo, unless the base image already holds it. Says whether the new version
+  // should be built at once.
+  bool append(PageId id, CommitNumber commit, Change change, std::size_t growth);
 
   [[nodiscard]] PageTable::Head head(PageId id) const { return table_.head(id); }
   [[nodiscard]] CommitNumber version(PageId id, CommitNumber as_of);
@@ -47,7 +47,7 @@ class PageIndex {
   // Drops the page's old versions that no snapshot needs any more.
   void prune(PageId id);
   // Shares memory out anew, given the heap's size if that is known, and trims the cache to suit.
-  void balance_memory(std::optional<HeapUse> heap);
+  void balance_memory(std::uint64_t backlog_bytes, std::optional<HeapUse> heap);
 
   // The pages whose rows have changed since the last call, in no order.
   [[nodiscard]] std::vector<PageId> take_changed();
@@ -58,7 +58,7 @@ class PageIndex {
   void restore(PageId id, PageRow row);
   [[nodiscard]] Location restored_location(PageId id) const { return table_.location(id); }
 
-  [[nodiscard]] Footprint footprint() const { return {unfolded_, old_memory_, old_disk_}; }
+  [[nodiscard]] Footprint footprint() const { return {old_memory_, old_disk_}; }
   [[nodiscard]] std::uint64_t table_bytes() const { return table_.memory_bytes(); }
   [[nodiscard]] const MemoryBudget& budget() const { return budget_; }
   // The memory that is left for cached images.
@@ -86,7 +86,7 @@ class PageIndex {
   KeptLog& log_;
   PageTable table_;
   std::array<Shard, shard_count> shards_;
-  std::atomic<std::uint64_t> unfolded_ = 0;
+  std::atomic<std::uint64_t> backlog_bytes_ = 0;
   std::atomic<std::uint64_t> old_memory_ = 0;
   std::atomic<std::uint64_t> old_disk_ = 0;
 };
