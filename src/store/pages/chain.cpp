@@ -116,7 +116,7 @@ std::vector<Version> Chain::prune(PageId id, Snapshots& snapshots) {
     }
   }
   versions_.erase(versions_.begin(), versions_.begin() + static_cast<std::ptrdiff_t>(kept));
-  if (versions_.capacity() > 2 * versions_.size() + 4) versions_.shrink_to_fit();
+  if (versions_.capacity() > 2 * versions_.size() + 2) versions_.shrink_to_fit();
   base_ -= kept;
   recount();
   return dropped;

@@ -53,9 +53,10 @@ class MemoryBudget {
 
   [[nodiscard]] std::uint64_t most_for_backlog() const { return shared() / 20 * 9; }
 
-  // Less the holes that there are at the best of times.
+  // With a margin. The holes that evicted pages leave are no use to the backlog, so a heap that is
+  // planned to the brim grows, and must then give memory back, which is slow.
   [[nodiscard]] std::uint64_t beside_pages() const {
-    return excess(shared(), pages_ + total_ / 64);
+    return excess(shared(), pages_ + total_ / 16);
   }
 
   const std::uint64_t total_;
