@@ -4,7 +4,7 @@ namespace strake::storage {
 
 Maintenance::Maintenance(const StoreOptions& options, Contents& contents, Segments& segments,
                          const LogWriter& log, Checkpoints& checkpoints, Space& space,
-                         LogTail& tail)
+                         LogTail& tail, TailMemory& tail_memory)
     : options_(options),
       contents_(contents),
       segments_(segments),
@@ -12,16 +12,21 @@ Maintenance::Maintenance(const StoreOptions& options, Contents& contents, Segmen
       checkpoints_(checkpoints),
       space_(space),
       tail_(tail),
+      tail_memory_(tail_memory),
       cleaner_(contents, options),
       pacer_(options, contents.backlog),
       cleaned_at_checkpoint_(checkpoints.root().replay.resume.address) {
-  contents_.index.balance_memory(contents.backlog.weight(), std::nullopt);
-  set_backlog_limit();
+  share_memory();
 }
 
-// A longer backlog saves page writes until it is about as large as the pages themselves. It also
-// takes memory, disk and time to replay.
-void Maintenance::set_backlog_limit() {
+void Maintenance::share_memory() {
+  const std::uint64_t backlog = contents_.backlog.weight();
+  const std::uint64_t spare = tail_memory_.trim(std::min(excess(backlog_limit_, backlog), backlog));
+  contents_.index.balance_memory(backlog + spare,
+                                 options_.measure_heap ? options_.measure_heap() : std::nullopt);
+
+  // A longer backlog saves page writes until it is about as large as the pages themselves. It also
+  // takes memory, disk and time to replay.
   const std::uint64_t useful = 2 * contents_.file.slabs().usage().live;
   const std::uint64_t affordable = contents_.index.budget().for_backlog();
   backlog_limit_ =
@@ -30,8 +35,7 @@ void Maintenance::set_backlog_limit() {
 
 bool Maintenance::step() {
   space_.survey(checkpoints_.root());
-  contents_.index.balance_memory(contents_.backlog.weight(), options_.measure_heap ? options_.measure_heap() : std::nullopt);
-  set_backlog_limit();
+  share_memory();
   const bool eager = space_.scarce;
 
   bool progressed = contents_.builder.refresh_postponed();

@@ -11,7 +11,7 @@ namespace strake::storage {
 class Maintenance {
  public:
   Maintenance(const StoreOptions& options, Contents& contents, Segments& segments,
-              const LogWriter& log, Checkpoints& checkpoints, Space& space, LogTail& tail);
+              const LogWriter& log, Checkpoints& checkpoints, Space& space, LogTail& tail, TailMemory& tail_memory);
 
   // Says whether it got anything done.
   bool step();
@@ -34,7 +34,7 @@ class Maintenance {
     std::atomic<bool> taken_ = false;
   };
 
-  void set_backlog_limit();
+  void share_memory();
   Progress extend_log();
   Progress checkpoint(bool eager);
   Progress compact(bool eager);
@@ -46,6 +46,7 @@ class Maintenance {
   Checkpoints& checkpoints_;
   Space& space_;
   LogTail& tail_;
+  TailMemory& tail_memory_;
   Cleaner cleaner_;
   Pacer pacer_;
   std::uint64_t cleaned_at_checkpoint_;

@@ -28,7 +28,7 @@ struct StoreOptions {
   std::uint64_t max_tail_bytes = std::uint64_t{3} << 30;
   // The most log that is cleaned between two checkpoints.
   std::uint64_t checkpoint_bytes = 128 << 20;
-  // One write of the log, unless a single record is larger.
+  // The most for one write of the log, unless a single record is larger.
   std::uint64_t group_bytes = 4 << 20;
   // One write of the cleaner when it lags. Otherwise it writes less, as the log may queue behind.
   std::uint64_t batch_bytes = 2 << 20;

@@ -59,10 +59,10 @@ struct Store::State {
         contents(disk, root, segments, options.memory_bytes),
         checkpoints(disk, root, contents.index, contents.file, contents.ledger),
         log(segments, root.identity, epoch, recover(root, segments, checkpoints, contents),
-            std::min(options.group_bytes, options.memory_bytes / 128)),
+            tail_memory),
         space(disk, root.identity, contents, segments, log),
         tail(disk, segments, log, root, options.kept_log_bytes),
-        maintenance(options, contents, segments, log, checkpoints, space, tail),
+        maintenance(options, contents, segments, log, checkpoints, space, tail, tail_memory),
         log_begin(log.forced()) {}
 
   void begin_epoch(std::uint64_t epoch) {
@@ -117,6 +117,7 @@ struct Store::State {
   Segments segments;
   Contents contents;
   Checkpoints checkpoints;
+  TailMemory tail_memory{std::min(options.group_bytes, options.memory_bytes / 16)};
   LogWriter log;
   Space space;
   LogTail tail;
@@ -229,7 +230,7 @@ LogPosition Store::append_extent(ExtentIndex index, const Extent& extent) {
 bool Store::force() {
   State& state = *state_;
   return state.unless_failed([&] {
-    auto records = state.log.take(state.options.group_bytes);
+    auto records = state.log.take();
     if (records.empty()) return false;
     state.forced += records.size();
     state.force(std::move(records));

@@ -16,13 +16,13 @@ std::size_t memory_of(const LogRecord& record) { return sizeof record + redo_siz
 }  // namespace
 
 LogWriter::LogWriter(const Segments& segments, const Identity& identity, std::uint64_t epoch,
-                     LogPoint end, std::size_t chunk_bytes)
+                     LogPoint end, TailMemory& memory)
     : segments_(segments),
       identity_(identity),
       epoch_(epoch),
       forced_(end.address),
       chain_(end.chain),
-      chunk_bytes_(chunk_bytes) {}
+      memory_(memory) {}
 
 LogPosition LogWriter::append(LogRecord record) {
   if (redo_size(record) == 0) reserve(room_for(0));
@@ -32,12 +32,14 @@ LogPosition LogWriter::append(LogRecord record) {
   return ++appended_;
 }
 
-std::vector<LogRecord> LogWriter::take(std::uint64_t limit) {
+std::vector<LogRecord> LogWriter::take() {
+  const std::uint64_t limit = memory_.best_fit() - 2 * group_header;
   std::vector<LogRecord> records;
   const std::lock_guard lock(mutex_);
   records.reserve(queue_.size());
   std::uint64_t size = 0;
-  for (; !queue_.empty() && size < limit; queue_.pop_front()) {
+  for (; !queue_.empty(); queue_.pop_front()) {
+    if (size > 0 && size + memory_of(queue_.front()) > limit) break;
     size += memory_of(queue_.front());
     records.push_back(std::move(queue_.front()));
   }
@@ -48,7 +50,7 @@ std::vector<LogRecord> LogWriter::take(std::uint64_t limit) {
 Group LogWriter::write(std::vector<LogRecord> records, std::chrono::system_clock::time_point time) {
   GroupHeader header{identity_.history, epoch_, {forced_, chain_}, encoded_size(records)};
   header.time = time;
-  auto [group, bytes] = allocate(round_up(group_header + header.size));
+  auto [group, bytes] = memory_.take(round_up(group_header + header.size));
   const auto body = group.subspan(group_header, header.size);
   encode_into(body.data(), records);
   std::ranges::fill(group.subspan(group_header + header.size), std::byte{});
@@ -65,16 +67,6 @@ Group LogWriter::write(std::vector<LogRecord> records, std::chrono::system_clock
   for (const LogRecord& record : records) room += room_for(redo_size(record));
   check(reserved_.fetch_sub(room) >= room, "every record was admitted");
   return {header.begin, {forced_, chain_}, std::move(records), time, std::move(bytes)};
-}
-
-std::pair<std::span<std::byte>, Buffer> LogWriter::allocate(std::size_t size) {
-  if (size > unused_.size()) {
-    chunk_ = std::make_shared<Blocks>();
-    unused_ = chunk_->get(size > chunk_bytes_ / 4 ? size : chunk_bytes_);
-  }
-  const auto room = unused_.first(size);
-  unused_ = unused_.subspan(size);
-  return {room, Buffer(chunk_, room)};
 }
 
 void LogWriter::force(std::uint64_t address, Bytes bytes) {

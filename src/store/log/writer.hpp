@@ -4,6 +4,7 @@
 
 #include "store/log/records.hpp"
 #include "store/log/segments.hpp"
+#include "store/log/tail_memory.hpp"
 
 namespace strake::storage {
 
@@ -11,9 +12,9 @@ namespace strake::storage {
 // Only one group is in flight at a time, so only the last can be torn.
 class LogWriter {
  public:
-  // Continues the log at `end`. Groups are laid out in chunks of memory, which their readers share.
+  // Continues the log at `end`.
   LogWriter(const Segments& segments, const Identity& identity, std::uint64_t epoch, LogPoint end,
-            std::size_t chunk_bytes);
+            TailMemory& memory);
 
   // The most log that a record with `redo_size` bytes of redo can take.
   [[nodiscard]] static constexpr std::uint64_t room_for(std::size_t redo_size) {
@@ -25,8 +26,8 @@ class LogWriter {
   void reserve(std::uint64_t room) { reserved_ += room; }
   LogPosition append(LogRecord record);
 
-  // Takes about `limit` bytes of records from the queue, and at least one if there is any.
-  [[nodiscard]] std::vector<LogRecord> take(std::uint64_t limit);
+  // Takes a group's worth of records from the queue, and at least one if there is any.
+  [[nodiscard]] std::vector<LogRecord> take();
   // Writes and forces one group. One thread at a time.
   [[nodiscard]] Group write(std::vector<LogRecord> records,
                             std::chrono::system_clock::time_point time);
@@ -43,8 +44,6 @@ class LogWriter {
   }
 
  private:
-  // Room for a group, in whole blocks, and what keeps it alive.
-  [[nodiscard]] std::pair<std::span<std::byte>, Buffer> allocate(std::size_t size);
   void force(std::uint64_t address, Bytes bytes);
 
   const Segments& segments_;
@@ -59,9 +58,7 @@ class LogWriter {
   LogPosition appended_ = 0;
 
   std::uint64_t chain_;
-  const std::size_t chunk_bytes_;
-  std::shared_ptr<Blocks> chunk_;
-  std::span<std::byte> unused_;  // Of `chunk_`.
+  TailMemory& memory_;
   std::unique_ptr<File> file_;  // The segment that holds `forced_`, if it is open.
 };
 
