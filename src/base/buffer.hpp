@@ -45,10 +45,18 @@ class Buffer {
   Buffer(std::shared_ptr<Owner> owner, Bytes bytes)
       : data_(std::move(owner), bytes.data()), size_(bytes.size()) {}
 
+  // What is allocated for `size` bytes. Nearly full pages all get the same, so that each fits the
+  // hole that another left: otherwise the heap grows as they change size.
+  [[nodiscard]] static constexpr std::size_t capacity_for(std::size_t size) {
+    constexpr std::size_t full_page = 8192 - 2 * overhead;
+    return size > full_page / 4 * 3 ? std::max(size, full_page) : size;
+  }
+  static constexpr std::size_t overhead = 32;
+
   // Allocates `size` bytes, 8-byte aligned, for `fill(std::byte*)` to write.
   template <class Fill>
   [[nodiscard]] static Buffer build(std::size_t size, Fill fill) {
-    auto words = std::make_shared_for_overwrite<std::uint64_t[]>(size / 8 + 1);
+    auto words = std::make_shared_for_overwrite<std::uint64_t[]>(capacity_for(size) / 8 + 1);
     auto* data = reinterpret_cast<std::byte*>(words.get());
     fill(data);
     return {std::move(words), {data, size}};

@@ -122,8 +122,8 @@ class Decoder {
   void get(Buffer& buffer) {
     const Bytes bytes = take(get<std::uint32_t>());
     const bool shares = source_ != nullptr && bytes.size() > source_->size() / 4 * 3;
-    buffer = shares ? source_->part(bytes.data() - source_->data(), bytes.size())
-                    : Buffer::copy(bytes);
+    buffer =
+        shares ? source_->part(bytes.data() - source_->data(), bytes.size()) : Buffer::copy(bytes);
   }
 
   template <class T>

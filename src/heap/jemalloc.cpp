@@ -21,7 +21,7 @@
 // One arena, so that what any thread frees every other can use. It asks for memory as it needs it.
 const char* malloc_conf =
     "narenas:1,retain:false,oversize_threshold:0,tcache_max:131072,lg_extent_max_active_fit:64,"
-    "tcache_nslots_small_min:128,slab_sizes:128-14336:16";
+    "tcache_nslots_small_min:128";
 
 namespace strake::heap {
 namespace {

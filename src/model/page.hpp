@@ -42,7 +42,9 @@ class Page {
   [[nodiscard]] std::size_t size() const { return image_.size(); }
   [[nodiscard]] std::size_t count() const { return count_; }
   // Whether the two share their bytes.
-  [[nodiscard]] bool same_as(const Page& other) const { return image_.data() == other.image_.data(); }
+  [[nodiscard]] bool same_as(const Page& other) const {
+    return image_.data() == other.image_.data();
+  }
   [[nodiscard]] bool has_stubs() const { return has_stubs_; }
   [[nodiscard]] Serial serial(std::size_t index) const { return slot(index).serial; }
 

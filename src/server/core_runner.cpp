@@ -14,7 +14,8 @@ using namespace std::chrono_literals;
 
 // How long a borrowed thread goes on taking other threads' events. About the cost of a wake-up.
 constexpr Duration borrowed_share = 50us;
-const Duration longest_spin = std::chrono::microseconds(getenv("SPIN") ? atoi(getenv("SPIN")) : 50);
+// How long the own thread waits for more before it lets others run the core again.
+constexpr Duration longest_spin = 50us;
 constexpr Duration timer_slack = 1us;
 constexpr Duration longest_sleep = 1s;
 

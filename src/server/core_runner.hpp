@@ -15,8 +15,9 @@ namespace strake::server {
 //
 // A thread that has events runs the core itself if it is free, so a lightly loaded server answers
 // with no hop between threads. Otherwise it leaves them for whoever is running it. The runner's own
-// thread fires the timer, and takes over when a borrowed thread has done its share; under heavy
-// load it therefore runs the core all the time, in batches.
+// thread fires the timer, and takes over when a borrowed thread has done its share. It then keeps
+// the core for as long as events come closely, so that a busy core's state stays in one CPU's
+// cache.
 class CoreRunner final : private core::Host {
  public:
   CoreRunner(core::Settings settings, Store& store, Signal& flush_wanted, Alarm& alarm);

@@ -8,7 +8,8 @@
 
 namespace strake::server {
 
-// The threads that the store lacks: one forces the log, one indexes it, and others clean and checkpoint.
+// The threads that the store lacks: one forces the log, one indexes it, and others clean and
+// checkpoint.
 class StoreThreads {
  public:
   StoreThreads(Store& store, Signal& flush_wanted, CoreRunner& core, Vitals& vitals, Alarm& alarm);

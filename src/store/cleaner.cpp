@@ -56,14 +56,16 @@ std::optional<std::uint64_t> Cleaner::build_and_write(std::vector<Recipe> recipe
       size += next->changes.empty() ? 0 : next->changes.front().place.size;
       some.push_back(std::move(*next));
     }
-    const auto written = write(Stream::cleaned, contents_.builder.build(std::move(some)), 2 * options_.batch_bytes);
+    const auto written =
+        write(Stream::cleaned, contents_.builder.build(std::move(some)), 2 * options_.batch_bytes);
     if (!written) return std::nullopt;
     total += *written;
   }
   return total;
 }
 
-std::optional<std::uint64_t> Cleaner::write(Stream stream, std::span<const Image> images, std::uint64_t bytes_per_write) {
+std::optional<std::uint64_t> Cleaner::write(Stream stream, std::span<const Image> images,
+                                            std::uint64_t bytes_per_write) {
   std::uint64_t total = 0;
   const auto place = [&](const Image& image, Location location) {
     contents_.index.place(image, location, stream == Stream::cleaned);

@@ -8,7 +8,8 @@ constexpr std::uint64_t index_overhead = 192;
 
 }  // namespace
 
-Contents::Contents(Disk& disk, const Root& root, const Segments& segments, std::uint64_t memory_bytes)
+Contents::Contents(Disk& disk, const Root& root, const Segments& segments,
+                   std::uint64_t memory_bytes)
     : file(disk, root.identity, memory_bytes),
       kept_log(segments),
       index(memory_bytes, *snapshots, file.slabs(), kept_log),

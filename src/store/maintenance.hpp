@@ -11,7 +11,8 @@ namespace strake::storage {
 class Maintenance {
  public:
   Maintenance(const StoreOptions& options, Contents& contents, Segments& segments,
-              const LogWriter& log, Checkpoints& checkpoints, Space& space, LogTail& tail, TailMemory& tail_memory);
+              const LogWriter& log, Checkpoints& checkpoints, Space& space, LogTail& tail,
+              TailMemory& tail_memory);
 
   // Says whether it got anything done.
   bool step();

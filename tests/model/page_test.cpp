@@ -68,7 +68,7 @@ TEST(Redo, GivesTheSamePageAppliedTogetherOrInTurn) {
     for (int commit = 0; commit < 12; ++commit) {
       RedoBuilder builder;
       add_random_changes(dice, 7, builder, model);
-      changes.push_back(commits.emplace_back(builder.finish()).pages().at(0).records);
+      changes.push_back(commits.emplace_back(builder.finish()).pages().front().records);
       in_turn = apply_redo(in_turn, std::span(changes).last(1));
       ASSERT_EQ(plain(in_turn), model);
     }

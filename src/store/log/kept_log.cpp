@@ -26,7 +26,8 @@ LogPlace KeptLog::keep(std::uint64_t address, Bytes redo) {
   const LogPlace place{address, static_cast<std::uint32_t>(redo.size()),
                        checksum_at(address, redo)};
   const std::lock_guard lock(mutex_);
-  for_each_piece(place, [&](Segments::Index segment, auto... /*part*/) { ++uses_[segment].places; });
+  for_each_piece(place,
+                 [&](Segments::Index segment, auto... /*part*/) { ++uses_[segment].places; });
   return place;
 }
 

@@ -17,7 +17,8 @@ struct LogPlace {
 
 // Redo that is folded, but that a snapshot needs and memory has no room for. It is on disk already,
 // so keeping it takes no write: its segment is just not reused. A snapshot needs only what was
-// unfolded when it began, so it keeps at most one backlog of log however long it lasts. Thread-safe.
+// unfolded when it began, so it keeps at most one backlog of log however long it lasts.
+// Thread-safe.
 class KeptLog {
  public:
   explicit KeptLog(const Segments& segments) : segments_(segments) {}

@@ -39,7 +39,8 @@ class Reassembler {
         found->second.parts.push_back(take(part->redo));
       } else if (auto* last = std::get_if<CommitRecord>(&record)) {
         Reassembled whole{last->id, last->commit};
-        if (auto found = unfinished_.extract(last->id)) whole.parts = std::move(found.mapped().parts);
+        if (auto found = unfinished_.extract(last->id))
+          whole.parts = std::move(found.mapped().parts);
         whole.parts.push_back(take(last->redo));
         visit(whole);
       } else if (const auto* extent = std::get_if<ExtentRecord>(&record)) {

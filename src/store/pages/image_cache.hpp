@@ -12,8 +12,8 @@ namespace strake::storage {
 
 // What an allocator with four size classes to a doubling sets aside for a Buffer.
 constexpr std::uint64_t allocated_size(std::uint64_t size) {
-  constexpr std::uint64_t header = 32;
-  return round_up(size + header, std::bit_floor(size + header) / 4);
+  size = Buffer::capacity_for(size) + Buffer::overhead;
+  return round_up(size, std::bit_floor(size) / 4);
 }
 
 // Decides which built images stay in memory: by tier, and within a tier by second chance.
