@@ -28,6 +28,10 @@ class ClaimTable {
   [[nodiscard]] std::optional<Failure> obstacle(SessionId session, PageId page,
                                                 const ObjectSet& objects) const;
 
+  [[nodiscard]] std::size_t ranges_of(SessionId session) const {
+    const std::size_t* ranges = find_in(ranges_, session);
+    return ranges != nullptr ? *ranges : 0;
+  }
   [[nodiscard]] const std::map<Owner, Claim>& all() const { return claims_; }
 
  private:

@@ -6,6 +6,7 @@
 
 #include <fmt/format.h>
 
+#include "base/memory_pool.hpp"
 #include "base/probe.hpp"
 #include "core/dispatch.hpp"
 #include "core/runner.hpp"
@@ -63,6 +64,7 @@ struct Core::State : Parts {
   // P4. Its retained locks stay until its read lease ends (C12), and what is in the log commits.
   void end(Session& session) {
     sessions.close(session);
+    pool.cover(session.drawn, 0);
     for (const auto& [key, transaction] : std::exchange(session.transactions, {})) {
       if (transaction->phase != Transaction::Phase::logged) transactions.withdraw(*transaction, {});
     }
@@ -70,6 +72,18 @@ struct Core::State : Parts {
     claims.release_all(session.id);
     watches.remove_all(session.id);
     departed.push_back(session.id);
+  }
+
+  // S6: the limits on one session would add up to too much. The sizes are estimates.
+  void weigh(Session& session) {
+    const std::size_t entries = session.locked_ranges + claims.ranges_of(session.id) +
+                                session.fenced.size() + session.adoptions.size();
+    const std::size_t records =
+        session.transactions.size() + session.readers.size() + session.unanswered;
+    if (pool.cover(session.drawn, entries * 64 + records * 2048)) return;
+    expel(session,
+          {Cause::unavailable,
+           "the server has no room for more locks, claims or requests; hold fewer at once"});
   }
 
   // C12: the client has stopped trusting its cache, so nobody need wait for it.
@@ -112,6 +126,7 @@ struct Core::State : Parts {
     sessions.send_urgent();
   }
 
+  MemoryPool pool{settings.session_share, settings.session_pool};
   bool halted = false;
   std::deque<SessionId> departed;
   Time next_expiry;
@@ -142,6 +157,7 @@ void Core::on_message(ConnectionId connection, protocol::ClientMessage message, 
       core.say_goodbye(*session, now);
     } else {
       dispatch(core, *session, std::move(message), now);
+      core.weigh(*session);
     }
   } catch (const Violation& violation) {
     core.expel(*session,

@@ -78,6 +78,7 @@ struct Session {
   HashMap<Key, Reader> readers;
   HashMap<Key, Transaction*> transactions;
   std::size_t locked_ranges = 0;
+  std::size_t drawn = 0;  // From the pool of memory.
 
   // Sequences of transaction ids that are in the log, and that must never be (S3).
   boost::icl::interval_set<std::uint64_t> logged;

@@ -39,6 +39,9 @@ struct Settings {
   std::size_t watched = std::size_t{4} << 20;  // Files and ranges of objects, in all watches.
 
   std::size_t sessions = 65536;
+  // For locks, claims, transactions and waiting requests: each session's own, and a common pool.
+  std::size_t session_share = 256 * limits::kib;
+  std::size_t session_pool = 2048 * limits::mib;
   std::size_t tracked_runs = std::size_t{16} << 20;  // Of 64 pages, in all caches together.
   std::size_t remembered_changes = std::size_t{32} << 10;
   std::size_t waiting_redo_bytes = 512 * limits::mib;

@@ -58,6 +58,8 @@ class Channel {
   Flow flush();
   // Bytes queued and not yet encrypted.
   [[nodiscard]] std::size_t backlog() const { return backlog_; }
+  // The memory that a frame takes while it arrives.
+  [[nodiscard]] std::size_t arriving() const { return body_ != nullptr ? room_ : 0; }
 
   // `then()` is called on the socket's thread, unless the channel is closed or moved first.
   template <class Then>

@@ -23,12 +23,13 @@ constexpr auto linger_time = std::chrono::seconds(1);
 }  // namespace
 
 Connection::Connection(ConnectionId id, Guest guest, asio::io_context& context, Owner& owner,
-                       Readers& readers)
+                       Readers& readers, MemoryPool& pool)
     : id_(id),
       guest_(std::move(guest)),
       context_(context),
       owner_(owner),
       readers_(readers),
+      pool_(pool),
       linger_(context) {
   guest_.channel->move_to(context);
 }
@@ -82,6 +83,7 @@ void Connection::read() {
     dismiss(protocol::Cause::misuse, reason);
   }
   if (!events.empty()) owner_.submit(events);
+  if (!finished_) std::ignore = weigh();
 }
 
 void Connection::receive(std::vector<Event>& events) {
@@ -107,9 +109,9 @@ void Connection::write() {
   if (finished_) return;
   build_frames();
   read_soon();
-  if (writing_) return;
+  const auto flow = writing_ ? net::Channel::Flow::blocked : guest_.channel->flush();
+  if (!weigh() || writing_) return;
 
-  const auto flow = guest_.channel->flush();
   const bool more_built = !building_.empty() && building_.front().has_value();
   if (flow == net::Channel::Flow::idle && !more_built) {
     if (closing_ && building_.empty()) finish();
@@ -159,10 +161,26 @@ void Connection::start_building(core::Outgoing outgoing) {
                  });
 }
 
+bool Connection::weigh() {
+  std::size_t kept = guest_.channel->arriving() + guest_.channel->backlog() + waiting_weight_;
+  for (const std::optional<Buffer>& frame : building_) kept += frame ? frame->size() : 0;
+  if (pool_.cover(drawn_, kept)) return true;
+  complain(guest_.address, "the server has no room for more messages on their way");
+  finish();
+  // Not at once, since this may be in the middle of a delivery.
+  asio::post(context_, [&owner = owner_, id = id_] {
+    std::vector<Event> events;
+    events.emplace_back(Closed{id});
+    owner.submit(events);
+  });
+  return false;
+}
+
 void Connection::finish() {
   if (std::exchange(finished_, true)) return;
   closing_ = true;
   linger_.cancel();
+  pool_.cover(drawn_, 0);
   guest_.channel->close();
   owner_.forget(id_);
 }

@@ -4,6 +4,7 @@
 
 #include <boost/asio/steady_timer.hpp>
 
+#include "base/memory_pool.hpp"
 #include "net/channel.hpp"
 #include "server/events.hpp"
 #include "server/readers.hpp"
@@ -16,6 +17,8 @@ namespace strake::server {
 //    core has caught up, so a flood takes a fair share of each batch and no more.
 // 2. The core's frames wait here unbuilt, and are built a few at a time as the socket drains. If
 //    they pile up it is not read, so a client that never reads loses its lease.
+// 3. Frames on their way in or out draw on a pool that all connections share. It ends if it needs
+//    more when that is empty.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   class Owner {
@@ -27,7 +30,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   };
 
   Connection(ConnectionId id, Guest guest, net::asio::io_context& context, Owner& owner,
-             Readers& readers);
+             Readers& readers, MemoryPool& pool);
 
   // These take the core's deliveries, after which write() must be called.
   void take(core::Outgoing outgoing);
@@ -51,6 +54,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] bool may_read() const;
   void build_frames();
   void start_building(core::Outgoing outgoing);
+  // Says whether the connection may go on.
+  [[nodiscard]] bool weigh();
   void finish();
 
   const ConnectionId id_;
@@ -58,6 +63,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   net::asio::io_context& context_;
   Owner& owner_;
   Readers& readers_;
+  MemoryPool& pool_;
+  std::size_t drawn_ = 0;
 
   bool reading_ = false;  // A call of read() is on its way.
   bool paused_ = false;   // For the core to catch up.

@@ -6,9 +6,10 @@
 
 namespace strake::server {
 
-NetworkThread::NetworkThread(CoreRunner& core, Readers& readers, Alarm& alarm)
+NetworkThread::NetworkThread(CoreRunner& core, Readers& readers, MemoryPool& pool, Alarm& alarm)
     : core_(core),
       readers_(readers),
+      pool_(pool),
       serving_(context_.get_executor()),
       thread_(net::start_thread("strake-net",
                                 [this, &alarm] { alarm.guard([this] { context_.run(); }); })) {}
@@ -49,7 +50,7 @@ void NetworkThread::deliver() {
           if constexpr (std::is_same_v<Item, Guest>) {
             Connection::Owner& owner = *this;
             connections_[id] =
-                std::make_shared<Connection>(id, std::move(item), context_, owner, readers_);
+                std::make_shared<Connection>(id, std::move(item), context_, owner, readers_, pool_);
           } else if (const auto found = connections_.find(id); found != connections_.end()) {
             found->second->take(std::move(item));
             touched_.push_back(found->second);

@@ -14,7 +14,7 @@ namespace strake::server {
 // encrypts and sends its frames.
 class NetworkThread final : public Outlet, private Connection::Owner {
  public:
-  NetworkThread(CoreRunner& core, Readers& readers, Alarm& alarm);
+  NetworkThread(CoreRunner& core, Readers& readers, MemoryPool& pool, Alarm& alarm);
   NetworkThread(const NetworkThread&) = delete;
   NetworkThread& operator=(const NetworkThread&) = delete;
   ~NetworkThread() override;
@@ -34,6 +34,7 @@ class NetworkThread final : public Outlet, private Connection::Owner {
 
   CoreRunner& core_;
   Readers& readers_;
+  MemoryPool& pool_;
   net::asio::io_context context_{1};
   net::asio::executor_work_guard<net::asio::io_context::executor_type> serving_;
   boost::unordered_flat_map<ConnectionId, std::shared_ptr<Connection>> connections_;

@@ -36,15 +36,25 @@ std::size_t claim_connections() {
 // The other CPUs are for the core, the log, the cleaners and the readers.
 unsigned network_thread_count() { return std::clamp(net::usable_cpus() * 5 / 8, 1U, 16U); }
 
+// What a connection's frames may take, before they draw on the pool.
+constexpr std::size_t frame_share = 512 * limits::kib;
+
+// The size of each pool that connections share.
+std::size_t pool_bytes(const StoreOptions& options) {
+  return std::max<std::size_t>(options.memory_bytes / 4, 256 * limits::mib);
+}
+
 // Every thread but the door's, started and stopped in a safe order.
 class Engine {
  public:
-  Engine(const Folder& folder, Store& store, Vitals& vitals, Alarm& alarm)
-      : core_({.signing_key = folder.keys().signing}, store, flush_wanted_, alarm),
+  Engine(const Folder& folder, Store& store, std::size_t pool, Vitals& vitals, Alarm& alarm)
+      : frames_(frame_share, pool),
+        core_({.signing_key = folder.keys().signing, .session_pool = pool}, store, flush_wanted_,
+              alarm),
         readers_(store, vitals, alarm) {
     std::vector<Outlet*> outlets;
     for (unsigned i = network_thread_count(); i > 0; --i) {
-      outlets.push_back(&network_.emplace_back(core_, readers_, alarm));
+      outlets.push_back(&network_.emplace_back(core_, readers_, frames_, alarm));
     }
     core_.start(outlets);
     store_threads_.emplace(store, flush_wanted_, core_, vitals, alarm);
@@ -66,6 +76,7 @@ class Engine {
   [[nodiscard]] CoreRunner& core() { return core_; }
 
  private:
+  MemoryPool frames_;
   Signal flush_wanted_;
   CoreRunner core_;
   Readers readers_;
@@ -112,7 +123,7 @@ void serve(const ServeOptions& options) {
     Vitals vitals(folder);
     std::optional<Archiver> archiver;
     if (options.archive) archiver.emplace(*options.archive, store, vitals);
-    Engine engine(folder, store, vitals, alarm);
+    Engine engine(folder, store, pool_bytes(options.store), vitals, alarm);
     const Monitor monitor(options.metrics,
                           [&] { return status_json(engine.core(), store, vitals); });
     vitals.on_monitor(monitor.address().to_string());

@@ -20,6 +20,36 @@ TEST_F(ClientLimits, AnUpdateMayReadMoreFromItsCacheThanOneMessageCanTell) {
   EXPECT_EQ(truth(p), "1");
 }
 
+class SharedPool : public Stage {
+ protected:
+  SharedPool()
+      : Stage({.core = {.session_share = 16 * limits::kib, .session_pool = 100 * limits::kib}}) {}
+
+  // Takes about 64 KB.
+  Claim claim_scattered(Actor& actor) {
+    std::vector<ObjectId> ids(1000);
+    actor.db.update([&](Transaction& tx) {
+      for (ObjectId& id : ids) {
+        id = tx.create(file, {});
+        tx.create(file, {});
+      }
+    });
+    return actor.db.claim(ids);
+  }
+};
+
+TEST_F(SharedPool, S6BoundsWhatAllSessionsKeep) {
+  std::optional first = claim_scattered(a);
+  const Claim second = claim_scattered(b);
+  const Claim third = claim_scattered(c);
+  pass(moment);
+  EXPECT_FALSE(third.held());
+  EXPECT_TRUE(first->held() && second.held());
+  c.write({r}, "within its share");
+  first.reset();
+  EXPECT_TRUE(claim_scattered(c).held());
+}
+
 class Prefetch : public Stage {
  protected:
   static constexpr Duration round_trip = 40ms;

@@ -58,6 +58,31 @@ TEST_F(BadClient, ThatStopsInMidFrameLosesItsLease) {
   }
 }
 
+TEST(BadClients, ThatStopInMidFrameShareOnePoolOfMemory) {
+  const ServerProcess server;
+  const auto refused = [&] { return server.log().find("no room") != std::string::npos; };
+  const auto crowd_in = [&](int count) {
+    std::deque<RawClient> clients;
+    const Buffer frame = filled(limits::client_frame);
+    while (std::ssize(clients) < count) {
+      clients.emplace_back(server.url()).begin_frame(frame, limits::client_frame / 2);
+    }
+    Database::connect(server.url()).update([&](Transaction& edit) {
+      edit.create_file(std::to_string(count));
+    });
+    return clients;
+  };
+  for (const int count : {20, 21, 22}) {
+    crowd_in(count);
+    ASSERT_TRUE(eventually([&] {
+      return Database::connect(server.url()).status_json().find("raw") == std::string::npos;
+    }));
+  }
+  EXPECT_FALSE(refused()) << "those that left did not give their memory back";
+  const auto clients = crowd_in(48);
+  EXPECT_TRUE(eventually(refused));
+}
+
 // The account is read-only, so whatever the damage turns the message into, nothing may change.
 TEST_F(BadClient, ThatDamagesEachByteOfAMessageChangesNothing) {
   const ObjectId id = create("sound");

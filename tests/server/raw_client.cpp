@@ -59,9 +59,13 @@ bool RawClient::send_frame(Buffer frame, std::chrono::milliseconds patience) {
   return wire_->poll_for(POLLRDHUP, {}) == 0;
 }
 
-void RawClient::begin_frame(Buffer frame) {
-  wire_->channel->queue(std::move(frame));
-  wire_->channel->flush();
+void RawClient::begin_frame(Buffer frame, std::size_t bytes) {
+  net::Channel& channel = *wire_->channel;
+  const std::size_t rest = frame.size() - bytes;
+  channel.queue(std::move(frame));
+  while (channel.flush() != net::Channel::Flow::idle && channel.backlog() > rest) {
+    std::this_thread::yield();
+  }
 }
 
 std::optional<protocol::ServerFrame> RawClient::receive() {

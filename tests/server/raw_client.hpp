@@ -26,8 +26,8 @@ class RawClient {
   // Both return false if the server has hung up, or has read nothing for `patience`.
   bool send_frame(Buffer frame, std::chrono::milliseconds patience = std::chrono::seconds(60));
   bool send(const protocol::ClientMessage& message) { return send_frame(encode(message)); }
-  // Sends only the beginning of a large frame.
-  void begin_frame(Buffer frame);
+  // Sends only the beginning of a large frame: at least `bytes` of it.
+  void begin_frame(Buffer frame, std::size_t bytes = 0);
 
   // Nothing once the server has hung up.
   [[nodiscard]] std::optional<protocol::ServerFrame> receive();
