@@ -1,5 +1,7 @@
 #include "core/outgoing.hpp"
 
+#include <ranges>
+
 #include <strake/errors.hpp>
 
 namespace strake::core {
@@ -16,23 +18,46 @@ protocol::Failure expired() {
           "the view lasted too long for the server to keep its old versions; run it again"};
 }
 
-// Fills in pages for as long as `read(page)` gives them, and says whether the reply is finished.
-template <class Read>
-bool fill_pages(Outgoing& outgoing, Read read) {
-  protocol::Reply& reply = reply_in(outgoing.frame);
+// The reply's pages that still lack their content.
+auto unfilled(Outgoing& outgoing) {
+  auto& pages = std::get<protocol::Pages>(reply_in(outgoing.frame)).pages;
+  return std::span(pages).subspan(outgoing.pages_filled) |
+         std::views::filter([](const protocol::PageReply& page) { return !page.replaces.empty(); });
+}
+
+void fill(protocol::PageReply& page, Page image) {
+  page.content = page.replaces.is_all() ? std::move(image) : image.select(page.replaces);
+}
+
+bool fill_from_memory(Outgoing& outgoing, Store& store) {
+  const auto& all = std::get<protocol::Pages>(reply_in(outgoing.frame)).pages;
+  for (protocol::PageReply& page : unfilled(outgoing)) {
+    outgoing.pages_filled = &page - all.data();
+    std::optional<Page> image = store.try_read(page.page, *outgoing.pages_from, outgoing.bulk);
+    if (!image) return false;
+    fill(page, std::move(*image));
+  }
+  return true;
+}
+
+bool fill_from_disk(Outgoing& outgoing, Store& store) {
+  std::vector<PageId> ids;
+  for (const protocol::PageReply& page : unfilled(outgoing)) ids.push_back(page.page);
+  auto images = store.read(ids, *outgoing.pages_from, outgoing.bulk);
+  for (auto image = images.begin(); protocol::PageReply & page : unfilled(outgoing)) {
+    fill(page, std::move(*image++));
+  }
+  return true;
+}
+
+// Says whether the reply is finished, as `fill_with` does.
+bool fill_pages(Outgoing& outgoing, Store& store, bool (*fill_with)(Outgoing&, Store&)) {
   try {
-    for (auto& pages = std::get<protocol::Pages>(reply).pages; outgoing.pages_filled < pages.size();
-         ++outgoing.pages_filled) {
-      protocol::PageReply& page = pages[outgoing.pages_filled];
-      if (page.replaces.empty()) continue;
-      std::optional<Page> image = read(page.page);
-      if (!image) return false;
-      page.content = page.replaces.is_all() ? std::move(*image) : image->select(page.replaces);
-    }
+    if (!fill_with(outgoing, store)) return false;
     // The versions that the core looked up mean nothing if it has expired.
-    if (outgoing.pages_from->expired()) reply = expired();
+    if (outgoing.pages_from->expired()) reply_in(outgoing.frame) = expired();
   } catch (const SnapshotExpired&) {
-    reply = expired();
+    reply_in(outgoing.frame) = expired();
   }
   outgoing.pages_from.reset();
   return true;
@@ -42,13 +67,13 @@ bool fill_pages(Outgoing& outgoing, Read read) {
 
 bool Outgoing::try_complete(Store& store) {
   if (!pages_from) return !verdict_of && !status && !with_credentials;
-  return fill_pages(*this, [&](PageId page) { return store.try_read(page, *pages_from, bulk); });
+  return fill_pages(*this, store, fill_from_memory);
 }
 
 void Outgoing::complete(Store& store, Premises* premises) {
   try {
     if (pages_from) {
-      fill_pages(*this, [&](PageId page) { return store.read(page, *pages_from, bulk); });
+      fill_pages(*this, store, fill_from_disk);
     } else if (verdict_of) {
       reply_in(frame) = store.outcome(*verdict_of);
     } else if (status) {

@@ -270,12 +270,12 @@ CommitNumber Store::version(PageId page, const Snapshot& state) const {
   return state_->contents.index.version(page, state.commit());
 }
 
-Page Store::read(PageId page, const Snapshot& state, bool bulk) {
-  return *state_->contents.builder.read(page, state, bulk, true);
+std::vector<Page> Store::read(std::span<const PageId> pages, const Snapshot& state, bool bulk) {
+  return state_->contents.builder.read(pages, state, bulk);
 }
 
 std::optional<Page> Store::try_read(PageId page, const Snapshot& state, bool bulk) {
-  return state_->contents.builder.read(page, state, bulk, false);
+  return state_->contents.builder.try_read(page, state, bulk);
 }
 
 Verdict Store::outcome(const TransactionId& id) {

@@ -120,8 +120,12 @@ class Store {
   // The answer is meaningless once `state` has expired; the newest few states never do.
   [[nodiscard]] CommitNumber version(PageId page, const Snapshot& state) const;
   // From any thread. A page that was never written is empty. A `bulk` read leaves the cache as it
-  // is. Both throw Corrupt or SnapshotExpired; try_read gives nothing where read would wait.
-  [[nodiscard]] Page read(PageId page, const Snapshot& state, bool bulk);
+  // is. All throw Corrupt or SnapshotExpired; try_read gives nothing where read would wait.
+  [[nodiscard]] std::vector<Page> read(std::span<const PageId> pages, const Snapshot& state,
+                                       bool bulk);
+  [[nodiscard]] Page read(PageId page, const Snapshot& state, bool bulk) {
+    return read({&page, 1}, state, bulk).front();
+  }
   [[nodiscard]] std::optional<Page> try_read(PageId page, const Snapshot& state, bool bulk);
   // Whether `id` is among the forced commits. From any thread; may wait for the disk.
   [[nodiscard]] Verdict outcome(const TransactionId& id);

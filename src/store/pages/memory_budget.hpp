@@ -47,7 +47,7 @@ class MemoryBudget {
   // The slack is for free memory in the heap, stacks, code, and bursts between two measurements.
   [[nodiscard]] std::uint64_t shared() const {
     constexpr std::uint64_t fixed_slack = 128 << 20;
-    const std::uint64_t slack = total_ / 64 + std::min(total_ / 8, fixed_slack);
+    const std::uint64_t slack = total_ / 20 + std::min(total_ / 8, fixed_slack);
     return excess(total_, slack + foreign_ + table_);
   }
 
@@ -56,7 +56,7 @@ class MemoryBudget {
   // With a margin. The holes that evicted pages leave are no use to the backlog, so a heap that is
   // planned to the brim grows, and must then give memory back, which is slow.
   [[nodiscard]] std::uint64_t beside_pages() const {
-    return excess(shared(), pages_ + total_ / 16);
+    return excess(shared(), pages_ + total_ / 32);
   }
 
   const std::uint64_t total_;

@@ -21,28 +21,59 @@ Image cook(const Recipe& recipe) {
 
 }  // namespace
 
-std::optional<Page> PageBuilder::read(PageId id, const Snapshot& state, bool bulk, bool may_wait) {
+std::vector<Page> PageBuilder::read(std::span<const PageId> ids, const Snapshot& state, bool bulk) {
+  std::vector<Recipe> recipes;
+  recipes.reserve(ids.size());
+  for (const PageId id : ids) recipes.push_back(recipe_in(state, id, bulk));
+  fetch_starts(recipes);
+
+  std::vector<Page> pages;
+  pages.reserve(ids.size());
+  for (Recipe& recipe : recipes) {
+    if (!fetch(recipe)) report_expiry();
+    if (!bulk && recipe.source.commit != 0) {
+      index_.remember({recipe.id, recipe.source.commit, *recipe.start});
+    }
+    pages.push_back(serve(std::move(recipe)));
+  }
+  return pages;
+}
+
+std::optional<Page> PageBuilder::try_read(PageId id, const Snapshot& state, bool bulk) {
+  Recipe recipe = recipe_in(state, id, bulk);
+  return recipe.in_memory() ? std::optional(serve(std::move(recipe))) : std::nullopt;
+}
+
+Recipe PageBuilder::recipe_in(const Snapshot& state, PageId id, bool bulk) {
   auto recipe = index_.recipe(id, state.commit(), !bulk);
   // Versions go only after their snapshot has expired, so this vouches for the recipe.
   if (state.expired()) report_expiry();
   check(recipe.has_value(), "a live snapshot's versions are kept");
+  return std::move(*recipe);
+}
 
-  if (!recipe->in_memory()) {
-    if (!may_wait) return std::nullopt;
-    if (!fetch(*recipe)) report_expiry();
-    if (!bulk && recipe->source.commit != 0) {
-      index_.remember({id, recipe->source.commit, *recipe->start});
-    }
-  }
-  if (recipe->changes.empty()) return std::move(recipe->start);
-  Image image = cook(*recipe);
-  if (recipe->used_before) index_.remember(image);  // Most versions are read once or never.
+Page PageBuilder::serve(Recipe recipe) {
+  if (recipe.changes.empty()) return std::move(*recipe.start);
+  Image image = cook(recipe);
+  if (recipe.used_before) index_.remember(image);  // Most versions are read once or never.
   return std::move(image.page);
+}
+
+void PageBuilder::fetch_starts(std::span<Recipe> recipes) {
+  std::vector<ImageAddress> sources;
+  for (const Recipe& recipe : recipes) {
+    if (!recipe.start) sources.push_back(recipe.source);
+  }
+  if (sources.empty()) return;
+  auto starts = file_.read(sources);
+  for (auto start = starts.begin(); Recipe & recipe : recipes) {
+    if (!recipe.start) recipe.start = std::move(*start++);
+  }
 }
 
 bool PageBuilder::fetch(Recipe& recipe) {
   // What it reads may move, and its place be reused, meanwhile. What stays put is damaged.
-  for (int misses_here = 0; !try_fetch(recipe);) {
+  for (int misses_here = 0; !fetch_changes(recipe);) {
     auto again = index_.recipe(recipe.id, recipe.commit, false);
     if (!again || again->commit != recipe.commit) return false;
     const bool same = again->source.location == recipe.source.location &&
@@ -50,12 +81,12 @@ bool PageBuilder::fetch(Recipe& recipe) {
     misses_here = same ? misses_here + 1 : 0;
     if (misses_here == 2) report_damage(recipe);
     recipe = std::move(*again);
+    fetch_starts({&recipe, 1});
   }
   return true;
 }
 
-bool PageBuilder::try_fetch(Recipe& recipe) {
-  if (!recipe.start) recipe.start = std::move(file_.read({&recipe.source, 1}).front());
+bool PageBuilder::fetch_changes(Recipe& recipe) {
   if (!recipe.start) return false;
   for (Change& change : recipe.changes) {
     if (change.only_in_log()) change.redo = log_.read(change.place).value_or(Buffer());
@@ -70,16 +101,10 @@ void PageBuilder::report_damage(const Recipe& recipe) const {
 }
 
 std::vector<Image> PageBuilder::build(std::vector<Recipe> recipes, OnDamage on_damage) {
-  std::vector<ImageAddress> sources;
-  for (const Recipe& recipe : recipes) {
-    if (!recipe.start) sources.push_back(recipe.source);
-  }
-  auto starts = file_.read(sources);
-
+  fetch_starts(recipes);
   std::vector<Image> images;
   images.reserve(recipes.size());
-  for (auto start = starts.begin(); Recipe & recipe : recipes) {
-    if (!recipe.start) recipe.start = std::move(*start++);
+  for (Recipe& recipe : recipes) {
     try {
       if (fetch(recipe)) images.push_back(cook(recipe));
     } catch (const Corrupt&) {

@@ -11,9 +11,10 @@ class PageBuilder {
   PageBuilder(PageIndex& index, PageFile& file, const KeptLog& log)
       : index_(index), file_(file), log_(log) {}
 
-  // As Store::read, but gives nothing rather than wait for the disk unless `may_wait`.
-  [[nodiscard]] std::optional<Page> read(PageId id, const Snapshot& state, bool bulk,
-                                         bool may_wait);
+  // As in Store.
+  [[nodiscard]] std::vector<Page> read(std::span<const PageId> ids, const Snapshot& state,
+                                       bool bulk);
+  [[nodiscard]] std::optional<Page> try_read(PageId id, const Snapshot& state, bool bulk);
   // Leaves out the versions that have been dropped meanwhile.
   enum class OnDamage : std::uint8_t { mark_image, throw_corrupt };
   [[nodiscard]] std::vector<Image> build(std::vector<Recipe> recipes,
@@ -26,9 +27,14 @@ class PageBuilder {
   bool refresh_postponed();
 
  private:
-  // Reads what a recipe lacks. Fails if the version has been dropped.
+  [[nodiscard]] Recipe recipe_in(const Snapshot& state, PageId id, bool bulk);
+  [[nodiscard]] Page serve(Recipe recipe);
+  // Tries, in one batch, to read the starts that the recipes lack.
+  void fetch_starts(std::span<Recipe> recipes);
+  // Reads what a recipe lacks after that. Fails if the version has been dropped.
   [[nodiscard]] bool fetch(Recipe& recipe);
-  [[nodiscard]] bool try_fetch(Recipe& recipe);
+  // Says whether the recipe is then all in memory.
+  [[nodiscard]] bool fetch_changes(Recipe& recipe);
   [[noreturn]] void report_damage(const Recipe& recipe) const;
   [[nodiscard]] std::optional<Recipe> newest_recipe(PageId id);
 
