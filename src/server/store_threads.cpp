@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include "net/threads.hpp"
+#include "server/flush_pace.hpp"
 
 namespace strake::server {
 namespace {
@@ -36,12 +37,17 @@ StoreThreads::~StoreThreads() {
 }
 
 void StoreThreads::force() {
+  FlushPace pace;
   while (flush_wanted_.wait()) {
     while (!alarm_.sounded()) {
+      std::this_thread::sleep_for(pace.next_force() - LeaseClock::now());
+      const Time began = LeaseClock::now();
       vitals_.flush_begins();
       const bool forced = store_.force();
       vitals_.flush_ends(forced);
       if (!forced) break;
+      pace.note(began, LeaseClock::now());
+      store_.set_disk_slow(pace.disk_is_slow());
       // The disk should not stand idle for the indexing, nor a lone commit wait for a wake-up.
       if (store_.has_unforced()) {
         index_wanted_.raise();

@@ -82,7 +82,7 @@ std::optional<std::uint64_t> Cleaner::write(Stream stream, std::span<const Image
   return total;
 }
 
-Progress Cleaner::compact(bool eager) {
+Progress Cleaner::compact(bool eager, std::uint64_t bytes_per_write) {
   Slabs& slabs = contents_.file.slabs();
   const auto victim = slabs.pick_victim(eager);
   if (!victim) return Progress::none;
@@ -97,9 +97,8 @@ Progress Cleaner::compact(bool eager) {
       copies.push_back(std::move(image));
     }
   }
-  const std::uint64_t unhurried = options_.batch_bytes / 4;
-  if (!write(Stream::cleaned, contents_.builder.build(std::move(successors)), unhurried) ||
-      !write(Stream::compacted, copies, unhurried)) {
+  if (!write(Stream::cleaned, contents_.builder.build(std::move(successors)), bytes_per_write) ||
+      !write(Stream::compacted, copies, bytes_per_write)) {
     return Progress::no_room;
   }
   slabs.finish_compacting();

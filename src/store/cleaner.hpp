@@ -16,7 +16,7 @@ class Cleaner {
   Progress fold(std::uint64_t bytes);
   [[nodiscard]] std::uint64_t bytes_folded() const { return bytes_folded_; }
   // Moves the images out of one slab that is largely dead.
-  Progress compact(bool eager);
+  Progress compact(bool eager, std::uint64_t bytes_per_write);
   // Drops the old versions that ended snapshots kept, and holds the rest within their limits.
   Progress tend_old_versions();
   // After a restart, reads one more slab into the cache, if the whole database fits there.

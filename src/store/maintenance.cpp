@@ -46,7 +46,8 @@ bool Maintenance::step() {
   };
   // Each job gets a step, so that none starves.
   note(changing_segments_.take([&] { return extend_log(); }));
-  const std::uint64_t allowed = pacer_.allow(backlog_limit_, cleaner_.bytes_folded());
+  const std::uint64_t allowed =
+      pacer_.allow(backlog_limit_, cleaner_.bytes_folded(), usual_write());
   if (allowed > 0 || eager) note(cleaner_.fold(eager ? options_.batch_bytes : allowed));
   const bool drained = pacer_.quiet() && !progressed;
   note(checkpointing_.take([&] { return checkpoint(eager || drained); }));
@@ -80,7 +81,8 @@ Progress Maintenance::extend_log() {
     if (space_.log_nearly_full()) space_.scarce = true;
     return Progress::none;
   }
-  return segments_.extend(!space_.log_nearly_full()) ? Progress::some : Progress::no_room;
+  const bool worth_filling = !disk_slow_ && !space_.log_nearly_full();
+  return segments_.extend(worth_filling) ? Progress::some : Progress::no_room;
 }
 
 Progress Maintenance::checkpoint(bool eager) {
@@ -102,7 +104,11 @@ Progress Maintenance::checkpoint(bool eager) {
 }
 
 Progress Maintenance::compact(bool eager) {
-  return contents_.file.shrink() ? Progress::some : cleaner_.compact(eager);
+  return contents_.file.shrink() ? Progress::some : cleaner_.compact(eager, 2 * usual_write());
+}
+
+std::uint64_t Maintenance::usual_write() const {
+  return disk_slow_ ? options_.batch_bytes : options_.batch_bytes / 8;
 }
 
 }  // namespace strake::storage

@@ -16,6 +16,7 @@ class Maintenance {
 
   // Says whether it got anything done.
   bool step();
+  void set_disk_slow(bool slow) { disk_slow_ = slow; }
   // Commits wait while the backlog weighs more than this.
   [[nodiscard]] std::uint64_t backlog_limit() const { return backlog_limit_; }
 
@@ -39,6 +40,7 @@ class Maintenance {
   Progress extend_log();
   Progress checkpoint(bool eager);
   Progress compact(bool eager);
+  [[nodiscard]] std::uint64_t usual_write() const;
 
   const StoreOptions options_;
   Contents& contents_;
@@ -52,6 +54,7 @@ class Maintenance {
   Pacer pacer_;
   std::uint64_t cleaned_at_checkpoint_;
   std::atomic<std::uint64_t> backlog_limit_ = 0;
+  std::atomic<bool> disk_slow_ = false;
   Turn changing_segments_;
   Turn checkpointing_;
   Turn tending_;

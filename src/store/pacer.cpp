@@ -13,7 +13,7 @@ constexpr double most_bytes_per_log_byte = 2;
 
 }  // namespace
 
-std::uint64_t Pacer::allow(std::uint64_t backlog_limit, std::uint64_t folded) {
+std::uint64_t Pacer::allow(std::uint64_t backlog_limit, std::uint64_t folded, std::uint64_t least) {
   const double fullness = static_cast<double>(backlog_.weight()) / backlog_limit;
   const double urgency = (fullness - begin_folding) / (fold_flat_out - begin_folding);
 
@@ -27,7 +27,7 @@ std::uint64_t Pacer::allow(std::uint64_t backlog_limit, std::uint64_t folded) {
 
   if (urgency >= 1 || quiet_) return batch_;
   // The other half is left for a second thread.
-  return credit_ < batch_ / 8.0 ? 0 : std::clamp<std::uint64_t>(credit_ / 2, batch_ / 8, batch_);
+  return credit_ < least ? 0 : std::clamp<std::uint64_t>(credit_ / 2, least, batch_);
 }
 
 void Pacer::note_idle_step() {

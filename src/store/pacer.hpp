@@ -14,8 +14,10 @@ class Pacer {
   Pacer(const StoreOptions& options, const Backlog& backlog)
       : batch_(options.batch_bytes), quiet_steps_(options.quiet_steps), backlog_(backlog) {}
 
-  // The bytes that the next fold should write, or zero. `folded` counts all that folds have.
-  [[nodiscard]] std::uint64_t allow(std::uint64_t backlog_limit, std::uint64_t folded);
+  // The bytes that the next fold should write: at least `least`, or zero. `folded` counts all that
+  // folds have.
+  [[nodiscard]] std::uint64_t allow(std::uint64_t backlog_limit, std::uint64_t folded,
+                                    std::uint64_t least);
 
   // A store with hardly any commits clears its backlog, so that it frees space and restarts fast.
   void note_idle_step();

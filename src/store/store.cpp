@@ -266,6 +266,8 @@ bool Store::maintain() {
   return state_->unless_failed([&] { return state_->maintenance.step(); });
 }
 
+void Store::set_disk_slow(bool slow) { state_->maintenance.set_disk_slow(slow); }
+
 CommitNumber Store::version(PageId page, const Snapshot& state) const {
   return state_->contents.index.version(page, state.commit());
 }

@@ -143,10 +143,25 @@ std::optional<Slabs::Room> PageFile::find_room(Stream stream, std::uint64_t size
   }
 }
 
+void PageFile::force() {
+  file_->force();
+  if (force_failed_) throw DiskError(fmt::format("cannot force {}", disk_.path(name)));
+}
+
+// Linux tells each open file of lost writes once, and force() must not miss that.
+void PageFile::force_size() {
+  try {
+    open_existing(disk_, name)->force();
+  } catch (const DiskError&) {
+    force_failed_ = true;
+    throw;
+  }
+}
+
 bool PageFile::grow(std::uint64_t size) {
   if (!slabs_.begin_growing()) {
     probe<"page file wanted while it shrinks">();
-    file_->force();  // About as long as the shrinking takes. The disk is not full, so ask again.
+    force_size();  // About as long as the shrinking takes. The disk is not full, so ask again.
     return true;
   }
   const std::uint64_t slab = identity_.slab_bytes;
@@ -155,7 +170,7 @@ bool PageFile::grow(std::uint64_t size) {
   const std::uint64_t needed = before + round_up(size, slab);
   std::uint64_t after = needed + ahead;
   if (!file_->reserve(after)) after = file_->reserve(needed) ? needed : before;
-  if (after > before) file_->force();
+  if (after > before) force_size();
   slabs_.end_growing(after);
   return after > before;
 }
@@ -183,7 +198,7 @@ std::size_t PageFile::append(Slabs::Room& room, std::span<const Image> images,
   std::ranges::fill(rest, std::byte{});
 
   std::uint64_t offset = room.first * identity_.slab_bytes + room.used;
-  file_->write_forced(offset, bytes);
+  file_->write(offset, bytes);
   bytes_written_ += bytes.size();
   room.used += bytes.size();
   slabs_.fill(room, size, pages);
@@ -198,7 +213,7 @@ bool PageFile::shrink() {
   const auto size = slabs_.begin_shrinking();
   if (!size) return false;
   file_->truncate(*size);
-  file_->force();
+  force_size();
   slabs_.end_shrinking();
   return true;
 }

@@ -37,8 +37,8 @@ class PageFile {
   [[nodiscard]] const Slabs& slabs() const { return slabs_; }
   // During recovery: counts an image of the checkpoint. Throws Corrupt if the file is too short.
   void restore(Location location);
-  // The last run may have died between growing the file and forcing it.
-  void confirm_size() { file_->force(); }
+  // Makes the images durable, and the file's size.
+  void force();
 
   // Nothing for an image that is not there: it has moved, or is damaged.
   [[nodiscard]] std::vector<std::optional<Page>> read(std::span<const ImageAddress> addresses);
@@ -47,7 +47,7 @@ class PageFile {
   [[nodiscard]] std::vector<Image> scan(Slabs::Index slab,
                                         const std::function<bool(const ImageAddress&)>& wanted);
 
-  // Calls `written` for each image once it is durable. Stops, returning false, if out of room.
+  // Calls `written` for each image once it can be read. Stops, returning false, if out of room.
   [[nodiscard]] bool write(Stream stream, std::span<const Image> images, const Written& written);
   // Gives surplus space at the end of the file back, and says whether there was any.
   bool shrink();
@@ -55,6 +55,7 @@ class PageFile {
 
  private:
   [[nodiscard]] std::optional<Slabs::Room> find_room(Stream stream, std::uint64_t size);
+  void force_size();
   [[nodiscard]] bool grow(std::uint64_t size);
   // Returns how many of the images fitted.
   std::size_t append(Slabs::Room& room, std::span<const Image> images, const Written& written);
@@ -65,6 +66,7 @@ class PageFile {
   const std::uint64_t size_found_;
   Slabs slabs_;
   std::atomic<std::uint64_t> bytes_written_ = 0;
+  std::atomic<bool> force_failed_ = false;
 };
 
 }  // namespace strake::storage

@@ -42,7 +42,7 @@ class PageIndex {
 
   // Offers a built image to the cache.
   void remember(const Image& image);
-  // Takes over a durable copy of a version. If that is unfolded, it becomes the base.
+  // Takes over a stored copy of a version. If that is unfolded, it becomes the base.
   void place(const Image& image, Location location, bool cache);
   // Drops the page's old versions that no snapshot needs any more.
   void prune(PageId id);

@@ -80,7 +80,7 @@ void Checkpoints::load_pages(Bytes runs) {
 void Checkpoints::confirm() {
   // The copies may differ, or one be unforced, and the files that the older needs are about to go.
   repair_root(*open_existing(disk_, root_name), root_);
-  file_.confirm_size();
+  file_.force();  // The last run may have died between growing it and forcing it.
   remove_other_journals(disk_, root_);
   ledger_.receipts().remove_strays();
 }
@@ -96,6 +96,7 @@ bool Checkpoints::write(const ReplayPoint& replay, const LogWriter& log,
   const bool overgrown = next.journal_bytes > whole_bytes_ * 3 / 2 + whole_journal_slack;
   const bool whole = overgrown && write_whole(next);
   if (!whole && !write_changes(next)) return false;
+  file_.force();  // After the rows are copied, so that it covers every image that they name.
   ++next.checkpoints;
   next.replay = replay;
   next.log_end = log.forced();
