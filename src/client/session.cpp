@@ -93,6 +93,9 @@ ClientMessage Session::tell(Request request, Time now) {
 }
 
 std::optional<ClientMessage> Session::tick(Time now) {
+  // An update that queues for a lock will need its cache as soon as its turn comes.
+  used_lease_ |= !calls_.empty() && now - asked_ > read_lease_ / 2 &&
+                 std::ranges::any_of(open_, &Footprint::locking);
   const bool renew = used_lease_ && now - renewal_asked_ > read_lease_ * 2 / 3;
   const bool heartbeat =
       now - acknowledged_ > session_lease_ / 4 && now - asked_ > session_lease_ / 8;

@@ -44,12 +44,14 @@ void Lock::add(const Lock& other) {
   widen(read, other.read);
   widen(write, other.write);
   certified |= other.certified;
+  bars_readers |= other.bars_readers;
 }
 
 std::optional<Serial> conflict(const Lock& one, const Lock& other) {
   std::optional<Serial> contested = overlap(one.write, other.write);
   if (!contested && one.certified) contested = overlap(one.write, other.read);
-  if (!contested && other.certified) contested = overlap(other.write, one.read);
+  if (!contested && (other.certified || other.bars_readers))
+    contested = overlap(other.write, one.read);
   return contested;
 }
 

@@ -33,6 +33,7 @@ struct Lock {
   Scope read;
   Scope write;
   bool certified = false;
+  bool bars_readers = false;  // New ones, though it is not yet certified.
 
   [[nodiscard]] static Lock of(Mode mode);
   [[nodiscard]] static Lock reading(ObjectSet objects) {
@@ -49,7 +50,7 @@ struct Lock {
   void add(const Lock& other);
 };
 
-// If two transactions cannot hold these locks together, a serial that they contend for.
+// If `one` cannot be granted beside `other`, a serial that they contend for.
 [[nodiscard]] std::optional<Serial> conflict(const Lock& one, const Lock& other);
 
 }  // namespace strake::core

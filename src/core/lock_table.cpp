@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/check.hpp"
+#include "base/probe.hpp"
 
 namespace strake::core {
 namespace {
@@ -11,6 +12,9 @@ namespace {
 ObjectId object_in(Granule granule, Serial serial) {
   return granule.level == Level::page ? object_id(granule.id, serial) : ObjectId{};
 }
+
+// Each makes the readers wait a round trip and a flush longer.
+constexpr std::size_t writers_per_relay = 5;
 
 constexpr auto the_first = [](const Blocker&) { return true; };
 
@@ -61,7 +65,7 @@ bool LockTable::acquire(Locker& locker, Granule granule, const Lock& lock, Time 
     if (!queued) enqueue(locker.waits_.emplace_back(Wait{&locker, &entry, lock}));
     return false;
   }
-  grant(locker, entry, lock, now);
+  grant(locker, entry, queued ? locker.waits_.front().lock : lock, now);
   stop_waiting(locker);
   return true;
 }
@@ -70,12 +74,11 @@ std::optional<ObjectId> LockTable::overwritten(const Locker& reader, PageId page
                                                const ObjectSet& read) const {
   const auto* entry = find_in(entries_, Granule::of(page));
   if (entry == nullptr) return std::nullopt;
-  std::optional<ObjectId> object;
-  any_holder(reader, **entry, Lock::reading(read), [&](const Blocker& blocker) {
-    object = blocker.object;
-    return true;
-  });
-  return object;
+  for (const Hold* hold : (*entry)->writers) {
+    if (hold->locker == &reader || !hold->lock.certified) continue;
+    if (const auto serial = read.overlap(hold->lock.write.objects)) return object_id(page, *serial);
+  }
+  return std::nullopt;
 }
 
 void LockTable::impose(Locker& locker, Granule granule, const Lock& lock, Time now) {
@@ -89,13 +92,31 @@ void LockTable::await_certification(Locker& locker) {
   locker.waits_.reserve(locker.holds_.size());
   for (const auto& [granule, hold] : locker.holds_) {
     if (hold->lock.write.empty()) continue;
+    if (!hold->lock.bars_readers) begin_relay(*hold);
     Wait& wait = locker.waits_.emplace_back();
     wait.locker = &locker;
     wait.entry = hold->entry;
     wait.lock.write = hold->lock.write;
     wait.lock.certified = true;
   }
-  for (const Wait& wait : locker.waits_) enqueue(wait);
+  for (Wait& wait : locker.waits_) enqueue(wait);
+}
+
+// The last writer in the queue is left out, so nobody is overruled for barring readers who would
+// not have been for keeping a writer waiting.
+void LockTable::begin_relay(const Hold& hold) {
+  if (hold.entry->granule.level != Level::page) return;
+  Wait* previous = nullptr;
+  std::size_t writers = 1;
+  for (Wait* wait : hold.entry->queue) {
+    if (wait->lock.certified || !wait->lock.write.objects.overlap(hold.lock.write.objects))
+      continue;
+    if (Wait* const follower = std::exchange(previous, wait)) {
+      probe<"writers relayed">();
+      follower->lock.bars_readers = true;
+      if (++writers == writers_per_relay) return;
+    }
+  }
 }
 
 void LockTable::certify(Locker& locker) {
@@ -231,7 +252,7 @@ void LockTable::drop(Hold& hold) {
   erase_if_unused(entry);
 }
 
-void LockTable::enqueue(const Wait& wait) {
+void LockTable::enqueue(Wait& wait) {
   wait.entry->queue.push_back(&wait);
   if (!wait.lock.only_intends()) ++wait.entry->explicit_waits;
 }

@@ -41,6 +41,8 @@ struct Blocker {
 //    certifier holds back new readers, and cannot starve earlier ones.
 // 4. Locks are certified all at once, and a certified locker never waits again.
 // 5. A waiter watches just one of its blockers, so a release wakes few however long the queue.
+// 6. Writers that queue for one object go in relays, with no readers between them. Otherwise each
+//    would outwait a new crowd of readers, and a long queue would hardly shrink.
 class LockTable {
  public:
   // Grants the lock, or else queues for it: watch(), and ask again when woken.
@@ -96,7 +98,7 @@ class LockTable {
     Granule granule;
     SmallVector<Hold*, 2> holds;
     SmallVector<Hold*, 2> writers;  // The holds that do more than intend to write.
-    SmallVector<const Wait*, 1> queue;
+    SmallVector<Wait*, 1> queue;
     std::size_t explicit_holds = 0;  // Holds that do more than intend.
     std::size_t explicit_waits = 0;
   };
@@ -104,7 +106,8 @@ class LockTable {
   Entry& entry_for(Granule granule);
   void grant(Locker& locker, Entry& entry, const Lock& lock, Time now);
   void drop(Hold& hold);
-  static void enqueue(const Wait& wait);
+  static void enqueue(Wait& wait);
+  static void begin_relay(const Hold& hold);
   void stop_waiting(Locker& locker);
   void wake_watchers(Locker& locker);
   void erase_if_unused(const Entry& entry);

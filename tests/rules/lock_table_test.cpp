@@ -1,5 +1,7 @@
 #include "core/lock_table.hpp"
 
+#include <deque>
+
 #include <gmock/gmock.h>
 
 namespace strake::core {
@@ -59,6 +61,32 @@ TEST_F(Locks, ReadersPassAWriterUntilItCertifies) {
   EXPECT_FALSE(take(c, Mode::s));
   table.release(a);
   EXPECT_TRUE(take(c, Mode::s));
+}
+
+TEST_F(Locks, QueuedWritersGoInRelaysAndThenLetReadersIn) {
+  const Granule page = Granule::of(PageId{3});
+  const Lock read = Lock::reading(ObjectSet(1));
+  const Lock update{read.read, read.read};
+  std::deque<Locker> writers;
+  for (std::uint64_t id = 10; id < 22; ++id) {
+    EXPECT_EQ(table.acquire(writers.emplace_back(id), page, update, {}), id == 10);
+  }
+
+  std::string turns;
+  for (Locker& writer : writers) {
+    ASSERT_TRUE(table.acquire(writer, page, update, {}));
+    EXPECT_FALSE(table.overwritten(a, 3, ObjectSet(1)));
+    EXPECT_TRUE(table.acquire(b, page, Lock::reading(ObjectSet(2)), {}));
+    if (table.acquire(a, page, read, {})) {
+      turns += 'r';
+      table.release(a);
+    }
+    table.await_certification(writer);
+    table.certify(writer);
+    table.release(writer);
+    turns += 'w';
+  }
+  EXPECT_EQ(turns, "rwwwwwrwwwwwrwrw");
 }
 
 TEST_F(Locks, ANewcomerDoesNotPassAWaiterThatItConflictsWith) {

@@ -47,7 +47,8 @@ class MemoryBudget {
   // The slack is for free memory in the heap, stacks, code, and bursts between two measurements.
   [[nodiscard]] std::uint64_t shared() const {
     constexpr std::uint64_t fixed_slack = 128 << 20;
-    const std::uint64_t slack = total_ / 20 + std::min(total_ / 8, fixed_slack);
+    const std::uint64_t slack =
+        std::max(total_ / 64 + std::min(total_ / 8, fixed_slack), total_ / 15);
     return excess(total_, slack + foreign_ + table_);
   }
 
