@@ -6,7 +6,6 @@
 namespace strake::api {
 namespace {
 
-constexpr std::size_t largest_plain = limits::page / 4;
 constexpr std::size_t crowded_page = 4 * limits::page;
 
 std::uint64_t size_of(const Object& stored) {

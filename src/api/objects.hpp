@@ -10,6 +10,8 @@ namespace strake::api {
 // is a stub, so that pages stay small however their objects grow.
 class Objects {
  public:
+  static constexpr std::size_t largest_plain = limits::page / 4;
+
   explicit Objects(client::Work& work) : work_(&work) {}
 
   // What a page stores for a user's object. Internal objects are hidden.

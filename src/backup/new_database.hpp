@@ -27,6 +27,8 @@ class NewDatabase {
   Forced flush();
   // For a core to take over from the calls above, all but flush().
   [[nodiscard]] Store& store() { return store_; }
+  // Once that core has gone.
+  void take_back() { last_commit_ = flush().state.commit(); }
 
   void finish(const protocol::Credentials& credentials);
 

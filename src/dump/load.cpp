@@ -1,14 +1,20 @@
 #include "dump/load.hpp"
 
+#include <deque>
+#include <future>
+
 #include <fmt/core.h>
 
 #include "base/codec.hpp"
+#include "dump/line_batch.hpp"
 #include "dump/loader.hpp"
 
 namespace strake::dump {
 namespace {
 
 constexpr std::size_t longest_line = 64 * limits::mib;
+constexpr std::size_t batch_bytes = limits::mib;
+constexpr std::size_t batches_at_once = 6;
 constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
 
 // Lines end with LF, CRLF or CR, none of which JSON allows within a string.
@@ -59,18 +65,63 @@ class TextLines {
   std::uint64_t number_ = 0;
 };
 
+// Parses lines on other threads, a few batches ahead.
+class ParsedLines {
+ public:
+  explicit ParsedLines(const std::function<std::string_view()>& read) : text_(read) {}
+
+  // Null at the end. The line lasts until the next call. Throws Malformed.
+  [[nodiscard]] const Line* next() {
+    if (index_ == batch_.size()) {
+      number_.reset();
+      while (!ended_ && ahead_.size() < batches_at_once) start_batch();
+      if (ahead_.empty()) return nullptr;
+      batch_ = ahead_.front().get();
+      ahead_.pop_front();
+      index_ = 0;
+    }
+    number_ = batch_.number(index_);
+    return &batch_.line(index_++);
+  }
+
+  // Of the line that it last gave or failed on. At the end, the last.
+  [[nodiscard]] std::uint64_t number() const { return number_.value_or(text_.number()); }
+
+ private:
+  void start_batch() {
+    LineBatch batch;
+    while (!ended_ && batch.bytes() < batch_bytes) {
+      const auto line = text_.next();
+      if (line) batch.add(*line, text_.number());
+      ended_ = !line;
+    }
+    if (batch.size() == 0) return;
+    ahead_.push_back(std::async(std::launch::async, [batch = std::move(batch)]() mutable {
+      batch.parse();
+      return std::move(batch);
+    }));
+  }
+
+  TextLines text_;
+  bool ended_ = false;
+  std::deque<std::future<LineBatch>> ahead_;
+  LineBatch batch_;
+  std::size_t index_ = 0;
+  std::optional<std::uint64_t> number_;
+};
+
 }  // namespace
 
 std::uint64_t load_dump(const std::function<std::string_view()>& read, const std::string& source,
                         const std::filesystem::path& folder) {
   Loader loader(folder);
-  TextLines lines(read);
+  ParsedLines lines(read);
   const auto blame_the_line = [&](const std::exception& error) {
     return BadDump(
         fmt::format("{}, line {}: {}. Nothing was loaded", source, lines.number(), error.what()));
   };
   try {
-    for (LineParser parser; const auto text = lines.next();) loader.take(parser.parse(*text));
+    while (const Line* line = lines.next()) loader.take(*line);
     loader.finish();
     return loader.objects();
   } catch (const Malformed& error) {

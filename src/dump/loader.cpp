@@ -32,14 +32,26 @@ void Loader::take(const Line& line) {
 
 void Loader::finish() {
   require(stage_ == Stage::ended, "the dump stops here, with no line of type \"end\"");
-  if (attempt_) attempt_->commit();
-  client_.reset();
+  commit_all();
   database_.finish(new_credentials());
 }
 
+void Loader::commit_all() {
+  if (client_) {
+    attempt_.value().commit();
+    client_.reset();
+    database_.take_back();
+  }
+  plain_.commit_to(database_);
+}
+
 api::Attempt::Open& Loader::open(std::size_t bytes) {
-  if (std::exchange(stage_, Stage::contents) == Stage::extents) client_ = local_client(database_);
-  if (attempt_bytes_ >= transaction_bytes) attempt_->commit();
+  stage_ = Stage::contents;
+  if (!client_) {
+    client_ = local_client(database_);
+  } else if (attempt_bytes_ >= transaction_bytes) {
+    attempt_.value().commit();
+  }
   if (!attempt_ || !attempt_->is_open()) {
     attempt_.emplace(client_, client::Lineage{});
     attempt_bytes_ = 0;
@@ -92,12 +104,15 @@ void Loader::add(const ObjectLine& line) {
   pages.resize(extents_[extent_of(page)].pages);
   ObjectSet& seen = pages[page % extent_pages];
   require(!seen.contains(serial_of(line.id)), "object {} comes twice", underlying(line.id));
+  const bool plain = plain_.take(line.id, line.bytes, seen.empty());
   seen.add(serial_of(line.id));
-  open(line.bytes.size()).objects.put(line.id, std::nullopt, line.bytes);
+  if (!plain) open(line.bytes.size()).objects.put(line.id, std::nullopt, line.bytes);
+  if (plain_.bytes() >= transaction_bytes) commit_all();
   ++objects_;
 }
 
 void Loader::add(const MoreLine& line) {
+  if (line.offset <= api::Objects::largest_plain && plain_.bytes() > 0) commit_all();
   api::Objects& objects = open(line.bytes.size()).objects;
   require(objects.find(line.id) && objects.size(line.id) == line.offset,
           "earlier lines must give exactly {} bytes of object {}", line.offset,

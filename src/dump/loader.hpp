@@ -2,6 +2,7 @@
 #include "api/attempt.hpp"
 #include "backup/new_database.hpp"
 #include "dump/lines.hpp"
+#include "dump/plain_objects.hpp"
 
 namespace strake::dump {
 
@@ -31,8 +32,11 @@ class Loader {
   void bind(PageId root, std::string_view key, ObjectId id, const char* noun);
   // The transaction that is to take a line with `bytes` of data.
   [[nodiscard]] api::Attempt::Open& open(std::size_t bytes);
+  // Ends the client too, since it and `plain_` must take turns at the database.
+  void commit_all();
 
   backup::NewDatabase database_;
+  PlainObjects plain_;
   std::shared_ptr<client::Client> client_;
   std::optional<api::Attempt> attempt_;
   std::size_t attempt_bytes_ = 0;

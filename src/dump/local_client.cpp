@@ -4,6 +4,7 @@
 
 #include "base/codec.hpp"
 #include "core/core.hpp"
+#include "net/crypto.hpp"
 
 namespace strake::dump {
 namespace {
@@ -26,7 +27,7 @@ class LocalLink final : public client::Link, private core::Host {
   void send(Buffer frame) override { to_core_.push_back(std::move(frame)); }
   void disconnect() override {}
   Time now() override { return LeaseClock::now(); }
-  std::uint64_t random() override { return 0; }
+  std::uint64_t random() override { return net::random_number(); }
   void wake() override {}
 
   void wait(std::unique_lock<std::mutex>& lock, Time /*deadline*/) override {

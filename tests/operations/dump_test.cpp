@@ -1,4 +1,6 @@
-#include <boost/algorithm/string/replace.hpp>
+#include <random>
+
+#include <boost/algorithm/string.hpp>
 
 #include "operations/fixture.hpp"
 
@@ -59,6 +61,39 @@ TEST_F(Dump, LoadsTheSameHoweverItIsSpelt) {
         sample(R"("bytes_base64":"ZnJhbWUgNw==")", R"("bytes":"frame 7")")}) {
     EXPECT_EQ(load(variant), expected) << variant;
   }
+}
+
+// Enough for many batches, in which small objects and the rest take turns.
+TEST_F(Dump, LoadsMixedObjectsInAnyOrder) {
+  db.update([](Transaction& tx) {
+    const FileId file = tx.create_file("mixed");
+    for (int i = 0; i < 10'000; ++i) {
+      tx.create(file, bytes_of(std::to_string(i) + std::string(i % 500 == 0 ? 9000 : 900, 'x')));
+    }
+  });
+  const Contents before = contents_of(db);
+  std::vector<std::string> lines;
+  boost::algorithm::split(lines, ask({"dump"}).out, [](char c) { return c == '\n'; });
+  const auto first = 1 + std::ranges::find_if(lines, testing::Matches(HasSubstr("\"mixed\"")));
+  for (int round = 0; round < 2; ++round) {
+    write_file(backup, boost::algorithm::join(lines, "\n"));
+    replace_database({"load", backup});
+    Database loaded = connect_to_loaded(server);
+    EXPECT_TRUE(contents_of(loaded) == before);
+    std::shuffle(first, first + 10'000, std::mt19937(1));
+  }
+  lines[9000] = "{";
+  EXPECT_THAT(run_strake({"load", "-", target}, boost::algorithm::join(lines, "\n")),
+              fails(bad_dump, "line 9001: it is not one whole JSON object"));
+}
+
+TEST_F(Dump, MayGiveEvenASmallObjectInPieces) {
+  write_file(backup, sample(R"({"type":"name")",
+                            R"({"type":"more","id":"2199023255553","offset":7,"bytes":"b"})"
+                            "\n{\"type\":\"name\""));
+  replace_database({"load", backup});
+  Database loaded = connect_to_loaded(server);
+  EXPECT_EQ(contents_of(loaded).at("22199023255553"), "frame 7b");
 }
 
 TEST(Load, NamesABadLineAndLeavesNothing) {
