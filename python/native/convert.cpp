@@ -13,7 +13,9 @@ std::uint64_t to_number(py::handle value, std::uint64_t most, const char* noun) 
     throw py::type_error(
         fmt::format("{} must be an int, not {}", noun, Py_TYPE(value.ptr())->tp_name));
   }
-  const py::object integer = steal(or_hang([&] { return PyNumber_Index(value.ptr()); }));
+  const py::object integer = PyLong_Check(value.ptr())
+                                 ? py::reinterpret_borrow<py::object>(value)
+                                 : steal(or_hang([&] { return PyNumber_Index(value.ptr()); }));
   const std::uint64_t number = PyLong_AsUnsignedLong(integer.ptr());
   if (PyErr_Occurred() == nullptr && number <= most) return number;
   PyErr_Clear();
@@ -31,6 +33,10 @@ std::chrono::milliseconds to_duration(py::handle seconds) {
 
 std::string to_text(py::handle value) {
   if (PyUnicode_Check(value.ptr())) {
+    if (PyUnicode_IS_COMPACT_ASCII(value.ptr())) {
+      return {static_cast<const char*>(PyUnicode_DATA(value.ptr())),
+              static_cast<std::size_t>(PyUnicode_GET_LENGTH(value.ptr()))};
+    }
     return py::bytes(steal(PyUnicode_AsEncodedString(value.ptr(), "utf-8", "surrogateescape")));
   }
   if (PyObject_CheckBuffer(value.ptr()) != 0) return std::string(text_of(Borrowed(value).bytes()));

@@ -3,6 +3,7 @@
 
 #include <strake/strake.hpp>
 
+#include "base/huge_pages.hpp"
 #include "native/call.hpp"
 
 // Python's values as the library's, and back. What goes to Python is always a copy, so no script
@@ -54,9 +55,19 @@ class Borrowed {
   Py_buffer buffer_{};
 };
 
+// `size` bytes, for `fill(std::span<std::byte>)` to write.
+template <class Fill>
+[[nodiscard]] py::object new_bytes(std::size_t size, Fill fill) {
+  py::object bytes = steal(PyBytes_FromStringAndSize(nullptr, static_cast<Py_ssize_t>(size)));
+  const auto into = std::as_writable_bytes(std::span(PyBytes_AS_STRING(bytes.ptr()), size));
+  prefer_huge_pages(into);
+  fill(into);
+  return bytes;
+}
+
 [[nodiscard]] inline py::object to_bytes(Bytes bytes) {
-  return steal(
-      PyBytes_FromStringAndSize(reinterpret_cast<const char*>(bytes.data()), std::ssize(bytes)));
+  return new_bytes(bytes.size(),
+                   [&](std::span<std::byte> into) { copy_bytes(bytes, into.data()); });
 }
 // By default, bytes that are not UTF-8 survive the way back through to_text().
 [[nodiscard]] py::object to_str(std::string_view text, const char* errors = "surrogateescape");

@@ -36,16 +36,27 @@ py::object find(PyView& self, ObjectId id) {
 
 // pybind11's dispatch takes longer than a cached read, so those are methods of the plainest kind.
 // Python has checked the type of `self`.
-template <auto function>
-PyObject* directly(PyObject* self, PyObject* id) {
+template <class Self, class Body>
+PyObject* plainly(PyObject* self, Body body) {
   try {
     auto* instance = reinterpret_cast<py::detail::instance*>(self);
-    PyView& view = *instance->get_value_and_holder().value_ptr<PyView>();
-    return function(view, to_id<ObjectId>(id)).release().ptr();
+    return body(*instance->get_value_and_holder().value_ptr<Self>()).release().ptr();
   } catch (const std::exception&) {
     set_error(std::current_exception());
     return nullptr;
   }
+}
+
+template <auto function>
+PyObject* directly(PyObject* self, PyObject* id) {
+  return plainly<PyView>(self, [&](PyView& view) { return function(view, to_id<ObjectId>(id)); });
+}
+
+void make_iterator(PyHeapTypeObject* type) {
+  type->ht_type.tp_iter = PyObject_SelfIter;
+  type->ht_type.tp_iternext = [](PyObject* self) {
+    return plainly<PyScan>(self, [](PyScan& scan) { return scan.next(); });
+  };
 }
 
 template <auto function>
@@ -75,11 +86,9 @@ py::object read_range(PyView& self, ObjectId id, py::handle offset, py::handle s
   const std::uint64_t most = to_size(size);
   const auto open = self.hold();
   const std::uint64_t whole = call([&] { return open->view->size(id); });
-  const std::size_t count = std::min(most, whole - std::min(from, whole));
-  py::object bytes = steal(PyBytes_FromStringAndSize(nullptr, static_cast<Py_ssize_t>(count)));
-  const auto into = std::as_writable_bytes(std::span(PyBytes_AS_STRING(bytes.ptr()), count));
-  call([&] { return open->view->read_range(id, from, into); });
-  return bytes;
+  return new_bytes(std::min(most, whole - std::min(from, whole)), [&](std::span<std::byte> into) {
+    call([&] { return open->view->read_range(id, from, into); });
+  });
 }
 
 std::size_t read_into(PyView& self, ObjectId id, py::handle offset, py::handle buffer) {
@@ -157,13 +166,8 @@ std::optional<ObjectId> lookup(PyView& self, py::handle where, const std::option
 }  // namespace
 
 void define_view(py::module_& module) {
-  py::class_<PyScan, std::shared_ptr<PyScan>>(module, "Scan")
-      .def("__iter__", [](py::object self) { return self; })
-      .def("__next__", [](PyScan& self) {
-        py::object entry = self.next();
-        if (!entry) throw py::stop_iteration();
-        return entry;
-      });
+  const py::class_<PyScan, std::shared_ptr<PyScan>> scans(module, "Scan",
+                                                          py::custom_type_setup(make_iterator));
 
   auto view = closable<PyView>(module, "View");
   define_directly<read>(view, "read");

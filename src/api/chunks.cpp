@@ -4,6 +4,7 @@
 #include <strake/limits.hpp>
 
 #include "base/codec.hpp"
+#include "base/huge_pages.hpp"
 
 namespace strake::api {
 namespace {
@@ -105,7 +106,10 @@ void Chunks::read(std::uint64_t offset, std::span<std::byte> into) const {
 }
 
 Buffer Chunks::read_all() const {
-  return Buffer::build(size_, [this](std::byte* to) { read(0, {to, size_}); });
+  return Buffer::build(size_, [this](std::byte* to) {
+    prefer_huge_pages({to, size_});
+    read(0, {to, size_});
+  });
 }
 
 void Chunks::write(std::uint64_t offset, Bytes bytes) {

@@ -56,6 +56,14 @@ class Page {
 
   // The index of the first object whose serial is at least `wanted`, or count().
   [[nodiscard]] std::size_t lower_bound(Serial wanted) const {
+    // A page as it was filled has its serials in order from zero, and objects of like sizes. So
+    // the memory misses for the slot and the object can overlap.
+    if (wanted < count_) {
+      const std::size_t likely =
+          slot_offset(count_) + (size() - slot_offset(count_)) / count_ * wanted;
+      warm(image_.bytes().subspan(likely).first(std::min<std::size_t>(size() - likely, 256)));
+      if (serial(wanted) == wanted) return wanted;
+    }
     auto [low, span] = guess(wanted) == 0 ? Window{0, count_} : window(wanted);
     while (span > 0) {
       const std::size_t half = span / 2;
