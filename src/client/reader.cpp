@@ -64,12 +64,24 @@ void Reader::fetch_object(Lock& lock, ObjectId id, bool for_update) {
   SmallVector<Wanted, 1> wanted{{page_of(id), ObjectSet(serial_of(id))}};  // C8
   const PageRun ahead = read_ahead_.after(page_of(id));
   for (std::uint32_t i = 0; i < ahead.count; ++i) wanted.push_back({ahead.first + i});
+  if (ahead.count == 0) add_neighbours(wanted);
   try {
     fetch_and_keep(lock, {wanted.data(), wanted.size()}, {.for_update = for_update});
   } catch (const Corrupt&) {
-    if (ahead.count == 0) throw;
+    if (wanted.size() == 1) throw;
     // The damage may be a neighbour's.
     fetch_and_keep(lock, {wanted.data(), 1}, {.for_update = for_update});
+  }
+}
+
+// They are a guess, so they take only room that the cache has to spare.
+void Reader::add_neighbours(SmallVector<Wanted, 1>& wanted) {
+  PageCache& cache = client_.cache_;
+  const PageId missed = wanted.front().page;
+  if (cache.bytes() > cache.capacity() / 4 * 3 || cache.find(missed) != nullptr) return;
+  const PageRun around = read_ahead_.around(missed);
+  for (PageId page = around.first; page - around.first < around.count; ++page) {
+    if (page != missed && cache.find(page) == nullptr) wanted.push_back({page});
   }
 }
 

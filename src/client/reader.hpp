@@ -74,6 +74,7 @@ class Reader {
   void fetch_round(Lock& lock, std::span<const Wanted> wanted, const FetchOptions& options,
                    bool locking, std::vector<std::shared_ptr<Call>>& calls);
   void fetch_object(Lock& lock, ObjectId id, bool for_update);
+  void add_neighbours(SmallVector<Wanted, 1>& wanted);
   void fetch_and_keep(Lock& lock, std::span<const Wanted> wanted, FetchOptions options);
   [[nodiscard]] bool would_flush_cache() const;
 

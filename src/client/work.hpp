@@ -28,6 +28,7 @@ class Work {
   Work(Client& client, Lineage lineage);  // An update. Throws Unavailable if the id is dead.
   ~Work();                                // Aborts.
 
+  [[nodiscard]] bool is_view() const { return participant_.is_view(); }
   [[nodiscard]] std::optional<Object> find(ObjectId id) {
     return writes_.empty() && contested_.empty() ? reader_.find(id) : find_in_update(id);
   }

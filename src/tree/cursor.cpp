@@ -1,6 +1,11 @@
 #include "tree/cursor.hpp"
 
 namespace strake::tree {
+namespace {
+
+constexpr std::size_t most_ahead = 128;
+
+}  // namespace
 
 Cursor::Cursor(Tree tree, Key from, std::optional<std::string> before)
     : tree_(tree), from_(from), before_(std::move(before)) {
@@ -17,7 +22,12 @@ const Item* Cursor::next() {
 
 void Cursor::load() {
   const Key from = from_.value();
-  auto [leaf, page] = tree_.whole_leaf(from);
+  // An update would lock leaves that it may never come to, and might change them meanwhile.
+  if (ahead_.empty() && leaves_ > 1 && tree_.work().is_view()) {
+    ahead_ = tree_.read_leaves({from, before_ ? *before_ : Key()}, std::min(leaves_, most_ahead));
+  }
+  ++leaves_;
+  auto [leaf, page] = tree_.whole_leaf(from, &ahead_);
   contents_ = Contents(tree_.work(), leaf, std::move(page));
 
   const std::vector<Item>& items = contents_.items();

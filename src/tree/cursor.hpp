@@ -22,6 +22,8 @@ class Cursor {
   Tree tree_;
   std::optional<std::string> from_;  // Where the next leaf begins, if there is one.
   std::optional<std::string> before_;
+  std::size_t leaves_ = 0;  // So far. A view reads as many again ahead.
+  Tree::Pages ahead_;
   Contents contents_;
   std::span<const Item> rest_;
 };

@@ -71,7 +71,7 @@ Branch Tree::root_branch(Read read) const {
   return *found;
 }
 
-std::optional<PageId> Tree::descend(Key key, Read read) const {
+std::optional<Branch> Tree::lowest_branch(Key key, Read read) const {
   auto node = branch(root_, read);
   if (!node || !node->root()) return std::nullopt;
   while (node->level() > 1) {
@@ -79,7 +79,28 @@ std::optional<PageId> Tree::descend(Key key, Read read) const {
     if (!is_child(lower, *node)) return std::nullopt;
     node = lower.value();
   }
-  return node->page(node->index_for(key));
+  return node;
+}
+
+std::optional<PageId> Tree::descend(Key key, Read read) const {
+  const auto node = lowest_branch(key, read);
+  return node ? std::optional(node->page(node->index_for(key))) : std::nullopt;
+}
+
+Tree::Pages Tree::read_leaves(const Bounds& bounds, std::size_t most) const {
+  const auto node = lowest_branch(bounds.low, &Work::peek);
+  if (!node) return {};
+  const std::size_t first = node->index_for(bounds.low);
+  std::vector<PageId> ids{node->page(first)};
+  for (std::size_t i = first + 1; i < node->count() && ids.size() < most; ++i) {
+    if (!bounds.covers(node->low(i))) break;
+    ids.push_back(node->page(i));
+  }
+  Pages pages;
+  for (auto id = ids.begin(); Page & page : work_->read_pages(ids, false)) {
+    pages.emplace(*id++, std::move(page));
+  }
+  return pages;
 }
 
 template <class HeaderOf>
@@ -115,10 +136,12 @@ Tree::Spot Tree::locate(Key key, bool likely_absent) const {
   return spot;
 }
 
-Tree::WholeLeaf Tree::whole_leaf(Key key) const {
+Tree::WholeLeaf Tree::whole_leaf(Key key, Pages* read) const {
   WholeLeaf whole;
   whole.leaf = leaf(key, descend(key, &Work::peek), [&](PageId page) {
-    whole.page = work_->read_page(page);
+    const Page* known = read != nullptr ? find_in(*read, page) : nullptr;
+    whole.page = known != nullptr ? *known : work_->read_page(page);
+    if (known != nullptr) read->erase(page);
     return whole.page.find(header_serial);
   });
   return whole;

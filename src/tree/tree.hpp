@@ -32,6 +32,8 @@ class Tree {
     Page page;
   };
 
+  using Pages = HashMap<PageId, Page>;
+
   struct Step {
     PageId page = 0;
     Branch branch;
@@ -50,7 +52,10 @@ class Tree {
   // Locks the key, present or absent. An absence takes two locks, best asked for together.
   [[nodiscard]] Spot locate(Key key, bool likely_absent = false) const;
   [[nodiscard]] std::optional<Value> find(Key key) const { return locate(key).value; }
-  [[nodiscard]] WholeLeaf whole_leaf(Key key) const;
+  // Takes its page out of `read`, if it is there.
+  [[nodiscard]] WholeLeaf whole_leaf(Key key, Pages* read = nullptr) const;
+  // The first few leaves within `bounds`, in one round trip.
+  [[nodiscard]] Pages read_leaves(const Bounds& bounds, std::size_t most) const;
   // The branches from the root down to a key, locked, the last one for update.
   [[nodiscard]] std::vector<Step> path(Key key) const;
 
@@ -59,6 +64,7 @@ class Tree {
 
   [[nodiscard]] std::optional<Branch> branch(PageId page, Read read) const;
   [[nodiscard]] Branch root_branch(Read read) const;
+  [[nodiscard]] std::optional<Branch> lowest_branch(Key key, Read read) const;
   [[nodiscard]] std::optional<PageId> descend(Key key, Read read) const;
   template <class HeaderOf>
   [[nodiscard]] Leaf leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const;

@@ -82,6 +82,41 @@ TEST_F(Prefetch, IsPacedOnceAPageHasComeSlowly) {
   EXPECT_GT(round_trips(ids), 1);
 }
 
+class ColdReads : public Prefetch {
+ protected:
+  Actor cold{world, "cold", 64 * limits::mib};
+};
+
+TEST_F(ColdReads, ThatKeepMissingAmongNeighboursFetchTheRest) {
+  View view = cold.db.begin_view();
+  for (std::size_t i = 0; i < ids.size(); ++i) {
+    ASSERT_EQ(view.read(ids[i * 1237 % ids.size()]).size(), 2000);
+  }
+  EXPECT_LT(cold.db.counters().messages_sent, 200);
+  EXPECT_LT(cold.db.counters().page_misses, 1050);
+}
+
+TEST_F(ColdReads, OfAnIndexFetchManyLeavesAtOnceAndNoneBeyondTheRange) {
+  const auto key = [](int number) { return fmt::format("{:0100}", number); };
+  const IndexId index = b.db.update([&](Transaction& tx) {
+    const IndexId made = tx.create_index("long keys");
+    for (int number = 0; number < 20'000; ++number) tx.bind(made, key(number), p);
+    return made;
+  });
+  const auto scan = [&](int from, int before) {
+    View view = cold.db.begin_view();
+    for (const auto& binding : view.scan(index, {key(from), key(before)})) {
+      ASSERT_EQ(binding.key, key(from++));
+    }
+    EXPECT_EQ(from, before);
+  };
+  scan(0, 10'000);
+  const Counters half = cold.db.counters();
+  EXPECT_LT(half.messages_sent, half.page_misses / 4);
+  scan(10'000, 20'000);
+  EXPECT_GT(cold.db.counters().page_misses, half.page_misses * 19 / 10);
+}
+
 TEST_F(ClientLimits, TheServerForgetsAnOutdatedCopyOnceItIsEvicted) {
   client::PageCache cache(0);
   cache.install(page_of(p), {}, 1, protocol::Standing::unretained);
