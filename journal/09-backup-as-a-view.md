@@ -50,3 +50,13 @@ in its own thread. A second builder of trees would have been faster, and one mor
 
 We first reported a full disk only when no page would fit. On a real 200 MB file system, commits of
 1 MB were refused while the status said nothing, in four runs of eight. It now follows the refusals.
+
+## Loading a dump
+
+`load` first put every line through the client library on one thread, so that only one piece of code
+knows how objects and trees are stored: 2.2 µs an object, a third of it parsing. Parsing now runs
+ahead on other threads, and small objects in the order of their ids become redo directly. The library
+still stores everything else, and the two take turns at the database.
+
+Letting an upload's batches grow from 2 to 16 MiB was tried for the same reason, fewer waits for a
+commit. 64 MB took 204-320 ms against 209-273, so it was dropped.

@@ -9,6 +9,8 @@ namespace strake::dump {
 // Lines that are gathered on one thread, parsed on another and then taken in order.
 class LineBatch {
  public:
+  explicit LineBatch(std::size_t likely_bytes = 0) { text_.reserve(likely_bytes); }
+
   void add(std::string_view text, std::uint64_t number);
   [[nodiscard]] std::size_t bytes() const { return text_.size(); }
   // Stops at the first bad line.

@@ -89,7 +89,7 @@ class ParsedLines {
 
  private:
   void start_batch() {
-    LineBatch batch;
+    LineBatch batch(batch_bytes + limits::page);
     while (!ended_ && batch.bytes() < batch_bytes) {
       const auto line = text_.next();
       if (line) batch.add(*line, text_.number());

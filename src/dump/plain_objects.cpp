@@ -20,7 +20,10 @@ bool PlainObjects::take(ObjectId id, Bytes bytes, bool first) {
 }
 
 void PlainObjects::end_part() {
-  if (part_.size() > 0) parts_.push_back(part_.finish());
+  const std::size_t size = part_.size();
+  if (size == 0) return;
+  parts_.push_back(part_.finish());
+  part_.reserve(size + size / 16);
 }
 
 void PlainObjects::commit_to(backup::NewDatabase& database) {
