@@ -51,7 +51,7 @@ in its own thread. A second builder of trees would have been faster, and one mor
 We first reported a full disk only when no page would fit. On a real 200 MB file system, commits of
 1 MB were refused while the status said nothing, in four runs of eight. It now follows the refusals.
 
-## Loading a dump
+## A faster load
 
 `load` first put every line through the client library on one thread, so that only one piece of code
 knows how objects and trees are stored: 2.2 µs an object, a third of it parsing. Parsing now runs
