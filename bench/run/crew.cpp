@@ -2,6 +2,7 @@
 
 #include <sys/prctl.h>
 
+#include <barrier>
 #include <thread>
 
 #include "bench/run/relay.hpp"
@@ -141,11 +142,16 @@ void run_crew(Stage& stage, std::span<const ClientNumber> clients) {
       while (const auto index = dealer.next()) members[*index].fill_cache();
     });
   }
-  const Clock::time_point origin = stage.wait_to_begin();
   // How late a client may be woken, which counts in its wait. Above peak, letting wake-ups share a
   // timer interrupt saves more than it costs.
   prctl(PR_SET_TIMERSLACK, workload.load > 1 ? 100'000 : 1);
-  in_parallel(members.size(), [&](std::size_t index) { members[index].work(origin); });
+  // Starting thousands of threads takes seconds, so the run does not begin until they all have.
+  Clock::time_point origin;
+  std::barrier started(std::ssize(members), [&]() noexcept { origin = stage.wait_to_begin(); });
+  in_parallel(members.size(), [&](std::size_t index) {
+    started.arrive_and_wait();
+    members[index].work(origin);
+  });
 }
 
 }  // namespace strake::bench

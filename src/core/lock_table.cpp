@@ -34,11 +34,14 @@ bool LockTable::any_holder(const Locker& locker, const Entry& entry, const Lock&
 
 template <class Visit>
 bool LockTable::any_waiter(const Locker& locker, const Entry& entry, const Lock& lock,
-                           Visit visit) {
+                           std::uint64_t ticket, Visit visit) {
   if (entry.queue.empty() || (entry.explicit_waits == 0 && lock.only_intends())) return false;
   const Lock* held = locker.lock_on(entry.granule);
-  const auto place = std::ranges::find(entry.queue, &locker, &Wait::locker);
-  return std::any_of(std::reverse_iterator(place), std::reverse_iterator(entry.queue.begin()),
+  const Queue& rivals = lock.certified ? entry.readers : entry.queue;
+  const Queue& queue = lock.write.empty() ? entry.barring : rivals;
+  const auto place =
+      ticket == 0 ? queue.end() : std::ranges::lower_bound(queue, ticket, {}, &Wait::ticket);
+  return std::any_of(std::reverse_iterator(place), std::reverse_iterator(queue.begin()),
                      [&](const Wait* ahead) {
                        const auto serial = conflict(lock, ahead->lock);
                        if (!serial || (held != nullptr && conflict(ahead->lock, *held)))
@@ -51,7 +54,7 @@ template <class Visit>
 bool LockTable::any_blocker(const Locker& locker, Visit visit) {
   return std::ranges::any_of(locker.waits_, [&](const Wait& wait) {
     return any_holder(locker, *wait.entry, wait.lock, visit) ||
-           any_waiter(locker, *wait.entry, wait.lock, visit);
+           any_waiter(locker, *wait.entry, wait.lock, wait.ticket, visit);
   });
 }
 
@@ -61,7 +64,9 @@ bool LockTable::acquire(Locker& locker, Granule granule, const Lock& lock, Time 
   if (!queued && held != nullptr && held->covers(lock)) return true;
   check(queued || !locker.waiting(), "a locker waits for one lock at a time");
   Entry& entry = entry_for(granule);
-  if (any_holder(locker, entry, lock, the_first) || any_waiter(locker, entry, lock, the_first)) {
+  const std::uint64_t ticket = queued ? locker.waits_.front().ticket : 0;
+  if (any_holder(locker, entry, lock, the_first) ||
+      any_waiter(locker, entry, lock, ticket, the_first)) {
     if (!queued) enqueue(locker.waits_.emplace_back(Wait{&locker, &entry, lock}));
     return false;
   }
@@ -113,7 +118,7 @@ void LockTable::begin_relay(const Hold& hold) {
       continue;
     if (Wait* const follower = std::exchange(previous, wait)) {
       probe<"writers relayed">();
-      follower->lock.bars_readers = true;
+      if (!std::exchange(follower->lock.bars_readers, true)) insert(hold.entry->barring, *follower);
       if (++writers == writers_per_relay) return;
     }
   }
@@ -167,7 +172,7 @@ std::vector<Blocker> LockTable::watch(Locker& locker) {
     return true;
   };
   for (const Wait& wait : locker.waits_) {
-    if (any_waiter(locker, *wait.entry, wait.lock, follow)) return {};
+    if (any_waiter(locker, *wait.entry, wait.lock, wait.ticket, follow)) return {};
   }
   std::vector<Blocker> holders = holders_blocking(locker);
   // The latest to arrive is likely to be the last to leave.
@@ -253,14 +258,25 @@ void LockTable::drop(Hold& hold) {
 }
 
 void LockTable::enqueue(Wait& wait) {
-  wait.entry->queue.push_back(&wait);
+  auto& queue = wait.entry->queue;
+  wait.ticket = queue.empty() ? 1 : queue.back()->ticket + 1;
+  queue.push_back(&wait);
+  if (wait.lock.certified) insert(wait.entry->barring, wait);
+  if (wait.lock.write.empty()) insert(wait.entry->readers, wait);
   if (!wait.lock.only_intends()) ++wait.entry->explicit_waits;
+}
+
+void LockTable::insert(Queue& queue, Wait& wait) {
+  queue.insert(std::ranges::lower_bound(queue, wait.ticket, {}, &Wait::ticket), &wait);
 }
 
 void LockTable::stop_waiting(Locker& locker) {
   if (!locker.waiting()) return;
   for (const Wait& wait : locker.waits_) {
-    wait.entry->queue.erase(std::ranges::find(wait.entry->queue, &wait));
+    for (Queue* queue : {&wait.entry->queue, &wait.entry->barring, &wait.entry->readers}) {
+      const auto place = std::ranges::lower_bound(*queue, wait.ticket, {}, &Wait::ticket);
+      if (place != queue->end() && *place == &wait) queue->erase(place);
+    }
     if (!wait.lock.only_intends()) --wait.entry->explicit_waits;
     erase_if_unused(*wait.entry);
   }

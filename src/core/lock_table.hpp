@@ -92,13 +92,20 @@ class LockTable {
     Locker* locker = nullptr;
     Entry* entry = nullptr;
     Lock lock;
+    std::uint64_t ticket = 0;  // Rises along the queue.
   };
+
+  using Queue = SmallVector<Wait*, 1>;  // By ticket.
 
   struct Entry {
     Granule granule;
     SmallVector<Hold*, 2> holds;
     SmallVector<Hold*, 2> writers;  // The holds that do more than intend to write.
-    SmallVector<Wait*, 1> queue;
+    Queue queue;
+    // Parts of the queue, so that a long one is seldom searched: those that hold readers back, and
+    // those that only read, which are all that a certifier can find in its way.
+    Queue barring;
+    Queue readers;
     std::size_t explicit_holds = 0;  // Holds that do more than intend.
     std::size_t explicit_waits = 0;
   };
@@ -107,6 +114,7 @@ class LockTable {
   void grant(Locker& locker, Entry& entry, const Lock& lock, Time now);
   void drop(Hold& hold);
   static void enqueue(Wait& wait);
+  static void insert(Queue& queue, Wait& wait);
   static void begin_relay(const Hold& hold);
   void stop_waiting(Locker& locker);
   void wake_watchers(Locker& locker);
@@ -114,11 +122,12 @@ class LockTable {
   [[nodiscard]] static bool in_demand(const Locker& locker);
 
   // These call `visit(Blocker)` until it returns true, and say whether it did. Waiters are visited
-  // from the nearest to the front of the queue.
+  // from the nearest to the front of the queue. One that is not queued has ticket 0.
   template <class Visit>
   static bool any_holder(const Locker& locker, const Entry& entry, const Lock& lock, Visit visit);
   template <class Visit>
-  static bool any_waiter(const Locker& locker, const Entry& entry, const Lock& lock, Visit visit);
+  static bool any_waiter(const Locker& locker, const Entry& entry, const Lock& lock,
+                         std::uint64_t ticket, Visit visit);
   template <class Visit>
   static bool any_blocker(const Locker& locker, Visit visit);
 

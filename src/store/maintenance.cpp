@@ -22,7 +22,7 @@ Maintenance::Maintenance(const StoreOptions& options, Contents& contents, Segmen
 void Maintenance::share_memory() {
   const std::uint64_t backlog = contents_.backlog.weight();
   const std::uint64_t spare = tail_memory_.trim(std::min(excess(backlog_limit_, backlog), backlog));
-  contents_.index.balance_memory(backlog + spare,
+  contents_.index.balance_memory(backlog + spare, backlog_limit_ / 8 * 7,
                                  options_.measure_heap ? options_.measure_heap() : std::nullopt);
 
   // A longer backlog saves page writes until it is about as large as the pages themselves. It also

@@ -154,7 +154,7 @@ void PageIndex::place(const Image& image, Location location, bool cache) {
 void PageIndex::prune(PageId id) { Access(*this, id).prune(); }
 
 std::uint64_t PageIndex::cache_allowance() const {
-  return budget_.for_cache(backlog_bytes_ + old_memory_);
+  return budget_.for_cache(backlog_room_ + old_memory_);
 }
 
 std::int64_t PageIndex::shards_in_use() const {
@@ -171,10 +171,11 @@ void PageIndex::trim(Shard& shard) {
   }
 }
 
-void PageIndex::balance_memory(std::uint64_t backlog_bytes, std::optional<HeapUse> heap) {
-  backlog_bytes_ = backlog_bytes;
+void PageIndex::balance_memory(std::uint64_t backlog_bytes, std::uint64_t expected_bytes,
+                               std::optional<HeapUse> heap) {
+  backlog_room_ = std::max(backlog_bytes, expected_bytes);
   std::array<std::int64_t, shard_count> current{};
-  std::uint64_t counted = table_bytes() + backlog_bytes_ + old_memory_;
+  std::uint64_t counted = table_bytes() + backlog_bytes + old_memory_;
   for (std::size_t i = 0; i < shard_count; ++i) {
     const std::lock_guard lock(shards_[i].mutex);
     counted += shards_[i].cache.bytes();

@@ -47,7 +47,9 @@ class PageIndex {
   // Drops the page's old versions that no snapshot needs any more.
   void prune(PageId id);
   // Shares memory out anew, given the heap's size if that is known, and trims the cache to suit.
-  void balance_memory(std::uint64_t backlog_bytes, std::optional<HeapUse> heap);
+  // The cache keeps out of the room that the backlog has or is expected to take.
+  void balance_memory(std::uint64_t backlog_bytes, std::uint64_t expected_bytes,
+                      std::optional<HeapUse> heap);
 
   // The pages whose rows have changed since the last call, in no order.
   [[nodiscard]] std::vector<PageId> take_changed();
@@ -86,7 +88,7 @@ class PageIndex {
   KeptLog& log_;
   PageTable table_;
   std::array<Shard, shard_count> shards_;
-  std::atomic<std::uint64_t> backlog_bytes_ = 0;
+  std::atomic<std::uint64_t> backlog_room_ = 0;
   std::atomic<std::uint64_t> old_memory_ = 0;
   std::atomic<std::uint64_t> old_disk_ = 0;
 };
