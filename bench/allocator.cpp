@@ -1,6 +1,5 @@
 // jemalloc's settings. Thousands of caches are read at random, so huge pages save part of each
-// miss. Giving memory back interrupts every core, so that is not done during a run. Each arena
-// begins by touching a huge page, so there are few.
+// miss. Giving memory back interrupts every core, so that is not done during a run.
 extern "C" {
-const char* malloc_conf = "narenas:8,thp:always,metadata_thp:auto,dirty_decay_ms:-1";
+const char* malloc_conf = "thp:always,metadata_thp:auto,dirty_decay_ms:-1";
 }

@@ -131,12 +131,14 @@ std::vector<Image> Cleaner::scan(Slabs::Index slab) {
       slab, [&](const ImageAddress& address) { return contents_.index.holds(address); });
 }
 
-Progress Cleaner::tend_old_versions() {
+Progress Cleaner::tend_old_versions(bool disk_short) {
   const auto released = contents_.snapshots->take_released(pages_per_prune);
   for (const PageId page : released) contents_.index.prune(page);
   if (!released.empty()) return Progress::some;
 
-  const bool within_limits = contents_.old_version_bytes() <= options_.old_version_bytes &&
+  const std::uint64_t limit =
+      disk_short ? options_.old_version_bytes_when_short() : options_.old_version_bytes;
+  const bool within_limits = contents_.old_version_bytes() <= limit &&
                              contents_.index.footprint().old_memory <= options_.memory_bytes / 3;
   return !within_limits && contents_.snapshots->expire_oldest() ? Progress::some : Progress::none;
 }

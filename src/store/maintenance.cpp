@@ -34,7 +34,8 @@ void Maintenance::share_memory() {
 }
 
 bool Maintenance::step() {
-  space_.survey(checkpoints_.root());
+  space_.survey(checkpoints_.root(),
+                excess(contents_.old_version_bytes(), options_.old_version_bytes_when_short()));
   share_memory();
   const bool eager = space_.scarce;
 
@@ -51,7 +52,7 @@ bool Maintenance::step() {
   if (allowed > 0 || eager) note(cleaner_.fold(eager ? options_.batch_bytes : allowed));
   const bool drained = pacer_.quiet() && !progressed;
   note(checkpointing_.take([&] { return checkpoint(eager || drained); }));
-  note(tending_.take([&] { return cleaner_.tend_old_versions(); }));
+  note(tending_.take([&] { return cleaner_.tend_old_versions(eager); }));
   note(compacting_.take([&] { return compact(eager); }));
   note(warming_.take([&] { return cleaner_.warm(); }));
 

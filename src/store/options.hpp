@@ -38,6 +38,11 @@ struct StoreOptions {
   // Commit numbers leave memory for a file once there are this many.
   std::uint64_t receipts_per_file = 1 << 19;
 
+  // A view can run again, whereas a full disk stops every writer.
+  [[nodiscard]] std::uint64_t old_version_bytes_when_short() const {
+    return old_version_bytes / 16;
+  }
+
   // Sizes at which a few dozen commits reach every mechanism.
   [[nodiscard]] static constexpr StoreOptions tiny() {
     return {.memory_bytes = 256 << 10,

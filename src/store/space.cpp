@@ -42,7 +42,7 @@ Admission Space::check_pages(std::uint64_t growth) {
   const std::uint64_t room = free_for_pages_;
   if (promised + growth + margin_ <= room) return Admission::granted;
   scarce = true;
-  const bool hopeless = stuck || growth + margin_ > room + dead_slab_bytes_;
+  const bool hopeless = stuck || growth + margin_ > room + reclaimable_;
   return hopeless ? Admission::disk_full : Admission::later;
 }
 
@@ -61,17 +61,17 @@ Admission Space::check_log(std::uint64_t bytes) {
 }
 
 bool Space::full() const {
-  return stuck || free_for_pages_ + dead_slab_bytes_ < margin_ + limits::page ||
+  return stuck || free_for_pages_ + reclaimable_ < margin_ + limits::page ||
          free_for_log_ + free_for_pages_ < room_wanted_;
 }
 
-void Space::survey(const Root& root) {
+void Space::survey(const Root& root, std::uint64_t expendable) {
   margin_ = 8 * root.identity.slab_bytes + 2 * root.journal_bytes;
   free_for_log_ = disk_.free_bytes(Segments::folder) + segments_.spare_bytes();
   const std::uint64_t free = disk_.free_bytes(PageFile::folder);
   const Slabs::Usage slabs = contents_.file.slabs().usage();
   free_for_pages_ = free + slabs.free;
-  dead_slab_bytes_ = slabs.dead;
+  reclaimable_ = slabs.dead + expendable;
 }
 
 // By a segment, with `bytes` to spare.

@@ -17,8 +17,9 @@ class Space {
   // For a record with no redo, whose sender cannot wait. It may use some of the restart reserve.
   [[nodiscard]] Admission check_small_record();
 
-  // The rest is for maintenance. This asks the disk what is free.
-  void survey(const Root& root);
+  // The rest is for maintenance. This asks the disk what is free. `expendable` is what
+  // expiring snapshots would add.
+  void survey(const Root& root, std::uint64_t expendable = 0);
   // How far the log's files should reach, and how much of that is to be in hand.
   [[nodiscard]] std::uint64_t wanted_spare() const;
   [[nodiscard]] std::uint64_t wanted_log_end() const;
@@ -49,7 +50,7 @@ class Space {
   std::atomic<std::uint64_t> margin_ = 0;
   std::atomic<std::uint64_t> free_for_log_ = 0;
   std::atomic<std::uint64_t> free_for_pages_ = 0;
-  std::atomic<std::uint64_t> dead_slab_bytes_ = 0;
+  std::atomic<std::uint64_t> reclaimable_ = 0;
   std::atomic<std::uint64_t> room_wanted_ = 0;
   std::atomic<std::uint64_t> largest_refused_ = 0;
 };

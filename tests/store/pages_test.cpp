@@ -51,6 +51,20 @@ TEST(StoreSnapshots, H16PastTheLimitTheOldestExpires) {
   rig.verify(younger);
 }
 
+TEST(StoreSnapshots, H16OldVersionsGiveWayOnAFullDisk) {
+  StoreOptions options = StoreOptions::tiny();
+  options.old_version_bytes = 4 << 20;
+  Rig rig(1, options);
+  rig.disk.set_capacity(3 << 20);
+  std::vector<Snapshot> held;
+  for (int round = 0; round < 10; ++round) {
+    for (PageId page = 0; page < 100; ++page) ASSERT_NO_FATAL_FAILURE(rewrite(rig, page));
+    held.push_back(rig.store->newest());
+  }
+  EXPECT_TRUE(held.front().expired());
+  rig.verify(held.back());
+}
+
 TEST(StoreSnapshots, StatesOnTheirWayToTheOwnerNeverExpire) {
   StoreOptions options = StoreOptions::tiny();
   options.old_version_bytes = 0;
