@@ -47,13 +47,14 @@ bool Maintenance::step() {
   };
   // Each job gets a step, so that none starves.
   note(changing_segments_.take([&] { return extend_log(); }));
+  note(changing_segments_.take([&] { return give_back_space(eager); }));
   const std::uint64_t allowed =
       pacer_.allow(backlog_limit_, cleaner_.bytes_folded(), usual_write());
   if (allowed > 0 || eager) note(cleaner_.fold(eager ? options_.batch_bytes : allowed));
   const bool drained = pacer_.quiet() && !progressed;
   note(checkpointing_.take([&] { return checkpoint(eager || drained); }));
   note(tending_.take([&] { return cleaner_.tend_old_versions(eager); }));
-  note(compacting_.take([&] { return compact(eager); }));
+  note(compacting_.take([&] { return cleaner_.compact(eager, 2 * usual_write()); }));
   note(warming_.take([&] { return cleaner_.warm(); }));
 
   if (!progressed) pacer_.note_idle_step();
@@ -72,18 +73,24 @@ Progress Maintenance::extend_log() {
   if (segments_.end() < ample && segments_.reuse_spares(ample + space_.wanted_spare() / 4)) {
     return Progress::some;
   }
-  if (segments_.end() >= wanted) {
-    // Spares come in bursts, as checkpoints and snapshots end, and are soon wanted again.
-    const bool in_demand = !space_.scarce && contents_.backlog.weight() > 0;
-    const bool removed = segments_.remove_spares(in_demand ? backlog_limit() : 0);
-    return removed || !retired.empty() ? Progress::some : Progress::none;
-  }
+  if (segments_.end() >= wanted) return retired.empty() ? Progress::none : Progress::some;
   if (!space_.log_may_grow()) {
     if (space_.log_nearly_full()) space_.scarce = true;
     return Progress::none;
   }
   const bool worth_filling = !disk_slow_ && !space_.log_nearly_full();
   return segments_.extend(worth_filling) ? Progress::some : Progress::no_room;
+}
+
+// Space goes back slowly, since freeing gigabytes at once stalls a disk that discards.
+Progress Maintenance::give_back_space(bool eager) {
+  if (!eager && ++steps_since_giving_back_ <= options_.steps_per_giving_back) return Progress::none;
+  steps_since_giving_back_ = 0;
+  // Spares come in bursts, as checkpoints and snapshots end, and are soon wanted again.
+  const bool in_demand = !eager && contents_.backlog.weight() > 0;
+  const bool gave =
+      segments_.remove_spare(in_demand ? backlog_limit() : 0) || contents_.file.shrink();
+  return gave ? Progress::some : Progress::none;
 }
 
 Progress Maintenance::checkpoint(bool eager) {
@@ -102,10 +109,6 @@ Progress Maintenance::checkpoint(bool eager) {
   if (!checkpoints_.write(replay, log_, options_.receipts_per_file)) return Progress::no_room;
   cleaned_at_checkpoint_ = cleaned.resume.address;
   return Progress::some;
-}
-
-Progress Maintenance::compact(bool eager) {
-  return contents_.file.shrink() ? Progress::some : cleaner_.compact(eager, 2 * usual_write());
 }
 
 std::uint64_t Maintenance::usual_write() const {

@@ -56,6 +56,16 @@ TEST_F(PacedLog, NeverWaitsForAnEvenlySlowDisk) {
   EXPECT_TRUE(pace.disk_is_slow());
 }
 
+TEST_F(PacedLog, HardlyWaitsForADiskThatStallsByItselfAndSoonForgets) {
+  run_for(10s, [](Time began) {
+    const Duration phase = began.time_since_epoch() % 100ms;
+    return began + (phase < 30ms ? 30ms - phase : 0ms) + 300us;
+  });
+  EXPECT_LT(pace.next_force() - now, 1ms);
+  run_for(4s, [](Time began) { return began + 300us; });
+  EXPECT_FALSE(waits());
+}
+
 TEST_F(PacedLog, IgnoresOneLongStall) {
   const auto quick = [](Time began) { return began + 300us; };
   run_for(1s, quick);

@@ -10,7 +10,6 @@ namespace {
 constexpr std::string_view segment_prefix = "log/segment-";
 constexpr const char* unfinished = "log/segment-new";
 constexpr std::uint64_t fill_bytes = 512 << 10;
-constexpr int removals_per_step = 4;
 
 void fill_with_zeros(File& file, std::uint64_t size) {
   Blocks memory;
@@ -100,9 +99,9 @@ bool Segments::reuse_spares(std::uint64_t wanted_end) {
   return true;
 }
 
-bool Segments::remove_spares(std::uint64_t allowed) {
+bool Segments::remove_spare(std::uint64_t allowed) {
   if (spare_bytes_ <= allowed) return false;
-  for (int i = 0; i < removals_per_step && spare_bytes_ > allowed; ++i) disk_.remove(take_spare());
+  disk_.remove(take_spare());
   disk_.force_folder(folder);
   return true;
 }

@@ -47,8 +47,8 @@ class Segments {
   void add_spares(const std::vector<Index>& segments);
   // Reuses spares until the log reaches `wanted_end`. This and the next say whether they did any.
   bool reuse_spares(std::uint64_t wanted_end);
-  // Removes a few of the spares beyond `allowed` bytes.
-  bool remove_spares(std::uint64_t allowed);
+  // Removes one, if the spares take more than `allowed` bytes.
+  bool remove_spare(std::uint64_t allowed);
 
  private:
   [[nodiscard]] std::string take_spare();

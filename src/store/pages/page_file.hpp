@@ -49,7 +49,7 @@ class PageFile {
 
   // Calls `written` for each image once it can be read. Stops, returning false, if out of room.
   [[nodiscard]] bool write(Stream stream, std::span<const Image> images, const Written& written);
-  // Gives surplus space at the end of the file back, and says whether there was any.
+  // Gives some surplus space at the end of the file back, and says whether there was any.
   bool shrink();
   [[nodiscard]] std::uint64_t bytes_written() const { return bytes_written_; }
 

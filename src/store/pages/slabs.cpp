@@ -11,6 +11,7 @@ namespace {
 // Compaction holds the slabs in use to this multiple of their live bytes, plus `slack_slabs`.
 constexpr double space_target = 1.3;
 constexpr std::uint64_t slack_slabs = 4;
+constexpr int slabs_per_shrink = 8;
 constexpr std::uint64_t listed_page_bytes = 1024;
 
 }  // namespace
@@ -160,7 +161,8 @@ bool Slabs::mostly_free() const { return free_.size() > slabs_.size() / 4 + 2 * 
 std::optional<std::uint64_t> Slabs::begin_shrinking() {
   const std::lock_guard lock(mutex_);
   if (growing_ > 0 || shrinking_) return std::nullopt;
-  while (mostly_free() && slabs_.back().state == State::free) {
+  for (int left = slabs_per_shrink; left > 0 && mostly_free() && slabs_.back().state == State::free;
+       --left) {
     slabs_.pop_back();
     free_.erase(static_cast<Index>(slabs_.size()));
     shrinking_ = true;
