@@ -7,7 +7,7 @@
 
 namespace strake::protocol {
 
-inline constexpr std::uint32_t version = 1;
+inline constexpr std::uint32_t version = 2;
 
 // The server's signed statement that it once had `commit`. Shown to a server that lacks that
 // commit, it proves that the server runs on an old disk.

@@ -1,0 +1,30 @@
+# Memory that stays put
+
+**Problem.** At three times peak, runs that had gone well for 10-30 s collapsed to waits of seconds.
+Each collapse began as the process reached `--memory`. The heap then gave its free memory back, in
+tens of thousands of pieces. Huge pages fell from 7.9 GB to 3.5, and the server's CPU rose from 5
+cores to 7. The bytes in use were level all along, at 7.2 GB: it was free memory that grew, by
+20-30 MB a second.
+
+The trouble showed once the log's tail stayed in memory as it was written (`35cedeb`). That saves an
+allocation and a copy for each page of each commit, and takes indexing a group from 128 µs to 45.
+
+| Tried | Result, at 3 to 3.5 times peak |
+|---|---|
+| A wider margin in the budget (`9a4b196`) | The bound is reached after 33 s instead of 11 |
+| Reusing the log's chunks, lest the heap cut them up | Free memory still grows by 20 MB/s |
+| Slabs of 64 KiB for every size (`d7a01f1`) | Worse. Evicting a page frees no slab, holes count against the cache, and it evicts more: 1.6 GB of holes |
+| One allocation size for all nearly full pages (`519212e`) | Level at 8.1 GB, with huge pages intact |
+
+**Wrong guesses.** We blamed first the budget, then the chunks. The cause was that edits make pages a
+little larger or smaller. A fifth of them drifted from the allocator's 8 KiB class to its 7 KiB one,
+whose 28 KiB slabs do not fit the holes that 8 KiB pages leave. Rounding costs 200 MB and saves a
+gigabyte.
+
+For the same reason, the cache now keeps out of the backlog's room from the start (`a5dcf18`).
+Otherwise a full cache gives way in scattered 8 KiB holes, which are no use to 4 MiB chunks.
+
+**What is left.** Under long snapshots, or with data larger than memory, the mix of sizes still
+shifts, and the heap is purged now and then. Limiting how large a hole a small object may split
+(`lg_extent_max_active_fit:4`) made no clear difference there: edit p99 8.7 ms against 9.2, in one
+run each.
