@@ -76,6 +76,8 @@ it gained, and commits stopped for 45 s. Holes now count against the cache alone
 of live bytes bounds the process. The heap now returns free memory near the bound. The real server
 with 384 MiB, 2 million objects and 200 clients peaked at 385 MiB.
 
+This design did not last: [old redo now stays in the log](20-old-redo-stays-in-the-log.md).
+
 ## A damaged image
 
 The cleaner cannot fold redo into a page that it cannot read. Keeping that redo would hold the log
