@@ -21,7 +21,7 @@ Maintenance::Maintenance(const StoreOptions& options, Contents& contents, Segmen
 
 void Maintenance::share_memory() {
   const std::uint64_t backlog = contents_.backlog.weight();
-  const std::uint64_t spare = tail_memory_.trim(std::min(excess(backlog_limit_, backlog), backlog));
+  const std::uint64_t spare = tail_memory_.trim(excess(backlog_limit_, backlog));
   contents_.index.balance_memory(backlog + spare, backlog_limit_ / 8 * 7,
                                  options_.measure_heap ? options_.measure_heap() : std::nullopt);
 
@@ -60,7 +60,9 @@ bool Maintenance::step() {
   if (!progressed) pacer_.note_idle_step();
   space_.stuck = out_of_room && !progressed && eager;
   if (out_of_room) space_.scarce = true;
-  if (eager && !out_of_room && !progressed) space_.scarce = false;
+  // Under load there is always progress to make.
+  const bool relieved = !progressed || space_.has_room_for(backlog_limit_);
+  if (eager && !out_of_room && relieved) space_.scarce = false;
   return progressed || (out_of_room && !eager);
 }
 

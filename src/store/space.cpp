@@ -74,6 +74,10 @@ void Space::survey(const Root& root, std::uint64_t expendable) {
   reclaimable_ = slabs.dead + expendable;
 }
 
+bool Space::has_room_for(std::uint64_t backlog) const {
+  return log_can_grow_by(backlog) && free_for_pages_ >= 2 * backlog + margin_;
+}
+
 // By a segment, with `bytes` to spare.
 bool Space::log_can_grow_by(std::uint64_t bytes) const {
   return free_for_log_ >= segments_.size() + bytes + margin_;

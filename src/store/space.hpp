@@ -24,12 +24,14 @@ class Space {
   [[nodiscard]] std::uint64_t wanted_spare() const;
   [[nodiscard]] std::uint64_t wanted_log_end() const;
   [[nodiscard]] bool log_may_grow() const { return log_can_grow_by(contents_.backlog.growth()); }
+  // Whether a backlog of this size would fit, in the log and then in the pages.
+  [[nodiscard]] bool has_room_for(std::uint64_t backlog) const;
   // Whether commits will soon wait for the log to grow.
   [[nodiscard]] bool log_nearly_full() const;
   // Whether there is no room for a page, or was none for the last commit and is little more now.
   [[nodiscard]] bool full() const;
 
-  // Set when space is short, until all that can be reclaimed has been.
+  // Set when space is short, until there is room or all that can be reclaimed has been.
   std::atomic<bool> scarce = false;
   // Whether maintenance itself has run out of room.
   std::atomic<bool> stuck = false;

@@ -127,6 +127,22 @@ TEST(StoreFullDisk, H13ErasingMakesRoom) {
   EXPECT_EQ(rig.commit(Rig::put(object_id(0, 0), std::string(50'000, 'x'))), Admission::granted);
 }
 
+TEST(StoreFullDisk, StopsHurryingOnceThereIsRoomThoughCommitsNeverPause) {
+  Rig rig(1);
+  rig.disk.set_capacity(2'000'000);
+  fill_disk(rig);
+  rig.disk.set_capacity(1 << 30);
+  rig.store->maintain();
+  rig.churn(20);
+  const std::uint64_t before = rig.store->status().checkpoints;
+  for (PageId page = 0; page < 200; ++page) {
+    ASSERT_EQ(rig.commit(Rig::put(object_id(page, 0), "small")), Admission::granted);
+    rig.store->maintain();
+  }
+  EXPECT_GT(rig.store->status().backlog_bytes, rig.options.max_tail_bytes / 2);
+  EXPECT_GT(rig.store->status().checkpoints, before);
+}
+
 class StoreDamage : public testing::Test {
  protected:
   void SetUp() override {

@@ -84,7 +84,9 @@ class ImageCache {
     const bool crowded = bytes() - bytes_in(Tier::old) > allowance;
     if (derived.bytes > allowance / (crowded ? 128 : 32) && derived.entries.size() > 1)
       return &coldest(derived);
-    if (bytes() <= allowance) return nullptr;
+    // Old images come and go in crowds, and the holes that they leave need room too.
+    const std::uint64_t limit = allowance - (bytes_in(Tier::old) > 0 ? allowance / 12 : 0);
+    if (bytes() <= limit) return nullptr;
     return &coldest(*std::ranges::find_if(queues_, [](const Queue& q) { return q.bytes > 0; }));
   }
 
