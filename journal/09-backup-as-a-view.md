@@ -60,3 +60,9 @@ still stores everything else, and the two take turns at the database.
 
 Letting an upload's batches grow from 2 to 16 MiB was tried for the same reason, fewer waits for a
 commit. 64 MB took 204-320 ms against 209-273, so it was dropped.
+
+## At peak
+
+On a busy machine, four backups at peak gave an edit p99 of 6.8, 7.2, 10 and 52 ms, against 6.2-7.7
+without. The last came straight after a load, and the run before it was overloaded too. We have since
+seen the disk stall like that for a minute after gigabytes were deleted, but did not check for it then.

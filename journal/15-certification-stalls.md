@@ -32,7 +32,7 @@ did so too, with doubled patience. With a tenth of the clients 40 ms away, the h
 grew without end, and the near clients' edit p99 reached 2-6 s on separate machines. Since `ef59714`
 only an object that the attempt wrote is locked early, and that p99 is 52-86 ms (361 in one run).
 
-## What is left
+## What the first cure left
 
 **T4 got worse after it first passed.** `012139c` made `--memory` a true bound and saved the cleaner
 on a slow disk, by writing old versions out instead of keeping their redo in memory. With a
@@ -48,3 +48,12 @@ writers pass for each batch of readers would gain a factor of two at most. Relea
 commit enters the log would take the flush out of the turn, but breaks rule S1 as it stands.
 
 A check's speed at peak was measured with the clients short of cores, and has not been profiled.
+
+## Since then
+
+[Old redo stays in the log](20-old-redo-stays-in-the-log.md), and [writers go in
+relays](23-relays-of-writers.md). On one machine (`7556651`), 20 minutes of `stall` had a longest hot
+edit of 0.51 s and a page file level at 15 GB. Edit p99 was 4.5 ms in the median second, and over 20 ms
+in 29 seconds of the 1,200. Twenty-five of those came together, and put the whole run's p99 at 28 ms.
+Views were as slow as edits then, and other work on the machine was freeing disk space, so we suspect
+the machine, but took no profile in time. A check at peak reads 2.85 million objects a second.

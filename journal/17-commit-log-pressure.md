@@ -52,3 +52,13 @@ did not find why a new connection takes 6 s; it competes with 2,000 handshakes.
 
 `morning` on one machine peaks at a p99 of 4.8 s while the caches fill, and has settled by 20 s. The
 baseline was still stalled when its 15 s ended, and on separate machines after 45 s.
+
+## Since then
+
+T6's long forces came from [the disk's ration](22-a-disk-with-a-ration.md), and the slow new connection
+from [the handshake](08-threads-of-the-server.md). Under a 30 s overload, waits recovered in 14 s
+(`a569b45`), and in 9 s with [relays of writers](23-relays-of-writers.md); the floor takes 2.
+
+At 20 million objects, T6's 24 GB disk ran short after six minutes, and the store never recovered though
+snapshots expired. It stopped hurrying only after a step with nothing to do, which never comes under
+load (`ccc44e6`).

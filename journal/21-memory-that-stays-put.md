@@ -24,6 +24,12 @@ gigabyte.
 For the same reason, the cache now keeps out of the backlog's room from the start (`a5dcf18`).
 Otherwise a full cache gives way in scattered 8 KiB holes, which are no use to 4 MiB chunks.
 
+A minute of design checks before a run at three times peak still ended in a stall, in five runs of
+six, and the server then spent 58 µs a transaction in place of 47. We first blamed [the spacing of
+forces](22-a-disk-with-a-ration.md), and mending that did not help. Since `ccc44e6` the log's chunks
+outlast a lull, and old images leave a twelfth of the cache free. In one run of that sequence, huge
+pages then lasted for six minutes, at 47 µs.
+
 **What is left.** Under long snapshots, or with data larger than memory, the mix of sizes still
 shifts, and the heap is purged now and then. Limiting how large a hole a small object may split
 (`lg_extent_max_active_fit:4`) made no clear difference there: edit p99 8.7 ms against 9.2, in one

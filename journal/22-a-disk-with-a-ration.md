@@ -20,7 +20,6 @@ settles where half of the time is still spent stalled. We let it grow while forc
 when they stop.
 
 **What went wrong.** The first version took any stalls for a ration. Deleting gigabytes of spare log
-stalls a disk that discards, so the gap rose to 10 ms and stayed for a quarter of a minute. Timed
-alternately at three times peak after a pause, edit p99 was 147-956 ms against its predecessor's
-14-38. Since `e5b7788` the gap stays near the rate that the disk has really granted, it shrinks at once
+stalls a disk that discards, so the gap rose to 10 ms and stayed for a quarter of a minute. In one run at
+peak, the median edit took 4.6 ms in place of 1.4. Since `e5b7788` the gap stays near the rate that the disk has really granted, it shrinks at once
 unless the stalls come back, and space is given back slowly.
