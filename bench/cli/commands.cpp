@@ -5,6 +5,7 @@
 #include <csignal>
 #include <fstream>
 #include <random>
+#include <regex>
 
 #include <fmt/format.h>
 #include <CLI/CLI.hpp>
@@ -32,6 +33,15 @@ Json read_part(const std::string& path) {
     throw std::runtime_error(path + " does not end with the output of `run --part I/N --json`");
   }
   return result;
+}
+
+// Empty, if others could connect to it.
+std::string fault_in_address(const std::string& address) {
+  static const std::regex pattern(R"((?:[^/@\[\]]+|\[[^/@\[\]]+\]):([1-9]\d{0,4}))");
+  std::smatch port;
+  const bool sound = address.size() < 300 && std::regex_match(address, port, pattern) &&
+                     std::stoi(port[1]) <= UINT16_MAX;
+  return sound ? "" : "give HOST:PORT, with a port from 1 to 65535";
 }
 
 void print_timing(const Timing& timing, bool json) {
@@ -115,15 +125,20 @@ class Program {
     command.add_option("--part", part_, "I/N: this machine's share of the clients, from 0/N")
         ->delimiter('/')
         ->default_str("");
-    command.add_option("--start-at", placement_.start_at, "Unix time at which all parts start");
+    command
+        .add_option("--meet", placement_.meet, "Where part 0 listens, to start all parts at once")
+        ->check(CLI::Validator(fault_in_address, "HOST:PORT"));
+    command
+        .add_option("--meet-seconds", placement_.meet_seconds, "How long parts have to be ready")
+        ->check(CLI::Range(1, 86'400));
     command.add_flag("--json", json_, "Print the result as one line of JSON");
     command.callback([this, &command] {
       std::tie(placement_.part, placement_.parts) = part_;
       if (placement_.part >= placement_.parts || placement_.parts > workload_.engineers) {
         throw CLI::ValidationError("--part I/N needs I < N, and N no more than --clients");
       }
-      if (placement_.parts > 1 && (placement_.start_at == 0 || command.count("--seed") == 0)) {
-        throw CLI::ValidationError("give every part the same --start-at and --seed");
+      if (placement_.parts > 1 && (placement_.meet.empty() || command.count("--seed") == 0)) {
+        throw CLI::ValidationError("give every part the same --meet and --seed");
       }
       placement_.open = system().open;
       report(drive(workload_, placement_), placement_.parts > 1);

@@ -10,6 +10,7 @@
 
 #include "bench/run/checkers.hpp"
 #include "bench/run/crew.hpp"
+#include "bench/run/meeting.hpp"
 #include "bench/run/process.hpp"
 
 namespace strake::bench {
@@ -34,15 +35,10 @@ std::vector<ClientNumber> clients_here(const Workload& workload, const Placement
 }
 
 Json settings_of(const Workload& workload, const Placement& placement, const Shape& shape) {
-  static constexpr std::array profiles{"yard", "storm", "stall", "morning"};
-  return {{"profile", profiles.at(static_cast<std::size_t>(workload.profile))},
-          {"objects", shape.objects()},
-          {"clients", workload.engineers},
-          {"load", workload.load},
-          {"seconds", workload.seconds},
-          {"seed", workload.seed},
-          {"checks_at_once", workload.checks},
-          {"parts", placement.parts}};
+  return {{"profile", name_of(workload.profile)}, {"objects", shape.objects()},
+          {"clients", workload.engineers},        {"load", workload.load},
+          {"seconds", workload.seconds},          {"seed", workload.seed},
+          {"checks_at_once", workload.checks},    {"parts", placement.parts}};
 }
 
 // The supervisor runs no client itself, so it can end a run however badly that has stalled.
@@ -53,9 +49,7 @@ class Supervisor {
 
   Json run() {
     start_processes();
-    wait_until_ready();
-    const auto target = stage_.placement.open(stage_.placement.url);
-    begin();
+    const auto target = begin_when_ready();
     auto server_cpu = std::async(std::launch::async, [&] { return measure_server_cpu(*target); });
     const Json measured = watch();
     end();
@@ -89,26 +83,33 @@ class Supervisor {
     }
   }
 
-  void wait_until_ready() {
+  // Waits for this machine's processes, and for the other parts. Returns the supervisor's target.
+  std::unique_ptr<Target> begin_when_ready() {
+    const Placement& placement = stage_.placement;
     const auto began = Clock::now();
-    for (; stage_.processes_ready() < processes_.size(); std::this_thread::sleep_for(10ms)) {
+    const auto meeting =
+        placement.meet.empty() ? nullptr : Meeting::join(stage_.workload, placement);
+    std::unique_ptr<Target> target;
+    std::optional<Clock::time_point> origin;
+    while (!origin) {
       if (std::ranges::any_of(processes_, &Process::crashed)) {
         throw std::runtime_error("the clients could not start");
       }
-    }
-    fmt::print(stderr, "ready after {:.1f} s\n", seconds_in(Clock::now() - began));
-  }
-
-  void begin() {
-    Duration delay = time_to_start_threads;
-    if (const double start_at = stage_.placement.start_at; start_at > 0) {
-      delay = from_seconds(start_at) - std::chrono::system_clock::now().time_since_epoch();
-      if (delay < time_to_start_threads) {
-        throw std::runtime_error("the clients were not ready in time: give a later --start-at");
+      if (!target && stage_.processes_ready() == processes_.size()) {
+        fmt::print(stderr, "ready after {:.1f} s\n", seconds_in(Clock::now() - began));
+        target = placement.open(placement.url);
+      }
+      if (meeting) {
+        origin = meeting->wait(target != nullptr, 10ms);
+      } else if (target) {
+        origin = Clock::now() + time_to_start_threads;
+      } else {
+        std::this_thread::sleep_for(10ms);
       }
     }
-    origin_ = Clock::now() + delay;
+    origin_ = *origin;
     stage_.begin(origin_);
+    return target;
   }
 
   // Prints each second as it passes. Returns what counts only between the start and the end.

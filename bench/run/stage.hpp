@@ -17,7 +17,8 @@ struct Placement {
   // This machine runs share `part` of `parts`, counted from 0.
   std::uint32_t part = 0;
   std::uint32_t parts = 1;
-  double start_at = 0;  // The Unix time of the warm-up's start. Zero is once caches are full.
+  std::string meet;  // HOST:PORT, where part 0 listens for the others. Empty is no meeting.
+  std::uint32_t meet_seconds = 600;  // For every part to come and be ready.
 };
 
 // A transaction that has not begun this long after the run's end never does.

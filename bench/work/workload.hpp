@@ -1,4 +1,5 @@
 #pragma once
+#include <array>
 #include <chrono>
 #include <cstdint>
 
@@ -17,6 +18,10 @@ template <class Rep, class Period>
 
 enum class Profile : std::uint8_t { yard, storm, stall, morning };
 
+[[nodiscard]] inline const char* name_of(Profile profile) {
+  return std::array{"yard", "storm", "stall", "morning"}.at(static_cast<std::size_t>(profile));
+}
+
 // What a client does. Engineers view and edit; the others each have one job.
 enum class Role : std::uint8_t {
   engineer,
@@ -34,6 +39,7 @@ inline constexpr double peak_edits = 4000;
 inline constexpr std::size_t client_cache_bytes = std::size_t{8} << 20;
 
 // All that decides which transactions are offered, and when. Times count from the warm-up's start.
+// The parts of a run compare every field, in run/meeting.cpp.
 struct Workload {
   Profile profile = Profile::yard;
   std::uint32_t engineers = peak_clients;

@@ -1,4 +1,5 @@
 // strake-bench as its users run it, against real servers.
+#include <csignal>
 #include <sstream>
 
 #include <gmock/gmock.h>
@@ -107,7 +108,8 @@ TEST_F(Program, ExitsWithOneIfTheDatabaseHasLostAnObject) {
 
 TEST_F(Program, MergesPartsIntoTheRunThatOneMachineWouldOffer) {
   const std::string words = "yard --seconds 1 --seed 5 --checks 0";
-  const std::string start = " --start-at " + std::to_string(std::time(nullptr) + 10);
+  const test::ReservedPort port;
+  const std::string start = " --meet " + port.address();
   const test::TempFolder folder;
   const std::array parts{test::Process(run_command(words + start + " --part 0/2")),
                          test::Process(run_command(words + start + " --part 1/2"))};
@@ -118,11 +120,33 @@ TEST_F(Program, MergesPartsIntoTheRunThatOneMachineWouldOffer) {
     test::write_file(file, part.out());
     files += " " + file.string();
   }
+  EXPECT_THAT(parts[0].err(), HasSubstr("2 of 2 parts are ready"));
   const json merged = sound_result(test::run(bench_command("merge --json" + files)));
   const json whole = sound_result(test::run(run_command(words)));
   EXPECT_EQ(merged["view"]["offered"], whole["view"]["offered"]);
   EXPECT_EQ(merged["edit"]["offered"], whole["edit"]["offered"]);
   EXPECT_THAT(test::run(bench_command("merge" + files + files)).err, HasSubstr("repeats a part"));
+}
+
+TEST_F(Program, CallsTheRunOffIfAPartIsKilled) {
+  const test::ReservedPort port;
+  const std::string words = "yard --seed 5 --meet " + port.address();
+  const test::Process first(run_command(words + " --part 0/3"));
+  const test::Process second(run_command(words + " --part 1/3"));
+  ASSERT_TRUE(test::eventually([&] { return first.err().find("2 of 3") != std::string::npos; }));
+  second.signal(SIGKILL);
+  EXPECT_EQ(first.wait(), 3);
+  EXPECT_THAT(first.err(), HasSubstr("part 1 left before the start"));
+  EXPECT_EQ(first.out(), "");
+}
+
+TEST_F(Program, NeedsAPlaceForPartsToMeet) {
+  for (const std::string meet :
+       {"", "--meet 7401", "--meet 127.0.0.1:0", "--meet 127.0.0.1:65536"}) {
+    const test::Ran ran = test::run(run_command("yard --seed 5 --part 0/2 " + meet));
+    EXPECT_EQ(ran.code, 2) << meet;
+    EXPECT_THAT(ran.err, HasSubstr("--meet"));
+  }
 }
 
 TEST_F(Program, LoadsOnlyOnce) {
