@@ -140,7 +140,7 @@ class Program {
       if (placement_.parts > 1 && (placement_.meet.empty() || command.count("--seed") == 0)) {
         throw CLI::ValidationError("give every part the same --meet and --seed");
       }
-      placement_.open = system().open;
+      placement_.open = system().opener();
       report(drive(workload_, placement_), placement_.parts > 1);
     });
   }
@@ -272,8 +272,8 @@ void allow_many_connections() {
 
 int run_command(int argc, char** argv, std::vector<System> others) {
   allow_many_connections();
-  others.push_back({floor_scheme, open_floor, [](auto&&...) { return false; }});
-  others.push_back({"", open_strake, load_vessel});
+  others.push_back({floor_scheme, [] { return open_floor; }, [](auto&&...) { return false; }});
+  others.push_back({"", strake_opener, load_vessel});
   return Program(std::move(others)).run(argc, argv);
 }
 

@@ -9,7 +9,8 @@ namespace strake::bench {
 // A kind of server that can be loaded and run against, chosen by how its URL begins.
 struct System {
   std::string_view scheme;
-  OpenTarget open;
+  // Called once for a run, before it forks.
+  std::function<OpenTarget()> opener;
   // Returns false if the model was there already.
   std::function<bool(const std::string& url, Shape shape, std::size_t connections)> load;
 };

@@ -19,7 +19,7 @@ Bytes warmed(Bytes object) {
 
 class StrakeConnection final : public Connection, Access {
  public:
-  StrakeConnection(const std::string& url, const Vessel& vessel)
+  StrakeConnection(const std::string& url, const SharedVessel::Ids& vessel)
       : database_(Database::connect(url, {.cache_bytes = client_cache_bytes})), vessel_(vessel) {}
 
   void transact(Purpose purpose, const std::function<void(Access&)>& body) override {
@@ -96,7 +96,7 @@ class StrakeConnection final : public Connection, Access {
   }
 
   Database database_;
-  const Vessel& vessel_;
+  const SharedVessel::Ids& vessel_;
   View* view_ = nullptr;
   Transaction* transaction_ = nullptr;
   std::vector<ObjectId> ids_;
@@ -104,7 +104,11 @@ class StrakeConnection final : public Connection, Access {
 
 class StrakeTarget final : public Target {
  public:
-  StrakeTarget(std::string url, Vessel vessel) : url_(std::move(url)), vessel_(std::move(vessel)) {}
+  StrakeTarget(std::string url, std::shared_ptr<const SharedVessel> shared)
+      : url_(std::move(url)), shared_(std::move(shared)), vessel_(shared_->get([this] {
+          Database database = Database::connect(url_, {.cache_bytes = client_cache_bytes});
+          return Vessel::read(database);
+        })) {}
 
   Shape shape() override { return vessel_.shape; }
 
@@ -126,14 +130,16 @@ class StrakeTarget final : public Target {
 
  private:
   std::string url_;
-  Vessel vessel_;
+  std::shared_ptr<const SharedVessel> shared_;
+  SharedVessel::Ids vessel_;
 };
 
 }  // namespace
 
-std::unique_ptr<Target> open_strake(const std::string& url) {
-  Database database = Database::connect(url, {.cache_bytes = client_cache_bytes});
-  return std::make_unique<StrakeTarget>(url, Vessel::read(database));
+OpenTarget strake_opener() {
+  return [shared = std::make_shared<const SharedVessel>()](const std::string& url) {
+    return std::make_unique<StrakeTarget>(url, shared);
+  };
 }
 
 }  // namespace strake::bench

@@ -1,9 +1,10 @@
 #pragma once
-#include "bench/work/target.hpp"
+#include "bench/run/stage.hpp"
 
 namespace strake::bench {
 
-// Strake, through its public library. Each client has its own Database.
-[[nodiscard]] std::unique_ptr<Target> open_strake(const std::string& url);
+// Strake, through its public library. Each client has its own Database. The targets that the result
+// opens, here or in processes forked later, share one reading of the model's ids.
+[[nodiscard]] OpenTarget strake_opener();
 
 }  // namespace strake::bench

@@ -1,6 +1,7 @@
 #include "bench/library/vessel.hpp"
 
 #include <random>
+#include <thread>
 
 #include <fmt/format.h>
 
@@ -145,6 +146,24 @@ Vessel Vessel::read(Database& database) {
     }
     return vessel;
   });
+}
+
+SharedVessel::Ids SharedVessel::get(const std::function<Vessel()>& read) const {
+  if (summary_->callers.add() == 0) {
+    const Vessel vessel = read();
+    if (vessel.assemblies.size() > assemblies_.size() || vessel.files.size() > files_.size()) {
+      throw std::runtime_error("the model is larger than any that this strake-bench makes");
+    }
+    std::ranges::copy(vessel.assemblies, &assemblies_[0]);
+    std::ranges::copy(vessel.files, &files_[0]);
+    summary_->assemblies.add(vessel.assemblies.size());
+    summary_->files.add(vessel.files.size());
+    summary_->objects.add(vessel.shape.objects());
+  }
+  while (summary_->objects.get() == 0) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  return {Shape(summary_->objects.get()),
+          {&assemblies_[0], summary_->assemblies.get()},
+          {&files_[0], summary_->files.get()}};
 }
 
 bool load_vessel(const std::string& url, Shape shape, std::size_t connections) {

@@ -1,15 +1,18 @@
 #pragma once
+#include <functional>
+#include <span>
 #include <vector>
 
 #include <strake/strake.hpp>
 
 #include "bench/model/objects.hpp"
+#include "bench/work/shared.hpp"
 
 // How the model lies in Strake. The name "vessel" leads through groups of links to the top
 // assemblies and to the blocks, and each block through more groups to its assemblies.
 namespace strake::bench {
 
-// What a process learns once by following those links. Assemblies are never erased.
+// What is learnt by following those links. Assemblies are never erased.
 struct Vessel {
   Shape shape;
   std::vector<ObjectId> assemblies;  // By run.
@@ -17,6 +20,30 @@ struct Vessel {
 
   // Throws std::runtime_error if none has been loaded.
   [[nodiscard]] static Vessel read(Database& database);
+};
+
+// One copy of a Vessel for this process and those forked later.
+class SharedVessel {
+ public:
+  // Valid while the SharedVessel lives.
+  struct Ids {
+    Shape shape;
+    std::span<const ObjectId> assemblies;
+    std::span<const FileId> files;
+  };
+
+  // The first caller runs `read`, and the others wait for it. If it fails they wait for ever, so
+  // whoever forked them must end them.
+  [[nodiscard]] Ids get(const std::function<Vessel()>& read) const;
+
+ private:
+  struct Summary {
+    Counter callers, assemblies, files;
+    Counter objects;  // Set last.
+  };
+  Shared<Summary> summary_;
+  Shared<ObjectId> assemblies_{Shape(largest_model).top(top_pages * tops_per_page)};
+  Shared<FileId> files_{Shape(largest_model).blocks()};
 };
 
 // Builds the model, over that many connections. Returns false if it was there already, and throws

@@ -131,7 +131,10 @@ bool load_peer(Dial dial, const Address& address, Shape shape, std::size_t conne
 
 System peer(std::string_view scheme, Dial dial) {
   return {scheme,
-          [dial](const std::string& url) { return std::make_unique<PeerTarget>(url, dial); },
+          [dial] {
+            return
+                [dial](const std::string& url) { return std::make_unique<PeerTarget>(url, dial); };
+          },
           [dial](const std::string& url, Shape shape, std::size_t connections) {
             return load_peer(dial, Address::in(url), shape, connections);
           }};
