@@ -20,6 +20,7 @@ class PythonLink final : public client::Link {
   void stop() override { link_->stop(); }
   void connect(Attempt attempt) override { link_->connect(attempt); }
   void disconnect() override { link_->disconnect(); }
+  void rest_until(Time time) override { link_->rest_until(time); }
   Time now() override { return link_->now(); }
   std::uint64_t random() override { return link_->random(); }
   void wake() override { link_->wake(); }

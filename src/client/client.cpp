@@ -211,6 +211,11 @@ void Client::on_tick() {
   } else if (time >= next_step_) {
     connect();
   }
+  plan_ticks();
+}
+
+void Client::plan_ticks() {
+  link_->rest_until(current_ ? current_->session.next_tick() : Time::min());
 }
 
 void Client::connect() {
@@ -237,6 +242,7 @@ void Client::drop(const Failure& why) {
                           why.message)});
     current_.reset();
   }
+  plan_ticks();
   link_->wake();
 }
 

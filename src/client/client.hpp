@@ -73,6 +73,7 @@ class Client final : private Link::Listener {
   void on_closed(Link::Attempt attempt, const protocol::Failure& why) override;
   void on_tick() override;
   void take(protocol::ServerFrame frame);
+  void plan_ticks();
   void connect();
   void drop(const protocol::Failure& why);
 

@@ -13,7 +13,7 @@ class Link {
   // Numbers the attempts to connect, so that a late event from an old one can be ignored.
   using Attempt = std::uint64_t;
 
-  // Called one at a time, never from inside a call to the Link, and with none of its locks held.
+  // Called one at a time, with none of the Link's locks held, and from inside no call but wait().
   class Listener {
    public:
     virtual ~Listener() = default;
@@ -34,12 +34,14 @@ class Link {
   virtual void connect(Attempt attempt) = 0;
   virtual void send(Buffer frame) = 0;
   virtual void disconnect() = 0;
+  // on_tick() has nothing to do before `time`, so it need not be called.
+  virtual void rest_until(Time /*time*/) {}
 
   [[nodiscard]] virtual Time now() = 0;
   [[nodiscard]] virtual std::uint64_t random() = 0;
   // Unlocks until wake() or `deadline`, or for less.
   virtual void wait(std::unique_lock<std::mutex>& lock, Time deadline) = 0;
-  // Ends every wait. The client's mutex may or may not be held.
+  // Ends every wait, after a frame or disconnect(). The client's mutex may or may not be held.
   virtual void wake() = 0;
   // Whether the calling thread is to give up as though its time had run out, as after Ctrl-C.
   [[nodiscard]] virtual bool interrupted() { return false; }

@@ -39,6 +39,7 @@ Participant::Participant(Client& client, std::optional<protocol::Begin> begin)
   }
   if (begin) footprint_.begin = std::move(*begin);
   session.attach(footprint_);
+  client.plan_ticks();
   attached_ = true;
 }
 
@@ -52,6 +53,7 @@ void Participant::finish(bool server_knows) {
   Client::Current* now = current();
   if (!std::exchange(attached_, false) || now == nullptr) return;
   now->session.detach(footprint_, !server_knows);
+  client_.plan_ticks();
   // Others may be waiting for its locks. A snapshot that is not shared can go later.
   if (footprint_.known && (footprint_.locking || shared_) && !server_knows) {
     client_.send(now->session.tell({}, client_.now()));

@@ -96,14 +96,20 @@ std::optional<ClientMessage> Session::tick(Time now) {
   // An update that queues for a lock will need its cache as soon as its turn comes.
   used_lease_ |= !calls_.empty() && now - asked_ > read_lease_ / 2 &&
                  std::ranges::any_of(open_, &Footprint::locking);
-  const bool renew = used_lease_ && now - renewal_asked_ > read_lease_ * 2 / 3;
-  const bool heartbeat =
-      now - acknowledged_ > session_lease_ / 4 && now - asked_ > session_lease_ / 8;
-  if (renew || heartbeat) return ask(Ping{}, std::make_shared<Call>(), nullptr, now);
+  if (now > next_ping()) return ask(Ping{}, std::make_shared<Call>(), nullptr, now);
   const bool news = std::ranges::any_of(open_, [&](const Footprint* footprint) {
     return footprint->has_news() && now - footprint->began > read_lease_ / 16;
   });
   return news ? std::optional(tell({}, now)) : std::nullopt;
+}
+
+Time Session::next_tick() const {
+  return open_.empty() ? std::min(next_ping(), heard_ + patience()) : Time::min();
+}
+
+Time Session::next_ping() const {
+  const Time heartbeat = std::max(acknowledged_ + session_lease_ / 4, asked_ + session_lease_ / 8);
+  return used_lease_ ? std::min(heartbeat, renewal_asked_ + read_lease_ * 2 / 3) : heartbeat;
 }
 
 ClientMessage Session::compose(Request request, Footprint* asker, Time now) {

@@ -60,15 +60,17 @@ class Session {
   [[nodiscard]] protocol::ClientMessage tell(protocol::Request request, Time now);
   // What time alone has made due: a renewal, a heartbeat or the news of a long transaction.
   [[nodiscard]] std::optional<protocol::ClientMessage> tick(Time now);
+  // Before this, tick() gives nothing and silent() is false, unless a transaction begins or ends.
+  [[nodiscard]] Time next_tick() const;
   // Counts one more read or write to disclose, and says whether there are enough for a message.
   [[nodiscard]] bool note_news() { return ++news_ >= most_news; }
   // Says whether a callback needs an answer. Throws Malformed.
   [[nodiscard]] bool receive(protocol::ServerMessage message, Time now);
 
   // Whether the server is sure to have kept the session until now.
-  [[nodiscard]] bool alive(Time now) const { return now - acknowledged_ < session_lease_ * 7 / 8; }
+  [[nodiscard]] bool alive(Time now) const { return now - acknowledged_ < patience(); }
   // On a slow link an answer may be far behind other messages, so any message counts.
-  [[nodiscard]] bool silent(Time now) const { return now - heard_ >= session_lease_ * 7 / 8; }
+  [[nodiscard]] bool silent(Time now) const { return now - heard_ >= patience(); }
   [[nodiscard]] const protocol::Witness& witness() const { return witness_; }
   [[nodiscard]] std::uint64_t id() const { return id_; }
 
@@ -76,6 +78,8 @@ class Session {
   // Each takes at most 16 bytes, so a disclosure fills at most a quarter of a frame.
   static constexpr std::size_t most_news = limits::client_frame / 4 / 16;
 
+  [[nodiscard]] Duration patience() const { return session_lease_ * 7 / 8; }
+  [[nodiscard]] Time next_ping() const;
   [[nodiscard]] protocol::ClientMessage compose(protocol::Request request, Footprint* asker,
                                                 Time now);
   void disclose(Footprint& footprint, protocol::Disclosure& disclosure, Time now) const;

@@ -1,6 +1,7 @@
 #include "net/channel.hpp"
 
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <system_error>
 
@@ -36,7 +37,7 @@ struct Channel::Transport {
     Channel& channel = of(bio);
     BIO_clear_retry_flags(bio);
     if (!std::exchange(channel.has_read_, true)) {
-      const ssize_t size = recv(channel.socket_.native_handle(), to, room, MSG_DONTWAIT);
+      const ssize_t size = recv(channel.descriptor_, to, room, MSG_DONTWAIT);
       if (size > 0) return static_cast<int>(size);
       if (size == 0 || errno != EAGAIN) channel.read_error_ = size == 0 ? 0 : errno;
     }
@@ -72,25 +73,27 @@ struct Channel::Transport {
 };
 
 Channel::Channel(const TlsContext& tls, Socket socket)
-    : socket_(std::move(socket)), tls_(tls.new_connection()) {
+    : socket_(std::move(socket)), descriptor_(socket_.native_handle()), tls_(tls.new_connection()) {
   // These fail only on a socket that has died, which the first read reports.
-  const int descriptor = socket_.native_handle();
   const int on = 1;
-  setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-  setsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &stall_limit_ms, sizeof stall_limit_ms);
-  fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+  setsockopt(descriptor_, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  setsockopt(descriptor_, IPPROTO_TCP, TCP_USER_TIMEOUT, &stall_limit_ms, sizeof stall_limit_ms);
+  fcntl(descriptor_, F_SETFD, FD_CLOEXEC);
 
   BIO* transport = Transport::attach(*this);
   SSL_set_bio(tls_.get(), transport, transport);
 }
 
+Channel::~Channel() {
+  if (withdrawn_) ::close(descriptor_);
+}
+
 void Channel::probe_silence(bool wanted) {
-  const int descriptor = socket_.native_handle();
   const int on = static_cast<int>(wanted);
   const int seconds = 1;
-  setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, &seconds, sizeof seconds);
-  setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, &seconds, sizeof seconds);
-  setsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
+  setsockopt(descriptor_, IPPROTO_TCP, TCP_KEEPIDLE, &seconds, sizeof seconds);
+  setsockopt(descriptor_, IPPROTO_TCP, TCP_KEEPINTVL, &seconds, sizeof seconds);
+  setsockopt(descriptor_, SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
 }
 
 bool Channel::handshake() {
@@ -158,7 +161,7 @@ Channel::Flow Channel::flush() {
   if (sealed_.empty() && !queued_.empty()) seal();
   if (sealed_.empty() || !can_send_) return Flow::idle;
 
-  const ssize_t size = send(socket_.native_handle(), sealed_.data() + sent_, sealed_.size() - sent_,
+  const ssize_t size = send(descriptor_, sealed_.data() + sent_, sealed_.size() - sent_,
                             MSG_DONTWAIT | MSG_NOSIGNAL);
   if (size < 0 && errno != EAGAIN) {
     abandon_output();
@@ -196,15 +199,20 @@ void Channel::seal() {
 
 // What the other end has sent can still be read: it may say why it has gone.
 void Channel::abandon_output() {
-  can_send_ = false;
+  if (!std::exchange(can_send_, false)) return;
   queued_.clear();
   backlog_ = 0;
-  shutdown(socket_.native_handle(), SHUT_RDWR);
+  shutdown(descriptor_, SHUT_RDWR);
 }
 
 void Channel::move_to(asio::io_context& context) {
   // Asio uses the family only to make addresses, which nobody asks a channel for.
   socket_ = Socket(context, asio::ip::tcp::v6(), socket_.release());
+}
+
+int Channel::withdraw() {
+  withdrawn_ = true;
+  return socket_.release();
 }
 
 void Channel::close() {

@@ -41,7 +41,7 @@ class Channel {
   Channel(const TlsContext& tls, Socket socket);
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
-  ~Channel() = default;
+  ~Channel();
 
   // Whether the handshake is done. If not, call again when it is readable. Throws Disconnected.
   [[nodiscard]] bool handshake();
@@ -73,6 +73,9 @@ class Channel {
 
   // Hands the socket to the thread that runs `context`.
   void move_to(asio::io_context& context);
+  // Takes the socket out of Asio's hands, and gives it. From then on the caller does the waiting.
+  [[nodiscard]] int withdraw();
+  // A withdrawn socket keeps its number until the channel is destroyed.
   void close();
 
  private:
@@ -92,6 +95,8 @@ class Channel {
   void abandon_output();
 
   Socket socket_;
+  const int descriptor_;
+  bool withdrawn_ = false;
   OpenSslPointer<SSL> tls_;
 
   bool has_read_ = false;          // This turn's one read of the socket is spent.

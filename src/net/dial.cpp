@@ -26,12 +26,14 @@ class TlsLink final : public client::Link {
   void connect(Attempt attempt) override { line_->connect(attempt); }
   void send(Buffer frame) override { line_->send(std::move(frame)); }
   void disconnect() override { line_->disconnect(); }
+  void rest_until(Time time) override { line_->rest_until(time); }
 
   Time now() override { return LeaseClock::now(); }
   std::uint64_t random() override { return random_number(); }
 
   void wait(std::unique_lock<std::mutex>& lock, Time deadline) override {
-    woken_.wait_for(lock, std::min(deadline - now(), longest_wait));
+    const Duration span = std::min(deadline - now(), longest_wait);
+    if (!line_->attend(lock, span)) woken_.wait_for(lock, span);
   }
   void wake() override { woken_.notify_all(); }
 

@@ -1,12 +1,13 @@
 #include "net/line.hpp"
 
+#include <poll.h>
+
 #include <fmt/core.h>
 #include <boost/asio/connect.hpp>
 #include <boost/asio/post.hpp>
 
 #include "base/codec.hpp"
 #include "model/limits.hpp"
-#include "net/crypto.hpp"
 
 namespace strake::net {
 namespace {
@@ -15,10 +16,6 @@ using namespace std::chrono_literals;
 using asio::ip::tcp;
 using boost::system::error_code;
 using protocol::Cause;
-
-constexpr auto tick_interval = 50ms;
-// Lines tick in a few groups: not all at once, and not each with a wake-up of its own.
-constexpr int tick_groups = 10;
 
 // Starting afresh finds a restarted server sooner than TCP's ever longer pauses would.
 constexpr auto time_to_reach = 3s;
@@ -30,20 +27,17 @@ struct Line::Call {
   Call(asio::io_context& context, client::Link::Attempt number)
       : attempt(number), resolver(context), socket(context) {}
 
-  void close() {
-    error_code ignored;
-    std::ignore = socket.close(ignored);
-    if (channel) channel->close();
-  }
-
   const client::Link::Attempt attempt;
   tcp::resolver resolver;
   Socket socket;  // Until the channel takes it.
   Time deadline = never;
 
   std::optional<Channel> channel;
+  int descriptor = -1;   // Once it is open.
   bool open = false;     // The server has proved itself.
+  bool reading = false;  // Some thread is.
   bool writing = false;  // The reactor will flush.
+  bool blocked = false;  // It will once the socket has room.
 };
 
 template <class... Results, class Step>
@@ -60,18 +54,15 @@ void Line::tell(Event event) {
 }
 
 Line::Line(Reactor& reactor, Address address, std::string server_key)
-    : reactor_(reactor),
-      address_(std::move(address)),
-      server_key_(std::move(server_key)),
-      ticker_(reactor.context) {}
+    : reactor_(reactor), address_(std::move(address)), server_key_(std::move(server_key)) {}
 
 void Line::start(Listener& listener) {
   listener_ = &listener;
-  const auto now = asio::steady_timer::clock_type::now();
-  const auto group = static_cast<int>(random_number() % tick_groups);
-  ticker_.expires_at(now - now.time_since_epoch() % tick_interval +
-                     group * tick_interval / tick_groups);
-  asio::post(reactor_.context, [self = shared_from_this()] { self->tick(); });
+  ticks_->tick = [weak = weak_from_this()] {
+    const auto self = weak.lock();
+    return self && self->tick();
+  };
+  asio::post(reactor_.context, [&ticker = reactor_.ticker, ticks = ticks_] { ticker.add(ticks); });
 }
 
 void Line::stop() {
@@ -82,6 +73,7 @@ void Line::stop() {
     }
   }
   disconnect();
+  rest_until(Time::min());
 }
 
 void Line::connect(client::Link::Attempt attempt) {
@@ -106,7 +98,17 @@ void Line::replace_call(CallPointer call) {
     const std::scoped_lock lock(mutex_);
     call_.swap(call);
   }
-  if (call) asio::post(reactor_.context, [old = std::move(call)] { old->close(); });
+  if (call) hang_up(std::move(call));
+}
+
+// This also ends the wait of a thread in attend().
+void Line::hang_up(CallPointer call) {
+  asio::post(reactor_.context, [&sentry = reactor_.sentry, call = std::move(call)] {
+    sentry.remove(call->descriptor);
+    error_code ignored;
+    std::ignore = call->socket.close(ignored);
+    if (call->channel) call->channel->close();
+  });
 }
 
 Line::CallPointer Line::current() {
@@ -114,16 +116,16 @@ Line::CallPointer Line::current() {
   return call_;
 }
 
-void Line::tick() {
+bool Line::tick() {
   if (const auto call = current(); call && call->deadline <= LeaseClock::now()) {
     lose(call, "it does not answer");
   }
-  tell([this](Listener& listener) {
+  bool heard = false;
+  tell([&](Listener& listener) {
     listener.on_tick();
-    const auto late = asio::steady_timer::clock_type::now() - ticker_.expiry();
-    ticker_.expires_at(ticker_.expiry() + (late / tick_interval + 1) * tick_interval);
-    ticker_.async_wait([self = shared_from_this()](error_code /*error*/) { self->tick(); });
+    heard = true;
   });
+  return heard;
 }
 
 void Line::resolve(const CallPointer& call) {
@@ -185,40 +187,93 @@ void Line::shake_hands(const CallPointer& call) {
                      address_.to_string()));
     return;
   }
+  open(call);
+}
+
+void Line::open(const CallPointer& call) {
   call->deadline = never;
   call->channel->probe_silence(false);
+  call->descriptor = call->channel->withdraw();
+  try {
+    reactor_.sentry.add(call->descriptor, during(call, &Line::serve));
+  } catch (const std::system_error& error) {
+    lose(call, error.what());
+    return;
+  }
   {
     const std::scoped_lock lock(mutex_);
-    call->open = true;
+    call->open = call->reading = true;
   }
   tell([&](Listener& listener) { listener.on_connected(call->attempt); });
   read(call);
+  stop_reading(call);
 }
 
-void Line::read(const CallPointer& call) {
-  while (true) {
+void Line::serve(const CallPointer& call) {
+  std::unique_lock lock(mutex_);
+  const bool blocked = call->blocked;
+  lock.unlock();
+  if (blocked) write(call);
+  if (const CallPointer reading = start_reading()) {
+    read(reading);
+    stop_reading(reading);
+  }
+}
+
+bool Line::attend(std::unique_lock<std::mutex>& lock, Duration span) noexcept {
+  const CallPointer call = start_reading();
+  if (!call) return false;
+  lock.unlock();
+  pollfd socket{.fd = call->descriptor, .events = POLLIN};
+  for (const Time until = LeaseClock::now() + span; span > 0s; span = until - LeaseClock::now()) {
+    const timespec timeout{span / 1s, (span % 1s).count()};
+    if (ppoll(&socket, 1, &timeout, nullptr) <= 0 || read(call)) break;
+  }
+  stop_reading(call);
+  lock.lock();
+  return true;
+}
+
+Line::CallPointer Line::start_reading() {
+  const std::scoped_lock lock(mutex_);
+  if (!call_ || !call_->open || std::exchange(call_->reading, true)) return nullptr;
+  post_sentry(*call_);
+  return call_;
+}
+
+void Line::stop_reading(const CallPointer& call) {
+  const std::scoped_lock lock(mutex_);
+  call->reading = false;
+  if (call_ == call) post_sentry(*call);
+}
+
+bool Line::read(const CallPointer& call) {
+  for (bool any = false;; any = true) {
     std::optional<Buffer> frame;
     try {
       const std::scoped_lock lock(mutex_);
-      if (call_ != call) return;
+      if (call_ != call) return true;
       frame = call->channel->receive(limits::server_frame);
     } catch (const std::runtime_error& error) {
       lose(call, error.what());
-      return;
+      return true;
     }
-    if (!frame) break;
+    if (!frame) return any;
     tell([&](Listener& listener) { listener.on_frame(call->attempt, frame->bytes()); });
   }
-  call->channel->when_readable(during(call, &Line::read));
 }
 
 void Line::write(const CallPointer& call) {
   const std::scoped_lock lock(mutex_);
-  switch (call->channel->flush()) {
-    case Channel::Flow::idle: call->writing = false; break;
-    case Channel::Flow::more: asio::post(reactor_.context, during(call, &Line::write)); break;
-    case Channel::Flow::blocked: call->channel->when_writable(during(call, &Line::write)); break;
-  }
+  const Channel::Flow flow = call->channel->flush();
+  call->writing = flow != Channel::Flow::idle;
+  call->blocked = flow == Channel::Flow::blocked;
+  if (flow == Channel::Flow::more) asio::post(reactor_.context, during(call, &Line::write));
+  if (call->blocked) post_sentry(*call);
+}
+
+void Line::post_sentry(const Call& call) {
+  reactor_.sentry.expect(call.descriptor, {.reading = !call.reading, .writing = call.blocked});
 }
 
 void Line::lose(const CallPointer& call, std::string_view reason) {
@@ -234,7 +289,7 @@ void Line::fail(const CallPointer& call, Cause cause, const std::string& message
     if (call_ != call) return;
     call_ = nullptr;
   }
-  call->close();
+  hang_up(call);
   tell([&](Listener& listener) { listener.on_closed(call->attempt, {cause, message}); });
 }
 

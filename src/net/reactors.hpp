@@ -1,6 +1,8 @@
 #pragma once
 #include <boost/asio/io_context.hpp>
 
+#include "net/sentry.hpp"
+#include "net/ticker.hpp"
 #include "net/tls.hpp"
 
 namespace strake::net {
@@ -8,6 +10,8 @@ namespace strake::net {
 // A thread that serves many links, and what they share.
 struct Reactor {
   boost::asio::io_context context{1};
+  Sentry sentry{context};
+  Ticker ticker{context};
   TlsContext tls = TlsContext::client();
 };
 

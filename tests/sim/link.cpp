@@ -16,7 +16,7 @@ void Link::tick_later() {
   station_.machine.post(scheduler_.dice().scale(45ms, 55ms), [this, listener = listener_] {
     if (*listener == nullptr) return;
     tick_later();
-    (*listener)->on_tick();
+    if (resting_until_ <= now()) (*listener)->on_tick();
   });
 }
 

@@ -33,6 +33,7 @@ class Link final : public client::Link {
   void connect(Attempt attempt) override;
   void send(Buffer frame) override;
   void disconnect() override;
+  void rest_until(Time time) override { resting_until_ = time; }
 
   [[nodiscard]] Time now() override { return station_.machine.now(); }
   [[nodiscard]] std::uint64_t random() override { return scheduler_.dice().next(); }
@@ -45,6 +46,7 @@ class Link final : public client::Link {
   Scheduler& scheduler_;
   Workstation& station_;
   Signal woken_;
+  Time resting_until_ = Time::min();
   // Shared with events that may outlive the link. Null once it has stopped.
   std::shared_ptr<Listener*> listener_ = std::make_shared<Listener*>();
   Connection* connection_ = nullptr;

@@ -1,0 +1,33 @@
+#pragma once
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include <boost/asio/steady_timer.hpp>
+
+#include "base/time.hpp"
+
+namespace strake::net {
+
+// Ticks for all of a context's lines on one timer, and passes over those with nothing due.
+class Ticker {
+ public:
+  struct Subscriber {
+    std::atomic<Time> resting_until;
+    std::function<bool()> tick;  // Says whether it wants more.
+  };
+
+  explicit Ticker(boost::asio::io_context& context) : timer_(context) {}
+
+  // For the context's thread.
+  void add(std::shared_ptr<Subscriber> subscriber);
+
+ private:
+  void wait();
+
+  boost::asio::steady_timer timer_;
+  std::vector<std::shared_ptr<Subscriber>> subscribers_;
+};
+
+}  // namespace strake::net
