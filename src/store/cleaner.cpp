@@ -34,7 +34,7 @@ Progress Cleaner::fold(std::uint64_t bytes) {
   sort_unique(pages);
   std::vector<Recipe> recipes;
   for (const PageId page : pages) {
-    auto recipe = contents_.index.recipe(page, as_of, false);
+    auto recipe = contents_.index.recipe(page, as_of, Use::no);
     if (recipe && !recipe->stored) recipes.push_back(std::move(*recipe));
   }
 
@@ -108,7 +108,7 @@ Progress Cleaner::compact(bool eager, std::uint64_t bytes_per_write) {
 
 std::optional<Recipe> Cleaner::successor(const Image& image) {
   const auto as_of = contents_.snapshots->oldest_from(image.commit);
-  auto recipe = as_of ? contents_.index.recipe(image.id, *as_of, false) : std::nullopt;
+  auto recipe = as_of ? contents_.index.recipe(image.id, *as_of, Use::no) : std::nullopt;
   if (!recipe || recipe->stored) return std::nullopt;
   if (!recipe->start && recipe->source.commit == image.commit) recipe->start = image.page;
   if (!recipe->in_memory()) return std::nullopt;

@@ -34,8 +34,8 @@ void Maintenance::share_memory() {
 }
 
 bool Maintenance::step() {
-  space_.survey(checkpoints_.root(),
-                excess(contents_.old_version_bytes(), options_.old_version_bytes_when_short()));
+  const std::uint64_t old = contents_.snapshots->can_release() ? contents_.old_version_bytes() : 0;
+  space_.survey(checkpoints_.root(), excess(old, options_.old_version_bytes_when_short()));
   share_memory();
   const bool eager = space_.scarce;
 
@@ -45,9 +45,14 @@ bool Maintenance::step() {
     progressed |= progress == Progress::some;
     out_of_room |= progress == Progress::no_room;
   };
+  // Space goes back slowly, since freeing gigabytes at once stalls a disk that discards.
+  const bool giving_back = eager || ++steps_ % options_.steps_per_giving_back == 0;
   // Each job gets a step, so that none starves.
-  note(changing_segments_.take([&] { return extend_log(); }));
-  note(changing_segments_.take([&] { return give_back_space(eager); }));
+  note(changing_segments_.take([&] {
+    const Progress extended = extend_log();
+    return extended == Progress::none && giving_back ? remove_spare(eager) : extended;
+  }));
+  progressed |= giving_back && contents_.file.shrink();
   const std::uint64_t allowed =
       pacer_.allow(backlog_limit_, cleaner_.bytes_folded(), usual_write());
   if (allowed > 0 || eager) note(cleaner_.fold(eager ? options_.batch_bytes : allowed));
@@ -84,15 +89,10 @@ Progress Maintenance::extend_log() {
   return segments_.extend(worth_filling) ? Progress::some : Progress::no_room;
 }
 
-// Space goes back slowly, since freeing gigabytes at once stalls a disk that discards.
-Progress Maintenance::give_back_space(bool eager) {
-  if (!eager && ++steps_since_giving_back_ <= options_.steps_per_giving_back) return Progress::none;
-  steps_since_giving_back_ = 0;
+Progress Maintenance::remove_spare(bool eager) {
   // Spares come in bursts, as checkpoints and snapshots end, and are soon wanted again.
   const bool in_demand = !eager && contents_.backlog.weight() > 0;
-  const bool gave =
-      segments_.remove_spare(in_demand ? backlog_limit() : 0) || contents_.file.shrink();
-  return gave ? Progress::some : Progress::none;
+  return segments_.remove_spare(in_demand ? backlog_limit() : 0) ? Progress::some : Progress::none;
 }
 
 Progress Maintenance::checkpoint(bool eager) {

@@ -38,7 +38,7 @@ class Maintenance {
 
   void share_memory();
   Progress extend_log();
-  Progress give_back_space(bool eager);
+  Progress remove_spare(bool eager);
   Progress checkpoint(bool eager);
   [[nodiscard]] std::uint64_t usual_write() const;
 
@@ -53,7 +53,7 @@ class Maintenance {
   Cleaner cleaner_;
   Pacer pacer_;
   std::uint64_t cleaned_at_checkpoint_;
-  std::uint64_t steps_since_giving_back_ = 0;
+  std::atomic<std::uint64_t> steps_ = 0;
   std::atomic<std::uint64_t> backlog_limit_ = 0;
   std::atomic<bool> disk_slow_ = false;
   Turn changing_segments_;

@@ -35,7 +35,7 @@ struct StoreOptions {
   // The backlog is cleared after this many calls of maintain() found nothing to do, if they saw
   // less than a batch of new log.
   std::uint64_t quiet_steps = 800;
-  // Surplus disk space goes back a little at a time, this many calls apart.
+  // Surplus disk space goes back a little at a time, once in this many calls.
   std::uint64_t steps_per_giving_back = 100;
   // Commit numbers leave memory for a file once there are this many.
   std::uint64_t receipts_per_file = 1 << 19;
@@ -57,7 +57,7 @@ struct StoreOptions {
             .group_bytes = 16 << 10,
             .batch_bytes = 16 << 10,
             .quiet_steps = 10,
-            .steps_per_giving_back = 0,
+            .steps_per_giving_back = 1,
             .receipts_per_file = 16};
   }
 };

@@ -180,7 +180,7 @@ CommitNumber Store::verify(Disk& disk, const OnProgress& progress) {
     std::vector<Recipe> recipes;
     for (PageId page = 0; page < extent_pages; ++page) {
       const PageId id = (extents[done] * extent_pages) + page;
-      recipes.push_back(contents.index.recipe(id, contents.last_commit(), false).value());
+      recipes.push_back(contents.index.recipe(id, contents.last_commit(), Use::no).value());
     }
     std::ignore = contents.builder.build(std::move(recipes), PageBuilder::OnDamage::throw_corrupt);
   }

@@ -78,6 +78,21 @@ TEST(StoreSnapshots, StatesOnTheirWayToTheOwnerNeverExpire) {
   for (const Snapshot& state : queue) rig.verify(state);
 }
 
+TEST(StoreSnapshots, CommitsDoNotWaitForAStateThatCannotExpire) {
+  StoreOptions options = StoreOptions::tiny();
+  options.old_version_bytes = 0;
+  Rig rig(1, options);
+  std::vector<Snapshot> queue;
+  for (int i = 0; i < 100; ++i) {
+    rewrite(rig, 1);
+    queue.push_back(rig.store->newest());
+  }
+  rig.idle();
+  rig.disk.set_capacity(rig.disk.used_bytes());
+  rig.settle();
+  EXPECT_EQ(rig.commit(Rig::put(object_id(2, 0), std::string(20'000, 'x'))), Admission::disk_full);
+}
+
 TEST(StoreSnapshots, OldRedoStaysOnDiskWhenMemoryIsShort) {
   StoreOptions options = roomy();
   options.memory_bytes = 1 << 20;
@@ -282,6 +297,24 @@ TEST(StorePages, BulkReadsLeaveTheCacheAndRestartsWarmIt) {
   for (PageId page = 0; page < 50; ++page) EXPECT_TRUE(cached(page));
 }
 
+TEST(StorePages, AVersionFromDiskIsKeptBuiltOnlyOnceItIsReadAgain) {
+  StoreOptions options = StoreOptions::tiny();
+  options.memory_bytes = 64 << 20;
+  Rig rig(1, options);
+  rewrite(rig, 1);
+  rig.idle();
+  rig.commit(Rig::put(object_id(1, 1), "unfolded"));
+  rig.store = std::make_unique<Store>(rig.disk, options, 1);
+  Store& store = *rig.store;
+
+  ASSERT_FALSE(store.try_read(1, store.newest(), false));
+  const Page first = store.read(1, store.newest(), false);
+  const Page second = store.read(1, store.newest(), false);
+  const Page third = store.read(1, store.newest(), false);
+  EXPECT_NE(first.encoded().data(), second.encoded().data());
+  EXPECT_EQ(second.encoded().data(), third.encoded().data());
+}
+
 TEST(StorePages, ImageThatMovesDuringAReadIsFoundAgain) {
   Rig rig(1, roomy());
   for (PageId page = 0; page <= 200; ++page) rewrite(rig, page);
@@ -322,6 +355,33 @@ TEST(StorePages, SpaceFollowsLiveDataUpAndDown) {
   EXPECT_EQ(rig.store->status().live_bytes, churned.live_bytes / 10);
   EXPECT_LT(rig.store->status().disk_bytes, churned.disk_bytes / 4);
   rig.restart();
+}
+
+TEST(StorePages, SpaceGoesBackALittleAtATime) {
+  StoreOptions options = StoreOptions::tiny();
+  options.memory_bytes = 64 << 20;
+  options.max_tail_bytes = 2 << 20;
+  options.steps_per_giving_back = 50;
+  Rig rig(1, options);
+  for (PageId page = 0; page < 1000; ++page) rewrite(rig, page);
+  for (PageId page = 0; page < 1000; ++page) rig.commit(Rig::erase(object_id(page, 0)));
+
+  const auto page_file = [&] { return rig.disk.contents("pages/images").size(); };
+  const std::size_t pages_before = page_file();
+  const std::size_t segments_before = rig.disk.list("log").size();
+  std::uint64_t segments_removed = 0;
+  rig.disk.before = [&](const SimDisk::Operation& operation) {
+    if (operation.kind == Call::remove && operation.name.starts_with("log/")) ++segments_removed;
+    return false;
+  };
+  for (int round = 0; round < 100; ++round) {
+    const std::uint64_t pages = page_file();
+    for (std::uint64_t i = 0; i < options.steps_per_giving_back; ++i) rig.store->maintain();
+    ASSERT_LE(std::exchange(segments_removed, 0), 1);
+    ASSERT_LE(pages, page_file() + 8 * options.slab_bytes);
+  }
+  EXPECT_LT(page_file(), pages_before / 8);
+  EXPECT_LT(rig.disk.list("log").size(), segments_before / 2);
 }
 
 }  // namespace

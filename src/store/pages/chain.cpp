@@ -39,15 +39,14 @@ ImageCache::Tier Chain::tier_of(const Version& version) const {
   return (index - base_) % milestone_interval == 0 ? current : derived;
 }
 
-Recipe Chain::recipe(PageId id, const Version& version, bool touch) const {
+Recipe Chain::recipe(PageId id, const Version& version, Use use) const {
   const Version* start = &versions_[index_of(version)];
   while (!start->cached && !start->stored()) --start;
 
   Recipe recipe{.id = id, .commit = version.commit, .stored = version.stored()};
-  if (touch) recipe.used_before = std::exchange(version.used, true);
   if (start->cached) {
     recipe.start = start->cached->page();
-    if (touch) start->cached->touch();
+    if (use != Use::no) start->cached->touch();
   } else if (start->location.size() == 0) {
     recipe.start = Page();
   } else {
@@ -55,6 +54,9 @@ Recipe Chain::recipe(PageId id, const Version& version, bool touch) const {
   }
   recipe.changes.reserve(&version - start);
   while (start != &version) recipe.changes.push_back((++start)->change);
+  if (use == Use::yes || (use == Use::if_in_memory && recipe.in_memory())) {
+    recipe.used_before = std::exchange(version.used, true);
+  }
   return recipe;
 }
 
@@ -86,6 +88,7 @@ Location Chain::store(Version& version, Location location) {
 }
 
 void Chain::detach(CommitNumber commit, KeptLog* log) {
+  if (base_ == 0) return;
   for (Version& version : std::span(versions_).first(base_)) {
     if (version.commit <= commit || version.stored()) continue;
     auto& [redo, place] = version.change;

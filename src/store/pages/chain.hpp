@@ -31,6 +31,9 @@ struct Recipe {
   }
 };
 
+// Whether asking for a recipe counts as a use of the version, and of its cached start.
+enum class Use : std::uint8_t { no, if_in_memory, yes };
+
 struct Version {
   static constexpr CommitNumber nobody = std::numeric_limits<CommitNumber>::max();
 
@@ -81,8 +84,7 @@ class Chain {
   [[nodiscard]] Version* as_of(CommitNumber commit);
   [[nodiscard]] Version* exactly(CommitNumber commit);
   [[nodiscard]] ImageCache::Tier tier_of(const Version& version) const;
-  // `touch` counts it as a use of the cached image.
-  [[nodiscard]] Recipe recipe(PageId id, const Version& version, bool touch) const;
+  [[nodiscard]] Recipe recipe(PageId id, const Version& version, Use use) const;
 
   // Says whether the new version should be built at once, as a milestone or to measure it.
   bool append(CommitNumber commit, Change change, std::size_t growth);

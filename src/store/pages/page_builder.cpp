@@ -24,7 +24,7 @@ Image cook(const Recipe& recipe) {
 std::vector<Page> PageBuilder::read(std::span<const PageId> ids, const Snapshot& state, bool bulk) {
   std::vector<Recipe> recipes;
   recipes.reserve(ids.size());
-  for (const PageId id : ids) recipes.push_back(recipe_in(state, id, bulk));
+  for (const PageId id : ids) recipes.push_back(recipe_in(state, id, bulk ? Use::no : Use::yes));
   fetch_starts(recipes);
 
   std::vector<Page> pages;
@@ -40,12 +40,12 @@ std::vector<Page> PageBuilder::read(std::span<const PageId> ids, const Snapshot&
 }
 
 std::optional<Page> PageBuilder::try_read(PageId id, const Snapshot& state, bool bulk) {
-  Recipe recipe = recipe_in(state, id, bulk);
+  Recipe recipe = recipe_in(state, id, bulk ? Use::no : Use::if_in_memory);
   return recipe.in_memory() ? std::optional(serve(std::move(recipe))) : std::nullopt;
 }
 
-Recipe PageBuilder::recipe_in(const Snapshot& state, PageId id, bool bulk) {
-  auto recipe = index_.recipe(id, state.commit(), !bulk);
+Recipe PageBuilder::recipe_in(const Snapshot& state, PageId id, Use use) {
+  auto recipe = index_.recipe(id, state.commit(), use);
   // Versions go only after their snapshot has expired, so this vouches for the recipe.
   if (state.expired()) report_expiry();
   check(recipe.has_value(), "a live snapshot's versions are kept");
@@ -74,7 +74,7 @@ void PageBuilder::fetch_starts(std::span<Recipe> recipes) {
 bool PageBuilder::fetch(Recipe& recipe) {
   // What it reads may move, and its place be reused, meanwhile. What stays put is damaged.
   for (int misses_here = 0; !fetch_changes(recipe);) {
-    auto again = index_.recipe(recipe.id, recipe.commit, false);
+    auto again = index_.recipe(recipe.id, recipe.commit, Use::no);
     if (!again || again->commit != recipe.commit) return false;
     const bool same = again->source.location == recipe.source.location &&
                       again->changes.size() == recipe.changes.size();
@@ -116,7 +116,7 @@ std::vector<Image> PageBuilder::build(std::vector<Recipe> recipes, OnDamage on_d
 }
 
 std::optional<Recipe> PageBuilder::newest_recipe(PageId id) {
-  return index_.recipe(id, std::numeric_limits<CommitNumber>::max(), true);
+  return index_.recipe(id, std::numeric_limits<CommitNumber>::max(), Use::yes);
 }
 
 void PageBuilder::refresh(PageId id) {

@@ -27,7 +27,7 @@ class PageBuilder {
   bool refresh_postponed();
 
  private:
-  [[nodiscard]] Recipe recipe_in(const Snapshot& state, PageId id, bool bulk);
+  [[nodiscard]] Recipe recipe_in(const Snapshot& state, PageId id, Use use);
   [[nodiscard]] Page serve(Recipe recipe);
   // Tries, in one batch, to read the starts that the recipes lack.
   void fetch_starts(std::span<Recipe> recipes);

@@ -92,12 +92,12 @@ std::optional<std::uint64_t> PageIndex::measured_size(PageId id) {
   return access.chain().measured() ? std::optional(access.chain().size_bound()) : std::nullopt;
 }
 
-std::optional<Recipe> PageIndex::recipe(PageId id, CommitNumber as_of, bool touch) {
+std::optional<Recipe> PageIndex::recipe(PageId id, CommitNumber as_of, Use use) {
   Shard& shard = shard_of(id);
   const std::lock_guard lock(shard.mutex);
   const auto from = [&](Chain& chain) {
     const Version* version = chain.as_of(as_of);
-    return version ? std::optional(chain.recipe(id, *version, touch)) : std::nullopt;
+    return version ? std::optional(chain.recipe(id, *version, use)) : std::nullopt;
   };
   if (const auto found = shard.chains.find(id); found != shard.chains.end()) {
     return from(found->second);
@@ -113,7 +113,7 @@ std::vector<Recipe> PageIndex::recipes_in(Slabs::Index slab, std::span<const Pag
     for (const Version& version : access.chain().up_to_base()) {
       const Location at = version.location;
       if (at.size() > 0 && at.offset() / slabs_.slab_bytes() == slab) {
-        recipes.push_back(access.chain().recipe(id, version, false));
+        recipes.push_back(access.chain().recipe(id, version, Use::no));
       }
     }
   }

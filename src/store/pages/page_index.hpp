@@ -34,7 +34,7 @@ class PageIndex {
   // The newest image's size, if no redo has come since that was last built.
   [[nodiscard]] std::optional<std::uint64_t> measured_size(PageId id);
   // Nothing if no version that old is kept.
-  [[nodiscard]] std::optional<Recipe> recipe(PageId id, CommitNumber as_of, bool touch);
+  [[nodiscard]] std::optional<Recipe> recipe(PageId id, CommitNumber as_of, Use use);
   // For the versions of these pages that are stored in a slab.
   [[nodiscard]] std::vector<Recipe> recipes_in(Slabs::Index slab, std::span<const PageId> ids);
   // Whether a version is stored at this address.

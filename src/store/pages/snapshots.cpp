@@ -67,12 +67,21 @@ std::vector<PageId> Snapshots::take_released(std::size_t limit) {
   return taken;
 }
 
-bool Snapshots::expire_oldest() {
-  const std::lock_guard lock(mutex_);
+bool Snapshots::oldest_is_expendable() const {
   if (live_.empty()) return false;
   // The owner takes states in order, so it is past this one if a later one has been dropped.
   const std::uint64_t since = pinned_ - live_.begin()->second.ordinal;
-  if (since == live_.size() && since <= states_in_flight) return false;
+  return since != live_.size() || since > states_in_flight;
+}
+
+bool Snapshots::can_release() const {
+  const std::lock_guard lock(mutex_);
+  return !released_.empty() || oldest_is_expendable();
+}
+
+bool Snapshots::expire_oldest() {
+  const std::lock_guard lock(mutex_);
+  if (!oldest_is_expendable()) return false;
   probe<"snapshot expired">();
   live_.begin()->second.pin->expired = true;
   release(live_.begin());

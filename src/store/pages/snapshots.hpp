@@ -23,6 +23,8 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
 
   // Ends the oldest snapshot, unless the store's owner may still regard it as the newest state.
   bool expire_oldest();
+  // Whether either of the last two has anything to give.
+  [[nodiscard]] bool can_release() const;
 
  private:
   friend struct Snapshot::Pin;
@@ -32,6 +34,7 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
     std::vector<PageId> pages;
   };
 
+  [[nodiscard]] bool oldest_is_expendable() const;
   void unpin(CommitNumber commit);
   void release(std::map<CommitNumber, Live>::iterator snapshot);
 
