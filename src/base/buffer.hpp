@@ -26,9 +26,13 @@ void store(std::byte* to, const T& value) {
 // Starts bringing up to `most` of the bytes into the processor's cache. A few are enough for a
 // reader that goes straight through, but not for one that hops.
 inline void warm(Bytes bytes, std::size_t most = 512) {
-  constexpr std::size_t line = 64;
-  const std::size_t size = std::min(bytes.size(), most);
-  for (std::size_t offset = 0; offset < size; offset += line) __builtin_prefetch(&bytes[offset]);
+  constexpr std::uintptr_t line = 64;
+  const auto begin = reinterpret_cast<std::uintptr_t>(bytes.data());
+  const std::uintptr_t end = begin + std::min(bytes.size(), most);
+  for (std::uintptr_t at = begin / line * line; at < end; at += line) {
+    __builtin_prefetch(bytes.data() + (at - begin));
+    asm volatile("");  // GCC drops a loop, and any function, that does nothing but prefetch.
+  }
 }
 
 // Returns the end of the copy. GCC 12 compiles std::ranges::copy of const bytes to a loop.
@@ -56,10 +60,11 @@ class Buffer {
   // Allocates `size` bytes, 8-byte aligned, for `fill(std::byte*)` to write.
   template <class Fill>
   [[nodiscard]] static Buffer build(std::size_t size, Fill fill) {
-    auto words = std::make_shared_for_overwrite<std::uint64_t[]>(capacity_for(size) / 8 + 1);
-    auto* data = reinterpret_cast<std::byte*>(words.get());
-    fill(data);
-    return {std::move(words), {data, size}};
+    auto* const block = static_cast<std::byte*>(::operator new(overhead + capacity_for(size)));
+    Buffer buffer(std::allocate_shared<std::byte>(InFront<std::byte>{block}),
+                  {block + overhead, size});
+    fill(block + overhead);
+    return buffer;
   }
 
   [[nodiscard]] static Buffer copy(Bytes bytes) {
@@ -75,6 +80,24 @@ class Buffer {
   }
 
  private:
+  // Puts the count of owners in front of the bytes, so that one memory miss brings both.
+  template <class T>
+  struct InFront {
+    using value_type = T;
+
+    explicit InFront(std::byte* at) : block(at) {}
+    template <class Other>
+    explicit InFront(const InFront<Other>& other) : block(other.block) {}
+    T* allocate(std::size_t /*one*/) {
+      static_assert(sizeof(T) <= overhead);
+      return reinterpret_cast<T*>(block);
+    }
+    void deallocate(T* counts, std::size_t /*one*/) { ::operator delete(counts); }
+    bool operator==(const InFront&) const = default;
+
+    std::byte* block;
+  };
+
   std::shared_ptr<const std::byte> data_;
   std::size_t size_ = 0;
 };

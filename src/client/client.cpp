@@ -215,7 +215,8 @@ void Client::on_tick() {
 }
 
 void Client::plan_ticks() {
-  link_->rest_until(current_ ? current_->session.next_tick() : Time::min());
+  const Time next = current_ ? current_->session.next_tick() : Time::min();
+  if (std::exchange(next_tick_, next) != next) link_->rest_until(next);
 }
 
 void Client::connect() {

@@ -104,6 +104,7 @@ class Client final : private Link::Listener {
   Link::Attempt attempt_ = 0;
   bool connecting_ = false;
   unsigned failed_attempts_ = 0;
+  Time next_tick_ = Time::min();
   Time greeted_;
   Time next_step_;  // When to give up the present attempt, or to make the next.
 };

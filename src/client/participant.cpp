@@ -53,7 +53,6 @@ void Participant::finish(bool server_knows) {
   Client::Current* now = current();
   if (!std::exchange(attached_, false) || now == nullptr) return;
   now->session.detach(footprint_, !server_knows);
-  client_.plan_ticks();
   // Others may be waiting for its locks. A snapshot that is not shared can go later.
   if (footprint_.known && (footprint_.locking || shared_) && !server_knows) {
     client_.send(now->session.tell({}, client_.now()));

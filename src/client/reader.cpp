@@ -14,6 +14,9 @@ namespace {
 constexpr std::size_t pages_per_request = 32;
 static_assert(pages_per_request <= limits::pages_per_fetch);
 
+// More objects would push the first out of the processor's cache before they were read.
+constexpr std::ptrdiff_t most_warmed = 1024;
+
 // Calls `each(page, ids)` for every stretch of ids that share a page.
 template <class Each>
 void for_each_run(std::span<const ObjectId> ids, Each each) {
@@ -150,10 +153,7 @@ bool Reader::prefetch(std::span<const ObjectId> ids) {
   participant_.raise_failure();
   // Memory is a round trip too. Asking for it early lets the misses overlap.
   for_each_run(ids, [&](PageId page, auto /*run*/) {
-    if (const PageCache::Copy* copy = client_.cache_.find(page)) {
-      __builtin_prefetch(&copy->standing);
-      copy->image.warm_slots();
-    }
+    if (const PageCache::Copy* copy = client_.cache_.find(page)) copy->image.warm_slots();
   });
   std::vector<ObjectId> missing;
   for_each_run(ids, [&](PageId page, auto run) {
@@ -175,8 +175,9 @@ bool Reader::prefetch(std::span<const ObjectId> ids) {
     const Page* image = image_of(page);
     if (image == nullptr) return;
     stubs |= image->has_stubs();
-    if (const auto first = image->find(serial_of(run.front()))) {
-      warm(Bytes(first->bytes.data(), image->encoded().data() + image->size()));
+    if (run.data() - ids.data() >= most_warmed) return;
+    for (const ObjectId id : run) {
+      if (const auto object = find_in_page(*image, serial_of(id))) warm(object->bytes);
     }
   });
   return stubs;

@@ -60,7 +60,7 @@ class Session {
   [[nodiscard]] protocol::ClientMessage tell(protocol::Request request, Time now);
   // What time alone has made due: a renewal, a heartbeat or the news of a long transaction.
   [[nodiscard]] std::optional<protocol::ClientMessage> tick(Time now);
-  // Before this, tick() gives nothing and silent() is false, unless a transaction begins or ends.
+  // Before this, tick() gives nothing and silent() is false, unless a transaction begins.
   [[nodiscard]] Time next_tick() const;
   // Counts one more read or write to disclose, and says whether there are enough for a message.
   [[nodiscard]] bool note_news() { return ++news_ >= most_news; }

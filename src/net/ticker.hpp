@@ -14,7 +14,7 @@ namespace strake::net {
 class Ticker {
  public:
   struct Subscriber {
-    std::atomic<Time> resting_until;
+    std::atomic<Time> resting_until = Time::min();
     std::function<bool()> tick;  // Says whether it wants more.
   };
 
