@@ -58,7 +58,9 @@ bool Maintenance::step() {
   if (allowed > 0 || eager) note(cleaner_.fold(eager ? options_.batch_bytes : allowed));
   const bool drained = pacer_.quiet() && !progressed;
   note(checkpointing_.take([&] { return checkpoint(eager || drained); }));
-  note(tending_.take([&] { return cleaner_.tend_old_versions(eager); }));
+  // The room that a snapshot gives up comes back only as its slabs are compacted.
+  const bool cramped = eager || space_.short_after(backlog_limit_ / 2);
+  note(tending_.take([&] { return cleaner_.tend_old_versions(cramped); }));
   note(compacting_.take([&] { return cleaner_.compact(eager, 2 * usual_write()); }));
   note(warming_.take([&] { return cleaner_.warm(); }));
 

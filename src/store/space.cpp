@@ -78,6 +78,11 @@ bool Space::has_room_for(std::uint64_t backlog) const {
   return log_can_grow_by(backlog) && free_for_pages_ >= 2 * backlog + margin_;
 }
 
+bool Space::short_after(std::uint64_t bytes) const {
+  const std::uint64_t needed = contents_.backlog.growth() + bytes;
+  return !log_can_grow_by(needed) || free_for_pages_ < needed + margin_;
+}
+
 // By a segment, with `bytes` to spare.
 bool Space::log_can_grow_by(std::uint64_t bytes) const {
   return free_for_log_ >= segments_.size() + bytes + margin_;

@@ -26,6 +26,8 @@ class Space {
   [[nodiscard]] bool log_may_grow() const { return log_can_grow_by(contents_.backlog.growth()); }
   // Whether a backlog of this size would fit, in the log and then in the pages.
   [[nodiscard]] bool has_room_for(std::uint64_t backlog) const;
+  // Whether commits would wait for room once `bytes` more were taken.
+  [[nodiscard]] bool short_after(std::uint64_t bytes) const;
   // Whether commits will soon wait for the log to grow.
   [[nodiscard]] bool log_nearly_full() const;
   // Whether there is no room for a page, or was none for the last commit and is little more now.

@@ -191,6 +191,24 @@ TEST_F(StoreKeptLog, ManySnapshotsCostLittleWriting) {
   EXPECT_LT(written_while(100), without * 3 / 2);
 }
 
+TEST_F(StoreKeptLog, SnapshotsGiveWayBeforeCommitsMustWaitForRoom) {
+  rig.options.old_version_bytes = 48 << 20;  // On a short disk, enough for one snapshot.
+  rig.restart();
+  rig.disk.set_capacity(12 << 20);
+  std::vector<Snapshot> held;
+  int waits = 0;
+  for (int i = 0; i < 6000; ++i) {
+    if (i % 500 == 0) held.push_back(rig.store->newest());
+    const auto edit = Rig::put(object_id(rig.draw(pages), 1), std::string(1500, 'x'));
+    if (rig.try_append(edit) != Admission::granted) ++waits;
+    rig.flush_all();
+    rig.store->maintain();
+  }
+  EXPECT_EQ(waits, 0);
+  EXPECT_TRUE(held.front().expired());
+  rig.verify(held.back());
+}
+
 TEST_F(StoreKeptLog, S4DamagedRedoIsNeverServed) {
   edit(500);
   const Snapshot held = rig.store->newest();
