@@ -6,7 +6,10 @@ namespace strake::storage {
 namespace {
 
 constexpr std::size_t most_changes_per_fold = 8192;
-constexpr std::size_t pages_per_prune = 1024;
+// Many, since a step on a slow disk takes a good part of a second.
+constexpr std::size_t pages_per_prune = 65536;
+// The log may have to queue behind one read of a scan.
+constexpr std::uint64_t usual_scan_read = 1 << 20;
 constexpr std::ptrdiff_t reads_worth_a_scan = 16;
 
 }  // namespace
@@ -90,7 +93,7 @@ Progress Cleaner::compact(bool eager, std::uint64_t bytes_per_write) {
   // An image that has redo waiting would soon be written again, so it is folded, not copied.
   std::vector<Image> copies;
   std::vector<Recipe> successors;
-  for (Image& image : images_in(*victim)) {
+  for (Image& image : images_in(*victim, std::max(usual_scan_read, bytes_per_write))) {
     if (auto recipe = successor(image)) {
       successors.push_back(std::move(*recipe));
     } else {
@@ -117,18 +120,20 @@ std::optional<Recipe> Cleaner::successor(const Image& image) {
 }
 
 // From the cache, where that has nearly all of them.
-std::vector<Image> Cleaner::images_in(Slabs::Index slab) {
+std::vector<Image> Cleaner::images_in(Slabs::Index slab, std::uint64_t bytes_per_read) {
   auto pages = contents_.file.slabs().pages_in(slab);
-  if (!pages) return scan(slab);
+  if (!pages) return scan(slab, bytes_per_read);
   sort_unique(*pages);
   auto recipes = contents_.index.recipes_in(slab, *pages);
   const auto uncached = std::ranges::count_if(recipes, [](const Recipe& r) { return !r.start; });
-  return uncached > reads_worth_a_scan ? scan(slab) : contents_.builder.build(std::move(recipes));
+  return uncached > reads_worth_a_scan ? scan(slab, bytes_per_read)
+                                       : contents_.builder.build(std::move(recipes));
 }
 
-std::vector<Image> Cleaner::scan(Slabs::Index slab) {
-  return contents_.file.scan(
-      slab, [&](const ImageAddress& address) { return contents_.index.holds(address); });
+std::vector<Image> Cleaner::scan(Slabs::Index slab, std::uint64_t bytes_per_read) {
+  return contents_.file.scan(slab, bytes_per_read, [&](const ImageAddress& address) {
+    return contents_.index.holds(address);
+  });
 }
 
 Progress Cleaner::tend_old_versions(bool disk_short) {
@@ -152,7 +157,7 @@ Progress Cleaner::warm() {
     return Progress::none;
   }
   next_to_warm_ = *slab + 1;
-  for (const Image& image : scan(*slab)) contents_.index.remember(image);
+  for (const Image& image : scan(*slab, usual_scan_read)) contents_.index.remember(image);
   return Progress::some;
 }
 

@@ -15,7 +15,7 @@ class Cleaner {
   // Folds the oldest redo into about `bytes` of new base images.
   Progress fold(std::uint64_t bytes);
   [[nodiscard]] std::uint64_t bytes_folded() const { return bytes_folded_; }
-  // Moves the images out of one slab that is largely dead.
+  // Moves the images out of one slab that is largely dead. Where writes are large, so are reads.
   Progress compact(bool eager, std::uint64_t bytes_per_write);
   // Drops the old versions that ended snapshots kept, and holds the rest within their limits.
   Progress tend_old_versions(bool disk_short);
@@ -30,8 +30,8 @@ class Cleaner {
                                      std::uint64_t bytes_per_write);
   // A later version that would serve every snapshot that needs this image.
   [[nodiscard]] std::optional<Recipe> successor(const Image& image);
-  [[nodiscard]] std::vector<Image> images_in(Slabs::Index slab);
-  [[nodiscard]] std::vector<Image> scan(Slabs::Index slab);
+  [[nodiscard]] std::vector<Image> images_in(Slabs::Index slab, std::uint64_t bytes_per_read);
+  [[nodiscard]] std::vector<Image> scan(Slabs::Index slab, std::uint64_t bytes_per_read);
 
   Contents& contents_;
   const StoreOptions options_;

@@ -36,6 +36,23 @@ TEST(StoreSnapshots, H16IdleReaderKeepsOneVersionOfEachPageAndNoLog) {
   EXPECT_EQ(rig.store->status().old_version_bytes, 0);
 }
 
+TEST(StoreSnapshots, OldVersionsGoInFewStepsSinceEachMayWaitForTheDisk) {
+  StoreOptions options = roomy();
+  options.memory_bytes = 64 << 20;
+  Rig rig(1, options);
+  const auto write_all = [&] {
+    for (PageId page = 0; page < 5000; ++page) rig.commit(Rig::put(object_id(page, 0), "small"));
+    rig.idle();
+  };
+  write_all();
+  std::optional held = rig.store->newest();
+  write_all();
+  ASSERT_GT(rig.store->status().old_version_bytes, 0);
+  held.reset();
+  rig.store->maintain();
+  EXPECT_EQ(rig.store->status().old_version_bytes, 0);
+}
+
 TEST(StoreSnapshots, H16PastTheLimitTheOldestExpires) {
   Rig rig(1);
   for (PageId page = 0; page < 60; ++page) rewrite(rig, page);
@@ -373,6 +390,28 @@ TEST(StorePages, SpaceFollowsLiveDataUpAndDown) {
   EXPECT_EQ(rig.store->status().live_bytes, churned.live_bytes / 10);
   EXPECT_LT(rig.store->status().disk_bytes, churned.disk_bytes / 4);
   rig.restart();
+}
+
+TEST(StorePages, CompactionWaitsForASlowDiskOnceForEachSlab) {
+  const auto reads_to_compact = [](bool slow) {
+    Rig rig(1, {.quiet_steps = 10});
+    const std::string half(30'000, 'x');
+    for (PageId page = 0; page < 2000; ++page) rig.commit(Rig::put(object_id(page, 0), half));
+    rig.idle();
+    for (PageId page = 0; page < 2000; page += 2) rig.commit(Rig::erase(object_id(page, 0)));
+    rig.options.memory_bytes = 1 << 20;
+    rig.store = std::make_unique<Store>(rig.disk, rig.options, 1);
+    rig.store->set_disk_slow(slow);
+    int reads = 0;
+    rig.disk.before = [&](const SimDisk::Operation& operation) {
+      if (operation.kind == Call::read) ++reads;
+      return false;
+    };
+    rig.idle();
+    rig.disk.before = {};
+    return reads;
+  };
+  EXPECT_LT(reads_to_compact(true), reads_to_compact(false));
 }
 
 TEST(StorePages, SpaceGoesBackALittleAtATime) {

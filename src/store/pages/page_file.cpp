@@ -11,8 +11,6 @@ namespace {
 
 // An image is a frame that holds u32 page, u64 commit and the page's bytes.
 constexpr std::size_t image_header = sizeof(PageId) + sizeof(CommitNumber);
-// The log may have to queue behind one read of a scan.
-constexpr std::uint64_t scan_read_bytes = 1 << 20;
 constexpr std::uint64_t most_slabs_per_growth = 16;
 
 std::uint64_t stored_size(const Image& image) {
@@ -98,13 +96,13 @@ void PageFile::report_damage(const ImageAddress& address) const {
                          fmt::format("page {} fails its checksum", address.id));
 }
 
-std::vector<Image> PageFile::scan(Slabs::Index slab,
+std::vector<Image> PageFile::scan(Slabs::Index slab, std::uint64_t bytes_per_read,
                                   const std::function<bool(const ImageAddress&)>& wanted) {
   const std::uint64_t begin = slab * identity_.slab_bytes;
   Blocks memory;
   const auto bytes = memory.get(identity_.slab_bytes);
-  for (std::uint64_t done = 0; done < bytes.size(); done += scan_read_bytes) {
-    const auto piece = bytes.subspan(done, std::min(scan_read_bytes, bytes.size() - done));
+  for (std::uint64_t done = 0; done < bytes.size(); done += bytes_per_read) {
+    const auto piece = bytes.subspan(done, std::min(bytes_per_read, bytes.size() - done));
     file_->read(std::array{File::Read{begin + done, piece}});
   }
 

@@ -44,7 +44,7 @@ class PageFile {
   [[nodiscard]] std::vector<std::optional<Page>> read(std::span<const ImageAddress> addresses);
   [[noreturn]] void report_damage(const ImageAddress& address) const;
   // The intact images in a slab for which `wanted` holds.
-  [[nodiscard]] std::vector<Image> scan(Slabs::Index slab,
+  [[nodiscard]] std::vector<Image> scan(Slabs::Index slab, std::uint64_t bytes_per_read,
                                         const std::function<bool(const ImageAddress&)>& wanted);
 
   // Calls `written` for each image once it can be read. Stops, returning false, if out of room.
