@@ -19,9 +19,10 @@
 #include "heap/ready_memory.hpp"
 
 // One arena, so that what any thread frees every other can use. It asks for memory as it needs it.
+// By default a thread trims its cache after each 64 KiB that it allocates, which is every message.
 const char* malloc_conf =
     "narenas:1,retain:false,oversize_threshold:0,tcache_max:131072,lg_extent_max_active_fit:64,"
-    "tcache_nslots_small_min:128";
+    "tcache_nslots_small_min:128,tcache_gc_incr_bytes:8388608";
 
 namespace strake::heap {
 namespace {
