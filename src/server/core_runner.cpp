@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 constexpr Duration borrowed_share = 50us;
 // How long the own thread waits for more before it lets others run the core again.
 constexpr Duration longest_spin = 50us;
+// Output leaves at the end of a turn. Longer ones would have the threads take turns at being idle.
+constexpr Duration longest_turn = 200us;
 constexpr Duration timer_slack = 1us;
 constexpr Duration longest_sleep = 1s;
 
@@ -56,15 +58,29 @@ void CoreRunner::submit(std::vector<Event>& events) {
     return;
   }
   move_all(events, inbox_);
+  see_to_mail(lock);
+}
+
+void CoreRunner::submit(Forced forced) {
+  std::optional later(std::move(forced));  // The one that it replaces goes after the lock does.
+  std::unique_lock lock(mutex_);
+  if (stopping_) return;
+  forced_.swap(later);
+  see_to_mail(lock);
+}
+
+bool CoreRunner::has_work() const { return forced_ || !inbox_.empty() || !batch_.empty(); }
+
+void CoreRunner::see_to_mail(std::unique_lock<std::mutex>& lock) {
   has_mail_ = true;
   if (runner_ != Runner::nobody) return;
 
   const Time enough = LeaseClock::now() + borrowed_share;
   do {
     take_turn(lock, Runner::nobody);
-  } while (runner_ == Runner::nobody && !inbox_.empty() && LeaseClock::now() < enough);
+  } while (runner_ == Runner::nobody && has_work() && LeaseClock::now() < enough);
   if (runner_ != Runner::nobody) return;
-  if (!inbox_.empty()) runner_ = Runner::own;
+  if (has_work()) runner_ = Runner::own;
   const bool own_thread_needed = runner_ == Runner::own || due_ < armed_ || stopping_;
   lock.unlock();
   if (own_thread_needed) changed_.notify_one();
@@ -73,14 +89,14 @@ void CoreRunner::submit(std::vector<Event>& events) {
 void CoreRunner::run() {
   prctl(PR_SET_TIMERSLACK, timer_slack.count());
   std::unique_lock lock(mutex_);
-  while (runner_ != Runner::nobody || !inbox_.empty() || !stopping_) {
+  while (runner_ != Runner::nobody || has_work() || !stopping_) {
     const Time now = LeaseClock::now();
     if (runner_ == Runner::own) {
       do {
         take_turn(lock, Runner::own);
       } while (expect_mail(lock));
       runner_ = Runner::nobody;
-    } else if (runner_ == Runner::nobody && (!inbox_.empty() || due_ <= now)) {
+    } else if (runner_ == Runner::nobody && (has_work() || due_ <= now)) {
       take_turn(lock, Runner::nobody);
     } else {
       // A borrowed thread that is running the core will see whether this one is needed.
@@ -92,24 +108,28 @@ void CoreRunner::run() {
 
 // Spins for a moment, and says whether there are events.
 bool CoreRunner::expect_mail(std::unique_lock<std::mutex>& lock) {
-  if (!inbox_.empty()) return true;
+  if (has_work()) return true;
   has_mail_ = false;
   lock.unlock();
   const Time until = LeaseClock::now() + longest_spin;
   while (!has_mail_ && LeaseClock::now() < until) {
   }
   lock.lock();
-  return !inbox_.empty();
+  return has_work();
 }
 
-// Feeds the inbox to the core, with `lock` released meanwhile.
+// Feeds events to the core, with `lock` released meanwhile.
 void CoreRunner::take_turn(std::unique_lock<std::mutex>& lock, Runner afterwards) {
   runner_ = Runner::at_work;
-  batch_.swap(inbox_);
+  if (batch_.empty()) batch_.swap(inbox_);
+  std::optional<Forced> forced = std::exchange(forced_, std::nullopt);
   lock.unlock();
 
-  alarm_.guard([this] { feed_core(); });
-  batch_.clear();
+  alarm_.guard([&] { feed_core(std::move(forced)); });
+  if (fed_ == batch_.size() || alarm_.sounded()) {
+    batch_.clear();
+    fed_ = 0;
+  }
   if (std::exchange(must_flush_, false)) flush_wanted_.raise();
   boost::container::small_vector<Outlet*, 16> asleep;
   for (auto& [outlet, staged] : routes_) {
@@ -128,13 +148,17 @@ void CoreRunner::take_turn(std::unique_lock<std::mutex>& lock, Runner afterwards
   lock.lock();
 }
 
-// Events go before the timer, since they may renew what it would end.
-void CoreRunner::feed_core() {
+// A force goes first, since it releases locks. The timer goes last, since events may renew what it
+// would end.
+void CoreRunner::feed_core(std::optional<Forced> forced) {
   if (alarm_.sounded()) return;
-  for (Event& event : batch_) {
-    std::visit([this](auto& known) { apply(known, LeaseClock::now()); }, event);
+  if (forced) core_.on_forced(std::move(*forced), LeaseClock::now());
+  Time now = LeaseClock::now();
+  for (const Time enough = now + longest_turn; fed_ < batch_.size(); now = LeaseClock::now()) {
+    if (now > enough) return;
+    std::visit([&](auto& known) { apply(known, now); }, batch_[fed_++]);
   }
-  if (const Time now = LeaseClock::now(); core_.next_timer() <= now) core_.on_timer(now);
+  if (core_.next_timer() <= now) core_.on_timer(now);
 }
 
 void CoreRunner::apply(Opened& event, Time now) {
@@ -150,7 +174,6 @@ void CoreRunner::apply(Received& event, Time now) {
 void CoreRunner::apply(Paused& event, Time /*now*/) { deliver(event.connection, Resume{}); }
 void CoreRunner::apply(Closed& event, Time now) { core_.on_close(event.connection, now); }
 void CoreRunner::apply(Revoked& event, Time now) { core_.on_revoked(event.account, now); }
-void CoreRunner::apply(Forced& event, Time now) { core_.on_forced(std::move(event), now); }
 void CoreRunner::apply(Inspection& event, Time now) { event.report.set_value(core_.report(now)); }
 void CoreRunner::apply(Draining& /*event*/, Time /*now*/) { draining_ = true; }
 

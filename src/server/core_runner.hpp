@@ -33,6 +33,8 @@ class CoreRunner final : private core::Host {
   // From any thread. The first form empties `events`.
   void submit(std::vector<Event>& events);
   void submit(Event event);
+  // It overtakes events that are waiting, and replaces an earlier force that is.
+  void submit(Forced forced);
 
  private:
   enum class Runner : std::uint8_t {
@@ -51,15 +53,17 @@ class CoreRunner final : private core::Host {
   void halt(const std::string& reason) override;
 
   void run();
+  // Needs the mutex, and that no turn is being taken.
+  [[nodiscard]] bool has_work() const;
+  void see_to_mail(std::unique_lock<std::mutex>& lock);
   [[nodiscard]] bool expect_mail(std::unique_lock<std::mutex>& lock);
   void take_turn(std::unique_lock<std::mutex>& lock, Runner afterwards);
-  void feed_core();
+  void feed_core(std::optional<Forced> forced);
   void apply(Opened& event, Time now);
   void apply(Received& event, Time now);
   void apply(Paused& event, Time now);
   void apply(Closed& event, Time now);
   void apply(Revoked& event, Time now);
-  void apply(Forced& event, Time now);
   void apply(Inspection& event, Time now);
   void apply(Draining& event, Time now);
   template <class Item>
@@ -70,7 +74,8 @@ class CoreRunner final : private core::Host {
 
   // These belong to the thread that is taking a turn.
   std::vector<Route> routes_;
-  std::vector<Event> batch_;
+  std::vector<Event> batch_;  // It may last for several turns.
+  std::size_t fed_ = 0;       // Of `batch_`.
   ConnectionId last_connection_ = 0;
   bool must_flush_ = false;
   bool draining_ = false;
@@ -79,6 +84,7 @@ class CoreRunner final : private core::Host {
   alignas(64) std::mutex mutex_;
   std::condition_variable changed_;
   std::vector<Event> inbox_;
+  std::optional<Forced> forced_;
   std::atomic<bool> has_mail_ = false;
   Runner runner_ = Runner::nobody;
   bool stopping_ = false;

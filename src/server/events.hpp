@@ -54,7 +54,7 @@ struct Inspection {
   std::promise<std::shared_ptr<const core::Report>> report;
 };
 
-using Event = std::variant<Opened, Received, Paused, Closed, Revoked, Forced, Draining, Inspection>;
+using Event = std::variant<Opened, Received, Paused, Closed, Revoked, Draining, Inspection>;
 
 struct Resume {};
 struct Close {};
