@@ -54,7 +54,7 @@ bool Maintenance::step() {
   }));
   progressed |= giving_back && contents_.file.shrink();
   const std::uint64_t allowed =
-      pacer_.allow(backlog_limit_, cleaner_.bytes_folded(), usual_write());
+      pacer_.allow(backlog_limit_, cleaner_.bytes_folded(), usual_write(), disk_slow_);
   if (allowed > 0 || eager) note(cleaner_.fold(eager ? options_.batch_bytes : allowed));
   const bool drained = pacer_.quiet() && !progressed;
   note(checkpointing_.take([&] { return checkpoint(eager || drained); }));

@@ -10,20 +10,28 @@ constexpr double begin_folding = 0.7;
 constexpr double fold_flat_out = 0.95;
 // Between them, the bytes written for each byte of new log rise evenly to this.
 constexpr double most_bytes_per_log_byte = 2;
+// On a slow disk they are also never below a line from zero to this, which is for a full backlog.
+constexpr double early_bytes_per_log_byte = 1.2;
 
 }  // namespace
 
-std::uint64_t Pacer::allow(std::uint64_t backlog_limit, std::uint64_t folded, std::uint64_t least) {
+std::uint64_t Pacer::allow(std::uint64_t backlog_limit, std::uint64_t folded, std::uint64_t least,
+                           bool disk_slow) {
   const double fullness = static_cast<double>(backlog_.weight()) / backlog_limit;
   const double urgency = (fullness - begin_folding) / (fold_flat_out - begin_folding);
+  const double rate = std::max(urgency * most_bytes_per_log_byte,
+                               disk_slow ? fullness * early_bytes_per_log_byte : 0);
 
   const std::lock_guard lock(mutex_);
   const std::uint64_t weight = backlog_.total_weight();
   if (weight - weight_before_idle_steps_ >= batch_) quiet_ = false;
   folded = std::max(folded, folded_);  // Callers may overtake each other.
-  credit_ += (weight - std::exchange(weight_credited_, weight)) * urgency * most_bytes_per_log_byte;
+  credit_ += (weight - std::exchange(weight_credited_, weight)) * rate;
   credit_ -= folded - std::exchange(folded_, folded);
-  credit_ = urgency > 0 && urgency < 1 ? std::min(credit_, 4.0 * batch_) : 0;
+  const double most_credit = 4.0 * batch_;
+  credit_ = rate > 0 && urgency < 1 ? std::min(credit_, most_credit) : 0;
+  // What was folded while quiet, or for want of room, must not hold up the next wave.
+  if (urgency <= 0) credit_ = std::max(credit_, -most_credit);
 
   if (urgency >= 1 || quiet_) return batch_;
   // The other half is left for a second thread.

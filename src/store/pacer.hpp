@@ -9,6 +9,9 @@ namespace strake::storage {
 // from the incoming log, at a rate that rises as the backlog nears its limit. The backlog settles
 // wherever that balances, and the writes come evenly, with no bursts for the log to queue behind.
 // A cleaner that lags has saved up, and so makes fewer and larger writes, as a slow disk needs.
+//
+// After a quiet spell, nearly every change is the first to its page, and costs a whole image. A
+// slow disk has nothing to spare for that wave, so there folding starts at once, gently.
 class Pacer {
  public:
   Pacer(const StoreOptions& options, const Backlog& backlog)
@@ -17,7 +20,7 @@ class Pacer {
   // The bytes that the next fold should write: at least `least`, or zero. `folded` counts all that
   // folds have.
   [[nodiscard]] std::uint64_t allow(std::uint64_t backlog_limit, std::uint64_t folded,
-                                    std::uint64_t least);
+                                    std::uint64_t least, bool disk_slow);
 
   // A store with hardly any commits clears its backlog, so that it frees space and restarts fast.
   void note_idle_step();

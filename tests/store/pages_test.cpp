@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "model/limits.hpp"
+#include "store/pacer.hpp"
 #include "store/rig.hpp"
 
 namespace strake::test {
@@ -412,6 +413,48 @@ TEST(StorePages, CompactionWaitsForASlowDiskOnceForEachSlab) {
     return reads;
   };
   EXPECT_LT(reads_to_compact(true), reads_to_compact(false));
+}
+
+TEST(StorePages, ASlowDiskGetsAGentlerFirstWaveOfFolding) {
+  const auto most_written_in_a_spell = [](bool slow) {
+    constexpr PageId pages = 1000;
+    StoreOptions options = roomy();
+    options.memory_bytes = 64 << 20;
+    options.min_tail_bytes = options.max_tail_bytes = 6 << 20;
+    Rig rig(1, options);
+    for (PageId page = 0; page < pages; ++page) {
+      rig.commit(Rig::put(object_id(page, 0), std::string(4000, 'x')));
+    }
+    rig.idle();
+    rig.store->set_disk_slow(slow);
+    std::uint64_t most = 0;
+    for (int spell = 0; spell < 12; ++spell) {
+      const std::uint64_t before = rig.store->status().page_bytes_written;
+      for (int i = 0; i < 200; ++i) {
+        rig.commit(Rig::put(object_id(rig.draw(pages), 1), std::string(3500, 'y')));
+        rig.store->maintain();
+      }
+      most = std::max(most, rig.store->status().page_bytes_written - before);
+    }
+    return most;
+  };
+  EXPECT_LT(most_written_in_a_spell(true), most_written_in_a_spell(false) * 9 / 10);
+}
+
+TEST(StorePages, FoldingInAHurryLeavesASlowDiskNoDebt) {
+  const StoreOptions options;
+  constexpr std::uint64_t limit = 1 << 30;
+  storage::Backlog backlog({});
+  storage::Pacer pacer(options, backlog);
+  const auto allowed_after = [&](std::uint64_t new_log, std::uint64_t folded) {
+    storage::Backlog::Entry entry;
+    entry.changes.push_back({1, 1});
+    entry.weight = new_log;
+    backlog.add(entry);
+    return pacer.allow(limit, folded, options.batch_bytes, true);
+  };
+  EXPECT_EQ(allowed_after(limit / 4, limit), 0);
+  EXPECT_GT(allowed_after(limit / 16, limit), 0);
 }
 
 TEST(StorePages, SpaceGoesBackALittleAtATime) {
