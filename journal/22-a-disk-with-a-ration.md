@@ -30,15 +30,15 @@ unless the stalls come back, and space is given back slowly.
 8 cores and 24 GB of disk, and the clients four machines of 8 cores. All were virtual AMD EPYC machines,
 joined by tunnels that use their cores. The disk took 500 writes and 200 MB a second, and gave 200 MB a
 second of reads besides. Each row is one run, on the model as earlier runs left it. None gave a wrong
-answer. Waits are in ms.
+answer. Waits are in ms. "With the second ramp" is `d1600b8` and the change in `25874a8`, and no other.
 
 | Reads/s allowed | Code | Edits/s | Edit p50, p99, max | Log, GB | Checks, objects/s |
 |---|---|---|---|---|---|
 | Any | `d1600b8` | 4,001 | 9.7, 92, 9,077 | 1.9-2.0 | 299,600 |
-| Any | `25874a8` | 4,000 | 10.5, 43, 274 | 1.9-2.0 | 299,800 |
+| Any | With the second ramp | 4,000 | 10.5, 43, 274 | 1.9-2.0 | 299,800 |
 | Any | The floor, 45 s | 3,995 | 52, 143, 343 | | |
 | 500 | `d1600b8` | 4,002 | 9.7, 86, 3,800 | 1.7-2.0 | 23,300 |
-| 500 | `25874a8` | 3,521, and 12% unfinished | 38, 163,000, 232,000 | 1.5-2.6 | 21,200 |
+| 500 | With the second ramp | 3,521, and 12% unfinished | 38, 163,000, 232,000 | 1.5-2.6 | 21,200 |
 | 500 | The floor, 30 s | 3,968 | 52, 180, 492 | | |
 
 The second run made about 100 forces and 450 writes a second, of 180 MB in all, and 4,900 reads. The floor
