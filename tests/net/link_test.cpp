@@ -76,7 +76,9 @@ class Recorder final : public client::Link::Listener {
   void on_connected(client::Link::Attempt attempt) override { connected = attempt; }
   void on_frame(client::Link::Attempt /*attempt*/, Bytes frame) override {
     frames.push_back(Buffer::copy(frame));
+    reader = std::this_thread::get_id();
     ++received;
+    link->wake();
   }
   void on_closed(client::Link::Attempt attempt, const protocol::Failure& why) override {
     failure = why;
@@ -84,7 +86,16 @@ class Recorder final : public client::Link::Listener {
   }
   void on_tick() override { ++ticks; }
 
+  // Waits as a client does.
+  template <class Condition>
+  void wait_until(Condition holds) const {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    while (!holds()) link->wait(lock, link->now() + std::chrono::milliseconds(100));
+  }
+
   // The atomics publish the fields above them.
+  std::thread::id reader;
   std::deque<Buffer> frames;
   protocol::Failure failure;
   std::atomic<std::uint64_t> connected = 0, closed = 0, received = 0, ticks = 0;
@@ -113,6 +124,57 @@ TEST(Link, CarriesFramesOfEverySizeInOrder) {
   for (std::size_t i = 0; i < sizes.size(); ++i) {
     ASSERT_TRUE(std::ranges::equal(client.frames[i].bytes(), patterned(sizes[i]).bytes())) << i;
   }
+}
+
+// A large frame takes long enough that the wait has begun before its echo is whole.
+TEST(Link, AThreadThatWaitsReadsForItselfAndThenHandsBack) {
+  const EchoServer server;
+  Recorder client(server.url());
+  ASSERT_TRUE(eventually([&] { return client.connected == 1; }));
+  std::uint64_t sent = 0;
+  ASSERT_TRUE(eventually([&] {
+    client.link->send(patterned(4 * Channel::slice));
+    client.wait_until([&, wanted = ++sent] { return client.received == wanted; });
+    return client.reader == std::this_thread::get_id();
+  }));
+
+  client.link->send(patterned(10));
+  ASSERT_TRUE(eventually([&] { return client.received == sent + 1; }));
+  EXPECT_NE(client.reader, std::this_thread::get_id());
+}
+
+TEST(Link, ThreadsThatWaitTogetherGetEveryFrameInOrder) {
+  const EchoServer server;
+  Recorder client(server.url());
+  ASSERT_TRUE(eventually([&] { return client.connected == 1; }));
+  constexpr std::size_t count = 2000;
+  {
+    std::array<std::jthread, 3> waiters;
+    for (std::jthread& waiter : waiters) {
+      waiter = std::jthread([&] { client.wait_until([&] { return client.received == count; }); });
+    }
+    for (std::size_t i = 1; i <= count; ++i) client.link->send(patterned(i));
+  }
+  for (std::size_t i = 1; i <= count; ++i) {
+    ASSERT_TRUE(std::ranges::equal(client.frames[i - 1].bytes(), patterned(i).bytes())) << i;
+  }
+}
+
+TEST(Link, TicksOnlyOnceItsRestIsOver) {
+  const EchoServer server;
+  Recorder resting(server.url());
+  const Recorder witness(server.url());
+  const auto pass_ticks = [&] {
+    return eventually([&, until = witness.ticks + 4] { return witness.ticks >= until; });
+  };
+  resting.link->rest_until(never);
+  ASSERT_TRUE(pass_ticks());
+  const std::uint64_t ticks = resting.ticks;
+  ASSERT_TRUE(pass_ticks());
+  EXPECT_EQ(resting.ticks, ticks);
+
+  resting.link->rest_until(resting.link->now());
+  EXPECT_TRUE(eventually([&] { return resting.ticks > ticks; }));
 }
 
 TEST(Link, DeniesAServerWithAnotherKey) {
