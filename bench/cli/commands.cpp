@@ -83,7 +83,13 @@ class Program {
 
  private:
   void add_url(CLI::App& command) {
-    command.add_option("--url", placement_.url, "The server")->envname("STRAKE_URL")->required();
+    // CLI11 also gives the variable to the commands that were not chosen.
+    const auto set = [this, &command](const std::string& url) {
+      if (command.parsed()) placement_.url = url;
+    };
+    command.add_option_function<std::string>("--url", set, "The server")
+        ->envname("STRAKE_URL")
+        ->required();
   }
 
   void add_objects(CLI::App& command) {

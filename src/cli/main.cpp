@@ -51,7 +51,13 @@ CLI::App& folder_command(CLI::App& parent, const char* name, const char* help, A
 
 CLI::App& client_command(CLI::App& parent, const char* name, const char* help, Arguments& args) {
   CLI::App& command = *parent.add_subcommand(name, help);
-  command.add_option("--url", args.target.url, "The server and account, from `strake url`")
+  // CLI11 also gives the variable to the commands that were not chosen.
+  const auto set_url = [&](const std::string& url) {
+    if (command.parsed()) args.target.url = url;
+  };
+  command
+      .add_option_function<std::string>("--url", set_url,
+                                        "The server and account, from `strake url`")
       ->envname("STRAKE_URL");
   command.add_option("--timeout", args.target.timeout_seconds, "How long to wait for the server")
       ->option_text(fmt::format("SECONDS={}", args.target.timeout_seconds))

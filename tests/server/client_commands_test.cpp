@@ -50,6 +50,14 @@ TEST_F(Commands, PutReadsAFileAndTheUrlFromTheEnvironment) {
   EXPECT_THAT(strake({"get", "keel"}), prints("steel\r\n"));
 }
 
+TEST_F(Commands, TheUrlFlagOverridesTheEnvironment) {
+  const ServerProcess other;
+  Command put = strake_command({"put", "--url", server.url(), "keel"});
+  put.insert(put.begin(), {"env", "STRAKE_URL=" + other.url()});
+  ASSERT_THAT(run(put, "steel"), succeeds());
+  EXPECT_THAT(strake({"get", "keel"}), prints("steel"));
+}
+
 TEST_F(Commands, PutsAtTheSameMomentAllTakeEffect) {
   std::deque<Process> puts;
   for (const char* name : {"a", "b", "c", "d", "same", "same", "same"}) {
