@@ -88,7 +88,7 @@ Channel::~Channel() {
   if (withdrawn_) ::close(descriptor_);
 }
 
-void Channel::probe_silence(bool wanted) {
+void Channel::probe_silence(bool wanted) const {
   const int on = static_cast<int>(wanted);
   const int seconds = 1;
   setsockopt(descriptor_, IPPROTO_TCP, TCP_KEEPIDLE, &seconds, sizeof seconds);

@@ -46,7 +46,7 @@ class Channel {
   // Whether the handshake is done. If not, call again when it is readable. Throws Disconnected.
   [[nodiscard]] bool handshake();
   // Has TCP ask, after each silent second, whether the other end still knows the connection.
-  void probe_silence(bool wanted);
+  void probe_silence(bool wanted) const;
   [[nodiscard]] std::string server_key() const { return net::server_key(*tls_); }
 
   // The next frame. If there is none, call again when it is readable; never wait before that.
