@@ -62,14 +62,13 @@ void CoreRunner::submit(std::vector<Event>& events) {
 }
 
 void CoreRunner::submit(Forced forced) {
-  std::optional later(std::move(forced));  // The one that it replaces goes after the lock does.
   std::unique_lock lock(mutex_);
   if (stopping_) return;
-  forced_.swap(later);
+  forced_.push_back(std::move(forced));
   see_to_mail(lock);
 }
 
-bool CoreRunner::has_work() const { return forced_ || !inbox_.empty() || !batch_.empty(); }
+bool CoreRunner::has_work() const { return !forced_.empty() || !inbox_.empty() || !batch_.empty(); }
 
 void CoreRunner::see_to_mail(std::unique_lock<std::mutex>& lock) {
   has_mail_ = true;
@@ -122,10 +121,10 @@ bool CoreRunner::expect_mail(std::unique_lock<std::mutex>& lock) {
 void CoreRunner::take_turn(std::unique_lock<std::mutex>& lock, Runner afterwards) {
   runner_ = Runner::at_work;
   if (batch_.empty()) batch_.swap(inbox_);
-  std::optional<Forced> forced = std::exchange(forced_, std::nullopt);
+  Forces forces = std::exchange(forced_, {});
   lock.unlock();
 
-  alarm_.guard([&] { feed_core(std::move(forced)); });
+  alarm_.guard([&] { feed_core(std::move(forces)); });
   if (fed_ == batch_.size() || alarm_.sounded()) {
     batch_.clear();
     fed_ = 0;
@@ -148,11 +147,11 @@ void CoreRunner::take_turn(std::unique_lock<std::mutex>& lock, Runner afterwards
   lock.lock();
 }
 
-// A force goes first, since it releases locks. The timer goes last, since events may renew what it
+// Forces go first, since they release locks. The timer goes last, since events may renew what it
 // would end.
-void CoreRunner::feed_core(std::optional<Forced> forced) {
+void CoreRunner::feed_core(Forces forces) {
   if (alarm_.sounded()) return;
-  if (forced) core_.on_forced(std::move(*forced), LeaseClock::now());
+  for (Forced& forced : forces) core_.on_forced(std::move(forced), LeaseClock::now());
   Time now = LeaseClock::now();
   for (const Time enough = now + longest_turn; fed_ < batch_.size(); now = LeaseClock::now()) {
     if (now > enough) return;

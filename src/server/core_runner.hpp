@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/alarm.hpp"
+#include "base/containers.hpp"
 #include "core/core.hpp"
 #include "server/events.hpp"
 #include "server/signal.hpp"
@@ -33,7 +34,7 @@ class CoreRunner final : private core::Host {
   // From any thread. The first form empties `events`.
   void submit(std::vector<Event>& events);
   void submit(Event event);
-  // It overtakes events that are waiting, and replaces an earlier force that is.
+  // It overtakes events that are waiting.
   void submit(Forced forced);
 
  private:
@@ -42,6 +43,8 @@ class CoreRunner final : private core::Host {
     at_work,  // Some thread is taking a turn.
     own,      // It is reserved for the runner's own thread.
   };
+  // None is skipped: the store takes a state that is let go as a sign that the core is past it.
+  using Forces = SmallVector<Forced, 2>;
   struct Route {
     Outlet* outlet = nullptr;
     std::vector<Delivery> staged;
@@ -58,7 +61,7 @@ class CoreRunner final : private core::Host {
   void see_to_mail(std::unique_lock<std::mutex>& lock);
   [[nodiscard]] bool expect_mail(std::unique_lock<std::mutex>& lock);
   void take_turn(std::unique_lock<std::mutex>& lock, Runner afterwards);
-  void feed_core(std::optional<Forced> forced);
+  void feed_core(Forces forces);
   void apply(Opened& event, Time now);
   void apply(Received& event, Time now);
   void apply(Paused& event, Time now);
@@ -84,7 +87,7 @@ class CoreRunner final : private core::Host {
   alignas(64) std::mutex mutex_;
   std::condition_variable changed_;
   std::vector<Event> inbox_;
-  std::optional<Forced> forced_;
+  Forces forced_;
   std::atomic<bool> has_mail_ = false;
   Runner runner_ = Runner::nobody;
   bool stopping_ = false;
