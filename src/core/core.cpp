@@ -104,9 +104,13 @@ struct Core::State : Parts {
   }
 
   void expire_sessions(Time now) {
-    next_expiry = now + settings.session_lease / 16;
     expel_if([&](const Session& session) { return now - session.heard >= settings.session_lease; },
              {Cause::unavailable, "the session's lease ran out"});
+    Time oldest = now;
+    for (const auto& [connection, session] : sessions.connected()) {
+      oldest = std::min(oldest, session->heard);
+    }
+    next_expiry = std::max(oldest + settings.session_lease, now + settings.session_lease / 64);
   }
 
   void sweep(Time now) {

@@ -129,6 +129,24 @@ TEST_F(H7, ClientsDistrustTheirCachesWhileTheServerIsFrozenAndThenResume) {
 
 using H8 = Hazard;
 
+// Its next heartbeat arrives. TCP sends nothing more while that is unacknowledged.
+TEST_F(H8, AHolderThatCanOnlySendLosesItsClaimWithinTenSeconds) {
+  for (Actor& holder : crowd(5)) {
+    pass(130ms);
+    const Claim claim = holder.db.claim(p);
+    holder.station.route.hold(to_client);
+    const Duration cut = now();
+    const std::uint64_t sent = holder.db.counters().messages_sent;
+    while (holder.db.counters().messages_sent == sent) pass(moment);
+    pass(moment);
+    holder.station.route.hold(to_server);
+
+    pass(cut + 10s - now());
+    EXPECT_NO_THROW(b.write({p}, "1"));
+    EXPECT_FALSE(claim.held());
+  }
+}
+
 TEST_F(H8, AHolderThatReturnsFromAFreezeCannotCommitOrReadItsOldCopy) {
   const Claim claim = a.db.claim(p);
   Transaction txn = a.db.begin();
