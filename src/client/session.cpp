@@ -109,7 +109,7 @@ Time Session::next_tick() const {
 
 // P4: a heartbeat may still arrive after a one-way cut, so its period adds to the lease.
 Time Session::next_ping() const {
-  const Time heartbeat = std::max(acknowledged_ + session_lease_ / 6, asked_ + session_lease_ / 8);
+  const Time heartbeat = asked_ + session_lease_ / 8;
   return used_lease_ ? std::min(heartbeat, renewal_asked_ + read_lease_ * 2 / 3) : heartbeat;
 }
 

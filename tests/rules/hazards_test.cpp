@@ -129,8 +129,9 @@ TEST_F(H7, ClientsDistrustTheirCachesWhileTheServerIsFrozenAndThenResume) {
 
 using H8 = Hazard;
 
-// Its next heartbeat arrives. TCP sends nothing more while that is unacknowledged.
+// Its next heartbeat arrives, and TCP then stalls for want of an acknowledgement.
 TEST_F(H8, AHolderThatCanOnlySendLosesItsClaimWithinTenSeconds) {
+  constexpr Duration distant_stall = 750ms;  // On a distant link, more can get through meanwhile.
   for (Actor& holder : crowd(5)) {
     pass(130ms);
     const Claim claim = holder.db.claim(p);
@@ -141,7 +142,7 @@ TEST_F(H8, AHolderThatCanOnlySendLosesItsClaimWithinTenSeconds) {
     pass(moment);
     holder.station.route.hold(to_server);
 
-    pass(cut + 10s - now());
+    pass(cut + 10s - distant_stall - now());
     EXPECT_NO_THROW(b.write({p}, "1"));
     EXPECT_FALSE(claim.held());
   }
