@@ -13,11 +13,8 @@ ObjectId object_in(Granule granule, Serial serial) {
   return granule.level == Level::page ? object_id(granule.id, serial) : ObjectId{};
 }
 
-// Each writer makes the readers wait a round trip and a flush longer, and each batch of readers
-// makes the writers wait for the slowest of them. So a relay is a share of the queue.
-constexpr std::size_t shortest_relay = 5;
-constexpr std::size_t longest_relay = 40;
-constexpr std::size_t relays_per_queue = 3;
+// Each makes the readers wait a round trip and a flush longer.
+constexpr std::size_t writers_per_relay = 5;
 
 constexpr auto the_first = [](const Blocker&) { return true; };
 
@@ -114,18 +111,16 @@ void LockTable::await_certification(Locker& locker) {
 // not have been for keeping a writer waiting.
 void LockTable::begin_relay(const Hold& hold) {
   if (hold.entry->granule.level != Level::page) return;
-  SmallVector<Wait*, 8> writers;
+  Wait* previous = nullptr;
+  std::size_t writers = 1;
   for (Wait* wait : hold.entry->queue) {
-    if (writers.size() == longest_relay * relays_per_queue) break;
-    if (!wait->lock.certified && wait->lock.write.objects.overlap(hold.lock.write.objects))
-      writers.push_back(wait);
-  }
-  writers.resize(
-      std::min(writers.size(), std::max(shortest_relay, writers.size() / relays_per_queue)));
-  for (std::size_t i = 0; i + 1 < writers.size(); ++i) {
-    probe<"writers relayed">();
-    if (!std::exchange(writers[i]->lock.bars_readers, true))
-      insert(hold.entry->barring, *writers[i]);
+    if (wait->lock.certified || !wait->lock.write.objects.overlap(hold.lock.write.objects))
+      continue;
+    if (Wait* const follower = std::exchange(previous, wait)) {
+      probe<"writers relayed">();
+      if (!std::exchange(follower->lock.bars_readers, true)) insert(hold.entry->barring, *follower);
+      if (++writers == writers_per_relay) return;
+    }
   }
 }
 

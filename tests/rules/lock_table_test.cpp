@@ -63,45 +63,30 @@ TEST_F(Locks, ReadersPassAWriterUntilItCertifies) {
   EXPECT_TRUE(take(c, Mode::s));
 }
 
-class Relays : public Locks {
- protected:
-  // Queues writers for one object, and gives the order in which they and its readers go.
-  std::string turns_of(std::uint64_t count) {
-    const Granule page = Granule::of(PageId{3});
-    const Lock read = Lock::reading(ObjectSet(1));
-    const Lock update{read.read, read.read};
-    for (std::uint64_t i = 0; i < count; ++i) {
-      EXPECT_EQ(table.acquire(writers.emplace_back(10 + i), page, update, {}), i == 0);
-    }
-
-    std::string turns;
-    for (Locker& writer : writers) {
-      EXPECT_TRUE(table.acquire(writer, page, update, {}));
-      EXPECT_FALSE(table.overwritten(a, 3, ObjectSet(1)));
-      EXPECT_TRUE(table.acquire(b, page, Lock::reading(ObjectSet(2)), {}));
-      if (table.acquire(a, page, read, {})) {
-        turns += 'r';
-        table.release(a);
-      }
-      table.await_certification(writer);
-      table.certify(writer);
-      table.release(writer);
-      turns += 'w';
-    }
-    return turns;
+TEST_F(Locks, QueuedWritersGoInRelaysAndThenLetReadersIn) {
+  const Granule page = Granule::of(PageId{3});
+  const Lock read = Lock::reading(ObjectSet(1));
+  const Lock update{read.read, read.read};
+  std::deque<Locker> writers;
+  for (std::uint64_t id = 10; id < 22; ++id) {
+    EXPECT_EQ(table.acquire(writers.emplace_back(id), page, update, {}), id == 10);
   }
 
-  std::deque<Locker> writers;
-};
-
-TEST_F(Relays, QueuedWritersGoTogetherAndThenLetReadersIn) {
-  EXPECT_EQ(turns_of(12), "rwwwwwrwwwwwrwrw");
-}
-
-TEST_F(Relays, ALongQueueGoesInLongerOnesUpToALimit) {
-  std::string expected;
-  for (const int relay : {40, 40, 39, 26, 18}) expected += 'r' + std::string(relay, 'w');
-  EXPECT_EQ(turns_of(200).substr(0, expected.size()), expected);
+  std::string turns;
+  for (Locker& writer : writers) {
+    ASSERT_TRUE(table.acquire(writer, page, update, {}));
+    EXPECT_FALSE(table.overwritten(a, 3, ObjectSet(1)));
+    EXPECT_TRUE(table.acquire(b, page, Lock::reading(ObjectSet(2)), {}));
+    if (table.acquire(a, page, read, {})) {
+      turns += 'r';
+      table.release(a);
+    }
+    table.await_certification(writer);
+    table.certify(writer);
+    table.release(writer);
+    turns += 'w';
+  }
+  EXPECT_EQ(turns, "rwwwwwrwwwwwrwrw");
 }
 
 TEST_F(Locks, ANewcomerDoesNotPassAWaiterThatItConflictsWith) {
