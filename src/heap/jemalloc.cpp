@@ -67,6 +67,8 @@ class Frontier {
       std::byte* const page = std::exchange(region.touched, region.touched + huge_page);
       lock.unlock();
       madvise(page, huge_page, MADV_POPULATE_WRITE);
+      // It stays huge. But once split by a purge, the kernel must not fill its holes to rejoin it.
+      madvise(page, huge_page, MADV_NOHUGEPAGE);
       lock.lock();
     }
   }
