@@ -57,3 +57,7 @@ edit of 0.51 s and a page file level at 15 GB. Edit p99 was 4.5 ms in the median
 in 29 seconds of the 1,200. Twenty-five of those came together, and put the whole run's p99 at 28 ms.
 Views were as slow as edits then, and other work on the machine was freeing disk space, so we suspect
 the machine, but took no profile in time. A check at peak reads 2.85 million objects a second.
+
+We repeated those 20 minutes on `4001410` with a profiler running throughout, and builds and the simulator
+on four other cores. The spell did not come back: edit p99 was 3.4 ms, against 2.5-3.5 in `yard`, the worst
+second's was 27, and the longest hot edit took 86 ms. A check at peak read 4.4 million objects a second.

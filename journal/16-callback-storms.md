@@ -50,7 +50,7 @@ against 50) and the hot edit when the hot set moves (11 against 25), since it ca
 ## What is left
 
 Callbacks are no longer a cause of waits in `yard`, at 0.03 a transaction
-([figures](../docs/performance.md)). What remains of T2 is a cached view's p99. The view sends
+([figures](../docs/performance.md)). A cached view's p99 is the closest of T2's figures. The view sends
 nothing: its time is the wake-up of its thread, memory misses in a cold cache, and now and then the
 client's own edit ahead of it. With 10,000 clients, each is active so seldom that renewing leases
 raises the messages of a transaction from 0.8 to 1.5. [The bottleneck](18-the-bottleneck.md) has the

@@ -62,3 +62,8 @@ from [the handshake](08-threads-of-the-server.md). Under a 30 s overload, waits 
 At 20 million objects, T6's 24 GB disk ran short after six minutes, and the store never recovered though
 snapshots expired. It stopped hurrying only after a step with nothing to do, which never comes under
 load (`ccc44e6`).
+
+T6 is now [met at full size](22-a-disk-with-a-ration.md#at-full-size). For T11, two cores did 7,786 edits a
+second at best, and 7,216 when offered 24,000 (`d1600b8`). A separate client's waits were back to usual
+11 s after the overload ended, one more than the target. The overloading clients work on through their queues
+for some seconds, and their audit then overlapped the recovery. We took no profile.

@@ -46,3 +46,24 @@ had reconnected for 5 s or more. [The crowd at the door](08-threads-of-the-serve
 gives two causes, both since removed.
 
 [Many machines](24-many-machines.md) has the faults dealt at peak, to 2,000 clients.
+
+## A promise that was broken
+
+A later check, on `5b3b821`, ran `yard` at peak from 2,000 processes on 10 machines, through 8 power
+losses, 2 kills and 2 pauses of the server, a nearly full disk, and cuts, pauses and kills of client
+machines. Its 235,055 recorded attempts passed the checker, and the audits found all 2.47 million
+edits. But it spread 40 idle holders of claims over the heartbeat's period, and dropped only what the
+server sent. Three still had their claims after 10.3 s, against P4's 10.
+
+We had counted the lease from the cut. A heartbeat can still arrive up to its period later, and sessions
+were swept twice a second. Heartbeats at a sixth of the lease and an exact sweep (`4001410`) gave 9.7 s,
+but 10.0 with the retransmission times of a distant link. They now go every second (`4f26c8d`).
+
+| Other option | Why not |
+|---|---|
+| A lease of 7 s | Clients would give up on a silent server sooner |
+| Renew only on messages that show that the client hears | `Claim::held` trusts that every answered request renewed the lease |
+
+The same check found, by reading, that `a94b542` dropped a forced state that another had overtaken. The
+store takes that as a sign that the core has moved on, and could have expired the state that it still
+served. Since `904cf61` the core gets them all.

@@ -23,5 +23,11 @@ ms against 41.
 and every reader and certifier searched them all: a third of the core. Each now searches only those
 that can be in its way (`7c2bfad`). In the same overload, the median edit went from 789 ms to 14.
 
+**Longer relays did not help.** While a queue drained at 4.5 times peak, a turn was 5.7 ms in the
+client, whose machine was saturated, 4.8 ms outwaiting readers and 0.75 ms in the log. Relays of a third
+of the queue, up to 40 (`a9df80f`), cut the second part to 2.4 ms. But after a 1 s stall at 3.5 times
+peak, edit p99 stayed over 100 ms for 9, 4 and 5 s, against 6 and 5 for the parent, whose third run had
+fallen behind before the stall. Recovery is bound by CPU, and reads waited longer, so we took it out.
+
 **What is left.** A turn is still a round trip and a force. On a server whose round trips took 20 ms
 and more, because its host was short of cores, the queue grew at peak as before.

@@ -71,12 +71,13 @@ That took over a minute and a half.
 The first check of that history did report missed watch events. The clock probe had taken late replies
 for new ones, and so had moved some machines' histories by seconds.
 
-## What to do differently
+## What we changed afterwards
 
-`--start-at` makes one guess how long 2,000 processes take to fill their caches, and a part that is late
-finds out only afterwards. That spoilt the large run and parts of several small ones. The parts should
-meet at a barrier. Each process also reads all the assemblies' ids for itself, about 10 MB, which is
-more than its cache holds; on 999 machines that is 30 GB that one read a machine would cut to 10.
+`--start-at` made one guess how long 2,000 processes take to fill their caches, and a part that was late
+found out only afterwards. That spoilt the large run and parts of several small ones. The parts now
+meet at a barrier (`6a48d1d`). Each process also read all the assemblies' ids for itself, about 10 MB,
+which is more than its cache holds. One process on each machine now does (`e2f36b7`), and 100 processes
+take 1.0-1.2 GB in place of 1.6.
 
 Two smaller lessons: 200 processes need 9 GB, and a server's host can be judged in seconds by the time
 that is stolen from threads that sleep and wake. Threads that spin show almost none.
