@@ -47,10 +47,48 @@ the time: others had always borrowed the core again before it woke. Reserving th
 nothing by itself, as the core was not yet the limit. We also expected fewer client processes to save
 wake-ups; two in place of eight collapsed at four times peak.
 
-**Where the time is now.** At 3.5 times peak the server uses 5.1 of its 8 cores: over half on network
-threads, mostly in the kernel, where sending on loopback includes waking the client; 0.7 on the core;
-0.7 on the cleaners. The clients use 18 of their 24, and 21 at four times peak. Two thousand caches in
-one machine are all cold in its processor, so half of their 150 µs a transaction is memory misses, and
-even the floor's clients take 45. At five times peak they would need 26 cores, so the target cannot
-be shown on this machine. Two ways on were not built: a waiting thread could read its own reply, which
-saves one of an exchange's wake-ups, and the core could be split by page.
+## The clients, and then everything at once
+
+At 3.5 times peak the server used 5.1 of its 8 cores, and the clients 18 of their 24. Two thousand
+caches in one machine are all cold in its processor, so the clients came first.
+
+**The host decides more than any change below.** Its other tenants come and go. A fixed loop took
+0.6-0.7 ms when they were quiet and 0.8-1.05 when they were busy, and a memory miss 320 ns against
+420. The same code (`3385149`) passed a 10 s run at 6 times peak in the first state, with 25 µs of
+server CPU a transaction, and fell behind at 4.5 in the second, with 37. We lost a quarter of an hour
+to comparisons that measured only this, and then timed that loop beside every run.
+
+| Change | What the profile showed | Timed alternately against its parent, three runs each |
+|---|---|---|
+| A waiting thread reads its own reply, and idle connections skip ticks (`ad9e12e`) | Two wake-ups for each exchange | Client CPU 160, 147, 151 µs against 172, 153, 160. Edit p99 at 3 times peak no different: 73, 8.7, 9.4 against 14, 9.2, 9.7 |
+| The client's memory misses overlap (`3385149`) | GCC had deleted our loops of prefetches, which explains the wrong guess above | Client CPU 136, 138, 153 against 163, 139, 154: hardly a gain |
+| Threads trim their heap caches less often (`f23f3d9`) | jemalloc did so at every message, and took a ninth of the network threads. The change halved that | One build, with the setting switched: server CPU 49.7, 47.8, 47.9 µs against 53.5, 50.3, 50.0. Edit p99 no different |
+| The core hands on its output every 200 µs, and takes forces first (`a94b542`) | Near saturation a tenth of the messages waited 3.7 ms for the core, in convoys | Edit p99 at 3.5 times peak 11, 36, 10 against 27, 772, 23. `storm` no different |
+| All of them (`4001410` against `214a1d5`) | | At peak, edit p99 3.7, 3.8, 3.9 against 4.3, 4.1, 5.2, and client CPU down 12%. At 3.5, which is that machine's edge, **2,550, 24, 1,678 against 18, 419, 277**. Its host held the cores back in five of those six runs, so a loss is neither shown nor ruled out. At 0.2 (`eb06132`), 3.4, 3.1, 3.5 against 8.9, 4.1, 3.6, and client CPU down 30% |
+
+**Tried and dropped.** All are single runs, so they show only that there was no large gain.
+
+| Option | Result |
+|---|---|
+| Six network threads in place of five | `storm` at 4 times peak was carried, with a view p99 of 18 ms. In `yard` the threads' wait for a CPU doubled |
+| Seven or eight, with no spinning in the core | Fell behind wherever it was tried |
+| Cleaners in the idle class | The network threads' wait for a CPU fell from 0.6 cores to 0.1, and the cleaners' rose to 1.0. No more was carried |
+| [Longer relays](23-relays-of-writers.md) (`a9df80f`) | No faster recovery from a stall |
+
+**Where the time is now.** A commit's stages inside the server, as means in µs on a quiet host:
+
+| Times peak | To the core | Core | Log queue | Force | Indexing | Core again | To the network, and sending |
+|---|---|---|---|---|---|---|---|
+| 5 | 59 | 11 | 118 | 180 | 71 | 53 | 86 |
+| 7 | 223 | 10 | 213 | 201 | 136 | 129 | 214 |
+
+At 7 the network threads take 3.6 cores, the core 0.66 besides its spinning, the cleaners 0.7, and the
+log and its index 0.5. The clients take 19 of their 24. So three things fill up together: five network
+threads, the one core thread and the clients' machine. Past that, the hottest object's turn outgrows
+its 6 ms, and waits go from milliseconds to seconds.
+
+Half of a network thread's time is the kernel, and waking the client over loopback is nearly half of
+that. TLS is a seventh. The core's profile is flat: no line has 4%. In `storm` nearly every
+transaction is an exchange, which costs the floor 37 µs where it costs Strake 53-67, and the network
+threads fill first. Splitting the core by page was not built, since the other two would then be the
+limit.

@@ -67,3 +67,7 @@ but 10.0 with the retransmission times of a distant link. They now go every seco
 The same check found, by reading, that `a94b542` dropped a forced state that another had overtaken. The
 store takes that as a sign that the core has moved on, and could have expired the state that it still
 served. Since `904cf61` the core gets them all.
+
+The check was repeated on `2254b22`, with 2,000 processes on four machines, three kinds of cut, a client
+machine's power loss and two of the server's. Its 23,868 attempts passed, the audits found all 584,856
+edits, and the last of 120 claims was free after 9.3 s.

@@ -34,3 +34,13 @@ pages then lasted for six minutes, at 47 µs.
 shifts, and the heap is purged now and then. Limiting how large a hole a small object may split
 (`lg_extent_max_active_fit:4`) made no clear difference there: edit p99 8.7 ms against 9.2, in one
 run each.
+
+## Memory that came back
+
+In 20 minutes of `stall` (`4001410`) the resident size crept from 8.26 to 9.08 million kB, 8% past `--memory`,
+at 0.8 MB a second. That is about the pace of `khugepaged`. It rejoins a huge page that a purge has split,
+and so fills holes that jemalloc believes it has given back and never purges again. Since `4bd6204` memory
+is marked as not for huge pages once it has been touched, which leaves the existing ones as they are.
+
+**That this was the cause is not shown.** Five minutes with `--memory 1GiB` crept neither with the change
+nor without it, and the long run has not been repeated.

@@ -3,9 +3,9 @@
 **Question.** Does `yard` at peak, from 2,000 client processes on 10, 100 and 999 machines, stay within
 twice the floor, and keep its promises when machines fail?
 
-**Answer.** On 10 machines it carries the peak, at three to four times the floor's edit p99: a miss.
+**Answer.** On 10 machines it carries the peak, at about three times the floor's edit p99: a miss.
 On 100 it does so only on a server that has its cores to itself. The one run on 999 was spoilt by its
-script, and shows nothing about speed. No run gave a wrong answer or broke a promise.
+script, and shows nothing about speed. No run gave a wrong answer.
 
 ## Method
 
@@ -19,6 +19,8 @@ floor on the same machines. Times are in ms.
 | 10 | `9b59f35` | 6.4, 38 | 2.1, 11 | 17; 4.7 | |
 | 10 | `7556651` | 9.4, 73 | 2.7, 8.9 | 39; 4.3 | Two of the floor's parts missed the start |
 | 10 | `7556651` | 7.6, 57 | 3.2, 14 | 28; 6.3 | The same machines again |
+| 10 | `5b3b821` | 2.0, 18 | 1.4, 6.7 | 6.0; 3.1 | 30 s, started at the barrier |
+| 4 | `2254b22` | 2.8, 19 | 1.6, 6.0 | 7.9; 2.8 | Likewise, with 4 million objects |
 | 50 | `a569b45` | 8.9, 59 | 3.7, 8.9 | 25; 4.1 | |
 | 100 | `9b59f35` | 29, 570 | 22, 294 | 344; 201 | The server's host took 1-3 of its cores |
 | 100 | `9b59f35` | 51, 9,395 | 18, 319 | 8,858; 226 | Another such host; 3,910 transactions unfinished |
