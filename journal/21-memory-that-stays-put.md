@@ -42,5 +42,6 @@ at 0.8 MB a second. That is about the pace of `khugepaged`. It rejoins a huge pa
 and so fills holes that jemalloc believes it has given back and never purges again. Since `4bd6204` memory
 is marked as not for huge pages once it has been touched, which leaves the existing ones as they are.
 
-**That this was the cause is not shown.** Five minutes with `--memory 1GiB` crept neither with the change
+A small program that split 64 MB of huge pages grew by 36 MB in half a minute, and not at all with the
+mark. But **that this was the whole cause is not shown.** Five minutes with `--memory 1GiB` crept neither with the change
 nor without it, and the long run has not been repeated.
