@@ -83,28 +83,32 @@ TEST(StoreSnapshots, H16OldVersionsGiveWayOnAFullDisk) {
   rig.verify(held.back());
 }
 
-TEST(StoreSnapshots, StatesOnTheirWayToTheOwnerNeverExpire) {
-  StoreOptions options = StoreOptions::tiny();
-  options.old_version_bytes = 0;
-  Rig rig(1, options);
-  std::vector<Snapshot> queue;
-  for (int i = 0; i < 100; ++i) {
-    rewrite(rig, 1);
-    queue.push_back(rig.store->newest());
+// No old version is allowed, and the owner has yet to take any of a hundred states.
+class StoreQueuedStates : public testing::Test {
+ protected:
+  StoreQueuedStates() {
+    for (int i = 0; i < 100; ++i) {
+      rewrite(rig, 1);
+      queue.push_back(rig.store->newest());
+    }
   }
+
+  static StoreOptions without_old_versions() {
+    StoreOptions options = StoreOptions::tiny();
+    options.old_version_bytes = 0;
+    return options;
+  }
+
+  Rig rig{1, without_old_versions()};
+  std::vector<Snapshot> queue;
+};
+
+TEST_F(StoreQueuedStates, StatesOnTheirWayToTheOwnerNeverExpire) {
   rig.settle();
   for (const Snapshot& state : queue) rig.verify(state);
 }
 
-TEST(StoreSnapshots, CommitsDoNotWaitForAStateThatCannotExpire) {
-  StoreOptions options = StoreOptions::tiny();
-  options.old_version_bytes = 0;
-  Rig rig(1, options);
-  std::vector<Snapshot> queue;
-  for (int i = 0; i < 100; ++i) {
-    rewrite(rig, 1);
-    queue.push_back(rig.store->newest());
-  }
+TEST_F(StoreQueuedStates, CommitsDoNotWaitForAStateThatCannotExpire) {
   rig.idle();
   rig.disk.set_capacity(rig.disk.used_bytes());
   rig.settle();
