@@ -8,15 +8,6 @@
 namespace strake::bench {
 namespace {
 
-// Thousands of caches on one machine are all cold in its processor. Asking for an object's memory
-// early lets those misses overlap, where the checksums would meet them one by one.
-Bytes warmed(Bytes object) {
-  for (std::size_t at = 0; at < 256; at += 64) {
-    __builtin_prefetch(object.data() + std::min(at, object.size()), 0, 2);
-  }
-  return object;
-}
-
 class StrakeConnection final : public Connection, Access {
  public:
   StrakeConnection(const std::string& url, const SharedVessel::Ids& vessel)
@@ -58,8 +49,7 @@ class StrakeConnection final : public Connection, Access {
     ids_.clear();
     for (const RunNumber number : numbers) ids_.push_back(vessel_.assemblies[number]);
     view_->prefetch(ids_);
-    for (std::size_t i = 0; i < numbers.size(); ++i)
-      runs[i].assembly = warmed(view_->read(ids_[i]));
+    for (std::size_t i = 0; i < numbers.size(); ++i) runs[i].assembly = view_->read(ids_[i]);
 
     ids_.clear();
     for (std::size_t i = 0; i < numbers.size(); ++i) {
@@ -72,7 +62,7 @@ class StrakeConnection final : public Connection, Access {
     auto id = ids_.begin();
     for (std::size_t i = 0; i < numbers.size(); ++i) {
       if (vessel_.shape.is_top(numbers[i])) continue;
-      for (Bytes& part : runs[i].parts) part = warmed(view_->read(*id++));
+      for (Bytes& part : runs[i].parts) part = view_->read(*id++);
     }
   }
 
