@@ -28,11 +28,17 @@ class Malformed : public std::runtime_error {
 };
 
 template <class T>
-concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T> || requires { typename T::period; };
+concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T> || requires {
+  typename T::period;
+};
 template <class T>
-concept List = requires(T list) { list.resize(0); };
+concept List = requires(T list) {
+  list.resize(0);
+};
 template <class T>
-concept SelfChecking = requires(const T value) { T::parse(value.encoded()); };
+concept SelfChecking = requires(const T value) {
+  T::parse(value.encoded());
+};
 
 // Hands a value's encoding, piece by piece, to `sink(Bytes)`.
 template <class Sink>
@@ -79,8 +85,10 @@ class Encoder {
 class Decoder {
  public:
   explicit Decoder(Bytes bytes) : rest_(bytes) {}
-  // A Buffer that is most of `source` then shares its memory, and so may be unaligned.
-  explicit Decoder(const Buffer& source) : rest_(source.bytes()), source_(&source) {}
+  // A Buffer of at least `least_shared` bytes then keeps all of `source` alive instead of being
+  // copied, and so may be unaligned.
+  Decoder(const Buffer& source, std::size_t least_shared)
+      : rest_(source.bytes()), source_(&source), least_shared_(least_shared) {}
   [[nodiscard]] bool done() const { return rest_.empty(); }
 
   template <class T>
@@ -121,7 +129,7 @@ class Decoder {
 
   void get(Buffer& buffer) {
     const Bytes bytes = take(get<std::uint32_t>());
-    const bool shares = source_ != nullptr && bytes.size() > source_->size() / 4 * 3;
+    const bool shares = source_ != nullptr && bytes.size() >= least_shared_;
     buffer =
         shares ? source_->part(bytes.data() - source_->data(), bytes.size()) : Buffer::copy(bytes);
   }
@@ -141,6 +149,7 @@ class Decoder {
 
   Bytes rest_;
   const Buffer* source_ = nullptr;
+  std::size_t least_shared_ = 0;
 };
 
 template <class T>

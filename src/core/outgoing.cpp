@@ -40,20 +40,25 @@ bool fill_from_memory(Outgoing& outgoing, Store& store) {
   return true;
 }
 
-bool fill_from_disk(Outgoing& outgoing, Store& store) {
+void fill_from_disk(Outgoing& outgoing, Store& store) {
   std::vector<PageId> ids;
   for (const protocol::PageReply& page : unfilled(outgoing)) ids.push_back(page.page);
   auto images = store.read(ids, *outgoing.pages_from, outgoing.bulk);
   for (auto image = images.begin(); protocol::PageReply & page : unfilled(outgoing)) {
     fill(page, std::move(*image++));
   }
-  return true;
 }
 
-// Says whether the reply is finished, as `fill_with` does.
-bool fill_pages(Outgoing& outgoing, Store& store, bool (*fill_with)(Outgoing&, Store&)) {
+enum class Source : std::uint8_t { memory, disk };
+
+// Says whether the reply is finished.
+bool fill_pages(Outgoing& outgoing, Store& store, Source source) {
   try {
-    if (!fill_with(outgoing, store)) return false;
+    if (source == Source::disk) {
+      fill_from_disk(outgoing, store);
+    } else if (!fill_from_memory(outgoing, store)) {
+      return false;
+    }
     // The versions that the core looked up mean nothing if it has expired.
     if (outgoing.pages_from->expired()) reply_in(outgoing.frame) = expired();
   } catch (const SnapshotExpired&) {
@@ -67,13 +72,13 @@ bool fill_pages(Outgoing& outgoing, Store& store, bool (*fill_with)(Outgoing&, S
 
 bool Outgoing::try_complete(Store& store) {
   if (!pages_from) return !verdict_of && !status && !with_credentials;
-  return fill_pages(*this, store, fill_from_memory);
+  return fill_pages(*this, store, Source::memory);
 }
 
 void Outgoing::complete(Store& store, Premises* premises) {
   try {
     if (pages_from) {
-      fill_pages(*this, store, fill_from_disk);
+      fill_pages(*this, store, Source::disk);
     } else if (verdict_of) {
       reply_in(frame) = store.outcome(*verdict_of);
     } else if (status) {

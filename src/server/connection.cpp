@@ -94,7 +94,8 @@ void Connection::receive(std::vector<Event>& events) {
       guest_.channel->when_readable([self = shared_from_this()] { self->read(); });
       return;
     }
-    events.emplace_back(Received{id_, decode<protocol::ClientMessage>(Decoder(*frame))});
+    const Decoder decoder(*frame, frame->size() / 4 * 3);
+    events.emplace_back(Received{id_, decode<protocol::ClientMessage>(decoder)});
     quota_used_ += std::max(frame->size(), least_message_cost);
     if (quota_used_ >= quota) {
       quota_used_ = 0;

@@ -10,30 +10,6 @@ namespace {
 // A force may have to queue behind one read of a log that is in use.
 constexpr std::uint64_t live_read_bytes = 256 << 10;
 
-// As decode() would, but the redo shares the memory of `body`.
-std::vector<LogRecord> records_in(const Buffer& body) {
-  Decoder decoder(body.bytes());
-  const auto read = [&]<class Field>(Field& field) {
-    if constexpr (std::is_same_v<Field, Redo>) {
-      const Bytes redo = decoder.take(decoder.get<std::uint32_t>());
-      field = Redo::parse(body.part(redo.data() - body.data(), redo.size()));
-    } else {
-      field = decoder.get<Field>();
-    }
-  };
-  constexpr std::size_t types = std::variant_size_v<LogRecord>;
-  std::vector<LogRecord> records;
-  for (auto left = decoder.get<std::uint32_t>(); left > 0; --left) {
-    const auto type = decoder.get<std::uint8_t>();
-    if (type >= types) throw Malformed("it is of an unknown type");
-    boost::mp11::mp_with_index<types>(type, [&](auto known) {
-      boost::pfr::for_each_field(records.emplace_back().emplace<known>(), read);
-    });
-  }
-  if (!decoder.done()) throw Malformed("it has bytes left over");
-  return records;
-}
-
 }  // namespace
 
 LogReader::LogReader(const Segments& segments, const Identity& identity, LogPoint from,
@@ -70,7 +46,8 @@ std::optional<Group> LogReader::next() {
   group.time = header->time;
   group.bytes = Buffer::copy(bytes);
   try {
-    group.records = records_in(group.bytes.part(group_header, body.size()));
+    const Buffer records = group.bytes.part(group_header, body.size());
+    group.records = decode<std::vector<LogRecord>>(Decoder(records, 0));
   } catch (const Malformed& error) {
     segments_.report_damage(point_.address, error.what());
   }
