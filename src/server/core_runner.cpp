@@ -2,8 +2,6 @@
 
 #include <sys/prctl.h>
 
-#include <boost/container/small_vector.hpp>
-
 #include "folder/errors.hpp"
 #include "net/threads.hpp"
 
@@ -130,7 +128,7 @@ void CoreRunner::take_turn(std::unique_lock<std::mutex>& lock, Runner afterwards
     fed_ = 0;
   }
   if (std::exchange(must_flush_, false)) flush_wanted_.raise();
-  boost::container::small_vector<Outlet*, 16> asleep;
+  Outlets asleep;
   for (auto& [outlet, staged] : routes_) {
     if (alarm_.sounded()) staged.clear();
     if (!staged.empty() && outlet->put(staged)) asleep.push_back(outlet);
@@ -140,6 +138,13 @@ void CoreRunner::take_turn(std::unique_lock<std::mutex>& lock, Runner afterwards
   lock.lock();
   runner_ = afterwards;
   due_ = due;
+  // A busy core lets a turn pass first, in which most outlets wake for messages of their own.
+  if (afterwards == Runner::own && has_work()) {
+    asleep.swap(unwoken_);
+  } else {
+    asleep.insert(asleep.end(), unwoken_.begin(), unwoken_.end());
+    unwoken_.clear();
+  }
   if (asleep.empty()) return;
   // Waking takes system calls, during which another thread may run the core.
   lock.unlock();

@@ -45,6 +45,7 @@ class CoreRunner final : private core::Host {
   };
   // None is skipped: the store takes a state that is let go as a sign that the core is past it.
   using Forces = SmallVector<Forced, 2>;
+  using Outlets = SmallVector<Outlet*, 16>;
   struct Route {
     Outlet* outlet = nullptr;
     std::vector<Delivery> staged;
@@ -88,6 +89,7 @@ class CoreRunner final : private core::Host {
   std::condition_variable changed_;
   std::vector<Event> inbox_;
   Forces forced_;
+  Outlets unwoken_;
   std::atomic<bool> has_mail_ = false;
   Runner runner_ = Runner::nobody;
   bool stopping_ = false;

@@ -70,6 +70,7 @@ class Outlet {
   virtual ~Outlet() = default;
   // Empties `deliveries`, and says whether the caller must wake() the outlet.
   [[nodiscard]] virtual bool put(std::vector<Delivery>& deliveries) = 0;
+  // Does nothing if it has looked at its deliveries meanwhile.
   virtual void wake() = 0;
 };
 

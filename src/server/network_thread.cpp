@@ -28,6 +28,7 @@ bool NetworkThread::put(std::vector<Delivery>& deliveries) {
 }
 
 void NetworkThread::wake() {
+  if (const std::scoped_lock lock(mutex_); mailbox_.empty()) return;
   net::asio::post(context_, [this] { deliver(); });
 }
 
