@@ -35,6 +35,11 @@ inline void warm(Bytes bytes, std::size_t most = 512) {
   }
 }
 
+template <class Range>
+void warm_all(const Range& items, std::size_t most = 2048) {
+  warm(std::as_bytes(std::span(items.data(), items.size())), most);
+}
+
 // Returns the end of the copy. GCC 12 compiles std::ranges::copy of const bytes to a loop.
 inline std::byte* copy_bytes(Bytes bytes, std::byte* to) {
   return std::copy_n(bytes.data(), bytes.size(), to);

@@ -56,15 +56,18 @@ Caches::Use Caches::use_of(const protocol::PageRequest& request, bool unchanged)
 }
 
 Standing Caches::publish(const PageRedo& redo, CommitNumber commit, SessionId writer, Time now) {
-  std::uint64_t outdated = 0;
+  SmallVector<Session*, 128> outdated;
   copies_.invalidate(redo.page, {writer, now}, [&](SessionId id) {
-    Session& holder = *sessions_.find(id);
-    if (holder.open) holder.notices.changes.push_back({redo.page, commit});
-    ++outdated;
+    const Session* holder = outdated.emplace_back(sessions_.find(id));
+    __builtin_prefetch(&holder->open);
+    __builtin_prefetch(&holder->notices.changes);
   });
-  if (outdated > 0) {
+  for (Session* holder : outdated) {
+    if (holder->open) holder->notices.changes.push_back({redo.page, commit});
+  }
+  if (!outdated.empty()) {
     history_.follow(redo.page, commit - 1);
-    hot_pages_.note(redo.page, writer, outdated, now);
+    hot_pages_.note(redo.page, writer, outdated.size(), now);
   }
   history_.record(redo.page, commit, writer, now, redo.objects);
   return copies_.standing(redo.page, writer);

@@ -173,6 +173,18 @@ void Core::on_message(ConnectionId connection, protocol::ClientMessage message, 
   core.settle(now);
 }
 
+void Core::anticipate(ConnectionId connection, const protocol::ClientMessage& message) const {
+  if (const Session* session = state_->sessions.on(connection)) warm_all(std::span(session, 1));
+  warm_all(message.disclosure.anchored);
+  warm_all(message.disclosure.ended);
+  warm_all(message.disclosure.begun);
+  if (const auto* fetch = std::get_if<protocol::Fetch>(&message.request)) warm_all(fetch->pages);
+  if (const auto* commit = std::get_if<protocol::Commit>(&message.request)) {
+    warm_all(commit->last_part.pages());
+  }
+  if (!message.disclosure.progress.empty()) warm_all(message.disclosure.progress.front().read);
+}
+
 void Core::on_close(ConnectionId connection, Time now) {
   Session* session = state_->sessions.on(connection);
   if (session == nullptr || state_->halted) return;

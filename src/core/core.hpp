@@ -19,6 +19,8 @@ class Core {
   // The host has checked the Hello's version and account.
   void on_open(ConnectionId connection, Peer peer, const protocol::Hello& hello, Time now);
   void on_message(ConnectionId connection, protocol::ClientMessage message, Time now);
+  // Starts bringing a message that will soon come, and its session, into the processor's cache.
+  void anticipate(ConnectionId connection, const protocol::ClientMessage& message) const;
   void on_close(ConnectionId connection, Time now);
   void on_forced(Forced forced, Time now);
   // Ends the account's sessions.

@@ -160,6 +160,11 @@ void CoreRunner::feed_core(Forces forces) {
   Time now = LeaseClock::now();
   for (const Time enough = now + longest_turn; fed_ < batch_.size(); now = LeaseClock::now()) {
     if (now > enough) return;
+    if (const auto* next =
+            fed_ + 1 < batch_.size() ? std::get_if<Received>(&batch_[fed_ + 1]) : nullptr) {
+      core_.anticipate(next->connection, next->message);
+    }
+    if (fed_ + 2 < batch_.size()) warm_all(std::span(&batch_[fed_ + 2], 1));
     std::visit([&](auto& known) { apply(known, now); }, batch_[fed_++]);
   }
   if (core_.next_timer() <= now) core_.on_timer(now);
