@@ -14,6 +14,12 @@ namespace {
 
 constexpr std::size_t filling_threads = 8;
 
+// About what a client's heap grows by as it settles in. A virtual machine takes milliseconds to
+// supply a fresh huge page, so that memory is touched before the run.
+std::size_t room_to_grow(const Workload& workload) {
+  return client_cache_bytes / 4 * peak_clients / std::max(workload.clients(), peak_clients);
+}
+
 Counters operator-(const Counters& now, const Counters& before) {
   return {.page_hits = now.page_hits - before.page_hits,
           .page_misses = now.page_misses - before.page_misses,
@@ -149,7 +155,9 @@ void run_crew(Stage& stage, std::span<const ClientNumber> clients) {
   Clock::time_point origin;
   std::barrier started(std::ssize(members), [&]() noexcept { origin = stage.wait_to_begin(); });
   in_parallel(members.size(), [&](std::size_t index) {
+    std::vector<std::byte> room(room_to_grow(workload), std::byte{1});
     started.arrive_and_wait();
+    room = std::vector<std::byte>();
     members[index].work(origin);
   });
 }
