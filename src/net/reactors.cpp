@@ -13,7 +13,7 @@
 namespace strake::net {
 namespace {
 
-constexpr unsigned most_reactors = 8;
+constexpr std::size_t most_reactors = 8;
 
 class Reactors {
  public:
@@ -44,7 +44,7 @@ class Reactors {
     }
   }
 
-  const unsigned wanted_ = std::clamp(usable_cpus() / 2, 1U, most_reactors);
+  const std::size_t wanted_ = std::clamp<std::size_t>(usable_cpus().size() / 2, 1, most_reactors);
   std::mutex mutex_;
   std::deque<Reactor> reactors_;
   pid_t process_ = 0;

@@ -2,11 +2,27 @@
 
 #include <pthread.h>
 #include <sched.h>
+#include <sys/resource.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
+
+#include "base/check.hpp"
 
 namespace strake::net {
 namespace {
+
+constexpr int background_niceness = 8;
+constexpr unsigned most_cpus = 8192;  // Linux's limit.
+using CpuSet = std::array<cpu_set_t, most_cpus / CPU_SETSIZE>;
+
+// If it is refused, the thread only runs less evenly.
+void keep_to(const Cpus& cpus) {
+  CpuSet set{};
+  for (const unsigned cpu : cpus) CPU_SET_S(cpu, sizeof set, set.data());
+  sched_setaffinity(0, sizeof set, set.data());
+}
 
 // A new thread inherits the mask of the one that starts it.
 class SignalsBlocked {
@@ -27,18 +43,28 @@ class SignalsBlocked {
 
 }  // namespace
 
-unsigned usable_cpus() {
-  cpu_set_t cpus;
-  if (sched_getaffinity(0, sizeof cpus, &cpus) != 0) return CPU_SETSIZE;  // There are even more.
-  return CPU_COUNT(&cpus);
+Cpus usable_cpus() {
+  CpuSet set{};
+  check(sched_getaffinity(0, sizeof set, set.data()) == 0, "a thread knows its CPUs");
+  Cpus cpus;
+  for (unsigned cpu = 0; cpu < most_cpus; ++cpu) {
+    if (CPU_ISSET_S(cpu, sizeof set, set.data())) cpus.push_back(cpu);
+  }
+  std::ranges::rotate(cpus, std::ranges::find(cpus, sched_getcpu()));
+  return cpus;
 }
 
-std::jthread start_thread(const char* name, std::function<void()> body) {
+std::jthread start_thread(const char* name, std::function<void()> body, const Cpus& cpus) {
   const SignalsBlocked blocked;
-  return std::jthread([name, body = std::move(body)] {
+  return std::jthread([name, body = std::move(body), cpus] {
     pthread_setname_np(pthread_self(), name);
+    if (!cpus.empty()) keep_to(cpus);
     body();
   });
+}
+
+void run_in_background() {
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + background_niceness);
 }
 
 }  // namespace strake::net

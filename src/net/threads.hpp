@@ -1,13 +1,21 @@
 #pragma once
 #include <functional>
 #include <thread>
+#include <vector>
 
 namespace strake::net {
 
-// The CPUs that this process may run on.
-[[nodiscard]] unsigned usable_cpus();
+using Cpus = std::vector<unsigned>;
+
+// The CPUs that this thread may run on, beginning with the one that it is on.
+[[nodiscard]] Cpus usable_cpus();
 
 // Starts a thread that shows as `name`, of at most 15 bytes, and leaves signals to other threads.
-[[nodiscard]] std::jthread start_thread(const char* name, std::function<void()> body);
+// It keeps to `cpus`, if there are any.
+[[nodiscard]] std::jthread start_thread(const char* name, std::function<void()> body,
+                                        const Cpus& cpus = {});
+
+// Has this thread give way to others, but not so far that it starves while holding a lock.
+void run_in_background();
 
 }  // namespace strake::net

@@ -3,7 +3,6 @@
 #include <sys/prctl.h>
 
 #include "folder/errors.hpp"
-#include "net/threads.hpp"
 
 namespace strake::server {
 namespace {
@@ -29,9 +28,10 @@ CoreRunner::CoreRunner(core::Settings settings, Store& store, Signal& flush_want
 
 CoreRunner::~CoreRunner() { stop(); }
 
-void CoreRunner::start(const std::vector<Outlet*>& outlets) {
+void CoreRunner::start(const std::vector<Outlet*>& outlets, const net::Cpus& cpus) {
   for (Outlet* outlet : outlets) routes_.push_back({outlet});
-  thread_ = net::start_thread("strake-core", [this] { run(); });
+  thread_ = net::start_thread(
+      "strake-core", [this] { run(); }, cpus);
 }
 
 void CoreRunner::stop() {

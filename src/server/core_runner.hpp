@@ -7,6 +7,7 @@
 #include "base/alarm.hpp"
 #include "base/containers.hpp"
 #include "core/core.hpp"
+#include "net/threads.hpp"
 #include "server/events.hpp"
 #include "server/signal.hpp"
 
@@ -27,7 +28,7 @@ class CoreRunner final : private core::Host {
   ~CoreRunner() override;
 
   // Connections are dealt to the outlets in turn. Call it before submit().
-  void start(const std::vector<Outlet*>& outlets);
+  void start(const std::vector<Outlet*>& outlets, const net::Cpus& cpus);
   // Returns once the core has taken every event so far. Later events are dropped.
   void stop();
 

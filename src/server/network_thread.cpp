@@ -2,17 +2,16 @@
 
 #include <boost/asio/post.hpp>
 
-#include "net/threads.hpp"
-
 namespace strake::server {
 
-NetworkThread::NetworkThread(CoreRunner& core, Readers& readers, MemoryPool& pool, Alarm& alarm)
+NetworkThread::NetworkThread(CoreRunner& core, Readers& readers, MemoryPool& pool, Alarm& alarm,
+                             const net::Cpus& cpus)
     : core_(core),
       readers_(readers),
       pool_(pool),
       serving_(context_.get_executor()),
-      thread_(net::start_thread("strake-net",
-                                [this, &alarm] { alarm.guard([this] { context_.run(); }); })) {}
+      thread_(net::start_thread(
+          "strake-net", [this, &alarm] { alarm.guard([this] { context_.run(); }); }, cpus)) {}
 
 NetworkThread::~NetworkThread() { context_.stop(); }
 

@@ -14,7 +14,8 @@ namespace strake::server {
 // encrypts and sends its frames.
 class NetworkThread final : public Outlet, private Connection::Owner {
  public:
-  NetworkThread(CoreRunner& core, Readers& readers, MemoryPool& pool, Alarm& alarm);
+  NetworkThread(CoreRunner& core, Readers& readers, MemoryPool& pool, Alarm& alarm,
+                const net::Cpus& cpus);
   NetworkThread(const NetworkThread&) = delete;
   NetworkThread& operator=(const NetworkThread&) = delete;
   ~NetworkThread() override;

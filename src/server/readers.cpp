@@ -20,7 +20,8 @@ Readers::Readers(Store& store, core::Premises& premises, Alarm& alarm)
       premises_(premises),
       alarm_(alarm),
       urgent_("strake-read", urgent_threads),
-      bulk_("strake-scan", std::max(fewest_bulk_threads, net::usable_cpus() / 2)) {}
+      bulk_("strake-scan", std::max<unsigned>(fewest_bulk_threads, net::usable_cpus().size() / 2)) {
+}
 
 std::optional<Buffer> Readers::try_build(core::Outgoing& outgoing) {
   if (outgoing.bulk || !outgoing.try_complete(store_)) return std::nullopt;

@@ -9,8 +9,8 @@
 #include "core/status.hpp"
 #include "folder/errors.hpp"
 #include "net/crypto.hpp"
-#include "net/threads.hpp"
 #include "server/archiver.hpp"
+#include "server/cpu_plan.hpp"
 #include "server/door.hpp"
 #include "server/monitor/monitor.hpp"
 #include "server/network_thread.hpp"
@@ -33,9 +33,6 @@ std::size_t claim_connections() {
   return files.rlim_cur - std::min<rlim_t>(files.rlim_cur / 2, 4096);
 }
 
-// The other CPUs are for the core, the log, the cleaners and the readers.
-unsigned network_thread_count() { return std::clamp(net::usable_cpus() * 5 / 8, 1U, 16U); }
-
 // What a connection's frames may take, before they draw on the pool.
 constexpr std::size_t frame_share = 512 * limits::kib;
 
@@ -52,12 +49,13 @@ class Engine {
         core_({.signing_key = folder.keys().signing, .session_pool = pool}, store, flush_wanted_,
               alarm),
         readers_(store, vitals, alarm) {
+    const CpuPlan plan(net::usable_cpus());
     std::vector<Outlet*> outlets;
-    for (unsigned i = network_thread_count(); i > 0; --i) {
-      outlets.push_back(&network_.emplace_back(core_, readers_, frames_, alarm));
+    for (const net::Cpus& cpus : plan.network) {
+      outlets.push_back(&network_.emplace_back(core_, readers_, frames_, alarm, cpus));
     }
-    core_.start(outlets);
-    store_threads_.emplace(store, flush_wanted_, core_, vitals, alarm);
+    core_.start(outlets, plan.core);
+    store_threads_.emplace(store, flush_wanted_, core_, vitals, alarm, plan.store);
   }
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;

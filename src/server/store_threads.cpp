@@ -1,27 +1,22 @@
 #include "server/store_threads.hpp"
 
-#include <sys/resource.h>
-
-#include "net/threads.hpp"
 #include "server/flush_pace.hpp"
 
 namespace strake::server {
 namespace {
 
 constexpr int maintainers = 2;
-// They give way to requests, but not so far that they starve while holding a lock.
-constexpr int maintainer_niceness = 8;
 constexpr auto maintainer_rest = std::chrono::milliseconds(5);
 
 }  // namespace
 
 StoreThreads::StoreThreads(Store& store, Signal& flush_wanted, CoreRunner& core, Vitals& vitals,
-                           Alarm& alarm)
+                           Alarm& alarm, const net::Cpus& cpus)
     : store_(store), flush_wanted_(flush_wanted), core_(core), vitals_(vitals), alarm_(alarm) {
-  const auto start = [this](const char* name, void (StoreThreads::*job)()) {
+  const auto start = [&](const char* name, void (StoreThreads::*job)()) {
     alarm_.guard([&] {
-      threads_.push_back(
-          net::start_thread(name, [this, job] { alarm_.guard([&] { (this->*job)(); }); }));
+      threads_.push_back(net::start_thread(
+          name, [this, job] { alarm_.guard([&] { (this->*job)(); }); }, cpus));
     });
   };
   start("strake-log", &StoreThreads::force);
@@ -77,7 +72,7 @@ void StoreThreads::cap_log() {
 }
 
 void StoreThreads::maintain() {
-  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + maintainer_niceness);
+  net::run_in_background();
   while (!stopping_ && !alarm_.sounded()) {
     if (!store_.maintain()) std::this_thread::sleep_for(maintainer_rest);
   }

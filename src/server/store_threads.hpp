@@ -12,7 +12,8 @@ namespace strake::server {
 // checkpoint.
 class StoreThreads {
  public:
-  StoreThreads(Store& store, Signal& flush_wanted, CoreRunner& core, Vitals& vitals, Alarm& alarm);
+  StoreThreads(Store& store, Signal& flush_wanted, CoreRunner& core, Vitals& vitals, Alarm& alarm,
+               const net::Cpus& cpus);
   StoreThreads(const StoreThreads&) = delete;
   StoreThreads& operator=(const StoreThreads&) = delete;
   // Forces what has been appended, and tells the core, before it returns.

@@ -1,0 +1,23 @@
+#include "server/cpu_plan.hpp"
+
+#include <algorithm>
+
+namespace strake::server {
+namespace {
+
+constexpr std::size_t most_network_threads = 16;
+// With fewer, the threads have to share.
+constexpr std::size_t fewest_cpus_to_divide = 4;
+
+}  // namespace
+
+CpuPlan::CpuPlan(const net::Cpus& usable)
+    : network(std::clamp<std::size_t>(usable.size() * 5 / 8, 1, most_network_threads)) {
+  if (usable.size() < fewest_cpus_to_divide) return;
+  auto next = usable.begin();
+  core = {*next++};
+  for (net::Cpus& thread : network) thread = {*next++};
+  store = {next, usable.end()};
+}
+
+}  // namespace strake::server
