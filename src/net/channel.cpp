@@ -178,8 +178,9 @@ Channel::Flow Channel::flush() {
 void Channel::seal() {
   std::vector<std::byte> plain;
   plain.reserve(std::min(backlog_, slice) + header_.size());
-  while (!queued_.empty() && plain.size() < slice) {
-    const Bytes rest = queued_.front().bytes().subspan(taken_);
+  auto frame = queued_.begin();
+  while (frame != queued_.end() && plain.size() < slice) {
+    const Bytes rest = frame->bytes().subspan(taken_);
     const Bytes piece = rest.first(std::min(rest.size(), slice - plain.size()));
     if (taken_ == 0) {
       const auto length = static_cast<std::uint32_t>(rest.size());
@@ -189,10 +190,11 @@ void Channel::seal() {
     backlog_ -= piece.size();
     taken_ += piece.size();
     if (piece.size() == rest.size()) {
-      queued_.pop_front();
+      ++frame;
       taken_ = 0;
     }
   }
+  queued_.erase(queued_.begin(), frame);
   sealed_.reserve(plain.size() + sealing_overhead);
   if (SSL_write(tls_.get(), plain.data(), static_cast<int>(plain.size())) <= 0) abandon_output();
 }

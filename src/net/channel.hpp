@@ -1,6 +1,5 @@
 #pragma once
 #include <array>
-#include <deque>
 #include <optional>
 #include <stdexcept>
 #include <vector>
@@ -10,6 +9,7 @@
 #include <boost/asio/ip/tcp.hpp>
 
 #include "base/buffer.hpp"
+#include "base/containers.hpp"
 #include "net/tls.hpp"
 
 namespace strake::net {
@@ -106,7 +106,7 @@ class Channel {
   std::size_t room_ = 0;               // Of `body_`.
   std::size_t filled_ = 0;             // Of the header or the body.
 
-  std::deque<Buffer> queued_;
+  SmallVector<Buffer, 2> queued_;
   std::size_t taken_ = 0;  // Of the first queued frame.
   std::size_t backlog_ = 0;
   std::vector<char> sealed_;

@@ -33,7 +33,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
              Readers& readers, MemoryPool& pool);
 
   // These take the core's deliveries, after which write() must be called.
-  void take(core::Outgoing outgoing);
+  void take(core::Outgoing&& outgoing);
   void take(Resume /*unused*/);
   void take(Close /*unused*/);
   // Ends the connection with a last frame that says why.
