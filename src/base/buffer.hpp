@@ -35,6 +35,11 @@ inline void warm(Bytes bytes, std::size_t most = 512) {
   }
 }
 
+template <class T>
+void warm_one(const T& item) {
+  warm(std::as_bytes(std::span(&item, 1)), sizeof item);
+}
+
 template <class Range>
 void warm_all(const Range& items, std::size_t most = 2048) {
   warm(std::as_bytes(std::span(items.data(), items.size())), most);

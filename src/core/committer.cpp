@@ -1,6 +1,7 @@
 #include "core/committer.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include <fmt/format.h>
 
@@ -209,6 +210,10 @@ void Committer::send_deferred() {
 
 void Committer::on_forced(Forced forced, Time now) {
   forced_ = forced.through;
+  const auto group = unforced_ | std::views::take_while(
+                                     [&](const Part& part) { return part.position <= forced_; });
+  for (const Part& part : group) warm_one(*part.transaction);
+  for (const Part& part : group) warm_all(part.transaction->parts[part.index].pages());
   while (!unforced_.empty() && unforced_.front().position <= forced_) {
     const Part part = unforced_.front();
     unforced_.pop_front();
@@ -225,6 +230,7 @@ void Committer::on_forced(Forced forced, Time now) {
 
 void Committer::publish(Transaction& transaction, CommitNumber commit, Time now) {
   protocol::Committed reply{.commit = commit};
+  reply.standings.reserve(transaction.parts.front().pages().size());
   transaction.for_each_page([&](const PageRedo& redo) {
     callbacks_.finish(redo.page);
     reply.standings.push_back(caches_.publish(redo, commit, transaction.session, now));

@@ -174,7 +174,7 @@ void Core::on_message(ConnectionId connection, protocol::ClientMessage message, 
 }
 
 void Core::anticipate(ConnectionId connection, const protocol::ClientMessage& message) const {
-  if (const Session* session = state_->sessions.on(connection)) warm_all(std::span(session, 1));
+  if (const Session* session = state_->sessions.on(connection)) warm_one(*session);
   warm_all(message.disclosure.anchored);
   warm_all(message.disclosure.ended);
   warm_all(message.disclosure.begun);

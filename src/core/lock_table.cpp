@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/buffer.hpp"
 #include "base/check.hpp"
 #include "base/probe.hpp"
 
@@ -147,6 +148,8 @@ void LockTable::release_reads(Locker& locker) {
 
 void LockTable::release(Locker& locker) {
   stop_waiting(locker);
+  for (const auto& [granule, hold] : locker.holds_) warm_one(*hold);
+  for (const auto& [granule, hold] : locker.holds_) warm_one(*hold->entry);
   for (const auto& [granule, hold] : locker.holds_) drop(*hold);
   locker.holds_.clear();
   wake_watchers(locker);

@@ -160,14 +160,19 @@ void CoreRunner::feed_core(Forces forces) {
   Time now = LeaseClock::now();
   for (const Time enough = now + longest_turn; fed_ < batch_.size(); now = LeaseClock::now()) {
     if (now > enough) return;
-    if (const auto* next =
-            fed_ + 1 < batch_.size() ? std::get_if<Received>(&batch_[fed_ + 1]) : nullptr) {
-      core_.anticipate(next->connection, next->message);
-    }
-    if (fed_ + 2 < batch_.size()) warm_all(std::span(&batch_[fed_ + 2], 1));
+    anticipate();
     std::visit([&](auto& known) { apply(known, now); }, batch_[fed_++]);
   }
   if (core_.next_timer() <= now) core_.on_timer(now);
+}
+
+// Events were written on other CPUs, so their memory is a long way off.
+void CoreRunner::anticipate() const {
+  const auto later = std::span(batch_).subspan(fed_ + 1);
+  if (later.size() > 1) warm_one(later[1]);
+  if (const auto* next = later.empty() ? nullptr : std::get_if<Received>(&later.front())) {
+    core_.anticipate(next->connection, next->message);
+  }
 }
 
 void CoreRunner::apply(Opened& event, Time now) {

@@ -64,6 +64,7 @@ class CoreRunner final : private core::Host {
   [[nodiscard]] bool expect_mail(std::unique_lock<std::mutex>& lock);
   void take_turn(std::unique_lock<std::mutex>& lock, Runner afterwards);
   void feed_core(Forces forces);
+  void anticipate() const;
   void apply(Opened& event, Time now);
   void apply(Received& event, Time now);
   void apply(Paused& event, Time now);
