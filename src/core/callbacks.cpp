@@ -30,6 +30,7 @@ void Callbacks::start(PageId page, SessionId writer, Time now) {
 void Callbacks::finish(PageId page) {
   Contested& contested = pages_.at(page);
   if (--contested.certifiers == 0 && contested.unanswered == 0) pages_.erase(page);
+  shrink_if_sparse(pages_);
 }
 
 bool Callbacks::settled(PageId page, std::uint64_t transaction) {

@@ -22,7 +22,7 @@ class Host {
  public:
   virtual ~Host() = default;
   // Ignored if the connection has closed.
-  virtual void send(ConnectionId connection, Outgoing outgoing) = 0;
+  virtual void send(ConnectionId connection, Outgoing&& outgoing) = 0;
   // Closes it after a brief attempt to send what is queued. The core has already forgotten it.
   virtual void close(ConnectionId connection) = 0;
   // The log has records that Store::flush() should force.

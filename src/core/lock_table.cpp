@@ -152,6 +152,7 @@ void LockTable::release(Locker& locker) {
   for (const auto& [granule, hold] : locker.holds_) warm_one(*hold->entry);
   for (const auto& [granule, hold] : locker.holds_) drop(*hold);
   locker.holds_.clear();
+  shrink_if_sparse(entries_);
   wake_watchers(locker);
 }
 

@@ -75,8 +75,8 @@ struct Session {
   SlowCallback slow_callback;
   std::vector<Adoption> adoptions;  // Not yet seen, oldest first.
 
-  HashMap<Key, Reader> readers;
-  HashMap<Key, Transaction*> transactions;
+  SmallMap<Key, Reader, 2> readers;
+  SmallMap<Key, Transaction*, 2> transactions;
   std::size_t locked_ranges = 0;
   std::size_t drawn = 0;  // From the pool of memory.
 

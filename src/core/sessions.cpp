@@ -37,7 +37,7 @@ Session* Sessions::on(ConnectionId connection) const {
   return found != nullptr ? *found : nullptr;
 }
 
-void Sessions::reply(Asker asker, protocol::Reply reply, Outgoing rest) {
+void Sessions::reply(Asker asker, protocol::Reply reply, Outgoing&& rest) {
   Session* session = find(asker.session);
   if (session == nullptr) return;
   --session->unanswered;
@@ -55,7 +55,7 @@ void Sessions::send_urgent() {
 }
 
 void Sessions::send(Session& session, MessageNumber reply_to, protocol::Reply reply,
-                    Outgoing rest) {
+                    Outgoing&& rest) {
   if (!session.open) return;
   if (session.has_news) collect_(session);
   ++session.sent;

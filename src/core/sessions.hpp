@@ -29,7 +29,7 @@ class Sessions {
   [[nodiscard]] const protocol::Witness& witness() const { return witness_; }
 
   // `rest` says what is to be filled in afterwards.
-  void reply(Asker asker, protocol::Reply reply, Outgoing rest = {});
+  void reply(Asker asker, protocol::Reply reply, Outgoing&& rest = {});
   // Has send_urgent() send the session's notices, unless a reply takes them first.
   void hurry(const Session& session) { urgent_.push_back(session.id); }
   void send_urgent();
@@ -41,7 +41,7 @@ class Sessions {
   [[nodiscard]] std::uint64_t messages_sent() const { return messages_sent_; }
 
  private:
-  void send(Session& session, MessageNumber reply_to, protocol::Reply reply, Outgoing rest);
+  void send(Session& session, MessageNumber reply_to, protocol::Reply reply, Outgoing&& rest);
 
   Host& host_;
   std::function<void(Session&)> collect_;

@@ -62,7 +62,7 @@ class LocalLink final : public client::Link, private core::Host {
     if (core_.next_timer() <= now()) core_.on_timer(now());
   }
 
-  void send(core::ConnectionId /*connection*/, core::Outgoing outgoing) override {
+  void send(core::ConnectionId /*connection*/, core::Outgoing&& outgoing) override {
     to_client_.push_back(std::move(outgoing));
   }
   void flush() override { must_flush_ = true; }

@@ -192,11 +192,11 @@ void CoreRunner::apply(Inspection& event, Time now) { event.report.set_value(cor
 void CoreRunner::apply(Draining& /*event*/, Time /*now*/) { draining_ = true; }
 
 template <class Item>
-void CoreRunner::deliver(ConnectionId connection, Item item) {
-  routes_[connection % routes_.size()].staged.push_back({connection, std::move(item)});
+void CoreRunner::deliver(ConnectionId connection, Item&& item) {
+  routes_[connection % routes_.size()].staged.emplace_back(connection, std::forward<Item>(item));
 }
 
-void CoreRunner::send(ConnectionId connection, core::Outgoing outgoing) {
+void CoreRunner::send(ConnectionId connection, core::Outgoing&& outgoing) {
   deliver(connection, std::move(outgoing));
 }
 

@@ -52,7 +52,7 @@ class CoreRunner final : private core::Host {
     std::vector<Delivery> staged;
   };
 
-  void send(ConnectionId connection, core::Outgoing outgoing) override;
+  void send(ConnectionId connection, core::Outgoing&& outgoing) override;
   void close(ConnectionId connection) override;
   void flush() override;
   void halt(const std::string& reason) override;
@@ -73,7 +73,7 @@ class CoreRunner final : private core::Host {
   void apply(Inspection& event, Time now);
   void apply(Draining& event, Time now);
   template <class Item>
-  void deliver(ConnectionId connection, Item item);
+  void deliver(ConnectionId connection, Item&& item);
 
   Signal& flush_wanted_;
   Alarm& alarm_;

@@ -164,7 +164,7 @@ void ServerProcess::take_frame(core::ConnectionId id, Socket& socket, Bytes fram
                  machine_.now());
 }
 
-void ServerProcess::send(core::ConnectionId id, core::Outgoing outgoing) {
+void ServerProcess::send(core::ConnectionId id, core::Outgoing&& outgoing) {
   Socket& socket = sockets_.at(id);
   if (socket.closing) return;
   socket.queue.push_back(std::move(outgoing));

@@ -44,7 +44,7 @@ class ServerProcess final : public core::Host, public std::enable_shared_from_th
   // Calls `visit` on each open connection.
   void each_connection(const std::function<void(Connection&)>& visit) const;
 
-  void send(core::ConnectionId id, core::Outgoing outgoing) override;
+  void send(core::ConnectionId id, core::Outgoing&& outgoing) override;
   void close(core::ConnectionId id) override;
   void flush() override;
   void halt(const std::string& reason) override { end(Exit::halted, reason); }
