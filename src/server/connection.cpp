@@ -36,6 +36,7 @@ Connection::Connection(ConnectionId id, Guest guest, asio::io_context& context, 
 
 void Connection::take(core::Outgoing&& outgoing) {
   if (closing_) return;
+  scanning_ = outgoing.bulk;
   net::Channel& channel = *guest_.channel;
   if (waiting_.empty() && building_.empty() && channel.backlog() < net::Channel::slice) {
     if (auto frame = readers_.try_build(outgoing)) return channel.queue(std::move(*frame));
@@ -122,13 +123,19 @@ void Connection::write() {
     if (closing_ && building_.empty()) finish();
     return;
   }
-  writing_ = true;
+  write_later(flow);
+}
+
+void Connection::write_later(net::Channel::Flow flow) {
+  if (std::exchange(writing_, true)) return;
   auto again = [self = shared_from_this()] {
     self->writing_ = false;
     self->write();
   };
   if (flow == net::Channel::Flow::blocked) {
     guest_.channel->when_writable(std::move(again));
+  } else if (scanning_) {
+    owner_.post_bulk(std::move(again));
   } else {
     asio::post(context_, std::move(again));
   }
@@ -158,12 +165,15 @@ void Connection::start_building(core::Outgoing outgoing) {
   readers_.build(std::move(outgoing),
                  [weak = weak_from_this(), &context = context_, number](Buffer frame) {
                    asio::post(context, [weak, number, frame = std::move(frame)] {
-                     if (const auto self = weak.lock()) {
-                       self->building_[number - self->frames_passed_] = frame;
-                       self->write();
-                     }
+                     if (const auto self = weak.lock()) self->take_built(number, frame);
                    });
                  });
+}
+
+void Connection::take_built(std::uint64_t number, Buffer frame) {
+  building_[number - frames_passed_] = std::move(frame);
+  if (scanning_) write_later(net::Channel::Flow::more);
+  write();
 }
 
 bool Connection::weigh() {

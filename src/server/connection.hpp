@@ -1,5 +1,6 @@
 #pragma once
 #include <deque>
+#include <functional>
 #include <memory>
 
 #include <boost/asio/steady_timer.hpp>
@@ -19,6 +20,8 @@ namespace strake::server {
 //    they pile up it is not read, so a client that never reads loses its lease.
 // 3. Frames on their way in or out draw on a pool that all connections share. It ends if it needs
 //    more when that is empty.
+//
+// Scans take turns to send a slice, and other connections go between any two of them.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   class Owner {
@@ -27,6 +30,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     // Passes events to the core and empties them. It may deliver to any connection meanwhile.
     virtual void submit(std::vector<Event>& events) = 0;
     virtual void forget(ConnectionId connection) = 0;
+    // Runs such jobs in order, and all other work that is ready between one and the next.
+    virtual void post_bulk(std::function<void()> job) = 0;
   };
 
   Connection(ConnectionId id, Guest guest, net::asio::io_context& context, Owner& owner,
@@ -52,8 +57,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void receive(std::vector<Event>& events);
   void read_soon();
   [[nodiscard]] bool may_read() const;
+  void write_later(net::Channel::Flow flow);
   void build_frames();
   void start_building(core::Outgoing outgoing);
+  void take_built(std::uint64_t number, Buffer frame);
   // Says whether the connection may go on.
   [[nodiscard]] bool weigh();
   void finish();
@@ -75,6 +82,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::deque<std::optional<Buffer>> building_;  // In order. Those with a value are built.
   std::uint64_t frames_passed_ = 0;             // From `building_` to the channel.
   bool writing_ = false;                        // A call of write() is on its way.
+  bool scanning_ = false;                       // The core's latest frame is a bulk one.
 
   bool closing_ = false;
   bool finished_ = false;

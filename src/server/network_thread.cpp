@@ -38,6 +38,17 @@ void NetworkThread::submit(std::vector<Event>& events) {
 
 void NetworkThread::forget(ConnectionId connection) { connections_.erase(connection); }
 
+void NetworkThread::post_bulk(std::function<void()> job) {
+  bulk_jobs_.push_back(std::move(job));
+  if (bulk_jobs_.size() == 1) net::asio::post(context_, [this] { run_bulk_job(); });
+}
+
+void NetworkThread::run_bulk_job() {
+  bulk_jobs_.front()();
+  bulk_jobs_.pop_front();
+  if (!bulk_jobs_.empty()) net::asio::post(context_, [this] { run_bulk_job(); });
+}
+
 void NetworkThread::deliver() {
   {
     const std::scoped_lock lock(mutex_);

@@ -1,4 +1,5 @@
 #pragma once
+#include <deque>
 #include <mutex>
 #include <thread>
 
@@ -31,6 +32,8 @@ class NetworkThread final : public Outlet, private Connection::Owner {
  private:
   void submit(std::vector<Event>& events) override;
   void forget(ConnectionId connection) override;
+  void post_bulk(std::function<void()> job) override;
+  void run_bulk_job();
   void deliver();
 
   CoreRunner& core_;
@@ -41,6 +44,7 @@ class NetworkThread final : public Outlet, private Connection::Owner {
   boost::unordered_flat_map<ConnectionId, std::shared_ptr<Connection>> connections_;
   std::vector<Delivery> batch_;
   std::vector<std::shared_ptr<Connection>> touched_;
+  std::deque<std::function<void()>> bulk_jobs_;
 
   alignas(64) std::mutex mutex_;
   std::vector<Delivery> mailbox_;
