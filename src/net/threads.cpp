@@ -2,7 +2,6 @@
 
 #include <pthread.h>
 #include <sched.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <array>
@@ -13,7 +12,6 @@
 namespace strake::net {
 namespace {
 
-constexpr int background_niceness = 8;
 constexpr unsigned most_cpus = 8192;  // Linux's limit.
 using CpuSet = std::array<cpu_set_t, most_cpus / CPU_SETSIZE>;
 
@@ -61,10 +59,6 @@ std::jthread start_thread(const char* name, std::function<void()> body, const Cp
     if (!cpus.empty()) keep_to(cpus);
     body();
   });
-}
-
-void run_in_background() {
-  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + background_niceness);
 }
 
 }  // namespace strake::net

@@ -15,7 +15,4 @@ using Cpus = std::vector<unsigned>;
 [[nodiscard]] std::jthread start_thread(const char* name, std::function<void()> body,
                                         const Cpus& cpus = {});
 
-// Has this thread give way to others, but not so far that it starves while holding a lock.
-void run_in_background();
-
 }  // namespace strake::net

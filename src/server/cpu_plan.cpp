@@ -11,9 +11,12 @@ constexpr std::size_t fewest_cpus_to_divide = 4;
 
 }  // namespace
 
-CpuPlan::CpuPlan(const net::Cpus& usable)
-    : network(std::clamp<std::size_t>(usable.size() * 5 / 8, 1, most_network_threads)) {
-  if (usable.size() < fewest_cpus_to_divide) return;
+CpuPlan::CpuPlan(const net::Cpus& usable) {
+  if (usable.size() < fewest_cpus_to_divide) {
+    network.resize(std::min<std::size_t>(usable.size(), 2));
+    return;
+  }
+  network.resize(std::min(usable.size() * 5 / 8, most_network_threads));
   auto next = usable.begin();
   core = {*next++};
   for (net::Cpus& thread : network) thread = {*next++};

@@ -1,11 +1,15 @@
 #include "server/store_threads.hpp"
 
+#include <sys/resource.h>
+
 #include "server/flush_pace.hpp"
 
 namespace strake::server {
 namespace {
 
 constexpr int maintainers = 2;
+// They give way to the log, but not so far that they starve while holding a lock.
+constexpr int maintainer_niceness = 8;
 constexpr auto maintainer_rest = std::chrono::milliseconds(5);
 
 }  // namespace
@@ -72,7 +76,7 @@ void StoreThreads::cap_log() {
 }
 
 void StoreThreads::maintain() {
-  net::run_in_background();
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + maintainer_niceness);
   while (!stopping_ && !alarm_.sounded()) {
     if (!store_.maintain()) std::this_thread::sleep_for(maintainer_rest);
   }

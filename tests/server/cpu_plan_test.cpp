@@ -8,7 +8,6 @@ namespace strake::test {
 namespace {
 
 using testing::Each;
-using testing::ElementsAre;
 using testing::IsEmpty;
 
 TEST(CpuPlans, GiveEachCpuToOneKindOfThread) {
@@ -30,7 +29,8 @@ TEST(CpuPlans, GiveEachCpuToOneKindOfThread) {
 TEST(CpuPlans, LetThreadsShareAFewCpus) {
   for (const net::Cpus& usable : {net::Cpus{5}, {0, 1}, {9, 2, 4}}) {
     const server::CpuPlan plan(usable);
-    EXPECT_THAT(plan.network, ElementsAre(IsEmpty()));
+    EXPECT_EQ(plan.network.size(), usable.size() == 1 ? 1U : 2U);
+    EXPECT_THAT(plan.network, Each(IsEmpty()));
     EXPECT_THAT(plan.core, IsEmpty());
     EXPECT_THAT(plan.store, IsEmpty());
   }
@@ -39,7 +39,9 @@ TEST(CpuPlans, LetThreadsShareAFewCpus) {
 TEST(CpuPlans, AreKeptByTheThreads) {
   const net::Cpus one{net::usable_cpus().back()};
   net::Cpus seen;
-  net::start_thread("kept", [&] { seen = net::usable_cpus(); }, one).join();
+  net::start_thread(
+      "kept", [&] { seen = net::usable_cpus(); }, one)
+      .join();
   EXPECT_EQ(seen, one);
 }
 
