@@ -28,17 +28,11 @@ class Malformed : public std::runtime_error {
 };
 
 template <class T>
-concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T> || requires {
-  typename T::period;
-};
+concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T> || requires { typename T::period; };
 template <class T>
-concept List = requires(T list) {
-  list.resize(0);
-};
+concept List = requires(T list) { list.resize(0); };
 template <class T>
-concept SelfChecking = requires(const T value) {
-  T::parse(value.encoded());
-};
+concept SelfChecking = requires(const T value) { T::parse(value.encoded()); };
 
 // Hands a value's encoding, piece by piece, to `sink(Bytes)`.
 template <class Sink>

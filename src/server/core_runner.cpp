@@ -30,8 +30,7 @@ CoreRunner::~CoreRunner() { stop(); }
 
 void CoreRunner::start(const std::vector<Outlet*>& outlets, const net::Cpus& cpus) {
   for (Outlet* outlet : outlets) routes_.push_back({outlet});
-  thread_ = net::start_thread(
-      "strake-core", [this] { run(); }, cpus);
+  thread_ = net::start_thread("strake-core", [this] { run(); }, cpus);
 }
 
 void CoreRunner::stop() {

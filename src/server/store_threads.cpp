@@ -19,8 +19,8 @@ StoreThreads::StoreThreads(Store& store, Signal& flush_wanted, CoreRunner& core,
     : store_(store), flush_wanted_(flush_wanted), core_(core), vitals_(vitals), alarm_(alarm) {
   const auto start = [&](const char* name, void (StoreThreads::*job)()) {
     alarm_.guard([&] {
-      threads_.push_back(net::start_thread(
-          name, [this, job] { alarm_.guard([&] { (this->*job)(); }); }, cpus));
+      threads_.push_back(
+          net::start_thread(name, [this, job] { alarm_.guard([&] { (this->*job)(); }); }, cpus));
     });
   };
   start("strake-log", &StoreThreads::force);

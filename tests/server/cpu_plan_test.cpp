@@ -39,9 +39,7 @@ TEST(CpuPlans, LetThreadsShareAFewCpus) {
 TEST(CpuPlans, AreKeptByTheThreads) {
   const net::Cpus one{net::usable_cpus().back()};
   net::Cpus seen;
-  net::start_thread(
-      "kept", [&] { seen = net::usable_cpus(); }, one)
-      .join();
+  net::start_thread("kept", [&] { seen = net::usable_cpus(); }, one).join();
   EXPECT_EQ(seen, one);
 }
 
