@@ -51,6 +51,7 @@ class Engine {
         readers_(store, vitals, alarm) {
     const CpuPlan plan(net::usable_cpus());
     std::vector<Outlet*> outlets;
+    outlets.reserve(plan.network.size());
     for (const net::Cpus& cpus : plan.network) {
       outlets.push_back(&network_.emplace_back(core_, readers_, frames_, alarm, cpus));
     }
