@@ -66,4 +66,30 @@ load (`ccc44e6`).
 T6 is now [met at full size](22-a-disk-with-a-ration.md#at-full-size). For T11, two cores did 7,786 edits a
 second at best, and 7,216 when offered 24,000 (`d1600b8`). A separate client's waits were back to usual
 11 s after the overload ended, one more than the target. The overloading clients work on through their queues
-for some seconds, and their audit then overlapped the recovery. We took no profile.
+for some seconds, and their audit then overlapped the recovery.
+
+## What recovery from overload is made of
+
+We repeated it on one machine with a profile of every 3 s: the server on 2 cores, four times peak for 30 s,
+and 200 other clients at a tenth of peak throughout. Times count from the overload's end.
+
+| | Busiest | The 200 clients' edit p99 on `046a0b7` | On `9b1c124` |
+|---|---|---|---|
+| To 5-6 s: the hot object's queue drains, and the 200 catch up on 25 s of their own arrivals | The one network thread, 0.93 of a core | Seconds | Seconds; 5.2 ms in the sixth |
+| Then the audit: eight scans, flat out | The same, 0.9 | 13-23 ms, until 14 s | 7-14 ms, until 10 s |
+| Afterwards | | 3-5 ms | 2-4 ms |
+
+So the overload itself was over in 6-7 s, and the rest was a second load. But scans were meant to yield,
+and did not: each hop through the network thread waited for a slice of every scan. Eight scans beside
+a tenth of peak, on 2 cores, timed in turn:
+
+| Option | Edit p99, ms | Asking view p99, ms |
+|---|---|---|
+| As it was | 11.0, 11.5 | 4.7, 5.2 |
+| Scanning threads at a lower priority | 14.7 | 8.1 |
+| One slice of one scan between polls (`9b1c124`, kept) | 6.0, 6.7, 8.0 | 1.7, 1.9, 2.4 |
+| Both | 8.9, 7.3 | 3.5, 3.5 |
+
+The lower priority was our first guess, and made things worse. The profile also showed a quarter of
+the two cores idle while the network thread was full. With a second one (`9d91193`), edit p99 at peak on
+2 cores was 117 and 193 ms, against 5,100 and 2,900. On 4 cores a third made no clear difference.

@@ -43,5 +43,6 @@ and so fills holes that jemalloc believes it has given back and never purges aga
 is marked as not for huge pages once it has been touched, which leaves the existing ones as they are.
 
 A small program that split 64 MB of huge pages grew by 36 MB in half a minute, and not at all with the
-mark. But **that this was the whole cause is not shown.** Five minutes with `--memory 1GiB` crept neither with the change
-nor without it, and the long run has not been repeated.
+mark. Five minutes with `--memory 1GiB` crept neither with the change nor without it. The 20 minutes were
+repeated on `e3389c6`, after 90 s at three times peak and so with half of the huge pages split. The resident
+size went from 8.28 million kB to 8.32 at most, under the limit of 8.39.
