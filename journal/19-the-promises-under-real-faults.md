@@ -75,5 +75,5 @@ edits, and the last of 120 claims was free after 9.3 s.
 After the network threads changed, it was repeated on one machine (`9d91193`), with servers on 2 to 8 CPUs,
 mostly overloaded. There were 44 kills of the server, 15 freezes, and 360 kills, pauses and cuts of clients, but
 no power loss. All 81,430 attempts passed, the audits found all 2.2 million edits, and claims were free in 7.3 s.
-In the hardest run 411 hot edits ended in an error. Those that we traced had been rerun for over 30 s when
-the server was frozen.
+In the hardest run 411 hot edits ended in an error. The first came during a freeze of 12 s; probably
+they had used up their 30 s of reruns in the hot object's queue.

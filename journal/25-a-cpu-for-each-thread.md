@@ -43,4 +43,4 @@ seconds, and we had let the idea go. We also thought that spinning threads would
 by themselves.
 
 **The price.** A pinned thread cannot leave a CPU that another pinned process wants. The plan starts at
-the CPU where the server starts, so two servers collide only by chance. On 4 CPUs the gain was not clear.
+the CPU where the server starts, so two servers' cores meet only by chance. On 4 CPUs the gain was not clear.
