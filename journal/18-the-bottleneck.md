@@ -92,3 +92,37 @@ that. TLS is a seventh. The core's profile is flat: no line has 4%. In `storm` n
 transaction is an exchange, which costs the floor 37 µs where it costs Strake 53-67, and the network
 threads fill first. Splitting the core by page was not built, since the other two would then be the
 limit.
+
+## The scheduler, and then the core
+
+The host was busier still: the fixed loop took 1.1-1.5 ms. Timing the stages again at 4 and 5 times peak
+showed two things. Runnable threads waited for each other's CPUs, which [has its own
+file](25-a-cpu-for-each-thread.md). And a message waited 2.4 ms for the core on average, against 0.3 for a
+network thread. We had taken the core's idle spinning for slack. It had none: a commit cost it 30 µs, nearly
+all in memory misses, even on what it had written a millisecond before.
+
+| Change | Share of the core's time, before and after | Timed alternately, three runs each |
+|---|---|---|
+| A busy core puts off waking network threads, and warms the next message (`1b6d719`, `1c3de3e`) | Waking 7.1% and 2.5%. First touch of the session 2.2% and 0.4%, for 2.6% spent warming | @@ |
+| Warm a group's locks before their release, keep tables compact, and skip a queue (`3c03fe9` to `046a0b7`) | Releasing locks 7.7% and 4.1%. Disclosures 8.3% and 7.1% | **No gain** at 3 times peak, where the core is not full: edit p99 14, 7.0, 8.4 against 8.7, 6.8, 7.0 |
+| Everything (`9d91193` against `e3389c6`), on a contended host | | Edit p99 at peak 4.5, 4.3, 3.7 against 6.6, 6.0, 8.1. `storm` at 2 was overloaded for both, with edit p50 69, 90, 53 against 570, 990, 344. `yard` at 3.5 too: 12,500, 12,300, 13,800 edits/s against 13,000, 12,600, 12,900 |
+
+Offered 6 times peak just after a restart, `b224833` did **13,800 and 14,600 edits a second against 15,900 and
+15,400** for `e3389c6`. In one warm server at 5, pinning gave 15,700 against 13,900. So the ceiling has not
+clearly moved. What has improved is the waits below it.
+
+**A tail that was the benchmark's.** At a fifth of peak, edit p99 was 8-11 ms, though no stage of the server
+took over 1. The clients' heaps were still growing, and a fresh huge page takes milliseconds here.
+With that memory touched first (`4f1a26d`) it was 3.7. That is no gain for the product, and it is part of the
+last row's.
+
+**The clients would not get cheaper.** We ran two builds at once on the same cores, each as half of one run,
+which agrees within 1% where runs in turn differ by 10%.
+
+| Option | Client CPU |
+|---|---|
+| Link-time optimization | No change |
+| Prefetching to the second-level cache; touching a page's far end early | 3% more; no change |
+| An allocator arena for each CPU, with no thread caches | 16% more |
+
+A cached view costs 38 µs, one that asks for the hot page 127, an edit 259, and the sleep between them 17.
