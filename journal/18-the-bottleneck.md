@@ -103,13 +103,21 @@ all in memory misses, even on what it had written a millisecond before.
 
 | Change | Share of the core's time, before and after | Timed alternately, three runs each |
 |---|---|---|
-| A busy core puts off waking network threads, and warms the next message (`1b6d719`, `1c3de3e`) | Waking 7.1% and 2.5%. First touch of the session 2.2% and 0.4%, for 2.6% spent warming | @@ |
+| A busy core puts off waking network threads, and warms the next message (`1b6d719`, `1c3de3e`) | Waking 7.1% and 2.5%. First touch of the session 2.2% and 0.4%, for 2.6% spent warming | Offered 5 times peak on a cold server: 13,700, 11,400, 11,600 edits/s against 9,600, 11,500, 10,300 |
 | Warm a group's locks before their release, keep tables compact, and skip a queue (`3c03fe9` to `046a0b7`) | Releasing locks 7.7% and 4.1%. Disclosures 8.3% and 7.1% | **No gain** at 3 times peak, where the core is not full: edit p99 14, 7.0, 8.4 against 8.7, 6.8, 7.0 |
 | Everything (`9d91193` against `e3389c6`), on a contended host | | Edit p99 at peak 4.5, 4.3, 3.7 against 6.6, 6.0, 8.1. `storm` at 2 was overloaded for both, with edit p50 69, 90, 53 against 570, 990, 344. `yard` at 3.5 too: 12,500, 12,300, 13,800 edits/s against 13,000, 12,600, 12,900 |
 
 Offered 6 times peak just after a restart, `b224833` did **13,800 and 14,600 edits a second against 15,900 and
 15,400** for `e3389c6`. In one warm server at 5, pinning gave 15,700 against 13,900. So the ceiling has not
 clearly moved. What has improved is the waits below it.
+
+Five minutes with checks passed at 3 times peak, with edit p99 9.2 ms. An earlier run with a shorter warm-up
+failed, on a stall in its first 8 s. At 3.5 there were 6 stalls of over a second. We have not profiled them.
+
+**A lone check** reads 3.5-5.5 million objects a second, and `e3389c6` 4.3-4.9 between those runs. In a profile at 3.7,
+its network thread took 0.85 of a core, the scanning threads 0.35, and the client's two threads 0.67 and 0.55.
+With such a check at peak, edit p99 was 5.9 and 7.1 ms against 4.5, so scanning threads that land on a
+pinned thread's CPU may cost something.
 
 **A tail that was the benchmark's.** At a fifth of peak, edit p99 was 8-11 ms, though no stage of the server
 took over 1. The clients' heaps were still growing, and a fresh huge page takes milliseconds here.

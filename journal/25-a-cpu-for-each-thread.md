@@ -38,6 +38,16 @@ Timed alternately against its parent on another machine, edit p99 at 2.5 times p
 against 10,200, 19 and 29. At peak it was 10.0, 3.6 and 3.9 against 7.6, 3.9 and 4.1, and p99.9 was **13-15 against
 17, 6.3 and 7.7**. That host held its cores back in the first pair, and more for the parent in the others.
 
+**At peak it changes little.** When T1 was missed on the busiest host, we suspected the pinning, and rotated
+again. Edit p99 in the median second was the same without it:
+
+| | Left to the kernel | Pinned | Short slices for the log | The log also on the core's CPU | The log on any |
+|---|---|---|---|---|---|
+| `yard` | 3.7 | 3.7 | 3.4 | 3.7 | 4.0 |
+| `storm` | 5.4 | 5.2 | 4.7 | 5.8 | 6.9 |
+
+The clients, whose code had not changed, were taking 170-190 µs a transaction in place of 138.
+
 **Wrong guesses.** [An earlier try](18-the-bottleneck.md#headroom) at pinning had looked bad, from one spell of ten
 seconds, and we had let the idea go. We also thought that spinning threads would settle on separate CPUs
 by themselves.
