@@ -58,3 +58,9 @@ reason below.
   had a single step outlast them. It now waits for the step itself.
 - Each restart takes a block of the log. Small segments keep room for only a few restarts on a full
   disk, so a server that refuses to start then is excused, if it starts once there is room.
+
+## A fault of the simulator's own
+
+Seed 6029805 had a sound server stop as if it were on an old disk. The simulator cut epoch ids to 24 bits,
+and two of that seed's 138 recoveries drew the same one. A real server draws 64 bits, and now so does
+the simulator, from the same throw of the dice.

@@ -65,7 +65,7 @@ void ServerProcess::rest(Duration span) {
 
 void ServerProcess::recover(Disk& disk) {
   scheduler_.trace("server starts");
-  store_.emplace(disk, options_.store, scheduler_.dice().next() >> 40);
+  store_.emplace(disk, options_.store, scheduler_.dice().next());
   scheduler_.trace("server has recovered commit {}", store_->newest().commit());
   core_.emplace(options_.core, *store_, *this, machine_.now());
   arm_timer();
