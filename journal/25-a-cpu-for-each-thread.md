@@ -48,6 +48,11 @@ again. Edit p99 in the median second was the same without it:
 
 The clients, whose code had not changed, were taking 170-190 µs a transaction in place of 138.
 
+A profile at peak (`9d91193`, 7 s on a new model) shows no thread that is full. The server's cores were 73% idle
+in `yard` and 59% in `storm`, and the clients' 77% and 69%. The largest items were the kernel's waking of other
+threads, at 22-29% of the network threads' time, and the clients' memory misses. Edit p99 in those two runs
+was 12.6 and 3.5 ms. A profile of CPU time does not show what made the first so long.
+
 **Wrong guesses.** [An earlier try](18-the-bottleneck.md#headroom) at pinning had looked bad, from one spell of ten
 seconds, and we had let the idea go. We also thought that spinning threads would settle on separate CPUs
 by themselves.
