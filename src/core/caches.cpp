@@ -59,8 +59,8 @@ Standing Caches::publish(const PageRedo& redo, CommitNumber commit, SessionId wr
   SmallVector<Session*, 128> outdated;
   copies_.invalidate(redo.page, {writer, now}, [&](SessionId id) {
     const Session* holder = outdated.emplace_back(sessions_.find(id));
-    __builtin_prefetch(&holder->open);
-    __builtin_prefetch(&holder->notices.changes);
+    warm_one(holder->open);
+    warm_one(holder->notices.changes);
   });
   for (Session* holder : outdated) {
     if (holder->open) holder->notices.changes.push_back({redo.page, commit});

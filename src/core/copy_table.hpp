@@ -57,10 +57,6 @@ class CopyTable {
     }
   }
 
-  // Starts bringing the page's entries into the processor's cache.
-  void warm(PageId page) const {
-    if (const Run* run = find_in(runs_, run_of(page))) warm_all(run->holders, 256);
-  }
   [[nodiscard]] Writer last_writer(PageId page) const;
   [[nodiscard]] std::size_t size() const { return size_; }
 

@@ -104,12 +104,13 @@ struct Core::State : Parts {
   }
 
   void expire_sessions(Time now) {
-    expel_if([&](const Session& session) { return now - session.heard >= settings.session_lease; },
-             {Cause::unavailable, "the session's lease ran out"});
     Time oldest = now;
-    for (const auto& [connection, session] : sessions.connected()) {
-      oldest = std::min(oldest, session->heard);
-    }
+    const auto lapsed = [&](const Session& session) {
+      if (now - session.heard >= settings.session_lease) return true;
+      oldest = std::min(oldest, session.heard);
+      return false;
+    };
+    expel_if(lapsed, {Cause::unavailable, "the session's lease ran out"});
     next_expiry = std::max(oldest + settings.session_lease, now + settings.session_lease / 64);
   }
 

@@ -97,7 +97,6 @@ class Dispatcher : private Exchange {
     Transaction* transaction = running_or_reply(commit.key);
     if (transaction == nullptr) return;
     const std::uint64_t id = transaction->id();
-    for (const PageRedo& redo : commit.last_part.pages()) core.copies.warm(redo.page);
     if (!core.committer.commit(*transaction, asker.request, std::move(commit), now)) return;
     if (!core.adoptions.vet(session, *transaction)) return;
     // Most commits enter the log at once, and so would release these S locks as they took them.

@@ -7,8 +7,6 @@
 #include <array>
 #include <csignal>
 
-#include "base/check.hpp"
-
 namespace strake::net {
 namespace {
 
@@ -43,7 +41,7 @@ class SignalsBlocked {
 
 Cpus usable_cpus() {
   CpuSet set{};
-  check(sched_getaffinity(0, sizeof set, set.data()) == 0, "a thread knows its CPUs");
+  sched_getaffinity(0, sizeof set, set.data());
   Cpus cpus;
   for (unsigned cpu = 0; cpu < most_cpus; ++cpu) {
     if (CPU_ISSET_S(cpu, sizeof set, set.data())) cpus.push_back(cpu);

@@ -7,7 +7,8 @@ namespace strake::net {
 
 using Cpus = std::vector<unsigned>;
 
-// The CPUs that this thread may run on, beginning with the one that it is on.
+// The CPUs that this thread may run on, beginning with the one that it is on. None if the
+// system will not say.
 [[nodiscard]] Cpus usable_cpus();
 
 // Starts a thread that shows as `name`, of at most 15 bytes, and leaves signals to other threads.

@@ -37,10 +37,6 @@ Connection::Connection(ConnectionId id, Guest guest, asio::io_context& context, 
 void Connection::take(core::Outgoing&& outgoing) {
   if (closing_) return;
   scanning_ = outgoing.bulk;
-  net::Channel& channel = *guest_.channel;
-  if (waiting_.empty() && building_.empty() && channel.backlog() < net::Channel::slice) {
-    if (auto frame = readers_.try_build(outgoing)) return channel.queue(std::move(*frame));
-  }
   const std::size_t weight = sizeof(Waiting) + encoded_size(outgoing.frame);
   waiting_weight_ += weight;
   waiting_.push_back({std::move(outgoing), weight});

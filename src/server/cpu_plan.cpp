@@ -13,7 +13,7 @@ constexpr std::size_t fewest_cpus_to_divide = 4;
 
 CpuPlan::CpuPlan(const net::Cpus& usable) {
   if (usable.size() < fewest_cpus_to_divide) {
-    network.resize(std::min<std::size_t>(usable.size(), 2));
+    network.resize(usable.size() == 1 ? 1 : 2);
     return;
   }
   network.resize(std::min(usable.size() * 5 / 8, most_network_threads));
