@@ -7,7 +7,8 @@
 namespace strake::server {
 namespace {
 
-constexpr int maintainers = 2;
+// Each waits for the disk about half of the time, and a checkpoint or a prune keeps one for long.
+constexpr int maintainers = 4;
 // They give way to the log, but not so far that they starve while holding a lock.
 constexpr int maintainer_niceness = 8;
 constexpr auto maintainer_rest = std::chrono::milliseconds(5);

@@ -31,6 +31,9 @@ Progress Cleaner::fold(std::uint64_t bytes) {
   const CommitNumber as_of = horizon(batch->changes.back().commit);
 
   std::vector<PageId> pages;
+  for (const auto [page, commit] : batch->changes) pages.push_back(page);
+  contents_.index.warm(pages);
+  pages.clear();
   for (const auto [page, commit] : batch->changes) {
     if (contents_.index.base_commit(page) < commit) pages.push_back(page);
   }

@@ -1,5 +1,7 @@
 #include "store/contents.hpp"
 
+#include "base/containers.hpp"
+
 namespace strake::storage {
 namespace {
 
@@ -44,6 +46,9 @@ void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serv
   last_commit_ = number;
 
   for (const auto& [part, logged, address] : parts) {
+    SmallVector<PageId, 16> ids;
+    for (const PageRedo& page : part.pages()) ids.push_back(page.page);
+    index.warm({ids.data(), ids.size()});
     for (const PageRedo& page : part.pages()) {
       const std::uint64_t offset = page.records.data() - part.encoded().data();
       const auto size = static_cast<std::uint32_t>(page.records.size());

@@ -53,9 +53,10 @@ bool Maintenance::step() {
     return extended == Progress::none && giving_back ? remove_spare(eager) : extended;
   }));
   progressed |= giving_back && contents_.file.shrink();
-  const std::uint64_t allowed =
-      pacer_.allow(backlog_limit_, cleaner_.bytes_folded(), usual_write(), disk_slow_);
-  if (allowed > 0 || eager) note(cleaner_.fold(eager ? options_.batch_bytes : allowed));
+  const std::uint64_t write = eager ? options_.batch_bytes : usual_write();
+  if (pacer_.allows(backlog_limit_, cleaner_.bytes_folded(), write, disk_slow_) || eager) {
+    note(cleaner_.fold(write));
+  }
   const bool drained = pacer_.quiet() && !progressed;
   note(checkpointing_.take([&] { return checkpoint(eager || drained); }));
   // The room that a snapshot gives up comes back only as its slabs are compacted.

@@ -30,7 +30,8 @@ struct StoreOptions {
   std::uint64_t checkpoint_bytes = 128 << 20;
   // The most for one write of the log, unless a single record is larger.
   std::uint64_t group_bytes = 4 << 20;
-  // One write of the cleaner when it lags. Otherwise it writes less, as the log may queue behind.
+  // One write of the cleaner to a slow disk. Otherwise it writes less, which stays in the
+  // processor's cache and does not hold up the log.
   std::uint64_t batch_bytes = 2 << 20;
   // The backlog is cleared after this many calls of maintain() found nothing to do, if they saw
   // less than a batch of new log.

@@ -15,8 +15,8 @@ constexpr double early_bytes_per_log_byte = 1.2;
 
 }  // namespace
 
-std::uint64_t Pacer::allow(std::uint64_t backlog_limit, std::uint64_t folded, std::uint64_t least,
-                           bool disk_slow) {
+bool Pacer::allows(std::uint64_t backlog_limit, std::uint64_t folded, std::uint64_t bytes,
+                   bool disk_slow) {
   const double fullness = static_cast<double>(backlog_.weight()) / backlog_limit;
   const double urgency = (fullness - begin_folding) / (fold_flat_out - begin_folding);
   const double rate = std::max(urgency * most_bytes_per_log_byte,
@@ -33,9 +33,7 @@ std::uint64_t Pacer::allow(std::uint64_t backlog_limit, std::uint64_t folded, st
   // What was folded while quiet, or for want of room, must not hold up the next wave.
   if (urgency <= 0) credit_ = std::max(credit_, -most_credit);
 
-  if (urgency >= 1 || quiet_) return batch_;
-  // The other half is left for a second thread.
-  return credit_ < least ? 0 : std::clamp<std::uint64_t>(credit_ / 2, least, batch_);
+  return urgency >= 1 || quiet_ || credit_ >= bytes;
 }
 
 void Pacer::note_idle_step() {

@@ -8,7 +8,6 @@ namespace strake::storage {
 // The longer redo waits, the more changes share one write of a page. So folding earns its bytes
 // from the incoming log, at a rate that rises as the backlog nears its limit. The backlog settles
 // wherever that balances, and the writes come evenly, with no bursts for the log to queue behind.
-// A cleaner that lags has saved up, and so makes fewer and larger writes, as a slow disk needs.
 //
 // After a quiet spell, nearly every change is the first to its page, and costs a whole image. A
 // slow disk has nothing to spare for that wave, so there folding starts at once, gently.
@@ -17,10 +16,9 @@ class Pacer {
   Pacer(const StoreOptions& options, const Backlog& backlog)
       : batch_(options.batch_bytes), quiet_steps_(options.quiet_steps), backlog_(backlog) {}
 
-  // The bytes that the next fold should write: at least `least`, or zero. `folded` counts all that
-  // folds have.
-  [[nodiscard]] std::uint64_t allow(std::uint64_t backlog_limit, std::uint64_t folded,
-                                    std::uint64_t least, bool disk_slow);
+  // Whether it is time for a fold that writes `bytes`. `folded` counts all that folds have written.
+  [[nodiscard]] bool allows(std::uint64_t backlog_limit, std::uint64_t folded, std::uint64_t bytes,
+                            bool disk_slow);
 
   // A store with hardly any commits clears its backlog, so that it frees space and restarts fast.
   void note_idle_step();

@@ -455,10 +455,10 @@ TEST(StorePages, FoldingInAHurryLeavesASlowDiskNoDebt) {
     entry.changes.push_back({1, 1});
     entry.weight = new_log;
     backlog.add(entry);
-    return pacer.allow(limit, folded, options.batch_bytes, true);
+    return pacer.allows(limit, folded, options.batch_bytes, true);
   };
-  EXPECT_EQ(allowed_after(limit / 4, limit), 0);
-  EXPECT_GT(allowed_after(limit / 16, limit), 0);
+  EXPECT_FALSE(allowed_after(limit / 4, limit));
+  EXPECT_TRUE(allowed_after(limit / 16, limit));
 }
 
 TEST(StorePages, SpaceGoesBackALittleAtATime) {

@@ -80,6 +80,13 @@ class Chain {
   [[nodiscard]] std::uint64_t size_bound() const { return size_ + growth_; }
   [[nodiscard]] bool measured() const { return growth_ == 0; }
 
+  // Starts bringing the base, what follows it and the room for one more into the processor's cache.
+  void warm() const {
+    warm_all(std::span(versions_.data(), std::min(versions_.size() + 1, versions_.capacity()))
+                 .subspan(base_),
+             1024);
+  }
+
   // The version that the state at `commit` sees, or null if that has been dropped.
   [[nodiscard]] Version* as_of(CommitNumber commit);
   [[nodiscard]] Version* exactly(CommitNumber commit);

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "base/containers.hpp"
+
 namespace strake::storage {
 
 // Locks a page and lends its chain, which it makes if need be. Afterwards it brings the page
@@ -69,6 +71,22 @@ class PageIndex::Access {
 
 PageIndex::PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& slabs, KeptLog& log)
     : budget_(memory_bytes), snapshots_(snapshots), slabs_(slabs), log_(log) {}
+
+void PageIndex::warm(std::span<const PageId> ids) {
+  constexpr std::size_t most_at_once = 16;
+  for (auto id = ids.begin(); id != ids.end();) {
+    Shard& shard = shard_of(*id);
+    SmallVector<const Chain*, most_at_once> chains;
+    const std::lock_guard lock(shard.mutex);
+    for (; id != ids.end() && &shard_of(*id) == &shard && chains.size() < most_at_once; ++id) {
+      if (const Chain* chain = find_in(shard.chains, *id)) chains.push_back(chain);
+    }
+    for (const Chain* chain : chains) chain->warm();
+    for (const Chain* chain : chains) {
+      if (const auto& entry = chain->base().cached) warm_one(*entry);
+    }
+  }
+}
 
 bool PageIndex::append(PageId id, CommitNumber commit, Change change, std::size_t growth) {
   if (commit <= head(id).newest) return false;

@@ -24,6 +24,10 @@ class PageIndex {
  public:
   PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& slabs, KeptLog& log);
 
+  // Starts bringing what it knows of these pages into the processor's cache. That lies behind four
+  // memory misses each, and here those of neighbouring pages overlap.
+  void warm(std::span<const PageId> ids);
+
   // Indexes forced redo, unless the base image already holds it. Says whether the new version
   // should be built at once.
   bool append(PageId id, CommitNumber commit, Change change, std::size_t growth);
