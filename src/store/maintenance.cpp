@@ -54,7 +54,7 @@ bool Maintenance::step() {
   }));
   progressed |= giving_back && contents_.file.shrink();
   const std::uint64_t write = eager ? options_.batch_bytes : usual_write();
-  if (pacer_.allows(backlog_limit_, cleaner_.bytes_folded(), write, disk_slow_) || eager) {
+  if (pacer_.allows(backlog_limit_, cleaner_.bytes_folded(), write) || eager) {
     note(cleaner_.fold(write));
   }
   const bool drained = pacer_.quiet() && !progressed;

@@ -5,22 +5,21 @@
 namespace strake::storage {
 namespace {
 
-// Folding begins when the backlog is this full, and runs flat out from the second mark.
-constexpr double begin_folding = 0.7;
+// Folding speeds up when the backlog is this full, and runs flat out from the second mark.
+constexpr double fold_faster = 0.7;
 constexpr double fold_flat_out = 0.95;
 // Between them, the bytes written for each byte of new log rise evenly to this.
 constexpr double most_bytes_per_log_byte = 2;
-// On a slow disk they are also never below a line from zero to this, which is for a full backlog.
+// They are also never below a line from zero to this, which is for a full backlog.
 constexpr double early_bytes_per_log_byte = 1.2;
 
 }  // namespace
 
-bool Pacer::allows(std::uint64_t backlog_limit, std::uint64_t folded, std::uint64_t bytes,
-                   bool disk_slow) {
+bool Pacer::allows(std::uint64_t backlog_limit, std::uint64_t folded, std::uint64_t bytes) {
   const double fullness = static_cast<double>(backlog_.weight()) / backlog_limit;
-  const double urgency = (fullness - begin_folding) / (fold_flat_out - begin_folding);
-  const double rate = std::max(urgency * most_bytes_per_log_byte,
-                               disk_slow ? fullness * early_bytes_per_log_byte : 0);
+  const double urgency = (fullness - fold_faster) / (fold_flat_out - fold_faster);
+  const double rate =
+      std::max(urgency * most_bytes_per_log_byte, fullness * early_bytes_per_log_byte);
 
   const std::lock_guard lock(mutex_);
   const std::uint64_t weight = backlog_.total_weight();
@@ -29,7 +28,7 @@ bool Pacer::allows(std::uint64_t backlog_limit, std::uint64_t folded, std::uint6
   credit_ += (weight - std::exchange(weight_credited_, weight)) * rate;
   credit_ -= folded - std::exchange(folded_, folded);
   const double most_credit = 4.0 * batch_;
-  credit_ = rate > 0 && urgency < 1 ? std::min(credit_, most_credit) : 0;
+  credit_ = urgency < 1 ? std::min(credit_, most_credit) : 0;
   // What was folded while quiet, or for want of room, must not hold up the next wave.
   if (urgency <= 0) credit_ = std::max(credit_, -most_credit);
 

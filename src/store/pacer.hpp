@@ -10,15 +10,14 @@ namespace strake::storage {
 // wherever that balances, and the writes come evenly, with no bursts for the log to queue behind.
 //
 // After a quiet spell, nearly every change is the first to its page, and costs a whole image. A
-// slow disk has nothing to spare for that wave, so there folding starts at once, gently.
+// busy server or a slow disk has nothing to spare for that wave, so folding starts at once, gently.
 class Pacer {
  public:
   Pacer(const StoreOptions& options, const Backlog& backlog)
       : batch_(options.batch_bytes), quiet_steps_(options.quiet_steps), backlog_(backlog) {}
 
   // Whether it is time for a fold that writes `bytes`. `folded` counts all that folds have written.
-  [[nodiscard]] bool allows(std::uint64_t backlog_limit, std::uint64_t folded, std::uint64_t bytes,
-                            bool disk_slow);
+  [[nodiscard]] bool allows(std::uint64_t backlog_limit, std::uint64_t folded, std::uint64_t bytes);
 
   // A store with hardly any commits clears its backlog, so that it frees space and restarts fast.
   void note_idle_step();

@@ -419,20 +419,19 @@ TEST(StorePages, CompactionWaitsForASlowDiskOnceForEachSlab) {
   EXPECT_LT(reads_to_compact(true), reads_to_compact(false));
 }
 
-TEST(StorePages, ASlowDiskGetsAGentlerFirstWaveOfFolding) {
-  const auto most_written_in_a_spell = [](bool slow) {
-    constexpr PageId pages = 1000;
-    StoreOptions options = roomy();
-    options.memory_bytes = 64 << 20;
-    options.min_tail_bytes = options.max_tail_bytes = 6 << 20;
-    Rig rig(1, options);
-    for (PageId page = 0; page < pages; ++page) {
-      rig.commit(Rig::put(object_id(page, 0), std::string(4000, 'x')));
-    }
-    rig.idle();
-    rig.store->set_disk_slow(slow);
+TEST(StorePages, TheFirstWaveOfFoldingIsHardlyLargerThanWhatFollows) {
+  constexpr PageId pages = 1000;
+  StoreOptions options = roomy();
+  options.memory_bytes = 64 << 20;
+  options.min_tail_bytes = options.max_tail_bytes = 6 << 20;
+  Rig rig(1, options);
+  for (PageId page = 0; page < pages; ++page) {
+    rig.commit(Rig::put(object_id(page, 0), std::string(4000, 'x')));
+  }
+  rig.idle();
+  const auto most_written_in_a_spell = [&] {
     std::uint64_t most = 0;
-    for (int spell = 0; spell < 12; ++spell) {
+    for (int spell = 0; spell < 16; ++spell) {
       const std::uint64_t before = rig.store->status().page_bytes_written;
       for (int i = 0; i < 200; ++i) {
         rig.commit(Rig::put(object_id(rig.draw(pages), 1), std::string(3500, 'y')));
@@ -442,10 +441,11 @@ TEST(StorePages, ASlowDiskGetsAGentlerFirstWaveOfFolding) {
     }
     return most;
   };
-  EXPECT_LT(most_written_in_a_spell(true), most_written_in_a_spell(false) * 9 / 10);
+  const std::uint64_t at_first = most_written_in_a_spell();
+  EXPECT_LT(at_first, most_written_in_a_spell() * 11 / 10);
 }
 
-TEST(StorePages, FoldingInAHurryLeavesASlowDiskNoDebt) {
+TEST(StorePages, FoldingInAHurryLeavesNoDebt) {
   const StoreOptions options;
   constexpr std::uint64_t limit = 1 << 30;
   storage::Backlog backlog({});
@@ -455,7 +455,7 @@ TEST(StorePages, FoldingInAHurryLeavesASlowDiskNoDebt) {
     entry.changes.push_back({1, 1});
     entry.weight = new_log;
     backlog.add(entry);
-    return pacer.allows(limit, folded, options.batch_bytes, true);
+    return pacer.allows(limit, folded, options.batch_bytes);
   };
   EXPECT_FALSE(allowed_after(limit / 4, limit));
   EXPECT_TRUE(allowed_after(limit / 16, limit));
