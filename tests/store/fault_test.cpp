@@ -136,7 +136,9 @@ TEST(StoreFullDisk, StopsHurryingOnceThereIsRoomThoughCommitsNeverPause) {
   rig.churn(20);
   const std::uint64_t before = rig.store->status().checkpoints;
   for (PageId page = 0; page < 200; ++page) {
-    ASSERT_EQ(rig.commit(Rig::put(object_id(page, 0), "small")), Admission::granted);
+    // Its page costs more to write than its log earns, unless the backlog is well filled.
+    const std::string bytes(3500, 'x');
+    ASSERT_EQ(rig.commit(Rig::put(object_id(page, 0), bytes)), Admission::granted);
     rig.store->maintain();
   }
   EXPECT_GT(rig.store->status().backlog_bytes, rig.options.max_tail_bytes / 2);
