@@ -55,6 +55,7 @@ class Client final : private Link::Listener {
   friend class Participant;
   friend class Reader;
   friend class Watcher;
+  friend class SerialOrders;
   friend class Work;
   using Lock = std::unique_lock<std::mutex>;
 

@@ -27,6 +27,7 @@ class IdPool {
   [[nodiscard]] std::optional<OpenPage> borrow(FileId file);
   void give_back(FileId file, OpenPage page) { files_[file].open.push_back(page); }
 
+  [[nodiscard]] bool has_serials() const { return !blocks_.empty(); }
   [[nodiscard]] std::optional<Serial> take_serial(PageId page);
   [[nodiscard]] std::optional<FileId> file_of(PageId page) const;
   void add_serials(ExtentIndex extent, protocol::Serials serials);

@@ -30,9 +30,10 @@ void for_each_run(std::span<const ObjectId> ids, Each each) {
 
 }  // namespace
 
-Reader::Reader(Client& client, Participant& participant)
+Reader::Reader(Client& client, Participant& participant, SerialOrders& orders)
     : client_(client),
       participant_(participant),
+      orders_(orders),
       footprint_(participant.footprint()),
       is_view_(participant.is_view()) {}
 
@@ -247,6 +248,9 @@ void Reader::fetch_round(Lock& lock, std::span<const Wanted> wanted, const Fetch
       request.pages.back().again = !footprint_.holds[page].locked.empty();
     }
     calls.push_back(participant_.ask(std::move(request)));
+  }
+  if (locking && options.prefetch) {
+    for (const Wanted& page : wanted) orders_.note_fetch(page.page);
   }
   for (const auto& call : std::span(calls).subspan(earlier)) participant_.await(lock, *call);
   client_.pace_.note(wanted.size() * options.page_bytes,

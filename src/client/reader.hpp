@@ -4,6 +4,7 @@
 
 #include "client/participant.hpp"
 #include "client/read_ahead.hpp"
+#include "client/serial_orders.hpp"
 
 namespace strake::client {
 
@@ -11,7 +12,7 @@ namespace strake::client {
 // its snapshot, and an update under locks. Used by one thread at a time.
 class Reader {
  public:
-  Reader(Client& client, Participant& participant);
+  Reader(Client& client, Participant& participant, SerialOrders& orders);
 
   [[nodiscard]] std::optional<Object> find(ObjectId id) {
     // A page that a view has seen stays right for it, so this takes no mutex.
@@ -80,6 +81,7 @@ class Reader {
 
   Client& client_;
   Participant& participant_;
+  SerialOrders& orders_;
   Footprint& footprint_;
   const bool is_view_;
   std::vector<Page> retired_;  // Images that bytes have been lent from.

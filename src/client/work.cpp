@@ -55,10 +55,11 @@ Work::Work(Client& client, Lineage lineage)
 }
 
 Work::~Work() {
-  if (open_pages_.empty()) return;
+  if (open_pages_.empty() && orders_.empty()) return;
   const Lock lock = participant_.lock();
   if (Client::Current* current = participant_.current()) {
     for (const auto& [file, page] : open_pages_) current->ids.give_back(file, page);
+    orders_.bequeath(current->ids);
   }
 }
 
@@ -233,7 +234,7 @@ FileId Work::file_of(PageId page) {
 }
 
 void Work::take_serials(Lock& lock, PageId page) {
-  const auto serials = exchange<protocol::Serials>(lock, protocol::TakeSerials{extent_of(page)});
+  const auto serials = orders_.collect(lock, extent_of(page));
   writable().add_serials(extent_of(page), serials);
 }
 

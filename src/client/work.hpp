@@ -106,7 +106,8 @@ class Work {
 
   Client& client_;
   Participant participant_;
-  Reader reader_{client_, participant_};
+  SerialOrders orders_{client_, participant_};
+  Reader reader_{client_, participant_, orders_};
   TransactionId id_;
   std::vector<ObjectId> contested_;
   WriteSet writes_;

@@ -73,6 +73,52 @@ TEST_F(Prefetch, TakesOneRoundTripEvenIfItIsAConnectionsFirst) {
   EXPECT_EQ(round_trips(std::span(ids).subspan(600)), 1);
 }
 
+class MovingIn : public Prefetch {
+ protected:
+  MovingIn() {
+    a.db.update([&](Transaction& tx) { return tx.create_near(q, bytes_of("a habit")); });
+  }
+
+  std::int64_t round_trips_to_create(Transaction& txn) {
+    return timed([&] { created = txn.create_near(area.front(), bytes_of("new")); }) / round_trip;
+  }
+
+  const std::span<const ObjectId> area = std::span(ids).subspan(1500, 12);
+  ObjectId created{};
+};
+
+TEST_F(MovingIn, BringsIdsWithThePages) {
+  Transaction txn = a.db.begin();
+  EXPECT_EQ(timed([&] { txn.prefetch(area); }) / round_trip, 1);
+  EXPECT_EQ(round_trips_to_create(txn), 0);
+  txn.commit();
+  EXPECT_EQ(page_of(created), page_of(area.front()));
+  EXPECT_EQ(truth(created), "new");
+}
+
+TEST_F(MovingIn, LeavesUnusedIdsForTheNextUpdate) {
+  a.db.update([&](Transaction& tx) {
+    tx.prefetch(area);
+    set(tx, q, "1");
+  });
+  Transaction txn = a.db.begin();
+  txn.prefetch(area.first(1));
+  EXPECT_EQ(round_trips_to_create(txn), 0);
+}
+
+TEST_F(MovingIn, IsNotShownByAGlance) {
+  Transaction txn = a.db.begin();
+  txn.prefetch(area.first(2));
+  EXPECT_EQ(round_trips_to_create(txn), 1);
+}
+
+TEST_F(MovingIn, CostsNothingForASessionThatHasNotCreated) {
+  Transaction txn = c.db.begin();
+  const std::uint64_t sent = c.db.counters().messages_sent;
+  txn.prefetch(area);
+  EXPECT_EQ(c.db.counters().messages_sent, sent + 1);
+}
+
 TEST_F(Prefetch, IsPacedOnceAPageHasComeSlowly) {
   a.hold(to_client);
   auto read = a.start_read(ids.front());
