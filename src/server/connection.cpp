@@ -1,7 +1,7 @@
 #include "server/connection.hpp"
 
 #include <fmt/core.h>
-#include <boost/asio/post.hpp>
+#include <boost/asio/dispatch.hpp>
 
 #include "base/codec.hpp"
 #include "model/limits.hpp"
@@ -22,16 +22,21 @@ constexpr auto linger_time = std::chrono::seconds(1);
 
 }  // namespace
 
-Connection::Connection(ConnectionId id, Guest guest, asio::io_context& context, Owner& owner,
-                       Readers& readers, MemoryPool& pool)
+Connection::Connection(ConnectionId id, Guest guest, const Services& services)
     : id_(id),
       guest_(std::move(guest)),
-      context_(context),
-      owner_(owner),
-      readers_(readers),
-      pool_(pool),
-      linger_(context) {
-  guest_.channel->move_to(context);
+      services_(services),
+      strand_(services.threads.executor_for(id)),
+      home_(strand_.get_inner_executor().context().get_executor()),
+      linger_(strand_.get_inner_executor().context()) {
+  guest_.channel->move_to(strand_.get_inner_executor().context());
+}
+
+template <class Step>
+auto Connection::in_turn(Step step) {
+  return [self = shared_from_this(), step](auto... /*error*/) {
+    asio::dispatch(self->strand_, std::bind_front(step, self));
+  };
 }
 
 void Connection::take(core::Outgoing&& outgoing) {
@@ -50,13 +55,7 @@ void Connection::take(Resume /*unused*/) {
 void Connection::take(Close /*unused*/) {
   if (std::exchange(closing_, true)) return;
   linger_.expires_after(linger_time);
-  linger_.async_wait([self = shared_from_this()](auto /*cancelled*/) { self->finish(); });
-}
-
-void Connection::dismiss(protocol::Cause cause, const std::string& message) {
-  take(core::Outgoing{protocol::Failure{cause, message}});
-  take(Close{});
-  write();
+  linger_.async_wait(in_turn(&Connection::finish));
 }
 
 bool Connection::may_read() const {
@@ -66,7 +65,7 @@ bool Connection::may_read() const {
 void Connection::read_soon() {
   if (reading_ || !may_read()) return;
   reading_ = true;
-  asio::post(context_, [self = shared_from_this()] { self->read(); });
+  asio::post(strand_, [self = shared_from_this()] { self->read(); });
 }
 
 void Connection::read() {
@@ -81,9 +80,11 @@ void Connection::read() {
     const auto reason = fmt::format("the server cannot accept a message: {}", error.what());
     complain(guest_.address, reason);
     events.emplace_back(Closed{id_});
-    dismiss(protocol::Cause::misuse, reason);
+    take(core::Outgoing{protocol::Failure{protocol::Cause::misuse, reason}});
+    take(Close{});
+    write();
   }
-  if (!events.empty()) owner_.submit(events);
+  if (!events.empty()) services_.core.submit(events);
   if (!finished_) std::ignore = weigh();
 }
 
@@ -92,7 +93,7 @@ void Connection::receive(std::vector<Event>& events) {
     const auto frame = guest_.channel->receive(limits::client_frame);
     if (!frame) {
       reading_ = true;
-      guest_.channel->when_readable([self = shared_from_this()] { self->read(); });
+      guest_.channel->when_readable(in_turn(&Connection::read));
       return;
     }
     const Decoder decoder(*frame, frame->size() / 4 * 3);
@@ -124,17 +125,18 @@ void Connection::write() {
 
 void Connection::write_later(net::Channel::Flow flow) {
   if (std::exchange(writing_, true)) return;
-  auto again = [self = shared_from_this()] {
-    self->writing_ = false;
-    self->write();
-  };
   if (flow == net::Channel::Flow::blocked) {
-    guest_.channel->when_writable(std::move(again));
+    guest_.channel->when_writable(in_turn(&Connection::write_again));
   } else if (scanning_) {
-    owner_.post_bulk(std::move(again));
+    services_.threads.post_bulk(in_turn(&Connection::write_again));
   } else {
-    asio::post(context_, std::move(again));
+    asio::post(strand_, [self = shared_from_this()] { self->write_again(); });
   }
+}
+
+void Connection::write_again() {
+  writing_ = false;
+  write();
 }
 
 void Connection::build_frames() {
@@ -156,14 +158,17 @@ void Connection::build_frames() {
 
 void Connection::start_building(core::Outgoing outgoing) {
   const std::uint64_t number = frames_passed_ + building_.size();
-  if (building_.emplace_back(readers_.try_build(outgoing))) return;
-  // The connection must be destroyed on its own thread, so the reader does not keep it alive.
-  readers_.build(std::move(outgoing),
-                 [weak = weak_from_this(), &context = context_, number](Buffer frame) {
-                   asio::post(context, [weak, number, frame = std::move(frame)] {
-                     if (const auto self = weak.lock()) self->take_built(number, frame);
-                   });
-                 });
+  if (building_.emplace_back(services_.readers.try_build(outgoing))) return;
+  // A stalled read must not keep the connection, and so its thread, from ending.
+  services_.readers.build(
+      std::move(outgoing),
+      [weak = weak_from_this(), &threads = services_.threads, number](Buffer frame) {
+        const auto self = weak.lock();
+        if (!self) return;
+        asio::post(self->strand_,
+                   [self, number, frame = std::move(frame)] { self->take_built(number, frame); });
+        threads.wake();
+      });
 }
 
 void Connection::take_built(std::uint64_t number, Buffer frame) {
@@ -175,15 +180,10 @@ void Connection::take_built(std::uint64_t number, Buffer frame) {
 bool Connection::weigh() {
   std::size_t kept = guest_.channel->arriving() + guest_.channel->backlog() + waiting_weight_;
   for (const std::optional<Buffer>& frame : building_) kept += frame ? frame->size() : 0;
-  if (pool_.cover(drawn_, kept)) return true;
+  if (services_.pool.cover(drawn_, kept)) return true;
   complain(guest_.address, "the server has no room for more messages on their way");
   finish();
-  // Not at once, since this may be in the middle of a delivery.
-  asio::post(context_, [&owner = owner_, id = id_] {
-    std::vector<Event> events;
-    events.emplace_back(Closed{id});
-    owner.submit(events);
-  });
+  services_.core.submit(Closed{id_});
   return false;
 }
 
@@ -191,9 +191,8 @@ void Connection::finish() {
   if (std::exchange(finished_, true)) return;
   closing_ = true;
   linger_.cancel();
-  pool_.cover(drawn_, 0);
+  services_.pool.cover(drawn_, 0);
   guest_.channel->close();
-  owner_.forget(id_);
 }
 
 }  // namespace strake::server

@@ -1,18 +1,21 @@
 #pragma once
 #include <deque>
-#include <functional>
 #include <memory>
 
+#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <boost/asio/strand.hpp>
 
 #include "base/memory_pool.hpp"
 #include "net/channel.hpp"
-#include "server/events.hpp"
+#include "server/core_runner.hpp"
+#include "server/network_threads.hpp"
 #include "server/readers.hpp"
 
 namespace strake::server {
 
-// One admitted client, on its network thread. Its limits, none of which a healthy client meets:
+// One admitted client, served by one network thread at a time. Its limits, none of which a healthy
+// client meets:
 //
 // 1. It has a bounded quota of messages waiting for the core. Past that, it is not read until the
 //    core has caught up, so a flood takes a fair share of each batch and no more.
@@ -24,28 +27,25 @@ namespace strake::server {
 // Scans take turns to send a slice, and other connections go between any two of them.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  class Owner {
-   public:
-    virtual ~Owner() = default;
-    // Passes events to the core and empties them. It may deliver to any connection meanwhile.
-    virtual void submit(std::vector<Event>& events) = 0;
-    virtual void forget(ConnectionId connection) = 0;
-    // Runs such jobs in order, and all other work that is ready between one and the next.
-    virtual void post_bulk(std::function<void()> job) = 0;
+  struct Services {
+    CoreRunner& core;
+    Readers& readers;
+    MemoryPool& pool;
+    NetworkThreads& threads;
   };
 
-  Connection(ConnectionId id, Guest guest, net::asio::io_context& context, Owner& owner,
-             Readers& readers, MemoryPool& pool);
+  Connection(ConnectionId id, Guest guest, const Services& services);
 
-  // These take the core's deliveries, after which write() must be called.
-  void take(core::Outgoing&& outgoing);
-  void take(Resume /*unused*/);
-  void take(Close /*unused*/);
-  // Ends the connection with a last frame that says why.
-  void dismiss(protocol::Cause cause, const std::string& message);
-
-  // Sends what it can, and reads whenever it may.
-  void write();
+  // From any thread, which must then see to NetworkThreads::wake(). Takes effect in order.
+  template <class Item>
+  void deliver(Item item) {
+    ++deliveries_;
+    net::asio::post(strand_, [self = shared_from_this(), item = std::move(item)]() mutable {
+      self->take(std::move(item));
+      // Writing after the last lets frames share a system call.
+      if (--self->deliveries_ % most_unwritten == 0) self->write();
+    });
+  }
 
  private:
   struct Waiting {
@@ -53,10 +53,21 @@ class Connection : public std::enable_shared_from_this<Connection> {
     std::size_t weight = 0;
   };
 
+  static constexpr std::size_t most_unwritten = 64;
+
+  // A callback for a network thread, which keeps the connection alive and does `step` in its turn.
+  template <class Step>
+  auto in_turn(Step step);
+  void take(core::Outgoing&& outgoing);
+  void take(Resume /*unused*/);
+  void take(Close /*unused*/);
   void read();
   void receive(std::vector<Event>& events);
   void read_soon();
   [[nodiscard]] bool may_read() const;
+  // Sends what it can, and reads whenever it may.
+  void write();
+  void write_again();
   void write_later(net::Channel::Flow flow);
   void build_frames();
   void start_building(core::Outgoing outgoing);
@@ -67,10 +78,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   const ConnectionId id_;
   Guest guest_;
-  net::asio::io_context& context_;
-  Owner& owner_;
-  Readers& readers_;
-  MemoryPool& pool_;
+  const Services& services_;
+  net::asio::strand<NetworkThreads::Executor> strand_;
+  // Its socket's, whose thread goes on until the connection has gone.
+  net::asio::executor_work_guard<net::asio::io_context::executor_type> home_;
+  std::atomic<std::size_t> deliveries_ = 0;  // On their way through the strand.
   std::size_t drawn_ = 0;
 
   bool reading_ = false;  // A call of read() is on its way.

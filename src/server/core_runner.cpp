@@ -28,8 +28,8 @@ CoreRunner::CoreRunner(core::Settings settings, Store& store, Signal& flush_want
 
 CoreRunner::~CoreRunner() { stop(); }
 
-void CoreRunner::start(const std::vector<Outlet*>& outlets, const net::Cpus& cpus) {
-  for (Outlet* outlet : outlets) routes_.push_back({outlet});
+void CoreRunner::start(Outlet& outlet, const net::Cpus& cpus) {
+  outlet_ = &outlet;
   thread_ = net::start_thread("strake-core", [this] { run(); }, cpus);
 }
 
@@ -42,19 +42,12 @@ void CoreRunner::stop() {
   if (thread_.joinable()) thread_.join();
 }
 
-void CoreRunner::submit(Event event) {
-  std::vector<Event> events;
-  events.push_back(std::move(event));
-  submit(events);
-}
+void CoreRunner::submit(Event event) { submit({&event, 1}); }
 
-void CoreRunner::submit(std::vector<Event>& events) {
+void CoreRunner::submit(std::span<Event> events) {
   std::unique_lock lock(mutex_);
-  if (stopping_) {
-    events.clear();
-    return;
-  }
-  move_all(events, inbox_);
+  if (stopping_) return;
+  std::ranges::move(events, std::back_inserter(inbox_));
   see_to_mail(lock);
 }
 
@@ -127,27 +120,18 @@ void CoreRunner::take_turn(std::unique_lock<std::mutex>& lock, Runner afterwards
     fed_ = 0;
   }
   if (std::exchange(must_flush_, false)) flush_wanted_.raise();
-  Outlets asleep;
-  for (auto& [outlet, staged] : routes_) {
-    if (alarm_.sounded()) staged.clear();
-    if (!staged.empty() && outlet->put(staged)) asleep.push_back(outlet);
-  }
+  const bool has_output = !staged_.empty() && !alarm_.sounded();
+  if (has_output) alarm_.guard([&] { outlet_->put(staged_); });
+  staged_.clear();
   const Time due = alarm_.sounded() ? never : core_.next_timer();
 
   lock.lock();
   runner_ = afterwards;
   due_ = due;
-  // A busy core lets a turn pass first, in which most outlets wake for messages of their own.
-  if (afterwards == Runner::own && has_work()) {
-    asleep.swap(unwoken_);
-  } else {
-    asleep.insert(asleep.end(), unwoken_.begin(), unwoken_.end());
-    unwoken_.clear();
-  }
-  if (asleep.empty()) return;
+  if (!has_output) return;
   // Waking takes system calls, during which another thread may run the core.
   lock.unlock();
-  for (Outlet* outlet : asleep) outlet->wake();
+  outlet_->wake();
   lock.lock();
 }
 
@@ -185,14 +169,17 @@ void CoreRunner::apply(Received& event, Time now) {
 }
 
 void CoreRunner::apply(Paused& event, Time /*now*/) { deliver(event.connection, Resume{}); }
-void CoreRunner::apply(Closed& event, Time now) { core_.on_close(event.connection, now); }
+void CoreRunner::apply(Closed& event, Time now) {
+  core_.on_close(event.connection, now);
+  close(event.connection);
+}
 void CoreRunner::apply(Revoked& event, Time now) { core_.on_revoked(event.account, now); }
 void CoreRunner::apply(Inspection& event, Time now) { event.report.set_value(core_.report(now)); }
 void CoreRunner::apply(Draining& /*event*/, Time /*now*/) { draining_ = true; }
 
 template <class Item>
 void CoreRunner::deliver(ConnectionId connection, Item&& item) {
-  routes_[connection % routes_.size()].staged.emplace_back(connection, std::forward<Item>(item));
+  staged_.emplace_back(connection, std::forward<Item>(item));
 }
 
 void CoreRunner::send(ConnectionId connection, core::Outgoing&& outgoing) {

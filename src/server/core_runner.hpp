@@ -27,13 +27,13 @@ class CoreRunner final : private core::Host {
   CoreRunner& operator=(const CoreRunner&) = delete;
   ~CoreRunner() override;
 
-  // Connections are dealt to the outlets in turn. Call it before submit().
-  void start(const std::vector<Outlet*>& outlets, const net::Cpus& cpus);
+  // Call it before submit().
+  void start(Outlet& outlet, const net::Cpus& cpus);
   // Returns once the core has taken every event so far. Later events are dropped.
   void stop();
 
-  // From any thread. The first form empties `events`.
-  void submit(std::vector<Event>& events);
+  // From any thread. The first form moves from `events`.
+  void submit(std::span<Event> events);
   void submit(Event event);
   // It overtakes events that are waiting.
   void submit(Forced forced);
@@ -46,11 +46,6 @@ class CoreRunner final : private core::Host {
   };
   // None is skipped: the store takes a state that is let go as a sign that the core is past it.
   using Forces = SmallVector<Forced, 2>;
-  using Outlets = SmallVector<Outlet*, 16>;
-  struct Route {
-    Outlet* outlet = nullptr;
-    std::vector<Delivery> staged;
-  };
 
   void send(ConnectionId connection, core::Outgoing&& outgoing) override;
   void close(ConnectionId connection) override;
@@ -77,9 +72,10 @@ class CoreRunner final : private core::Host {
 
   Signal& flush_wanted_;
   Alarm& alarm_;
+  Outlet* outlet_ = nullptr;
 
   // These belong to the thread that is taking a turn.
-  std::vector<Route> routes_;
+  std::vector<Delivery> staged_;
   std::vector<Event> batch_;  // It may last for several turns.
   std::size_t fed_ = 0;       // Of `batch_`.
   ConnectionId last_connection_ = 0;
@@ -91,7 +87,6 @@ class CoreRunner final : private core::Host {
   std::condition_variable changed_;
   std::vector<Event> inbox_;
   Forces forced_;
-  Outlets unwoken_;
   std::atomic<bool> has_mail_ = false;
   Runner runner_ = Runner::nobody;
   bool stopping_ = false;

@@ -64,21 +64,14 @@ struct Delivery {
   std::variant<Guest, core::Outgoing, Resume, Close> item;
 };
 
-// Where the core's output for some of the connections goes. Neither call blocks.
+// Where the core's output goes. Neither call blocks.
 class Outlet {
  public:
   virtual ~Outlet() = default;
-  // Empties `deliveries`, and says whether the caller must wake() the outlet.
-  [[nodiscard]] virtual bool put(std::vector<Delivery>& deliveries) = 0;
-  // Does nothing if it has looked at its deliveries meanwhile.
+  // Moves from the deliveries. For one thread at a time.
+  virtual void put(std::vector<Delivery>& deliveries) = 0;
+  // Call it after put(), from any thread. It may take a system call.
   virtual void wake() = 0;
 };
-
-// Moves all of `from` to the end of `to`.
-template <class T>
-void move_all(std::vector<T>& from, std::vector<T>& to) {
-  to.insert(to.end(), std::make_move_iterator(from.begin()), std::make_move_iterator(from.end()));
-  from.clear();
-}
 
 }  // namespace strake::server

@@ -13,7 +13,7 @@
 #include "server/cpu_plan.hpp"
 #include "server/door.hpp"
 #include "server/monitor/monitor.hpp"
-#include "server/network_thread.hpp"
+#include "server/network.hpp"
 #include "server/store_threads.hpp"
 #include "store/posix_disk.hpp"
 
@@ -50,12 +50,7 @@ class Engine {
               alarm),
         readers_(store, vitals, alarm) {
     const CpuPlan plan(net::usable_cpus());
-    std::vector<Outlet*> outlets;
-    outlets.reserve(plan.network.size());
-    for (const net::Cpus& cpus : plan.network) {
-      outlets.push_back(&network_.emplace_back(core_, readers_, frames_, alarm, cpus));
-    }
-    core_.start(outlets, plan.core);
+    core_.start(network_.emplace(core_, readers_, frames_, alarm, plan.network), plan.core);
     store_threads_.emplace(store, flush_wanted_, core_, vitals, alarm, plan.store);
   }
   Engine(const Engine&) = delete;
@@ -67,8 +62,7 @@ class Engine {
     core_.submit(Draining{});
     store_threads_.reset();
     core_.stop();
-    for (NetworkThread& thread : network_) thread.dismiss_all();
-    for (NetworkThread& thread : network_) thread.join();
+    network_->dismiss_all();
     readers_.stop();
   }
 
@@ -79,7 +73,7 @@ class Engine {
   Signal flush_wanted_;
   CoreRunner core_;
   Readers readers_;
-  std::deque<NetworkThread> network_;
+  std::optional<Network> network_;
   std::optional<StoreThreads> store_threads_;
 };
 

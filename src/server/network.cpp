@@ -1,0 +1,30 @@
+#include "server/network.hpp"
+
+namespace strake::server {
+
+void Network::put(std::vector<Delivery>& deliveries) {
+  for (auto& [id, delivered] : deliveries) {
+    std::visit(
+        [this, id = id]<class Item>(Item& item) {
+          if constexpr (std::is_same_v<Item, Guest>) {
+            connections_[id] = std::make_shared<Connection>(id, std::move(item), services_);
+          } else if (const auto* connection = find_in(connections_, id)) {
+            (*connection)->deliver(std::move(item));
+            if (std::is_same_v<Item, Close>) connections_.erase(id);
+          }
+        },
+        delivered);
+  }
+}
+
+void Network::dismiss_all() {
+  for (const auto& [id, connection] : std::exchange(connections_, {})) {
+    connection->deliver(core::Outgoing{protocol::Failure{
+        protocol::Cause::unavailable, "the server is stopping; try again once it is back"}});
+    connection->deliver(Close{});
+  }
+  threads_.wake();
+  threads_.join();
+}
+
+}  // namespace strake::server

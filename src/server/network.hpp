@@ -1,0 +1,27 @@
+#pragma once
+#include "base/containers.hpp"
+#include "server/connection.hpp"
+
+namespace strake::server {
+
+// The admitted connections, to which it passes the core's output.
+class Network final : public Outlet {
+ public:
+  Network(CoreRunner& core, Readers& readers, MemoryPool& pool, Alarm& alarm,
+          const std::vector<net::Cpus>& cpus)
+      : threads_(cpus, alarm), services_{core, readers, pool, threads_} {}
+
+  void put(std::vector<Delivery>& deliveries) override;
+  void wake() override { threads_.wake(); }
+
+  // Tells every client that the server is stopping, and waits until they are gone. Call it after
+  // the core has stopped.
+  void dismiss_all();
+
+ private:
+  NetworkThreads threads_;
+  Connection::Services services_;
+  HashMap<ConnectionId, std::shared_ptr<Connection>> connections_;
+};
+
+}  // namespace strake::server
