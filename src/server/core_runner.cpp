@@ -15,6 +15,7 @@ constexpr Duration borrowed_share = 50us;
 constexpr Duration longest_spin = 50us;
 // Output leaves at the end of a turn. Longer ones would have the threads take turns at being idle.
 constexpr Duration longest_turn = 200us;
+constexpr std::size_t usual_deliveries = 16;  // In a turn.
 constexpr Duration timer_slack = 1us;
 constexpr Duration longest_sleep = 1s;
 
@@ -121,7 +122,7 @@ void CoreRunner::take_turn(std::unique_lock<std::mutex>& lock, Runner afterwards
   }
   if (std::exchange(must_flush_, false)) flush_wanted_.raise();
   const bool has_output = !staged_.empty() && !alarm_.sounded();
-  if (has_output) alarm_.guard([&] { outlet_->put(staged_); });
+  if (has_output) alarm_.guard([&] { outlet_->put(std::move(staged_)); });
   staged_.clear();
   const Time due = alarm_.sounded() ? never : core_.next_timer();
 
@@ -179,6 +180,7 @@ void CoreRunner::apply(Draining& /*event*/, Time /*now*/) { draining_ = true; }
 
 template <class Item>
 void CoreRunner::deliver(ConnectionId connection, Item&& item) {
+  if (staged_.empty()) staged_.reserve(usual_deliveries);
   staged_.emplace_back(connection, std::forward<Item>(item));
 }
 

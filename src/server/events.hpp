@@ -68,8 +68,7 @@ struct Delivery {
 class Outlet {
  public:
   virtual ~Outlet() = default;
-  // Moves from the deliveries. For one thread at a time.
-  virtual void put(std::vector<Delivery>& deliveries) = 0;
+  virtual void put(std::vector<Delivery> deliveries) = 0;
   // Call it after put(), from any thread. It may take a system call.
   virtual void wake() = 0;
 };

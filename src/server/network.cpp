@@ -2,7 +2,13 @@
 
 namespace strake::server {
 
-void Network::put(std::vector<Delivery>& deliveries) {
+// Dealing touches memory of every connection, which the core has no time for.
+void Network::put(std::vector<Delivery> deliveries) {
+  net::asio::post(dealer_,
+                  [this, deliveries = std::move(deliveries)]() mutable { deal(deliveries); });
+}
+
+void Network::deal(std::span<Delivery> deliveries) {
   for (auto& [id, delivered] : deliveries) {
     std::visit(
         [this, id = id]<class Item>(Item& item) {
@@ -15,14 +21,18 @@ void Network::put(std::vector<Delivery>& deliveries) {
         },
         delivered);
   }
+  threads_.wake();
 }
 
 void Network::dismiss_all() {
-  for (const auto& [id, connection] : std::exchange(connections_, {})) {
-    connection->deliver(core::Outgoing{protocol::Failure{
-        protocol::Cause::unavailable, "the server is stopping; try again once it is back"}});
-    connection->deliver(Close{});
-  }
+  // The work keeps a thread going until the connections do.
+  net::asio::post(dealer_, [this, work = make_work_guard(dealer_.get_inner_executor().context())] {
+    for (const auto& [id, connection] : std::exchange(connections_, {})) {
+      connection->deliver(core::Outgoing{protocol::Failure{
+          protocol::Cause::unavailable, "the server is stopping; try again once it is back"}});
+      connection->deliver(Close{});
+    }
+  });
   threads_.wake();
   threads_.join();
 }

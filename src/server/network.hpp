@@ -11,7 +11,7 @@ class Network final : public Outlet {
           const std::vector<net::Cpus>& cpus)
       : threads_(cpus, alarm), services_{core, readers, pool, threads_} {}
 
-  void put(std::vector<Delivery>& deliveries) override;
+  void put(std::vector<Delivery> deliveries) override;
   void wake() override { threads_.wake(); }
 
   // Tells every client that the server is stopping, and waits until they are gone. Call it after
@@ -19,9 +19,12 @@ class Network final : public Outlet {
   void dismiss_all();
 
  private:
+  void deal(std::span<Delivery> deliveries);
+
   NetworkThreads threads_;
+  net::asio::strand<NetworkThreads::Executor> dealer_{threads_.executor_for(0)};
   Connection::Services services_;
-  HashMap<ConnectionId, std::shared_ptr<Connection>> connections_;
+  HashMap<ConnectionId, std::shared_ptr<Connection>> connections_;  // For the dealer.
 };
 
 }  // namespace strake::server
