@@ -1,6 +1,11 @@
 #include "store/maintenance.hpp"
 
 namespace strake::storage {
+namespace {
+
+constexpr std::uint64_t steps_per_chore_when_pressed = 64;
+
+}  // namespace
 
 Maintenance::Maintenance(const StoreOptions& options, Contents& contents, Segments& segments,
                          const LogWriter& log, Checkpoints& checkpoints, Space& space,
@@ -22,7 +27,7 @@ Maintenance::Maintenance(const StoreOptions& options, Contents& contents, Segmen
 void Maintenance::share_memory() {
   const std::uint64_t backlog = contents_.backlog.weight();
   const std::uint64_t spare = tail_memory_.trim(excess(backlog_limit_, backlog));
-  contents_.index.balance_memory(backlog + spare, backlog_limit_ / 8 * 7,
+  contents_.index.balance_memory(backlog + spare, backlog_limit_,
                                  options_.measure_heap ? options_.measure_heap() : std::nullopt);
 
   // A longer backlog saves page writes until it is about as large as the pages themselves. It also
@@ -46,7 +51,8 @@ bool Maintenance::step() {
     out_of_room |= progress == Progress::no_room;
   };
   // Space goes back slowly, since freeing gigabytes at once stalls a disk that discards.
-  const bool giving_back = eager || ++steps_ % options_.steps_per_giving_back == 0;
+  const std::uint64_t step = ++steps_;
+  const bool giving_back = eager || step % options_.steps_per_giving_back == 0;
   // Each job gets a step, so that none starves.
   note(changing_segments_.take([&] {
     const Progress extended = extend_log();
@@ -54,15 +60,19 @@ bool Maintenance::step() {
   }));
   progressed |= giving_back && contents_.file.shrink();
   const std::uint64_t write = eager ? options_.batch_bytes : usual_write();
-  if (pacer_.allows(backlog_limit_, cleaner_.bytes_folded(), write) || eager) {
-    note(cleaner_.fold(write));
-  }
+  const bool due = pacer_.allows(backlog_limit_, cleaner_.bytes_folded(), write) || eager;
+  const Progress folded = due ? cleaner_.fold(write) : Progress::none;
+  note(folded);
   const bool drained = pacer_.quiet() && !progressed;
   note(checkpointing_.take([&] { return checkpoint(eager || drained); }));
   // The room that a snapshot gives up comes back only as its slabs are compacted.
   const bool cramped = eager || space_.short_after(backlog_limit_ / 2);
-  note(tending_.take([&] { return cleaner_.tend_old_versions(cramped); }));
-  note(compacting_.take([&] { return cleaner_.compact(eager, 2 * usual_write()); }));
+  // These two come in a burst when a long snapshot ends, and can wait where commits cannot.
+  const bool pressed = folded == Progress::some && !cramped && pacer_.pressed(backlog_limit_);
+  if (!pressed || step % steps_per_chore_when_pressed == 0) {
+    note(tending_.take([&] { return cleaner_.tend_old_versions(cramped, usual_write()); }));
+    note(compacting_.take([&] { return cleaner_.compact(eager, 2 * usual_write()); }));
+  }
   note(warming_.take([&] { return cleaner_.warm(); }));
 
   if (!progressed) pacer_.note_idle_step();
