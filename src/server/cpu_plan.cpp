@@ -21,6 +21,7 @@ CpuPlan::CpuPlan(const net::Cpus& usable) {
   core = {*next++};
   for (net::Cpus& thread : network) thread = {*next++};
   store = {next, usable.end()};
+  spare_senders.assign(store.size(), store);
 }
 
 }  // namespace strake::server
