@@ -21,7 +21,6 @@ CpuPlan::CpuPlan(const net::Cpus& usable) {
   core = {*next++};
   for (net::Cpus& thread : network) thread = {*next++};
   store = {next, usable.end()};
-  spare_senders.assign(store.size(), store);
 }
 
 }  // namespace strake::server

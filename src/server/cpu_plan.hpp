@@ -8,8 +8,7 @@ namespace strake::server {
 struct CpuPlan {
   explicit CpuPlan(const net::Cpus& usable);
 
-  std::vector<net::Cpus> network;        // For each network thread.
-  std::vector<net::Cpus> spare_senders;  // They have no sockets, and are woken last.
+  std::vector<net::Cpus> network;  // For each network thread.
   net::Cpus core;
   net::Cpus store;  // For the log, its index and the cleaners together.
 };

@@ -7,8 +7,9 @@ namespace strake::server {
 // The admitted connections, to which it passes the core's output.
 class Network final : public Outlet {
  public:
-  Network(CoreRunner& core, Readers& readers, MemoryPool& pool, Alarm& alarm, const CpuPlan& plan)
-      : threads_(plan, alarm), services_{core, readers, pool, threads_} {}
+  Network(CoreRunner& core, Readers& readers, MemoryPool& pool, Alarm& alarm,
+          const std::vector<net::Cpus>& cpus)
+      : threads_(cpus, alarm), services_{core, readers, pool, threads_} {}
 
   void put(std::vector<Delivery> deliveries) override;
   void wake() override { threads_.wake(); }

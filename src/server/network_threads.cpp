@@ -15,12 +15,8 @@ constexpr std::size_t jobs_per_thread = 2;
 
 thread_local NetworkThreads::Thread* NetworkThreads::this_thread_ = nullptr;
 
-NetworkThreads::NetworkThreads(const CpuPlan& plan, Alarm& alarm)
-    : with_sockets_(plan.network.size()) {
-  std::vector<net::Cpus> cpus = plan.network;
-  cpus.insert(cpus.end(), plan.spare_senders.begin(), plan.spare_senders.end());
-  cpus.resize(std::min<std::size_t>(cpus.size(), 32));
-  alive_ = static_cast<int>(cpus.size());
+NetworkThreads::NetworkThreads(const std::vector<net::Cpus>& cpus, Alarm& alarm)
+    : alive_(static_cast<int>(cpus.size())) {
   for (std::size_t index = 0; index < cpus.size(); ++index) threads_.emplace_back(index);
   try {
     for (auto own = cpus.begin(); Thread & thread : threads_) {
@@ -51,7 +47,7 @@ void NetworkThreads::join() {
 }
 
 NetworkThreads::Executor NetworkThreads::executor_for(std::uint64_t number) {
-  return {this, &threads_[number % with_sockets_].context};
+  return {this, &threads_[number % threads_.size()].context};
 }
 
 void NetworkThreads::run(Thread& thread) {

@@ -7,7 +7,7 @@
 #include <boost/asio/io_context.hpp>
 
 #include "base/alarm.hpp"
-#include "server/cpu_plan.hpp"
+#include "net/threads.hpp"
 #include "server/spinning_mutex.hpp"
 
 namespace strake::server {
@@ -39,7 +39,7 @@ class NetworkThreads {
     bool operator==(const Executor&) const noexcept = default;
   };
 
-  NetworkThreads(const CpuPlan& plan, Alarm& alarm);
+  NetworkThreads(const std::vector<net::Cpus>& cpus, Alarm& alarm);
   NetworkThreads(const NetworkThreads&) = delete;
   NetworkThreads& operator=(const NetworkThreads&) = delete;
   ~NetworkThreads();
@@ -77,7 +77,6 @@ class NetworkThreads {
 
   static thread_local Thread* this_thread_;
 
-  const std::size_t with_sockets_;
   std::deque<Thread> threads_;
   alignas(64) std::atomic<int> alive_;
   std::atomic<std::uint32_t> asleep_ = 0;  // A bit for each thread that nobody is waking.

@@ -50,7 +50,7 @@ class Engine {
               alarm),
         readers_(store, vitals, alarm) {
     const CpuPlan plan(net::usable_cpus());
-    core_.start(network_.emplace(core_, readers_, frames_, alarm, plan), plan.core);
+    core_.start(network_.emplace(core_, readers_, frames_, alarm, plan.network), plan.core);
     store_threads_.emplace(store, flush_wanted_, core_, vitals, alarm, plan.store);
   }
   Engine(const Engine&) = delete;
