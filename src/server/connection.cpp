@@ -18,6 +18,7 @@ constexpr std::size_t least_message_cost = quota / 32;
 
 constexpr std::size_t most_waiting_weight = 2 * limits::mib;
 constexpr std::size_t frames_built_ahead = 4;
+constexpr std::size_t deliveries_per_write = 32;
 constexpr auto linger_time = std::chrono::seconds(1);
 
 }  // namespace
@@ -132,6 +133,11 @@ void Connection::write_later(net::Channel::Flow flow) {
   } else {
     asio::post(strand_, [self = shared_from_this()] { self->write_again(); });
   }
+}
+
+// Frames that come together share a system call.
+void Connection::write_after_delivery() {
+  if (--deliveries_ == 0 || ++taken_ % deliveries_per_write == 0) write();
 }
 
 void Connection::write_again() {

@@ -42,8 +42,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     ++deliveries_;
     net::asio::post(strand_, [self = shared_from_this(), item = std::move(item)]() mutable {
       self->take(std::move(item));
-      // Writing after the last lets frames share a system call.
-      if (--self->deliveries_ % most_unwritten == 0) self->write();
+      self->write_after_delivery();
     });
   }
 
@@ -52,8 +51,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
     core::Outgoing outgoing;
     std::size_t weight = 0;
   };
-
-  static constexpr std::size_t most_unwritten = 64;
 
   // A callback for a network thread, which keeps the connection alive and does `step` in its turn.
   template <class Step>
@@ -67,6 +64,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] bool may_read() const;
   // Sends what it can, and reads whenever it may.
   void write();
+  void write_after_delivery();
   void write_again();
   void write_later(net::Channel::Flow flow);
   void build_frames();
@@ -83,6 +81,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Its socket's, whose thread goes on until the connection has gone.
   net::asio::executor_work_guard<net::asio::io_context::executor_type> home_;
   std::atomic<std::size_t> deliveries_ = 0;  // On their way through the strand.
+  std::size_t taken_ = 0;                    // Of those that had others behind them.
   std::size_t drawn_ = 0;
 
   bool reading_ = false;  // A call of read() is on its way.

@@ -10,6 +10,8 @@ namespace {
 
 // Waking a thread takes about as long as these do.
 constexpr std::size_t jobs_per_thread = 2;
+// Sockets come first, since no other thread can serve them. But a flood must not stop the jobs.
+constexpr int reads_between_jobs = 16;
 
 }  // namespace
 
@@ -57,11 +59,11 @@ void NetworkThreads::run(Thread& thread) {
     while (share-- > 0 && run_one(jobs_)) {
     }
     run_one(bulk_jobs_);
-    if (waiting() > 0) {
-      thread.context.poll();
-    } else {
+    if (waiting() == 0) {
       rest(thread);
+      continue;
     }
+    for (int reads = 0; reads < reads_between_jobs && thread.context.poll_one() > 0;) ++reads;
   }
 }
 

@@ -17,7 +17,7 @@ namespace strake::server {
 //
 // 1. A thread sleeps only when no job waits.
 // 2. Posting wakes nobody. wake() does, unless the threads that are awake will soon have finished.
-// 3. A thread runs one bulk job at a time, and all else that is ready before the next.
+// 3. A thread runs one bulk job at a time, and its share of other work before the next.
 class NetworkThreads {
  public:
   using Job = std::function<void()>;

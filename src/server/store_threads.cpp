@@ -11,7 +11,7 @@ namespace {
 constexpr int maintainers = 4;
 // They give way to the log, but not so far that they starve while holding a lock.
 constexpr int maintainer_niceness = 8;
-constexpr auto maintainer_rest = std::chrono::milliseconds(5);
+constexpr auto maintainer_rest = std::chrono::milliseconds(10);
 
 }  // namespace
 

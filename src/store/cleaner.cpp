@@ -6,8 +6,6 @@ namespace strake::storage {
 namespace {
 
 constexpr std::size_t most_changes_per_fold = 8192;
-// Where writes are large, a step takes a good part of a second, and so must prune many pages.
-constexpr std::uint64_t write_bytes_per_prune = 32;
 // The log may have to queue behind one read of a scan.
 constexpr std::uint64_t usual_scan_read = 1 << 20;
 constexpr std::ptrdiff_t reads_worth_a_scan = 16;
@@ -139,8 +137,8 @@ std::vector<Image> Cleaner::scan(Slabs::Index slab, std::uint64_t bytes_per_read
   });
 }
 
-Progress Cleaner::tend_old_versions(bool disk_short, std::uint64_t bytes_per_write) {
-  const auto released = contents_.snapshots->take_released(bytes_per_write / write_bytes_per_prune);
+Progress Cleaner::tend_old_versions(bool disk_short, std::size_t most_pages) {
+  const auto released = contents_.snapshots->take_released(most_pages);
   for (const PageId page : released) contents_.index.prune(page);
   if (!released.empty()) return Progress::some;
 

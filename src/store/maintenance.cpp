@@ -3,7 +3,11 @@
 namespace strake::storage {
 namespace {
 
-constexpr std::uint64_t steps_per_chore_when_pressed = 64;
+// Many, since a step on a slow disk takes a good part of a second.
+constexpr std::size_t pages_per_prune = 65536;
+// While folding is behind, pruning and compaction get this little.
+constexpr std::uint64_t steps_per_turn_when_pressed = 64;
+constexpr std::size_t pages_per_prune_when_pressed = 8192;
 
 }  // namespace
 
@@ -67,10 +71,13 @@ bool Maintenance::step() {
   note(checkpointing_.take([&] { return checkpoint(eager || drained); }));
   // The room that a snapshot gives up comes back only as its slabs are compacted.
   const bool cramped = eager || space_.short_after(backlog_limit_ / 2);
-  // These two come in a burst when a long snapshot ends, and can wait where commits cannot.
-  const bool pressed = folded == Progress::some && !cramped && pacer_.pressed(backlog_limit_);
-  if (!pressed || step % steps_per_chore_when_pressed == 0) {
-    note(tending_.take([&] { return cleaner_.tend_old_versions(cramped, usual_write()); }));
+  // These two come in a burst when a long snapshot ends, and can wait where commits cannot. A slow
+  // disk's steps are too long to skip.
+  const bool pressed =
+      folded == Progress::some && !cramped && !disk_slow_ && pacer_.pressed(backlog_limit_);
+  if (!pressed || step % steps_per_turn_when_pressed == 0) {
+    const std::size_t pages = pressed ? pages_per_prune_when_pressed : pages_per_prune;
+    note(tending_.take([&] { return cleaner_.tend_old_versions(cramped, pages); }));
     note(compacting_.take([&] { return cleaner_.compact(eager, 2 * usual_write()); }));
   }
   note(warming_.take([&] { return cleaner_.warm(); }));

@@ -445,6 +445,44 @@ TEST(StorePages, TheFirstWaveOfFoldingIsHardlyLargerThanWhatFollows) {
   EXPECT_LT(at_first, most_written_in_a_spell() * 11 / 10);
 }
 
+TEST(StorePages, PruningGivesWayToFoldingThatIsBehindButDoesNotStarve) {
+  constexpr PageId pages = 1000;
+  StoreOptions options = roomy();
+  options.memory_bytes = 64 << 20;
+  options.min_tail_bytes = options.max_tail_bytes = 1 << 20;
+  Rig rig(1, options);
+  PageId next = 0;
+  const auto write = [&] {
+    rig.commit(Rig::put(object_id(next++ % pages, 0), std::string(4000, 'x')));
+  };
+  while (next < pages) write();
+  rig.idle();
+  const auto old_bytes = [&] { return rig.store->status().old_version_bytes; };
+  const auto fill_backlog = [&] {
+    while (rig.store->status().backlog_bytes < options.max_tail_bytes / 32 * 31) write();
+  };
+  const auto pressed_steps = [&](int count) {
+    while (count-- > 0) {
+      fill_backlog();
+      rig.store->maintain();
+    }
+  };
+  // Each round ends a snapshot that keeps old versions, at another moment between two turns.
+  int put_off = 0;
+  for (int round = 0; round < 4; ++round) {
+    std::optional<Snapshot> view = rig.store->newest();
+    pressed_steps(1000);
+    const std::uint64_t kept = old_bytes();
+    ASSERT_GT(kept, 100'000);
+    view.reset();
+    pressed_steps(1);
+    put_off += old_bytes() >= kept ? 1 : 0;
+    pressed_steps(64);
+    EXPECT_LT(old_bytes(), kept / 10);
+  }
+  EXPECT_GE(put_off, 3);
+}
+
 TEST(StorePages, FoldingInAHurryLeavesNoDebt) {
   const StoreOptions options;
   constexpr std::uint64_t limit = 1 << 30;
