@@ -34,6 +34,18 @@ client crashes and the server restarts. An edit creates five objects on five pag
 
 We chose the third. A home area is one or two extents, and the counters of 600 GB take 4 MB.
 
+That exchange later turned out to be the edit's p99. We sorted edits at peak by the messages they sent. The
+one in a hundred that works in a teammate's home sent four or five, and made up two thirds of the tail.
+
+| Option | Against it |
+|---|---|
+| Log a reserve of serials ahead | It saves the force, and not the round trip |
+| Grant serials with every update's fetch | A new protocol, and sessions that never create would use them up |
+| Ask beside a prefetch of three pages in a new extent, if the session has created before (`969cfc7`) | Up to four needless grants in a transaction, once for each extent |
+
+With the third, alternately on one server, such an edit's median went from 3.3 and 3.8 ms to 2.4 and 2.5, and
+edit p99 from 2.6 and 3.3 to 2.4 and 2.6. A session that has met all its teammates gains nothing.
+
 ## A client must not be able to stop the server
 
 A server on an old disk stops when a client shows a later commit. Taken literally, any account

@@ -12,10 +12,10 @@ are asleep and every hop pays for a wake-up.
 | Threads | Do |
 |---|---|
 | Main | Accepts, shakes hands, checks accounts. A crowd of handshakes delays no session. |
-| Network, 5 for each 8 CPUs, [each on its own](25-a-cpu-for-each-thread.md) | TLS, decoding, building replies from memory, encoding. One read or one 64 KiB write for a connection, then the next connection. |
+| Network, 5 for each 8 CPUs, [each on its own](25-a-cpu-for-each-thread.md) | TLS, decoding, building replies from memory, encoding. One read or one 64 KiB write for a connection, then the next connection. [Any may send](27-any-thread-sends.md). |
 | Core | Fires the timer, and runs the core when events are left over. |
 | Log | Forces groups, and passes the result to the core. |
-| Cleaners, 2 | The store's maintenance. |
+| Cleaners, [4](26-the-cleaner-was-the-limit.md) | The store's maintenance. |
 | Readers, 32; scanners, 4 or more | Replies that need the disk; bulk replies. Apart, so that a scan never keeps an edit's page waiting. |
 
 ## Who runs the core
