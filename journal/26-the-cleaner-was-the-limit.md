@@ -20,9 +20,13 @@ All runs are `yard` with checks on one machine. Waits are edit p99 and view p99,
 | Change | Load | Before | After |
 |---|---|---|---|
 | Four threads, and writes of 256 KiB however far behind (`e46e630`) | 4, for 55 s | Three runs, all with stalls: 1,700-3,400 and 1,500-3,300 | One run: 12.3 and 4.1. Cleaner CPU about 0.8, from 1.0 |
-| Overlap the index's memory misses (the same commit) | 3.5 | Indexing took 0.20 of a CPU | 0.14. The cleaner gained nothing clear |
+| Overlap the index's memory misses (the same commit) | 3.5 | Indexing took 0.20 of a CPU | 0.14. Lookups fell from 15% of the cleaner's time to 12% |
 | Start folding gently on every disk, not only [slow ones](22-a-disk-with-a-ration.md) (`a41b2d3`) | 4.5, from an empty backlog, alternately | The lag peaked at 91% and 99%, and the second run stalled | 86% and 86% |
 | Put off pruning and compaction above 87%, and plan memory for a full backlog (`aa214b3`) | 4.3, for 100 s, on a slow host | It fell behind when the first check ended: 2,950 and 2,890. The heap was purged, and lost 60% of its huge pages | One stall of 4 s: 65 and 31. No purge |
+
+All of this and [shared sending](27-any-thread-sends.md) (`70a6e03`) were timed alternately against `ab186e9` on another
+machine, for 12 s at 3.5 times peak just after a load. Edit p99 was 13, 17 and 7.3 against 19, 16 and 15. View p99 was
+4.6, **6.2** and 2.9 against 6.4, 4.7 and 4.7, and server CPU 50 µs against 48. So short a run stalled for neither.
 
 **Why the first wave matters.** After a quiet spell, each change at the head of the backlog is the first to
 its page. Folding it costs 3 bytes for each byte of log, where the steady state costs 1.2. Moving the whole

@@ -419,12 +419,16 @@ TEST(StorePages, CompactionWaitsForASlowDiskOnceForEachSlab) {
   EXPECT_LT(reads_to_compact(true), reads_to_compact(false));
 }
 
-TEST(StorePages, TheFirstWaveOfFoldingIsHardlyLargerThanWhatFollows) {
-  constexpr PageId pages = 1000;
+StoreOptions with_backlog_of(std::uint64_t bytes) {
   StoreOptions options = roomy();
   options.memory_bytes = 64 << 20;
-  options.min_tail_bytes = options.max_tail_bytes = 6 << 20;
-  Rig rig(1, options);
+  options.min_tail_bytes = options.max_tail_bytes = bytes;
+  return options;
+}
+
+TEST(StorePages, TheFirstWaveOfFoldingIsHardlyLargerThanWhatFollows) {
+  constexpr PageId pages = 1000;
+  Rig rig(1, with_backlog_of(6 << 20));
   for (PageId page = 0; page < pages; ++page) {
     rig.commit(Rig::put(object_id(page, 0), std::string(4000, 'x')));
   }
@@ -447,10 +451,7 @@ TEST(StorePages, TheFirstWaveOfFoldingIsHardlyLargerThanWhatFollows) {
 
 TEST(StorePages, PruningGivesWayToFoldingThatIsBehindButDoesNotStarve) {
   constexpr PageId pages = 1000;
-  StoreOptions options = roomy();
-  options.memory_bytes = 64 << 20;
-  options.min_tail_bytes = options.max_tail_bytes = 1 << 20;
-  Rig rig(1, options);
+  Rig rig(1, with_backlog_of(1 << 20));
   PageId next = 0;
   const auto write = [&] {
     rig.commit(Rig::put(object_id(next++ % pages, 0), std::string(4000, 'x')));
@@ -459,7 +460,7 @@ TEST(StorePages, PruningGivesWayToFoldingThatIsBehindButDoesNotStarve) {
   rig.idle();
   const auto old_bytes = [&] { return rig.store->status().old_version_bytes; };
   const auto fill_backlog = [&] {
-    while (rig.store->status().backlog_bytes < options.max_tail_bytes / 32 * 31) write();
+    while (rig.store->status().backlog_bytes < rig.options.max_tail_bytes / 32 * 31) write();
   };
   const auto pressed_steps = [&](int count) {
     while (count-- > 0) {
