@@ -28,6 +28,11 @@ All of this and [shared sending](27-any-thread-sends.md) (`70a6e03`) were timed 
 machine, for 12 s at 3.5 times peak just after a load. Edit p99 was 13, 17 and 7.3 against 19, 16 and 15. View p99 was
 4.6, **6.2** and 2.9 against 6.4, 4.7 and 4.7, and server CPU 50 µs against 48. So short a run stalled for neither.
 
+**Putting off compaction was a bug.** An independent check kept the backlog full with small random patches,
+and the page file grew to 3.9 times its live bytes, where it should stay near 1.5. We had reasoned that slabs
+would die by themselves. We took the putting off out again, and kept the memory plan. The two were timed together,
+so the last row overstates what remains.
+
 **Why the first wave matters.** After a quiet spell, each change at the head of the backlog is the first to
 its page. Folding it costs 3 bytes for each byte of log, where the steady state costs 1.2. Moving the whole
 ramp down would also have made room, but by our sums costs 9% more writes for good. The gentle start costs

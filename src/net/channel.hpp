@@ -26,8 +26,7 @@ class Disconnected : public std::runtime_error {
 // Frames, each a 32-bit length and that many bytes, over TLS. Both ends use it.
 //
 // No call blocks, and each does a bounded amount of work: one read or one write of a `slice`, so
-// that a thread can serve many channels in turn. One thread at a time may use it, and only the
-// socket's own thread may wait on it.
+// that a thread can serve many channels in turn. One thread at a time may use it.
 class Channel {
  public:
   static constexpr std::size_t slice = std::size_t{64} << 10;

@@ -1,15 +1,6 @@
 #include "store/maintenance.hpp"
 
 namespace strake::storage {
-namespace {
-
-// Many, since a step on a slow disk takes a good part of a second.
-constexpr std::size_t pages_per_prune = 65536;
-// While folding is behind, pruning and compaction get this little.
-constexpr std::uint64_t steps_per_turn_when_pressed = 64;
-constexpr std::size_t pages_per_prune_when_pressed = 8192;
-
-}  // namespace
 
 Maintenance::Maintenance(const StoreOptions& options, Contents& contents, Segments& segments,
                          const LogWriter& log, Checkpoints& checkpoints, Space& space,
@@ -55,8 +46,7 @@ bool Maintenance::step() {
     out_of_room |= progress == Progress::no_room;
   };
   // Space goes back slowly, since freeing gigabytes at once stalls a disk that discards.
-  const std::uint64_t step = ++steps_;
-  const bool giving_back = eager || step % options_.steps_per_giving_back == 0;
+  const bool giving_back = eager || ++steps_ % options_.steps_per_giving_back == 0;
   // Each job gets a step, so that none starves.
   note(changing_segments_.take([&] {
     const Progress extended = extend_log();
@@ -64,22 +54,15 @@ bool Maintenance::step() {
   }));
   progressed |= giving_back && contents_.file.shrink();
   const std::uint64_t write = eager ? options_.batch_bytes : usual_write();
-  const bool due = pacer_.allows(backlog_limit_, cleaner_.bytes_folded(), write) || eager;
-  const Progress folded = due ? cleaner_.fold(write) : Progress::none;
-  note(folded);
+  if (pacer_.allows(backlog_limit_, cleaner_.bytes_folded(), write) || eager) {
+    note(cleaner_.fold(write));
+  }
   const bool drained = pacer_.quiet() && !progressed;
   note(checkpointing_.take([&] { return checkpoint(eager || drained); }));
   // The room that a snapshot gives up comes back only as its slabs are compacted.
   const bool cramped = eager || space_.short_after(backlog_limit_ / 2);
-  // These two come in a burst when a long snapshot ends, and can wait where commits cannot. A slow
-  // disk's steps are too long to skip.
-  const bool pressed =
-      folded == Progress::some && !cramped && !disk_slow_ && pacer_.pressed(backlog_limit_);
-  if (!pressed || step % steps_per_turn_when_pressed == 0) {
-    const std::size_t pages = pressed ? pages_per_prune_when_pressed : pages_per_prune;
-    note(tending_.take([&] { return cleaner_.tend_old_versions(cramped, pages); }));
-    note(compacting_.take([&] { return cleaner_.compact(eager, 2 * usual_write()); }));
-  }
+  note(tending_.take([&] { return cleaner_.tend_old_versions(cramped); }));
+  note(compacting_.take([&] { return cleaner_.compact(eager, 2 * usual_write()); }));
   note(warming_.take([&] { return cleaner_.warm(); }));
 
   if (!progressed) pacer_.note_idle_step();

@@ -18,10 +18,6 @@ class Pacer {
 
   // Whether it is time for a fold that writes `bytes`. `folded` counts all that folds have written.
   [[nodiscard]] bool allows(std::uint64_t backlog_limit, std::uint64_t folded, std::uint64_t bytes);
-  // Whether commits are close to having to wait for folding.
-  [[nodiscard]] bool pressed(std::uint64_t backlog_limit) const {
-    return backlog_.weight() > backlog_limit / 8 * 7;
-  }
 
   // A store with hardly any commits clears its backlog, so that it frees space and restarts fast.
   void note_idle_step();

@@ -428,60 +428,47 @@ StoreOptions with_backlog_of(std::uint64_t bytes) {
 
 TEST(StorePages, TheFirstWaveOfFoldingIsHardlyLargerThanWhatFollows) {
   constexpr PageId pages = 1000;
-  Rig rig(1, with_backlog_of(6 << 20));
+  constexpr int commits_per_spell = 200;
+  for (const bool slow : {false, true}) {
+    Rig rig(1, with_backlog_of(6 << 20));
+    for (PageId page = 0; page < pages; ++page) {
+      rig.commit(Rig::put(object_id(page, 0), std::string(4000, 'x')));
+    }
+    rig.idle();
+    rig.store->set_disk_slow(slow);
+    const auto most_written_in_a_spell = [&] {
+      std::uint64_t most = 0;
+      for (int spell = 0; spell < 16; ++spell) {
+        const std::uint64_t before = rig.store->status().page_bytes_written;
+        for (int i = 0; i < commits_per_spell; ++i) {
+          rig.commit(Rig::put(object_id(rig.draw(pages), 1), std::string(3500, 'y')));
+          rig.store->maintain();
+        }
+        most = std::max(most, rig.store->status().page_bytes_written - before);
+      }
+      return most;
+    };
+    const std::uint64_t at_first = most_written_in_a_spell();
+    EXPECT_LT(at_first, most_written_in_a_spell() * 11 / 10) << slow;
+    EXPECT_LT(at_first, commits_per_spell * block_size * 4 / 3) << slow;  // A commit logs a block.
+  }
+}
+
+TEST(StorePages, CompactionKeepsUpWhileTheBacklogStaysFull) {
+  constexpr PageId pages = 1000;
+  Rig rig(1, with_backlog_of(256 << 10));
   for (PageId page = 0; page < pages; ++page) {
     rig.commit(Rig::put(object_id(page, 0), std::string(4000, 'x')));
   }
   rig.idle();
-  const auto most_written_in_a_spell = [&] {
-    std::uint64_t most = 0;
-    for (int spell = 0; spell < 16; ++spell) {
-      const std::uint64_t before = rig.store->status().page_bytes_written;
-      for (int i = 0; i < 200; ++i) {
-        rig.commit(Rig::put(object_id(rig.draw(pages), 1), std::string(3500, 'y')));
-        rig.store->maintain();
-      }
-      most = std::max(most, rig.store->status().page_bytes_written - before);
+  for (int step = 0; step < 10'000; ++step) {
+    while (rig.store->status().backlog_bytes < rig.options.max_tail_bytes / 16 * 15) {
+      rig.commit(Rig::put(object_id(rig.draw(pages), 1), "small"));
     }
-    return most;
-  };
-  const std::uint64_t at_first = most_written_in_a_spell();
-  EXPECT_LT(at_first, most_written_in_a_spell() * 11 / 10);
-}
-
-TEST(StorePages, PruningGivesWayToFoldingThatIsBehindButDoesNotStarve) {
-  constexpr PageId pages = 1000;
-  Rig rig(1, with_backlog_of(1 << 20));
-  PageId next = 0;
-  const auto write = [&] {
-    rig.commit(Rig::put(object_id(next++ % pages, 0), std::string(4000, 'x')));
-  };
-  while (next < pages) write();
-  rig.idle();
-  const auto old_bytes = [&] { return rig.store->status().old_version_bytes; };
-  const auto fill_backlog = [&] {
-    while (rig.store->status().backlog_bytes < rig.options.max_tail_bytes / 32 * 31) write();
-  };
-  const auto pressed_steps = [&](int count) {
-    while (count-- > 0) {
-      fill_backlog();
-      rig.store->maintain();
-    }
-  };
-  // Each round ends a snapshot that keeps old versions, at another moment between two turns.
-  int put_off = 0;
-  for (int round = 0; round < 4; ++round) {
-    std::optional<Snapshot> view = rig.store->newest();
-    pressed_steps(1000);
-    const std::uint64_t kept = old_bytes();
-    ASSERT_GT(kept, 100'000);
-    view.reset();
-    pressed_steps(1);
-    put_off += old_bytes() >= kept ? 1 : 0;
-    pressed_steps(64);
-    EXPECT_LT(old_bytes(), kept / 10);
+    rig.store->maintain();
   }
-  EXPECT_GE(put_off, 3);
+  const StoreStatus status = rig.store->status();
+  EXPECT_LT(status.disk_bytes, status.live_bytes * 3 / 2);
 }
 
 TEST(StorePages, FoldingInAHurryLeavesNoDebt) {
