@@ -31,6 +31,7 @@ class Maintenance {
       taken_ = false;
       return progress;
     }
+    [[nodiscard]] bool taken() const { return taken_; }
 
    private:
     std::atomic<bool> taken_ = false;

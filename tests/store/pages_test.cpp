@@ -471,6 +471,25 @@ TEST(StorePages, CompactionKeepsUpWhileTheBacklogStaysFull) {
   EXPECT_LT(status.disk_bytes, status.live_bytes * 3 / 2);
 }
 
+TEST(StorePages, RewritingOvergrowsTheFileButLettingGoDoesNot) {
+  constexpr std::uint64_t slab = 64 << 10;
+  storage::Slabs slabs(slab, 400 * slab, 0);
+  slabs.finish_restoring();
+  const auto write_slab = [&] {
+    auto room = slabs.borrow(storage::Stream::cleaned, slab).value();
+    room.used = slab;
+    slabs.fill(room, slab, {});
+    slabs.give_back(storage::Stream::cleaned, room);
+  };
+  for (int i = 0; i < 100; ++i) write_slab();
+  for (int i = 0; i < 100; ++i) slabs.release({i * slab, slab / 8 * 7});
+  EXPECT_FALSE(slabs.overgrown());
+  for (int i = 0; i < 40; ++i) write_slab();
+  EXPECT_FALSE(slabs.overgrown());
+  for (int i = 0; i < 10; ++i) write_slab();
+  EXPECT_TRUE(slabs.overgrown());
+}
+
 TEST(StorePages, FoldingInAHurryLeavesNoDebt) {
   const StoreOptions options;
   constexpr std::uint64_t limit = 1 << 30;

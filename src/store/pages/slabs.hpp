@@ -61,6 +61,9 @@ class Slabs {
   [[nodiscard]] std::optional<std::uint64_t> begin_shrinking();
   void end_shrinking();
 
+  // Whether compaction has fallen behind the writing. What an ended snapshot leaves does not count,
+  // since the file already has room for that.
+  [[nodiscard]] bool overgrown() const;
   // A closed slab whose images are worth moving, if there is one. `eager` lowers the bar.
   [[nodiscard]] std::optional<Index> pick_victim(bool eager);
   // The pages that were written to a slab, if that is remembered.
@@ -86,6 +89,9 @@ class Slabs {
   void bury_if_empty(Index slab);
   void rank_victims();
   [[nodiscard]] bool worth_compacting(Index index) const;
+  [[nodiscard]] std::uint64_t slabs_in_use() const {
+    return slabs_.size() - free_.size() - dead_slabs_;
+  }
   [[nodiscard]] bool mostly_free() const;
   [[nodiscard]] std::optional<Index> pick_from_end();
 
@@ -100,6 +106,7 @@ class Slabs {
   std::vector<Index> victims_;       // The emptiest last.
   std::optional<Index> compacting_;  // Until it dies.
   std::uint64_t live_bytes_ = 0;
+  std::uint64_t most_live_bytes_ = 0;  // Since the file last shrank.
   std::uint64_t dead_slabs_ = 0;
   std::uint64_t released_since_ranking_ = 1;
   int growing_ = 0;
