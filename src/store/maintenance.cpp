@@ -55,8 +55,9 @@ bool Maintenance::step() {
   progressed |= giving_back && contents_.file.shrink();
   const std::uint64_t write = eager ? options_.batch_bytes : usual_write();
   const bool due = pacer_.allows(backlog_limit_, cleaner_.bytes_folded(), write);
-  // Several threads that fold could outrun the one that compacts.
-  const bool ahead = compacting_.taken() && contents_.file.slabs().overgrown();
+  // Several threads that fold could outrun those that free slabs.
+  const bool ahead =
+      (compacting_.taken() || checkpointing_.taken()) && contents_.file.slabs().overgrown();
   if ((due && !ahead) || eager) note(cleaner_.fold(write));
   const bool drained = pacer_.quiet() && !progressed;
   note(checkpointing_.take([&] { return checkpoint(eager || drained); }));

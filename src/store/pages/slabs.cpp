@@ -11,8 +11,8 @@ namespace {
 // Compaction holds the slabs in use to this multiple of their live bytes, plus `slack_slabs`.
 constexpr double space_target = 1.3;
 constexpr std::uint64_t slack_slabs = 4;
-// Past this multiple of the most that has been live, and twice the slack, it has fallen behind.
-constexpr double space_limit = 1.35;
+// With the dead ones, they may reach this multiple of the most that has been live.
+constexpr double space_limit = 1.4;
 constexpr int slabs_per_shrink = 8;
 constexpr std::uint64_t listed_page_bytes = 1024;
 
@@ -201,14 +201,14 @@ void Slabs::rank_victims() {
 
 bool Slabs::overgrown() const {
   const std::lock_guard lock(mutex_);
-  const std::uint64_t bytes = excess(slabs_in_use(), 2 * slack_slabs) * slab_bytes_;
+  const std::uint64_t bytes = excess(slabs_.size() - free_.size(), slack_slabs) * slab_bytes_;
   return static_cast<double>(bytes) >
          static_cast<double>(std::max(most_live_bytes_, live_bytes_)) * space_limit;
 }
 
 std::optional<Slabs::Index> Slabs::pick_victim(bool eager) {
   const std::lock_guard lock(mutex_);
-  const std::uint64_t in_use = excess(slabs_in_use(), slack_slabs);
+  const std::uint64_t in_use = excess(slabs_.size() - free_.size() - dead_slabs_, slack_slabs);
   const double target = static_cast<double>(live_bytes_) * space_target;
   if (eager || static_cast<double>(in_use * slab_bytes_) > target) {
     while (!victims_.empty() && !worth_compacting(victims_.back())) victims_.pop_back();

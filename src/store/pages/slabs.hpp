@@ -61,7 +61,7 @@ class Slabs {
   [[nodiscard]] std::optional<std::uint64_t> begin_shrinking();
   void end_shrinking();
 
-  // Whether compaction has fallen behind the writing. What an ended snapshot leaves does not count,
+  // Whether slabs are being freed too slowly. What an ended snapshot leaves does not count,
   // since the file already has room for that.
   [[nodiscard]] bool overgrown() const;
   // A closed slab whose images are worth moving, if there is one. `eager` lowers the bar.
@@ -89,9 +89,6 @@ class Slabs {
   void bury_if_empty(Index slab);
   void rank_victims();
   [[nodiscard]] bool worth_compacting(Index index) const;
-  [[nodiscard]] std::uint64_t slabs_in_use() const {
-    return slabs_.size() - free_.size() - dead_slabs_;
-  }
   [[nodiscard]] bool mostly_free() const;
   [[nodiscard]] std::optional<Index> pick_from_end();
 
