@@ -33,6 +33,10 @@ and the page file grew to 3.9 times its live bytes, where it should stay near 1.
 would die by themselves. We took the putting off out again, and kept the memory plan. The two were timed together,
 so the last row overstates what remains.
 
+The file then still reached 1.8 times, against 1.4 with two threads, which committed less. Holding folding back
+while compaction is behind (`09c06aa`) left it at 1.77: the excess was dead slabs, waiting for a checkpoint. Counting
+those too (`47c40b8`) gave 1.55, in one run of 100 s.
+
 **Why the first wave matters.** After a quiet spell, each change at the head of the backlog is the first to
 its page. Folding it costs 3 bytes for each byte of log, where the steady state costs 1.2. Moving the whole
 ramp down would also have made room, but by our sums costs 9% more writes for good. The gentle start costs
