@@ -22,10 +22,9 @@ void SerialOrders::note_fetch(PageId page) {
   order.call = client_.ask(protocol::TakeSerials{extent_of(page)});
 }
 
-protocol::Serials SerialOrders::collect(Client::Lock& lock, ExtentIndex extent) {
+std::shared_ptr<Call> SerialOrders::take(ExtentIndex extent) {
   std::shared_ptr<Call> call = std::exchange(orders_[extent].call, nullptr);
-  if (!call) call = client_.ask(protocol::TakeSerials{extent});
-  return expect<protocol::Serials>(participant_.await(lock, *call));
+  return call ? call : client_.ask(protocol::TakeSerials{extent});
 }
 
 void SerialOrders::bequeath(IdPool& ids) const {

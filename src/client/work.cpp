@@ -149,12 +149,6 @@ std::size_t Work::page_size(PageId page) {
       static_cast<std::ptrdiff_t>(reader_.known_size(page)) + writes_.growth(page), 0);
 }
 
-template <class Reply>
-Reply Work::exchange(Lock& lock, protocol::Request request) {
-  const auto call = client_.ask(std::move(request));
-  return std::move(expect<Reply>(participant_.await(lock, *call)));
-}
-
 template <class Next>
 ObjectId Work::take_id(Next next) {
   ObjectId id = next();
@@ -234,8 +228,14 @@ FileId Work::file_of(PageId page) {
 }
 
 void Work::take_serials(Lock& lock, PageId page) {
-  const auto serials = orders_.collect(lock, extent_of(page));
+  const auto call = orders_.take(extent_of(page));
+  const auto& serials = expect<protocol::Serials>(participant_.await(lock, *call));
   writable().add_serials(extent_of(page), serials);
+}
+
+PageRun Work::take_pages(Lock& lock, protocol::TakePages request) {
+  const auto call = client_.ask(request);
+  return expect<protocol::PageList>(participant_.await(lock, *call)).runs.at(0);
 }
 
 PageId Work::fresh_page(FileId file) {
@@ -245,17 +245,15 @@ PageId Work::fresh_page(FileId file) {
       if (file == tree_file || file == chunk_file) writes_.add_private(*page);
       return *page;
     }
-    const auto list =
-        exchange<protocol::PageList>(lock, protocol::TakePages{file, writable().appetite(file)});
-    writable().add_pages(file, list.runs.at(0));
+    const PageRun run = take_pages(lock, {file, writable().appetite(file)});
+    writable().add_pages(file, run);
   }
 }
 
 FileId Work::new_file() {
   Lock lock = participant_.lock();
   std::ignore = writable();
-  const PageRun run =
-      exchange<protocol::PageList>(lock, protocol::TakePages{.count = 1}).runs.at(0);
+  const PageRun run = take_pages(lock, {.count = 1});
   const FileId file{extent_of(run.first)};
   writable().add_pages(file, run);
   return file;

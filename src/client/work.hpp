@@ -91,8 +91,7 @@ class Work {
   void write(PageId page, WriteSet::Write write);
   // The session's ids. Throws unless the transaction may still write.
   [[nodiscard]] IdPool& writable();
-  template <class Reply>
-  [[nodiscard]] Reply exchange(Lock& lock, protocol::Request request);
+  [[nodiscard]] PageRun take_pages(Lock& lock, protocol::TakePages request);
   [[nodiscard]] ObjectId next_in(FileId file, std::size_t size);
   [[nodiscard]] ObjectId next_near(ObjectId neighbour, std::size_t size);
   // The first id from `next()` that this transaction has not adopted.
@@ -106,7 +105,7 @@ class Work {
 
   Client& client_;
   Participant participant_;
-  SerialOrders orders_{client_, participant_};
+  SerialOrders orders_{client_};
   Reader reader_{client_, participant_, orders_};
   TransactionId id_;
   std::vector<ObjectId> contested_;

@@ -29,8 +29,8 @@ Connection::Connection(ConnectionId id, Guest guest, const Services& services)
       services_(services),
       strand_(services.threads.executor_for(id)),
       home_(strand_.get_inner_executor().context().get_executor()),
-      linger_(strand_.get_inner_executor().context()) {
-  guest_.channel->move_to(strand_.get_inner_executor().context());
+      linger_(home_.get_executor()) {
+  guest_.channel->move_to(home_.get_executor().context());
 }
 
 template <class Step>
