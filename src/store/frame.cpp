@@ -4,6 +4,9 @@
 
 #include <fmt/format.h>
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // The same hashes, with the processor's widest vectors.
+#endif
 
 namespace strake::storage {
 
