@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration pace_window = 250ms;
 constexpr unsigned most_patience = 64;
+constexpr unsigned windows_to_recover = 4;
 constexpr Duration shortest_stall = 5ms;
 constexpr Duration shortest_gap = 300us;
 constexpr Duration longest_gap = 10ms;
@@ -48,6 +49,10 @@ void FlushPace::narrow() {
   patience_ = 1;
 }
 
-bool FlushPace::disk_is_slow() const { return std::max(gap_, usual_) > slow_force; }
+DiskState FlushPace::disk_state() const {
+  if (std::max(gap_, usual_) <= slow_force) return DiskState::quick;
+  const bool stalling = gap_ > slow_force && calm_windows_ < windows_to_recover;
+  return stalling ? DiskState::saturated : DiskState::slow;
+}
 
 }  // namespace strake::server

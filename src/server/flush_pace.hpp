@@ -1,5 +1,6 @@
 #pragma once
 #include "base/time.hpp"
+#include "store/disk_state.hpp"
 
 namespace strake::server {
 
@@ -14,8 +15,7 @@ class FlushPace {
  public:
   void note(Time began, Time ended);
   [[nodiscard]] Time next_force() const { return last_began_ + gap_; }
-  // Whether the disk has few operations to spare.
-  [[nodiscard]] bool disk_is_slow() const;
+  [[nodiscard]] DiskState disk_state() const;
 
  private:
   void widen();

@@ -47,7 +47,7 @@ void StoreThreads::force() {
       vitals_.flush_ends(forced);
       if (!forced) break;
       pace.note(began, LeaseClock::now());
-      store_.set_disk_slow(pace.disk_is_slow());
+      store_.note_disk(pace.disk_state());
       // The disk should not stand idle for the indexing, nor a lone commit wait for a wake-up.
       if (store_.has_unforced()) {
         index_wanted_.raise();

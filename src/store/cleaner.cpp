@@ -6,8 +6,6 @@ namespace strake::storage {
 namespace {
 
 constexpr std::size_t most_changes_per_fold = 8192;
-// Many, since a step on a slow disk takes a good part of a second.
-constexpr std::size_t pages_per_prune = 65536;
 // The log may have to queue behind one read of a scan.
 constexpr std::uint64_t usual_scan_read = 1 << 20;
 constexpr std::ptrdiff_t reads_worth_a_scan = 16;
@@ -139,8 +137,8 @@ std::vector<Image> Cleaner::scan(Slabs::Index slab, std::uint64_t bytes_per_read
   });
 }
 
-Progress Cleaner::tend_old_versions(bool disk_short) {
-  const auto released = contents_.snapshots->take_released(pages_per_prune);
+Progress Cleaner::tend_old_versions(std::size_t most_pages, bool disk_short) {
+  const auto released = contents_.snapshots->take_released(most_pages);
   for (const PageId page : released) contents_.index.prune(page);
   if (!released.empty()) return Progress::some;
 

@@ -1,6 +1,13 @@
 #include "store/maintenance.hpp"
 
 namespace strake::storage {
+namespace {
+
+// A busy store remembers the peak of its live bytes for a minute or two.
+constexpr std::uint64_t quiet_spells_per_peak = 40;
+constexpr std::size_t pages_per_prune = 8192;
+
+}  // namespace
 
 Maintenance::Maintenance(const StoreOptions& options, Contents& contents, Segments& segments,
                          const LogWriter& log, Checkpoints& checkpoints, Space& space,
@@ -53,27 +60,43 @@ bool Maintenance::step() {
     return extended == Progress::none && giving_back ? remove_spare(eager) : extended;
   }));
   progressed |= giving_back && contents_.file.shrink();
-  const std::uint64_t write = eager ? options_.batch_bytes : usual_write();
+  const std::uint64_t write = eager ? options_.batch_bytes : pacer_.write_size();
   const bool due = pacer_.allows(backlog_limit_, cleaner_.bytes_folded(), write);
-  // Several threads that fold could outrun those that free slabs.
-  const bool ahead =
-      (compacting_.taken() || checkpointing_.taken()) && contents_.file.slabs().overgrown();
-  if ((due && !ahead) || eager) note(cleaner_.fold(write));
+  const bool may_fold = eager || (due && !awaits(compacting_) && !awaits(checkpointing_));
+  const Progress folding = may_fold ? cleaner_.fold(write) : Progress::none;
+  note(folding);
   const bool drained = pacer_.quiet() && !progressed;
   note(checkpointing_.take([&] { return checkpoint(eager || drained); }));
   // The room that a snapshot gives up comes back only as its slabs are compacted.
   const bool cramped = eager || space_.short_after(backlog_limit_ / 2);
-  note(tending_.take([&] { return cleaner_.tend_old_versions(cramped); }));
-  note(compacting_.take([&] { return cleaner_.compact(eager, 2 * usual_write()); }));
+  if (cramped) contents_.file.slabs().forget_peak(1);
+  // The end of a long snapshot leaves a second's pruning, which must not crowd folding out.
+  const bool gently = folding == Progress::some && !cramped;
+  const std::size_t pages = gently ? write / block_size + 1 : pages_per_prune;
+  note(tending_.take([&] { return cleaner_.tend_old_versions(pages, cramped); }));
+  if (!awaits(checkpointing_)) {
+    note(compacting_.take([&] { return cleaner_.compact(eager, 2 * pacer_.write_size()); }));
+  }
   note(warming_.take([&] { return cleaner_.warm(); }));
 
-  if (!progressed) pacer_.note_idle_step();
+  if (!progressed) note_idle_step();
   space_.stuck = out_of_room && !progressed && eager;
   if (out_of_room) space_.scarce = true;
   // Under load there is always progress to make.
   const bool relieved = !progressed || space_.has_room_for(backlog_limit_);
   if (eager && !out_of_room && relieved) space_.scarce = false;
   return progressed || (out_of_room && !eager);
+}
+
+// Threads that fill slabs could outrun the one that frees them.
+bool Maintenance::awaits(const Turn& freeing) const {
+  return freeing.taken() && contents_.file.slabs().overgrown();
+}
+
+void Maintenance::note_idle_step() {
+  pacer_.note_idle_step();
+  const std::uint64_t steps = pacer_.quiet() ? 1 : quiet_spells_per_peak * options_.quiet_steps;
+  contents_.file.slabs().forget_peak(1.0 / steps);
 }
 
 Progress Maintenance::extend_log() {
@@ -90,7 +113,7 @@ Progress Maintenance::extend_log() {
     if (space_.log_nearly_full()) space_.scarce = true;
     return Progress::none;
   }
-  const bool worth_filling = !disk_slow_ && !space_.log_nearly_full();
+  const bool worth_filling = pacer_.disk_is_quick() && !space_.log_nearly_full();
   return segments_.extend(worth_filling) ? Progress::some : Progress::no_room;
 }
 
@@ -116,10 +139,6 @@ Progress Maintenance::checkpoint(bool eager) {
   if (!checkpoints_.write(replay, log_, options_.receipts_per_file)) return Progress::no_room;
   cleaned_at_checkpoint_ = cleaned.resume.address;
   return Progress::some;
-}
-
-std::uint64_t Maintenance::usual_write() const {
-  return disk_slow_ ? options_.batch_bytes : options_.batch_bytes / 8;
 }
 
 }  // namespace strake::storage

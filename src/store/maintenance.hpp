@@ -16,7 +16,7 @@ class Maintenance {
 
   // Says whether it got anything done.
   bool step();
-  void set_disk_slow(bool slow) { disk_slow_ = slow; }
+  void note_disk(DiskState state) { pacer_.note_disk(state); }
   // Commits wait while the backlog weighs more than this.
   [[nodiscard]] std::uint64_t backlog_limit() const { return backlog_limit_; }
 
@@ -38,10 +38,11 @@ class Maintenance {
   };
 
   void share_memory();
+  [[nodiscard]] bool awaits(const Turn& freeing) const;
+  void note_idle_step();
   Progress extend_log();
   Progress remove_spare(bool eager);
   Progress checkpoint(bool eager);
-  [[nodiscard]] std::uint64_t usual_write() const;
 
   const StoreOptions options_;
   Contents& contents_;
@@ -56,7 +57,6 @@ class Maintenance {
   std::uint64_t cleaned_at_checkpoint_;
   std::atomic<std::uint64_t> steps_ = 0;
   std::atomic<std::uint64_t> backlog_limit_ = 0;
-  std::atomic<bool> disk_slow_ = false;
   Turn changing_segments_;
   Turn checkpointing_;
   Turn tending_;

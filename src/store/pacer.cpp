@@ -18,8 +18,8 @@ constexpr double early_bytes_per_log_byte = 1.2;
 bool Pacer::allows(std::uint64_t backlog_limit, std::uint64_t folded, std::uint64_t bytes) {
   const double fullness = static_cast<double>(backlog_.weight()) / backlog_limit;
   const double urgency = (fullness - fold_faster) / (fold_flat_out - fold_faster);
-  const double rate =
-      std::max(urgency * most_bytes_per_log_byte, fullness * early_bytes_per_log_byte);
+  const double hurried = disk_ == DiskState::saturated ? 0 : urgency * most_bytes_per_log_byte;
+  const double rate = std::max(hurried, fullness * early_bytes_per_log_byte);
 
   const std::lock_guard lock(mutex_);
   const std::uint64_t weight = backlog_.total_weight();

@@ -1,5 +1,6 @@
 #pragma once
 #include "store/backlog.hpp"
+#include "store/disk_state.hpp"
 
 namespace strake::storage {
 
@@ -11,6 +12,7 @@ namespace strake::storage {
 //
 // After a quiet spell, nearly every change is the first to its page, and costs a whole image. A
 // busy server or a slow disk has nothing to spare for that wave, so folding starts at once, gently.
+// It keeps to that gentle rate on a saturated disk, where the rest of the backlog is a buffer.
 class Pacer {
  public:
   Pacer(const StoreOptions& options, const Backlog& backlog)
@@ -18,6 +20,10 @@ class Pacer {
 
   // Whether it is time for a fold that writes `bytes`. `folded` counts all that folds have written.
   [[nodiscard]] bool allows(std::uint64_t backlog_limit, std::uint64_t folded, std::uint64_t bytes);
+
+  void note_disk(DiskState state) { disk_ = state; }
+  [[nodiscard]] bool disk_is_quick() const { return disk_ == DiskState::quick; }
+  [[nodiscard]] std::uint64_t write_size() const { return disk_is_quick() ? batch_ / 8 : batch_; }
 
   // A store with hardly any commits clears its backlog, so that it frees space and restarts fast.
   void note_idle_step();
@@ -34,6 +40,7 @@ class Pacer {
   std::uint64_t idle_steps_ = 0;
   std::uint64_t weight_before_idle_steps_ = 0;
   std::atomic<bool> quiet_ = false;
+  std::atomic<DiskState> disk_ = DiskState::quick;
 };
 
 }  // namespace strake::storage

@@ -99,16 +99,26 @@ struct Store::State {
     return space.stuck ? Admission::disk_full : Admission::later;
   }
 
-  // After a failure nothing says what is on disk, so only recovery may go on (S4).
+  // After a failure nothing says what is on disk, so only recovery may go on (S4). Later calls
+  // repeat the reason, since any thread may be the first to report it.
   template <class Work>
   auto unless_failed(Work work) {
-    if (failed) throw DiskError("an earlier write failed. Restart the server");
+    if (failed) throw DiskError(failure);
     try {
       return work();
+    } catch (const std::exception& error) {
+      fail(error.what());
+      throw;
     } catch (...) {
-      failed = true;
+      fail("an earlier write failed. Restart the server");
       throw;
     }
+  }
+
+  void fail(const char* reason) {
+    const std::lock_guard lock(mutex);
+    if (!failed) failure = reason;
+    failed = true;
   }
 
   Disk& disk;
@@ -129,10 +139,11 @@ struct Store::State {
   LogPosition forced = 0;
   LogPosition capped = 0;
   LogPosition indexed = 0;
-  std::mutex mutex;  // Guards `unindexed`.
+  std::mutex mutex;  // Guards `unindexed`, and the setting of `failure`.
   std::vector<Group> unindexed;
   std::atomic<std::uint64_t> flushes = 0;
   std::atomic<bool> failed = false;
+  std::string failure;
 };
 
 void Store::create(Disk& disk, std::uint64_t history, const StoreOptions& options) {
@@ -266,7 +277,7 @@ bool Store::maintain() {
   return state_->unless_failed([&] { return state_->maintenance.step(); });
 }
 
-void Store::set_disk_slow(bool slow) { state_->maintenance.set_disk_slow(slow); }
+void Store::note_disk(DiskState state) { state_->maintenance.note_disk(state); }
 
 CommitNumber Store::version(PageId page, const Snapshot& state) const {
   return state_->contents.index.version(page, state.commit());

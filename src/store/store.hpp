@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "model/redo.hpp"
+#include "store/disk_state.hpp"
 #include "store/log_excerpt.hpp"
 #include "store/options.hpp"
 
@@ -115,9 +116,7 @@ class Store {
   // Does one bounded step of cleaning, compaction or checkpointing, and says whether it found
   // any. After it throws, stop the server.
   bool maintain();
-  // Maintenance makes fewer and larger writes to a slow disk, and small ones to keep out of the
-  // log's way on any other.
-  void set_disk_slow(bool slow);
+  void note_disk(DiskState state);
 
   // The last commit in `state` that changed the page, or zero. Never waits for the disk.
   // The answer is meaningless once `state` has expired; the newest few states never do.

@@ -44,16 +44,23 @@ TEST_F(PacedLog, KeepsWithinARationAndRecoversWhenItIsLifted) {
   const auto force = [&](Time began) { return rationed(began); };
   EXPECT_GT(run_for(3s, force), 10);
   EXPECT_LT(run_for(60s, force), 10);
-  EXPECT_TRUE(pace.disk_is_slow());
+  EXPECT_EQ(pace.disk_state(), DiskState::slow);
   run_for(20s, [](Time began) { return began + 300us; });
   EXPECT_FALSE(waits());
-  EXPECT_FALSE(pace.disk_is_slow());
+  EXPECT_EQ(pace.disk_state(), DiskState::quick);
+}
+
+TEST_F(PacedLog, FindsTheDiskSaturatedWhileTheLongestGapIsNotEnough) {
+  run_for(10s, [&](Time began) { return rationed(rationed(rationed(began))); });
+  EXPECT_EQ(pace.disk_state(), DiskState::saturated);
+  run_for(2s, [&](Time began) { return rationed(began); });
+  EXPECT_EQ(pace.disk_state(), DiskState::slow);
 }
 
 TEST_F(PacedLog, NeverWaitsForAnEvenlySlowDisk) {
   run_for(20s, [](Time began) { return began + 10ms; });
   EXPECT_FALSE(waits());
-  EXPECT_TRUE(pace.disk_is_slow());
+  EXPECT_EQ(pace.disk_state(), DiskState::slow);
 }
 
 TEST_F(PacedLog, HardlyWaitsForADiskThatStallsByItselfAndSoonForgets) {

@@ -106,6 +106,8 @@ void ServerProcess::maintain(Duration& last_step) {
   const Duration interval = options_.maintenance_interval;
   while (true) {
     const Duration began = scheduler_.now();
+    constexpr std::array states{DiskState::quick, DiskState::slow, DiskState::saturated};
+    store_->note_disk(states.at(began / 1s % states.size()));
     const bool found_work = store_->maintain();
     last_step = began;
     rest(found_work ? latency() : scheduler_.dice().scale(interval / 2, interval));

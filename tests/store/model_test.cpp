@@ -10,7 +10,7 @@ namespace {
 
 class Walk {
  public:
-  Walk(std::uint64_t seed, bool disk_slow) : rig_(seed, options_for(seed)), disk_slow_(disk_slow) {
+  Walk(std::uint64_t seed, DiskState disk) : rig_(seed, options_for(seed)), disk_(disk) {
     // Whatever waits for the disk may be overtaken by another thread's work.
     rig_.disk.before = [this](const SimDisk::Operation&) {
       if (running_ && depth_ < 3 && rig_.draw(12) == 0) overtake();
@@ -42,7 +42,7 @@ class Walk {
   }
 
   void step() {
-    rig_.store->set_disk_slow(disk_slow_);
+    rig_.store->note_disk(disk_);
     const std::uint64_t choice = rig_.draw(200);
     if (choice == 0) {
       restart();
@@ -96,7 +96,7 @@ class Walk {
   }
 
   Rig rig_;
-  bool disk_slow_;
+  DiskState disk_;
   std::vector<Snapshot> snapshots_;
   int depth_ = 0;
   bool running_ = true;
@@ -108,9 +108,11 @@ TEST(StoreModel, RandomWalksMatchTheModel) {
   const char* seeds = std::getenv("STRAKE_STORE_SEEDS");  // NOLINT(concurrency-mt-unsafe)
   for (std::uint64_t seed = 0; seed < (seeds ? std::stoull(seeds) : 15) && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
-    Walk(seed, false).run(1000);
+    Walk(seed, DiskState::quick).run(1000);
     SCOPED_TRACE("on a slow disk");
-    Walk(seed, true).run(1000);
+    Walk(seed, DiskState::slow).run(1000);
+    SCOPED_TRACE("that is saturated");
+    Walk(seed, DiskState::saturated).run(1000);
   }
 }
 

@@ -406,7 +406,7 @@ TEST(StorePages, CompactionWaitsForASlowDiskOnceForEachSlab) {
     for (PageId page = 0; page < 2000; page += 2) rig.commit(Rig::erase(object_id(page, 0)));
     rig.options.memory_bytes = 1 << 20;
     rig.store = std::make_unique<Store>(rig.disk, rig.options, 1);
-    rig.store->set_disk_slow(slow);
+    rig.store->note_disk(slow ? DiskState::slow : DiskState::quick);
     int reads = 0;
     rig.disk.before = [&](const SimDisk::Operation& operation) {
       if (operation.kind == Call::read) ++reads;
@@ -435,7 +435,7 @@ TEST(StorePages, TheFirstWaveOfFoldingIsHardlyLargerThanWhatFollows) {
       rig.commit(Rig::put(object_id(page, 0), std::string(4000, 'x')));
     }
     rig.idle();
-    rig.store->set_disk_slow(slow);
+    rig.store->note_disk(slow ? DiskState::slow : DiskState::quick);
     const auto most_written_in_a_spell = [&] {
       std::uint64_t most = 0;
       for (int spell = 0; spell < 16; ++spell) {
@@ -488,6 +488,51 @@ TEST(StorePages, RewritingOvergrowsTheFileButLettingGoDoesNot) {
   EXPECT_FALSE(slabs.overgrown());
   for (int i = 0; i < 10; ++i) write_slab();
   EXPECT_TRUE(slabs.overgrown());
+}
+
+TEST(StorePages, CompactionWaitsUntilAPeakOfLiveBytesIsForgotten) {
+  constexpr std::uint64_t slab = 64 << 10;
+  storage::Slabs slabs(slab, 100 * slab, 0);
+  for (int i = 0; i < 100; ++i) slabs.restore({i * slab, slab});
+  slabs.finish_restoring();
+  for (int i = 0; i < 100; ++i) slabs.release({i * slab, slab / 2});
+  EXPECT_FALSE(slabs.pick_victim(false));
+  EXPECT_TRUE(slabs.pick_victim(true));
+  slabs.forget_peak(0.25);
+  EXPECT_FALSE(slabs.pick_victim(false));
+  slabs.forget_peak(0.5);
+  EXPECT_TRUE(slabs.pick_victim(false));
+  EXPECT_FALSE(slabs.overgrown());
+}
+
+TEST(StorePages, AFileFullOfGarbageIsNotOvergrownAfterARestart) {
+  constexpr std::uint64_t slab = 64 << 10;
+  storage::Slabs slabs(slab, 100 * slab, 0);
+  for (int i = 0; i < 100; ++i) slabs.restore({i * slab, slab / 4});
+  slabs.finish_restoring();
+  EXPECT_FALSE(slabs.overgrown());
+  EXPECT_TRUE(slabs.pick_victim(false));
+}
+
+TEST(StorePages, FoldingGivesWayOnASaturatedDiskUntilTheBacklogIsNearlyFull) {
+  const StoreOptions options;
+  constexpr std::uint64_t limit = 1 << 30;
+  const auto allowed = [&](DiskState disk, double fullness) {
+    storage::Backlog backlog({});
+    storage::Pacer pacer(options, backlog);
+    pacer.note_disk(disk);
+    const auto log = [&](std::uint64_t bytes) {
+      backlog.add({.changes = {{1, 1}}, .weight = bytes});
+    };
+    log(limit * fullness);
+    std::ignore = pacer.allows(limit, 0, 0);
+    std::ignore = pacer.allows(limit, 4 * options.batch_bytes, 0);
+    log(options.batch_bytes);
+    return pacer.allows(limit, 0, options.batch_bytes * 3 / 2);
+  };
+  EXPECT_TRUE(allowed(DiskState::slow, 0.92));
+  EXPECT_FALSE(allowed(DiskState::saturated, 0.92));
+  EXPECT_TRUE(allowed(DiskState::saturated, 0.96));
 }
 
 TEST(StorePages, FoldingInAHurryLeavesNoDebt) {

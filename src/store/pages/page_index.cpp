@@ -189,9 +189,9 @@ void PageIndex::trim(Shard& shard) {
   }
 }
 
-void PageIndex::balance_memory(std::uint64_t backlog_bytes, std::uint64_t expected_bytes,
+void PageIndex::balance_memory(std::uint64_t backlog_bytes, std::uint64_t backlog_limit,
                                std::optional<HeapUse> heap) {
-  backlog_room_ = std::max(backlog_bytes, expected_bytes);
+  backlog_room_ = std::max(backlog_bytes, backlog_limit);
   std::array<std::int64_t, shard_count> current{};
   std::uint64_t counted = table_bytes() + backlog_bytes + old_memory_;
   for (std::size_t i = 0; i < shard_count; ++i) {

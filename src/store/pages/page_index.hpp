@@ -51,8 +51,8 @@ class PageIndex {
   // Drops the page's old versions that no snapshot needs any more.
   void prune(PageId id);
   // Shares memory out anew, given the heap's size if that is known, and trims the cache to suit.
-  // The cache keeps out of the room that the backlog has or is expected to take.
-  void balance_memory(std::uint64_t backlog_bytes, std::uint64_t expected_bytes,
+  // The cache keeps out of the room that the backlog has or may take.
+  void balance_memory(std::uint64_t backlog_bytes, std::uint64_t backlog_limit,
                       std::optional<HeapUse> heap);
 
   // The pages whose rows have changed since the last call, in no order.

@@ -8,10 +8,10 @@
 namespace strake::storage {
 namespace {
 
-// Compaction holds the slabs in use to this multiple of their live bytes, plus `slack_slabs`.
+// Compaction holds the slabs in use to this multiple of the peak of live bytes, plus `slack_slabs`.
 constexpr double space_target = 1.3;
 constexpr std::uint64_t slack_slabs = 4;
-// With the dead ones, they may reach this multiple of the most that has been live.
+// The file grows freely up to this multiple of the live bytes.
 constexpr double space_limit = 1.4;
 constexpr int slabs_per_shrink = 8;
 constexpr std::uint64_t listed_page_bytes = 1024;
@@ -44,6 +44,17 @@ void Slabs::finish_restoring() {
     if (slab.live == 0) free_.insert(free_.end(), index);
     if (slab.live != 0 && slab.state == State::free) slab.state = State::closed;
   }
+  note_live_bytes();
+  bound_ = std::max(bound_, in_use(0));
+}
+
+void Slabs::note_live_bytes() {
+  peak_ = std::max<double>(peak_, live_bytes_);
+  bound_ = std::max(bound_, live_bytes_ * space_limit);
+}
+
+double Slabs::in_use(std::uint64_t ignored_slabs) const {
+  return excess(slabs_.size() - free_.size(), ignored_slabs) * slab_bytes_;
 }
 
 std::optional<Slabs::Room> Slabs::borrow(Stream stream, std::uint64_t size) {
@@ -91,7 +102,7 @@ void Slabs::fill(const Room& room, std::uint64_t live, std::span<const PageId> p
     slab.filled += share;
     live_bytes_ += share;
   }
-  most_live_bytes_ = std::max(most_live_bytes_, live_bytes_);
+  note_live_bytes();
 }
 
 void Slabs::give_back(Stream stream, const Room& room) {
@@ -169,7 +180,7 @@ std::optional<std::uint64_t> Slabs::begin_shrinking() {
     slabs_.pop_back();
     free_.erase(static_cast<Index>(slabs_.size()));
     shrinking_ = true;
-    most_live_bytes_ = live_bytes_;
+    bound_ = std::min<double>(bound_, slabs_.size() * slab_bytes_);
   }
   return shrinking_ ? std::optional(slabs_.size() * slab_bytes_) : std::nullopt;
 }
@@ -201,16 +212,17 @@ void Slabs::rank_victims() {
 
 bool Slabs::overgrown() const {
   const std::lock_guard lock(mutex_);
-  const std::uint64_t bytes = excess(slabs_.size() - free_.size(), slack_slabs) * slab_bytes_;
-  return static_cast<double>(bytes) >
-         static_cast<double>(std::max(most_live_bytes_, live_bytes_)) * space_limit;
+  return in_use(slack_slabs) > bound_;
+}
+
+void Slabs::forget_peak(double share) {
+  const std::lock_guard lock(mutex_);
+  peak_ -= (peak_ - live_bytes_) * share;
 }
 
 std::optional<Slabs::Index> Slabs::pick_victim(bool eager) {
   const std::lock_guard lock(mutex_);
-  const std::uint64_t in_use = excess(slabs_.size() - free_.size() - dead_slabs_, slack_slabs);
-  const double target = static_cast<double>(live_bytes_) * space_target;
-  if (eager || static_cast<double>(in_use * slab_bytes_) > target) {
+  if (eager || in_use(dead_slabs_ + slack_slabs) > peak_ * space_target) {
     while (!victims_.empty() && !worth_compacting(victims_.back())) victims_.pop_back();
     if (victims_.empty() && released_since_ranking_ > 0) rank_victims();
     if (!victims_.empty()) return compacting_ = victims_.back();

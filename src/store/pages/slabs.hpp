@@ -22,6 +22,9 @@ enum class Stream : std::uint8_t { cleaned, compacted };
 // An open slab is appended to by one writer at a time. A closed one only loses images. A dead one
 // has none left, but the last checkpoint may still name them, so only the next one frees it.
 // An image larger than a slab has consecutive slabs to itself.
+//
+// Live bytes fall when a snapshot ends, and soon rise again. The file already has room for their
+// peak, so compaction aims at that: it comes evenly, and finds emptier slabs.
 class Slabs {
  public:
   using Index = std::uint32_t;
@@ -61,9 +64,10 @@ class Slabs {
   [[nodiscard]] std::optional<std::uint64_t> begin_shrinking();
   void end_shrinking();
 
-  // Whether slabs are being freed too slowly. What an ended snapshot leaves does not count,
-  // since the file already has room for that.
+  // Whether slabs are freed so slowly that the file would outgrow the most that has been live.
   [[nodiscard]] bool overgrown() const;
+  // Lowers the peak by this share of its lead over the live bytes.
+  void forget_peak(double share);
   // A closed slab whose images are worth moving, if there is one. `eager` lowers the bar.
   [[nodiscard]] std::optional<Index> pick_victim(bool eager);
   // The pages that were written to a slab, if that is remembered.
@@ -84,6 +88,9 @@ class Slabs {
 
   template <class Change>
   void for_each_share(Location location, Change change);
+  void note_live_bytes();
+  // The bytes of the slabs that are not free.
+  [[nodiscard]] double in_use(std::uint64_t ignored_slabs) const;
   [[nodiscard]] std::optional<Index> free_run(Index count) const;
   void close(const Room& room);
   void bury_if_empty(Index slab);
@@ -103,7 +110,8 @@ class Slabs {
   std::vector<Index> victims_;       // The emptiest last.
   std::optional<Index> compacting_;  // Until it dies.
   std::uint64_t live_bytes_ = 0;
-  std::uint64_t most_live_bytes_ = 0;  // Since the file last shrank.
+  double peak_ = 0;   // Of the live bytes.
+  double bound_ = 0;  // For the slabs in use. It falls only as the file shrinks.
   std::uint64_t dead_slabs_ = 0;
   std::uint64_t released_since_ranking_ = 1;
   int growing_ = 0;
