@@ -40,45 +40,35 @@ void Maintenance::share_memory() {
       std::min(std::clamp(useful, options_.min_tail_bytes, options_.max_tail_bytes), affordable);
 }
 
+// What the jobs of one step came to.
+struct Maintenance::Tally {
+  bool progressed = false;
+  bool out_of_room = false;
+
+  // Says whether this job got anything done.
+  bool note(Progress progress) {
+    progressed |= progress == Progress::some;
+    out_of_room |= progress == Progress::no_room;
+    return progress == Progress::some;
+  }
+};
+
 bool Maintenance::step() {
   const std::uint64_t old = contents_.snapshots->can_release() ? contents_.old_version_bytes() : 0;
   space_.survey(checkpoints_.root(), excess(old, options_.old_version_bytes_when_short()));
   share_memory();
   const bool eager = space_.scarce;
 
-  bool progressed = contents_.builder.refresh_postponed();
-  bool out_of_room = false;
-  const auto note = [&](Progress progress) {
-    progressed |= progress == Progress::some;
-    out_of_room |= progress == Progress::no_room;
-  };
-  // Space goes back slowly, since freeing gigabytes at once stalls a disk that discards.
-  const bool giving_back = eager || ++steps_ % options_.steps_per_giving_back == 0;
   // Each job gets a step, so that none starves.
-  note(changing_segments_.take([&] {
-    const Progress extended = extend_log();
-    return extended == Progress::none && giving_back ? remove_spare(eager) : extended;
-  }));
-  progressed |= giving_back && contents_.file.shrink();
-  const std::uint64_t write = eager ? options_.batch_bytes : pacer_.write_size();
-  const bool due = pacer_.allows(backlog_limit_, cleaner_.bytes_folded(), write);
-  const bool may_fold = eager || (due && !awaits(compacting_) && !awaits(checkpointing_));
-  const Progress folding = may_fold ? cleaner_.fold(write) : Progress::none;
-  note(folding);
-  const bool drained = pacer_.quiet() && !progressed;
-  note(checkpointing_.take([&] { return checkpoint(eager || drained); }));
-  // The room that a snapshot gives up comes back only as its slabs are compacted.
-  const bool cramped = eager || space_.short_after(backlog_limit_ / 2);
-  if (cramped) contents_.file.slabs().forget_peak(1);
-  // The end of a long snapshot leaves a second's pruning, which must not crowd folding out.
-  const bool gently = folding == Progress::some && !cramped;
-  const std::size_t pages = gently ? write / block_size + 1 : pages_per_prune;
-  note(tending_.take([&] { return cleaner_.tend_old_versions(pages, cramped); }));
-  if (!awaits(checkpointing_)) {
-    note(compacting_.take([&] { return cleaner_.compact(eager, 2 * pacer_.write_size()); }));
-  }
-  note(warming_.take([&] { return cleaner_.warm(); }));
+  Tally tally{.progressed = contents_.builder.refresh_postponed()};
+  resize_files(eager, tally);
+  const bool folded = write_pages(eager, tally);
+  const bool drained = pacer_.quiet() && !tally.progressed;
+  tally.note(checkpointing_.take([&] { return checkpoint(eager || drained); }));
+  tally.note(tending_.take([&] { return tend_old_versions(eager, folded); }));
+  tally.note(warming_.take([&] { return cleaner_.warm(); }));
 
+  const auto [progressed, out_of_room] = tally;
   if (!progressed) note_idle_step();
   space_.stuck = out_of_room && !progressed && eager;
   if (out_of_room) space_.scarce = true;
@@ -88,9 +78,36 @@ bool Maintenance::step() {
   return progressed || (out_of_room && !eager);
 }
 
-// Threads that fill slabs could outrun the one that frees them.
-bool Maintenance::awaits(const Turn& freeing) const {
-  return freeing.taken() && contents_.file.slabs().overgrown();
+void Maintenance::resize_files(bool eager, Tally& tally) {
+  // Space goes back slowly, since freeing gigabytes at once stalls a disk that discards.
+  const bool giving_back = eager || ++steps_ % options_.steps_per_giving_back == 0;
+  tally.note(changing_segments_.take([&] {
+    const Progress extended = extend_log();
+    return extended == Progress::none && giving_back ? remove_spare(eager) : extended;
+  }));
+  tally.progressed |= giving_back && contents_.file.shrink();
+}
+
+// Folding could outrun compaction, and both could outrun the checkpoint that frees their slabs. So
+// while the file is overgrown, each waits for the next.
+bool Maintenance::write_pages(bool eager, Tally& tally) {
+  const std::uint64_t write = pacer_.write_size();
+  const bool due = pacer_.allows(backlog_limit_, cleaner_.bytes_folded(), write);
+  const bool overgrown = !eager && contents_.file.slabs().overgrown();
+  if (overgrown && checkpointing_.taken()) return false;
+  const bool compacted =
+      tally.note(compacting_.take([&] { return cleaner_.compact(eager, 2 * write); }));
+  if (overgrown && (compacted || compacting_.taken())) return false;
+  return (due || eager) && tally.note(cleaner_.fold(eager ? options_.batch_bytes : write));
+}
+
+Progress Maintenance::tend_old_versions(bool eager, bool folding) {
+  // The room that a snapshot gives up comes back only as its slabs are compacted.
+  const bool cramped = eager || space_.short_after(backlog_limit_ / 2);
+  if (cramped) contents_.file.slabs().forget_peak(1);
+  // The end of a long snapshot leaves a second's pruning, which must not crowd folding out.
+  const std::size_t gently = pacer_.write_size() / block_size + 1;
+  return cleaner_.tend_old_versions(folding && !cramped ? gently : pages_per_prune, cramped);
 }
 
 void Maintenance::note_idle_step() {

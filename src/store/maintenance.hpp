@@ -37,8 +37,13 @@ class Maintenance {
     std::atomic<bool> taken_ = false;
   };
 
+  struct Tally;
+
   void share_memory();
-  [[nodiscard]] bool awaits(const Turn& freeing) const;
+  void resize_files(bool eager, Tally& tally);
+  // Says whether it folded.
+  bool write_pages(bool eager, Tally& tally);
+  Progress tend_old_versions(bool eager, bool folding);
   void note_idle_step();
   Progress extend_log();
   Progress remove_spare(bool eager);

@@ -454,9 +454,9 @@ TEST(StorePages, TheFirstWaveOfFoldingIsHardlyLargerThanWhatFollows) {
   }
 }
 
-TEST(StorePages, CompactionKeepsUpWhileTheBacklogStaysFull) {
-  constexpr PageId pages = 1000;
-  Rig rig(1, with_backlog_of(256 << 10));
+void expect_bounded_file_under_overload(const StoreOptions& options, DiskState disk, PageId pages) {
+  Rig rig(1, options);
+  rig.store->note_disk(disk);
   for (PageId page = 0; page < pages; ++page) {
     rig.commit(Rig::put(object_id(page, 0), std::string(4000, 'x')));
   }
@@ -469,6 +469,17 @@ TEST(StorePages, CompactionKeepsUpWhileTheBacklogStaysFull) {
   }
   const StoreStatus status = rig.store->status();
   EXPECT_LT(status.disk_bytes, status.live_bytes * 3 / 2);
+}
+
+TEST(StorePages, CompactionKeepsUpWhileTheBacklogStaysFull) {
+  expect_bounded_file_under_overload(with_backlog_of(256 << 10), DiskState::quick, 1000);
+}
+
+TEST(StorePages, FoldingWaitsIfItWritesMoreThanCompactionFrees) {
+  StoreOptions options = with_backlog_of(256 << 10);
+  options.batch_bytes = options.slab_bytes;
+  options.receipts_per_file = 1024;  // The list of their files counts as disk use too.
+  expect_bounded_file_under_overload(options, DiskState::slow, 5000);
 }
 
 TEST(StorePages, RewritingOvergrowsTheFileButLettingGoDoesNot) {
