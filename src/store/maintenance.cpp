@@ -92,7 +92,8 @@ void Maintenance::resize_files(bool eager, Tally& tally) {
 // while the file is overgrown, each waits for the next.
 bool Maintenance::write_pages(bool eager, Tally& tally) {
   const std::uint64_t write = pacer_.write_size();
-  const bool due = pacer_.allows(backlog_limit_, cleaner_.bytes_folded(), write);
+  const bool due =
+      pacer_.allows(backlog_limit_, {cleaner_.bytes_folded(), contents_.file.bytes_written()});
   const bool overgrown = !eager && contents_.file.slabs().overgrown();
   if (overgrown && checkpointing_.taken()) return false;
   const bool compacted =

@@ -12,14 +12,21 @@ namespace strake::storage {
 //
 // After a quiet spell, nearly every change is the first to its page, and costs a whole image. A
 // busy server or a slow disk has nothing to spare for that wave, so folding starts at once, gently.
-// It keeps to that gentle rate on a saturated disk, where the rest of the backlog is a buffer.
+//
+// On a saturated disk it speeds up later, and pays for compaction's writes too. That relieves the
+// log at once, and the longer backlog saves writes afterwards.
 class Pacer {
  public:
   Pacer(const StoreOptions& options, const Backlog& backlog)
       : batch_(options.batch_bytes), quiet_steps_(options.quiet_steps), backlog_(backlog) {}
 
-  // Whether it is time for a fold that writes `bytes`. `folded` counts all that folds have written.
-  [[nodiscard]] bool allows(std::uint64_t backlog_limit, std::uint64_t folded, std::uint64_t bytes);
+  // The bytes of page images so far.
+  struct Written {
+    std::uint64_t by_folds = 0;
+    std::uint64_t in_all = 0;
+  };
+  // Whether it is time for a fold of write_size().
+  [[nodiscard]] bool allows(std::uint64_t backlog_limit, Written written);
 
   void note_disk(DiskState state) { disk_ = state; }
   [[nodiscard]] bool disk_is_quick() const { return disk_ == DiskState::quick; }
@@ -36,7 +43,7 @@ class Pacer {
   std::mutex mutex_;
   double credit_ = 0;
   std::uint64_t weight_credited_ = 0;
-  std::uint64_t folded_ = 0;
+  Written debited_;
   std::uint64_t idle_steps_ = 0;
   std::uint64_t weight_before_idle_steps_ = 0;
   std::atomic<bool> quiet_ = false;

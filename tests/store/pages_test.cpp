@@ -528,22 +528,21 @@ TEST(StorePages, AFileFullOfGarbageIsNotOvergrownAfterARestart) {
 TEST(StorePages, FoldingGivesWayOnASaturatedDiskUntilTheBacklogIsNearlyFull) {
   const StoreOptions options;
   constexpr std::uint64_t limit = 1 << 30;
-  const auto allowed = [&](DiskState disk, double fullness) {
+  // After one batch of log, and with no credit left from before.
+  const auto allowed = [&](DiskState disk, double fullness, std::uint64_t compacted) {
     storage::Backlog backlog({});
     storage::Pacer pacer(options, backlog);
     pacer.note_disk(disk);
-    const auto log = [&](std::uint64_t bytes) {
-      backlog.add({.changes = {{1, 1}}, .weight = bytes});
-    };
-    log(limit * fullness);
-    std::ignore = pacer.allows(limit, 0, 0);
-    std::ignore = pacer.allows(limit, 4 * options.batch_bytes, 0);
-    log(options.batch_bytes);
-    return pacer.allows(limit, 0, options.batch_bytes * 3 / 2);
+    backlog.add({.changes = {{1, 1}}, .weight = static_cast<std::uint64_t>(limit * fullness)});
+    EXPECT_TRUE(pacer.allows(limit, {}));
+    backlog.add({.changes = {{1, 1}}, .weight = options.batch_bytes});
+    const std::uint64_t folded = 4 * options.batch_bytes;
+    return pacer.allows(limit, {folded, folded + compacted});
   };
-  EXPECT_TRUE(allowed(DiskState::slow, 0.92));
-  EXPECT_FALSE(allowed(DiskState::saturated, 0.92));
-  EXPECT_TRUE(allowed(DiskState::saturated, 0.96));
+  EXPECT_TRUE(allowed(DiskState::slow, 0.88, options.batch_bytes));
+  EXPECT_TRUE(allowed(DiskState::saturated, 0.88, 0));
+  EXPECT_FALSE(allowed(DiskState::saturated, 0.88, options.batch_bytes / 4));
+  EXPECT_TRUE(allowed(DiskState::saturated, 0.96, options.batch_bytes));
 }
 
 TEST(StorePages, FoldingInAHurryLeavesNoDebt) {
@@ -551,12 +550,13 @@ TEST(StorePages, FoldingInAHurryLeavesNoDebt) {
   constexpr std::uint64_t limit = 1 << 30;
   storage::Backlog backlog({});
   storage::Pacer pacer(options, backlog);
+  pacer.note_disk(DiskState::slow);
   const auto allowed_after = [&](std::uint64_t new_log, std::uint64_t folded) {
     storage::Backlog::Entry entry;
     entry.changes.push_back({1, 1});
     entry.weight = new_log;
     backlog.add(entry);
-    return pacer.allows(limit, folded, options.batch_bytes);
+    return pacer.allows(limit, {folded, folded});
   };
   EXPECT_FALSE(allowed_after(limit / 4, limit));
   EXPECT_TRUE(allowed_after(limit / 16, limit));
