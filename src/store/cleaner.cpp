@@ -6,6 +6,8 @@ namespace strake::storage {
 namespace {
 
 constexpr std::size_t most_changes_per_fold = 8192;
+constexpr std::size_t pages_per_prune = 8192;
+constexpr std::size_t prunes_per_folded_page = 2;
 // The log may have to queue behind one read of a scan.
 constexpr std::uint64_t usual_scan_read = 1 << 20;
 constexpr std::ptrdiff_t reads_worth_a_scan = 16;
@@ -42,6 +44,7 @@ Progress Cleaner::fold(std::uint64_t bytes) {
     if (recipe && !recipe->stored) recipes.push_back(std::move(*recipe));
   }
 
+  prunes_earned_ += prunes_per_folded_page * recipes.size();
   const auto written = build_and_write(std::move(recipes));
   contents_.backlog.hand_back(*batch, written.has_value());
   if (!written) return Progress::no_room;
@@ -137,15 +140,17 @@ std::vector<Image> Cleaner::scan(Slabs::Index slab, std::uint64_t bytes_per_read
   });
 }
 
-Progress Cleaner::tend_old_versions(std::size_t most_pages, bool disk_short) {
-  const auto released = contents_.snapshots->take_released(most_pages);
-  for (const PageId page : released) contents_.index.prune(page);
-  if (!released.empty()) return Progress::some;
-
+Progress Cleaner::tend_old_versions(bool folding, bool disk_short) {
   const std::uint64_t limit =
       disk_short ? options_.old_version_bytes_when_short() : options_.old_version_bytes;
   const bool within_limits = contents_.old_version_bytes() <= limit &&
                              contents_.index.footprint().old_memory <= options_.memory_bytes / 3;
+  // The end of a long snapshot leaves a second's pruning, which must not crowd folding out.
+  const bool gently = folding && within_limits && !disk_short;
+  const std::size_t earned = prunes_earned_.exchange(0);
+  const auto released = contents_.snapshots->take_released(gently ? earned : pages_per_prune);
+  for (const PageId page : released) contents_.index.prune(page);
+  if (!released.empty()) return Progress::some;
   return !within_limits && contents_.snapshots->expire_oldest() ? Progress::some : Progress::none;
 }
 

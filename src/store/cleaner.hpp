@@ -18,7 +18,7 @@ class Cleaner {
   // Moves the images out of one slab that is largely dead. Where writes are large, so are reads.
   Progress compact(bool eager, std::uint64_t bytes_per_write);
   // Drops the old versions that ended snapshots kept, and holds the rest within their limits.
-  Progress tend_old_versions(std::size_t most_pages, bool disk_short);
+  Progress tend_old_versions(bool folding, bool disk_short);
   // After a restart, reads one more slab into the cache, if the whole database fits there.
   Progress warm();
 
@@ -37,6 +37,7 @@ class Cleaner {
   const StoreOptions options_;
   std::atomic<std::uint64_t> bytes_per_change_ = limits::page;  // A moving average.
   std::atomic<std::uint64_t> bytes_folded_ = 0;
+  std::atomic<std::size_t> prunes_earned_ = 0;
   std::optional<Slabs::Index> next_to_warm_ = 0;
 };
 

@@ -3,9 +3,8 @@
 namespace strake::storage {
 namespace {
 
-// A busy store remembers the peak of its live bytes for a minute or two.
+// A store forgets the peak of its live bytes over a minute or two of idle steps, or once quiet.
 constexpr std::uint64_t quiet_spells_per_peak = 40;
-constexpr std::size_t pages_per_prune = 8192;
 
 }  // namespace
 
@@ -59,13 +58,15 @@ bool Maintenance::step() {
   share_memory();
   const bool eager = space_.scarce;
 
-  // Each job gets a step, so that none starves.
   Tally tally{.progressed = contents_.builder.refresh_postponed()};
   resize_files(eager, tally);
   const bool folded = write_pages(eager, tally);
   const bool drained = pacer_.quiet() && !tally.progressed;
   tally.note(checkpointing_.take([&] { return checkpoint(eager || drained); }));
-  tally.note(tending_.take([&] { return tend_old_versions(eager, folded); }));
+  // The room that a snapshot gives up comes back only as its slabs are compacted.
+  const bool cramped = eager || space_.short_after(backlog_limit_ / 2);
+  if (cramped) contents_.file.slabs().forget_peak(1);
+  tally.note(tending_.take([&] { return cleaner_.tend_old_versions(folded, cramped); }));
   tally.note(warming_.take([&] { return cleaner_.warm(); }));
 
   const auto [progressed, out_of_room] = tally;
@@ -100,15 +101,6 @@ bool Maintenance::write_pages(bool eager, Tally& tally) {
       tally.note(compacting_.take([&] { return cleaner_.compact(eager, 2 * write); }));
   if (overgrown && (compacted || compacting_.taken())) return false;
   return (due || eager) && tally.note(cleaner_.fold(eager ? options_.batch_bytes : write));
-}
-
-Progress Maintenance::tend_old_versions(bool eager, bool folding) {
-  // The room that a snapshot gives up comes back only as its slabs are compacted.
-  const bool cramped = eager || space_.short_after(backlog_limit_ / 2);
-  if (cramped) contents_.file.slabs().forget_peak(1);
-  // The end of a long snapshot leaves a second's pruning, which must not crowd folding out.
-  const std::size_t gently = pacer_.write_size() / block_size + 1;
-  return cleaner_.tend_old_versions(folding && !cramped ? gently : pages_per_prune, cramped);
 }
 
 void Maintenance::note_idle_step() {

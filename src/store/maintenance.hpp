@@ -43,7 +43,6 @@ class Maintenance {
   void resize_files(bool eager, Tally& tally);
   // Says whether it folded.
   bool write_pages(bool eager, Tally& tally);
-  Progress tend_old_versions(bool eager, bool folding);
   void note_idle_step();
   Progress extend_log();
   Progress remove_spare(bool eager);

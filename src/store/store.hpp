@@ -116,6 +116,7 @@ class Store {
   // Does one bounded step of cleaning, compaction or checkpointing, and says whether it found
   // any. After it throws, stop the server.
   bool maintain();
+  // Maintenance suits the size and pace of its writes to this.
   void note_disk(DiskState state);
 
   // The last commit in `state` that changed the page, or zero. Never waits for the disk.

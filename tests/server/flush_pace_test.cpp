@@ -50,7 +50,7 @@ TEST_F(PacedLog, KeepsWithinARationAndRecoversWhenItIsLifted) {
   EXPECT_EQ(pace.disk_state(), DiskState::quick);
 }
 
-TEST_F(PacedLog, FindsTheDiskSaturatedWhileTheLongestGapIsNotEnough) {
+TEST_F(PacedLog, FindsTheDiskSaturatedWhileSpacedForcesKeepStalling) {
   run_for(10s, [&](Time began) { return rationed(rationed(rationed(began))); });
   EXPECT_EQ(pace.disk_state(), DiskState::saturated);
   run_for(2s, [&](Time began) { return rationed(began); });

@@ -107,7 +107,7 @@ void ServerProcess::maintain(Duration& last_step) {
   while (true) {
     const Duration began = scheduler_.now();
     constexpr std::array states{DiskState::quick, DiskState::slow, DiskState::saturated};
-    store_->note_disk(states.at(began / 1s % states.size()));
+    store_->note_disk(states.at((store_->epochs().back().id + began / 5s) % states.size()));
     const bool found_work = store_->maintain();
     last_step = began;
     rest(found_work ? latency() : scheduler_.dice().scale(interval / 2, interval));

@@ -54,6 +54,30 @@ TEST(StoreSnapshots, OldVersionsGoInFewStepsSinceEachMayWaitForTheDisk) {
   EXPECT_EQ(rig.store->status().old_version_bytes, 0);
 }
 
+TEST(StoreSnapshots, OldVersionsGoLittleByLittleWhileTheCleanerFolds) {
+  constexpr PageId pages = 5000;
+  StoreOptions options = roomy();
+  options.memory_bytes = 64 << 20;
+  Rig rig(1, options);
+  const auto write_all = [&] {
+    for (PageId page = 0; page < pages; ++page) rig.commit(Rig::put(object_id(page, 0), "small"));
+    rig.idle();
+  };
+  write_all();
+  std::optional held = rig.store->newest();
+  write_all();
+  PageId other = pages;
+  const auto busy_step = [&] {
+    for (int i = 0; i < 4; ++i) rig.commit(Rig::put(object_id(other++, 0), "small"));
+    rig.store->maintain();
+    return rig.store->status().old_version_bytes;
+  };
+  const std::uint64_t kept = busy_step();
+  held.reset();
+  EXPECT_GT(busy_step(), kept / 2);
+  while (busy_step() > kept / 100) ASSERT_LT(other, 2 * pages);
+}
+
 TEST(StoreSnapshots, H16PastTheLimitTheOldestExpires) {
   Rig rig(1);
   for (PageId page = 0; page < 60; ++page) rewrite(rig, page);
@@ -514,6 +538,26 @@ TEST(StorePages, CompactionWaitsUntilAPeakOfLiveBytesIsForgotten) {
   slabs.forget_peak(0.5);
   EXPECT_TRUE(slabs.pick_victim(false));
   EXPECT_FALSE(slabs.overgrown());
+}
+
+TEST(StorePages, AFileThatHasShrunkIsCompactedBeforeItIsOvergrown) {
+  constexpr std::uint64_t slab = 64 << 10;
+  storage::Slabs slabs(slab, 400 * slab, 0);
+  for (int i = 0; i < 400; ++i) slabs.restore({i * slab, slab});
+  slabs.finish_restoring();
+  for (int i = 100; i < 400; ++i) slabs.release({i * slab, slab});
+  slabs.free(slabs.take_dead());
+  while (slabs.begin_shrinking()) slabs.end_shrinking();
+  ASSERT_TRUE(slabs.begin_growing());
+  slabs.end_growing(400 * slab);
+  for (int i = 0; !slabs.overgrown(); ++i) {
+    auto room = slabs.borrow(storage::Stream::cleaned, slab).value();
+    room.used = slab;
+    slabs.fill(room, slab / 2, {});
+    slabs.give_back(storage::Stream::cleaned, room);
+    slabs.release({i * slab, slab / 2});
+  }
+  EXPECT_TRUE(slabs.pick_victim(false));
 }
 
 TEST(StorePages, AFileFullOfGarbageIsNotOvergrownAfterARestart) {

@@ -11,7 +11,7 @@ namespace {
 // Compaction holds the slabs in use to this multiple of the peak of live bytes, plus `slack_slabs`.
 constexpr double space_target = 1.3;
 constexpr std::uint64_t slack_slabs = 4;
-// The file grows freely up to this multiple of the live bytes.
+// The file grows freely up to this multiple of the most that has been live.
 constexpr double space_limit = 1.4;
 constexpr int slabs_per_shrink = 8;
 constexpr std::uint64_t listed_page_bytes = 1024;
@@ -181,6 +181,8 @@ std::optional<std::uint64_t> Slabs::begin_shrinking() {
     free_.erase(static_cast<Index>(slabs_.size()));
     shrinking_ = true;
     bound_ = std::min<double>(bound_, slabs_.size() * slab_bytes_);
+    peak_ = std::min(peak_, bound_ / space_limit);
+    note_live_bytes();
   }
   return shrinking_ ? std::optional(slabs_.size() * slab_bytes_) : std::nullopt;
 }

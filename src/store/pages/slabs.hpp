@@ -110,8 +110,9 @@ class Slabs {
   std::vector<Index> victims_;       // The emptiest last.
   std::optional<Index> compacting_;  // Until it dies.
   std::uint64_t live_bytes_ = 0;
-  double peak_ = 0;   // Of the live bytes.
-  double bound_ = 0;  // For the slabs in use. It falls only as the file shrinks.
+  double peak_ = 0;  // Of the live bytes.
+  // For the slabs in use. It falls only as the file shrinks, and stays above compaction's aim.
+  double bound_ = 0;
   std::uint64_t dead_slabs_ = 0;
   std::uint64_t released_since_ranking_ = 1;
   int growing_ = 0;
