@@ -114,6 +114,7 @@ clearly moved. What has improved is the waits below it.
 Five minutes with checks passed at 3 times peak, with edit p99 9.2 ms. An earlier run with a shorter warm-up
 failed, on a stall in its first 8 s. At 3.5 there were 6 stalls of over a second. They turned out to be
 [the cleaner's](26-the-cleaner-was-the-limit.md), and after those came [the network threads](27-any-thread-sends.md).
+It is now [the cleaner again](28-an-even-cleaner.md), and the disk.
 
 **A lone check** reads 3.5-5.5 million objects a second, and `e3389c6` 4.3-4.9 between those runs. In a profile at 3.7,
 its network thread took 0.85 of a core, the scanning threads 0.35, and the client's two threads 0.67 and 0.55.
