@@ -55,6 +55,7 @@ queued 25 ms behind the cleaner. That is longer than the hottest object's turn c
 | The same | 500 | 400 | **13,959**, and 0.3% failed. Slow checks keep 12 GB, and compaction alone took what folding gave up |
 | Stop folding instead, until the lag is 85% | 500 | 270 | **193, 10,417.** Steady once settled, but it also stopped the gentle start, and the first wave then stalled |
 | Keep the gentle rate, and charge compaction's writes to it (`05c16f8`) | 500 | 260 | 28, 451, on a fresh model, which is easier |
+| `39bcfa4` | Any | 600 | 24, 309, also on a fresh model |
 
 **Few reads are still not solved.** The first row for 500 reads failed from about 190 s. On an aged model, `39bcfa4` held for 7 minutes. Then commits
 stopped for most of a minute, and 12% of the run's edits failed. The file had crept up to its bound, and the cleaner was writing 7 MB/s. So folding
