@@ -23,8 +23,8 @@ took another, since the live bytes had just fallen by a quarter. Folding got wha
 
 **That pass did not repeat.** Five minutes on `39bcfa4` failed, with edit p99 5,503, while the host withheld a tenth of a CPU. One stall
 began when the cleaner had all the CPU that it could get, and another with a purge of the heap. Timed alternately against `47c40b8` in that
-spell, for 40 s on a server just started, both stalled: edit p99 3,758, 528 and **1,242** against 4,563, 3,355 and 1,007. So the bursts are
-gone from the lag, but more headroom is not shown. At peak, alternately, edit p99 was **2.1**, 1.7 and 2.6 against 2.0, 2.9 and 2.8.
+spell, for 40 s on a server just started, both stalled: edit p99 3,758, 528 and **1,242** against 4,563, 3,355 and 1,007. So more headroom
+is not shown. The lag does stay within 81-86% at 3.5 times peak. At peak, alternately, edit p99 was **2.1**, 1.7 and 2.6 against 2.0, 2.9 and 2.8.
 
 **Tried and dropped.** None was committed.
 
@@ -35,11 +35,12 @@ gone from the lag, but more headroom is not shown. At peak, alternately, edit p9
 | Scanning threads at a lower priority, or kept to the store's CPUs | Median second's edit p99 at peak 3.1 and 3.1 against 3.0; at 3.5 times, 7.8 and 8.7 against 7.8 |
 | Choose slabs by age as well as emptiness (four formulas), or by how slowly they empty | Bytes of pages for each of log, on a fifth-size model: 1.33-1.35 against 1.34. With long checks, **1.41-1.48** against 1.37 |
 | Let the file grow to 1.4; 1.6 times its live bytes | 1.33; 1.26 against that 1.37. Not worth the disk |
+| For a lone check, other sizes of the scan's window | Batches of 16 pages read 2.2-2.4 million objects a second. Larger ones read 2.7-5.5, and the present ones 2.2-4.9: no clear gain |
 
 **What limits it now.** At 5 times peak the network threads and clients can still catch up at 6. The cleaner cannot: the
 server writes 1.0-1.1 GB a second, where this disk takes 1.5 with nothing else to do, and the store's two CPUs are nearly full.
-A folded page costs 20 µs, of which copying is 13% and nothing else over 9%. At 4.5 the first 45 s were mostly within the limits,
-and the lag then reached its own three times in a minute. To go further, the store must write fewer bytes: more memory for the backlog, or images that
+A folded page costs 20 µs, of which copying is 13% and nothing else over 9%. At 4.5 most seconds missed the limit for views,
+and we stopped the run after its third stall. To go further, the store must write fewer bytes: more memory for the backlog, or images that
 hold only what changed. We built neither.
 
 ## A disk at its limit
@@ -51,7 +52,7 @@ queued 25 ms behind the cleaner. That is longer than the hottest object's turn c
 |---|---|---|---|
 | `47c40b8` | Any | 70, twice | 377, 5,300; 151, 3,117 |
 | Compaction aims at the peak | Any | 110; 90 | 134, 2,038; 52, 154 |
-| While spaced forces stall, fold only at the gentle rate (`5c56554`) | Any | 110 | 29, 127 |
+| While spaced forces stall, fold only at the gentle rate (`5c56554`, run at `0ab1550`) | Any | 110 | 29, 127 |
 | The same | 500 | 400 | **13,959**, and 0.3% failed. Slow checks keep 12 GB, and compaction alone took what folding gave up |
 | Stop folding instead, until the lag is 85% | 500 | 270 | **193, 10,417.** Steady once settled, but it also stopped the gentle start, and the first wave then stalled |
 | Keep the gentle rate, and charge compaction's writes to it (`05c16f8`) | 500 | 260 | 28, 451, on a fresh model, which is easier |
@@ -62,7 +63,7 @@ stopped for most of a minute, and 12% of the run's edits failed. The file had cr
 was probably held back for compaction, whose reads queue behind the checks'. We have no profile. Giving the cleaner's reads precedence
 over scans is what we would try next.
 
-**Wrong guess.** We suspected the four threads. We never ran two under the same cap: three servers side by side
+**An untested guess.** We suspected the four threads. We never ran two under the same cap: three servers side by side
 all stalled on the real disk beneath, which showed nothing.
 
 ## The page file
@@ -75,3 +76,8 @@ file stayed at 1.46 from 30 s to 90 s, and the server committed 580 a second whe
 A reading by another model found two faults in all this before any run did. A file that had shrunk could pass its bound while compaction
 still aimed at the old peak. And a fixed, small ration of pruning could fall behind for good, which would have suspended the limits on old
 versions. `39bcfa4` fixes both.
+
+## A test that failed once
+
+`Serve.ExitsWithTheReasonWhenAForceFails` found a server that had stopped without naming the file. A second thread had met the failed
+store, and raised the alarm before the first. The store now repeats the first failure's reason (`5c56554`). The test is unchanged.
