@@ -6,8 +6,11 @@ if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
 endif()
 option(STRAKE_PROGRAMS "Build strake, strake-bench and the examples beside the client library"
        ${PROJECT_IS_TOP_LEVEL})
+# Off, since it needs GoogleTest and takes most of the build's time. Turn it on to work on Strake.
 option(STRAKE_TESTS "Build the tests" OFF)
+# Off, since it needs Python's headers. pip turns it on; do so yourself to test the package.
 option(STRAKE_PYTHON "Build the Python package" OFF)
+# Off, since they slow everything several times over. Turn them on to test, and never to ship.
 set(STRAKE_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 
 include(GNUInstallDirs)

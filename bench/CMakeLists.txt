@@ -5,11 +5,13 @@ file(GLOB sources CONFIGURE_DEPENDS ${folders})
 add_library(strake_bench STATIC ${sources})
 target_include_directories(strake_bench PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(strake_bench PUBLIC
-  strake_api strake_base CLI11::CLI11 nlohmann_json::nlohmann_json Threads::Threads)
+  strake_api strake_base CLI11::CLI11 nlohmann_json::nlohmann_json OpenSSL::Crypto Threads::Threads)
 
 add_executable(strake-bench main.cpp allocator.cpp)
 target_link_libraries(strake-bench PRIVATE strake_bench strake_allocator)
 
+# Off, since nothing else needs those libraries. Turn it on to run the profiles against PostgreSQL
+# and Valkey, as docs/peers.md does.
 option(STRAKE_PEERS "Build strake-bench-peers, which needs libpq and hiredis" OFF)
 if(STRAKE_PEERS)
   add_subdirectory(peers)

@@ -1,6 +1,7 @@
 # Strake::client: the library that users link. It is shared, so that they need none of its
 # dependencies' headers or flags. Strake's own programs and tests link its static parts instead.
 add_library(strake_shared SHARED
+  $<TARGET_OBJECTS:strake_c>
   $<TARGET_OBJECTS:strake_api>
   $<TARGET_OBJECTS:strake_api_core>
   $<TARGET_OBJECTS:strake_model>)
@@ -23,7 +24,7 @@ set_target_properties(strake_shared PROPERTIES
   SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/Strake)
-install(TARGETS strake_shared EXPORT Strake COMPONENT client)
+install(TARGETS strake_shared EXPORT Strake LIBRARY COMPONENT runtime NAMELINK_COMPONENT client)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/ TYPE INCLUDE COMPONENT client)
 install(EXPORT Strake NAMESPACE Strake:: FILE StrakeConfig.cmake
         DESTINATION ${package_folder} COMPONENT client)

@@ -1,4 +1,4 @@
-# `cpack` makes two Debian packages: strake, and libstrake-dev with the client library.
+# `cpack` makes three Debian packages: strake, the client library, and libstrake-dev.
 
 # These have fixed places, so `cmake --install` leaves them out.
 install(FILES strake.toml DESTINATION /etc/strake COMPONENT service EXCLUDE_FROM_ALL)
@@ -11,7 +11,7 @@ set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The Strake project")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Transactional object store")
 set(CPACK_STRIP_FILES ON)
-set(CPACK_COMPONENTS_ALL server service client)
+set(CPACK_COMPONENTS_ALL server service runtime client)
 set(CPACK_DEB_COMPONENT_INSTALL ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
@@ -23,11 +23,22 @@ set(CPACK_DEBIAN_PROGRAM_PACKAGE_NAME strake)
 set(CPACK_DEBIAN_PROGRAM_DESCRIPTION "The server, its commands and its manual.")
 set(CPACK_DEBIAN_PROGRAM_PACKAGE_SECTION database)
 set(CPACK_DEBIAN_PROGRAM_PACKAGE_DEPENDS adduser)
-set(CPACK_DEBIAN_PROGRAM_PACKAGE_CONTROL_EXTRA ${here}/conffiles ${here}/postinst ${here}/prerm)
+set(CPACK_DEBIAN_PROGRAM_PACKAGE_SUGGESTS etcd-server)
+set(CPACK_DEBIAN_PROGRAM_PACKAGE_CONTROL_EXTRA ${here}/conffiles ${here}/postinst ${here}/prerm
+    ${here}/postrm)
+
+set(runtime libstrake${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
+set(CPACK_DEBIAN_RUNTIME_PACKAGE_NAME ${runtime})
+set(CPACK_DEBIAN_RUNTIME_DESCRIPTION "The client library for C and C++, which programs need in order to run.")
+set(CPACK_DEBIAN_RUNTIME_PACKAGE_SECTION libs)
+set(CPACK_DEBIAN_RUNTIME_PACKAGE_CONTROL_EXTRA ${here}/triggers)
+set(CPACK_DEBIAN_RUNTIME_PACKAGE_REPLACES "libstrake-dev (<= 0.1.1)")
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS_POLICY ">=")
 
 set(CPACK_DEBIAN_CLIENT_PACKAGE_NAME libstrake-dev)
-set(CPACK_DEBIAN_CLIENT_DESCRIPTION "The C++ client library and its headers.")
+set(CPACK_DEBIAN_CLIENT_DESCRIPTION "The headers and build files of the client library, for C and C++.")
 set(CPACK_DEBIAN_CLIENT_PACKAGE_SECTION libdevel)
-set(CPACK_DEBIAN_CLIENT_PACKAGE_CONTROL_EXTRA ${here}/triggers)
+set(CPACK_DEBIAN_CLIENT_PACKAGE_DEPENDS "${runtime} (= ${PROJECT_VERSION})")
 
 include(CPack)

@@ -40,6 +40,11 @@ install_packages() {
   "${as_root[@]}" apt-get update -qq
   "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
     apt-get install -qq --yes --no-install-recommends "${missing[@]}"
+  # Debian starts an etcd of its own, open to every local user. A cluster runs the program itself.
+  if [[ " ${missing[*]} " == *" etcd-server "* ]]; then
+    "${as_root[@]}" update-rc.d etcd disable
+    "${as_root[@]}" service etcd stop || true
+  fi
 }
 
 # configure FOLDER [CMAKE_OPTION...]
@@ -70,7 +75,13 @@ build_tests() {
 # Sets $scratch to a new folder. At exit, background jobs are ended and the folder is removed.
 make_scratch() {
   scratch=$(mktemp -d -t strake-XXXXXX)
-  trap 'jobs -p | xargs -r kill -KILL 2>/dev/null || true; wait 2>/dev/null; rm -rf "$scratch"' EXIT
+  trap clean_up EXIT
+}
+
+clean_up() {
+  jobs -p | xargs -r kill -KILL 2>/dev/null || true
+  wait 2>/dev/null
+  rm -rf "$scratch"
 }
 
 # await PROCESS CONDITION...: waits until the condition holds, and is false if the process ends first.
@@ -81,6 +92,25 @@ await() {
     kill -0 "$process" 2>/dev/null || return 1
     sleep 0.05
   done
+}
+
+# Prints the `sh` blocks of a page of the manual.
+commands_in() {
+  awk '/^```/ { inside = ($0 == "```sh"); next } inside' "$1" | grep '' || fail "$1 shows no commands"
+}
+
+# start_cluster FOLDER: makes a cluster on free ports, which is stopped at exit. Sets $STRAKE_URL.
+start_cluster() {
+  local code=17 # A port is in use.
+  trap 'strake cluster stop "$cluster" || true; clean_up' EXIT
+  cluster=$1
+  while ((code == 17)); do
+    code=0
+    strake cluster start "$1" --port $((20000 + RANDOM % 12000)) --memory 1GiB || code=$?
+  done
+  ((code == 0)) || fail "the cluster did not start"
+  STRAKE_URL=$(strake url "$1")
+  export STRAKE_URL
 }
 
 # start_server FOLDER HOST:PORT [FLAG...]: returns once it is ready. Sets $server and $STRAKE_URL.

@@ -3,12 +3,13 @@ include(GoogleTest)
 
 # Most of the time that a test takes to compile goes on headers, so several files share a unit.
 set(CMAKE_UNITY_BUILD ON)
+set(include_root ${CMAKE_CURRENT_SOURCE_DIR})
 
 # Declares a test program made of every source file in the calling folder.
 function(strake_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name} ${sources})
-  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_include_directories(${name} PRIVATE ${include_root})
   target_link_libraries(${name} PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST)
 endfunction()

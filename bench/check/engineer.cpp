@@ -11,6 +11,10 @@ namespace {
 // Nine of the 90 objects that an edit rewrites change size. All nine are among its 85 parts.
 constexpr double resize_share = 9.0 / 85;
 
+std::uint64_t object_at(RunNumber run, std::uint32_t slot) {
+  return std::uint64_t{run} * run_objects + slot;
+}
+
 void rewrite_part(Revision& revision, const Run& run, std::uint32_t slot, bool resize,
                   Random& random) {
   Header& assembly = revision.assembly.header;
@@ -86,6 +90,7 @@ void Engineer::verify(RunNumber number, const Run& run, Seen& seen) const {
   Ledger::verify(assembly, seen.floor);
   seen = {seen.floor, Ledger::mark(assembly), assembly.partner, assembly.partner_version,
           header.version};
+  saw(object_at(number, assembly_slot), run.assembly, Sighting::read);
   if (shape_.is_top(number)) return;
 
   std::uint32_t weight = 0;
@@ -94,6 +99,7 @@ void Engineer::verify(RunNumber number, const Run& run, Seen& seen) const {
     if (part.run != number || part.slot != slot) wrong_run(number, "it has a foreign part");
     if (part.version > header.version) wrong_run(number, "a part is newer than its assembly");
     weight += part.weight;
+    saw(object_at(number, slot), run.parts[slot], Sighting::read);
   }
   if (weight != header.weight) wrong_run(number, "its parts do not add up to its weight");
 }
@@ -133,6 +139,17 @@ void Engineer::write(Access& access, const Plan& plan) {
     assembly.partner_version = seen_[partner].version + 1;
     seen_[index].mark = Ledger::mark(assembly);
     access.save(runs_[index], revision);
+    note_written(revision);
+  }
+}
+
+void Engineer::note_written(const Revision& revision) const {
+  const RunNumber run = revision.assembly.header.run;
+  saw(object_at(run, assembly_slot), std::as_bytes(std::span(&revision.assembly, 1)),
+      Sighting::written);
+  for (std::uint32_t slot = 0; slot < run_parts; ++slot) {
+    const Bytes part = revision.parts[slot].bytes();
+    if (!part.empty()) saw(object_at(run, slot), part, Sighting::written);
   }
 }
 

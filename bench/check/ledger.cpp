@@ -14,13 +14,12 @@ void refuse_rivals(RunNumber run, Ledger::Mark one, Ledger::Mark other) {
 
 }  // namespace
 
-void Ledger::verify(const Assembly& assembly, Mark floor) {
-  const Header& header = assembly.header;
-  if (header.version < version_of(floor)) {
-    wrong_run(header.run, fmt::format("version {} was read, though {} had been committed before",
-                                      header.version, version_of(floor)));
+void Ledger::verify(RunNumber run, Mark read, Mark floor) {
+  if (version_of(read) < version_of(floor)) {
+    wrong_run(run, fmt::format("version {} was read, though {} had been committed before",
+                               version_of(read), version_of(floor)));
   }
-  refuse_rivals(header.run, mark(assembly), floor);
+  refuse_rivals(run, read, floor);
 }
 
 void Ledger::record(RunNumber run, Mark mark) {

@@ -10,9 +10,8 @@
 namespace strake::bench {
 namespace {
 
-constexpr std::string_view vessel_name = "vessel";
 constexpr std::uint32_t model_format = 1;
-constexpr std::uint32_t runs_per_commit = 500;
+constexpr std::uint32_t runs_per_commit = 63 * interleaved_runs;
 
 struct Group {
   Header header{.slot = group_slot};
@@ -28,11 +27,14 @@ struct Root {
   std::uint64_t stamp = 0;  // In the names of its files, to tell them from an unfinished load's.
   ObjectId tops{};
   ObjectId blocks{};
-  std::array<std::byte, 48> padding{};
+  Model model = Model::yard;
+  std::array<std::byte, 47> padding{};
 };
 
+std::string_view root_name(Model model) { return model == Model::share ? "share" : "vessel"; }
+
 std::string file_name(const Root& root, std::string_view file) {
-  return fmt::format("{}/{:016x}/{}", vessel_name, root.stamp, file);
+  return fmt::format("{}/{:016x}/{}", root_name(root.model), root.stamp, file);
 }
 
 std::string block_name(const Root& root, std::uint32_t block) {
@@ -76,30 +78,60 @@ std::vector<ObjectId> leaves(View& view, const std::vector<ObjectId>& roots) {
   return found;
 }
 
-ObjectId create_run(Transaction& transaction, FileId file, Revision& run) {
+// Creates consecutive runs with their objects interleaved, and gives their assemblies' ids.
+void create_runs(Transaction& transaction, const Root& root, FileId file, RunNumber first,
+                 std::span<ObjectId> assemblies) {
+  std::vector<Revision> runs(assemblies.size());
+  for (std::uint32_t i = 0; i < runs.size(); ++i)
+    runs[i].make_original(Shape(root.objects), first + i);
   for (std::uint32_t slot = 0; slot < run_parts; ++slot) {
-    run.assembly.parts[slot] = transaction.create(file, run.parts[slot].bytes());
+    for (Revision& run : runs) {
+      run.assembly.parts[slot] =
+          masked(transaction.create(file, run.parts[slot].bytes()), root.model);
+    }
   }
-  return transaction.create(file, sealed(run.assembly));
+  for (std::size_t i = 0; i < runs.size(); ++i) {
+    assemblies[i] = transaction.create(file, sealed(runs[i].assembly));
+  }
 }
 
-ObjectId load_block(Database& database, const Root& root, const Block& block) {
+// Fills in the block's stretch of `assemblies`.
+ObjectId load_block(Database& database, const Root& root, const Block& block,
+                    std::span<ObjectId> assemblies) {
   const Shape shape(root.objects);
   const FileId file = database.update([&](Transaction& transaction) {
     return transaction.create_file(block_name(root, block.number));
   });
-  std::vector<ObjectId> assemblies(block.runs);
-  Revision run;
-  for (std::uint32_t done = 0; done < block.runs; done += runs_per_commit) {
+  const RunNumber block_end = block.first + block.runs;
+  for (RunNumber done = block.first; done < block_end; done += runs_per_commit) {
     database.update([&](Transaction& transaction) {
-      for (std::uint32_t i = done; i < std::min(done + runs_per_commit, block.runs); ++i) {
-        run.make_original(shape, block.first + i);
-        assemblies[i] = create_run(transaction, file, run);
+      const RunNumber end = std::min(done + runs_per_commit, block_end);
+      for (RunNumber run = done; run < end;) {
+        const bool interleaves = root.model == Model::share && shape.is_in_yard(run);
+        const std::uint32_t count = interleaves ? std::min(interleaved_runs, end - run) : 1;
+        create_runs(transaction, root, file, run, assemblies.subspan(run, count));
+        run += count;
       }
     });
   }
-  return database.update(
-      [&](Transaction& transaction) { return link_up(transaction, file, assemblies); });
+  const auto own = assemblies.subspan(block.first, block.runs);
+  return database.update([&](Transaction& transaction) {
+    return link_up(transaction, file, {own.begin(), own.end()});
+  });
+}
+
+void build_index(Database& database, const Root& root, std::span<const ObjectId> assemblies) {
+  constexpr std::uint32_t keys_per_commit = 50'000;
+  const Shape shape(root.objects);
+  const IndexId index = database.update(
+      [&](Transaction& transaction) { return transaction.create_index(file_name(root, "index")); });
+  for (RunNumber done = shape.catalogue_runs(); done < shape.runs(); done += keys_per_commit) {
+    database.update([&](Transaction& transaction) {
+      for (RunNumber run = done; run < std::min(done + keys_per_commit, shape.runs()); ++run) {
+        transaction.bind(index, index_key(run), assemblies[run]);
+      }
+    });
+  }
 }
 
 std::vector<ObjectId> create_tops(Transaction& transaction, const Root& root) {
@@ -118,23 +150,33 @@ std::vector<ObjectId> create_tops(Transaction& transaction, const Root& root) {
   return tops;
 }
 
-std::optional<Root> find_root(View& view) {
-  const auto id = view.lookup(vessel_name);
+std::optional<Root> find_root(View& view, Model model) {
+  const auto id = view.lookup(root_name(model));
   if (!id) return std::nullopt;
   const Bytes bytes = view.read(*id);
   if (bytes.size() != sizeof(Root) || load<Root>(bytes.data()).format != model_format) {
-    throw std::runtime_error(
-        "the name \"vessel\" is not a model that this strake-bench made: use a new database");
+    throw std::runtime_error(fmt::format(
+        "the name \"{}\" is not a model that this strake-bench made: use a new database",
+        root_name(model)));
   }
   return open_as<Root>(bytes);
 }
 
 }  // namespace
 
-Vessel Vessel::read(Database& database) {
-  return database.view([](View& view) {
-    const auto root = find_root(view);
-    if (!root) throw std::runtime_error("the database has no model: run `strake-bench load` first");
+IndexId index_of_assemblies(View& view) {
+  const auto root = find_root(view, Model::share);
+  const auto index = root ? view.index(file_name(*root, "index")) : std::nullopt;
+  if (!index) throw WrongAnswer("the model has lost its index");
+  return *index;
+}
+
+std::string index_key(RunNumber run) { return fmt::format("A{:09}", run); }
+
+Vessel Vessel::read(Database& database, Model model) {
+  return database.view([&](View& view) {
+    const auto root = find_root(view, model);
+    if (!root) throw no_model(model);
     Vessel vessel{Shape(root->objects)};
     std::vector<ObjectId> trees = leaves(view, {root->blocks});
     trees.push_back(root->tops);
@@ -166,30 +208,33 @@ SharedVessel::Ids SharedVessel::get(const std::function<Vessel()>& read) const {
           {&files_[0], summary_->files.get()}};
 }
 
-bool load_vessel(const std::string& url, Shape shape, std::size_t connections) {
+bool load_vessel(const std::string& url, Model model, Shape shape, std::size_t connections) {
   Database database = Database::connect(url);
-  if (const auto loaded = database.view(find_root)) {
-    if (loaded->objects == shape.objects()) return false;
-    throw std::runtime_error(fmt::format(
-        "the database already has a model of {} objects: use a new database", loaded->objects));
+  if (const auto loaded = database.view([&](View& view) { return find_root(view, model); })) {
+    require_size(Shape(loaded->objects), shape);
+    return false;
   }
 
   std::random_device entropy;
-  Root root{.objects = shape.objects(), .stamp = std::uint64_t{entropy()} << 32 | entropy()};
+  Root root{.objects = shape.objects(),
+            .stamp = std::uint64_t{entropy()} << 32 | entropy(),
+            .model = model};
   std::vector<ObjectId> blocks(shape.blocks());
+  std::vector<ObjectId> assemblies(shape.runs());
   Dealer dealer(blocks.size());
   in_parallel(connections, [&](std::size_t) {
     Database own = Database::connect(url, {.cache_bytes = std::size_t{16} << 20});
     while (const auto block = dealer.next()) {
-      blocks[*block] = load_block(own, root, shape.block(*block));
+      blocks[*block] = load_block(own, root, shape.block(*block), assemblies);
     }
   });
+  if (model == Model::share) build_index(database, root, assemblies);
 
   database.update([&](Transaction& transaction) {
     const FileId file = transaction.create_file(file_name(root, "root"));
     root.tops = link_up(transaction, file, create_tops(transaction, root));
     root.blocks = link_up(transaction, file, blocks);
-    transaction.bind(vessel_name, transaction.create(file, sealed(root)));
+    transaction.bind(root_name(model), transaction.create(file, sealed(root)));
   });
   return true;
 }

@@ -10,6 +10,9 @@
 
 // How the model lies in Strake. The name "vessel" leads through groups of links to the top
 // assemblies and to the blocks, and each block through more groups to its assemblies.
+//
+// The model of `share` has the name "share", and differs in three ways: outside the catalogue its
+// runs are interleaved and their assemblies are in an index, and its links to parts are masked.
 namespace strake::bench {
 
 // What is learnt by following those links. Assemblies are never erased.
@@ -19,8 +22,18 @@ struct Vessel {
   std::vector<FileId> files;         // By block.
 
   // Throws std::runtime_error if none has been loaded.
-  [[nodiscard]] static Vessel read(Database& database);
+  [[nodiscard]] static Vessel read(Database& database, Model model);
 };
+
+// Turns a part's id into the link that its assembly stores, and back.
+[[nodiscard]] inline ObjectId masked(ObjectId id, Model model) {
+  constexpr std::uint64_t mask = 0xd1b54a32d192ed03;
+  return model == Model::share ? ObjectId{static_cast<std::uint64_t>(id) ^ mask} : id;
+}
+
+// For the model of `share`.
+[[nodiscard]] IndexId index_of_assemblies(View& view);
+[[nodiscard]] std::string index_key(RunNumber run);
 
 // One copy of a Vessel for this process and those forked later.
 class SharedVessel {
@@ -48,6 +61,6 @@ class SharedVessel {
 
 // Builds the model, over that many connections. Returns false if it was there already, and throws
 // if one of another size is. A load that is cut short can be started again.
-bool load_vessel(const std::string& url, Shape shape, std::size_t connections);
+bool load_vessel(const std::string& url, Model model, Shape shape, std::size_t connections);
 
 }  // namespace strake::bench

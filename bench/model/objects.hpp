@@ -72,6 +72,7 @@ struct Revision {
 
 // Sets the checksum.
 void seal(std::span<std::byte> object);
+[[nodiscard]] bool is_sealed(Bytes object);
 template <class T>
 [[nodiscard]] Bytes sealed(T& object) {
   seal(std::as_writable_bytes(std::span(&object, 1)));

@@ -15,10 +15,10 @@ void Random::fill(std::span<std::byte> bytes) {
   *this = local;
 }
 
-Zipf::Zipf(std::uint32_t count) {
+Zipf::Zipf(std::uint32_t count, double exponent) {
   double total = 0;
   for (std::uint32_t rank = 1; rank <= count; ++rank) {
-    total += std::pow(rank, -0.99);
+    total += std::pow(rank, -exponent);
     cumulative_.push_back(total);
   }
 }

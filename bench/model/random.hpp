@@ -39,10 +39,10 @@ class Random {
   std::uint64_t state_ = 0;
 };
 
-// Draws ranks below a count, by Zipf's law with exponent 0.99.
+// Draws ranks below a count, by Zipf's law.
 class Zipf {
  public:
-  explicit Zipf(std::uint32_t count);
+  explicit Zipf(std::uint32_t count, double exponent = 0.99);
   [[nodiscard]] std::uint32_t draw(Random& random) const;
 
  private:

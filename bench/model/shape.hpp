@@ -2,9 +2,16 @@
 #include <algorithm>
 #include <cstdint>
 #include <numeric>
+#include <stdexcept>
 #include <vector>
 
 namespace strake::bench {
+
+// Each is named after a profile that runs on it. One database can hold all three.
+enum class Model : std::uint8_t { yard, share, roam };
+
+// In the model of `share`, this many consecutive runs have their objects interleaved.
+inline constexpr std::uint32_t interleaved_runs = 8;
 
 // A run is an assembly and its parts, stored side by side. Runs are numbered: first the
 // catalogue, then the rest of the vessel, and last the top assemblies, which have no parts.
@@ -52,6 +59,10 @@ class Shape {
     return all;
   }
   [[nodiscard]] bool is_top(RunNumber run) const { return run >= runs_; }
+  // Neither in the catalogue nor a top assembly.
+  [[nodiscard]] bool is_in_yard(RunNumber run) const {
+    return run >= catalogue_runs() && !is_top(run);
+  }
 
   [[nodiscard]] std::uint32_t blocks() const { return (runs_ + block_runs_ - 1) / block_runs_; }
   [[nodiscard]] std::uint32_t block_of(RunNumber run) const { return run / block_runs_; }
@@ -64,5 +75,9 @@ class Shape {
   std::uint32_t runs_;
   std::uint32_t block_runs_;
 };
+
+[[nodiscard]] std::runtime_error no_model(Model model);
+// Throws std::runtime_error unless the two are the same size.
+void require_size(const Shape& loaded, const Shape& wanted);
 
 }  // namespace strake::bench

@@ -1,7 +1,7 @@
-// What an editor adds to reading and writing: undo, and hearing of changes.
+// What an editor adds to reading and writing: undo, hearing of changes, and check-outs.
 #include <fmt/format.h>
 
-#include "bench/paths/lab.hpp"
+#include "bench/paths/check_outs.hpp"
 
 namespace strake::bench {
 namespace {
@@ -57,6 +57,7 @@ void time_watching(Lab& lab, std::size_t count) {
 void time_editing(Lab& lab) {
   for (const std::size_t count : {std::size_t{1}, lab.sized(50'000)}) time_undo(lab, count);
   for (const std::size_t count : {std::size_t{1}, lab.sized(10'000)}) time_watching(lab, count);
+  time_check_outs(lab);
 }
 
 }  // namespace strake::bench

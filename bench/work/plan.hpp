@@ -7,6 +7,8 @@
 
 namespace strake::bench {
 
+inline constexpr std::uint32_t runs_per_edit = 5;
+
 struct Change {
   enum class Extent : std::uint8_t {
     assembly,  // Only the assembly.
@@ -17,6 +19,18 @@ struct Change {
   Extent extent = Extent::whole;
 };
 
+// A transaction of `roam`. It begins at an area's header.
+struct Trip {
+  bool edits = false;
+  bool follows_route = false;  // Otherwise it browses.
+  std::uint32_t area = 0;
+  // A browse reads these assemblies of the area, and the parts of the first `opened`. An edit
+  // changes the first five.
+  std::array<std::uint8_t, 12> assemblies{};
+  std::uint32_t opened = 0;
+  bool changes_header = false;  // If it browses and edits.
+};
+
 // One transaction, whatever the store.
 struct Plan {
   std::vector<RunNumber> runs;  // To read, in order. Only the first may be a top assembly.
@@ -24,6 +38,7 @@ struct Plan {
   std::uint64_t seed = 0;       // For the new payloads.
   // The first attempt pauses until then, after reading the first run.
   std::optional<Clock::time_point> think_until;
+  Trip trip;  // In `roam`, in place of runs and changes.
 };
 
 }  // namespace strake::bench

@@ -24,6 +24,10 @@ Plan& Planner::plan(Job job, Duration at) {
   plan_.runs.clear();
   plan_.changes.clear();
   plan_.seed = random_.next();
+  if (territory_.workload().profile == Profile::roam) {
+    plan_.trip = territory_.itinerary().draw(client_, job, at, random_);
+    return plan_;
+  }
   plan_top(job);
   switch (job) {
     case Job::view: plan_view(); break;
@@ -35,6 +39,8 @@ Plan& Planner::plan(Job job, Duration at) {
       std::ranges::rotate(catalogue_, catalogue_.begin() + 1);
       break;
     case Job::large_save: plan_large_save(); break;
+    case Job::route_view:
+    case Job::route_edit: break;
   }
   return plan_;
 }
@@ -65,9 +71,11 @@ void Planner::plan_view() {
   const double kind = random_.unit();
   if (kind < 0.02) {
     const std::uint32_t length = std::min(runs, territory_.home_runs());
-    const std::uint64_t first =
-        teammate_home() + random_.between(0, territory_.home_runs() - length);
-    for (std::uint32_t i = 0; i < length; ++i) plan_.runs.push_back(territory_.yard_run(first + i));
+    const std::uint64_t home = teammate_home();
+    const std::uint32_t first = random_.between(0, territory_.home_runs() - length);
+    for (std::uint32_t i = 0; i < length; ++i) {
+      plan_.runs.push_back(territory_.home_run(home, first + i));
+    }
   } else if (kind < 0.03) {
     const RunNumber first = random_.between(0, territory_.shape().runs() - runs);
     for (std::uint32_t i = 0; i < runs; ++i) plan_.runs.push_back(first + i);
@@ -91,7 +99,7 @@ void Planner::plan_large_save() {
       std::min(large_save_objects / run_objects, territory_.shape().runs() / 2);
   const std::uint64_t home = territory_.home(client_, at_);
   for (std::uint32_t i = 0; i < runs; ++i) {
-    change(territory_.yard_run(home + i), Change::Extent::whole);
+    change(territory_.home_run(home, i), Change::Extent::whole);
   }
 }
 
@@ -101,7 +109,7 @@ std::uint32_t Planner::draw_length(std::uint32_t fewest_objects) {
 
 RunNumber Planner::draw_at(std::uint64_t home) {
   if (territory_.workload().uniform) return random_.below(territory_.shape().runs());
-  return territory_.yard_run(home + random_.below(territory_.home_runs()));
+  return territory_.home_run(home, random_.below(territory_.home_runs()));
 }
 
 std::uint64_t Planner::teammate_home() {
@@ -124,10 +132,11 @@ void Planner::change(RunNumber run, Change::Extent extent) {
 }
 
 std::vector<Plan> Planner::cache_fillers() const {
+  if (territory_.workload().uniform || territory_.workload().profile == Profile::roam) return {};
   std::vector<Plan> plans{{.runs = catalogue_}, {}};
   const std::uint64_t home = territory_.home(client_, {});
   for (std::uint32_t i = 0; i < territory_.home_runs(); ++i) {
-    plans.back().runs.push_back(territory_.yard_run(home + i));
+    plans.back().runs.push_back(territory_.home_run(home, i));
   }
   return plans;
 }

@@ -5,6 +5,8 @@
 #include <strake/counters.hpp>
 #include <strake/watch.hpp>
 
+#include "base/buffer.hpp"
+#include "bench/work/ideal_cache.hpp"
 #include "bench/work/plan.hpp"
 #include "bench/work/tour.hpp"
 
@@ -22,7 +24,40 @@ class Client {
   [[nodiscard]] virtual Counters counters() = 0;
   // Watches the top assemblies and the blocks of some runs, if the store can.
   [[nodiscard]] virtual std::optional<Watch> watch(std::span<const RunNumber>) { return {}; }
+
+  // From now on it adds each object that it reads or writes to `sightings`.
+  void report_to(std::vector<Sighting>& sightings) { sightings_ = &sightings; }
+
+ protected:
+  // `bytes` begin with their checksum.
+  void saw(std::uint64_t object, Bytes bytes, Sighting::Use use) const {
+    if (sightings_ == nullptr) return;
+    sightings_->push_back(
+        {object, load<std::uint32_t>(bytes.data()), static_cast<std::uint16_t>(bytes.size()), use});
+  }
+
+ private:
+  std::vector<Sighting>* sightings_ = nullptr;
 };
+
+// The benchmark builds against earlier releases too, to compare them. In those, the nearest thing
+// to a count of round trips is the messages sent.
+template <class AnyCounters>
+[[nodiscard]] auto& round_trips_in(AnyCounters& counters) {
+  if constexpr (requires { counters.round_trips; }) {
+    return counters.round_trips;
+  } else {
+    return counters.messages_sent;
+  }
+}
+
+// The counters of a client that has no cache of pages, and waits for each reply.
+[[nodiscard]] inline Counters exchanged(std::uint64_t exchanges, std::uint64_t bytes_received) {
+  Counters counters{
+      .messages_sent = exchanges, .messages_received = exchanges, .bytes_received = bytes_received};
+  round_trips_in(counters) = exchanges;
+  return counters;
+}
 
 // What a server has used since it started.
 struct CpuUse {

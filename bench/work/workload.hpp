@@ -3,6 +3,8 @@
 #include <chrono>
 #include <cstdint>
 
+#include "bench/model/shape.hpp"
+
 namespace strake::bench {
 
 using Clock = std::chrono::steady_clock;
@@ -16,10 +18,16 @@ template <class Rep, class Period>
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
 }
 
-enum class Profile : std::uint8_t { yard, storm, stall, morning };
+enum class Profile : std::uint8_t { yard, storm, stall, morning, share, roam };
+inline constexpr std::array profile_names{"yard", "storm", "stall", "morning", "share", "roam"};
 
 [[nodiscard]] inline const char* name_of(Profile profile) {
-  return std::array{"yard", "storm", "stall", "morning"}.at(static_cast<std::size_t>(profile));
+  return profile_names.at(static_cast<std::size_t>(profile));
+}
+
+[[nodiscard]] inline Model model_of(Profile profile) {
+  if (profile == Profile::share) return Model::share;
+  return profile == Profile::roam ? Model::roam : Model::yard;
 }
 
 // What a client does. Engineers view and edit; the others each have one job.

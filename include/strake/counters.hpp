@@ -14,6 +14,13 @@ struct Counters {
   std::uint64_t sessions = 0;
   std::uint64_t cached_bytes = 0;
   std::uint64_t restores = 0;  // Times that it found a backup restored, and dropped its cache.
+  // Waits for the server, one after another. Requests that are on their way together count once.
+  std::uint64_t round_trips = 0;
+  std::uint64_t pages_from_disk = 0;  // Brought into memory from Options::cache_folder.
+  // Times that the folder was found damaged, or could not be read or written. Pages were fetched
+  // instead.
+  std::uint64_t disk_failures = 0;
+  std::uint64_t bytes_saved = 0;  // Of `bytes_received`, those that compression kept off the link.
 
   // From 0 to 1.
   [[nodiscard]] double hit_rate() const {

@@ -20,7 +20,7 @@ class Conflict : public Error {
  public:
   Conflict(const std::string& message, ObjectId object) : Error(message), object_(object) {}
   [[nodiscard]] bool retryable() const noexcept override { return true; }
-  // What the two contended for; zero if that was a whole file.
+  // What the two contended for; zero if that was a whole file, or keys, which the message names.
   [[nodiscard]] ObjectId object() const noexcept { return object_; }
 
  private:
@@ -49,6 +49,18 @@ class Claimed : public Error {
  private:
   ObjectId object_;
   std::string holder_;
+};
+
+// The transaction wrote an object whose claim was lost with the connection, and could not be taken
+// again unchanged. It has aborted and is not rerun. So will others, until that Claim is released.
+class ClaimLost : public Error {
+ public:
+  ClaimLost(const std::string& message, ObjectId object) : Error(message), object_(object) {}
+  // The claim's object that someone else changed or claimed.
+  [[nodiscard]] ObjectId object() const noexcept { return object_; }
+
+ private:
+  ObjectId object_;
 };
 
 // The server is out of reach or overloaded. The transaction certainly did not commit.

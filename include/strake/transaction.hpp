@@ -53,11 +53,19 @@ class Transaction : public View {
   // Overwrites part of an object, and extends it if need be, without reading the rest. Throws
   // NotFound, or Misuse if `offset` is past the end.
   void patch(ObjectId id, std::uint64_t offset, Bytes bytes) &;
+  // Adds to the little-endian 64-bit integer at `offset`, without reading it. Adders neither wait
+  // for each other nor conflict. To all others it is a write. The sum wraps, and an object that is
+  // erased or too short stays as it is. Adders do take turns at a large object (docs/objects.md),
+  // and with one that reads or writes the object too.
+  void add(ObjectId id, std::uint64_t offset, std::int64_t amount) &;
   // Names that are bound to the object stay bound. Throws NotFound.
   void erase(ObjectId id) &;
 
-  // Throws AlreadyExists.
+  // Throws AlreadyExists. If another transaction binds the name meanwhile, one of the two gets
+  // Conflict from its commit.
   void bind(std::string_view name, ObjectId id) &;
+  // Binds them all, or throws and binds none. One round trip serves about a thousand.
+  void bind_many(std::span<const Binding<ObjectId>> bindings) &;
   // Whether or not the name is bound.
   void rebind(std::string_view name, ObjectId id) &;
   // Throws NotFound.
@@ -69,6 +77,7 @@ class Transaction : public View {
   void drop_index(std::string_view name);
   // As for names. Each throws NotFound for the index too.
   void bind(IndexId index, std::string_view key, ObjectId id) &;
+  void bind_many(IndexId index, std::span<const Binding<ObjectId>> bindings) &;
   void rebind(IndexId index, std::string_view key, ObjectId id) &;
   void unbind(IndexId index, std::string_view key) &;
 

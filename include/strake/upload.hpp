@@ -19,7 +19,8 @@ class Staging;
 //            next uploads.
 // Threads    One at a time.
 // Failures   append() throws what Database::update does, after which every call is Misuse. Using
-//            an upload that has been discarded throws NotFound.
+//            an upload that has been discarded throws NotFound, and one that a restore has
+//            overtaken throws HistoryDiscarded.
 class Upload {
  public:
   Upload(Upload&&) noexcept = default;

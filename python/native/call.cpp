@@ -18,20 +18,22 @@ class PythonLink final : public client::Link {
 
   void start(Listener& listener) override { link_->start(listener); }
   void stop() override { link_->stop(); }
-  void connect(Attempt attempt) override { link_->connect(attempt); }
-  void disconnect() override { link_->disconnect(); }
+  std::vector<std::string> addresses() override { return link_->addresses(); }
+  void dial(Attempt attempt, const std::string& address) override { link_->dial(attempt, address); }
+  void hang_up(Attempt attempt) override { link_->hang_up(attempt); }
   void rest_until(Time time) override { link_->rest_until(time); }
   Time now() override { return link_->now(); }
   std::uint64_t random() override { return link_->random(); }
   void wake() override { link_->wake(); }
-
-  // A child that was forked inside view() or update() must not write to its parent's socket.
-  void send(Buffer frame) override {
-    if (born_ == forks()) link_->send(std::move(frame));
+  void transmit(Attempt attempt, Buffer frame) override {
+    link_->transmit(attempt, std::move(frame));
   }
-  bool interrupted() override { return Call::current().interrupted() || born_ != forks(); }
+  bool interrupted() override {
+    return client::Unattended::here() ? link_->interrupted() : Call::current().interrupted();
+  }
 
   void wait(std::unique_lock<std::mutex>& lock, Time deadline) override {
+    if (client::Unattended::here()) return link_->wait(lock, deadline);  // No Python thread.
     Call& call = Call::current();
     call.leave();
     link_->wait(lock, std::min(deadline, now() + signal_interval));
@@ -42,8 +44,14 @@ class PythonLink final : public client::Link {
 
  private:
   std::unique_ptr<Link> link_;
-  unsigned born_ = forks();
 };
+
+// Holds a list for the interruptions within the script's function that is running. Each thread and
+// each greenlet has its own.
+PyObject* interruptions() {
+  static PyObject* const variable = PyContextVar_New("strake interruptions", nullptr);
+  return variable;
+}
 
 }  // namespace
 
@@ -68,26 +76,40 @@ void Call::rejoin() {
 void Call::mind_signals() {
   if (interrupted() || LeaseClock::now() < signals_due_) return;
   rejoin();
-  if (PyErr_CheckSignals() != 0) interrupt(take_exception());
+  current_ = nullptr;
+  const bool raised = PyErr_CheckSignals() != 0;
+  current_ = this;
+  if (raised) interrupt(take_exception());
   signals_due_.reset();
   leave();
 }
 
 void Call::interrupt(const py::object& exception) {
-  for (Call* call = this; call != nullptr; call = call->outer_) call->interruption_ = exception;
+  interruption_ = exception;
+  PyObject* around = nullptr;
+  if (PyContextVar_Get(interruptions(), nullptr, &around) != 0) PyErr_Clear();
+  if (around != nullptr) py::reinterpret_steal<py::list>(around).append(exception);
+}
+
+PyObject* Call::run_script(py::handle function, py::handle argument) {
+  const py::list within;
+  const py::object token = steal(PyContextVar_Set(interruptions(), within.ptr()));
+  current_ = nullptr;
+  PyObject* result = or_hang([&] { return PyObject_CallOneArg(function.ptr(), argument.ptr()); });
+  current_ = this;
+  const py::error_scope kept;
+  if (PyContextVar_Reset(interruptions(), token.ptr()) != 0) PyErr_Clear();
+  if (!within.empty()) interrupt(within[0]);
+  return result;
 }
 
 void Call::raise(const std::exception_ptr& error) {
   if (!interruption_) std::rethrow_exception(error);
-  // So that whoever interrupts a commit can still ask how it ended.
-  try {
-    if (error) std::rethrow_exception(error);
-  } catch (const OutcomeUnknown& doubt) {
-    PyException_SetCause(interruption_.ptr(), to_exception(doubt).release().ptr());
-  } catch (const std::exception&) {
-    throw_exception(interruption_);
-  }
   throw_exception(interruption_);
+}
+
+void run_signal_handlers() {
+  if (PyErr_CheckSignals() != 0) throw py::error_already_set();
 }
 
 std::unique_ptr<client::Link> for_python(std::unique_ptr<client::Link> link) {

@@ -6,7 +6,7 @@
 #include <optional>
 #include <variant>
 
-#include "client/link.hpp"
+#include "engine/link.hpp"
 
 namespace strake::python {
 
@@ -33,6 +33,10 @@ auto or_hang(F f) {
 // Takes a new reference from the C API, or throws its error.
 [[nodiscard]] py::object steal(PyObject* result);
 
+// Throws what a handler raises. Python would run them as soon as the call returned, and drop its
+// result, so a call whose result cannot be had again does this last.
+void run_signal_handlers();
+
 template <class... Arguments>
 py::object invoke(py::handle function, Arguments&&... arguments) {
   const py::tuple tuple = py::make_tuple(std::forward<Arguments>(arguments)...);
@@ -45,6 +49,8 @@ py::object invoke(py::handle function, Arguments&&... arguments) {
 // 1. No thread asks for the interpreter's lock while it holds a client's mutex.
 // 2. Once a signal handler has raised, this call and those around it give up as they would at a
 //    timeout, which the library handles at every wait. Then they raise what the handler did.
+// 3. While a script's code runs, nothing points into the stack beneath it: a greenlet may switch
+//    that stack for another.
 class Call {
  public:
   Call() : outer_(std::exchange(current_, this)) {}
@@ -58,6 +64,9 @@ class Call {
   void leave();
   void rejoin();
 
+  // Calls a script's function, with the interpreter's lock. Returns null if it has raised. A call
+  // that is interrupted within it interrupts this one too.
+  [[nodiscard]] PyObject* run_script(py::handle function, py::handle argument);
   // Runs signal handlers now and then. It has left, before and after.
   void mind_signals();
   [[nodiscard]] bool interrupted() const { return static_cast<bool>(interruption_); }

@@ -21,8 +21,25 @@ namespace strake::python {
 // A str as UTF-8, or bytes as they are.
 [[nodiscard]] std::string to_text(py::handle value);
 
+// What an iterable yields. A str or bytes is refused, since it was surely meant as one item.
+[[nodiscard]] py::tuple to_items(py::handle iterable);
+
+// Each kind of id's name in strake.values.
+template <class Id>
+inline constexpr const char* id_kind = "ObjectId";
+template <>
+inline constexpr const char* id_kind<FileId> = "FileId";
+template <>
+inline constexpr const char* id_kind<IndexId> = "IndexId";
+template <>
+inline constexpr const char* id_kind<Savepoint> = "Savepoint";
+
+// Raises TypeError if the id is marked as another kind. A plain int may be any.
+void check_kind(py::handle id, const char* kind);
+
 template <class Id>
 [[nodiscard]] Id to_id(py::handle value) {
+  if (!PyLong_CheckExact(value.ptr())) check_kind(value, id_kind<Id>);
   return static_cast<Id>(
       to_number(value, std::numeric_limits<std::underlying_type_t<Id>>::max(), "an id"));
 }
@@ -36,6 +53,10 @@ template <class Id>
   for (const py::handle item : items) ids.push_back(to_id<Id>(item));
   return ids;
 }
+
+// For calls that take objects which need not exist, where nothing else would notice the number of a
+// file or index among them.
+[[nodiscard]] std::vector<ObjectId> to_object_ids(py::handle objects);
 
 // The memory of a bytes-like object, which cannot be resized or freed meanwhile.
 class Borrowed {
@@ -71,7 +92,7 @@ template <class Fill>
 }
 // By default, bytes that are not UTF-8 survive the way back through to_text().
 [[nodiscard]] py::object to_str(std::string_view text, const char* errors = "surrogateescape");
-// An instance of a named tuple of two fields, made without running its constructor.
+// An instance of a named tuple of two fields, made without running Python code.
 [[nodiscard]] py::object to_pair(py::handle type, py::object first, py::object second);
 
 // A name, key, label or token.
@@ -93,8 +114,9 @@ struct IdCaster {
   }
   static handle cast(Id id, return_value_policy /*policy*/, handle /*parent*/) {
     int_ number(static_cast<std::uint64_t>(id));
-    if constexpr (std::is_same_v<Id, strake::IndexId>) {
-      return strake::python::invoke(strake::python::value_class("IndexId"), number).release();
+    if constexpr (!std::is_same_v<Id, strake::ObjectId>) {
+      const object kind = strake::python::value_class(strake::python::id_kind<Id>);
+      return strake::python::invoke(kind, number).release();
     }
     return number.release();
   }

@@ -1,3 +1,5 @@
+#include <deque>
+
 #include "native/transactions.hpp"
 
 namespace strake::python {
@@ -25,6 +27,14 @@ auto with_content(PyTransaction& self, py::handle data, F f) {
   }
   const auto upload = data.cast<PyUpload&>().hold();
   return writing(self, [&](Transaction& tx) { return f(tx, *upload.value); });
+}
+
+std::int64_t to_amount(py::handle value) {
+  const py::object integer = steal(or_hang([&] { return PyNumber_Index(value.ptr()); }));
+  int overflow = 0;
+  const std::int64_t amount = PyLong_AsLongLongAndOverflow(integer.ptr(), &overflow);
+  if (overflow != 0) throw py::value_error("an amount must be from -2**63 to 2**63 - 1");
+  return amount;
 }
 
 py::object read_for_update(PyTransaction& self, ObjectId id) {
@@ -57,6 +67,24 @@ void bind(PyTransaction& self, const py::args& arguments) {
   });
 }
 
+void bind_many(PyTransaction& self, const py::args& arguments) {
+  if (arguments.empty() || arguments.size() > 2) {
+    throw py::type_error("expected (bindings) or (index, bindings)");
+  }
+  py::object pairs = arguments[arguments.size() - 1];
+  if (py::hasattr(pairs, "items")) pairs = invoke(pairs.attr("items"));
+  std::deque<std::string> keys;
+  std::vector<Binding<ObjectId>> bindings;
+  for (const py::handle item : to_items(pairs)) {
+    const py::tuple pair = to_items(item);
+    if (pair.size() != 2) throw py::type_error("expected pairs of a key and an id");
+    bindings.push_back({keys.emplace_back(to_text(pair[0])), to_id<ObjectId>(pair[1])});
+  }
+  if (arguments.size() == 1) return writing(self, [&](Transaction& tx) { tx.bind_many(bindings); });
+  const auto index = to_id<IndexId>(arguments[0]);
+  writing(self, [&](Transaction& tx) { tx.bind_many(index, bindings); });
+}
+
 template <auto member>
 auto by_name(PyTransaction& self, const Text& name) {
   return writing(self, [&](Transaction& tx) { return (tx.*member)(name.text); });
@@ -68,16 +96,22 @@ auto decide(PyTransaction& self) {
   return writing(self, std::mem_fn(member));
 }
 
+py::object commit(PyTransaction& self) {
+  return committing(self.id, [&] { return py::cast(decide<&Transaction::commit>(self)); });
+}
+
 void leave_block(PyTransaction& self, py::handle exception_type, const py::args& /*rest*/) {
-  try {
-    if (exception_type.is_none() && !self.decided && !self.closed()) {
+  if (!exception_type.is_none() || self.decided || self.closed()) return self.close();
+  committing(self.id, [&] {
+    try {
       decide<&Transaction::commit>(self);
+    } catch (const std::exception&) {
+      self.close();
+      throw;
     }
-  } catch (const std::exception&) {
     self.close();
-    throw;
-  }
-  self.close();
+    return py::none();
+  });
 }
 
 }  // namespace
@@ -128,6 +162,14 @@ void define_transaction(py::module_& module) {
       },
       "id"_a, "offset"_a, "data"_a);
   type.def(
+      "add",
+      [](PyTransaction& self, ObjectId id, py::handle offset, py::handle amount) {
+        writing(self, [&, at = to_size(offset), by = to_amount(amount)](Transaction& tx) {
+          tx.add(id, at, by);
+        });
+      },
+      "id"_a, "offset"_a, "amount"_a);
+  type.def(
       "erase",
       [](PyTransaction& self, ObjectId id) {
         writing(self, [&](Transaction& tx) { tx.erase(id); });
@@ -139,6 +181,7 @@ void define_transaction(py::module_& module) {
   type.def("create_index", by_name<&Transaction::create_index>, "name"_a);
   type.def("drop_index", by_name<&Transaction::drop_index>, "name"_a);
   type.def("bind", bind<false>);
+  type.def("bind_many", bind_many);
   type.def("rebind", bind<true>);
   type.def("unbind", [](PyTransaction& self, const py::args& arguments) {
     with_key(self, arguments, 0, [](Transaction& tx, const auto&... key) { tx.unbind(key...); });
@@ -152,7 +195,7 @@ void define_transaction(py::module_& module) {
         writing(self, [&](Transaction& tx) { tx.roll_back(savepoint); });
       },
       "savepoint"_a);
-  type.def("commit", decide<&Transaction::commit>);
+  type.def("commit", commit);
   type.def("abort", decide<&Transaction::abort>);
   type.def("__exit__", leave_block);
 }

@@ -1,5 +1,6 @@
 #pragma once
 #include "native/convert.hpp"
+#include "native/errors.hpp"
 #include "native/handle.hpp"
 
 namespace strake::python {
@@ -11,7 +12,7 @@ struct Reading {
     std::shared_ptr<void> scan;
   };
 
-  std::shared_ptr<View> view;  // It owns nothing inside Database.view and update.
+  std::shared_ptr<View> view;  // Inside Database.view and update, they end the transaction.
   std::vector<Cursor> cursors{};
 };
 
@@ -26,6 +27,30 @@ struct PyTransaction : PyView {
   TransactionId id;
   bool decided = false;  // The script has called commit() or abort().
 };
+
+// Calls `commit`, which returns a Python object. If a signal handler raises meanwhile, and `id` by
+// then names a transaction that may have committed, the exception's cause says so.
+template <class Commit>
+py::object committing(const std::optional<TransactionId>& id, Commit commit) {
+  try {
+    try {
+      py::object result = commit();
+      run_signal_handlers();
+      return result;
+    } catch (const OutcomeUnknown&) {
+      run_signal_handlers();
+      throw;
+    }
+  } catch (const py::error_already_set& interruption) {
+    if (id) {
+      const OutcomeUnknown doubt(
+          "the commit of transaction " + id->to_string() + " was interrupted; ask for its outcome",
+          *id);
+      PyException_SetCause(interruption.value().ptr(), to_exception(doubt).release().ptr());
+    }
+    throw;
+  }
+}
 
 using PyUpload = Handle<Upload>;
 

@@ -1,4 +1,7 @@
+#include <fmt/format.h>
+
 #include "native/errors.hpp"
+#include "native/plain_methods.hpp"
 #include "native/transactions.hpp"
 
 namespace strake::python {
@@ -34,19 +37,7 @@ py::object find(PyView& self, ObjectId id) {
   return bytes ? copy_out(*open->view, *bytes) : py::none();
 }
 
-// pybind11's dispatch takes longer than a cached read, so those are methods of the plainest kind.
-// Python has checked the type of `self`.
-template <class Self, class Body>
-PyObject* plainly(PyObject* self, Body body) {
-  try {
-    auto* instance = reinterpret_cast<py::detail::instance*>(self);
-    return body(*instance->get_value_and_holder().value_ptr<Self>()).release().ptr();
-  } catch (const std::exception&) {
-    set_error(std::current_exception());
-    return nullptr;
-  }
-}
-
+// pybind11's dispatch takes longer than a cached read.
 template <auto function>
 PyObject* directly(PyObject* self, PyObject* id) {
   return plainly<PyView>(self, [&](PyView& view) { return function(view, to_id<ObjectId>(id)); });
@@ -62,7 +53,7 @@ void make_iterator(PyHeapTypeObject* type) {
 template <auto function>
 void define_directly(py::handle type, const char* name) {
   static PyMethodDef method{name, directly<function>, METH_O, nullptr};
-  type.attr(name) = steal(PyDescr_NewMethod(reinterpret_cast<PyTypeObject*>(type.ptr()), &method));
+  add_method(type, method);
 }
 
 template <auto get>
@@ -118,26 +109,56 @@ std::shared_ptr<PyScan> iterate(PyView& self, const char* type, Begin begin, Con
 
 KeyRange to_range(const std::optional<Text>& start, const std::optional<Text>& before,
                   const std::optional<Text>& prefix) {
-  KeyRange range = prefix ? KeyRange::prefix(prefix->text) : KeyRange{};
-  if (start) range.from = std::max(range.from, start->text);
-  if (before) range.before = std::min(range.before.value_or(before->text), before->text);
-  return range;
+  KeyRange range;
+  if (start) range.from = start->text;
+  if (before) range.before = before->text;
+  return prefix ? range.within(KeyRange::prefix(prefix->text)) : range;
+}
+
+Order to_order(bool reverse) { return reverse ? Order::descending : Order::ascending; }
+
+// Whether a number that has lost its type names an index. Files and indexes are numbered apart, so
+// it may name one of each.
+bool names_an_index(View& view, std::uint32_t number) {
+  auto indexes = view.indexes();
+  const auto is_it = [&](const Binding<IndexId>& index) { return index.id == IndexId{number}; };
+  if (std::ranges::none_of(indexes, is_it)) return false;
+  try {
+    std::ignore = view.scan(FileId{number});
+  } catch (const NotFound&) {
+    return true;
+  }
+  throw Misuse(fmt::format(
+      "{0} is both a file and an index: scan strake.FileId({0}) or strake.IndexId({0})", number));
+}
+
+bool is_index(PyView& self, py::handle source) {
+  if (py::isinstance(source, value_class("IndexId"))) return true;
+  if (py::isinstance(source, value_class("FileId"))) return false;
+  const auto number = static_cast<std::uint32_t>(to_id<FileId>(source));
+  return reading(self, [&](View& view) { return names_an_index(view, number); });
 }
 
 std::shared_ptr<PyScan> scan(PyView& self, py::handle what, const std::optional<Text>& start,
-                             const std::optional<Text>& before, const std::optional<Text>& prefix) {
-  if (start || before || prefix || py::isinstance(what, value_class("IndexId"))) {
+                             const std::optional<Text>& before, const std::optional<Text>& prefix,
+                             bool reverse, std::optional<ObjectId> after) {
+  const bool by_key = start || before || prefix || reverse;
+  if (by_key && after)
+    throw py::type_error("`after` is for a file; the other keywords are for an index");
+  if (by_key || (!after && is_index(self, what))) {
     const auto index = to_id<IndexId>(what);
     return iterate(
         self, "Binding",
-        [&](View& view) { return view.scan(index, to_range(start, before, prefix)); },
+        [&](View& view) {
+          return view.scan(index, to_range(start, before, prefix), to_order(reverse));
+        },
         [](py::handle type, const Binding<ObjectId>& binding) {
           return to_pair(type, to_bytes(bytes_of(binding.key)), py::cast(binding.id));
         });
   }
   const auto file = to_id<FileId>(what);
   return iterate(
-      self, "Entry", [&](View& view) { return view.scan(file); },
+      self, "Entry", [&](View& view) { return view.scan(file, after.value_or(ObjectId{})); },
       [](py::handle type, const Entry& entry) {
         return to_pair(type, py::cast(entry.id), to_bytes(entry.bytes));
       });
@@ -145,10 +166,11 @@ std::shared_ptr<PyScan> scan(PyView& self, py::handle what, const std::optional<
 
 template <auto list>
 std::shared_ptr<PyScan> named(PyView& self, const std::optional<Text>& start,
-                              const std::optional<Text>& before,
-                              const std::optional<Text>& prefix) {
+                              const std::optional<Text>& before, const std::optional<Text>& prefix,
+                              bool reverse) {
   return iterate(
-      self, "Named", [&](View& view) { return (view.*list)(to_range(start, before, prefix)); },
+      self, "Named",
+      [&](View& view) { return (view.*list)(to_range(start, before, prefix), to_order(reverse)); },
       [](py::handle type, const auto& binding) {
         return to_pair(type, to_str(binding.key), py::cast(binding.id));
       });
@@ -161,6 +183,31 @@ std::optional<ObjectId> lookup(PyView& self, py::handle where, const std::option
   }
   const std::string name = to_text(where);
   return reading(self, [&](View& view) { return view.lookup(name); });
+}
+
+View::Found lookup_many(PyView& self, py::handle where, py::handle keys) {
+  std::vector<std::string> texts;
+  for (const py::handle key : to_items(keys.is_none() ? where : keys))
+    texts.push_back(to_text(key));
+  if (keys.is_none()) return reading(self, [&](View& view) { return view.lookup_many(texts); });
+  const auto index = to_id<IndexId>(where);
+  return reading(self, [&](View& view) { return view.lookup_many(index, texts); });
+}
+
+Follow to_follow(py::handle given) {
+  if (!py::isinstance(given, value_class("Follow")))
+    throw py::type_error("expected a strake.Follow");
+  Follow follow{.bytes = to_size(given.attr("bytes"))};
+  if (const py::object depth = given.attr("depth"); !depth.is_none()) {
+    follow.depth = static_cast<std::uint32_t>(to_number(depth, follow.depth, "a depth"));
+  }
+  return follow;
+}
+
+void prefetch(PyView& self, py::handle objects, py::handle how_far) {
+  const auto ids = to_ids<ObjectId>(objects);
+  if (how_far.is_none()) return reading(self, [&](View& view) { view.prefetch(ids); });
+  reading(self, [&, follow = to_follow(how_far)](View& view) { view.prefetch(ids, follow); });
 }
 
 }  // namespace
@@ -188,16 +235,11 @@ void define_view(py::module_& module) {
           "id"_a)
       .def("read_range", read_range, "id"_a, "offset"_a, "size"_a)
       .def("read_into", read_into, "id"_a, "offset"_a, "buffer"_a)
-      .def(
-          "prefetch",
-          [](PyView& self, py::handle objects) {
-            const auto ids = to_ids<ObjectId>(objects);
-            reading(self, [&](View& v) { v.prefetch(ids); });
-          },
-          "ids"_a)
+      .def("prefetch", prefetch, "ids"_a, "follow"_a = py::none())
       .def("release", [](PyView& self) { reading(self, std::mem_fn(&View::release)); })
       .def("share", [](PyView& self) { return reading(self, std::mem_fn(&View::share)); })
       .def("lookup", lookup, "name"_a, "key"_a = py::none())
+      .def("lookup_many", lookup_many, "names"_a, "keys"_a = py::none())
       .def(
           "file",
           [](PyView& self, const Text& name) {
@@ -211,14 +253,15 @@ void define_view(py::module_& module) {
           },
           "name"_a);
 
-  const auto define_scan = [&](const char* name, auto function, const auto&... first) {
-    view.def(name, function, first..., py::kw_only(), "start"_a = py::none(),
-             "before"_a = py::none(), "prefix"_a = py::none());
-  };
-  define_scan("scan", scan, "source"_a);
-  define_scan("names", named<&View::names>);
-  define_scan("files", named<&View::files>);
-  define_scan("indexes", named<&View::indexes>);
+  const py::arg_v start = "start"_a = py::none();
+  const py::arg_v before = "before"_a = py::none();
+  const py::arg_v prefix = "prefix"_a = py::none();
+  const py::arg_v reverse = "reverse"_a = false;
+  view.def("scan", scan, "source"_a, py::kw_only(), start, before, prefix, reverse,
+           "after"_a = py::none())
+      .def("names", named<&View::names>, py::kw_only(), start, before, prefix, reverse)
+      .def("files", named<&View::files>, py::kw_only(), start, before, prefix, reverse)
+      .def("indexes", named<&View::indexes>, py::kw_only(), start, before, prefix, reverse);
 }
 
 }  // namespace strake::python

@@ -1,4 +1,4 @@
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Coroutine, Iterable, Mapping
 from typing import Generic, TypeAlias, TypeVar, overload
 
 from _typeshed import ReadableBuffer, WriteableBuffer
@@ -6,21 +6,30 @@ from typing_extensions import Self
 
 from strake.values import (
     Binding,
+    CheckOut,
     CommitNumber,
     Counters,
+    Difference,
     Entry,
     FileId,
+    Follow,
     IndexId,
     Named,
     News,
+    Numbered,
     ObjectId,
+    Revision,
     Savepoint,
     TransactionId,
     Verdict,
+    Waits,
 )
 
 _T = TypeVar("_T")
 _Key: TypeAlias = str | bytes
+_Bindings: TypeAlias = (
+    Mapping[str, ObjectId] | Mapping[bytes, ObjectId] | Iterable[tuple[_Key, ObjectId]]
+)
 
 version: str
 max_object: int
@@ -28,8 +37,16 @@ max_bytes: int
 max_key: int
 
 def connect(
-    url: str, cache_bytes: int | None, timeout: float | None, label: str, /
+    url: str,
+    cache_bytes: int | None,
+    timeout: float | None,
+    label: str,
+    cache_folder: bytes,
+    cache_folder_bytes: int | None,
+    compression: bool,
+    /,
 ) -> Database: ...
+def last_waits() -> Waits: ...
 def parse_transaction_id(text: str, /) -> TransactionId: ...
 
 class _Closable:
@@ -56,7 +73,8 @@ class View(_Closable):
         """Up to `size` bytes, fetching no others."""
     def read_into(self, id: ObjectId, offset: int, buffer: WriteableBuffer) -> int:
         """The same into a buffer. Returns how many bytes there were."""
-    def prefetch(self, ids: Iterable[ObjectId]) -> None: ...
+    def prefetch(self, ids: Iterable[ObjectId], follow: Follow | None = None) -> None:
+        """With `follow`, what they refer to comes in the same round trip."""
     def release(self) -> None:
         """Lets go of the pages read so far, so that a long transaction needs bounded memory."""
     def share(self) -> str:
@@ -65,6 +83,11 @@ class View(_Closable):
     def lookup(self, name: _Key) -> ObjectId | None: ...
     @overload
     def lookup(self, index: IndexId, /, key: _Key) -> ObjectId | None: ...
+    @overload
+    def lookup_many(self, names: Iterable[_Key]) -> list[ObjectId | None]:
+        """In the order given, with one round trip for about a thousand."""
+    @overload
+    def lookup_many(self, index: IndexId, /, keys: Iterable[_Key]) -> list[ObjectId | None]: ...
     def file(self, name: _Key) -> FileId | None: ...
     def index(self, name: _Key) -> IndexId | None: ...
     @overload
@@ -75,19 +98,35 @@ class View(_Closable):
         start: _Key | None = None,
         before: _Key | None = None,
         prefix: _Key | None = None,
+        reverse: bool = False,
     ) -> Scan[Binding]:
         """The keys from `start` up to, but not including, `before` that begin with `prefix`."""
     @overload
-    def scan(self, source: FileId) -> Scan[Entry]:
-        """Every object of the file, in order of id."""
+    def scan(self, source: FileId | int, *, after: int | None = None) -> Scan[Entry]:
+        """The file's objects in order of id: all of them, or those with ids above `after`."""
     def names(
-        self, *, start: _Key | None = None, before: _Key | None = None, prefix: _Key | None = None
+        self,
+        *,
+        start: _Key | None = None,
+        before: _Key | None = None,
+        prefix: _Key | None = None,
+        reverse: bool = False,
     ) -> Scan[Named]: ...
     def files(
-        self, *, start: _Key | None = None, before: _Key | None = None, prefix: _Key | None = None
+        self,
+        *,
+        start: _Key | None = None,
+        before: _Key | None = None,
+        prefix: _Key | None = None,
+        reverse: bool = False,
     ) -> Scan[Named]: ...
     def indexes(
-        self, *, start: _Key | None = None, before: _Key | None = None, prefix: _Key | None = None
+        self,
+        *,
+        start: _Key | None = None,
+        before: _Key | None = None,
+        prefix: _Key | None = None,
+        reverse: bool = False,
     ) -> Scan[Named]: ...
 
 class Transaction(View):
@@ -95,14 +134,16 @@ class Transaction(View):
 
     def id(self) -> TransactionId: ...
     def read_for_update(self, id: ObjectId) -> bytes: ...
-    def create(self, file: FileId, data: ReadableBuffer | Upload) -> ObjectId: ...
+    def create(self, file: FileId | int, data: ReadableBuffer | Upload) -> ObjectId: ...
     def create_near(self, neighbour: ObjectId, data: ReadableBuffer) -> ObjectId: ...
-    def reserve(self, file: FileId, size: int) -> ObjectId:
+    def reserve(self, file: FileId | int, size: int) -> ObjectId:
         """An id for an object of about `size` bytes that does not exist yet."""
     def create_at(self, id: ObjectId, data: ReadableBuffer) -> None:
         """Creates an object under a reserved id, or revives an erased one."""
     def write(self, id: ObjectId, data: ReadableBuffer | Upload) -> None: ...
     def patch(self, id: ObjectId, offset: int, data: ReadableBuffer) -> None: ...
+    def add(self, id: ObjectId, offset: int, amount: int) -> None:
+        """Adds to a little-endian 64-bit integer in the object, without reading it."""
     def erase(self, id: ObjectId) -> None: ...
     def create_file(self, name: _Key) -> FileId: ...
     def drop_file(self, name: _Key) -> None: ...
@@ -112,6 +153,11 @@ class Transaction(View):
     def bind(self, name: _Key, id: ObjectId, /) -> None: ...
     @overload
     def bind(self, index: IndexId, key: _Key, id: ObjectId, /) -> None: ...
+    @overload
+    def bind_many(self, bindings: _Bindings, /) -> None:
+        """Binds them all, or raises and binds none."""
+    @overload
+    def bind_many(self, index: IndexId, bindings: _Bindings, /) -> None: ...
     @overload
     def rebind(self, name: _Key, id: ObjectId, /) -> None: ...
     @overload
@@ -144,29 +190,85 @@ class Watch(_Closable):
     def next(self, wait: float = 0) -> News: ...
     def __iter__(self) -> Self: ...
     def __next__(self) -> News: ...
+    def __aiter__(self) -> Self: ...
+    def __anext__(self) -> Coroutine[object, None, News]: ...
+    def closed(self) -> bool: ...
+    def fileno(self) -> int:
+        """Readable while next() has something to do, which is not always news."""
+
+class Differences(_Closable):
+    """One pass over what differs between two revisions. It needs no transaction."""
+
+    def __iter__(self) -> Differences: ...
+    def __next__(self) -> Difference: ...
 
 class Database(_Closable):
     """One connection and one cache, shared by threads. It reconnects by itself."""
 
     @overload
-    def view(self, *, token: str | None = None) -> View:
+    def view(self, *, revision: Revision | str | None = None, token: str | None = None) -> View:
         """One attempt, for a `with` block."""
     @overload
-    def view(self, function: Callable[[View], _T], *, token: str | None = None) -> _T:
+    def view(
+        self,
+        function: Callable[[View], _T],
+        revision: Revision | str | None = None,
+        *,
+        token: str | None = None,
+    ) -> _T:
         """Runs the function, again if its transaction fails, and returns its result."""
     def update(
         self, function: Callable[[Transaction], _T], *, id: str | None = None, label: str = ""
     ) -> _T:
         """Runs the function and commits, rerunning it as needed. It takes effect once."""
-    def begin_view(self, token: str | None = None) -> View: ...
+    def update_numbered(
+        self, function: Callable[[Transaction], object], *, id: str | None = None, label: str = ""
+    ) -> Numbered:
+        """As update(), and it also returns the number of the commit."""
+    def begin_view(
+        self, token: str | None = None, *, revision: Revision | str | None = None
+    ) -> View: ...
     def begin(self) -> Transaction: ...
     def new_transaction_id(self) -> TransactionId: ...
     def outcome(self, id: str) -> Verdict:
         """How any process's transaction ended. Asking about an undecided one aborts it."""
     def claim(self, objects: ObjectId | Iterable[ObjectId], label: str = "") -> Claim: ...
+    def check_out(
+        self,
+        objects: ObjectId | Iterable[ObjectId] = (),
+        label: str = "",
+        *,
+        files: FileId | int | Iterable[FileId | int] = (),
+    ) -> None:
+        """Keeps other accounts from writing them, until this one checks them in."""
+    def check_in(
+        self,
+        objects: ObjectId | Iterable[ObjectId] = (),
+        *,
+        files: FileId | int | Iterable[FileId | int] = (),
+    ) -> None: ...
+    def check_outs(self) -> list[CheckOut]:
+        """Every account's, oldest first."""
+    def break_check_out(self, number: int) -> None:
+        """For an administrator. Its owner's writes raise ClaimLost until it checks in."""
+    def forget_check_out(self, number: int) -> None:
+        """For an administrator. Its owner is not told."""
     def watch(
-        self, objects: ObjectId | Iterable[ObjectId] = (), files: FileId | Iterable[FileId] = ()
+        self,
+        objects: ObjectId | Iterable[ObjectId] = (),
+        files: FileId | int | Iterable[FileId | int] = (),
+        *,
+        within: float | None = None,
     ) -> Watch: ...
+    def create_revision(self, name: str) -> Revision:
+        """Names the present state. It copies nothing, and lasts until it is dropped."""
+    def drop_revision(self, revision: Revision | str) -> None:
+        """Only for an administrator, or the account that created it."""
+    def revisions(self) -> list[Revision]:
+        """Oldest first."""
+    def revision(self, name: str) -> Revision: ...
+    def changes(self, old: Revision | str, new: Revision | str) -> Differences:
+        """Streams the objects that differ, by ascending id."""
     def upload(self) -> Upload: ...
     def counters(self) -> Counters: ...
     def status_json(self) -> str: ...

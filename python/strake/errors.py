@@ -14,7 +14,7 @@ class Error(Exception):
 class Conflict(Error):
     """The transaction lost to another and has aborted. view(f) and update(f) rerun it."""
 
-    object: ObjectId = 0  # What the two contended for; zero if that was a whole file.
+    object: ObjectId = 0  # What the two contended for; zero if that was a whole file, or keys.
 
 
 class NotFound(Error):
@@ -28,6 +28,12 @@ class Claimed(Error):
 
     object: ObjectId = 0
     holder: str = ""  # The holder's account and label.
+
+
+class ClaimLost(Error):
+    """A write to an object whose claim was lost, and could not be taken again unchanged."""
+
+    object: ObjectId = 0  # The claim's object that someone else changed or claimed.
 
 
 class Unavailable(Error):

@@ -2,18 +2,34 @@
 
 import dataclasses
 import enum
-from typing import NamedTuple, TypeAlias
+from typing import Any, Literal, NamedTuple, TypeAlias
 
 from strake import _native
 
 ObjectId: TypeAlias = int  # Never reused. Zero is no object.
-FileId: TypeAlias = int
 CommitNumber: TypeAlias = int  # Later commits have higher numbers.
-Savepoint: TypeAlias = int
 
 
-class IndexId(int):
-    """Names an index. It has a type of its own so that scan() can tell it from a file."""
+class _Id(int):
+    """A number that says what it names, so that it is refused where another kind is wanted."""
+
+    __slots__ = ()
+
+
+class FileId(_Id):
+    """Names a file."""
+
+    __slots__ = ()
+
+
+class IndexId(_Id):
+    """Names an index."""
+
+    __slots__ = ()
+
+
+class Savepoint(_Id):
+    """Names a moment in a transaction."""
 
     __slots__ = ()
 
@@ -44,6 +60,13 @@ class Verdict(NamedTuple):
     commit: CommitNumber | None  # Known for at least a day after the commit.
 
 
+class Follow(NamedTuple):
+    """How far prefetch() follows references: aligned, little-endian ids within objects."""
+
+    depth: int | None = None  # How many references away. None is any number.
+    bytes: int = 1 << 20  # About how much it may come to, nearest first.
+
+
 class Entry(NamedTuple):
     """An object of a file."""
 
@@ -72,15 +95,82 @@ class Change(NamedTuple):
     object: ObjectId
 
 
+class Author(NamedTuple):
+    """Who made a commit."""
+
+    commit: CommitNumber
+    account: str
+    label: str  # The update's, or else its connection's.
+    own: bool  # The watch's own connection did, and has not reconnected since.
+
+
+class Revision(NamedTuple):
+    """A named state of the whole database. Any connection can use this description."""
+
+    name: str
+    id: int  # Tells it from any earlier or later revision of that name.
+    commit: CommitNumber  # It has every commit up to this one. A restore numbers them afresh.
+    created: float  # As time.time() on the server.
+    account: str  # That created it.
+    bytes: int  # About how much the server keeps for it: its pages that have changed since.
+    own_bytes: int  # Of those, what no other revision shares, and so dropping it frees.
+
+
+class Difference(NamedTuple):
+    """An object that is not the same in two revisions."""
+
+    object: ObjectId
+    file: FileId
+    kind: Literal["created", "changed", "erased"]  # On the way from the first to the second.
+
+
+class Numbered(NamedTuple):
+    """What an update's function returned, and the commit that made it last."""
+
+    result: Any
+    commit: CommitNumber
+
+
 @dataclasses.dataclass(frozen=True)
 class News:
     """What has happened since a watch was last asked. False if nothing has."""
 
     reread: bool  # Changes have been lost: read all that is watched again.
     changes: list[Change]  # Otherwise whole commits, in order.
+    authors: dict[CommitNumber, Author] = dataclasses.field(default_factory=dict, compare=False)
+
+    def author(self, change: Change) -> Author:
+        """Say who made one of `changes`."""
+        return self.authors[change.commit]
 
     def __bool__(self) -> bool:
         return self.reread or bool(self.changes)
+
+
+class CheckOut(NamedTuple):
+    """What one call of check_out() took, less what has been checked in since."""
+
+    number: int  # For an administrator to break it by.
+    account: str
+    label: str
+    since: float  # As time.time() gives it, by the server's clock.
+    objects: list[ObjectId]
+    files: list[FileId]
+    broken_by: str | None  # Its account's writes then raise ClaimLost, until that checks it in.
+
+
+class Waits(NamedTuple):
+    """Where the time of one view, or of one attempt at an update, went. Times are in seconds."""
+
+    reruns: int  # An update's earlier attempts, whose waits are not counted here.
+    reading: float  # For pages and their locks, and for any other answer but the commit's.
+    committing: float  # For the commit's answer.
+    # The parts of those two that the server accounts for, if it committed.
+    locks: float
+    callbacks: float
+    room: float
+    log: float
+    waited_for: str  # Who caused its longest wait for a lock or a callback, if anyone did.
 
 
 class Counters(NamedTuple):
@@ -95,6 +185,10 @@ class Counters(NamedTuple):
     sessions: int
     cached_bytes: int
     restores: int
+    round_trips: int
+    pages_from_disk: int
+    disk_failures: int
+    bytes_saved: int
 
     def hit_rate(self) -> float:
         return self.page_hits / max(self.page_hits + self.page_misses, 1)

@@ -49,13 +49,13 @@ TEST_F(Claims, EndWhenAssignedOver) {
   EXPECT_THROW(set(other, ids[1], "taken"), Claimed);
 }
 
-TEST_F(Claims, EndWithTheirSession) {
+TEST_F(Claims, AreTakenAgainAfterARestart) {
   const ObjectId id = create("a");
   const Claim claim = db.claim(id);
   server.restart();
-  set(other, id, "b");
-  EXPECT_EQ(text(db, id), "b");
-  EXPECT_FALSE(claim.held());
+  set(db, id, "saved");
+  EXPECT_TRUE(claim.held());
+  EXPECT_THROW(set(other, id, "b"), Claimed);
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 #include "api/open.hpp"
 #include "base/codec.hpp"
-#include "net/dial.hpp"
+#include "link/dial.hpp"
 #include "protocol/replies.hpp"
 #include "support/database_test.hpp"
 
@@ -24,16 +24,17 @@ class LossyLink final : public client::Link, client::Link::Listener {
     link_->start(*this);
   }
   void stop() override { link_->stop(); }
-  void connect(Attempt attempt) override {
+  std::vector<std::string> addresses() override { return link_->addresses(); }
+  void dial(Attempt attempt, const std::string& address) override {
     greeted_ = false;
     attempt_ = attempt;
-    link_->connect(attempt);
+    link_->dial(attempt, address);
   }
-  void send(Buffer frame) override {
+  void transmit(Attempt attempt, Buffer frame) override {
     if (std::exchange(greeted_, true) && is_commit(frame.bytes()) && loses(Loss::commit)) return;
-    if (broken_ != attempt_) link_->send(std::move(frame));
+    if (broken_ != attempt_) link_->transmit(attempt, std::move(frame));
   }
-  void disconnect() override { link_->disconnect(); }
+  void hang_up(Attempt attempt) override { link_->hang_up(attempt); }
   Time now() override { return link_->now(); }
   std::uint64_t random() override { return link_->random(); }
   void wait(std::unique_lock<std::mutex>& lock, Time deadline) override {
@@ -48,7 +49,10 @@ class LossyLink final : public client::Link, client::Link::Listener {
   static bool is_acknowledgement(Bytes frame) {
     const auto decoded = decode<protocol::ServerFrame>(frame);
     const auto* message = std::get_if<protocol::ServerMessage>(&decoded);
-    return message != nullptr && std::holds_alternative<protocol::Committed>(message->reply);
+    return message != nullptr &&
+           std::ranges::any_of(message->answers, [](const protocol::Answer& answer) {
+             return std::holds_alternative<protocol::Committed>(answer.reply);
+           });
   }
   bool loses(Loss what) {
     if (!loss_.compare_exchange_strong(what, Loss::nothing)) return false;

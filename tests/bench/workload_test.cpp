@@ -1,4 +1,5 @@
 // The offered work has the proportions that docs/benchmarks.md states.
+#include <map>
 #include <set>
 
 #include <gtest/gtest.h>
@@ -43,7 +44,7 @@ struct Census {
     for (const RunNumber run : runs) {
       const bool in_catalogue = run < territory.shape().catalogue_runs();
       view_catalogue_runs += in_catalogue ? 1 : 0;
-      astray |= !in_catalogue && run - territory.yard_run(territory.home(client, {})) >= 400;
+      astray |= !in_catalogue && run - territory.home_run(territory.home(client, {}), 0) >= 400;
     }
     views_astray += astray ? 1 : 0;
   }
@@ -79,6 +80,39 @@ TEST(Workload, AreasHaveTheirSizesAndHomesDoNotOverlap) {
 
 TEST(Workload, TheQuietWriteHasManyPopularPagesToTakeInTurn) {
   EXPECT_GE(Territory({}, Shape(standard_model)).popular_runs().size(), 20);
+}
+
+TEST(Workload, InShareEightHomesTakeTurnsAndNoneOverlap) {
+  for (const auto& [objects, clients] : {std::pair{20'000'000, 2000U}, {1'000'000, 96U}}) {
+    const Territory territory({.profile = Profile::share, .engineers = clients}, Shape(objects));
+    ASSERT_EQ(territory.home_runs(), 400);
+    std::set<RunNumber> owned;
+    for (ClientNumber client = 0; client < clients; ++client) {
+      const std::uint64_t home = territory.home(client, {});
+      const std::uint64_t neighbours_home = territory.home(client - client % 8, {});
+      for (std::uint32_t i = 0; i < 400; ++i) {
+        ASSERT_EQ(territory.home_run(home, i), territory.home_run(neighbours_home, i) + client % 8);
+        ASSERT_TRUE(owned.insert(territory.home_run(home, i)).second);
+      }
+    }
+  }
+}
+
+TEST(Workload, RoamOffersItsLoadWithRoutesAndABurst) {
+  const Workload workload{.profile = Profile::roam, .load = 0.1, .warmup_seconds = 0, .seed = 1};
+  std::map<Job, double> jobs;
+  double in_burst = 0;
+  for (ClientNumber client = 0; client < workload.engineers; ++client) {
+    for (Arrivals next(workload, client); !next.over(); next.advance(workload)) {
+      ++jobs[next.job()];
+      if (seconds_in(next.at()) >= 5 && seconds_in(next.at()) < 8) ++in_burst;
+    }
+  }
+  EXPECT_NEAR(jobs[Job::view] / 30, 2500, 30);
+  EXPECT_NEAR(jobs[Job::route_view] / 30, 500, 15);
+  EXPECT_NEAR(jobs[Job::edit] / 30, 400.0 * 11 / 12, 12);
+  EXPECT_NEAR(jobs[Job::route_edit] / 30, 400.0 / 12, 4);
+  EXPECT_NEAR(in_burst / 3, 3400 * 2 / 1.1, 150);
 }
 
 TEST(Workload, TheSeedFixesTheWork) {

@@ -81,8 +81,9 @@ class Saboteur {
     test::ServerProcess& server = site_.server();
     server.kill();
     for (int i = 0; i < 3; ++i) {
-      const test::Process starting(test::strake_command(
-          {"serve", server.folder(), "--listen", server.port().address(), "--memory", "16MiB"}));
+      const test::Process starting(
+          test::strake_command({"serve", server.folder(), "--listen", server.port().address(),
+                                "--store-memory", "16MiB"}));
       ASSERT_TRUE(test::eventually([&] { return !starting.err().empty(); }));
       std::this_thread::sleep_for(dice_.scale(100us, 30ms));
       starting.signal(SIGKILL);

@@ -115,7 +115,7 @@ Relay::~Relay() = default;
 
 std::string Relay::divert(const std::string& url) const {
   net::Url diverted = net::Url::parse(url);
-  diverted.address.port = pumps_->port();
+  diverted.addresses[0].port = pumps_->port();
   return diverted.to_string();
 }
 

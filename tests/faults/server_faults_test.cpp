@@ -16,6 +16,12 @@ class UnderLoad : public testing::Test {
     EXPECT_THAT(site.finish().breaches, IsEmpty());
   }
 
+  // What is left is like a disk that was rolled back beneath its file system.
+  void copy_to_other_disk() {
+    fs::copy(server.folder(), other_disk.path(), fs::copy_options::recursive);
+    ASSERT_EQ(test::run_strake({"adopt", other_disk.path(), "--current"}).code, 0);
+  }
+
   // Serves from `folder` at the usual address until the server gives up.
   int serve_from(const fs::path& folder) {
     return test::run_strake({"serve", folder, "--listen", server.port().address()}).code;
@@ -41,7 +47,7 @@ TEST_F(UnderLoad, AServerOnAnEmptyDiskDoesNotStart) {
 
 TEST_F(UnderLoad, AServerOnADiskFromAnEarlierRunAnswersNobodyAndStops) {
   server.kill();
-  fs::copy(server.folder(), other_disk.path(), fs::copy_options::recursive);
+  copy_to_other_disk();
   server.start();
   site.await_commits();
   server.kill();
@@ -54,7 +60,7 @@ TEST_F(UnderLoad, AServerOnADiskFromAnEarlierRunAnswersNobodyAndStops) {
 TEST_F(UnderLoad, AServerOnADiskFromEarlierInItsRunAnswersNobodyAndStops) {
   server.freeze();
   std::this_thread::sleep_for(200ms);
-  fs::copy(server.folder(), other_disk.path(), fs::copy_options::recursive);
+  copy_to_other_disk();
   server.thaw();
   // The first commit may have been in the log that was copied.
   site.await_commits();

@@ -3,8 +3,8 @@
 
 #include <strake/strake.hpp>
 
+#include "faults/records/records.hpp"
 #include "faults/relay.hpp"
-#include "history/checker.hpp"
 #include "history/workload/surroundings.hpp"
 #include "support/server_process.hpp"
 
@@ -14,12 +14,10 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 // A machine that runs one client process at a time, behind a network link of its own.
-struct Workstation {
+struct Workstation : Recorder {
   explicit Workstation(const test::ServerProcess& server) : relay(server.port().number()) {}
 
   Relay relay;
-  std::optional<test::Process> process;
-  std::filesystem::path record;
 };
 
 // A real server, with so little memory that it checkpoints all the time, under the load of real
@@ -43,17 +41,10 @@ class Site {
   [[nodiscard]] history::Report finish();
 
  private:
-  [[nodiscard]] test::Command client(const std::string& url, const test::Command& arguments);
-  void run_client(const test::Command& arguments);
-
-  std::uint64_t seed_;
   history::Dice dice_;
-  test::TempFolder folder_;
-  std::vector<std::filesystem::path> records_;
+  Records records_;
   test::ServerProcess server_{{.memory = "16MiB"}};
   std::deque<Workstation> workstations_;
 };
-
-[[nodiscard]] test::Command client_command(const std::string& url, const test::Command& arguments);
 
 }  // namespace strake::faults

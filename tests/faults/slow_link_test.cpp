@@ -52,7 +52,7 @@ class OnASlowLink : public testing::Test {
   test::ServerProcess server;
   Relay relay{server.port().number(), link_bytes_per_second};
   Database near = Database::connect(server.url());
-  Database distant = Database::connect(relay.divert(server.url()));
+  Database distant = Database::connect(relay.divert(server.url()), {.compression = false});
   ObjectId claimed = create("claimed", "");
   ObjectId counter = create("counter", "0");
   std::optional<Claim> claim;

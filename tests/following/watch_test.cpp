@@ -119,7 +119,7 @@ TEST_F(Watching, ACommitPastTheBacklogIsAReread) {
   expect_reread_and_then_changes(watch);
 }
 
-TEST_F(Watching, ARestartIsAReread) {
+TEST_F(Watching, AChangeMissedInARestartIsAReread) {
   Watch watch = reader.watch(bolt);
   server.kill();
   EXPECT_FALSE(watch.next(std::chrono::milliseconds(50)));

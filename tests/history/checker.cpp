@@ -7,6 +7,8 @@
 #include <fmt/format.h>
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "history/claims.hpp"
+#include "history/revisions.hpp"
 #include "history/states.hpp"
 #include "history/tellings.hpp"
 
@@ -75,10 +77,14 @@ class Checker {
   Report run() && {
     each<Complaint>([&](const Complaint& it) { breach(Anomaly::complaint, "{}", it.text); });
     check_locks();
+    check_tenures();
     collect_attempts();
     each<Answer>([&](const Answer& answer) { settle(answer); });
+    check_intrusions();
     // Without every writer's place, sound reads would be blamed.
     if (build_states()) {
+      each<Save>([&](const Save& save) { check_save(save); });
+      check_revisions();
       each<Answer>([&](const Answer& answer) { learn_from(answer); });
       for (const Attempt* attempt : attempts_) {
         if (!full()) place(*attempt);
@@ -122,6 +128,74 @@ class Checker {
         }
       }
     });
+  }
+
+  void check_tenures() {
+    std::vector<Tenure> tenures;
+    each<Tenure>([&](const Tenure& tenure) { tenures.push_back(tenure); });
+    for (const auto& [one, other] : overlaps(std::move(tenures), options_.clock_error)) {
+      breach(Anomaly::claim_shared, "processes {} and {} both held a claim on o{:x} at {:.6f} s",
+             one.process, other.process, fmt::underlying(one.object), seconds(other.from));
+    }
+  }
+
+  void check_intrusions() {
+    std::vector<const Answer*> commits;
+    each<Answer>([&](const Answer& answer) {
+      if (answer.verdict.outcome == Outcome::committed) commits.push_back(&answer);
+    });
+    std::ranges::sort(commits, {}, &Answer::at);
+    each<Tenure>([&](const Tenure& tenure) {
+      for (auto next = std::ranges::lower_bound(commits, tenure.from, {}, &Answer::at);
+           next != commits.end() && (*next)->at < tenure.until; ++next) {
+        const Attempt* writer = fates_.at((*next)->id).attempt;
+        if (writer == nullptr || !intrudes(*writer, **next, tenure, options_.clock_error)) continue;
+        breach(Anomaly::intrusion, "{} wrote o{:x} while process {} held it", describe(*writer),
+               fmt::underlying(tenure.object), tenure.process);
+      }
+    });
+  }
+
+  void check_save(const Save& save) {
+    const auto fate = fates_.find(save.id);
+    if (fate == fates_.end() || fate->second.attempt == nullptr) return;
+    const Attempt& saver = *fate->second.attempt;
+    const auto commit = commit_of(saver);
+    if (const Attempt* lost = commit ? overwritten_by(save, *commit, writers_) : nullptr) {
+      breach(Anomaly::edit_lost, "{} saved o{:x} under a claim, over the unseen write of {}",
+             describe(saver), fmt::underlying(save.object), describe(*lost));
+    }
+  }
+
+  void check_revisions() {
+    const auto report = [&](const std::optional<std::string>& fault) {
+      if (fault) breach(Anomaly::misrevised, "{}", *fault);
+    };
+    each<Retrospect>([&](const Retrospect& view) { report(fault_in(view, states_)); });
+    each<Comparison>([&](const Comparison& changes) { report(fault_in(changes, states_)); });
+    std::vector<RevisionCall> calls;
+    each<RevisionCall>([&](const RevisionCall& call) { calls.push_back(call); });
+    for (const RevisionCall& call : calls) {
+      if (call.kind == RevisionCall::Kind::list) {
+        report(fault_in_listing(call, calls, options_.clock_error));
+      } else if (call.kind == RevisionCall::Kind::create) {
+        check_new_revision(call);
+      }
+    }
+  }
+
+  // It has every commit that was acknowledged before it was asked for, and none asked for later.
+  void check_new_revision(const RevisionCall& call) {
+    for (const auto& [commit, writer] : writers_) {
+      const Answer& answer = *fates_.at(*writer->id).answer;
+      const bool one_clock = answer.machine == call.machine && writer->machine == call.machine;
+      const Duration error = one_clock ? Duration{} : options_.clock_error;
+      if (commit >= call.revisions.front() ? answer.at + error < call.begin
+                                           : call.end + error < writer->end) {
+        return breach(Anomaly::misrevised, "the revision at commit {} is out of order with {}",
+                      call.revisions.front(), describe(*writer));
+      }
+    }
   }
 
   void collect_attempts() {

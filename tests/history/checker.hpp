@@ -16,7 +16,11 @@ enum class Anomaly : std::uint8_t {
   unsettled,         // P5: nobody learned how a commit ended, so the history cannot be judged.
   id_reused,
   lock_outlived,  // P4
+  claim_shared,   // Two processes held a claim on one object at once.
+  intrusion,      // A process wrote an object while another held it.
+  edit_lost,      // A save under a claim replaced another process's write, unseen.
   mistold,        // A watch missed, invented or misordered a change.
+  misrevised,     // A revision was lost, or gave a wrong state or wrong changes.
   complaint,
 };
 

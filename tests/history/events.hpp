@@ -6,6 +6,7 @@
 #include <vector>
 
 #include <strake/ids.hpp>
+#include <strake/revision.hpp>
 
 #include "base/time.hpp"
 
@@ -82,6 +83,25 @@ struct Obstruction {
   Duration until{};
 };
 
+// `process` was told that it held `object` before this span and after it: by a claim, in one
+// session, or by one check-out.
+struct Tenure {
+  Machine machine = 0;
+  Process process = 0;
+  ObjectId object{};
+  Duration from{};
+  Duration until{};
+};
+
+// Transaction `id` writes `object` from a draft, which an earlier view read under the same claim
+// or check-out.
+struct Save {
+  Process process = 0;
+  TransactionId id;
+  ObjectId object{};
+  Value draft = absent;
+};
+
 // The changes to some objects that a watch has told of since it began or last said "reread".
 struct Telling {
   Machine machine = 0;
@@ -91,12 +111,43 @@ struct Telling {
   std::vector<std::pair<CommitNumber, ObjectId>> changes;
 };
 
+// A call that concerns whole revisions, each of which is known by its commit.
+struct RevisionCall {
+  enum class Kind : char {
+    create = 'c',  // Only once it has succeeded.
+    drop = 'd',    // First with no end, before it is sent.
+    list = 'l',
+  };
+  Kind kind = Kind::list;
+  Machine machine = 0;
+  Process process = 0;
+  Duration begin{};
+  Duration end{};
+  std::vector<CommitNumber> revisions;
+};
+
+// A view of a revision.
+struct Retrospect {
+  Process process = 0;
+  CommitNumber revision = 0;
+  std::vector<Operation> reads;
+};
+
+// All the changes between two revisions.
+struct Comparison {
+  Process process = 0;
+  CommitNumber from = 0;
+  CommitNumber to = 0;
+  std::vector<std::pair<ObjectId, Difference::Kind>> listed;
+};
+
 // A wrong answer that a client could see on its own.
 struct Complaint {
   std::string text;
 };
 
-using Event = std::variant<Attempt, Answer, Silence, Obstruction, Telling, Complaint>;
+using Event = std::variant<Attempt, Answer, Silence, Obstruction, Tenure, Save, Telling,
+                           RevisionCall, Retrospect, Comparison, Complaint>;
 // In any order, so histories merge by concatenation.
 using History = std::vector<Event>;
 

@@ -77,6 +77,26 @@ TEST(Redo, GivesTheSamePageAppliedTogetherOrInTurn) {
   }
 }
 
+TEST(Redo, IsSummarizedAlikeWhenBuiltAndWhenParsed) {
+  const auto summary = [](const PageRedo& it) {
+    return std::tuple(it.page, text_of(it.records), it.objects, it.growth, it.patches, it.adds,
+                      it.erases, it.stubs);
+  };
+  Dice dice(6);
+  for (int round = 0; round < 2000; ++round) {
+    const Redo built = random_redo(dice);
+    const Redo parsed = Redo::parse(built.encoded());
+    ASSERT_TRUE(std::ranges::equal(built.pages(), parsed.pages(), {}, summary, summary));
+  }
+}
+
+// The lock for an add would not cover the patch.
+TEST(Redo, RefusesAnythingButAddsAfterAnAdd) {
+  RedoBuilder builder;
+  builder.add(object_id(3, 1), 0, 1);
+  EXPECT_THROW(builder.patch(object_id(3, 1), 0, bytes_of("x")), Malformed);
+}
+
 TEST(Redo, NamesThePagesAndObjectsThatItChanges) {
   RedoBuilder builder;
   builder.put(object_id(3, 1), Kind::plain, bytes_of("abc"));

@@ -56,26 +56,49 @@ inline PlainPage plain(const Page& page) {
   return objects;
 }
 
+inline void add_random_edit(Dice& dice, ObjectId id, bool adds, RedoBuilder& builder,
+                            PlainPage& model) {
+  PlainPage::mapped_type missing;
+  const bool exists = model.contains(serial_of(id));
+  auto& [kind, bytes] = exists ? model[serial_of(id)] : missing;
+  const std::string text = dice.text(dice.below(dice.one_in(2) ? 30 : 5));
+  const auto offset = static_cast<std::uint32_t>(dice.below(10));
+  if (adds) {
+    const std::uint64_t amount = dice.below(~std::uint64_t{0});
+    builder.add(id, offset, amount);
+    if (kind != Kind::plain || offset + sizeof amount > bytes.size()) return;
+    auto* const number = reinterpret_cast<std::byte*>(&bytes[offset]);
+    store(number, load<std::uint64_t>(number) + amount);
+  } else if (dice.one_in(10)) {
+    builder.patch(id, ~0U, bytes_of(text));
+  } else if (dice.one_in(2)) {
+    builder.patch(id, offset, bytes_of(text));
+    if (offset + text.size() <= bytes.size()) bytes.replace(offset, text.size(), text);
+  } else {
+    builder.extend(id, offset, bytes_of(text));
+    if (offset <= bytes.size()) bytes.replace(offset, text.size(), text);
+  }
+}
+
 // Adds at least one record for `page`, and makes the same changes to `model`.
 inline void add_random_changes(Dice& dice, PageId page, RedoBuilder& builder, PlainPage& model) {
   std::set<Serial> chosen;
   for (auto count = 1 + dice.below(10); count > 0; --count) chosen.insert(dice.pick(serials));
   for (const Serial serial : chosen) {
     const ObjectId id = object_id(page, serial);
-    const std::string text = dice.text(dice.below(dice.one_in(2) ? 30 : 5));
     if (dice.one_in(4)) {
       builder.erase(id);
       model.erase(serial);
-    } else if (dice.one_in(2)) {
-      model[serial] = {random_kind(dice), text};
-      builder.put(id, model[serial].first, bytes_of(text));
-    } else {
-      const auto offset = static_cast<std::uint32_t>(dice.one_in(10) ? ~0U : dice.below(10));
-      builder.patch(id, offset, bytes_of(text));
-      if (model.contains(serial) && offset + text.size() <= model[serial].second.size()) {
-        model[serial].second.replace(offset, text.size(), text);
-      }
+      continue;
     }
+    const bool adds = dice.one_in(3);
+    if (dice.one_in(2)) {
+      model[serial] = {random_kind(dice), dice.text(dice.below(dice.one_in(2) ? 30 : 5))};
+      builder.put(id, model[serial].first, bytes_of(model[serial].second));
+    } else {
+      add_random_edit(dice, id, adds, builder, model);
+    }
+    while (dice.one_in(3)) add_random_edit(dice, id, adds, builder, model);
   }
 }
 

@@ -1,13 +1,15 @@
 #include <atomic>
 #include <deque>
+#include <future>
 #include <numeric>
 
 #include <gmock/gmock.h>
 
+#include "link/dial.hpp"
+#include "link/dialer.hpp"
 #include "model/limits.hpp"
 #include "net/channel.hpp"
 #include "net/crypto.hpp"
-#include "net/dial.hpp"
 #include "net/url.hpp"
 #include "support/server_process.hpp"
 
@@ -18,7 +20,7 @@ using asio::ip::tcp;
 using protocol::Cause;
 using test::eventually;
 
-// Sends every frame back, and hangs up on an empty one.
+// Sends every frame back, and hangs up with the echo of an empty one, in the same packet.
 class EchoServer {
  public:
   EchoServer() {
@@ -28,7 +30,7 @@ class EchoServer {
   ~EchoServer() { context_.stop(); }
 
   [[nodiscard]] Url url() const {
-    return {"ann", random_hex(secret_bytes), {.port = port_}, public_key_of(key_)};
+    return {"ann", random_hex(secret_bytes), Address{.port = port_}, public_key_of(key_)};
   }
 
  private:
@@ -43,8 +45,12 @@ class EchoServer {
     try {
       shaken = shaken || channel->handshake();
       while (auto frame = shaken ? channel->receive(limits::client_frame) : std::nullopt) {
-        if (frame->size() == 0) return;
-        channel->queue(std::move(*frame));
+        channel->queue(*frame);
+        if (frame->size() > 0) continue;
+        const int on = 1;
+        setsockopt(channel->descriptor(), IPPROTO_TCP, TCP_CORK, &on, sizeof on);
+        channel->flush();
+        return;
       }
     } catch (const Disconnected&) {
       return;
@@ -69,7 +75,7 @@ class Recorder final : public client::Link::Listener {
  public:
   explicit Recorder(const Url& url) : link(dial(url.to_string()).link) {
     link->start(*this);
-    link->connect(1);
+    dial_again();
   }
   ~Recorder() override { link->stop(); }
 
@@ -86,6 +92,9 @@ class Recorder final : public client::Link::Listener {
   }
   void on_tick() override { ++ticks; }
 
+  void dial_again() { link->dial(++attempts, link->addresses().front()); }
+  void send(Buffer frame) const { link->transmit(attempts, std::move(frame)); }
+
   // Waits as a client does.
   template <class Condition>
   void wait_until(Condition holds) const {
@@ -94,6 +103,7 @@ class Recorder final : public client::Link::Listener {
     while (!holds()) link->wait(lock, link->now() + std::chrono::milliseconds(100));
   }
 
+  client::Link::Attempt attempts = 0;
   // The atomics publish the fields above them.
   std::thread::id reader;
   std::deque<Buffer> frames;
@@ -118,7 +128,7 @@ TEST(Link, CarriesFramesOfEverySizeInOrder) {
        {Channel::slice / 4, Channel::slice, 2 * Channel::slice, 5 * Channel::slice}) {
     for (std::size_t size = edge - 9; size <= edge + 9; ++size) sizes.push_back(size);
   }
-  for (const std::size_t size : sizes) client.link->send(patterned(size));
+  for (const std::size_t size : sizes) client.send(patterned(size));
 
   ASSERT_TRUE(eventually([&] { return client.received == sizes.size(); }));
   for (std::size_t i = 0; i < sizes.size(); ++i) {
@@ -133,12 +143,12 @@ TEST(Link, AThreadThatWaitsReadsForItselfAndThenHandsBack) {
   ASSERT_TRUE(eventually([&] { return client.connected == 1; }));
   std::uint64_t sent = 0;
   ASSERT_TRUE(eventually([&] {
-    client.link->send(patterned(4 * Channel::slice));
+    client.send(patterned(4 * Channel::slice));
     client.wait_until([&, wanted = ++sent] { return client.received == wanted; });
     return client.reader == std::this_thread::get_id();
   }));
 
-  client.link->send(patterned(10));
+  client.send(patterned(10));
   ASSERT_TRUE(eventually([&] { return client.received == sent + 1; }));
   EXPECT_NE(client.reader, std::this_thread::get_id());
 }
@@ -153,7 +163,7 @@ TEST(Link, ThreadsThatWaitTogetherGetEveryFrameInOrder) {
     for (std::jthread& waiter : waiters) {
       waiter = std::jthread([&] { client.wait_until([&] { return client.received == count; }); });
     }
-    for (std::size_t i = 1; i <= count; ++i) client.link->send(patterned(i));
+    for (std::size_t i = 1; i <= count; ++i) client.send(patterned(i));
   }
   for (std::size_t i = 1; i <= count; ++i) {
     ASSERT_TRUE(std::ranges::equal(client.frames[i - 1].bytes(), patterned(i).bytes())) << i;
@@ -190,7 +200,7 @@ TEST(Link, DeniesAServerWithAnotherKey) {
 TEST(Link, ReportsAServerThatIsNotThere) {
   const test::ReservedPort port;
   Url url = EchoServer().url();
-  url.address.port = port.number();
+  url.addresses[0].port = port.number();
   const Recorder client(url);
   ASSERT_TRUE(eventually([&] { return client.closed == 1; }));
   EXPECT_EQ(client.failure.cause, Cause::unavailable);
@@ -201,7 +211,7 @@ TEST(Link, NoticesAServerThatLostPowerBeforeItsHandshake) {
   asio::io_context context;
   tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
   Url url = EchoServer().url();
-  url.address.port = acceptor.local_endpoint().port();
+  url.addresses[0].port = acceptor.local_endpoint().port();
   const Recorder client(url);
   tcp::socket socket = acceptor.accept();
   socket.wait(tcp::socket::wait_read);
@@ -219,9 +229,40 @@ TEST(Link, NoticesAServerThatLostPowerBeforeItsHandshake) {
 TEST(Link, ResolvesNames) {
   const EchoServer server;
   Url url = server.url();
-  url.address.host = "localhost";
+  url.addresses[0].host = "localhost";
   const Recorder client(url);
   EXPECT_TRUE(eventually([&] { return client.connected == 1; }));
+}
+
+TEST(Link, AnAddressThatDropsPacketsDoesNotHideAHostsOthers) {
+  asio::io_context context;
+  tcp::acceptor full(context, tcp::v4());
+  full.bind({asio::ip::address_v4::loopback(), 0});
+  full.listen(0);
+  tcp::socket filler(context);
+  filler.connect(full.local_endpoint());
+  const EchoServer server;
+  const Url url = server.url();
+
+  std::promise<std::string> outcome;
+  std::future<std::string> result = outcome.get_future();
+  Reactor& reactor = next_reactor();
+  asio::post(reactor.context, [&] {
+    const Dialer::Outcomes outcomes{[&](auto /*channel*/) { outcome.set_value("connected"); },
+                                    [&](const auto& why) { outcome.set_value(why.message); }};
+    std::make_shared<Dialer>(reactor, Address{.host = "twofold"}, url.server_key, outcomes)
+        ->start({full.local_endpoint(), {asio::ip::address_v4::loopback(), url.addresses[0].port}});
+  });
+  EXPECT_EQ(result.get(), "connected");
+}
+
+TEST(Link, NoticesAHangUpThatComesWithTheLastFrame) {
+  const EchoServer server;
+  Recorder client(server.url());
+  ASSERT_TRUE(eventually([&] { return client.connected == 1; }));
+  client.send({});
+  ASSERT_TRUE(eventually([&] { return client.closed == 1; }));
+  EXPECT_EQ(client.received, 1);
 }
 
 // The writes after the hang-up would raise SIGPIPE.
@@ -230,10 +271,10 @@ TEST(Link, SurvivesAHangUpAndConnectsAgain) {
   Recorder client(server.url());
   for (client::Link::Attempt attempt = 1; attempt <= 20; ++attempt) {
     ASSERT_TRUE(eventually([&] { return client.connected == attempt; }));
-    client.link->send({});
-    while (client.closed != attempt) client.link->send(patterned(10));
+    client.send({});
+    while (client.closed != attempt) client.send(patterned(10));
     EXPECT_EQ(client.failure.cause, Cause::unavailable);
-    client.link->connect(attempt + 1);
+    client.dial_again();
   }
 }
 
@@ -241,7 +282,7 @@ TEST(Link, IsSilentOnceStopped) {
   const EchoServer server;
   Recorder stopped(server.url());
   ASSERT_TRUE(eventually([&] { return stopped.connected == 1 && stopped.ticks > 1; }));
-  stopped.link->send(patterned(limits::client_frame));
+  stopped.send(patterned(limits::client_frame));
   stopped.link->stop();
   const std::uint64_t calls = stopped.ticks + stopped.received + stopped.closed;
 
@@ -256,7 +297,7 @@ TEST(Link, ManyShareAFewThreads) {
   for (int i = 0; i < 200; ++i) clients.emplace_back(server.url());
   for (Recorder& client : clients) {
     ASSERT_TRUE(eventually([&] { return client.connected == 1; }));
-    client.link->send(patterned(100));
+    client.send(patterned(100));
   }
   for (Recorder& client : clients) ASSERT_TRUE(eventually([&] { return client.received == 1; }));
   EXPECT_LT(std::distance(std::filesystem::directory_iterator("/proc/self/task"), {}), 20);

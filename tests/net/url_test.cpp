@@ -16,7 +16,8 @@ std::string url_at(const std::string& address) {
 }
 
 TEST(Url, ReadsWhatItWrites) {
-  for (const char* address : {"127.0.0.1:1", "yard-db.example:65535", "[::1]:7461"}) {
+  for (const char* address :
+       {"127.0.0.1:1", "yard-db.example:65535", "[::1]:7461", "a:1,[::1]:2,c:3"}) {
     const Url url = Url::parse(url_at(address));
     EXPECT_EQ(url.account, "ann");
     EXPECT_EQ(url.secret, secret());
@@ -34,8 +35,9 @@ TEST(Url, IgnoresWhatCopyingAndFilesAdd) {
 }
 
 TEST(Url, ThePortMayBeLeftOut) {
-  EXPECT_EQ(Url::parse(url_at("host")).address.port, default_port);
-  EXPECT_EQ(Url::parse(url_at("[::1]")).address.host, "::1");
+  EXPECT_EQ(Url::parse(url_at("host")).addresses[0].port, default_port);
+  EXPECT_EQ(Url::parse(url_at("[::1]")).addresses[0].host, "::1");
+  EXPECT_EQ(Url::parse(url_at("a,b:1")).addresses.to_string(), "a:7461,b:1");
 }
 
 void expect_refused(const std::string& text) {
@@ -53,8 +55,8 @@ TEST(Url, RefusesEveryTruncationWithoutShowingTheSecret) {
 }
 
 TEST(Url, RefusesMalformedPartsWithoutShowingTheSecret) {
-  for (const char* address :
-       {"", ":1", "host:", "host:65536", "host:-1", "host:1x", "::1", "a b:1"}) {
+  for (const char* address : {"", ":1", "host:", "host:65536", "host:-1", "host:1x", "::1", "a b:1",
+                              "a:1,", ",a:1", "a,,b", "a,a:7461", "a,b,c,d,e,f,g,h,i,j"}) {
     expect_refused(url_at(address));
   }
   expect_refused(url_at("host:" + secret()));

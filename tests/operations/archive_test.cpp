@@ -1,5 +1,6 @@
 #include <fmt/chrono.h>
 
+#include "backup/format.hpp"
 #include "folder/archive.hpp"
 #include "operations/fixture.hpp"
 
@@ -64,6 +65,56 @@ TEST_F(Archive, StopsAtATime) {
   EXPECT_EQ(text(db, parts[0]), "good");
 }
 
+// W16a.
+TEST_F(Archive, DatesABackupByTheServersClockAlone) {
+  const std::string before = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr) - 300));
+  backup::Manifest manifest = backup::BackupReader(backup).manifest();
+  manifest.inventory.time -= std::chrono::minutes(10);
+  backup::write_manifest(backup, manifest);
+  ASSERT_TRUE(caught_up());
+  EXPECT_THAT(restore_until(before), fails(misuse, "older backup"));
+}
+
+TEST_F(Archive, RefusesALocalTimeThatSummerTimeRepeatsOrSkips) {
+  const auto restore_in_oslo = [&](const std::string& time) {
+    return run({"env", "TZ=CET-1CEST,M3.5.0,M10.5.0/3", strake_command({}).front(), "restore",
+                backup, target, "--archive", archive, "--until", time});
+  };
+  EXPECT_THAT(restore_in_oslo("2020-10-25 02:30"), fails(misuse, "happened twice"));
+  EXPECT_THAT(restore_in_oslo("2020-03-29 02:30"), fails(misuse, "never happened"));
+  EXPECT_THAT(restore_in_oslo("2020-07-01 02:30"), fails(misuse, "older backup"));
+}
+
+// W15c.
+TEST_F(Archive, ThatHasLostItsLastCommitRestoresOnlyWhenToldWhereToStop) {
+  const CommitNumber kept = write("kept");
+  write("lost");
+  server.stop();
+  const fs::path newest = archived_files(archive, archived_histories(archive).at(0)).back().path;
+  fs::resize_file(newest, fs::file_size(newest) - 1);
+  EXPECT_THAT(run_strake({"restore", backup, target, "--archive", archive}),
+              fails(corrupt, "or stop with --until " + std::to_string(kept)));
+  EXPECT_THAT(restore_until(std::to_string(kept)), succeeds());
+}
+
+TEST_F(Archive, WhoseDiskIsNotMountedIsStuckAndKeepsItsLog) {
+  const fs::path away = scratch.path() / "away";
+  for (const bool restarting : {false, true}) {
+    ASSERT_TRUE(caught_up());
+    fs::rename(archive, away);
+    fs::create_directory(archive);
+    if (restarting) server.restart();
+    write("while it was away");
+    EXPECT_TRUE(
+        eventually([&] { return get("/health").find("Mount its disk") != std::string::npos; }));
+    ASSERT_TRUE(fs::is_empty(archive));
+    fs::rename(away, archive);
+    EXPECT_TRUE(eventually([&] { return get("/health") == "ok\n200"; }));
+  }
+  replace_database({"restore", "--archive", archive, backup});
+  EXPECT_EQ(text(db, parts[0]), "while it was away");
+}
+
 class StuckArchive : public Archive {
  public:
   StuckArchive() {
@@ -79,6 +130,7 @@ class StuckArchive : public Archive {
     fs::remove(archive);
     fs::rename(away_, archive);
     EXPECT_TRUE(caught_up());
+    EXPECT_TRUE(eventually([&] { return get("/health").find("is stuck") == std::string::npos; }));
   }
 
  private:
@@ -106,53 +158,27 @@ TEST_F(StuckArchive, LeavesAGapRatherThanFillTheDisk) {
   EXPECT_THAT(run_strake({"restore", backup, target, "--archive", archive}),
               fails(corrupt, "--until"));
 
+  // W15d. Neither a backup that fails nor a restart mends anything.
+  fs::remove_all(backup);
+  EXPECT_NE(run({"prlimit", "--fsize=100000", "--core=0", strake_command({}).front(), "backup",
+                 backup, "--url", server.url()})
+                .code,
+            0);
+  EXPECT_THAT(get("/health"), HasSubstr("take a new backup\n503"));
+  server.restart();
+  ASSERT_TRUE(caught_up());
+  EXPECT_THAT(get("/health"), HasSubstr("take a new backup\n503"));
+
   fs::remove_all(backup);
   ASSERT_THAT(ask({"backup", backup}), succeeds());
   EXPECT_EQ(get("/health"), "ok\n200");
   write("after the gap");
+  server.stop();
+  server.start();
+  ASSERT_TRUE(caught_up());
+  EXPECT_EQ(get("/health"), "ok\n200");
   replace_database({"restore", "--archive", archive, backup});
   EXPECT_EQ(text(db, parts[0]), "after the gap");
-}
-
-class ArchiveFiles : public testing::Test {
- public:
-  static constexpr std::uint64_t history = 7;
-
-  // As a server would that has just started.
-  void append(CommitNumber after, CommitNumber through) const {
-    ArchiveWriter writer(folder.path(), history, /*file_bytes=*/200);
-    for (; after < through; ++after) writer.append({after, {}, {{after + 1, {}, {Redo()}}}});
-  }
-  [[nodiscard]] Ran verify() const { return run_strake({"verify", folder.path()}); }
-  [[nodiscard]] auto files() const { return archived_files(folder.path(), history); }
-
-  TempFolder folder;
-};
-
-TEST_F(ArchiveFiles, CarryOnFromWhereverACrashCutTheLastOne) {
-  append(0, 11);
-  const fs::path last = files().back().path;
-  const std::string whole = read_file(last);
-  for (std::size_t size = 0; size < whole.size(); size += 5) {
-    for (const std::string& garbage : {std::string(), std::string(64, '\0')}) {
-      write_file(last, whole.substr(0, size) + garbage);
-      append(3, 11);
-      ASSERT_EQ(read_file(last), whole) << size;
-    }
-  }
-  EXPECT_THAT(verify(), prints(HasSubstr("from commit 0 to commit 11")));
-}
-
-TEST_F(ArchiveFiles, ThatAreDamagedOrMissingAreNamed) {
-  append(0, 20);
-  const fs::path second = files().at(1).path;
-  const std::string sound = read_file(second);
-  flip_byte(second, 50);
-  EXPECT_THAT(verify(), fails(corrupt, second));
-  write_file(second, sound.substr(0, sound.size() - 16));
-  EXPECT_THAT(verify(), fails(corrupt, second));
-  fs::remove(second);
-  EXPECT_THAT(verify(), fails(corrupt, "lacks commits"));
 }
 
 }  // namespace

@@ -43,6 +43,16 @@ TEST_F(Watching, AdministratorEndsASnapshot) {
   EXPECT_EQ(text(db, parts[0]), "part 0");
 }
 
+TEST_F(Watching, ASessionsNumberFromBeforeARestartEndsNobody) {
+  const auto claimer = [&] { return status().at("claims").at(0).at("session").dump(); };
+  const Claim claim = db.claim(parts[0]);
+  const std::string old = claimer();
+  server.restart();
+  ASSERT_TRUE(eventually([&] { return db.counters().sessions == 2 && claim.held(); }));
+  EXPECT_THAT(ask({"end", old}), fails(not_found, "not open"));
+  EXPECT_THAT(ask({"end", claimer()}), succeeds());
+}
+
 TEST_F(Watching, AdministratorEndsASessionAndItsClaims) {
   const Claim claim = db.claim(parts[0]);
   Transaction open = db.begin();
@@ -53,6 +63,8 @@ TEST_F(Watching, AdministratorEndsASessionAndItsClaims) {
   set(other, parts[0], "mine");
   ASSERT_TRUE(eventually([&] { return db.counters().sessions == 2; }));
   EXPECT_THAT(thrown<Unavailable>([&] { open.commit(); }).what(), HasSubstr("administrator"));
+  EXPECT_FALSE(claim.held());
+  EXPECT_THROW(set(db, parts[0], "stale"), ClaimLost);
   EXPECT_EQ(text(db, parts[0]), "mine");
   EXPECT_EQ(text(db, parts[1]), "part 1");
 }

@@ -8,6 +8,7 @@ if(NOT STRAKE_SANITIZE)
     set_tests_properties(Package.${way} PROPERTIES ENVIRONMENT CXX=${CMAKE_CXX_COMPILER})
   endforeach()
   set_tests_properties(Package.FetchContent PROPERTIES PROCESSORS 4 COST 1000)
+  add_test(NAME Package.C COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/use_from_c ${PROJECT_BINARY_DIR})
   add_test(NAME Package.Debian
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/debian_packages ${PROJECT_BINARY_DIR})
 

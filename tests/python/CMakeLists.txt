@@ -20,6 +20,12 @@ foreach(test ${tests})
   set_tests_properties(Python.${name} PROPERTIES ENVIRONMENT "${environment}")
 endforeach()
 
+if(STRAKE_SANITIZE MATCHES address)
+  # A greenlet switches by copying the stack, guard zones and all. This moves those to the heap.
+  set_tests_properties(Python.test_greenlets PROPERTIES ENVIRONMENT_MODIFICATION
+    ASAN_OPTIONS=string_append::detect_stack_use_after_return=1)
+endif()
+
 if(NOT STRAKE_SANITIZE)
   foreach(way checkout git)
     add_test(NAME Python.pip.${way}

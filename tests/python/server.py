@@ -52,7 +52,7 @@ class Server:
 
     def start(self):
         log = Path(self._home.name, "log")
-        options = ["--listen", self.address, "--memory", "256MiB"]
+        options = ["--listen", self.address, "--memory", "512MiB"]
         with log.open("w") as output:
             command = [*DIES_WITH_US, BIN / "strake", "serve", self.folder, *options]
             self.process = subprocess.Popen(command, stderr=output)

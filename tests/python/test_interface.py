@@ -52,6 +52,15 @@ class Objects(ServerTest):
         self.db.update(lambda tx: tx.drop_file("parts"))
         self.assertEqual(self.db.view(lambda view: list(view.files())), [])
 
+    def test_adders_share_a_total(self):
+        total = self.db.update(lambda tx: tx.create(self.file, bytes(16)))
+        with self.db.begin() as first, self.connect().begin() as second:
+            first.add(total, 8, 5)
+            second.add(total, offset=8, amount=-7)
+            self.assertRaises(ValueError, first.add, total, 8, 2**63)
+            self.assertRaises(TypeError, first.add, total, 8, 1.5)
+        self.assertEqual(self.read(total), bytes(8) + (-2).to_bytes(8, "little", signed=True))
+
     def test_names_and_indexes(self):
         with self.db.begin() as tx:
             index = tx.create_index("numbers")
@@ -133,6 +142,7 @@ class Together(ServerTest):
             self.assertEqual(next(watch).changes, [strake.Change(number, self.bolt)])
             self.server.kill()
             self.server.start()
+            self.db.update(lambda tx: tx.write(self.bolt, b"unheard"))
             self.assertTrue(watch.next(HANG_TIME).reread)
             rest = pool.submit(list, watch)
             watch.close()
@@ -154,6 +164,13 @@ class Together(ServerTest):
         self.assertEqual(self.db.outcome(str(ticket)).outcome, strake.Outcome.committed)
         self.assertEqual(self.db.counters().sessions, 1)
         self.assertEqual(len(json.loads(self.db.status_json())["sessions"]), 1)
+
+    def test_last_waits(self):
+        self.db.update(lambda tx: tx.write(self.bolt, b"M12"))
+        waits = strake.last_waits()
+        self.assertGreater(waits.log, 0)
+        self.assertGreater(waits.committing, 0)
+        self.assertEqual((waits.reruns, waits.waited_for), (0, ""))
 
 
 class Errors(ServerTest):
@@ -188,4 +205,4 @@ class Stubs(unittest.TestCase):
         closable = classes.pop("_Closable")
         for name, methods in classes.items():
             real = {key for key, value in vars(getattr(strake, name)).items() if callable(value)}
-            self.assertEqual(real - closable - {"__init__"}, methods, name)
+            self.assertEqual(real - closable - {"__init__", "_pybind11_conduit_v1_"}, methods, name)

@@ -3,7 +3,9 @@
 import contextlib
 import gc
 import itertools
+import pathlib
 import signal
+import textwrap
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -34,7 +36,11 @@ class Lifetimes(ServerTest):
         def generator(tx):
             yield tx.erase(self.bolt)
 
+        async def async_generator(tx):
+            yield tx.erase(self.bolt)
+
         self.assertRaises(strake.Misuse, self.db.update, generator)
+        self.assertRaises(strake.Misuse, self.db.update, async_generator)
 
     def test_a_closed_transaction_does_not_commit(self):
         def edit(tx):
@@ -164,6 +170,10 @@ class Signals(ServerTest):
 
 
 class Forks(ServerTest):
+    def script(self, text):
+        prelude = pathlib.Path(__file__).with_name("quiet_forks.py").read_text()
+        return super().script(prelude + textwrap.dedent(text))
+
     def test_a_child_must_connect_again_and_leaves_its_parent_alone(self):
         output = self.script("""
             bolt = db.view(lambda view: view.lookup("bolt"))

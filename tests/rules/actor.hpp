@@ -50,10 +50,13 @@ inline void set(Transaction& txn, ObjectId id, std::string_view text) {
 // A client in a scripted test. Objects hold text.
 class Actor {
  public:
-  Actor(World& world, std::string name, std::size_t cache_bytes = limits::mib)
+  Actor(World& world, std::string name, std::size_t cache_bytes = limits::mib,
+        std::string account = {})
       : scheduler_(world.scheduler()),
         station(world.add_workstation(std::move(name))),
-        db(world.connect(station, {.cache_bytes = cache_bytes, .timeout = 60s})) {}
+        db(world.connect(
+            station, {.account = std::move(account), .cache_bytes = cache_bytes, .timeout = 60s})) {
+  }
   Actor(const Actor&) = delete;
   Actor& operator=(const Actor&) = delete;
   ~Actor();  // Waits for its threads.

@@ -1,4 +1,4 @@
-#include "client/page_cache.hpp"
+#include "engine/page_cache.hpp"
 #include "rules/stage.hpp"
 
 namespace strake::sim {
@@ -22,8 +22,7 @@ TEST_F(ClientLimits, AnUpdateMayReadMoreFromItsCacheThanOneMessageCanTell) {
 
 class SharedPool : public Stage {
  protected:
-  SharedPool()
-      : Stage({.core = {.session_share = 16 * limits::kib, .session_pool = 100 * limits::kib}}) {}
+  SharedPool() : Stage({.core = {.session_pool = 148 * limits::kib}}) {}
 
   // Takes about 64 KB.
   Claim claim_scattered(Actor& actor) {
@@ -41,9 +40,9 @@ class SharedPool : public Stage {
 TEST_F(SharedPool, S6BoundsWhatAllSessionsKeep) {
   std::optional first = claim_scattered(a);
   const Claim second = claim_scattered(b);
-  const Claim third = claim_scattered(c);
-  pass(moment);
-  EXPECT_FALSE(third.held());
+  EXPECT_THROW(claim_scattered(c), Unavailable);
+  pass(2 * lease);
+  EXPECT_EQ(status().at("claims").size(), 2U);
   EXPECT_TRUE(first->held() && second.held());
   c.write({r}, "within its share");
   first.reset();
@@ -165,10 +164,10 @@ TEST_F(ColdReads, OfAnIndexFetchManyLeavesAtOnceAndNoneBeyondTheRange) {
 
 TEST_F(ClientLimits, TheServerForgetsAnOutdatedCopyOnceItIsEvicted) {
   client::PageCache cache(0);
-  cache.install(page_of(p), {}, 1, protocol::Standing::unretained);
-  cache.outdate(page_of(p), 2);
+  const protocol::PageReply reply{.page = page_of(p), .standing = protocol::Standing::unretained};
+  cache.outdate(*cache.merge(reply, {}), ObjectSet(serial_of(p)));
   cache.trim();
-  EXPECT_THAT(cache.take_evicted(), testing::ElementsAre(page_of(p)));
+  EXPECT_THAT(cache.take_evicted(1), testing::ElementsAre(page_of(p)));
 }
 
 }  // namespace

@@ -232,6 +232,20 @@ TEST_F(H16, AnIdleReaderCostsBoundedSpaceAndGetsAClearErrorPastTheLimit) {
   EXPECT_THROW(idle.read(objects.many.back()), SnapshotExpired);
 }
 
+TEST_F(H16, AnotherAccountsManyViewsDoNotEndAModestOne) {
+  View modest = a.db.begin_view();
+  ASSERT_EQ(get(modest, p), "0");
+  RawClient greedy(world, "greedy", "guest");
+  for (protocol::Key key = 1; key <= 100; ++key) {
+    b.write({q}, std::string(900, static_cast<char>(key)));
+    greedy.ask(protocol::Ping{}, {.anchored = {key}});
+    pass(1s);
+  }
+  const auto first_view = greedy.ask(protocol::Fetch{.key = 1, .pages = {{.page = page_of(q)}}});
+  EXPECT_EQ(std::get<protocol::Failure>(first_view).cause, protocol::Cause::snapshot_expired);
+  EXPECT_EQ(get(modest, q), "0");
+}
+
 using H17 = Hazard;
 
 TEST_F(H17, ALongCheckFinishesOnOneStateWhileWritersCommit) {

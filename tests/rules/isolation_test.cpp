@@ -9,15 +9,15 @@ std::size_t count(View& view, FileId file) {
 }
 
 // Each anomaly is tried with the pages in no cache, retained in both, and lately written.
-enum class Warmth : std::uint8_t { cold, retained, hot };
+enum class CacheState : std::uint8_t { cold, retained, hot };
 
-class Isolation : public PatientStage, public testing::WithParamInterface<Warmth> {
+class Isolation : public PatientStage, public testing::WithParamInterface<CacheState> {
  protected:
   using Part = std::function<void(Transaction&)>;
 
   Isolation() {
-    if (GetParam() == Warmth::hot) c.write({p, q}, "0");
-    if (GetParam() != Warmth::retained) return;
+    if (GetParam() == CacheState::hot) c.write({p, q}, "0");
+    if (GetParam() != CacheState::retained) return;
     a.retain({p, q});
     b.retain({p, q});
   }
@@ -114,7 +114,7 @@ TEST_P(Isolation, EditsToDifferentObjectsOfAPageNeitherWaitNorAbort) {
 }
 
 INSTANTIATE_TEST_SUITE_P(With, Isolation,
-                         testing::Values(Warmth::cold, Warmth::retained, Warmth::hot));
+                         testing::Values(CacheState::cold, CacheState::retained, CacheState::hot));
 
 using Scans = PatientStage;
 

@@ -49,6 +49,46 @@ TEST_F(Locks, FollowTheWholeMatrix) {
   }
 }
 
+TEST_F(Locks, AddersShareAnObjectWithEachOtherAlone) {
+  const Granule page = Granule::of(PageId{9});
+  const Lock adding = Lock::writing(ObjectSet(1), ObjectSet(1));
+  ASSERT_TRUE(table.acquire(a, page, adding, {}));
+  ASSERT_TRUE(table.acquire(b, page, adding, {}));
+  table.await_certification(a);
+  table.await_certification(b);
+  ASSERT_FALSE(LockTable::blocked(a) || LockTable::blocked(b));
+  table.certify(a);
+  table.certify(b);
+  EXPECT_FALSE(table.acquire(c, page, Lock::reading(ObjectSet(1)), {}));
+  table.release(c);
+  EXPECT_FALSE(table.acquire(c, page, Lock::writing(ObjectSet(1)), {}));
+  release_all();
+
+  // An adder that goes on to write the object, or has written it, keeps the others out.
+  ASSERT_TRUE(table.acquire(a, page, adding, {}));
+  ASSERT_TRUE(table.acquire(a, page, Lock::writing(ObjectSet(1)), {}));
+  ASSERT_TRUE(table.acquire(a, page, Lock::writing(ObjectSet::all(), ObjectSet::all()), {}));
+  EXPECT_FALSE(table.acquire(b, page, adding, {}));
+}
+
+TEST_F(Locks, ACertifierOutwaitsEveryReaderHoweverManyTheyAndTheirPagesAre) {
+  constexpr PageId pages = 300;
+  const Lock reading = Lock::reading(ObjectSet(1));
+  std::deque<Locker> readers;
+  for (PageId first = 0; first < pages; first += 5) {
+    Locker& reader = readers.emplace_back(10 + first);
+    for (PageId page = first; page < pages; ++page)
+      table.impose(reader, Granule::of(page), reading, {});
+  }
+  for (const PageId page : {0, 7, 150, 299}) {
+    ASSERT_TRUE(table.acquire(a, Granule::of(page), Lock::writing(ObjectSet(1)), {}));
+    table.await_certification(a);
+    EXPECT_EQ(LockTable::holders_blocking(a).size(), page / 5 + 1) << page;
+    table.release(a);
+  }
+  for (Locker& reader : readers) table.release(reader);
+}
+
 TEST_F(Locks, ReadersPassAWriterUntilItCertifies) {
   ASSERT_TRUE(take(a, Mode::x));
   EXPECT_TRUE(take(b, Mode::s));

@@ -6,21 +6,24 @@ namespace strake::sim {
 
 using namespace protocol;
 
-RawClient::RawClient(World& world, std::string name)
+constexpr client::Link::Attempt only_attempt = 1;
+
+RawClient::RawClient(World& world, std::string name, std::string account)
     : station(world.add_workstation(std::move(name))),
+      account_(std::move(account)),
       scheduler_(world.scheduler()),
       link_(scheduler_, station) {
   link_.start(*this);
-  link_.connect(1);
+  link_.dial(only_attempt, "");
   scheduler_.wait_until([this] { return welcomed_ || closed_; }, 1s);
 }
 
 void RawClient::send(Request request, Disclosure disclosure) {
   ++sent_;
-  link_.send(encode(ClientMessage{.horizon = horizon_,
-                                  .renew = link_.now(),
-                                  .disclosure = std::move(disclosure),
-                                  .request = std::move(request)}));
+  link_.transmit(only_attempt, encode(ClientMessage{.horizon = admits_horizon ? horizon_ : 0,
+                                                    .renew = link_.now(),
+                                                    .disclosure = std::move(disclosure),
+                                                    .request = std::move(request)}));
 }
 
 Reply RawClient::ask(Request request, Disclosure disclosure) {
@@ -38,7 +41,7 @@ Standing RawClient::fetch(PageId page) {
 }
 
 void RawClient::on_connected(client::Link::Attempt /*attempt*/) {
-  link_.send(encode(Hello{.account = "engineer", .label = station.machine.name()}));
+  link_.transmit(only_attempt, encode(Hello{.account = account_, .label = station.machine.name()}));
 }
 
 void RawClient::on_frame(client::Link::Attempt /*attempt*/, Bytes bytes) {
@@ -46,7 +49,7 @@ void RawClient::on_frame(client::Link::Attempt /*attempt*/, Bytes bytes) {
   welcomed_ = welcomed_ || std::holds_alternative<Welcome>(frame);
   if (auto* message = std::get_if<ServerMessage>(&frame)) {
     horizon_ = message->visible;
-    replies_[message->reply_to] = std::move(message->reply);
+    for (Answer& answer : message->answers) replies_[answer.request] = std::move(answer.reply);
   }
 }
 

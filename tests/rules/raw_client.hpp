@@ -8,7 +8,7 @@ namespace strake::sim {
 class RawClient final : private client::Link::Listener {
  public:
   // Waits for its welcome or refusal.
-  RawClient(World& world, std::string name);
+  RawClient(World& world, std::string name, std::string account = "engineer");
 
   // Renews the read lease too.
   void send(protocol::Request request, protocol::Disclosure disclosure = {});
@@ -19,6 +19,7 @@ class RawClient final : private client::Link::Listener {
   [[nodiscard]] bool closed() const { return closed_; }
 
   Workstation& station;
+  bool admits_horizon = true;
 
  private:
   void on_connected(client::Link::Attempt attempt) override;
@@ -26,6 +27,7 @@ class RawClient final : private client::Link::Listener {
   void on_closed(client::Link::Attempt attempt, const protocol::Failure& why) override;
   void on_tick() override {}
 
+  std::string account_;
   Scheduler& scheduler_;
   Link link_;
   protocol::MessageNumber sent_ = 0;

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Shows that every rule is tested: takes each out of a copy of the source, and expects a failure.
 
-The removals are in removals.toml. Exits with 1 if one goes unnoticed or no longer applies.
+The removals are in *removals.toml. Exits with 1 if one goes unnoticed or no longer applies.
 """
 
 import argparse
@@ -16,7 +16,9 @@ from pathlib import Path
 import tomllib
 
 HERE = Path(__file__).resolve().parent
-RULES = [f"S{n}" for n in range(1, 7)] + [f"C{n}" for n in range(1, 15)]
+RULES = [f"S{n}" for n in range(1, 8)] + [f"N{n}" for n in range(1, 16)]
+RULES += [f"C{n}" for n in (4, 6, *range(9, 15))]
+RULES += [f"F{n}" for n in range(1, 15)] + [f"H{n}" for n in range(21, 27)] + ["P7"]
 
 
 def without(removal, source):
@@ -62,23 +64,31 @@ class Copy:
         self.cmake("--build", "build", "-j", jobs, "--target", "rules_test", "strake-sim")
 
     def tests_fail(self, suite):
-        return fails(self.source / "build/bin/rules_test", f"--gtest_filter={suite}.*")
+        tests = f"--gtest_filter={suite}.*:*/{suite}.*:{suite}/*"
+        return fails(self.source / "build/bin/rules_test", tests)
 
-    def seeds_fail(self, count):
-        return fails(self.source / "build/bin/strake-sim", "0", str(count))
+    def seeds_fail(self, rule, count):
+        kind = ["--cluster"] if rule[0] in "FHP" else []
+        return fails(self.source / "build/bin/strake-sim", *kind, "0", str(count))
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("rules", nargs="*", default=RULES, help="such as S3 C7; by default, all")
+    parser.add_argument("rules", nargs="*", default=RULES, help="such as S3 N7; by default, all")
     parser.add_argument("--seeds", type=int, help="also say whether this many seeds notice")
+    parser.add_argument("--check", action="store_true", help="only see that each still applies")
     options = parser.parse_args()
-    removals = tomllib.loads((HERE / "removals.toml").read_text())["removal"]
+    files = sorted(HERE.glob("*removals.toml"), reverse=True)
+    removals = [removal for file in files for removal in tomllib.loads(file.read_text())["removal"]]
+    if unknown := {removal["rule"] for removal in removals} - set(RULES):
+        sys.exit(f"no such rule: {', '.join(sorted(unknown))}")
     removals = [removal for removal in removals if removal["rule"] in options.rules]
     if uncovered := set(options.rules) - {removal["rule"] for removal in removals}:
         sys.exit(f"no removal for {', '.join(sorted(uncovered))}")
     for removal in removals:
         without(removal, (HERE.parents[1] / removal["file"]).read_text())
+    if options.check:
+        return 0
 
     unnoticed = 0
     with tempfile.TemporaryDirectory() as folder:
@@ -95,7 +105,8 @@ def main():
             unnoticed += not caught
             verdict = "caught" if caught else "UNNOTICED"
             if options.seeds:
-                verdict += ", seeds too" if copy.seeds_fail(options.seeds) else ", not by seeds"
+                by_seeds = copy.seeds_fail(removal["rule"], options.seeds)
+                verdict += ", seeds too" if by_seeds else ", not by seeds"
             print(f"{removal['rule']:4}{verdict:24}{removal['what']}", flush=True)
             path.write_text(original)
     return 1 if unnoticed else 0

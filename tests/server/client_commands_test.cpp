@@ -129,7 +129,7 @@ TEST_F(Commands, EachWrongUrlHasItsOwnErrorAndNoneShowsTheSecret) {
   expect({"status", "--url", url.to_string()}, denied, "not the one that the URL names");
   const ReservedPort unused;
   url = good;
-  url.address.port = unused.number();
+  url.addresses[0].port = unused.number();
   expect({"status", "--url", url.to_string(), "--timeout", "0.3"}, unavailable, unused.address());
 
   expect({"status", "--url", server.url().substr(0, server.url().size() - 1)}, misuse, "key");

@@ -23,6 +23,7 @@ enum Exit {
   halted = 19,
   stream_error = 20,
   bad_dump = 21,
+  copied_folder = 22,
 };
 
 inline void PrintTo(const Ran& ran, std::ostream* to) {
@@ -49,7 +50,7 @@ inline void PrintTo(const Ran& ran, std::ostream* to) {
 
 // On a free port, for a test that expects the server not to start.
 [[nodiscard]] inline Ran run_serve(const std::filesystem::path& folder) {
-  return run_strake({"serve", folder, "--listen", "127.0.0.1:0", "--memory", "64MiB"});
+  return run_strake({"serve", folder, "--listen", "127.0.0.1:0", "--store-memory", "64MiB"});
 }
 
 }  // namespace strake::test

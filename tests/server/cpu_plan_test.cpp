@@ -1,46 +1,37 @@
-#include "server/cpu_plan.hpp"
-
-#include <numeric>
+#include "runtime/cpu_plan.hpp"
 
 #include <gmock/gmock.h>
+
+#include "support/process.hpp"
 
 namespace strake::test {
 namespace {
 
-using testing::Each;
-using testing::IsEmpty;
-
-TEST(CpuPlans, GiveEachCpuToOneKindOfThread) {
-  for (std::size_t count = 4; count <= 200; ++count) {
-    net::Cpus usable(count);
-    std::iota(usable.begin(), usable.end(), 7);
-    const server::CpuPlan plan(usable);
-    EXPECT_THAT(plan.core, testing::SizeIs(1));
-    EXPECT_THAT(plan.network, Each(testing::SizeIs(1)));
-    EXPECT_FALSE(plan.store.empty());
-
-    net::Cpus given = plan.core;
-    for (const net::Cpus& cpus : plan.network) given.push_back(cpus.front());
-    given.insert(given.end(), plan.store.begin(), plan.store.end());
-    EXPECT_THAT(given, testing::UnorderedElementsAreArray(usable));
-  }
+TEST(CpuPlans, M5HaveAWorkerForEachCpuThatTheQuotaAllows) {
+  EXPECT_EQ(server::plan_workers(3, SIZE_MAX), 3);
+  EXPECT_EQ(server::plan_workers(0, SIZE_MAX), 1);
+  for (const std::size_t quota : {1, 2, 8}) EXPECT_EQ(server::plan_workers(64, quota), quota);
 }
 
-TEST(CpuPlans, LetThreadsShareAFewCpus) {
-  for (const net::Cpus& usable : {net::Cpus{5}, {0, 1}, {9, 2, 4}}) {
-    const server::CpuPlan plan(usable);
-    EXPECT_EQ(plan.network.size(), usable.size() == 1 ? 1U : 2U);
-    EXPECT_THAT(plan.network, Each(IsEmpty()));
-    EXPECT_THAT(plan.core, IsEmpty());
-    EXPECT_THAT(plan.store, IsEmpty());
-  }
-}
+TEST(CpuQuota, M5IsTheLeastOfTheCgroupAndThoseAboveIt) {
+  const TempFolder root;
+  const auto put = [&](const char* file, const char* text) {
+    std::filesystem::create_directories((root.path() / file).parent_path());
+    write_file(root.path() / file, text);
+  };
+  EXPECT_EQ(server::cpu_quota(root.path()), SIZE_MAX);
+  put("proc/self/cgroup", "0::/yard/strake\n");
+  put("sys/fs/cgroup/yard/strake/cpu.max", "max 100000\n");
+  EXPECT_EQ(server::cpu_quota(root.path()), SIZE_MAX);
+  put("sys/fs/cgroup/yard/cpu.max", "250000 100000\n");
+  EXPECT_EQ(server::cpu_quota(root.path()), 3);
 
-TEST(CpuPlans, AreKeptByTheThreads) {
-  const net::Cpus one{net::usable_cpus().back()};
-  net::Cpus seen;
-  net::start_thread("kept", [&] { seen = net::usable_cpus(); }, one).join();
-  EXPECT_EQ(seen, one);
+  put("proc/self/cgroup", "5:cpuset:/\n4:cpu,cpuacct:/old\n");
+  put("sys/fs/cgroup/cpu,cpuacct/cpu.cfs_quota_us", "-1\n");
+  put("sys/fs/cgroup/cpu,cpuacct/cpu.cfs_period_us", "100000\n");
+  put("sys/fs/cgroup/cpu,cpuacct/old/cpu.cfs_quota_us", "100000\n");
+  put("sys/fs/cgroup/cpu,cpuacct/old/cpu.cfs_period_us", "50000\n");
+  EXPECT_EQ(server::cpu_quota(root.path()), 2);
 }
 
 }  // namespace

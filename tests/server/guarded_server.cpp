@@ -15,12 +15,6 @@ ServerOptions capped(const Command& limits) {
   return {.memory = "64MiB", .wrapper = wrapper};
 }
 
-std::size_t peak_memory(pid_t process) {
-  const std::string status = read_file("/proc/" + std::to_string(process) + "/status");
-  const std::string field = "VmHWM:";
-  return std::stoul(status.substr(status.find(field) + field.size())) * limits::kib;
-}
-
 }  // namespace
 
 GuardedServer::GuardedServer(const Command& limits)
@@ -28,7 +22,7 @@ GuardedServer::GuardedServer(const Command& limits)
       database(Database::connect(server.url())),
       file_(database.update([](Transaction& edit) { return edit.create_file("parts"); })),
       counter_(create("0")),
-      memory_at_start_(peak_memory(server.pid())),
+      memory_at_start_(server.peak_memory()),
       bystander_([this](const std::stop_token& stop) { stand_by(stop); }) {
   expect_bystander_served();
 }
@@ -36,7 +30,7 @@ GuardedServer::GuardedServer(const Command& limits)
 void GuardedServer::TearDown() {
   expect_bystander_served();
   bystander_ = {};
-  EXPECT_LE(peak_memory(server.pid()) - memory_at_start_, most_growth);
+  EXPECT_LE(server.peak_memory() - memory_at_start_, most_growth);
   server.restart();
   EXPECT_EQ(read(counter_), std::to_string(rounds_));
 }

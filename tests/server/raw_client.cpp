@@ -28,7 +28,7 @@ RawClient::RawClient(const std::string& url, Stage stage)
   static net::asio::io_context never_run;
   static const auto tls = net::TlsContext::client();
   net::Socket socket(never_run);
-  socket.connect({net::asio::ip::make_address(url_.address.host), url_.address.port});
+  socket.connect({net::asio::ip::make_address(url_.addresses[0].host), url_.addresses[0].port});
   wire_->descriptor = socket.native_handle();
   wire_->channel.emplace(tls, std::move(socket));
   if (stage == Stage::connected) return;
@@ -85,8 +85,8 @@ protocol::Reply RawClient::ask(const protocol::ClientMessage& message) {
   while (true) {
     const auto frame = receive().value();
     if (const auto* failure = std::get_if<protocol::Failure>(&frame)) return *failure;
-    const auto& answer = std::get<protocol::ServerMessage>(frame);
-    if (answer.reply_to != 0) return answer.reply;
+    const auto& answers = std::get<protocol::ServerMessage>(frame).answers;
+    if (!answers.empty()) return answers.back().reply;
   }
 }
 

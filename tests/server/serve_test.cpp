@@ -70,7 +70,7 @@ TEST(Serve, RefusesADatabaseWhoseLogIsGone) {
   EXPECT_THAT(run_serve(server.folder()), fails(corrupt, server.folder() / "log"));
 }
 
-// Commits, lets `end` end the server, and damages that commit in the log.
+// Commits, lets `end` end the server, and zeroes that commit's block of the log.
 void expect_damage_to_the_last_commit_to_be_named(auto end) {
   ServerProcess server;
   const std::string value = "the last acknowledged commit";
@@ -79,13 +79,30 @@ void expect_damage_to_the_last_commit_to_be_named(auto end) {
   std::string log = read_file(segment);
   const std::size_t place = log.find(value);
   ASSERT_NE(place, std::string::npos);
-  end(server, [&] { return read_file(segment).at((place / 4096 + 1) * 4096 + 8) != 0; });
+  const std::string chain = log.substr(place / 4096 * 4096, 8);
+  end(server, [&] {
+    return read_file(server.folder() / "state/log-end").find(chain) != std::string::npos;
+  });
   log = read_file(segment);
-  log[place] ^= 1;
+  log.replace(place / 4096 * 4096, 4096, 4096, '\0');
   write_file(segment, log);
   const Ran ran = run_strake({"verify", server.folder()});
   ASSERT_THAT(ran, fails(corrupt, segment.string() + " is damaged at byte"));
   EXPECT_THAT(run_serve(server.folder()), fails(corrupt, segment));
+}
+
+TEST(Serve, W6KeepsTheLastCommitBeforeAKillThoughABitOfItFlips) {
+  ServerProcess server;
+  const std::string value = "the last acknowledged commit";
+  ASSERT_THAT(run_at(server.url(), {"put", "keel"}, value), succeeds());
+  server.kill();
+  const fs::path segment = server.folder() / "log/segment-0000000000000000";
+  std::string log = read_file(segment);
+  log.at(log.rfind(value)) ^= 1;  // The parity of a small group holds it too.
+  write_file(segment, log);
+  server.start();
+  EXPECT_THAT(run_at(server.url(), {"get", "keel"}), prints(value));
+  EXPECT_THAT(server.log(), testing::HasSubstr("mended"));
 }
 
 TEST(Serve, NamesDamageToTheLastCommitBeforeAStop) {
@@ -93,8 +110,8 @@ TEST(Serve, NamesDamageToTheLastCommitBeforeAStop) {
 }
 
 TEST(Serve, NamesDamageToTheLastCommitOfAnIdleServerThatCrashed) {
-  expect_damage_to_the_last_commit_to_be_named([](ServerProcess& server, auto group_follows) {
-    EXPECT_TRUE(eventually(group_follows));
+  expect_damage_to_the_last_commit_to_be_named([](ServerProcess& server, auto end_is_recorded) {
+    EXPECT_TRUE(eventually(end_is_recorded));
     server.kill();
   });
 }
@@ -129,10 +146,10 @@ TEST(Serve, OnPortZeroTellsItsRealPortAndStopsOnAnInterrupt) {
   const TempFolder folder;
   ASSERT_THAT(run_strake({"init", folder.path()}), succeeds());
   const Process server(
-      strake_command({"serve", folder.path(), "--listen", "127.0.0.1:0", "--memory", "64 MB"}));
+      strake_command({"serve", folder.path(), "--listen", "127.0.0.1:0", "--memory", "640 MB"}));
   ASSERT_TRUE(eventually([&] { return server.err().find("ready") != std::string::npos; }));
   const std::string url = run_strake({"url", folder.path()}).out;
-  ASSERT_THAT(server.err(), HasSubstr("ready on " + net::Url::parse(url).address.to_string()));
+  ASSERT_THAT(server.err(), HasSubstr("ready on " + net::Url::parse(url).addresses[0].to_string()));
   EXPECT_THAT(run_at(url, {"status"}), succeeds());
   server.signal(SIGINT);
   EXPECT_EQ(server.wait(), 0);
@@ -173,6 +190,7 @@ TEST(Serve, OnAnOldDiskExitsOnceAClientShowsIt) {
   server.kill();
   fs::remove_all(server.folder());
   fs::rename(old.path(), server.folder());
+  ASSERT_THAT(run_strake({"adopt", server.folder(), "--current"}), succeeds());
 
   server.start();
   EXPECT_THROW(database.update([](Transaction& edit) { edit.create_file("more"); }), Unavailable);

@@ -123,6 +123,28 @@ TEST_F(FewFiles, AFullServerSaysSoAndRecovers) {
   EXPECT_EQ(run_strake({"status", "--url", server.url()}).code, 0);
 }
 
+TEST_F(FewFiles, U3AGuestWhoFillsTheServerKeepsNobodyElseOut) {
+  const std::string guest = server.add_user("guest", "read-only");
+  const std::string yard = server.add_user("yard", "read-write");
+  std::deque<RawClient> clients;
+  const auto fill = [&](const std::string& url) {
+    const std::size_t before = clients.size();
+    try {
+      while (clients.size() < before + 256) {
+        clients.emplace_back(url);
+        for (RawClient& client : clients) client.send({});
+      }
+    } catch (const Unavailable& full) {
+      EXPECT_THAT(full.what(), HasSubstr("has its share"));
+    }
+    return clients.size() - before;
+  };
+  const std::size_t seats = fill(guest);
+  EXPECT_GT(fill(yard), seats * 3 / 4);
+  EXPECT_EQ(fill(guest), 0);
+  EXPECT_EQ(run_strake({"status", "--url", server.url()}).code, 0);
+}
+
 // Something other than clients has used the files up, so accepting fails.
 TEST(Door, SurvivesRunningOutOfFiles) {
   const ServerProcess server;

@@ -16,6 +16,7 @@ struct Show {
   std::string operator()(const TransactionId& id) const { return id.to_string(); }
   std::string operator()(const Status& /*status*/) const { return ""; }  // It has real CPU time.
   std::string operator()(const Page& page) const { return fmt::format("{}obj", page.count()); }
+  std::string operator()(const Buffer& bytes) const { return fmt::format("{}B", bytes.size()); }
 
   std::string operator()(Standing standing) const {
     if (standing == Standing::untracked) return "untracked";
@@ -105,9 +106,7 @@ std::string describe(const ServerMessage& message) {
                      message.renewed ? " renewed" : "", news.answer ? " ANSWER" : "") +
          unless_empty("anchors", news.anchors) + unless_empty("recalled", news.recalled) +
          unless_empty("changes", news.changes) + unless_empty("losses", news.losses) +
-         (message.reply_to == 0
-              ? ""
-              : fmt::format(" re#{} {}", message.reply_to, Show{}(message.reply)));
+         unless_empty("answers", message.answers);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #pragma once
-#include "client/link.hpp"
+#include <map>
+
+#include "engine/link.hpp"
 #include "sim/network.hpp"
 
 namespace strake::sim {
@@ -15,7 +17,9 @@ struct Workstation {
   history::Process process;
   Machine machine;
   Route route;
-  Duration wake_latency{};  // The most that a woken thread takes to run.
+  std::vector<std::string> addresses{""};  // As in a URL.
+  std::map<std::string, Route*> routes;    // By address. Any other goes by `route`.
+  Duration wake_latency{};                 // The most that a woken thread takes to run.
   // A dead process's threads are left to time out, unheard and unrecorded, so that they unwind.
   bool dead = false;
 };
@@ -30,13 +34,15 @@ class Link final : public client::Link {
 
   void start(Listener& listener) override;
   void stop() override;
-  void connect(Attempt attempt) override;
-  void send(Buffer frame) override;
-  void disconnect() override;
+  [[nodiscard]] std::vector<std::string> addresses() override { return station_.addresses; }
+  void dial(Attempt attempt, const std::string& address) override;
+  void transmit(Attempt attempt, Buffer frame) override;
+  void hang_up(Attempt attempt) override;
   void rest_until(Time time) override { resting_until_ = time; }
 
   [[nodiscard]] Time now() override { return station_.machine.now(); }
   [[nodiscard]] std::uint64_t random() override { return scheduler_.dice().next(); }
+  [[nodiscard]] Thread thread() override { return scheduler_.current_task(); }
   void wait(std::unique_lock<std::mutex>& lock, Time deadline) override;
   void wake() override { woken_.notify(station_.wake_latency); }
 
@@ -49,7 +55,7 @@ class Link final : public client::Link {
   Time resting_until_ = Time::min();
   // Shared with events that may outlive the link. Null once it has stopped.
   std::shared_ptr<Listener*> listener_ = std::make_shared<Listener*>();
-  Connection* connection_ = nullptr;
+  std::map<Attempt, Connection*> connections_;
 };
 
 }  // namespace strake::sim

@@ -35,6 +35,7 @@ class Connection {
   friend class Route;
   struct Pipe {
     std::deque<Packet> packets;
+    Duration busy_until{};
     std::size_t held = 0;
     std::size_t frames_delivered = 0;
     bool severed = false;
@@ -67,7 +68,8 @@ class Route {
   // Each packet takes between these.
   Duration least_delay = 100us;
   Duration most_delay = 100us;
-  Action on_heard;  // The server has got a frame.
+  Duration each_byte{};  // Besides that, and one after another.
+  Action on_heard;       // The server has got a frame.
 
  private:
   friend class Connection;

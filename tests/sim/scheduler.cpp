@@ -87,6 +87,19 @@ void Scheduler::maybe_preempt() {
   }
 }
 
+void Scheduler::await_release(const void* latch) {
+  newest_->awaiting_latches_.emplace_back(latch, newest_->waker());
+  newest_->suspend();
+}
+
+void Scheduler::note_release(const void* latch) {
+  if (newest_ == nullptr) return;
+  std::erase_if(newest_->awaiting_latches_, [&](const auto& waiter) {
+    if (waiter.first == latch) waiter.second({});
+    return waiter.first == latch;
+  });
+}
+
 bool Scheduler::wait_until(const std::function<bool()>& holds, Duration limit) {
   const Duration start = now_;
   while (!holds()) {

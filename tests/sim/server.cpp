@@ -1,6 +1,8 @@
 #include "sim/server.hpp"
 
 #include "base/check.hpp"
+#include "store/log/group.hpp"
+#include "store/state/root.hpp"
 
 namespace strake::sim {
 
@@ -19,6 +21,8 @@ void Server::create_database() {
 void Server::replace_disk(std::unique_ptr<SimDisk> disk) {
   check(!process_, "a disk is replaced while the server is stopped");
   disk_ = std::move(disk);
+  last_group_ = {};
+  disk_->clock = [this] { return machine_.now(); };
   disk_->before = [this](const auto& operation) { return on_disk_operation(operation); };
 }
 
@@ -59,9 +63,24 @@ void Server::clear_up() {
   if (process_) {
     machine_.resume();
     check(scheduler_.wait_until([&] { return !process_->has_threads(); }, 1h), "threads end");
+    last_group_ = process_->last_group();
     std::exchange(process_, nullptr)->bury();
   }
   if (std::exchange(power_lost_, false)) disk_->crash();
+}
+
+void Server::rot_last_group() {
+  using storage::sector_bytes;
+  const auto [begin, end] = std::exchange(last_group_, {});
+  const storage::Root root = storage::read_root(*disk_);
+  if (begin == end || begin < root.replay.resume.address) return;
+  Dice& dice = scheduler_.dice();
+  const std::uint64_t sector = begin + (dice.below((end - begin) / sector_bytes) * sector_bytes);
+  scheduler_.trace("the log rots at {}", sector);
+  for (std::uint64_t i = dice.scale(1, sector_bytes); i > 0; --i) {
+    disk_->log_byte(sector + dice.below(sector_bytes), root.identity.segment_bytes) ^=
+        std::byte(dice.between(1, 255));
+  }
 }
 
 void Server::accept(Connection& connection, const Packet& packet) {

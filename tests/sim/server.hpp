@@ -33,6 +33,8 @@ class Server {
   // For both, the server must be stopped.
   void create_database();
   void replace_disk(std::unique_ptr<SimDisk> disk);
+  // Garbles one sector of the last group that the stopped server forced, at most once.
+  void rot_last_group();
   void accept(Connection& connection, const Packet& packet);
 
   ServerOptions options;  // For the next start.
@@ -51,6 +53,7 @@ class Server {
   std::unique_ptr<SimDisk> disk_;
   std::shared_ptr<ServerProcess> process_;
   std::uint64_t histories_ = 0;
+  std::pair<std::uint64_t, std::uint64_t> last_group_;
   bool power_lost_ = false;
 };
 

@@ -1,7 +1,6 @@
 #include "sim/server_process.hpp"
 
 #include "base/check.hpp"
-#include "base/codec.hpp"
 
 namespace strake::sim {
 
@@ -25,9 +24,11 @@ void ServerProcess::end(Exit exit, const std::string& reason) {
 }
 
 void ServerProcess::bury() {
+  for (const auto& socket : sockets_) socket->forget_session();
   sockets_.clear();
   forced_.clear();
-  core_.reset();
+  service_.reset();
+  driver_.reset();
   store_.reset();
 }
 
@@ -39,9 +40,9 @@ void ServerProcess::thread(Action body) {
     } catch (const DiskError& error) {
       end(Exit::disk_error, error.what());
     } catch (const StorageFull& error) {  // Small segments keep room for only a few restarts.
-      end(core_ ? Exit::halted : Exit::disk_error, error.what());
+      end(service_ ? Exit::halted : Exit::disk_error, error.what());
     } catch (const Error& error) {
-      end(core_ ? Exit::halted : Exit::refused_to_start, error.what());
+      end(service_ ? Exit::halted : Exit::refused_to_start, error.what());
     } catch (const Killed&) {
       check(ended_, "only an ended process is unwound");
     }
@@ -49,12 +50,10 @@ void ServerProcess::thread(Action body) {
   });
 }
 
-// Runs `action` on the core's thread.
+// Runs `action` on a thread of its own.
 void ServerProcess::later(Duration delay, Action action) {
-  machine_.post(delay, [this, alive = shared_from_this(), action = std::move(action)] {
-    if (ended_) return;
-    action();
-    arm_timer();
+  machine_.post(delay, [this, alive = shared_from_this(), action = std::move(action)]() mutable {
+    if (!ended_) thread(std::move(action));
   });
 }
 
@@ -67,8 +66,17 @@ void ServerProcess::recover(Disk& disk) {
   scheduler_.trace("server starts");
   store_.emplace(disk, options_.store, scheduler_.dice().next());
   scheduler_.trace("server has recovered commit {}", store_->newest().commit());
-  core_.emplace(options_.core, *store_, *this, machine_.now());
-  arm_timer();
+  run_store();
+  serve();
+}
+
+void ServerProcess::serve() {
+  service_.emplace(options_.core, *store_, *this, nullptr);
+  set_timer(now());
+}
+
+void ServerProcess::run_store() {
+  driver_.emplace(*store_, *this);
   thread([this] { write_log(); });
   for (Duration& last_step : last_steps_) thread([this, &last_step] { maintain(last_step); });
 }
@@ -81,25 +89,37 @@ void ServerProcess::flush() {
 void ServerProcess::write_log() {
   while (!ended_) {
     if (!std::exchange(flush_wanted_, false)) {
-      flush_signal_.wait(Store::cap_after);
-      if (!flush_wanted_ && !ended_) store_->cap_log();
-      if (!flush_wanted_ && !ended_) flush_signal_.wait(1h);
+      flush_signal_.wait(1h);
       continue;
     }
-    while (store_->force()) later(latency(), [this] { index(); });
+    for (Time due = driver_->write(); due != never && !ended_; due = driver_->write()) {
+      if (due > now()) rest(machine_.until(due));
+    }
   }
 }
 
-void ServerProcess::index() {
-  std::optional<Forced> forced = store_->index();
-  if (!forced) return;
-  scheduler_.trace("server has forced commit {}", forced->state.commit());
-  forced_.push_back(std::move(*forced));
-  later(latency(), [this] {
-    Forced oldest = std::move(forced_.front());
-    forced_.pop_front();
-    core_->on_forced(std::move(oldest), machine_.now());
-  });
+void ServerProcess::force_ends() {
+  const std::uint64_t end = store_->progress().forced.address;
+  last_group_ = {end - forcing_bytes_, end};
+}
+
+void ServerProcess::wake_indexer() {
+  later(latency(options_.index_lag), [this] { driver_->index(); });
+}
+
+void ServerProcess::publish(Forced forced) {
+  scheduler_.trace("server has forced commit {}", forced.state.commit());
+  const Duration lag = latency(options_.core_lag);
+  forced_.emplace_back(scheduler_.now() + lag, std::move(forced));
+  if (forced_.size() == 1) later(lag, [this] { tell_of_forces(); });
+}
+
+void ServerProcess::tell_of_forces() {
+  service_->on_forced(std::move(forced_.front().second));
+  forced_.pop_front();
+  if (forced_.empty()) return;
+  later(std::max(forced_.front().first - scheduler_.now(), Duration{}),
+        [this] { tell_of_forces(); });
 }
 
 void ServerProcess::maintain(Duration& last_step) {
@@ -107,8 +127,9 @@ void ServerProcess::maintain(Duration& last_step) {
   while (true) {
     const Duration began = scheduler_.now();
     constexpr std::array states{DiskState::quick, DiskState::slow, DiskState::saturated};
-    store_->note_disk(states.at((store_->epochs().back().id + began / 5s) % states.size()));
-    const bool found_work = store_->maintain();
+    const std::uint64_t epoch = store_->leading() ? store_->epochs().back().id : 0;
+    store_->note_disk(states.at((epoch + began / 5s) % states.size()));
+    const bool found_work = driver_->maintain();
     last_step = began;
     rest(found_work ? latency() : scheduler_.dice().scale(interval / 2, interval));
   }
@@ -118,84 +139,32 @@ bool ServerProcess::maintained_since(Duration time) const {
   return std::ranges::min(last_steps_) >= time;
 }
 
-void ServerProcess::arm_timer() {
-  const Time due = core_->next_timer();
+void ServerProcess::set_timer(Time due) {
   if (due >= timer_) return;
   timer_ = due;
   later(machine_.until(due) + latency(), [this, due] {
     if (timer_ != due) return;
     timer_ = never;
-    if (core_->next_timer() <= machine_.now()) core_->on_timer(machine_.now());
+    set_timer(service_->on_timer());
   });
 }
 
 void ServerProcess::accept(Connection& connection) {
-  const core::ConnectionId id = sockets_.size() + 1;
-  sockets_[id].connection = &connection;
-  connection.receivers[to_server] = [this, alive = shared_from_this(), id](Connection& from,
-                                                                           const Packet& packet) {
+  ClientSocket::Owner& owner = *this;
+  ClientSocket& socket = *sockets_.emplace_back(
+      std::make_shared<ClientSocket>(owner, scheduler_.dice(), connection, options_.congestion));
+  connection.receivers[to_server] = [this, alive = shared_from_this(), &socket](
+                                        Connection& from, const Packet& packet) {
     if (ended_) return from.send(to_client, {Packet::Kind::close});
-    receive(id, packet);
-    arm_timer();
+    socket.receive(packet);
   };
   connection.send(to_client, {Packet::Kind::open});
 }
 
 void ServerProcess::each_connection(const std::function<void(Connection&)>& visit) const {
-  for (const auto& [id, socket] : sockets_) {
-    if (!socket.closing) visit(*socket.connection);
+  for (const auto& socket : sockets_) {
+    if (Connection* connection = socket->connection()) visit(*connection);
   }
-}
-
-void ServerProcess::receive(core::ConnectionId id, const Packet& packet) {
-  Socket& socket = sockets_.at(id);
-  if (socket.closing) return;
-  if (packet.kind == Packet::Kind::frame) return take_frame(id, socket, packet.frame.bytes());
-  close(id);
-  if (socket.greeted) core_->on_close(id, machine_.now());
-}
-
-// Every simulated client is an administrator, and sends only well-formed frames.
-void ServerProcess::take_frame(core::ConnectionId id, Socket& socket, Bytes frame) {
-  check(frame.size() <= limits::client_frame, "a client's frame is within its limit");
-  if (std::exchange(socket.greeted, true)) {
-    return core_->on_message(id, decode<protocol::ClientMessage>(frame), machine_.now());
-  }
-  const auto hello = decode<protocol::Hello>(frame);
-  core_->on_open(id, {hello.account, Role::administrator, socket.connection->route().name()}, hello,
-                 machine_.now());
-}
-
-void ServerProcess::send(core::ConnectionId id, core::Outgoing&& outgoing) {
-  Socket& socket = sockets_.at(id);
-  if (socket.closing) return;
-  socket.queue.push_back(std::move(outgoing));
-  start_sending(socket);
-}
-
-void ServerProcess::close(core::ConnectionId id) {
-  Socket& socket = sockets_.at(id);
-  socket.closing = true;
-  start_sending(socket);
-}
-
-void ServerProcess::start_sending(Socket& socket) {
-  if (!std::exchange(socket.sending, true)) thread([this, &socket] { send_queue(socket); });
-}
-
-void ServerProcess::send_queue(Socket& socket) {
-  for (; !socket.queue.empty(); socket.queue.pop_front()) {
-    rest(latency());
-    core::Outgoing& next = socket.queue.front();
-    if (!next.try_complete(*store_)) {
-      rest(latency());
-      next.complete(*store_);
-    }
-    if (ended_) return;
-    socket.connection->send(to_client, {Packet::Kind::frame, encode(next.frame)});
-  }
-  if (socket.closing) socket.connection->send(to_client, {Packet::Kind::close});
-  socket.sending = false;
 }
 
 }  // namespace strake::sim

@@ -1,9 +1,7 @@
 #pragma once
-#include <map>
-
-#include "core/core.hpp"
-#include "sim/network.hpp"
+#include "sim/client_socket.hpp"
 #include "store/disk.hpp"
+#include "store/log_driver.hpp"
 
 namespace strake::sim {
 
@@ -13,13 +11,22 @@ struct ServerOptions {
   unsigned maintainers = 1;
   Duration maintenance_interval = 100ms;  // The longest rest after a step that found no work.
   Duration thread_latency = 10us;         // The longest that work waits to change threads.
+  // The longest that a forced group waits to be indexed, and then for the core to hear of it.
+  Duration index_lag = 1us;
+  Duration core_lag = 1us;
+  // How often, in percent, a connection has no room for more pages, and the core is busy.
+  unsigned congestion = 0;
 };
 
 // Unwinds the threads of a process that has ended.
 struct Killed {};
 
-// One run of the server: the real core and store, with simulated threads and sockets.
-class ServerProcess final : public core::Host, public std::enable_shared_from_this<ServerProcess> {
+// One run of the server: the real service, log driver and store, with simulated threads and
+// sockets.
+class ServerProcess : public serving::Host,
+                      private ClientSocket::Owner,
+                      public LogDriver::Host,
+                      public std::enable_shared_from_this<ServerProcess> {
  public:
   enum class Exit : std::uint8_t { killed, disk_error, refused_to_start, halted };
   using OnExit = std::function<void(Exit, const std::string& reason)>;
@@ -32,58 +39,71 @@ class ServerProcess final : public core::Host, public std::enable_shared_from_th
   // Once it has ended and its threads have too: frees the store, and with it the disk.
   void bury();
 
-  [[nodiscard]] bool serving() const { return core_ && !ended_; }
-  [[nodiscard]] bool ended() const { return ended_; }
+  [[nodiscard]] bool serving() const { return service_ && !ended_; }
+  [[nodiscard]] bool ended() const override { return ended_; }
   [[nodiscard]] bool has_threads() const { return threads_ > 0; }
   // Whether every maintainer has finished a step that it began at true time `time` or later.
   [[nodiscard]] bool maintained_since(Duration time) const;
   [[nodiscard]] Store& store() { return *store_; }
+  // The addresses of the last group that its driver forced. They are equal if there was none.
+  [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> last_group() const { return last_group_; }
 
   // Takes a connection's first packet.
   void accept(Connection& connection);
   // Calls `visit` on each open connection.
   void each_connection(const std::function<void(Connection&)>& visit) const;
 
-  void send(core::ConnectionId id, core::Outgoing&& outgoing) override;
-  void close(core::ConnectionId id) override;
   void flush() override;
+  void set_timer(Time due) override;
+  void defer(Action job, bool /*bulk*/) override { hand_over(std::move(job)); }
   void halt(const std::string& reason) override { end(Exit::halted, reason); }
 
+  bool keeps_core_busy() override {
+    return options_.congestion > 0 && scheduler_.dice().percent(options_.congestion);
+  }
+  Time now() override { return machine_.now(); }
+  void wake_writer() override { flush(); }
+  void wake_indexer() override;
+  void publish(Forced forced) override;
+  void send(const Buffer& group) override { forcing_bytes_ = group.size(); }
+  void force_ends() override;
+
+ protected:
+  // A cluster's member opens its store as a standby, and serves it later or never.
+  virtual void recover(Disk& disk);
+  void run_store();
+  void serve();
+
+  std::optional<Store> store_;
+  std::optional<LogDriver> driver_;
+
  private:
-  struct Socket {
-    Connection* connection = nullptr;
-    std::deque<core::Outgoing> queue;
-    bool greeted = false;
-    bool sending = false;
-    bool closing = false;
-  };
+  serving::Service& service() override { return *service_; }
+  void hand_over(Action body) override { later(latency(), std::move(body)); }
 
   void thread(Action body);
   void later(Duration delay, Action action);
   void rest(Duration span);
-  [[nodiscard]] Duration latency() { return scheduler_.dice().scale(1us, options_.thread_latency); }
+  [[nodiscard]] Duration latency(Duration lag = {}) {
+    return scheduler_.dice().scale(1us, std::max(options_.thread_latency, lag));
+  }
 
-  void recover(Disk& disk);
   void write_log();
-  void index();
   void maintain(Duration& last_step);
-  void receive(core::ConnectionId id, const Packet& packet);
-  void take_frame(core::ConnectionId id, Socket& socket, Bytes frame);
-  void start_sending(Socket& socket);
-  void send_queue(Socket& socket);
-  void arm_timer();
+  void tell_of_forces();
 
   Scheduler& scheduler_;
   Machine& machine_;
   ServerOptions options_;
   OnExit on_exit_;
-  std::optional<Store> store_;
-  std::optional<core::Core> core_;
-  std::map<core::ConnectionId, Socket> sockets_;  // Closed ones too.
-  std::deque<Forced> forced_;
+  std::optional<serving::Service> service_;
+  std::vector<std::shared_ptr<ClientSocket>> sockets_;  // Closed ones too.
+  std::deque<std::pair<Duration, Forced>> forced_;      // With the true time at which each is told.
   std::vector<Duration> last_steps_ = std::vector<Duration>(options_.maintainers);
   Signal flush_signal_;
   bool flush_wanted_ = false;
+  std::uint64_t forcing_bytes_ = 0;
+  std::pair<std::uint64_t, std::uint64_t> last_group_;
   Time timer_ = never;
   unsigned threads_ = 0;
   bool ended_ = false;

@@ -1,7 +1,7 @@
 #pragma once
 #include <strake/database.hpp>
 
-#include "client/client.hpp"
+#include "engine/client.hpp"
 #include "sim/link.hpp"
 #include "sim/server.hpp"
 
@@ -26,6 +26,9 @@ class World {
   void kill(Workstation& station, bool tell);
   // Stops the server, thaws everything and waits for every task to end.
   void finish();
+
+  // Sees each new workstation. A cluster gives it routes to its members.
+  std::function<void(Workstation&)> on_workstation;
 
  private:
   [[nodiscard]] std::int64_t any_drift();

@@ -116,6 +116,31 @@ TEST(StoreFullDisk, H13SpaceMayVanishAtAnyMoment) {
   }
 }
 
+TEST(StoreFullDisk, M5ACleanerThatFindsTheJobsTakenDoesNotCallTheDiskRelieved) {
+  int overtaken = 0;
+  for (std::uint64_t seed = 0; seed < 10 && !HasFailure(); ++seed) {
+    Rig rig(seed);
+    rig.churn(seed);
+    rig.idle();
+    rig.disk.set_capacity(0);
+    // Erasing is admitted for as long as the log has room, or maintenance may yet make some.
+    const auto erase = Rig::erase(object_id(0, 0));
+    while (rig.commit(erase) == Admission::granted) {
+    }
+    rig.settle();
+    bool overtaking = false;
+    rig.disk.before = [&](const SimDisk::Operation&) {
+      if (std::exchange(overtaking, true)) return false;
+      rig.store->maintain();
+      ++overtaken;
+      EXPECT_EQ(rig.try_append(erase), Admission::disk_full) << seed;
+      return overtaking = false;
+    };
+    for (int step = 0; step < 5; ++step) rig.store->maintain();
+  }
+  EXPECT_GT(overtaken, 0);
+}
+
 TEST(StoreFullDisk, H13ErasingMakesRoom) {
   Rig rig(1);
   rig.disk.set_capacity(2'000'000);
@@ -178,8 +203,19 @@ TEST_F(StoreDamage, S4DamagedPageIsNeverServed) {
   rig.store = std::make_unique<Store>(rig.disk, rig.options, 1);
   auto& images = rig.disk.contents("pages/images");
   for (std::size_t at = 30; at < images.size(); at += 64) images[at] ^= std::byte{1};
-  EXPECT_THAT([&] { rig.verify(rig.store->newest()); },
-              ThrowsMessage<Corrupt>(HasSubstr("pages/images is damaged at byte")));
+  std::vector<std::string> errors;
+  for (PageId n = 0; n < Rig::page_count; ++n) {
+    try {
+      rig.verify_page(Rig::nth_page(n), rig.store->newest());
+    } catch (const Corrupt& error) {
+      errors.emplace_back(error.what());
+    }
+  }
+  const auto names_the_place = HasSubstr("pages/images is damaged at byte");
+  EXPECT_THAT(errors, testing::Contains(names_the_place));
+  rig.store.reset();
+  EXPECT_THAT([&] { Store::verify(rig.disk, [](auto, auto) {}); },
+              ThrowsMessage<Corrupt>(names_the_place));
 }
 
 TEST(StoreRot, S4CommitsToADamagedPageHarmNoOther) {
@@ -200,7 +236,12 @@ TEST(StoreRot, S4CommitsToADamagedPageHarmNoOther) {
     rig.idle();
     EXPECT_EQ(rig.store->status().backlog_bytes, 0);
     const Snapshot state = rig.store->newest();
-    EXPECT_THROW(std::ignore = rig.store->read(0, state, false), Corrupt);
+    const Page left = rig.store->read(0, state, false);
+    EXPECT_THROW(std::ignore = left.find(0), Corrupt);
+    EXPECT_THROW(std::ignore = left.objects(), Corrupt);
+    for (Serial serial = 2; serial <= epoch; ++serial) {
+      EXPECT_EQ(text_of(left.find(serial).value().bytes), "more");
+    }
     for (PageId n = 0; n < Rig::page_count; ++n) rig.verify_page(Rig::nth_page(n), state);
     rig.store.reset();
     EXPECT_THROW(Store::verify(rig.disk, [](auto, auto) {}), Corrupt);

@@ -31,20 +31,21 @@ TEST(StoreLedger, CommitNumbersLastADayAndVerdictsForEver) {
   options.receipts_per_file = 400;  // Several blocks.
   Rig rig(1, options);
   rig.churn(900);
-  rig.disk.set_now(rig.disk.now() + 24h);
+  rig.disk.pass_time(24h);
   rig.churn(50);
   rig.restart();
   for (CommitNumber commit = 1; commit <= 950; ++commit) {
     ASSERT_EQ(rig.store->outcome(rig.id_of(commit)).commit, commit);
   }
 
-  rig.disk.set_now(rig.disk.now() + 2h);
+  rig.disk.pass_time(2h);
   rig.churn(50);
   rig.store = std::make_unique<Store>(rig.disk, options, 1);
   EXPECT_EQ(rig.store->outcome(rig.id_of(1)).outcome, Outcome::committed);
   EXPECT_EQ(rig.store->outcome(rig.id_of(1)).commit, std::nullopt);
   EXPECT_EQ(rig.store->outcome(rig.id_of(900)).commit, 900);
-  EXPECT_EQ(rig.disk.list("state").size(), 2) << "only the root and the journal are left";
+  EXPECT_EQ(rig.disk.list("state").size(), 3)
+      << "only the root, the journal and the log's end are left";
 }
 
 TEST(StoreLedger, ExtentsAndEpochsSurviveCheckpoints) {

@@ -71,14 +71,26 @@ TEST(LogTail, StalledFollowerDoesNotKeepADiskFull) {
   Rig rig(1, keeping(1 << 30));
   rig.disk.set_capacity(2 << 20);
   const auto rewrite = Rig::put(object_id(1, 1), std::string(4000, 'x'));
-  auto now = rig.disk.now();
   for (int commits = 0, tries = 0; commits < 2000; ++tries) {
     ASSERT_LT(tries, 20'000);
     commits += rig.try_append(rewrite) == Admission::granted ? 1 : 0;
     rig.flush();
     rig.store->maintain();
-    rig.disk.set_now(now += std::chrono::milliseconds(100));
+    rig.disk.pass_time(std::chrono::milliseconds(100));
   }
+}
+
+TEST(LogTail, AStepOfTheClockIsNoStall) {
+  Rig rig(1, keeping(1 << 30));
+  rig.disk.set_capacity(2 << 20);
+  const auto rewrite = Rig::put(object_id(1, 1), std::string(4000, 'x'));
+  for (int tries = 0; tries < 2000; ++tries) {
+    rig.try_append(rewrite);
+    rig.flush();
+    rig.store->maintain();
+    rig.disk.set_now(rig.disk.now() + std::chrono::hours(1));
+  }
+  EXPECT_EQ(rig.store->read_log().after, 0);
 }
 
 }  // namespace

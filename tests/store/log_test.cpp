@@ -16,7 +16,7 @@ class StoreLog : public testing::Test {
   static constexpr std::uint64_t group = 2 * block_size;
   static StoreOptions options() {
     StoreOptions options = StoreOptions::tiny();
-    options.quiet_steps = 1000;
+    options.quiet_time = std::chrono::hours(1);
     options.min_tail_bytes = options.max_tail_bytes = options.memory_bytes = 8 << 20;
     return options;
   }
@@ -24,6 +24,11 @@ class StoreLog : public testing::Test {
   void SetUp() override {
     rig.restart();  // A second epoch's block puts the groups on even blocks.
     for (char c = 'a'; c < 'u'; ++c) rig.commit(Rig::put(object_id(1, c), std::string(5000, c)));
+  }
+
+  // Changes two sectors, which is more than parity can mend. Doing it again undoes it.
+  void spoil(const std::string& file, std::uint64_t offset) {
+    for (const auto at : {offset, offset + 512}) rig.disk.contents(file)[at] ^= std::byte{1};
   }
 
   void expect_refusal(const std::string& place) {
@@ -44,29 +49,29 @@ TEST_F(StoreLog, H11AnyBlockOfTheLastGroupMayBeMissing) {
   }
 }
 
-TEST_F(StoreLog, H11DamageToTheLastCommitIsNamedOnceTheLogIsCapped) {
-  rig.store->cap_log();
-  rig.disk.contents(last_written)[9 * block_size] ^= std::byte{1};
+TEST_F(StoreLog, H11DamageToTheLastCommitIsNamedOnceTheLogsEndIsRecorded) {
+  rig.store->record_log_end();
+  spoil(last_written, 9 * block_size);
   expect_refusal(last_written + " is damaged at byte 32768");
 }
 
-TEST_F(StoreLog, H11ACapIsWrittenOnceAndMayBeTorn) {
-  const std::uint64_t before = rig.store->status().log_bytes_written;
-  rig.store->cap_log();
-  rig.store->cap_log();
-  EXPECT_EQ(rig.store->status().log_bytes_written, before + block_size);
-  rig.disk.contents(last_written)[10 * block_size] ^= std::byte{1};
+TEST_F(StoreLog, H11TheLogsEndIsWrittenTwiceAndMayBeTorn) {
+  EXPECT_TRUE(rig.store->record_log_end());
+  EXPECT_TRUE(rig.store->record_log_end());
+  EXPECT_FALSE(rig.store->record_log_end());
+  rig.disk.contents("state/log-end")[0] ^= std::byte{1};
   rig.restart();
   EXPECT_EQ(rig.store->newest().commit(), 20);
 }
 
 TEST_F(StoreLog, H11DamagedRecordBeforeTheTailIsNamed) {
-  rig.disk.contents(second)[group + 5000] ^= std::byte{1};
+  spoil(second, group + 5000);
   expect_refusal(second + " is damaged at byte 8192");
 }
 
 TEST_F(StoreLog, H11DamagedHeaderBeforeTheTailIsNamed) {
-  rig.disk.contents(second)[group + 20] ^= std::byte{1};
+  spoil(second, group + 20);
+  spoil(second, group + 100);
   expect_refusal(second + " is damaged at byte 8192");
 }
 
@@ -99,14 +104,14 @@ TEST_F(StoreLog, H11MissingEndOfTheLogIsNoticed) {
 }
 
 TEST_F(StoreLog, S4RefusedStartChangesNothing) {
-  rig.disk.contents(second)[group + 5000] ^= std::byte{1};
+  spoil(second, group + 5000);
   rig.disk.before = [](const SimDisk::Operation& operation) {
     EXPECT_THAT(operation.kind, testing::AnyOf(Call::examine, Call::read)) << operation.name;
     return false;
   };
   expect_refusal(second);
   rig.disk.before = nullptr;
-  rig.disk.contents(second)[group + 5000] ^= std::byte{1};
+  spoil(second, group + 5000);
   rig.restart();
 }
 

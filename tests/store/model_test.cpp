@@ -1,4 +1,5 @@
-// Random work against a plain model: commits, snapshots, maintenance, full disks and crashes.
+// Random work against a plain model: commits, snapshots, maintenance, full disks, crashes and
+// steps of the clock.
 #include <cstdlib>
 
 #include <gtest/gtest.h>
@@ -28,6 +29,9 @@ class Walk {
     rig_.settle();
     EXPECT_EQ(rig_.store->status().old_version_bytes, 0);
     rig_.restart();
+    for (CommitNumber commit = 1; commit <= rig_.acknowledged(); ++commit) {
+      ASSERT_EQ(rig_.store->outcome(rig_.id_of(commit)).commit, commit) << "no time has passed";
+    }
   }
 
  private:
@@ -44,6 +48,9 @@ class Walk {
   void step() {
     rig_.store->note_disk(disk_);
     const std::uint64_t choice = rig_.draw(200);
+    if (choice % 10 == 0) {
+      rig_.disk.set_now(rig_.disk.now() + std::chrono::hours(choice % 20 == 0 ? 26 : -26));
+    }
     if (choice == 0) {
       restart();
     } else if (choice < 6) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "store/resident_pages.hpp"
+
 namespace strake::test {
 namespace {
 
@@ -124,8 +126,10 @@ void Rig::churn(int commits) {
 
 bool Rig::flush() {
   const auto forced = store->flush();
-  if (forced) acknowledged_ = forced->state.commit();
-  return forced.has_value();
+  if (!forced) return false;
+  acknowledged_ = forced->state.commit();
+  if (!owner_lags) store->pass_to(forced->state);
+  return true;
 }
 
 void Rig::flush_all() {
@@ -139,8 +143,10 @@ void Rig::settle() const {
   }
 }
 
-void Rig::idle() const {
-  for (std::uint64_t i = 0; i <= 2 * options.quiet_steps; ++i) settle();
+void Rig::idle() {
+  settle();
+  disk.pass_time(options.quiet_time);
+  settle();
 }
 
 void Rig::restart(bool power_loss) {
@@ -162,7 +168,7 @@ void Rig::restart(bool power_loss) {
 }
 
 void Rig::verify_page(PageId page, const Snapshot& state) {
-  const CommitNumber version = store->version(page, state);
+  const auto version = store->version(page, state);
   const Page image = store->read(page, state, draw(4) == 0);
   Objects found;
   for (const Object& object : image.objects()) {
@@ -172,6 +178,28 @@ void Rig::verify_page(PageId page, const Snapshot& state) {
   const auto& [commit, objects] = model_at(page, state.commit());
   EXPECT_EQ(version, commit) << "page " << page << " as of " << state.commit();
   EXPECT_TRUE(found == objects) << "page " << page << " as of " << state.commit();
+  EXPECT_GE(store->head(page), commit);
+  const CommitNumber since = draw(state.commit() + 1);
+  if (const auto changed = store->changed_since(page, since, state)) {
+    verify_changes(page, since, state, *changed);
+  }
+  ResidentPages resident(*store, state, true);
+  if (const storage::Image* lent = resident.find(page)) {
+    EXPECT_EQ(lent->commit, commit) << "page " << page;
+    EXPECT_TRUE(std::ranges::equal(lent->page.encoded().bytes(), image.encoded().bytes()));
+    verify_changes(page, since, state, lent->changed_since(since));
+  }
+}
+
+void Rig::verify_changes(PageId page, CommitNumber since, const Snapshot& state,
+                         const ObjectSet& changed) {
+  Objects differing;
+  std::ranges::set_symmetric_difference(model_at(page, since).second,
+                                        model_at(page, state.commit()).second,
+                                        std::inserter(differing, differing.end()));
+  for (const auto& [id, value] : differing) {
+    EXPECT_TRUE(changed.contains(serial_of(id))) << "page " << page << " since " << since;
+  }
 }
 
 void Rig::verify(const Snapshot& state) {

@@ -42,8 +42,8 @@ class Rig {
   void flush_all();
   // Maintains until there is nothing to do.
   void settle() const;
-  // Maintains for as long as it takes the store to find itself quiet, and settles.
-  void idle() const;
+  // Settles, and does so again once the store is quiet.
+  void idle();
 
   // Drops the store, cuts the power if asked, opens it again and checks all that it holds.
   void restart(bool power_loss = true);
@@ -58,11 +58,14 @@ class Rig {
   SimDisk disk;
   StoreOptions options;
   std::unique_ptr<Store> store;
+  bool owner_lags = false;  // Whether flush() leaves the states before its own unpassed.
 
  private:
   using PageHistory = std::map<CommitNumber, Objects>;
 
   [[nodiscard]] const PageHistory::value_type& model_at(PageId page, CommitNumber commit);
+  void verify_changes(PageId page, CommitNumber since, const Snapshot& state,
+                      const ObjectSet& changed);
   void change_page(PageId page, RedoBuilder& redo, Transaction& transaction);
   [[nodiscard]] std::string random_text(std::size_t size);
 

@@ -34,7 +34,11 @@ class StoreOnDisk : public testing::Test {
   static void verify(Store& store, const Snapshot& state, CommitNumber back) {
     if (state.commit() <= back) return;
     const auto value = [&](PageId page) {
-      return load<CommitNumber>(store.read(page, state, false)[0].bytes.data());
+      const auto cached = store.try_read(page, state, false);
+      const Page image = cached ? *cached : store.read(page, state, false);
+      const auto commit = load<CommitNumber>(image[0].bytes.data());
+      EXPECT_NE(store.changed_since(page, commit - 1, state), ObjectSet());
+      return commit;
     };
     ASSERT_EQ(value(0), state.commit());
     ASSERT_EQ(value(page_for(state.commit() - back)), state.commit() - back);
@@ -67,8 +71,15 @@ TEST_F(StoreOnDisk, ReadersSeeTheirStateWhileAllElseRuns) {
       verify(store, turn % 2 == 0 ? state : store.newest(), turn * 7 % pages);
       return false;
     };
-    const std::array threads{until_done([&] { return store.flush().has_value(); }),
-                             until_done(maintain), until_done(maintain), until_done(read),
+    const std::array threads{until_done([&] {
+                               const auto forced = store.flush();
+                               if (forced) store.pass_to(forced->state);
+                               return forced.has_value();
+                             }),
+                             until_done([&] { return store.absorb(); }),
+                             until_done(maintain),
+                             until_done(maintain),
+                             until_done(read),
                              until_done(read)};
     for (CommitNumber commit = 1; commit <= commits; ++commit) {
       const Redo redo = redo_for(commit);

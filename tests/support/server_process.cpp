@@ -4,7 +4,9 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
+#include <utility>
 
 #include <gtest/gtest.h>
 
@@ -13,16 +15,23 @@
 namespace strake::test {
 namespace {
 
-// The first line that a command prints, which must succeed.
-std::string ask_strake(const Command& arguments) {
-  const Ran ran = run_strake(arguments);
-  if (ran.code != 0) throw std::runtime_error("strake " + arguments[0] + " failed: " + ran.err);
-  return ran.out.substr(0, ran.out.find('\n'));
-}
-
 Command joined(Command first, const Command& rest) {
   first.insert(first.end(), rest.begin(), rest.end());
   return first;
+}
+
+// Takes `port`, or any for zero, and gives its number. Zero if it is in use.
+// Sockets with SO_REUSEADDR may share a port so long as only one of them listens.
+std::uint16_t take_port(int socket, std::uint16_t port) {
+  const int on = 1;
+  sockaddr_in address{
+      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof address;
+  auto* generic = reinterpret_cast<sockaddr*>(&address);
+  const bool taken = bind(socket, generic, size) == 0 && getsockname(socket, generic, &size) == 0 &&
+                     setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) == 0;
+  check(taken || port != 0, "a test can take a port");
+  return taken ? ntohs(address.sin_port) : 0;
 }
 
 }  // namespace
@@ -33,19 +42,24 @@ Ran run_strake(const Command& arguments, std::string_view input) {
   return run(strake_command(arguments), input);
 }
 
-// Sockets with SO_REUSEADDR may share a port so long as only one of them listens.
-ReservedPort::ReservedPort() : socket_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
-  const int on = 1;
-  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  socklen_t size = sizeof address;
-  auto* generic = reinterpret_cast<sockaddr*>(&address);
-  check(bind(socket_, generic, size) == 0 && getsockname(socket_, generic, &size) == 0 &&
-            setsockopt(socket_, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) == 0,
-        "a test can take a port");
-  number_ = ntohs(address.sin_port);
+std::string ask_strake(const Command& arguments) {
+  const Ran ran = run_strake(arguments);
+  if (ran.code != 0) throw std::runtime_error("strake " + arguments[0] + " failed: " + ran.err);
+  return ran.out.substr(0, ran.out.find('\n'));
 }
 
-ReservedPort::~ReservedPort() { close(socket_); }
+ReservedPort::ReservedPort(unsigned count) {
+  while (sockets_.size() < count) {
+    const bool is_first = sockets_.empty();
+    const auto wanted = static_cast<std::uint16_t>(is_first ? 0 : number_ + sockets_.size());
+    const int held = sockets_.emplace_back(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    const std::uint16_t taken = take_port(held, wanted);
+    if (is_first) number_ = taken;
+    if (!is_first && taken != wanted) std::ranges::for_each(std::exchange(sockets_, {}), close);
+  }
+}
+
+ReservedPort::~ReservedPort() { std::ranges::for_each(sockets_, close); }
 
 ServerProcess::ServerProcess(ServerOptions options) : options_(std::move(options)) {
   ask_strake({"init", folder()});
@@ -65,12 +79,23 @@ std::string ServerProcess::add_user(const std::string& name, const std::string& 
   return ask_strake({"user", "add", folder(), name, "--role", role, "--address", port_.address()});
 }
 
+void ServerProcess::revoke_user(const std::string& name) const {
+  std::ignore = ask_strake({"user", "revoke", folder(), name});
+}
+
+std::size_t ServerProcess::peak_memory() const {
+  const std::string status = read_file("/proc/" + std::to_string(pid()) + "/status");
+  const std::string field = "VmHWM:";
+  return std::stoul(status.substr(status.find(field) + field.size())) * 1024;
+}
+
 void ServerProcess::start() {
   check(!up_, "a test starts one server at a time");
   process_.emplace(
-      joined(options_.wrapper, strake_command(joined({"serve", folder(), "--listen",
-                                                      port_.address(), "--memory", options_.memory},
-                                                     options_.flags))));
+      joined(options_.wrapper,
+             strake_command(joined({"serve", folder(), "--listen", port_.address(), "--memory",
+                                    options_.bound, "--store-memory", options_.memory},
+                                   options_.flags))));
   const auto ready = [this] { return log().find(" ready ") != std::string::npos; };
   if (!eventually([&] { return ready() || !process_->running(); }) || !ready()) {
     throw std::runtime_error("the server did not start:\n" + log());

@@ -9,11 +9,14 @@ namespace strake::test {
 // Runs the `strake` program of this build.
 [[nodiscard]] Command strake_command(const Command& arguments);
 [[nodiscard]] Ran run_strake(const Command& arguments, std::string_view input = {});
+// The first line that it prints. Throws unless it succeeds.
+std::string ask_strake(const Command& arguments);
 
 // A loopback port that no other test is given while this lives, though a server may listen on it.
 class ReservedPort {
  public:
-  ReservedPort();
+  // With `count`, also the ports that follow it, to that many in all.
+  explicit ReservedPort(unsigned count = 1);
   ReservedPort(const ReservedPort&) = delete;
   ReservedPort& operator=(const ReservedPort&) = delete;
   ~ReservedPort();
@@ -22,12 +25,13 @@ class ReservedPort {
   [[nodiscard]] std::string address() const { return "127.0.0.1:" + std::to_string(number_); }
 
  private:
-  int socket_;
+  std::vector<int> sockets_;
   std::uint16_t number_ = 0;
 };
 
 struct ServerOptions {
-  std::string memory = "256MiB";
+  std::string memory = "256MiB";  // What the store plans for. Less makes it fold and evict sooner.
+  std::string bound = "1GiB";     // On the whole process.
   Command wrapper{};  // Goes before `strake serve`, such as {"prlimit", "--nofile=256"}.
   Command flags{};    // Go after it.
 };
@@ -49,6 +53,7 @@ class ServerProcess {
   [[nodiscard]] std::filesystem::path folder() const { return home_.path() / "db"; }
   // Returns the new account's URL.
   [[nodiscard]] std::string add_user(const std::string& name, const std::string& role) const;
+  void revoke_user(const std::string& name) const;
 
   // Returns once the server is ready.
   void start();
@@ -68,6 +73,7 @@ class ServerProcess {
   // Of the latest run.
   [[nodiscard]] std::string log() const { return process_->err(); }
   [[nodiscard]] pid_t pid() const { return process_->pid(); }
+  [[nodiscard]] std::size_t peak_memory() const;  // Resident bytes.
 
  private:
   void end_with(int signal, int expected_code);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include <fmt/core.h>
+
 #include "base/buffer.hpp"
 #include "base/check.hpp"
 
@@ -52,6 +54,9 @@ class SimDisk::SimFile final : public File {
     const auto lock = begin(Kind::read);
     for (const auto& [offset, into] : reads) {
       check_aligned(offset, into);
+      for (auto at = offset; disk_.unreadable && at < offset + into.size(); at += block_size) {
+        if (disk_.unreadable(name_, at / block_size)) throw DiskError("cannot read sim/" + name_);
+      }
       const Bytes rest = Bytes(node_->bytes).subspan(std::min(offset, node_->bytes.size()));
       std::memset(into.data(), 0, into.size());
       copy_bytes(rest.first(std::min(rest.size(), into.size())), into.data());
@@ -153,6 +158,7 @@ std::unique_ptr<SimDisk> SimDisk::clone() const {
   copy->unforced_names_ = unforced_names_;
   copy->capacity_ = capacity_;
   copy->now_ = now_;
+  copy->steady_now_ = steady_now_;
 
   std::map<const Node*, std::shared_ptr<Node>> copies;
   const auto unshare = [&](std::shared_ptr<Node>& node) {
@@ -187,8 +193,19 @@ void SimDisk::set_now(std::chrono::system_clock::time_point now) {
   now_ = now;
 }
 
+void SimDisk::pass_time(Duration time) {
+  const std::lock_guard lock(mutex_);
+  now_ += time;
+  steady_now_ += time;
+}
+
 std::vector<std::byte>& SimDisk::contents(const std::string& name) {
   return names_.at(name)->bytes;
+}
+
+std::byte& SimDisk::log_byte(std::uint64_t address, std::uint64_t segment_bytes) {
+  return contents(fmt::format("log/segment-{:016x}", address / segment_bytes))
+      .at(address % segment_bytes);
 }
 
 bool SimDisk::fails(Kind kind, const std::string& name) const {
@@ -255,6 +272,12 @@ std::uint64_t SimDisk::free_bytes(const std::string& folder) {
 std::chrono::system_clock::time_point SimDisk::now() const {
   const std::lock_guard lock(mutex_);
   return now_;
+}
+
+Time SimDisk::steady_now() const {
+  if (clock) return clock();
+  const std::lock_guard lock(mutex_);
+  return steady_now_;
 }
 
 std::uint64_t SimDisk::random() {

@@ -32,6 +32,10 @@ class SimDisk final : public Disk {
   // Runs before each operation, with no lock held. It may yield, throw, or return true to have the
   // operation fail with DiskError. A failed write or force loses some of what it covers.
   std::function<bool(const Operation&)> before;
+  // If set, a read fails with DiskError if this holds for any block that it covers.
+  std::function<bool(const std::string& name, std::uint64_t block)> unreadable;
+  // If set, it gives the steady time.
+  std::function<Time()> clock;
 
   // Cuts the power. Each unforced block is kept, lost, torn or garbled, and each unforced resize,
   // create, rename and remove is kept or lost, all independently. Files that are open go bad.
@@ -40,9 +44,13 @@ class SimDisk final : public Disk {
   [[nodiscard]] std::unique_ptr<SimDisk> clone() const;
   void set_capacity(std::uint64_t bytes);
   [[nodiscard]] std::uint64_t used_bytes() const;
+  // Steps the time of day, though no time passes.
   void set_now(std::chrono::system_clock::time_point now);
+  void pass_time(Duration time);
   // For planting damage. The file must exist.
   [[nodiscard]] std::vector<std::byte>& contents(const std::string& name);
+  // The same, for the byte at an address of the log.
+  [[nodiscard]] std::byte& log_byte(std::uint64_t address, std::uint64_t segment_bytes);
 
   std::vector<std::string> list(const std::string& folder) override;
   std::unique_ptr<File> open(const std::string& name) override;
@@ -53,6 +61,7 @@ class SimDisk final : public Disk {
   std::uint64_t free_bytes(const std::string& folder) override;
   [[nodiscard]] std::string path(const std::string& name) const override { return "sim/" + name; }
   [[nodiscard]] std::chrono::system_clock::time_point now() const override;
+  [[nodiscard]] Time steady_now() const override;
   std::uint64_t random() override;
 
  private:
@@ -89,6 +98,7 @@ class SimDisk final : public Disk {
   std::uint64_t capacity_ = std::uint64_t{1} << 50;
   std::uint64_t crashes_ = 0;
   std::chrono::system_clock::time_point now_;
+  Time steady_now_;
 };
 
 }  // namespace strake

@@ -68,6 +68,48 @@ TEST_F(Checker, CatchesADirtyReadOfAWriteThatCommitsLater) {
   EXPECT_THAT(found(), ElementsAre(Anomaly::uncommitted_read));
 }
 
+TEST_F(Checker, CatchesAWriteToWhatAnotherHolds) {
+  history.emplace_back(Tenure{machine, 2, ObjectId{x.index}, at(3), at(9)});
+  history.emplace_back(Tenure{machine, 1, ObjectId{y.index}, at(3), at(9)});
+  commit(2, 2, 4, {write(x, 2)});  // It may have committed before the tenure, and the last after.
+  commit(3, 4, 5, {write(y, 2)});
+  commit(5, 8, 10, {write(x, 4)});
+  EXPECT_THAT(found(), IsEmpty());
+  commit(4, 6, 7, {add(x, 1)});
+  EXPECT_THAT(found(), ElementsAre(Anomaly::intrusion));
+}
+
+TEST_F(Checker, CatchesTwoHoldersOfOneClaim) {
+  const auto hold = [&](Process process, Key key, int from, int until) {
+    const Tenure tenure{process, process, ObjectId{key.index}, at(from), at(until)};
+    history.push_back(parse_line(to_line(tenure)));
+  };
+  hold(1, x, 2, 9);
+  hold(1, x, 3, 4);
+  hold(2, y, 3, 4);
+  hold(2, x, 9, 10);
+  EXPECT_THAT(found(), IsEmpty());
+  hold(3, x, 7, 8);
+  EXPECT_THAT(found(), ElementsAre(Anomaly::claim_shared));
+  EXPECT_THAT(found(2s), IsEmpty());
+}
+
+TEST_F(Checker, CatchesASaveOverAnothersUnseenWrite) {
+  commit(2, 2, 3, {write(x, 2)});
+  const std::size_t writer = history.size() - 2;
+  const TransactionId id = commit(3, 4, 5, {write(x, 3)});
+  const auto saved_from = [&](Value draft) {
+    history.push_back(parse_line(to_line(Save{1, id, ObjectId{x.index}, draft})));
+    auto anomalies = found();
+    history.pop_back();
+    return anomalies;
+  };
+  EXPECT_THAT(saved_from(1), IsEmpty());  // Its own process wrote.
+  std::get<Attempt>(history[writer]).process = 2;
+  EXPECT_THAT(saved_from(2), IsEmpty());
+  EXPECT_THAT(saved_from(1), ElementsAre(Anomaly::edit_lost));
+}
+
 TEST_F(Checker, AcceptsEitherStateDuringACommit) {
   commit(2, 2, 9, {read(x, 1), write(x, 2), write(y, 2)});
   view(3, 20, {read(x, 1), read(y, 1)});

@@ -18,6 +18,7 @@ constexpr auto time_for_news = 10s;
 void Worker::watch() {
   std::vector<Layout::Fixture> fixtures(dice_.scale(1, 12));
   std::ranges::generate(fixtures, [&] { return steps_.any_fixture(); });
+  if (dice_.percent(50)) fixtures.push_back(steps_.any_total());
   Telling telling{world_.machine, world_.process};
   for (const Layout::Fixture& fixture : fixtures) telling.watched.push_back(fixture.id);
   std::vector<FileId> files;

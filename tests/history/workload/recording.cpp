@@ -2,13 +2,24 @@
 
 #include <fmt/format.h>
 
+#include "base/buffer.hpp"
+
 namespace strake::history {
 namespace {
 
 Key key_of(ObjectId id) { return {Key::Space::object, static_cast<std::uint64_t>(id)}; }
 Key key_of(FileId file) { return {Key::Space::file_size, static_cast<std::uint64_t>(file)}; }
 
+struct Total {
+  std::uint64_t mark = 0x6c61746f74206120;
+  Value number = 0;
+};
+
 Value value_of(std::optional<Bytes> bytes) {
+  if (bytes && bytes->size() >= sizeof(Total)) {
+    if (const auto total = load<Total>(bytes->data()); total.mark == Total{}.mark)
+      return total.number;
+  }
   return bytes ? std::hash<std::string_view>{}(text_of(*bytes)) | 1 : absent;
 }
 Value value_of(std::optional<ObjectId> id) { return static_cast<Value>(id.value_or(ObjectId{})); }
@@ -31,6 +42,12 @@ constexpr std::string_view index_name = "keys";
 constexpr Key the_index{Key::Space::index, 0};
 
 }  // namespace
+
+std::vector<std::byte> total_of(Value number, std::size_t padding) {
+  std::vector<std::byte> bytes(sizeof(Total) + padding);
+  store(bytes.data(), Total{.number = number});
+  return bytes;
+}
 
 Recording::Recording(const Surroundings& world, View& view, Duration begin)
     : world_(world), view_(view), attempt_{world.machine, world.process, begin} {}
@@ -55,14 +72,18 @@ bool Recording::has_changed(ObjectId id) const {
   return own_.contains({Key::Space::object, key_of(id).index});
 }
 
+void Recording::saves(ObjectId id, Bytes draft) {
+  world_.record(Save{world_.process, transaction_->id(), id, value_of(draft)});
+}
+
 void Recording::try_out(const std::function<void()>& steps) {
   const Savepoint savepoint = transaction_->savepoint();
-  const auto before = std::pair(own_, growth_);
+  const auto before = std::tuple(own_, growth_, added_);
   std::vector<Operation>& operations = attempt_.operations;
   const auto kept = std::ssize(operations);
   steps();
   transaction_->roll_back(savepoint);
-  std::tie(own_, growth_) = before;
+  std::tie(own_, growth_, added_) = before;
   const auto is_change = [](const Operation& it) { return it.kind != Operation::Kind::read; };
   operations.erase(std::remove_if(operations.begin() + kept, operations.end(), is_change),
                    operations.end());
@@ -196,6 +217,14 @@ void Recording::patch(ObjectId id, Bytes old, std::size_t offset, Bytes bytes) {
   set(key_of(id), value_of(Bytes(whole)));
 }
 
+void Recording::add(ObjectId total, Value amount) {
+  transaction_->add(total, offsetof(Total, number), static_cast<std::int64_t>(amount));
+  const Key key = key_of(total);
+  const auto own = own_.find({key.space, key.index});
+  (own != own_.end() ? own->second : added_[key.index]) += amount;
+  attempt_.operations.push_back({Operation::Kind::add, key, amount});
+}
+
 void Recording::erase(ObjectId id, FileId file) {
   transaction_->erase(id);
   set(key_of(id), absent);
@@ -248,6 +277,14 @@ std::optional<ObjectId> Recording::lookup(IndexId index, std::uint64_t key) {
   return id;
 }
 
+void Recording::lookup_many(IndexId index, std::span<const std::uint64_t> keys) {
+  std::vector<std::string> texts;
+  for (const std::uint64_t key : keys) texts.push_back(index_key(key));
+  for (auto key = keys.begin(); const auto& id : view_.lookup_many(index, texts)) {
+    saw({Key::Space::index_key, *key++}, value_of(id));
+  }
+}
+
 void Recording::scan(IndexId index, std::uint64_t from, std::uint64_t before) {
   std::uint64_t next = from;
   for (const auto& [key, id] : view_.scan(index, {index_key(from), index_key(before)})) {
@@ -271,6 +308,7 @@ void Recording::unbind(IndexId index, std::uint64_t key) {
 void Recording::saw(Key key, Value value) {
   const auto own = own_.find({key.space, key.index});
   if (own == own_.end()) {
+    if (key.space == Key::Space::object && added_.contains(key.index)) value -= added_[key.index];
     attempt_.operations.push_back({Operation::Kind::read, key, value});
   } else if (own->second != value) {
     complain(

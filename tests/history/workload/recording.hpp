@@ -7,6 +7,9 @@
 
 namespace strake::history {
 
+// The bytes of an object whose value is `number`, and not their hash, so that adds can be checked.
+[[nodiscard]] std::vector<std::byte> total_of(Value number, std::size_t padding);
+
 // Makes one attempt's calls and notes their results. It checks what needs no other client's
 // history: that the attempt reads its own writes, and that bytes stay as they were read.
 // Names are given as numbers. Destroy it before the transaction ends.
@@ -25,6 +28,9 @@ class Recording {
   // The caller is about to commit.
   void offer() { attempt_.id = transaction_->id(); }
 
+  // The caller writes `id` from `draft`, which it read earlier under a claim that it still has.
+  void saves(ObjectId id, Bytes draft);
+
   // Runs `steps` and rolls them back.
   void try_out(const std::function<void()>& steps);
 
@@ -33,6 +39,7 @@ class Recording {
   // Reads an object that exists, in pieces of `piece` bytes.
   void read_in_pieces(ObjectId id, std::size_t piece);
   void prefetch(std::span<const ObjectId> ids) { view_.prefetch(ids); }
+  void prefetch(std::span<const ObjectId> ids, Follow follow) { view_.prefetch(ids, follow); }
   void release();
   [[nodiscard]] SharedView share() { return {view_.share(), attempt_.operations}; }
   std::optional<ObjectId> lookup(std::uint64_t name);
@@ -52,6 +59,8 @@ class Recording {
   void write(ObjectId id, const Upload& upload, Bytes bytes);
   // `old` is what the object holds.
   void patch(ObjectId id, Bytes old, std::size_t offset, Bytes bytes);
+  // To an object that total_of() made.
+  void add(ObjectId total, Value amount);
   void erase(ObjectId id, FileId file);
   bool bind(std::uint64_t name, ObjectId id);  // False if the name is taken.
   void rebind(std::uint64_t name, ObjectId id);
@@ -61,6 +70,7 @@ class Recording {
   std::optional<IndexId> index();
   IndexId create_index();
   void drop_index(std::uint64_t keys);
+  void lookup_many(IndexId index, std::span<const std::uint64_t> keys);
   std::optional<ObjectId> lookup(IndexId index, std::uint64_t key);
   void scan(IndexId index, std::uint64_t from, std::uint64_t before);
   void rebind(IndexId index, std::uint64_t key, ObjectId id);
@@ -79,6 +89,7 @@ class Recording {
   Attempt attempt_;
   std::map<std::pair<Key::Space, std::uint64_t>, Value> own_;
   std::map<FileId, Value> growth_;
+  std::map<std::uint64_t, Value> added_;  // To objects that it has not written.
   std::vector<std::pair<Bytes, Value>> held_;
 };
 

@@ -8,6 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::uint64_t layout_name = 1'000'000;
+constexpr std::uint64_t shelf_name = 1'000;
+constexpr std::size_t shelf_objects = 5;
 constexpr std::uint64_t spare_file_names = 4;
 
 // Begins every object but a tiny fixture.
@@ -29,6 +31,13 @@ void Steps::populate(Recording& txn) {
   for (std::uint32_t i = 0; i < shape_.fixtures; ++i) {
     const FileId file = layout_.files[i * shape_.files / shape_.fixtures];
     layout_.fixtures.push_back({txn.create(file, fresh_bytes(file)), file});
+    if (i % 30 < 2) layout_.totals.push_back({txn.create(file, total_of(dice_.next(), 0)), file});
+  }
+  if (shape_.shelf > 0) {
+    const FileId file = txn.create_file(shelf_name).value();
+    while (layout_.shelf.size() < shelf_objects) {
+      layout_.shelf.push_back({txn.create(file, fresh_bytes(file)), file});
+    }
   }
   txn.bind(layout_name, txn.create(own_file, encode(layout_).bytes()));
 }
@@ -42,6 +51,7 @@ void Steps::load_layout(Recording& txn) {
 
 void Steps::read_everything(Recording& txn) {
   for (const FileId file : layout_.files) txn.scan(file);
+  if (!layout_.shelf.empty()) txn.scan(layout_.shelf.front().file);
   for (const Layout::Fixture& fixture : layout_.fixtures) txn.find(fixture.id);
   for (std::uint64_t name = 0; name < shape_.names; ++name) txn.lookup(name);
   for (std::uint64_t name = 0; name <= shape_.files + spare_file_names; ++name) {
@@ -60,10 +70,14 @@ void Steps::any(Recording& txn) {
     return txn.try_out([&] {
       change_named(txn);
       if (dice_.percent(30)) change_index(txn);
+      if (dice_.percent(50)) change_total(txn);
       rewrite(txn, any_fixture());
     });
   }
   if (dice_.percent(shape_.thoughts)) return think();
+  if (dice_.percent(shape_.totals)) {
+    return txn.updating() && dice_.percent(80) ? change_total(txn) : (void)txn.find(any_total().id);
+  }
   if (dice_.percent(shape_.scans)) return scan(txn);
   if (dice_.percent(shape_.indexed)) return writing ? change_index(txn) : read_index(txn);
   if (dice_.percent(shape_.named)) return writing ? change_named(txn) : read_named(txn);
@@ -93,6 +107,10 @@ void Steps::read_fixtures(Recording& txn) {
     if (const auto rumoured = grapevine_.objects.hear(dice_)) ids.push_back(*rumoured);
   }
   if (dice_.percent(25)) txn.prefetch(ids);
+  if (dice_.percent(15)) {
+    txn.prefetch(std::span(ids).first(1), {.depth = static_cast<std::uint32_t>(dice_.below(4)),
+                                           .bytes = dice_.scale(100, 100'000)});
+  }
   if (dice_.percent(10)) txn.read_in_pieces(ids[0], dice_.scale(1000, 100'000));
   for (const ObjectId id : ids) txn.find(id);
 }
@@ -106,6 +124,13 @@ void Steps::rewrite(Recording& txn, const Layout::Fixture& fixture) {
   const std::optional<Bytes> old =
       dice_.percent(25) ? txn.read_for_update(fixture.id) : txn.find(fixture.id);
   txn.write(fixture.id, changed(old.value_or(Bytes{}), fixture.file));
+}
+
+// A rewrite may make it a large object, which an add reaches in another way.
+void Steps::change_total(Recording& txn) {
+  const ObjectId total = any_total().id;
+  if (dice_.percent(90)) return txn.add(total, dice_.next());
+  txn.write(total, total_of(dice_.next(), dice_.percent(30) ? 3000 : 0));
 }
 
 void Steps::read_named(Recording& txn) {
@@ -169,7 +194,11 @@ void Steps::read_index(Recording& txn) {
   const std::optional<IndexId> index = txn.index();
   if (!index) return;
   const std::uint64_t key = dice_.below(keys());
-  if (dice_.percent(50)) {
+  if (dice_.percent(20)) {
+    std::vector<std::uint64_t> some(dice_.scale(1, 20));
+    std::ranges::generate(some, [&] { return dice_.below(keys()); });
+    txn.lookup_many(*index, some);
+  } else if (dice_.percent(50)) {
     txn.lookup(*index, key);
   } else {
     txn.scan(*index, key, key + dice_.scale(1, keys() - key));
@@ -211,7 +240,10 @@ std::vector<std::byte> Steps::fresh_bytes(FileId file, std::size_t size) {
   std::uint64_t word = dice_.next();
   store(bytes.data(), Header{word, file, world_.process});
   for (std::size_t at = sizeof(Header); at + sizeof word <= bytes.size(); at += sizeof word) {
-    store(&bytes[at], word += 0x9e3779b97f4a7c15);
+    // The first few words may be references, for the server to follow.
+    const bool refers = at < 2 * sizeof(Header) && !layout_.fixtures.empty() && dice_.percent(50);
+    word += 0x9e3779b97f4a7c15;
+    store(&bytes[at], refers ? any_fixture().id : ObjectId{word});
   }
   return bytes;
 }

@@ -35,12 +35,13 @@ bool Worker::step() {
     if (const auto holder = process_in(error.holder())) {
       world_.record(Obstruction{world_.machine, *holder, begin, world_.now()});
     }
+  } catch (const ClaimLost& error) {
+    // Only the end of a session loses a claim.
+    if (database_.counters().sessions == 1) complain(fmt::format("got: {}", error.what()));
   } catch (const OutcomeUnknown& error) {
     grapevine_.transactions.tell(error.id());
   } catch (const Error& error) {
-    if (!error.retryable()) {
-      world_.record(Complaint{fmt::format("process {} got: {}", world_.process, error.what())});
-    }
+    if (!error.retryable()) complain(fmt::format("got: {}", error.what()));
   }
   return false;
 }
@@ -60,11 +61,14 @@ void Worker::audit(std::span<const TransactionId> ids) {
     steps_.load_layout(txn);
     steps_.read_everything(txn);
   });
+  if (shape_.revisions > 0) audit_revisions();
 }
 
 void Worker::act() {
   if (!steps_.has_layout()) return view([&](Recording& txn) { steps_.load_layout(txn); });
-  if (dice_.percent(shape_.claims)) return work_under_claim();
+  if (shape_.shelf > 0 && dice_.percent(shape_.shelf)) return work_at_shelf();
+  if (dice_.percent(shape_.claims)) return work_under_claim(steps_.any_fixture());
+  if (shape_.revisions > 0 && dice_.percent(shape_.revisions)) return use_revisions();
   if (dice_.percent(shape_.uploads)) return upload();
   if (dice_.percent(shape_.watches)) return watch();
   if (dice_.percent(shape_.shares)) return share_snapshot();
@@ -134,8 +138,7 @@ void Worker::update_once(const Body& body) {
   }
 }
 
-void Worker::work_under_claim() {
-  const Layout::Fixture fixture = steps_.any_fixture();
+void Worker::work_under_claim(Layout::Fixture fixture) {
   const Claim claim = database_.claim(fixture.id, fmt::format("{}{}", claim_label, world_.process));
   const auto look = [&] {
     std::string bytes;
@@ -143,7 +146,16 @@ void Worker::work_under_claim() {
     return bytes;
   };
   const std::string before = look();
-  steps_.think();
+  const std::uint64_t session = database_.counters().sessions;
+  const bool held_at_first = claim.held();
+  const Duration from = world_.now();
+  for (auto thoughts = dice_.scale(1, 8); thoughts > 0; --thoughts) {
+    steps_.think();
+    const Duration until = world_.now();
+    if (held_at_first && claim.held() && database_.counters().sessions == session) {
+      world_.record(Tenure{world_.machine, world_.process, fixture.id, from, until});
+    }
+  }
   const std::string after = look();
   const Process writer = Steps::writer_of(bytes_of(after)).value_or(world_.process);
   if (claim.held() && before != after && writer != world_.process) {
@@ -151,7 +163,10 @@ void Worker::work_under_claim() {
         Complaint{fmt::format("process {} wrote o{:x} while process {} had claimed it", writer,
                               static_cast<std::uint64_t>(fixture.id), world_.process)});
   }
-  update([&](Recording& txn) { steps_.rewrite(txn, fixture); });
+  update([&](Recording& txn) {
+    txn.saves(fixture.id, bytes_of(before));
+    steps_.rewrite(txn, fixture);
+  });
 }
 
 // With large enough objects, it takes several commits to stage.

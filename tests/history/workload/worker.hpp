@@ -5,7 +5,7 @@ namespace strake::history {
 
 // One thread's random use of the public library, with all that it sends and gets back recorded.
 // Workers that share a Database share its process number. All have the same Shape and different
-// seeds.
+// seeds, except that only one of an account works on the shelf.
 //
 // A test calls populate() once on an empty database, step() under faults, audit() when they have
 // stopped, and then check_history() on everything that was recorded.
@@ -36,11 +36,25 @@ class Worker {
   void view(const Body& body);
   void update(const Body& body, const UpdateOptions& options = {});
   void update_once(const Body& body);
-  void work_under_claim();
+  void work_under_claim(Layout::Fixture fixture);
+  void work_at_shelf();
+  void work_under_check_out();
+  void clear_check_outs();
+  void break_a_check_out();
+  // This process's check-out, if it has one.
+  [[nodiscard]] std::optional<CheckOut> own_check_out();
+  void complain(std::string_view text);
   void upload();
   void watch();
   void share_snapshot();
   void join_snapshot();
+  void use_revisions();
+  [[nodiscard]] std::vector<Revision> list_revisions();
+  void create_revision();
+  void drop_revision(const Revision& revision);
+  void read_revision(const Revision& revision, const Body& body);
+  void compare_revisions(const Revision& from, const Revision& to);
+  void audit_revisions();
   void ask(const TransactionId& id);
   void answer(const TransactionId& id, Verdict verdict);
 
@@ -50,6 +64,7 @@ class Worker {
   Shape shape_;
   Dice dice_;
   Steps steps_;
+  bool may_have_check_out_ = false;
 };
 
 // Every id that an attempt asked to commit or that an answer was about.

@@ -10,6 +10,14 @@ constexpr Duration lock_limit = 10s;  // P4
 
 }  // namespace
 
+Crew::Crew(World& world, const Plan& plan) : world_(world), plan_(plan), left_(plan.transactions) {
+  if (!plan.cache_folder) return;
+  Dice& dice = world.scheduler().dice();
+  cache_folder_ = std::make_shared<CacheFolder>(world.scheduler());
+  cache_folder_->bad_percent = dice.percent(50) ? dice.scale(1, 40) : 0;
+  cache_folder_->slowest_read = dice.scale(10us, 5ms);
+}
+
 history::Surroundings Crew::surroundings(Workstation& station) {
   Scheduler& scheduler = world_.scheduler();
   return {.process = station.process,
@@ -51,8 +59,10 @@ void Crew::run_process(Workstation& station) {
   Scheduler& scheduler = world_.scheduler();
   Dice& dice = scheduler.dice();
   const client::Settings settings{
+      .account = plan_.shape.shelf > 0 ? station.machine.name() : "",
       .cache_bytes = dice.percent(50) ? dice.scale(1, 64 * limits::kib) : 4 * limits::mib,
-      .timeout = dice.percent(50) ? dice.scale(300ms, 5s) : 30s};
+      .timeout = dice.percent(50) ? dice.scale(300ms, 5s) : 30s,
+      .store = cache_folder_};
   std::shared_ptr<Database> database;
   while (!database && !station.dead && has_work()) {
     try {
@@ -64,8 +74,8 @@ void Crew::run_process(Workstation& station) {
   for (auto left = database ? dice.between(1, plan_.most_threads) : 0; left > 0; --left) {
     ++busy_;
     ++running_;
-    scheduler.spawn(station.machine, [this, &station, database, settings]() mutable {
-      run_thread(station, *database, settings.timeout);
+    scheduler.spawn(station.machine, [this, &station, database, settings, left]() mutable {
+      run_thread(station, *database, settings.timeout, left == 1);
       database.reset();
       --running_;
     });
@@ -73,10 +83,12 @@ void Crew::run_process(Workstation& station) {
   --busy_;
 }
 
-void Crew::run_thread(Workstation& station, Database& database, Duration timeout) {
+void Crew::run_thread(Workstation& station, Database& database, Duration timeout, bool at_shelf) {
   Scheduler& scheduler = world_.scheduler();
   const history::Surroundings world = surroundings(station);
-  history::Worker worker(database, world, grapevine_, plan_.shape, scheduler.dice().next());
+  history::Shape shape = plan_.shape;
+  if (!at_shelf) shape.shelf = 0;
+  history::Worker worker(database, world, grapevine_, shape, scheduler.dice().next());
   while (!station.dead && has_work()) {
     --left_;
     worker.step();

@@ -1,5 +1,6 @@
 #pragma once
 #include "history/workload/worker.hpp"
+#include "sim/cache_folder.hpp"
 #include "sim/seeds/plan.hpp"
 
 namespace strake::sim {
@@ -7,7 +8,7 @@ namespace strake::sim {
 // The client processes of a run, and the history that they record.
 class Crew {
  public:
-  Crew(World& world, const Plan& plan) : world_(world), plan_(plan), left_(plan.transactions) {}
+  Crew(World& world, const Plan& plan);
 
   // Starts a process whose threads run random transactions until the plan's are used up.
   void hire();
@@ -26,14 +27,17 @@ class Crew {
   [[nodiscard]] history::Surroundings surroundings(Workstation& station);
   [[nodiscard]] history::Grapevine& grapevine() { return grapevine_; }
   [[nodiscard]] history::History& history() { return history_; }
+  // Null unless the plan has one.
+  [[nodiscard]] const std::shared_ptr<CacheFolder>& cache_folder() const { return cache_folder_; }
 
  private:
   void run_process(Workstation& station);
-  void run_thread(Workstation& station, Database& database, Duration timeout);
+  void run_thread(Workstation& station, Database& database, Duration timeout, bool at_shelf);
   void end_silence(history::Process process);
 
   World& world_;
   const Plan& plan_;
+  std::shared_ptr<CacheFolder> cache_folder_;
   history::History history_;
   history::Grapevine grapevine_;
   std::vector<Workstation*> living_;

@@ -24,9 +24,8 @@ void vary_core(Dice& dice, core::Settings& core) {
   vary(dice, core.locks_before_files, 1, 8, 25);
   vary(dice, core.locks_before_database, 2, 16, 25);
   vary(dice, core.tracked_runs, 1, 32, 15);
-  vary(dice, core.page_unrest, 1ns, 100ms, 75);
   vary(dice, core.neighbourhood_unrest, 1ns, 100ms, 75);
-  vary(dice, core.remembered_changes, 1, 64);
+  vary(dice, core.unseen_changes, 1, 16, 25);
   vary(dice, core.longest_throttle, 10ms, 1s);
 }
 
@@ -79,6 +78,19 @@ void strain_caches(Dice& dice, Plan& plan) {
   plan.transactions = 300;
 }
 
+// The store runs ahead of the core, and its cleaners are eager to drop what the core has yet to
+// see.
+void strain_old_versions(Dice& dice, Plan& plan) {
+  plan.server.index_lag = dice.scale(20ms, 200ms);
+  plan.server.core_lag = dice.scale(100ms, 1s);
+  plan.server.maintenance_interval = dice.scale(5ms, 20ms);
+  plan.server.store.old_version_bytes = dice.between(0, 1) * kib;
+  plan.server.store.quiet_time = dice.scale(5ms, 60ms);
+  plan.longest_rest = dice.scale(10ms, 200ms);
+  plan.clients = 5;
+  plan.transactions = 200;
+}
+
 }  // namespace
 
 Plan draw_plan(Dice& dice) {
@@ -88,6 +100,7 @@ Plan draw_plan(Dice& dice) {
   plan.server.maintainers = dice.between(1, 4);
   vary(dice, plan.server.maintenance_interval, 20ms, 500ms);
   vary(dice, plan.server.thread_latency, 10us, 3ms);
+  vary(dice, plan.server.congestion, 1, 50, 25);
 
   const std::uint64_t share = dice.percent(10) ? 0 : dice.between(20, 90);
   for (int fault = 0; fault <= static_cast<int>(Fault::fill_disk); ++fault) {
@@ -103,8 +116,19 @@ Plan draw_plan(Dice& dice) {
   plan.clients = dice.between(2, 5);
   plan.most_threads = dice.between(1, 3);
   plan.transactions = dice.between(40, 300);
-  if (dice.percent(15)) plan.ending = dice.percent(70) ? Ending::old_disk : Ending::new_history;
+  if (dice.percent(15)) {
+    plan.ending = dice.percent(70) ? Ending::old_disk : Ending::new_history;
+  } else if (dice.percent(20)) {
+    plan.ending = dice.percent(70) ? Ending::adopted_disk : Ending::old_then_real;
+  }
+  plan.drawn_ids = dice.percent(25);
   if (dice.percent(40)) strain_caches(dice, plan);
+  if (dice.percent(15)) strain_old_versions(dice, plan);
+  vary(dice, plan.server.core.small_redo_bytes, 32 * kib, mib, 15);
+  plan.cache_folder = Dice(dice).percent(35);
+  Dice spare(Dice(dice).next());
+  if (spare.percent(25)) plan.shape.shelf = spare.between(20, 70);
+  if (spare.percent(35)) plan.shape.revisions = spare.between(5, 30);
   return plan;
 }
 

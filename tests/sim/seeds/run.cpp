@@ -1,13 +1,16 @@
 #include "sim/seeds/run.hpp"
 
+#include "history/succession.hpp"
 #include "sim/leftovers.hpp"
 #include "sim/seeds/saboteur.hpp"
+#include "store/new_history.hpp"
+#include "store/state/root.hpp"
 
 namespace strake::sim {
 namespace {
 
 constexpr std::int64_t drift_ppm = 10'000;
-const client::Settings auditor_settings{.cache_bytes = limits::mib, .timeout = 30s};
+constexpr unsigned steps_after_adoption = 30;
 
 class Run {
  public:
@@ -21,12 +24,19 @@ class Run {
 
   history::Report play() {
     try {
+      if (plan_.drawn_ids) begin_new_history(server_.disk(), plan_.server.store);
       server_.start();
-      with_auditor([](Database&, history::Worker& worker) { worker.populate(); });
-      if (plan_.ending == Ending::old_disk) old_disk_ = server_.disk().clone();
+      with_auditor([this](Database&, history::Worker& worker) {
+        worker.populate();
+        // Its commit's number cannot be asked for once the history is discarded.
+        if (plan_.ending == Ending::adopted_disk) worker.audit(history::ids_in(crew_.history()));
+      });
+      old_disk_ = server_.disk().clone();
+      before_old_disk_ = crew_.history();
       work_under_faults();
       with_auditor(
           [this](Database& database, history::Worker& worker) { audit(database, worker); });
+      if (plan_.ending == Ending::old_then_real) read_old_disk_then_edit_real_one();
     } catch (const Error& error) {
       complain(fmt::format("with no fault in force, the auditor got: {}", error.what()));
     }
@@ -42,7 +52,8 @@ class Run {
   }
 
   void with_auditor(const std::function<void(Database&, history::Worker&)>& job) {
-    Database database = world_.connect(auditor_, auditor_settings);
+    Database database = world_.connect(
+        auditor_, {.cache_bytes = limits::mib, .timeout = 30s, .store = crew_.cache_folder()});
     history::Worker worker(database, crew_.surroundings(auditor_), crew_.grapevine(), plan_.shape,
                            world_.scheduler().dice().next());
     job(database, worker);
@@ -67,8 +78,65 @@ class Run {
     }
     worker.edit();
     worker.audit(history::ids_in(crew_.history()));
+    if (world_.scheduler().dice().percent(20)) shorten_a_copy_of_the_log();
     if (plan_.ending == Ending::old_disk) start_on_old_disk(worker);
     if (plan_.ending == Ending::new_history) start_on_new_history(worker);
+    if (plan_.ending == Ending::adopted_disk) start_on_adopted_disk(database);
+  }
+
+  // Once the server has been idle for a while, no loss of the log's end may go unnoticed.
+  void shorten_a_copy_of_the_log() {
+    world_.scheduler().sleep(LogDriver::longest_unrecorded + 4 * plan_.server.maintenance_interval);
+    const auto copy = server_.disk().clone();
+    const storage::Root root = storage::read_root(*copy);
+    const std::uint64_t end = server_.store().progress().forced.address;
+    const std::uint64_t lost = world_.scheduler().dice().scale(1, 20) * block_size;
+    for (auto at = std::max(storage::excess(end, lost), root.replay.resume.address); at < end;
+         ++at) {
+      copy->log_byte(at, root.identity.segment_bytes) = {};
+    }
+    try {
+      const CommitNumber found = Store(*copy, plan_.server.store, 1).newest().commit();
+      if (found != server_.store().newest().commit()) complain("a shortened log was served");
+    } catch (const Corrupt& error) {
+      world_.scheduler().trace("a shortened log is refused: {}", error.what());
+    }
+  }
+
+  // The auditor keeps its connection, and with it all that it has cached or been given.
+  void start_on_adopted_disk(Database& database) {
+    server_.stop(Crash::kill);
+    server_.replace_disk(std::move(old_disk_));
+    begin_new_history(server_.disk(), plan_.server.store);
+    server_.start();
+    world_.scheduler().sleep(plan_.server.core.read_lease);
+    history::History discarded = std::exchange(crew_.history(), {});
+    history::Grapevine grapevine;
+    history::Worker worker(database, crew_.surroundings(auditor_), grapevine, plan_.shape,
+                           world_.scheduler().dice().next());
+    for (unsigned i = 0; i < steps_after_adoption; ++i) worker.step();
+    worker.audit(history::ids_in(crew_.history()));
+    const history::Report report =
+        history::check_succession(before_old_disk_, discarded, crew_.history());
+    crew_.history() = std::move(discarded);
+    for (const auto& breach : report.breaches) complain("after an adoption, " + breach.explanation);
+  }
+
+  // The real server lacks nothing, so what the reader has seen must not stop it.
+  void read_old_disk_then_edit_real_one() {
+    server_.stop(Crash::kill);
+    auto real_disk = server_.disk().clone();
+    server_.replace_disk(std::move(old_disk_));
+    server_.start();
+    with_auditor([&](Database& database, history::Worker& worker) {
+      database.view([](View& view) { std::ignore = view.lookup("anything"); });
+      server_.stop(Crash::kill);
+      server_.replace_disk(std::move(real_disk));
+      server_.start();
+      world_.scheduler().sleep(plan_.server.core.read_lease);
+      worker.edit();
+      worker.audit(history::ids_in(crew_.history()));
+    });
   }
 
   // H3: the same addresses and commit numbers come again, and the auditor's cache must not show.
@@ -109,6 +177,7 @@ class Run {
   Crew crew_{world_, plan_};
   Saboteur saboteur_{world_, crew_, plan_};
   std::unique_ptr<SimDisk> old_disk_;
+  history::History before_old_disk_;
 };
 
 }  // namespace

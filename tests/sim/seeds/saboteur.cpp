@@ -132,6 +132,7 @@ void Saboteur::restart_if_down() {
   if (server.running()) return;
   // The power may also fail after the process has.
   server.stop(dice_.percent(30) ? Crash::power_loss : Crash::kill);
+  if (dice_.percent(30)) server.rot_last_group();
   world_.scheduler().sleep(dice_.scale(100us, 1s));
   if (dice_.percent(25)) crash_in_ = dice_.scale(1, 60);
   server.start();

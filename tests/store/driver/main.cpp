@@ -43,6 +43,7 @@ int main(int argc, char** argv) {
   StoreOptions options;
   bool synthetic = false;
   double iops = 1e9;
+  double reads = 1e9;
   double bandwidth = 1e6;
   app.option_defaults()->always_capture_default();
   app.add_option("folder", folder)->required();
@@ -51,29 +52,37 @@ int main(int argc, char** argv) {
   app.add_option("--read-rate", traffic.read_rate, "Pages a second");
   app.add_option("--snapshots", traffic.long_snapshots, "Long ones, at all times");
   app.add_option("--snapshot-seconds", traffic.snapshot_seconds);
+  app.add_option("--scan-rate", traffic.scan_rate, "Pages a second, from each long snapshot");
   app.add_option("--seconds", traffic.seconds);
   app.add_option("--memory", options.memory_bytes)->transform(CLI::AsSizeValue(false));
   app.add_option("--batch", options.batch_bytes)->transform(CLI::AsSizeValue(false));
-  app.add_option("--iops", iops, "Slows the disk. A forced write counts as two");
+  app.add_option("--iops", iops, "Slows the disk's writes. A forced one counts as two");
+  app.add_option("--read-iops", reads, "Slows its reads");
   app.add_option("--mb-per-second", bandwidth, "Slows the disk");
   app.add_flag("--synthetic", synthetic, "Only time the start, with a page table but no pages");
   CLI11_PARSE(app, argc, argv);
 
   const bool fresh = std::filesystem::create_directory(folder);
-  heap::keep_memory_ready(options.memory_bytes);
-  options.measure_heap = heap::measure;
-  SlowDisk disk(folder, iops, bandwidth * 1e6);
+  heap::keep_memory_ready(options.memory_bytes, synthetic && fresh ? "" : folder);
+  SlowDisk disk(folder, iops, reads, bandwidth * 1e6);
   if (fresh) Store::create(disk, 1, options);
   if (fresh && synthetic) fake_page_table(disk, traffic.pages);
 
+  if (!synthetic) options.measure_heap = heap::measure;
   const auto start = std::chrono::steady_clock::now();
   Store store(disk, options, disk.random());
-  fmt::print("started in {:.2f} s with {} MB of log; {:.0f} MB resident\n",
+  fmt::print("started in {:.2f} s with {} MB of log\n",
              std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count(),
-             store.status().log_bytes / 1'000'000, resident_mb());
-  if (synthetic) return 0;
+             store.status().log_bytes / 1'000'000);
+  if (synthetic) {
+    fmt::print("{} MB allocated\n", heap::measure().value_or(HeapUse{}).allocated / 1'000'000);
+    return 0;
+  }
+  if (iops < 1000) store.note_disk(DiskState::slow);
   if (fresh) fill(store, traffic.pages);
+  disk.watch.forget();
   run(store, traffic);
+  disk.watch.report();
   return 0;
 }
 

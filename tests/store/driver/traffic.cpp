@@ -31,15 +31,15 @@ double process_figure(const char* file, std::string_view name) {
   return 0;
 }
 
-// Plays the server: one thread appends, one flushes and two maintain.
+// Plays the server: one thread appends, one flushes, one absorbs and two maintain.
 class Host {
  public:
   explicit Host(Store& store) : store_(store), commit_(store.newest().commit()) {
     threads_.emplace_back([this](const std::stop_token& stop) { flush(stop); });
-    for (int i = 0; i < 2; ++i) {
-      threads_.emplace_back([this](const std::stop_token& stop) {
+    for (const auto job : {&Store::absorb, &Store::maintain, &Store::maintain}) {
+      threads_.emplace_back([this, job](const std::stop_token& stop) {
         while (!stop.stop_requested()) {
-          if (!store_.maintain()) std::this_thread::sleep_for(5ms);
+          if (!(store_.*job)()) std::this_thread::sleep_for(5ms);
         }
       });
     }
@@ -78,6 +78,7 @@ class Host {
     while (appended_.wait(lock, stop, [&] { return !due_.empty(); })) {
       lock.unlock();
       const Forced forced = *store_.flush();
+      store_.pass_to(forced.state);
       const auto now = Clock::now();
       lock.lock();
       for (; through < forced.state.commit(); ++through, due_.pop_front()) {
@@ -121,13 +122,24 @@ Redo edit(std::uint32_t pages, std::mt19937_64& random) {
   return redo.finish();
 }
 
+// As a design check does, from a place picked at random.
+void scan(const std::stop_token& stop, Store& store, const Snapshot& state,
+          const Traffic& traffic) {
+  std::array<PageId, 128> pages{};
+  PageId next = std::random_device{}() % traffic.pages;
+  arrivals(stop, traffic.scan_rate / pages.size(), [&](auto, auto&) {
+    for (PageId& page : pages) page = next++ % traffic.pages;
+    std::ignore = store.read(pages, state, true);
+  });
+}
+
 // Prints what has happened since its last line.
 class Report {
  public:
   Report(Store& store, Host& host) : store_(store), host_(host), before_(store.status()) {
     fmt::print(
         "commits/s   p50   p99 p99.9   max ms  groups/s  log MB  written/log  read MB/s  "
-        "disk/live  old MB  resident MB\n");
+        "disk/live  old MB  resident MB  CPU us\n");
   }
 
   void print() {
@@ -141,14 +153,15 @@ class Report {
     const double log = now.log_bytes_written - before_.log_bytes_written;
     const double pages = now.page_bytes_written - before_.page_bytes_written;
     const double read = bytes_read();
+    const std::clock_t cpu = std::clock();
     fmt::print(
         "{:9.0f} {:5.2f} {:5.2f} {:5.1f} {:8.1f} {:9.0f} {:7} {:12.2f} {:10.0f} {:10.2f} {:7} "
-        "{:12.0f}\n",
+        "{:12.0f} {:7.0f}\n",
         waits.size() / seconds, wait(0.5), wait(0.99), wait(0.999), wait(1),
         (now.flushes - before_.flushes) / seconds, now.log_bytes / 1'000'000, (log + pages) / log,
         (read - std::exchange(read_, read)) / seconds / 1e6,
         static_cast<double>(now.disk_bytes) / now.live_bytes, now.old_version_bytes / 1'000'000,
-        resident_mb());
+        resident_mb(), (cpu - std::exchange(cpu_, cpu)) / static_cast<double>(waits.size()));
     std::fflush(stdout);
     before_ = now;
   }
@@ -161,6 +174,7 @@ class Report {
   StoreStatus before_;
   Clock::time_point time_ = Clock::now();
   double read_ = bytes_read();
+  std::clock_t cpu_ = std::clock();
 };
 
 }  // namespace
@@ -189,16 +203,21 @@ void run(Store& store, const Traffic& traffic) {
   const std::jthread reader([&](const std::stop_token& stop) {
     arrivals(stop, traffic.read_rate, [&](auto, auto& random) {
       const PageId page = random() % 2 * (random() % traffic.pages);
-      check(store.read(page, store.newest(), false).count() == objects_per_page, "pages are whole");
+      const Snapshot state = store.newest();
+      const auto cached = store.try_read(page, state, false);
+      check((cached ? *cached : store.read(page, state, false)).count() == objects_per_page,
+            "pages are whole");
     });
   });
 
   Report report(store, host);
-  std::map<int, Snapshot> held;
+  std::map<int, std::jthread> scans;
   for (int second = 0; second < traffic.seconds; ++second) {
     const int begun = second * traffic.long_snapshots / traffic.snapshot_seconds;
-    if (traffic.long_snapshots > 0) held.try_emplace(begun, store.newest());
-    held.erase(begun - traffic.long_snapshots);
+    if (traffic.long_snapshots > 0) {
+      scans.try_emplace(begun, scan, std::ref(store), store.newest(), traffic);
+    }
+    scans.erase(begun - traffic.long_snapshots);
     std::this_thread::sleep_for(1s);
     if (second % 5 == 4) report.print();
   }

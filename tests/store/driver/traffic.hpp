@@ -9,6 +9,7 @@ struct Traffic {
   double read_rate = 20'000;  // Pages a second.
   int long_snapshots = 0;     // Staggered, each held for `snapshot_seconds`.
   double snapshot_seconds = 50;
+  double scan_rate = 2800;  // Pages a second, from each.
   double seconds = 30;
 };
 

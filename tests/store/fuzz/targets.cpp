@@ -1,5 +1,6 @@
 #include "targets.hpp"
 
+#include "store/log/group.hpp"
 #include "store/log/segments.hpp"
 #include "store/state/journal.hpp"
 #include "support/sim_disk.hpp"
@@ -31,11 +32,10 @@ bool opens_after(Bytes input, Plant plant) {
 
 bool log(Bytes records) {
   return opens_after(records, [](SimDisk& disk, const Root& root, Bytes body) {
-    Blocks memory;
-    const GroupHeader header{root.identity.history, 1, {}, body.size(), checksum(body, 0)};
-    auto& segment = disk.contents(disk.list(Segments::folder).front());
-    std::ranges::copy(seal(memory, header, root.identity.salt), segment.begin());
-    std::ranges::copy(body, segment.begin() + group_header);
+    const auto group = std::span(disk.contents(disk.list(Segments::folder).front()))
+                           .first(group_size(body.size()));
+    std::ranges::copy(body, group.begin() + records_offset);
+    seal_group(group, {root.identity.history, 1, {}, body.size()}, root.identity.salt);
   });
 }
 

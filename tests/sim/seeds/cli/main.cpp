@@ -27,21 +27,24 @@ int main(int argc, char** argv) try {
   CLI::App app("Runs Strake under simulated faults. A seed always does the same.");
   std::uint64_t first = 0;
   std::uint64_t count = 1;
+  bool cluster = false;
   bool trace = false;
   bool probes = false;
   app.add_option("seed", first, "The first seed")->required();
   app.add_option("count", count, "How many seeds");
+  app.add_flag("--cluster", cluster, "Run three servers and a register");
   app.add_flag("--trace", trace, "Print every message, fault and transaction");
   app.add_flag("--probes", probes, "Print how often each rare path ran");
   CLI11_PARSE(app, argc, argv);
   for (const int fatal : {SIGABRT, SIGSEGV}) std::ignore = std::signal(fatal, on_fatal_signal);
 
+  const auto run = cluster ? strake::sim::run_cluster_seed : strake::sim::run_seed;
   std::uint64_t failed = 0;
   std::uint64_t attempts = 0;
   std::uint64_t commits = 0;
   for (std::uint64_t seed = first; seed - first < count; ++seed) {
     epitaph = fmt::format("seed {} FAILED: it crashed\n", seed);
-    const auto report = strake::sim::run_seed(seed, trace ? print_line : strake::sim::Tracer{});
+    const auto report = run(seed, trace ? print_line : strake::sim::Tracer{});
     for (const auto& breach : report.breaches) {
       print_line(fmt::format("seed {} FAILED: {}", seed, breach.explanation));
     }

@@ -18,6 +18,17 @@ TEST_P(FixedSeeds, KeepEveryPromise) {
     EXPECT_GT(report.commits, 1U);
   }
 }
+
+// A seed of a cluster takes about four times as long.
+TEST_P(FixedSeeds, KeepEveryPromiseInACluster) {
+  for (std::uint64_t i = 0; i < seeds_per_batch / 4; ++i) {
+    const std::uint64_t seed = GetParam() * seeds_per_batch + i;
+    const history::Report report = run_cluster_seed(seed);
+    EXPECT_THAT(report.breaches, testing::IsEmpty())
+        << "replay: strake-sim --cluster --trace " << seed;
+    EXPECT_GT(report.commits, 1U);
+  }
+}
 INSTANTIATE_TEST_SUITE_P(Batch, FixedSeeds, testing::Range<std::uint64_t>(0, 8));
 
 TEST(Seeds, ReplayExactly) {
@@ -46,6 +57,7 @@ std::vector<std::string_view> unreached() {
 
 TEST(Seeds, ReachEveryProbe) {
   ASSERT_FALSE(probes().empty());
+  for (std::uint64_t seed = 0; seed < 8; ++seed) (void)run_cluster_seed(seed);
   for (std::uint64_t seed = 0; seed < 2000 && !unreached().empty(); ++seed) (void)run_seed(seed);
   EXPECT_THAT(unreached(), testing::IsEmpty());
 }

@@ -1,1 +1,0 @@
-strake_library(strake_backup strake_folder strake_client)

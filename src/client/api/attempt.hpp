@@ -1,0 +1,108 @@
+#pragma once
+#include <list>
+#include <map>
+
+#include <strake/index.hpp>
+
+#include "api/objects.hpp"
+#include "tree/draft.hpp"
+
+namespace strake::api {
+
+class Staging;
+
+// One attempt at a transaction, shared by the View or Transaction and its scans. Ending it frees
+// all that it holds, so those can go in any order.
+class Attempt {
+ public:
+  // What exists only until the end. Later members depend on earlier ones.
+  struct Open {
+    std::shared_ptr<client::Client> client;
+    std::vector<std::shared_ptr<Staging>> uploads{};  // Not to be discarded while it needs them.
+    client::Work work;
+    Objects objects{work};
+    tree::Draft keys{*client, work};
+    std::optional<FileId> known_file{};  // The last one that was found to exist.
+    std::optional<std::pair<IndexId, PageId>> known_index{};  // The last one, and its root.
+    std::vector<ObjectId> erased{};                           // One at a time, not with their file.
+    std::list<std::shared_ptr<void>> cursors{};
+
+    explicit Open(std::shared_ptr<client::Client> owner)
+        : client(std::move(owner)), work(*client) {}
+    Open(std::shared_ptr<client::Client> owner, client::Lineage lineage)
+        : client(std::move(owner)), work(*client, std::move(lineage)) {}
+  };
+
+  explicit Attempt(std::shared_ptr<client::Client> client);                  // A view.
+  Attempt(std::shared_ptr<client::Client> client, client::Lineage lineage);  // An update.
+
+  // Throws Misuse after the end.
+  [[nodiscard]] Open& open() {
+    if (!open_) [[unlikely]] {
+      refuse();
+    }
+    return *open_;
+  }
+  [[nodiscard]] bool is_open() const { return open_.has_value(); }
+  [[nodiscard]] bool is_update() const { return id_.has_value(); }
+  [[nodiscard]] TransactionId id() const { return id_.value(); }
+
+  // Calls `make(Open&)`, and undoes all that it wrote if it throws.
+  template <class Make>
+  auto change(Make make) {
+    Open& state = open();
+    if (savepoints_.empty()) {
+      state.work.forget_marks();
+      state.keys.forget_marks();
+    }
+    const Mark before = mark();
+    try {
+      return make(state);
+    } catch (...) {
+      restore(before);
+      throw;
+    }
+  }
+
+  // Returns a number that no other savepoint in the process has.
+  [[nodiscard]] std::uint64_t savepoint();
+  // Throws Misuse unless it is this attempt's, and has not been rolled past.
+  void roll_back(std::uint64_t savepoint);
+
+  // Leaves its commit and its end to the loop that reruns it.
+  void manage() { managed_ = true; }
+  [[nodiscard]] bool managed() const { return managed_; }
+
+  // Ends it, whatever happens.
+  CommitNumber commit();
+  // Throws Misuse if it has committed, or may have.
+  void abort();
+  void end() noexcept;
+  // After the end: what it wrote and lost to another transaction.
+  [[nodiscard]] std::optional<ObjectId> lost_write() const { return lost_write_; }
+  // After the end: whether one of its waits for the server took the whole timeout.
+  [[nodiscard]] bool timed_out() const { return timed_out_; }
+
+ private:
+  struct Mark {
+    std::size_t writes = 0;
+    std::size_t keys = 0;
+    std::size_t erased = 0;
+  };
+
+  [[nodiscard]] Mark mark() const {
+    return {open_->work.mark(), open_->keys.mark(), open_->erased.size()};
+  }
+  void restore(Mark mark);
+  [[noreturn]] void refuse() const;
+
+  std::optional<Open> open_;
+  std::optional<TransactionId> id_;
+  std::map<std::uint64_t, Mark> savepoints_;
+  std::optional<ObjectId> lost_write_;
+  bool timed_out_ = false;
+  bool managed_ = false;
+  bool may_have_committed_ = false;
+};
+
+}  // namespace strake::api

@@ -1,0 +1,47 @@
+#include "api/c/objects.hpp"
+
+using namespace strake;
+using namespace strake::c;
+
+struct strake_watch {
+  static constexpr c::Kind kind{"strake_watch"};
+  Watch watch;
+  // The last news. Each of these points into the one before it.
+  News last{};
+  std::vector<strake_change> changes{};
+  std::vector<const strake_change*> pointers{};
+  strake_news news{};
+};
+
+strake_code strake_begin_watch(strake_db* db, const strake_watch_options* options,
+                               strake_watch** watch) {
+  return give(watch, [&] {
+    const strake_watch_options given = to_options(options);
+    WatchOptions chosen;
+    if (given.within_us != 0) chosen.within = to_milliseconds(given.within_us / 1000);
+    return open_handle<strake_watch>(
+        hold(db)->database.watch(to_ids<ObjectId>(given.objects, given.object_count),
+                                 to_ids<FileId>(given.files, given.file_count), chosen));
+  });
+}
+
+strake_code strake_watch_next(strake_watch* watch, uint64_t wait_ms, const strake_news** news) {
+  return give(news, [&] {
+    const std::shared_ptr<strake_watch> open = hold(watch);
+    const News& next = open->last = open->watch.next(to_milliseconds(wait_ms));
+    open->changes.clear();
+    open->pointers.clear();
+    for (const Change& change : next.changes) {
+      const Author& author = next.author(change);
+      open->changes.push_back({change.commit, to_c(change.object), author.account.c_str(),
+                               author.label.c_str(), author.own ? 1 : 0});
+    }
+    for (const strake_change& change : open->changes) open->pointers.push_back(&change);
+    open->news = {next.reread ? 1 : 0, open->pointers.size(), open->pointers.data()};
+    return &open->news;
+  });
+}
+
+strake_code strake_watch_descriptor(strake_watch* watch, int32_t* descriptor) {
+  return give(descriptor, [&] { return hold(watch)->watch.descriptor(); });
+}

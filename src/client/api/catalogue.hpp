@@ -1,0 +1,35 @@
+#pragma once
+#include <strake/index.hpp>
+
+#include "api/attempt.hpp"
+
+// The trees that every database has, and users' keys in any tree.
+namespace strake::api {
+
+namespace roots {
+inline constexpr PageId names = 2;       // Name to object.
+inline constexpr PageId files = 4;       // Name to file.
+inline constexpr PageId file_ids = 6;    // The files that exist.
+inline constexpr PageId indexes = 8;     // Name to index.
+inline constexpr PageId uploads = 10;    // The record of an upload to its session.
+inline constexpr PageId index_ids = 12;  // See index_ids.hpp.
+static_assert(index_ids + 1 < system_pages);
+}  // namespace roots
+
+// A number as a key.
+[[nodiscard]] std::string key_of(std::uint64_t number);
+
+// Throws NotFound.
+void require_file(Attempt::Open& open, FileId file);
+
+// These throw LimitExceeded for a long key. Errors call the key a `noun`.
+[[nodiscard]] std::optional<tree::Value> find_key(Attempt::Open& open, PageId root, tree::Key key);
+void assign_key(Attempt::Open& open, PageId root, tree::Key key, tree::Value value);
+// Throws AlreadyExists.
+void require_free(Attempt::Open& open, PageId root, tree::Key key, const char* noun);
+void insert_key(Attempt::Open& open, PageId root, tree::Key key, tree::Value value,
+                const char* noun);
+// Returns its value. Throws NotFound.
+tree::Value remove_key(Attempt::Open& open, PageId root, tree::Key key, const char* noun);
+
+}  // namespace strake::api

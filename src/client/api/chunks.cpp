@@ -1,0 +1,144 @@
+#include "api/chunks.hpp"
+
+#include <strake/errors.hpp>
+
+#include "base/check.hpp"
+#include "base/codec.hpp"
+#include "base/huge_pages.hpp"
+
+namespace strake::api {
+namespace {
+
+constexpr std::size_t chunks_per_fetch = 64;
+
+[[noreturn]] void damaged() {
+  throw Corrupt("a large object is damaged, or is in a newer format than this library reads");
+}
+
+Stub parse(Bytes bytes) {
+  auto stub = Stub::read(bytes);
+  if (!stub) damaged();
+  return std::move(*stub);
+}
+
+}  // namespace
+
+Chunks::Chunks(client::Work& work, std::uint64_t size, std::vector<PageId> pages)
+    : work_(&work), size_(size), pages_(std::move(pages)) {}
+
+Chunks::Chunks(client::Work& work, Bytes stub) : work_(&work) {
+  Stub parsed = parse(stub);
+  revision_ = parsed.revision;
+  size_ = parsed.size;
+  if (Stub::is_direct(size_)) {
+    pages_ = std::move(parsed.pages);
+    return;
+  }
+  directory_ = std::move(parsed.pages);
+  listed_ = unchanged_ = Stub::chunks_for(size_);
+  pages_.resize(listed_);
+  const auto list = std::as_writable_bytes(std::span(pages_));
+  Chunks(work, list.size(), directory_).read(0, list);
+}
+
+std::uint64_t Chunks::size_of(Bytes stub) { return parse(stub).size; }
+
+std::vector<ObjectId> Chunks::listed_in(Bytes stub) {
+  std::vector<ObjectId> ids;
+  if (const Stub parsed = parse(stub); Stub::is_direct(parsed.size)) {
+    for (const PageId page : parsed.pages) ids.push_back(object_id(page, chunk_serial));
+  }
+  return ids;
+}
+
+std::size_t Chunks::stub_size(std::uint64_t size) {
+  return encoded_size(Stub{}) + (Stub::pages_for(size) * sizeof(PageId));
+}
+
+std::size_t Chunks::length(std::size_t index) const {
+  const std::uint64_t begin = std::min<std::uint64_t>(index * chunk_size, size_);
+  return std::min<std::uint64_t>(size_ - begin, chunk_size);
+}
+
+void Chunks::read(std::uint64_t offset, std::span<std::byte> into, bool continued) const {
+  // Streaming a large object must not flush the cache.
+  const bool bulk = size_ > work_->cache_capacity() / 2 && (continued || into.size() >= chunk_size);
+  const std::size_t end = Stub::chunks_for(offset + into.size());
+  while (!into.empty()) {
+    std::size_t index = offset / chunk_size;
+    const auto batch = std::span(pages_).subspan(index, std::min(end - index, chunks_per_fetch));
+    for (const Page& page : work_->read_pages(batch, bulk)) {
+      const auto chunk = page.find(chunk_serial);
+      if (!chunk || chunk->bytes.size() != length(index++)) damaged();
+      const Bytes rest = chunk->bytes.subspan(offset % chunk_size);
+      const std::size_t count = std::min(rest.size(), into.size());
+      std::memcpy(into.data(), rest.data(), count);
+      into = into.subspan(count);
+      offset += count;
+    }
+  }
+}
+
+Buffer Chunks::read_all() const {
+  return Buffer::build(size_, [this](std::byte* to) {
+    prefer_huge_pages({to, size_});
+    read(0, {to, size_});
+  });
+}
+
+void Chunks::write(std::uint64_t offset, Bytes bytes) {
+  check(offset <= size_, "a write leaves no gap");
+  while (!bytes.empty()) {
+    const std::size_t count = std::min(bytes.size(), chunk_size - (offset % chunk_size));
+    write_chunk(offset / chunk_size, offset % chunk_size, bytes.first(count));
+    bytes = bytes.subspan(count);
+    offset += count;
+    size_ = std::max(size_, offset);
+  }
+}
+
+void Chunks::write_chunk(std::size_t index, std::size_t offset, Bytes bytes) {
+  if (index == pages_.size()) pages_.push_back(work_->fresh_page(chunk_file));
+  const ObjectId id = object_id(pages_[index], chunk_serial);
+  if (offset == 0 && bytes.size() >= length(index)) {
+    work_->put(id, Kind::internal, bytes);
+  } else {
+    work_->patch(id, length(index), static_cast<std::uint32_t>(offset), bytes);
+  }
+}
+
+void Chunks::drop_from(std::size_t count) {
+  for (; pages_.size() > count; pages_.pop_back()) {
+    work_->erase(object_id(pages_.back(), chunk_serial));
+  }
+  unchanged_ = std::min(unchanged_, count);
+}
+
+void Chunks::assign(Bytes bytes) {
+  drop_from(Stub::chunks_for(bytes.size()));
+  size_ = 0;
+  write(0, bytes);
+}
+
+void Chunks::erase() {
+  assign({});
+  std::ignore = save();
+}
+
+Buffer Chunks::save() {
+  const bool direct = Stub::is_direct(size_);
+  const Bytes list = direct ? Bytes() : std::as_bytes(std::span(pages_));
+  Chunks directory(*work_, listed_ * sizeof(PageId), std::move(directory_));
+  if (list.size() < directory.size()) {
+    directory.assign(list);
+  } else {
+    const std::size_t kept = unchanged_ * sizeof(PageId);
+    directory.write(kept, list.subspan(kept));
+  }
+  directory_ = std::move(directory.pages_);
+  listed_ = unchanged_ = list.size() / sizeof(PageId);
+  return encode(
+      Stub{.revision = ++revision_, .size = size_, .pages = direct ? pages_ : directory_});
+}
+
+}  // namespace strake::api

@@ -1,0 +1,42 @@
+#include "api/connect/connect.hpp"
+
+#include "api/connect/forks.hpp"
+#include "disk/folder_store.hpp"
+#include "link/dial.hpp"
+#include "net/threads.hpp"
+#include "net/url.hpp"
+#include "tree/janitor.hpp"
+
+namespace strake {
+
+std::shared_ptr<client::Client> api::connect(std::string_view url, Options options,
+                                             const WrapLink& wrap) {
+  if (options.timeout.count() <= 0) throw Misuse("Options::timeout must be positive");
+  // Keeps deadlines from overflowing when milliseconds::max() stands for no timeout.
+  constexpr std::chrono::milliseconds longest = std::chrono::years(10);
+
+  net::Dialed dialed = net::dial(url);
+  auto store = options.cache_folder.empty()
+                   ? nullptr
+                   : disk::open_store(options.cache_folder, options.cache_folder_bytes);
+  auto connected = std::make_unique<client::Client>(
+      wrap(std::move(dialed.link)), client::Settings{.account = std::move(dialed.account),
+                                                     .secret = std::move(dialed.secret),
+                                                     .label = std::move(options.label),
+                                                     .cache_bytes = options.cache_bytes,
+                                                     .timeout = std::min(options.timeout, longest),
+                                                     .store = std::move(store),
+                                                     .database = net::Url::parse(url).server_key,
+                                                     .compression = options.compression});
+  auto client = tree::Janitor::employ(std::move(connected), [](std::function<void()> body) {
+    return net::start_thread("strake-upkeep", std::move(body));
+  });
+  guard_against_forks(client);
+  return client;
+}
+
+Database Database::connect(std::string_view url, Options options) {
+  return Database(api::connect(url, std::move(options)));
+}
+
+}  // namespace strake

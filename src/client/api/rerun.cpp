@@ -1,0 +1,148 @@
+#include "api/rerun.hpp"
+
+#include "engine/rerunning.hpp"
+
+namespace strake::api {
+namespace {
+
+using client::Client;
+
+// Decides whether a failed attempt gets another, and remembers what the next should know.
+class Reruns {
+ public:
+  // With `one_state`, every attempt reads the same snapshot.
+  Reruns(Client& client, client::Lineage lineage, bool one_state = false)
+      : client_(client), lineage_(std::move(lineage)), one_state_(one_state) {}
+  [[nodiscard]] const client::Lineage& lineage() const { return lineage_; }
+
+  // Called while the failure is being handled. Returns when it is time for the next attempt, or
+  // throws the failure again. `attempt` has ended, or is null if it could not begin.
+  void pause_or_throw(Time began, const Attempt* attempt) {
+    try {
+      throw;
+    } catch (const Conflict& conflict) {
+      if (is_late_since(client_.now())) throw;
+      note_loss(conflict.object(), client_.now() - began);
+    } catch (const SnapshotExpired&) {
+      if (one_state_ || is_late_since(client_.now())) throw;
+    } catch (const Unavailable&) {
+      // The attempt may have spent the whole timeout waiting for the server. And a caller's id
+      // does not outlive its session or a verdict, which the next beginning finds out.
+      const bool waited = attempt == nullptr || attempt->timed_out();
+      if ((lineage_.id && attempt == nullptr) || is_late_since(waited ? began : client_.now()))
+        throw;
+    }
+    lineage_.born = lineage_.born.value_or(began);
+    client_.back_off(lineage_.retries++);
+  }
+
+  // The next attempt will queue for the object before reading it. That is only for objects that it
+  // writes: mere readers in the writers' queue would make it longer than it can serve.
+  void contest(ObjectId object) {
+    if (std::ranges::count(lineage_.contested, object) == 0) lineage_.contested.push_back(object);
+  }
+
+ private:
+  // One loss may be bad luck. After two, it queues with others that lose thereabouts, and asks for
+  // the patience that so long a run needs.
+  void note_loss(ObjectId object, Duration run) {
+    longest_loss_ = std::max(longest_loss_, run);
+    if (++losses_ < 2) return;
+    lineage_.longest_run = longest_loss_;
+    lineage_.last_loss = object;
+  }
+
+  bool is_late_since(Time start) {
+    deadline_ = std::min(deadline_, start + client_.timeout());
+    return client_.over(deadline_);
+  }
+
+  Client& client_;
+  client::Lineage lineage_;
+  bool one_state_;
+  Time deadline_ = never;
+  unsigned losses_ = 0;
+  Duration longest_loss_{};
+};
+
+// If the attempt has failed, that is what it throws, whatever the body made of the failure.
+void run_body(const Body& body, const std::shared_ptr<Attempt>& attempt) {
+  attempt->manage();
+  try {
+    body(attempt);
+  } catch (const std::exception&) {
+    if (!attempt->is_open()) throw;
+    Attempt::Open& open = attempt->open();
+    open.work.verify();
+    throw;
+  }
+  attempt->open().work.verify();
+}
+
+Verdict resolve(Client& client, const OutcomeUnknown& doubt) {
+  try {
+    return client.outcome(doubt.id());
+  } catch (const HistoryDiscarded&) {
+    throw;
+  } catch (const Error&) {
+    throw OutcomeUnknown(doubt);
+  }
+}
+
+CommitNumber commit_and_settle(Client& client, Attempt& attempt) {
+  try {
+    return attempt.commit();
+  } catch (const OutcomeUnknown& doubt) {
+    const Verdict verdict = resolve(client, doubt);
+    if (verdict.outcome == Outcome::committed) return verdict.commit.value_or(0);
+    throw Unavailable("the connection broke and the transaction did not commit: run it again");
+  }
+}
+
+template <class Begin, class Finish>
+void run(Client& client, Reruns reruns, const Body& body, Begin begin, Finish finish) {
+  for (;;) {
+    const Time began = client.now();
+    std::shared_ptr<Attempt> attempt;
+    try {
+      attempt = begin(reruns.lineage());
+      std::optional<client::Participant::Rerunning> rerunning;
+      if (attempt->is_update() && reruns.lineage().retries > 0) rerunning.emplace(client);
+      run_body(body, attempt);
+      finish(*attempt);
+      return;
+    } catch (...) {
+      if (attempt) {
+        attempt->end();
+        if (const auto object = attempt->lost_write()) reruns.contest(*object);
+      }
+      reruns.pause_or_throw(began, attempt.get());
+    }
+  }
+}
+
+}  // namespace
+
+void run_view(const std::shared_ptr<Client>& client, const Body& body,
+              const std::optional<protocol::SnapshotName>& shared) {
+  const auto begin = [&](const client::Lineage&) {
+    auto attempt = std::make_shared<Attempt>(client);
+    if (shared) attempt->open().work.join(*shared);
+    return attempt;
+  };
+  run(*client, {*client, {}, shared.has_value()}, body, begin,
+      [](Attempt& attempt) { attempt.end(); });
+}
+
+CommitNumber run_update(const std::shared_ptr<Client>& client, const Body& body,
+                        UpdateOptions options) {
+  CommitNumber commit = 0;
+  run(
+      *client, {*client, {.id = options.id, .label = std::move(options.label), .encloses = true}},
+      body,
+      [&](const client::Lineage& lineage) { return std::make_shared<Attempt>(client, lineage); },
+      [&](Attempt& attempt) { commit = commit_and_settle(*client, attempt); });
+  return commit;
+}
+
+}  // namespace strake::api

@@ -1,0 +1,44 @@
+#pragma once
+#include "api/attempt.hpp"
+
+namespace strake::api {
+
+// An Upload. Its bytes are committed in batches under a record: a stub that users cannot see.
+//
+// 1. A record is listed in the tree of uploads from the commit that makes it to the one that
+//    erases it, by publishing or discarding. Both read it first, so only one of them happens.
+// 2. The uploader claims the record. Anyone may discard a record that they are able to write,
+//    unless it is listed under their own session, whose claims do not stop them.
+// 3. In a later history the record may be shorter, or another upload's, so it is never used there.
+class Staging : public std::enable_shared_from_this<Staging> {
+ public:
+  explicit Staging(std::shared_ptr<client::Client> client) : client_(std::move(client)) {}
+  Staging(const Staging&) = delete;
+  Staging& operator=(const Staging&) = delete;
+  ~Staging();
+
+  void append(Bytes bytes);
+  [[nodiscard]] std::uint64_t size() const { return staged_ + tail_.size(); }
+  // Makes the bytes those of `id`, where `old` is stored now.
+  void publish(Attempt::Open& open, ObjectId id, const std::optional<Object>& old);
+
+ private:
+  void flush();
+  void extend_record(Attempt::Open& open);
+  // The staged bytes and the tail.
+  [[nodiscard]] Chunks gather(Attempt::Open& open) const;
+  void check_intact() const;
+  // Throws HistoryDiscarded if the record was made in another history.
+  void check_history(const Attempt::Open& open) const;
+
+  std::shared_ptr<client::Client> client_;
+  std::optional<ObjectId> record_;
+  std::uint64_t history_ = 0;  // The record's.
+  std::optional<protocol::Key> claim_;
+  std::uint64_t staged_ = 0;
+  std::vector<std::byte> tail_;
+  bool offered_ = false;
+  bool broken_ = false;
+};
+
+}  // namespace strake::api

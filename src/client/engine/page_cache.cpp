@@ -1,0 +1,200 @@
+#include "engine/page_cache.hpp"
+
+#include <algorithm>
+
+#include "base/probe.hpp"
+#include "engine/disk_cache.hpp"
+
+namespace strake::client {
+namespace {
+
+// With the table's spare room, and the allocator's.
+constexpr std::size_t bookkeeping = 2 * sizeof(PageCache::Copy);
+
+}  // namespace
+
+PageCache::Copy& PageCache::find_or_add(PageId page) {
+  const auto [entry, added] = copies_.try_emplace(page);
+  if (added) {
+    clock_.push_back(page);
+    bytes_ += bookkeeping;
+  }
+  return entry->second;
+}
+
+PageCache::Copy* PageCache::merge(const protocol::PageReply& reply, const Part& confirmed) {
+  if (!may_cache(reply.page)) {
+    probe<"part crossed its eviction">();
+    return nullptr;
+  }
+  Copy& copy = find_or_add(reply.page);
+  bytes_ -= copy.image.size();
+  if (copy.tracked()) {
+    copy.complete_from(confirmed.image, confirmed.known);
+  } else {
+    static_cast<Part&>(copy) = confirmed;  // N9: the rest of it is not revived.
+  }
+  copy.add(reply.content, reply.covers);
+  bytes_ += copy.image.size();
+  if (!reply.covers.empty()) copy.page_size = reply.size;
+  copy.version = reply.version;
+  copy.standing = reply.standing;
+  advance_generation();
+  return &copy;
+}
+
+void PageCache::keep_if_room(PageId page, const Page& image, CommitNumber version) {
+  const Copy* old = find(page);
+  if (old != nullptr &&
+      (old->version > version || old->image.same_as(image) || old->standing == Standing::retained ||
+       (old->tracked() && old->was_whole()))) {
+    return;
+  }
+  const std::size_t freed = old != nullptr ? bookkeeping + old->image.size() : 0;
+  const std::size_t after = bytes_ - freed + bookkeeping + image.size();
+  if (after > std::max(bytes_, room_limit())) return;
+  probe<"scanned page kept">();
+  Copy& copy = find_or_add(page);
+  if (copy.tracked()) untrack(page, copy, version);
+  static_cast<Part&>(copy) = Part::whole(image);
+  copy.version = copy.current_through = version;
+  bytes_ = after;
+  advance_generation();
+}
+
+void PageCache::restore(PageId page, const Copy& stored, bool bulk) {
+  const bool goes_first = bulk && !has_room() && find(page) == nullptr;
+  Copy& copy = find_or_add(page);
+  if (goes_first) {
+    clock_.pop_back();
+    clock_.push_front(page);
+  }
+  bytes_ -= copy.image.size();
+  if (copy.tracked()) {
+    copy.complete_from(stored.image, stored.known);
+  } else {
+    static_cast<Part&>(copy) = static_cast<const Part&>(stored);
+    copy.current_through = stored.current_through;
+  }
+  copy.standing = std::max(copy.standing, stored.standing);
+  copy.version = stored.version;
+  bytes_ += copy.image.size();
+  advance_generation();
+}
+
+void PageCache::disclaim(PageId page) {
+  const Copy* copy = find(page);
+  if (copy == nullptr || !copy->tracked()) evicted_.push_back(page);
+}
+
+void PageCache::rewrite(Copy& copy, Page image, const PageRedo& redo, CommitNumber commit) {
+  const std::size_t growth = image.size() - copy.image.size();  // It wraps if the page shrinks.
+  bytes_ += growth;
+  copy.page_size = static_cast<std::uint32_t>(
+      std::max<std::ptrdiff_t>(static_cast<std::ptrdiff_t>(copy.page_size + growth), 0));
+  copy.image = std::move(image);
+  if (!copy.known.is_all()) copy.known.add(replaced_by(redo));
+  // Others may have been adding at the same time, so only the server knows the sums.
+  if (redo.adds) copy.known = copy.known.without(added_to_by(redo));
+  copy.version = commit;
+  advance_generation();
+}
+
+void PageCache::recall(PageId page) {
+  Copy* copy = find(page);
+  if (copy != nullptr && copy->standing == Standing::retained)
+    copy->standing = Standing::unretained;
+  advance_generation();
+}
+
+void PageCache::outdate(Copy& copy, const ObjectSet& objects) {
+  if (copy.known.overlap(objects)) copy.known = copy.known.without(objects);
+  advance_generation();
+}
+
+void PageCache::untrack(PageId page, Copy& copy, CommitNumber current_through) {
+  copy.standing = Standing::untracked;
+  copy.current_through = current_through;
+  // It has taken in its session's own commit, but missed an earlier one, and so is of no state.
+  if (copy.version > current_through) {
+    copy.known.clear();
+    copy.version = current_through;
+  }
+  evicted_.push_back(page);
+  if (disk_ != nullptr) disk_->untrack(page);
+  advance_generation();
+}
+
+void PageCache::release(PageId page, Copy& copy, CommitNumber horizon) {
+  untrack(page, copy, horizon);
+  unconfirmed_.push_back(page);
+}
+
+void PageCache::trim() {
+  while (bytes_ > capacity_) {
+    const PageId page = clock_.front();
+    clock_.pop_front();
+    const auto entry = copies_.find(page);
+    Copy& copy = entry->second;
+    if (std::exchange(copy.referenced, false)) {
+      clock_.push_back(page);
+      continue;
+    }
+    probe<"page evicted">();
+    if (copy.tracked() && (disk_ == nullptr || !disk_->tracks(page))) evicted_.push_back(page);
+    bytes_ -= bookkeeping + copy.image.size();
+    copies_.erase(entry);
+    advance_generation();
+  }
+}
+
+std::vector<PageId> PageCache::take_evicted(protocol::MessageNumber number) {
+  if (evicted_.empty()) return {};
+  std::ranges::sort(evicted_);  // The server tracks neighbours together.
+  unseen_evictions_.push_back({number, evicted_});
+  return std::exchange(evicted_, {});
+}
+
+void PageCache::note_seen(protocol::MessageNumber seen) {
+  std::erase_if(unseen_evictions_, [&](const Eviction& sent) { return sent.sent_in <= seen; });
+  uncachable_ = evicted_;
+  for (const Eviction& sent : unseen_evictions_) {
+    uncachable_.insert(uncachable_.end(), sent.pages.begin(), sent.pages.end());
+  }
+  std::ranges::sort(uncachable_);
+}
+
+void PageCache::untrack_all(CommitNumber horizon) {
+  if (disk_ != nullptr) disk_->untrack_all();
+  for (auto& [page, copy] : copies_) {
+    if (!copy.tracked()) continue;
+    copy.usage.to_retain = copy.standing == Standing::retained;
+    copy.standing = Standing::untracked;
+    copy.current_through = horizon;
+    unconfirmed_.push_back(page);
+  }
+  // Neighbours are confirmed together, since the server tracks them together.
+  std::ranges::sort(unconfirmed_);
+  unconfirmed_.erase(std::ranges::unique(unconfirmed_).begin(), unconfirmed_.end());
+  evicted_.clear();
+  unseen_evictions_.clear();
+  advance_generation();
+}
+
+std::optional<PageId> PageCache::take_unconfirmed() {
+  while (!unconfirmed_.empty()) {
+    const PageId page = unconfirmed_.back();
+    unconfirmed_.pop_back();
+    if (const Copy* copy = find(page); copy != nullptr && !copy->tracked()) return page;
+  }
+  return std::nullopt;
+}
+
+void PageCache::clear() {
+  copies_.clear();
+  clock_.clear();
+  unconfirmed_.clear();
+  bytes_ = 0;
+}
+
+}  // namespace strake::client

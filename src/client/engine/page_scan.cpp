@@ -1,0 +1,73 @@
+#include "engine/page_scan.hpp"
+
+#include "model/limits.hpp"
+
+namespace strake::client {
+namespace {
+
+void note_scan(Footprint& footprint, FileId file, const protocol::PageList& list) {
+  if (std::ranges::count(footprint.scanned, file, &Footprint::Scanned::file) > 0) return;
+  HashSet<ExtentIndex>& extents = footprint.scanned.emplace_back(Footprint::Scanned{file}).extents;
+  for (const auto* runs : {&list.runs, &list.empty}) {
+    for (const auto [first, count] : *runs) {
+      for (PageId page = first; page < first + count; ++page) extents.insert(extent_of(page));
+    }
+  }
+}
+
+// An update thereby locks the file, after which it may fetch its pages without more locks.
+protocol::PageList list_pages(Participant& participant, FileId file) {
+  for (Participant::Lock lock = participant.lock();;) {
+    participant.raise_failure();
+    Footprint& footprint = participant.footprint();
+    const bool locking = footprint.locking;
+    const auto call = participant.ask(protocol::ListPages{footprint.key, file});
+    protocol::Reply& reply = participant.await(lock, *call);
+    if (footprint.locking != locking) continue;
+    auto& list = expect<protocol::PageList>(reply);
+    if (locking && footprint.begin.retries > 0) note_scan(footprint, file, list);
+    return std::move(list);
+  }
+}
+
+// An empty page may have the transaction's own objects.
+std::vector<PageRun> pages_to_visit(protocol::PageList list, const WriteSet& writes) {
+  if (list.empty.empty()) return std::move(list.runs);
+  for (const PageId page : writes.pages()) {
+    const auto after = std::ranges::upper_bound(list.empty, page, {}, &PageRun::first);
+    if (after != list.empty.begin() && page - after[-1].first < after[-1].count) {
+      list.runs.push_back({page, 1});
+    }
+  }
+  std::ranges::sort(list.runs, {}, &PageRun::first);
+  return std::move(list.runs);
+}
+
+}  // namespace
+
+PageScan::PageScan(Work& work, FileId file, PageId first)
+    : PageScan(work, pages_to_visit(list_pages(work.participant_, file), work.writes_), first) {}
+
+PageScan::PageScan(Work& view, std::span<const PageRun> runs, PageId first) : work_(view) {
+  for (const PageRun run : runs) {
+    const PageId skipped = std::min(first - std::min(first, run.first), run.count);
+    stream_.push({run.first + skipped, run.count - skipped}, limits::page);
+  }
+}
+
+std::optional<PageScan::Step> PageScan::next() {
+  if (next_ == arrived_.size()) {
+    arrived_ = stream_.next();
+    next_ = 0;
+    if (arrived_.empty()) return std::nullopt;
+    for (const protocol::PageReply& reply : arrived_) {
+      if (preview_) preview_(reply.page, reply.content);
+    }
+  }
+  protocol::PageReply& reply = arrived_[next_++];
+  work_.reader_.scanning(reply.page, reply.content);
+  return Step{reply.page,
+              work_.writes_.overlay(reply.page, std::move(reply.content), began_.get())};
+}
+
+}  // namespace strake::client

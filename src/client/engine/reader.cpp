@@ -1,0 +1,585 @@
+#include "engine/reader.hpp"
+
+#include <algorithm>
+
+#include <strake/errors.hpp>
+
+#include "base/check.hpp"
+#include "base/probe.hpp"
+#include "model/stub.hpp"
+
+namespace strake::client {
+namespace {
+
+// Few enough that replies keep coming, and show that the server is there, if the link slows down.
+constexpr std::size_t pages_per_request = 64;
+static_assert(pages_per_request <= limits::pages_per_fetch);
+
+// More objects would push the first out of the processor's cache before they were read.
+constexpr std::ptrdiff_t most_warmed = 1024;
+
+// Calls `each(page, ids)` for every stretch of ids that share a page.
+template <class Each>
+void for_each_run(std::span<const ObjectId> ids, Each each) {
+  for (auto run = ids.begin(); run != ids.end();) {
+    const PageId page = page_of(*run);
+    const auto end = std::find_if(run, ids.end(), [&](ObjectId id) { return page_of(id) != page; });
+    each(page, std::span(run, end));
+    run = end;
+  }
+}
+
+}  // namespace
+
+Reader::Reader(Client& client, Participant& participant, SerialOrders& orders)
+    : client_(client),
+      participant_(participant),
+      orders_(orders),
+      footprint_(participant.footprint()),
+      is_view_(participant.is_view()),
+      plan_(client.cache_) {
+  if (client.cache_.disk() != nullptr) {
+    disk_ = std::make_unique<DiskReader>(participant, client.cache_, client.pace_);
+  }
+}
+
+std::optional<Object> Reader::find_slowly(ObjectId id, bool for_update) {
+  if (!is_view_) {
+    const std::optional<Object> object = for_update ? std::nullopt : find_without_mutex(id);
+    return object ? object : find_with_mutex(id, for_update);
+  }
+  const Part* seen = part_of(page_of(id));
+  if (seen == nullptr || !seen->has(serial_of(id))) return find_with_mutex(id, for_update);
+  viewed_id_ = page_of(id);
+  viewed_ = seen;
+  return find_in_page(seen->image, serial_of(id));
+}
+
+std::optional<Object> Reader::find_without_mutex(ObjectId id) {
+  const Part* part = footprint_.marks.part_of(page_of(id));
+  if (part == nullptr) {
+    return footprint_.failed.load(std::memory_order_relaxed) ? std::nullopt : find_held(id);
+  }
+  if (!part->has(serial_of(id))) return std::nullopt;
+  const std::optional<Object> object = find_in_page(part->image, serial_of(id));
+  return object && footprint_.marks.mark(index_) ? object : std::nullopt;
+}
+
+std::optional<Object> Reader::find_held(ObjectId id) {
+  const Footprint::Hold* hold = find_in(footprint_.holds, page_of(id));
+  if (hold == nullptr || !hold->part || !hold->may_read(serial_of(id))) return std::nullopt;
+  return find_in_page(hold->part->image, serial_of(id));
+}
+
+std::optional<Object> Reader::find_with_mutex(ObjectId id, bool for_update) {
+  const PageId page = page_of(id);
+  const Serial serial = serial_of(id);
+  for (Lock lock = participant_.lock();; for_update = false) {
+    participant_.raise_failure();
+    if (!footprint_.locking) {
+      if (const Part* seen = view_part_with(id)) {
+        credit_guess();
+        return find_in_page(seen->image, serial);
+      }
+    } else if (!for_update) {
+      Footprint::Hold& hold = footprint_.holds[page];
+      if (hold.part && hold.may_read(serial)) return find_in_page(hold.part->image, serial);
+      const bool cached = is_cached(hold) || hold_cached(page, hold, client_.now());
+      if (cached && hold.part->has(serial)) return read_cached(id, hold);
+      if (scanned_ && scanned_->first == page) {  // The file's lock covers it.
+        replace(hold.part, Part::whole(scanned_->second), {});
+        hold.cached_in = 0;
+        hold.locked = ObjectSet::all();
+        continue;
+      }
+    }
+    fetch_object(lock, id, for_update);
+  }
+}
+
+const Part* Reader::view_part_with(ObjectId id) {
+  const Part* seen = part_of(page_of(id));
+  if (seen == nullptr || !seen->has(serial_of(id))) seen = view_cached(page_of(id), client_.now());
+  return seen != nullptr && seen->has(serial_of(id)) ? seen : nullptr;
+}
+
+void Reader::fetch_object(Lock& lock, ObjectId id, bool for_update) {
+  if (disk_ && disk_->restore(lock, {&id, 1}) && !for_update) return;
+  const PageId page_limit = client_.current_->session.page_limit();
+  auto [pages, follow_bytes, miss, glance, gaps] = plan_.for_read(id, page_limit);
+  FetchOptions options{.for_update = for_update,
+                       .follow_bytes = follow_bytes,
+                       .miss = miss,
+                       .glance = glance && !footprint_.locking,
+                       .gaps = std::move(gaps),
+                       .seeks = seeks()};
+  if (follow_bytes > 0 && wishes_.seeker == nullptr) {
+    options.siblings = siblings_.on_miss(id, {footprint_, client_.cache_}, page_limit);
+    if (!options.siblings.empty())
+      options.follow_bytes = plan_.widen(miss, options.siblings.size());
+    siblings_.note_reach(options.follow_bytes);
+  }
+  try {
+    fetch_and_keep(lock, pages, std::move(options));
+  } catch (const Corrupt&) {
+    if (pages.size() == 1) throw;
+    // The damage may be a neighbour's.
+    fetch_and_keep(lock, {pages.data(), 1}, {.for_update = for_update});
+  }
+}
+
+void Reader::view_glanced(PageId page) {
+  const auto part = std::ranges::lower_bound(glanced_, page, {}, &protocol::PageReply::page);
+  if (part == glanced_.end() || part->page != page || part->covers.empty()) return;
+  probe<"private guess used">();
+  guess_used_ = glanced_from_;
+  viewed_ = nullptr;
+  replace(footprint_.seen[page],
+          {std::move(part->content), std::exchange(part->covers, {}), part->size},
+          ObjectSet::all());
+}
+
+const Part* Reader::view_cached(PageId page, Time now) {
+  view_glanced(page);
+  const Part* seen = part_of(page);
+  PageCache::Copy* copy = client_.current_->session.for_view(footprint_, page, now);
+  if (copy == nullptr || (seen != nullptr && seen->known.contains(copy->known))) return seen;
+  copy->image.warm_slots();
+  note_use(page, *copy, seen == nullptr);
+  viewed_ = nullptr;
+  std::optional<Part>& part = footprint_.seen[page];
+  replace(part, static_cast<const Part&>(*copy), ObjectSet::all());
+  return &*part;
+}
+
+bool Reader::hold_cached(PageId page, Footprint::Hold& hold, Time now) {
+  if (is_cached(hold)) return true;
+  PageCache::Copy* copy = client_.current_->session.for_update(footprint_, page, now);
+  if (copy == nullptr || copy->version > footprint_.ceiling) return false;
+  note_use(page, *copy, !hold.part);
+  replace(hold.part, static_cast<const Part&>(*copy), hold.locked);
+  const ObjectSet contested = client_.current_->session.contested().in(page, now);
+  if (!contested.empty())
+    hold.part->known = hold.part->known.without(contested.without(hold.locked));
+  hold.cached_in = client_.cache_.generation();
+  return true;
+}
+
+void Reader::note_use(PageId page, PageCache::Copy& copy, bool first) {
+  if (const auto miss = std::exchange(copy.usage.guessed, std::nullopt)) guess_used_ = miss;
+  if (!first) return;
+  ++client_.counters_.page_hits;
+  client_.current_->session.note_use(page, copy, footprint_.began);
+}
+
+void Reader::credit_guess() {
+  if (guess_used_) plan_.note_saved_trip(*std::exchange(guess_used_, std::nullopt));
+}
+
+std::optional<Object> Reader::read_cached(ObjectId id, Footprint::Hold& hold) {
+  credit_guess();
+  const Serial serial = serial_of(id);
+  const Part& part = *hold.part;
+  const std::optional<Object> object = find_in_page(part.image, serial);
+  if (object && part.image.whole()) {
+    footprint_.marks.open(page_of(id), part, index_);
+  } else {
+    footprint_.note_read(page_of(id), hold, {serial, serial});
+  }
+  participant_.note_news(0);
+  return object;
+}
+
+void Reader::replace(std::optional<Part>& part, Part newer, const ObjectSet& kept) {
+  check(footprint_.marks.forgotten(), "no part changes while it may have marks");
+  if (part && !newer.known.is_all()) newer.complete_from(part->image, part->known.within(kept));
+  if (part && !part->image.same_as(newer.image)) retired_.push_back(std::move(part->image));
+  part = std::move(newer);
+}
+
+std::optional<Object> Reader::peek(ObjectId id) {
+  const PageId page = page_of(id);
+  if (is_view_) return find(id);
+  Lock lock = participant_.lock();
+  participant_.raise_failure();
+  if (footprint_.locking) {
+    Footprint::Hold& hold = footprint_.holds[page];
+    const auto has = [&] { return hold.part && hold.part->has(serial_of(id)); };
+    const PageCache::Copy* copy =
+        has() || hold_cached(page, hold, client_.now()) ? nullptr : client_.cache_.find(page);
+    if (copy != nullptr && copy->tracked()) {  // It will do for a hint, though not for a read.
+      replace(hold.part, static_cast<const Part&>(*copy), hold.locked);
+      hold.cached_in = 0;
+    }
+    if (!has()) {
+      const protocol::PageRequest whole{page};
+      fetch_and_keep(lock, {&whole, 1}, {.seeks = seeks()});
+    }
+    if (footprint_.locking) return footprint_.holds.at(page).part->image.find(serial_of(id));
+  }
+  lock.unlock();
+  return find(id);
+}
+
+bool Reader::prefetch(std::span<const ObjectId> ids) {
+  Lock lock = participant_.lock();
+  participant_.raise_failure();
+  warm_copies(ids);
+  if (disk_) disk_->restore(lock, lacking(ids));
+  std::vector<protocol::PageObjects> pages = by_page(lacking(ids));
+  if (pages.empty()) {
+    credit_guess();
+    return warm_objects(ids);
+  }
+  // Each page that is named costs the server something, even if it has nothing to send.
+  const auto goes_unnamed = [&, now = client_.now()](const protocol::PageObjects& some) {
+    return client_.current_->session.needs_only_an_exchange(footprint_, some, now);
+  };
+  if (std::erase_if(pages, goes_unnamed) > 0) {
+    probe<"copy confirmed without being named">();
+    prefetch_pages(lock, std::move(pages));
+    pages = by_page(lacking(ids));
+  }
+  if (!pages.empty()) prefetch_pages(lock, std::move(pages));
+  return warm_objects(ids);
+}
+
+void Reader::prefetch_pages(Lock& lock, std::vector<protocol::PageObjects> pages) {
+  if (pages.empty()) {
+    const bool locking = footprint_.locking;
+    const auto call = participant_.ask(protocol::Fetch{.key = footprint_.key});
+    protocol::Reply& reply = participant_.await(lock, *call);
+    if (footprint_.locking == locking) std::ignore = expect<protocol::Pages>(reply);
+    return;
+  }
+  std::vector<protocol::PageRequest> wanted;
+  wanted.reserve(pages.size());
+  for (protocol::PageObjects& some : pages) wanted.push_back(plan_.for_prefetch(std::move(some)));
+  fetch_and_keep(
+      lock, wanted,
+      {.prefetch = true, .follow_bytes = plan_.follow_bytes_for(wanted), .miss = Miss::prefetch});
+}
+
+void Reader::follow(std::span<const ObjectId> ids, std::uint32_t depth, std::size_t bytes) {
+  Lock lock = participant_.lock();
+  for (std::size_t received = 0; received < bytes;) {
+    participant_.raise_failure();
+    const PageId limit = client_.current_->session.page_limit();
+    auto [leads, left] =
+        disk_ ? disk_->frontier(lock, ids, depth, bytes, limit)
+              : find_frontier({footprint_, client_.cache_}, ids, depth, bytes, limit);
+    if (leads.empty() || left == 0) return;
+    const auto allowed =
+        static_cast<std::uint32_t>(std::min<std::size_t>(left, most_reach_bytes()));
+    const bool locking = footprint_.locking;
+    const std::uint64_t before = client_.counters_.bytes_received;
+    const auto call = participant_.ask(protocol::Fetch{.key = footprint_.key,
+                                                       .bulk = would_flush_cache(),
+                                                       .reach_bytes = allowed,
+                                                       .leads = std::move(leads)});
+    protocol::Reply& reply = participant_.await(lock, *call);
+    if (footprint_.locking != locking) continue;
+    auto& pages = expect<protocol::Pages>(reply);
+    client_.pace_.note(pages.cut_short ? allowed : 0, client_.counters_.bytes_received - before,
+                       call->answered - call->sent);
+    const std::size_t came = take_reached(pages.reached);
+    if (!pages.cut_short || allowed == left || came == 0) return;
+    received += came;
+  }
+}
+
+// It all comes in one message, behind which the session's others wait.
+std::uint32_t Reader::most_reach_bytes() const {
+  return static_cast<std::uint32_t>(std::min(client_.pace_.bytes(), limits::follow_bytes));
+}
+
+std::vector<protocol::Seek> Reader::seeks() const {
+  if (wishes_.seeker == nullptr) return {};
+  auto seeks = wishes_.seeker->seeks({footprint_, client_.cache_});
+  for (protocol::Seek& seek : seeks) seek.whole_leaf &= client_.cache_.has_room();
+  return seeks;
+}
+
+std::size_t Reader::take_reached(std::span<protocol::PageReply> reached) {
+  std::size_t bytes = 0;
+  for (protocol::PageReply& page : reached) {
+    bytes += page.content.size();
+    viewed_ = nullptr;
+    Part part{std::move(page.content), std::move(page.covers), page.size};
+    if (footprint_.locking) {
+      Footprint::Hold& hold = footprint_.holds[page.page];
+      // It came under no lock, and perhaps in an earlier state than a lock that came with it.
+      part.known = part.known.without(hold.locked);
+      replace(hold.part, std::move(part), hold.locked);
+      hold.cached_in = 0;
+    } else {
+      replace(footprint_.seen[page.page], std::move(part), ObjectSet::all());
+    }
+  }
+  client_.counters_.page_misses += reached.size();
+  fetched_bytes_ += bytes;
+  return bytes;
+}
+
+void Reader::keep_if_room(std::span<const protocol::PageReply> pages) {
+  if (footprint_.of_revision) return;
+  for (const protocol::PageReply& page : pages) {
+    if (page.covers.is_all() && page.content.whole() && page.content.size() > 0) {
+      client_.cache_.keep_if_room(page.page, page.content, page.version);
+    }
+  }
+}
+
+void Reader::warm_copies(std::span<const ObjectId> ids) {
+  SmallVector<PageId, 64> pages;
+  for_each_run(ids.first(std::min<std::size_t>(ids.size(), most_warmed)),
+               [&](PageId page, auto /*run*/) {
+                 if (!footprint_.has_used(page)) pages.push_back(page);
+               });
+  client_.cache_.warm(pages, std::identity(), PageCache::Warm::slots);
+}
+
+std::vector<ObjectId> Reader::lacking(std::span<const ObjectId> ids) {
+  std::vector<ObjectId> lacking;
+  const Time now = client_.now();
+  for_each_run(ids, [&](PageId page, auto run) {
+    const Part* part = nullptr;
+    const ObjectSet* readable = nullptr;  // If not all of the part is.
+    if (footprint_.locking) {
+      Footprint::Hold& hold = footprint_.holds[page];
+      if (!hold_cached(page, hold, now)) readable = &hold.locked;
+      if (hold.part) part = &*hold.part;
+    } else {
+      part = part_of(page);
+      const auto has = [&](ObjectId id) { return part->has(serial_of(id)); };
+      if (part != nullptr && (part->known.is_all() || std::ranges::all_of(run, has))) return;
+      part = view_cached(page, now);
+    }
+    if (part != nullptr && readable == nullptr && part->known.is_all()) return;
+    if (part == nullptr) lacking.reserve(ids.size());
+    std::ranges::copy_if(run, std::back_inserter(lacking), [&](ObjectId id) {
+      return part == nullptr || !part->has(serial_of(id)) ||
+             (readable != nullptr && !readable->contains(serial_of(id)));
+    });
+  });
+  return lacking;
+}
+
+// Says whether any of them may be a stub.
+bool Reader::warm_objects(std::span<const ObjectId> ids) {
+  bool stubs = false;
+  for_each_run(ids, [&](PageId page, auto run) {
+    const Part* part = part_of(page);
+    if (part == nullptr || !part->image.whole()) return;
+    stubs |= part->image.has_stubs();
+    if (run.data() - ids.data() >= most_warmed) return;
+    for (const ObjectId id : run) {
+      if (const auto object = find_in_page(part->image, serial_of(id))) warm(object->bytes);
+    }
+  });
+  return stubs;
+}
+
+const Part* Reader::part_of(PageId page) const {
+  if (footprint_.locking) {
+    const Footprint::Hold* hold = find_in(footprint_.holds, page);
+    return hold != nullptr && hold->part ? &*hold->part : nullptr;
+  }
+  const auto* seen = find_in(footprint_.seen, page);
+  return seen != nullptr && *seen ? &**seen : nullptr;
+}
+
+std::vector<Page> Reader::read_pages(std::span<const PageId> pages, bool bulk) {
+  for (Lock lock = participant_.lock();;) {
+    participant_.raise_failure();
+    if (disk_) disk_->restore(lock, pages, bulk);
+    std::vector<Page> images(pages.size());
+    std::vector<protocol::PageRequest> wanted;
+    std::vector<Page*> gaps;
+    for (std::size_t i = 0; i < pages.size(); ++i) {
+      if (auto image = whole_page(pages[i])) {
+        images[i] = std::move(*image);
+      } else {
+        wanted.push_back({pages[i], ObjectSet::all()});
+        gaps.push_back(&images[i]);
+      }
+    }
+    bulk |= would_flush_cache();
+    auto fetched = fetch(lock, wanted, {.page_bytes = limits::stored_object, .bulk = bulk});
+    if (!fetched) continue;
+    for (std::size_t i = 0; i < gaps.size(); ++i) *gaps[i] = std::move(fetched->parts[i].image);
+    if (bulk && !pages.empty()) streamed_ = {pages.back(), images.back()};
+    return images;
+  }
+}
+
+std::optional<Page> Reader::whole_page(PageId page) {
+  if (streamed_ && streamed_->first == page) return streamed_->second;
+  Session& session = client_.current_->session;
+  const Part* had = part_of(page);
+  Footprint::Hold* hold = footprint_.locking ? &footprint_.holds[page] : nullptr;
+  if (had != nullptr && had->known.is_all() && (hold == nullptr || hold->locked.is_all())) {
+    return had->image;
+  }
+  // An update that read a whole unretained page unlocked would lose to any write to it.
+  PageCache::Copy* copy = hold != nullptr ? session.retained(page, client_.now())
+                                          : session.for_view(footprint_, page, client_.now());
+  if (copy == nullptr && hold != nullptr) {  // But a chunk changes only with its stub.
+    copy = session.for_update(footprint_, page, client_.now());
+    if (copy != nullptr && !holds_chunk(copy->image)) return std::nullopt;
+  }
+  if (copy == nullptr || !copy->known.is_all() || copy->version > footprint_.ceiling)
+    return std::nullopt;
+  session.note_use(page, *copy, footprint_.began);
+  if (hold == nullptr) {
+    viewed_ = nullptr;
+    if (!footprint_.snapshot) footprint_.seen.try_emplace(page);
+    return copy->image;
+  }
+  if (hold->part) replace(hold->part, static_cast<const Part&>(*copy), {});
+  if (!hold->locked.is_all()) {
+    footprint_.note_read(page, *hold, ObjectSet::all().ranges().front());
+    participant_.note_news(0);
+  }
+  return copy->image;
+}
+
+void Reader::fetch_round(Lock& lock, Requests wanted, const FetchOptions& options,
+                         SmallVector<std::shared_ptr<Call>, 2>& calls) {
+  const bool from_disk = disk_ && disk_->prepare(lock, wanted);
+  const std::size_t earlier = calls.size();
+  const std::uint64_t received = client_.counters_.bytes_received;
+  const std::size_t requests = (wanted.size() + pages_per_request - 1) / pages_per_request;
+  const auto reach_bytes = static_cast<std::uint32_t>(
+      std::min<std::size_t>(most_reach_bytes(), client_.pace_.prefetch_bytes() / requests));
+  for (std::size_t first = 0; first < wanted.size(); first += pages_per_request) {
+    const Requests some = wanted.subspan(first, std::min(pages_per_request, wanted.size() - first));
+    protocol::Fetch fetch{.key = footprint_.key,
+                          .bulk = options.bulk,
+                          .for_update = options.for_update,
+                          .pages = {some.begin(), some.end()},
+                          .chunks = options.chunks};
+    if (calls.empty()) {
+      fetch.seeks = options.seeks;
+      if (!options.bulk) fetch.upkeep = options.gaps;
+      fetch.keep_followed = !options.glance;
+      fetch.follow_bytes = options.bulk ? 0 : options.follow_bytes;
+      if (fetch.follow_bytes > 0) fetch.siblings = options.siblings;
+    }
+    if (from_disk) disk_->trim_fetch(fetch);
+    if (fetch.chunks || !fetch.seeks.empty()) fetch.reach_bytes = reach_bytes;
+    calls.push_back(participant_.ask(std::move(fetch)));
+    calls.back()->miss = options.miss;
+  }
+  if (footprint_.locking && options.prefetch) {
+    for (const protocol::PageRequest& page : wanted) orders_.note_fetch(page.page);
+  }
+  for (std::size_t i = earlier; i < calls.size(); ++i) participant_.await(lock, *calls[i]);
+  client_.pace_.note(wanted.size() * options.page_bytes,
+                     client_.counters_.bytes_received - received,
+                     calls.back()->answered - calls[earlier]->sent);
+}
+
+std::optional<Reader::Fetched> Reader::fetch(Lock& lock, Requests wanted,
+                                             const FetchOptions& options) {
+  const bool locking = footprint_.locking;
+  guess_used_.reset();
+  SmallVector<std::shared_ptr<Call>, 2> calls;
+  for (auto rest = wanted; !rest.empty();) {
+    const Pace& pace = client_.pace_;
+    const std::size_t bytes = options.prefetch ? pace.prefetch_bytes() : pace.bytes();
+    const std::size_t count = std::min(rest.size(), bytes / options.page_bytes);
+    fetch_round(lock, rest.first(count), options, calls);
+    rest = rest.subspan(count);
+  }
+  if (footprint_.locking != locking) {
+    probe<"read on after being overruled">();
+    return std::nullopt;
+  }
+  Fetched fetched;
+  std::vector<Part>& parts = fetched.parts;
+  parts.reserve(wanted.size());
+  for (const auto& call : calls) {
+    for (protocol::PageReply& page : expect<protocol::Pages>(*call->reply).pages) {
+      const protocol::PageRequest& request = wanted[parts.size()];
+      const Part& part =
+          parts.emplace_back(Part{std::move(page.content), std::move(page.covers), page.size});
+      if (!part.known.contains(request.part ? request.objects : ObjectSet::all())) {
+        throw Unavailable("the server did not send what was asked for");
+      }
+      fetched_bytes_ += part.image.size();
+      if (!locking) continue;
+      Footprint::Hold& hold = footprint_.holds[page.page];
+      if (hold.part) replace(hold.part, part, hold.locked);
+      hold.cached_in = 0;
+      hold.locked.add(request.objects);
+    }
+  }
+  if (!locking && options.follow_bytes > 0) {
+    glanced_ = std::move(std::get<protocol::Pages>(*calls.front()->reply).followed);
+    std::erase_if(glanced_, [](const auto& part) { return part.standing != Standing::untracked; });
+    glanced_from_ = options.miss;
+  }
+  for (const auto& call : calls) {
+    auto& reached = std::get<protocol::Pages>(*call->reply).reached;
+    std::ranges::move(reached, std::back_inserter(fetched.reached));
+  }
+  return fetched;
+}
+
+void Reader::fetch_and_keep(Lock& lock, Requests wanted, FetchOptions options) {
+  options.bulk = would_flush_cache();
+  options.chunks = wishes_.chunks;
+  auto fetched = fetch(lock, wanted, options);
+  viewed_ = nullptr;
+  if (!fetched) return;
+  for (std::size_t i = 0; i < wanted.size(); ++i) {
+    const PageId page = wanted[i].page;
+    std::optional<Part>& part =
+        footprint_.locking ? footprint_.holds.at(page).part : footprint_.seen[page];
+    PageCache::Copy* copy = part || wanted[i].objects.empty() ? nullptr : client_.cache_.find(page);
+    if (copy != nullptr) client_.current_->session.note_use(page, *copy, footprint_.began);
+    // An update's hold has the new part already, if it had any before.
+    if (!part || !footprint_.locking) replace(part, std::move(fetched->parts[i]), ObjectSet::all());
+  }
+  take_reached(fetched->reached);
+}
+
+// A long view may fill the cache, but not empty it.
+bool Reader::would_flush_cache() const {
+  const PageCache& cache = client_.cache_;
+  return !footprint_.locking && fetched_bytes_ > cache.capacity() / 4 &&
+         cache.bytes() > cache.capacity() / 8 * 7;
+}
+
+void Reader::release() {
+  const Lock lock = participant_.lock();
+  viewed_ = nullptr;
+  retired_.clear();
+  glanced_.clear();
+  // Until a view knows its snapshot, it must remember which pages it has read.
+  if (footprint_.snapshot) footprint_.seen.clear();
+  for (auto& [page, part] : footprint_.seen) part.reset();
+  for (auto& [page, hold] : footprint_.holds) {
+    hold.part.reset();
+    hold.cached_in = 0;
+  }
+}
+
+std::optional<Object> Reader::locked(ObjectId id) {
+  if (const Part* part = footprint_.marks.part_of(page_of(id))) {
+    const std::optional<Object> object = find_in_page(part->image, serial_of(id));
+    if (object && footprint_.marks.has_marked(index_)) return object;
+    std::ignore = participant_.lock();  // It takes the marks.
+  }
+  return find_held(id);
+}
+
+std::size_t Reader::known_size(PageId page) {
+  const Footprint::Hold* hold = find_in(footprint_.holds, page);
+  if (hold != nullptr && hold->part) return hold->part->page_size;
+  const PageCache::Copy* copy = client_.cache_.find(page);
+  return copy != nullptr ? copy->page_size : 0;
+}
+
+}  // namespace strake::client

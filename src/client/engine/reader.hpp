@@ -1,0 +1,150 @@
+#pragma once
+#include <optional>
+#include <vector>
+
+#include "engine/disk_reader.hpp"
+#include "engine/fetch_plan.hpp"
+#include "engine/holdings.hpp"
+#include "engine/participant.hpp"
+#include "engine/serial_orders.hpp"
+#include "engine/siblings.hpp"
+
+namespace strake::client {
+
+// The reading half of a transaction: committed objects, all from one state. A view reads them at
+// its snapshot, and an update under locks. Used by one thread at a time.
+class Reader {
+ public:
+  Reader(Client& client, Participant& participant, SerialOrders& orders);
+
+  [[nodiscard]] std::optional<Object> find(ObjectId id) {
+    // A page that a view has seen stays right for it, so this takes no mutex.
+    if (viewed_ == nullptr || viewed_id_ != page_of(id) || !viewed_->has(serial_of(id))) {
+      return find_slowly(id, false);
+    }
+    return find_in_page(viewed_->image, serial_of(id));
+  }
+  [[nodiscard]] std::optional<Object> find_for_update(ObjectId id) { return find_slowly(id, true); }
+  // In an update, takes no lock and may give an old version.
+  [[nodiscard]] std::optional<Object> peek(ObjectId id);
+  // Says whether any of the objects may be a stub.
+  bool prefetch(std::span<const ObjectId> ids);
+  // Fetches the objects and what they refer to, without locks.
+  void follow(std::span<const ObjectId> ids, std::uint32_t depth, std::size_t bytes);
+  [[nodiscard]] Wishes& wishes() { return wishes_; }
+  // Whole pages, in one round trip. It keeps nothing of them.
+  [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk);
+  void release();
+  // The page that a scan is at, under its file's lock. Reading from it needs no request.
+  void scanning(PageId id, const Page& page) { scanned_ = {id, page}; }
+
+  // For the writing half: the object as the transaction has locked it. Not under the mutex.
+  [[nodiscard]] std::optional<Object> locked(ObjectId id);
+  // Needs the mutex.
+  [[nodiscard]] std::size_t known_size(PageId page);
+  // For pages that have been streamed. Needs the mutex.
+  void keep_if_room(std::span<const protocol::PageReply> pages);
+  // Null if there is no cache on disk.
+  [[nodiscard]] DiskReader* disk() const { return disk_.get(); }
+
+ private:
+  using Lock = Client::Lock;
+
+  struct FetchOptions {
+    std::size_t page_bytes = limits::page;  // What each page is likely to hold.
+    bool bulk = false;
+    bool for_update = false;
+    bool prefetch = false;
+    std::uint32_t follow_bytes = 0;
+    Miss miss = Miss::first;
+    bool glance = false;
+    std::vector<ObjectId> siblings;
+    std::vector<protocol::PageRequest> gaps;
+    bool chunks = false;
+    std::vector<protocol::Seek> seeks;
+  };
+  struct Fetched {
+    std::vector<Part> parts;
+    std::vector<protocol::PageReply> reached;
+  };
+  using Requests = std::span<const protocol::PageRequest>;
+
+  [[nodiscard]] std::optional<Object> find_in_page(const Page& page, Serial serial) {
+    if (!page.whole()) return page.find(serial);
+    ++index_;
+    if (index_ >= page.count() || page.serial(index_) != serial) {
+      index_ = page.lower_bound(serial);
+      if (index_ == page.count() || page.serial(index_) != serial) return std::nullopt;
+    }
+    return page[index_];
+  }
+
+  [[nodiscard]] std::optional<Object> find_slowly(ObjectId id, bool for_update);
+  // For an update. Nothing, if the object is absent or cannot be had without the mutex.
+  [[nodiscard]] std::optional<Object> find_without_mutex(ObjectId id);
+  [[nodiscard]] std::optional<Object> find_with_mutex(ObjectId id, bool for_update);
+  [[nodiscard]] std::optional<Object> find_held(ObjectId id);
+  // What the transaction last took of the page.
+  [[nodiscard]] const Part* part_of(PageId page) const;
+  [[nodiscard]] std::optional<Page> whole_page(PageId page);
+  // Adds what the cache has of the page to what the view has seen of it, and gives that.
+  const Part* view_cached(PageId page, Time now);
+  // A part that speaks for the object, from what the view has seen or else from the cache.
+  [[nodiscard]] const Part* view_part_with(ObjectId id);
+  void view_glanced(PageId page);
+  [[nodiscard]] bool is_cached(const Footprint::Hold& hold) const {
+    return hold.cached_in == client_.cache_.generation();
+  }
+  // Says whether the hold's part is the cache's, which it makes it if it may.
+  [[nodiscard]] bool hold_cached(PageId page, Footprint::Hold& hold, Time now);
+  [[nodiscard]] std::optional<Object> read_cached(ObjectId id, Footprint::Hold& hold);
+  void note_use(PageId page, PageCache::Copy& copy, bool first);
+  // Call when the cache has served a read or a prefetch.
+  void credit_guess();
+  // Replaces a part, but keeps what the new one lacks of `kept`, and the bytes that were lent.
+  void replace(std::optional<Part>& part, Part newer, const ObjectSet& kept);
+  void warm_copies(std::span<const ObjectId> ids);
+  [[nodiscard]] std::vector<ObjectId> lacking(std::span<const ObjectId> ids);
+  [[nodiscard]] bool warm_objects(std::span<const ObjectId> ids);
+
+  // The pages, or nothing if the transaction was overruled meanwhile.
+  [[nodiscard]] std::optional<Fetched> fetch(Lock& lock, Requests wanted,
+                                             const FetchOptions& options);
+  // Asks for all of `wanted` at once, and adds the calls, answered, to `calls`.
+  void fetch_round(Lock& lock, Requests wanted, const FetchOptions& options,
+                   SmallVector<std::shared_ptr<Call>, 2>& calls);
+  [[nodiscard]] std::uint32_t most_reach_bytes() const;
+  [[nodiscard]] std::vector<protocol::Seek> seeks() const;
+  // Keeps what came for chunks, leads or seeks, whether or not the cache has. Says how much it was.
+  std::size_t take_reached(std::span<protocol::PageReply> reached);
+  // With no pages, it only makes an exchange.
+  void prefetch_pages(Lock& lock, std::vector<protocol::PageObjects> pages);
+  void fetch_object(Lock& lock, ObjectId id, bool for_update);
+  void fetch_and_keep(Lock& lock, Requests wanted, FetchOptions options);
+  [[nodiscard]] bool would_flush_cache() const;
+
+  Client& client_;
+  Participant& participant_;
+  SerialOrders& orders_;
+  Footprint& footprint_;
+  const bool is_view_;
+  SmallVector<Page, 4> retired_;  // Images that bytes have been lent from.
+  std::size_t fetched_bytes_ = 0;
+  FetchPlan plan_;
+  std::unique_ptr<DiskReader> disk_;
+  Siblings siblings_;
+  // What was last followed for a view and not cached, by page. Each part waits here until used.
+  std::vector<protocol::PageReply> glanced_;
+  Miss glanced_from_ = Miss::first;
+  std::optional<Miss> guess_used_;  // By the present call.
+
+  PageId viewed_id_ = 0;
+  const Part* viewed_ = nullptr;
+  std::size_t index_ = 0;  // Of the last object found. The next is often its neighbour.
+  std::optional<std::pair<PageId, Page>> scanned_;
+  // The last page of the last bulk read, where a stream's next read begins.
+  std::optional<std::pair<PageId, Page>> streamed_;
+  Wishes wishes_;
+};
+
+}  // namespace strake::client

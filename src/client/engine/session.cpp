@@ -1,0 +1,467 @@
+#include "engine/session.hpp"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "base/codec.hpp"
+#include "base/probe.hpp"
+#include "engine/disk_cache.hpp"
+#include "model/stub.hpp"
+
+namespace strake::client {
+
+using namespace protocol;  // NOLINT(google-build-using-namespace): most messages are named here.
+
+namespace {
+
+// An update that has thought for longer than this, and than a round trip, asks before it reads on:
+// the likelier it is that a copy is out of date, the likelier that reading it costs a rerun.
+constexpr Duration fresh_for = std::chrono::milliseconds(10);
+// From this many reruns on, an update locks each unretained object before it reads it.
+constexpr std::uint32_t optimistic_runs = 3;
+constexpr std::size_t least_usual_pages = 24;
+constexpr std::size_t most_usual_pages = 200;
+
+// A tree's nodes are locked before they are read, since a split gives way only to a lock.
+bool holds_users_objects(const Page& image) {
+  return image.count() > 0 && (image[0].kind != Kind::internal || holds_chunk(image));
+}
+
+// The snapshot that a message gives the transaction, if any.
+std::optional<CommitNumber> snapshot_in(const Notices& notices, Key key) {
+  const auto anchor = std::ranges::find(notices.anchors, key, &Anchor::key);
+  if (anchor != notices.anchors.end()) return anchor->snapshot;
+  const auto loss = std::ranges::find(notices.losses, key, &Loss::key);
+  return loss != notices.losses.end() ? loss->snapshot : std::nullopt;
+}
+
+// N12: an object that the transaction has read, and that `change` has overwritten. A view may go on
+// reading the images that it has, so for it any change to their pages counts.
+std::optional<ObjectId> overwritten_read(const Footprint& footprint,
+                                         const protocol::Change& change) {
+  if (footprint.snapshot) return std::nullopt;
+  if (!footprint.locking) {
+    return footprint.seen.contains(change.page) ? std::optional(ObjectId{}) : std::nullopt;
+  }
+  const Footprint::Hold* hold = find_in(footprint.holds, change.page);
+  const auto serial = hold != nullptr ? hold->locked.overlap(change.objects) : std::nullopt;
+  return serial ? std::optional(object_id(change.page, *serial)) : std::nullopt;
+}
+
+Failure read_too_early(ObjectId object) {
+  if (object == ObjectId{}) {
+    return {Cause::conflict,
+            "a page that this transaction read changed while the client was out of touch; run it "
+            "again"};
+  }
+  return {Cause::conflict,
+          fmt::format("object {} changed after this transaction read it; run it again",
+                      fmt::underlying(object)),
+          object};
+}
+
+}  // namespace
+
+Session::Session(PageCache& cache, const Welcome& welcome, Time greeted)
+    : cache_(cache),
+      id_(welcome.session),
+      id_origin_(welcome.id_origin),
+      read_lease_(welcome.read_lease),
+      session_lease_(welcome.session_lease),
+      witness_(welcome.state),
+      horizon_(welcome.state.commit),
+      heard_(greeted),
+      acknowledged_(greeted),
+      asked_(greeted),
+      renewal_asked_(greeted),
+      retained_until_(greeted) {}
+
+void Session::end(const Failure& why) {
+  for (Footprint* footprint : open_) footprint->fail(why);
+  for (const auto& [number, call] : calls_) call->lost = true;
+  cache_.untrack_all(horizon_);
+}
+
+void Session::attach(Footprint& footprint) {
+  footprint.first_exchange = sent_ + 1;
+  const std::size_t room = std::max(usual_pages_, least_usual_pages);
+  footprint.locking ? footprint.holds.reserve(room) : footprint.seen.reserve(room);
+  open_.push_back(&footprint);
+}
+
+void Session::take_marks() const {
+  for (Footprint* footprint : open_) footprint->take_marks();
+}
+
+void Session::detach(Footprint& footprint, bool ended) {
+  std::erase(open_, &footprint);
+  const std::size_t pages = footprint.seen.size() + footprint.holds.size();
+  usual_pages_ = std::min(std::max(pages, usual_pages_ * 7 / 8), most_usual_pages);
+  upkeep_.account().on_transaction(pages > 0 && !footprint.fetched);
+  if (footprint.known && ended) announce_end(footprint.key);
+}
+
+std::vector<std::shared_ptr<Call>> Session::commits_under_way() const {
+  std::vector<std::shared_ptr<Call>> commits;
+  for (const auto& [number, call] : calls_) {
+    if (!call->parts.empty()) commits.push_back(call);
+  }
+  return commits;
+}
+
+std::vector<Key> Session::updates_run_by(Link::Thread thread) const {
+  std::vector<Key> keys;
+  for (const Footprint* footprint : open_) {
+    if (footprint->run_by == thread) keys.push_back(footprint->key);
+  }
+  return keys;
+}
+
+std::optional<ObjectId> Session::used_by(Link::Thread thread, const Redo& part,
+                                         const HashMap<FileId, OpenPage>& open_pages) const {
+  take_marks();
+  for (const Footprint* footprint : open_) {
+    if (footprint->run_by != thread) continue;
+    for (const PageRedo& redo : part.pages()) {
+      const Footprint::Hold* hold = find_in(footprint->holds, redo.page);
+      const auto serial = hold != nullptr ? hold->locked.overlap(redo.objects) : std::nullopt;
+      if (serial) return object_id(redo.page, *serial);
+      for (const auto& [file, extents] : footprint->scanned) {
+        const OpenPage* open = find_in(open_pages, file);  // It may be in an extent that is new.
+        if (extents.contains(extent_of(redo.page)) ||
+            (open != nullptr && extent_of(open->page) == extent_of(redo.page))) {
+          return object_id(redo.page, redo.objects.ranges().front().first);
+        }
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+PageCache::Copy* Session::retained(PageId page, Time now) {
+  PageCache::Copy* copy = cache_.find(page);
+  if (copy == nullptr || copy->standing != Standing::retained || now >= retained_until_ ||
+      committing_.contains(page)) {
+    return nullptr;
+  }
+  used_lease_ = true;
+  return copy;
+}
+
+PageCache::Copy* Session::for_view(const Footprint& view, PageId page, Time now) {
+  if (!view.snapshot) return retained(page, now);
+  PageCache::Copy* copy = cache_.find(page);
+  return copy != nullptr && copy->valid_at(*view.snapshot) ? copy : nullptr;
+}
+
+PageCache::Copy* Session::for_update(const Footprint& update, PageId page, Time now) {
+  if (PageCache::Copy* copy = retained(page, now)) return copy;
+  return is_fresh_for(update, now) ? tracked_for(update, page) : nullptr;
+}
+
+bool Session::is_fresh_for(const Footprint& update, Time now) const {
+  return answered_ >= update.first_exchange && now < fresh_until_;
+}
+
+PageCache::Copy* Session::tracked_for(const Footprint& update, PageId page) {
+  if (update.begin.retries >= optimistic_runs || committing_.contains(page)) return nullptr;
+  PageCache::Copy* copy = cache_.find(page);
+  return copy != nullptr && copy->tracked() && holds_users_objects(copy->image) ? copy : nullptr;
+}
+
+bool Session::needs_only_an_exchange(const Footprint& reader, const PageObjects& wanted, Time now) {
+  const bool has_had_one = reader.locking ? is_fresh_for(reader, now) : reader.snapshot.has_value();
+  if (has_had_one || !upkeep_.is_dependable(wanted.page)) return false;
+  const PageCache::Copy* copy =
+      reader.locking ? tracked_for(reader, wanted.page) : cache_.find(wanted.page);
+  return copy != nullptr && copy->tracked() && copy->known.contains(wanted.objects);
+}
+
+ClientMessage Session::ask(Request request, std::shared_ptr<Call> call, Footprint* asker,
+                           Time now) {
+  if (auto* fetch = std::get_if<Fetch>(&request)) prepare(*fetch, *asker, *call, now);
+  for (const Redo& part : call->parts) {
+    for (const PageRedo& redo : part.pages()) ++committing_[redo.page];
+    cache_.advance_generation();
+  }
+  call->sent = asked_ = now;
+  ClientMessage message = compose(std::move(request), asker, now);
+  calls_[sent_] = std::move(call);
+  // Only a client at work renews its read lease, so an idle one gets no callbacks.
+  if (asker != nullptr || used_lease_) {
+    message.renew = renewal_asked_ = now;
+    used_lease_ = false;
+  }
+  return message;
+}
+
+ClientMessage Session::tell(Request request, Time now) {
+  return compose(std::move(request), nullptr, now);
+}
+
+std::optional<ClientMessage> Session::tick(Time now) {
+  // An update that queues for a lock will need its cache as soon as its turn comes.
+  used_lease_ |= !calls_.empty() && now - asked_ > read_lease_ / 2 &&
+                 std::ranges::any_of(open_, &Footprint::locking);
+  if (now > next_ping()) return ask(Ping{}, std::make_shared<Call>(), nullptr, now);
+  take_marks();
+  const bool news = std::ranges::any_of(open_, [&](const Footprint* footprint) {
+    return footprint->has_news() && now - footprint->began > read_lease_ / 16;
+  });
+  return news ? std::optional(tell({}, now)) : std::nullopt;
+}
+
+Time Session::next_tick() const {
+  return open_.empty() ? std::min(next_ping(), heard_ + patience()) : Time::min();
+}
+
+// P4: a heartbeat may still arrive after a one-way cut, so its period adds to the lease.
+Time Session::next_ping() const {
+  const Time heartbeat = asked_ + session_lease_ / 8;
+  return used_lease_ ? std::min(heartbeat, renewal_asked_ + read_lease_ * 2 / 3) : heartbeat;
+}
+
+ClientMessage Session::compose(Request request, Footprint* asker, Time now) {
+  ++sent_;
+  take_marks();
+  news_ = 0;
+  ClientMessage message{.seen = received_, .horizon = horizon_, .request = std::move(request)};
+  for (Footprint* footprint : open_) {
+    if (footprint == asker || footprint->has_news()) disclose(*footprint, message.disclosure, now);
+  }
+  message.disclosure.ended = std::exchange(ended_, {});
+  message.disclosure.evicted = cache_.take_evicted(sent_);
+  return message;
+}
+
+void Session::disclose(Footprint& footprint, Disclosure& disclosure, Time now) {
+  if (!std::exchange(footprint.known, true)) {
+    if (footprint.locking) {
+      disclosure.begun.push_back(footprint.begin);
+      disclosure.begun.back().key = footprint.key;
+      disclosure.begun.back().age += now - footprint.began;
+    } else {
+      disclosure.anchored.push_back(footprint.key);
+    }
+  }
+  if (!footprint.locking || !footprint.has_news()) return;
+  Progress& progress = disclosure.progress.emplace_back(Progress{footprint.key});
+  progress.read.reserve(footprint.undisclosed_pages.size());
+  std::ranges::sort(footprint.undisclosed_pages);
+  for (const PageId page : footprint.undisclosed_pages) {
+    progress.read.push_back({page, std::exchange(footprint.holds.at(page).undisclosed, {})});
+  }
+  footprint.undisclosed_pages.clear();
+  progress.written = by_page(footprint.undisclosed_writes.take());
+  progress.adopted = by_page(std::exchange(footprint.undisclosed_adoptions, {}));
+}
+
+void Session::prepare(Fetch& fetch, Footprint& reader, Call& call, Time now) {
+  reader.fetched = true;
+  call.view = reader.locking ? 0 : reader.key;
+  call.of_revision = reader.of_revision;
+  call.survey = fetch.bulk && !fetch.upkeep.empty();
+  if (call.survey) return;
+  if (!fetch.bulk) {
+    for (PageRequest& request : fetch.pages) {
+      request.keep =
+          upkeep_.keep_for(request, cache_.find(request.page), now, reader.has_used(request.page));
+    }
+    call.gaps = fetch.upkeep.size();
+    // An old snapshot's pages would not be cached.
+    const bool recent = now - reader.began < read_lease_ && !reader.of_revision;
+    if (recent || !reader.snapshot) upkeep_.add_requests(fetch);
+  }
+  call.bases.reserve(fetch.pages.size() + fetch.upkeep.size());
+  const auto add_base = [&](PageRequest& request, bool even_if_tracked) {
+    Part& base = call.bases.emplace_back(request.page, Part{}).second;
+    const PageCache::Copy* copy = cache_.find(request.page);
+    if (copy == nullptr || (copy->tracked() && !even_if_tracked)) return;
+    if (reader.snapshot && copy->version > *reader.snapshot) return;  // N10
+    base = static_cast<const Part&>(*copy);
+    request.base = {copy->tracked() ? horizon_ : copy->current_through, copy->known};
+  };
+  for (PageRequest& request : fetch.pages) add_base(request, true);
+  for (PageRequest& request : fetch.upkeep) add_base(request, false);
+}
+
+// N9: own commits, then notices, then pages.
+bool Session::receive(ServerMessage message, Time now) {
+  ++received_;
+  take_marks();
+  heard_ = now;
+  witness_.update(message.attested);
+  for (const Answer& answer : message.answers) {
+    const auto* committed = std::get_if<Committed>(&answer.reply);
+    if (committed != nullptr) take_commit(committed->commit, call_for(answer));
+  }
+  take_changes(message.notices, now);
+  if (DiskCache* disk = cache_.disk()) disk->on_notices(message.notices);
+  take_snapshots(message.notices);
+  contested_.note(message.notices.contested, now);
+  cache_.note_seen(message.seen);
+  for (Answer& answer : message.answers) finish(std::move(answer), now);
+  horizon_ = message.visible;
+  upkeep_.untrack_idle(horizon_);
+  if (DiskCache* disk = cache_.disk()) disk->on_horizon(horizon_);
+  cache_.trim();
+  if (message.renewed) retained_until_ = *message.renewed + read_lease_;
+  return message.notices.answer;
+}
+
+Call& Session::call_for(const Answer& answer) const {
+  const std::shared_ptr<Call>* call = find_in(calls_, answer.request);
+  if (call == nullptr) throw Malformed("it answers a request that was never made");
+  return **call;
+}
+
+void Session::take_changes(const Notices& notices, Time now) {
+  for (const PageId page : notices.recalled) {
+    cache_.recall(page);
+    upkeep_.on_recall(page, now);
+  }
+  if (notices.answer) upkeep_.account().on_callback();
+  if (!notices.recalled.empty()) {  // Those pages are about to change.
+    for (Footprint* footprint : open_) footprint->first_exchange = sent_ + 1;
+  }
+  cache_.warm(notices.changes, &protocol::Change::page);
+  for (const protocol::Change& change : notices.changes) {
+    for (Footprint* footprint : open_) {
+      const auto object = overwritten_read(*footprint, change);
+      if (!object) continue;
+      const auto snapshot = snapshot_in(notices, footprint->key);
+      if (snapshot && *snapshot < change.commit) continue;
+      probe<"read found out of date">();
+      const auto loss = std::ranges::find(notices.losses, footprint->key, &Loss::key);
+      footprint->fail(loss != notices.losses.end() ? loss->failure : read_too_early(*object));
+    }
+    PageCache::Copy* copy = cache_.find(change.page);
+    if (copy == nullptr || !copy->tracked()) continue;
+    if (change.objects.is_all()) {
+      cache_.untrack(change.page, *copy, change.commit - 1);
+      continue;
+    }
+    upkeep_.on_change(change, *copy, now);
+    cache_.outdate(*copy, change.objects);
+  }
+}
+
+void Session::take_snapshots(const Notices& notices) {
+  for (const auto [key, snapshot] : notices.anchors) {
+    if (Footprint* view = find(key)) view->snapshot = snapshot;
+  }
+  for (const Loss& loss : notices.losses) {
+    Footprint* loser = find(loss.key);
+    if (loser == nullptr) continue;
+    if (!loss.snapshot || loser->wrote) loser->fail(loss.failure);
+    if (!loser->locking) continue;  // A view, whose thread reads the rest without the mutex.
+    loser->overruled = loss.failure;
+    loser->snapshot = loss.snapshot;
+    loser->locking = false;
+  }
+}
+
+void Session::finish(Answer answer, Time now) {
+  Call& call = call_for(answer);
+  call.answered = now;
+  acknowledged_ = std::max(acknowledged_, call.sent);
+  answered_ = std::max(answered_, answer.request);
+  fresh_until_ = now + std::max(fresh_for, now - call.sent);
+  if (auto* pages = std::get_if<Pages>(&answer.reply)) {
+    if (!call.survey) take_pages(*pages, call, now);
+    if (DiskCache* disk = call.of_revision ? nullptr : cache_.disk()) {
+      const Footprint* view = find(call.view);
+      disk->on_pages(*pages, view != nullptr ? view->snapshot : std::nullopt);
+    }
+  }
+  call.bases.clear();
+  for (const Redo& part : call.parts) {
+    for (const PageRedo& redo : part.pages()) {
+      if (--committing_.at(redo.page) == 0) committing_.erase(redo.page);
+    }
+  }
+  call.reply = std::move(answer.reply);
+  calls_.erase(answer.request);
+}
+
+void Session::take_pages(Pages& reply, Call& call, Time now) {
+  auto next = call.bases.begin();
+  const auto base_of = [&](const PageReply& page) -> Part& {
+    if (next == call.bases.end() || next->first != page.page) {
+      throw Malformed("it has other pages than were asked for");
+    }
+    return next++->second;
+  };
+  cache_.warm(reply.upkeep, &PageReply::page, PageCache::Warm::image);
+  cache_.warm(reply.followed, &PageReply::page);
+  for (PageReply& page : reply.pages) {
+    Part& base = base_of(page);
+    const PageCache::Copy* copy = take_page(page, base, now);
+    const Part& result = copy != nullptr ? static_cast<const Part&>(*copy) : base;
+    page.content = result.image;
+    page.covers = result.known;
+    page.size = result.page_size;
+  }
+  for (std::size_t i = 0; const PageReply& page : reply.upkeep) {
+    PageCache::Copy* copy = take_page(page, base_of(page), now);
+    if (i++ >= call.gaps) continue;
+    cache_.guesses().note_followed(Miss::gap, Guesses::bytes_for_a_page + page.content.size());
+    if (copy != nullptr) copy->usage.guessed = Miss::gap;
+  }
+  if (next != call.bases.end()) throw Malformed("it has fewer pages than were asked for");
+  page_limit_ = reply.page_limit;
+  for (const PageReply& page : reply.reached) {
+    Part none;
+    if (page.standing != Standing::untracked) take_page(page, none, now);
+  }
+  for (const PageReply& page : reply.followed) {
+    cache_.guesses().note_followed(call.miss, page.content.size());
+    const PageCache::Copy* before = cache_.find(page.page);
+    const bool is_news =
+        before == nullptr || !before->tracked() || !before->known.contains(page.covers);
+    Part none;
+    PageCache::Copy* copy = is_news ? take_page(page, none, now) : nullptr;
+    if (copy != nullptr) copy->usage.guessed = call.miss;
+  }
+}
+
+PageCache::Copy* Session::take_page(const PageReply& reply, Part& base, Time now) {
+  if (!reply.changed) {
+    base = {};
+  } else if (!reply.changed->empty()) {
+    base.known = base.known.without(*reply.changed);
+  }
+  // N9: a part that is not tracked stays private to its transaction.
+  PageCache::Copy* copy =
+      reply.standing != Standing::untracked ? cache_.merge(reply, base) : nullptr;
+  if (copy != nullptr) {
+    Upkeep::on_merge(*copy, now);
+  } else if (!reply.covers.empty()) {
+    base.add(reply.content, reply.covers);
+    base.page_size = reply.size;
+  }
+  return copy;
+}
+
+// N2: the server sends no notice of a session's own commit.
+void Session::take_commit(CommitNumber commit, const Call& call) {
+  for (const Redo& part : call.parts) {
+    for (const PageRedo& redo : part.pages()) {
+      if (DiskCache* disk = cache_.disk()) disk->on_own_commit(redo.page);
+      PageCache::Copy* copy = cache_.find(redo.page);
+      if (copy == nullptr || !copy->tracked()) continue;
+      const auto* built = find_in(call.foreseen, redo.page);
+      const bool usable = built != nullptr && built->first.same_as(copy->image);
+      cache_.rewrite(*copy, usable ? built->second : apply_redo(copy->image, {&redo.records, 1}),
+                     redo, commit);
+    }
+  }
+}
+
+Footprint* Session::find(Key key) const {
+  const auto found = std::ranges::find(open_, key, &Footprint::key);
+  return found != open_.end() ? *found : nullptr;
+}
+
+}  // namespace strake::client

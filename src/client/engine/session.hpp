@@ -1,0 +1,163 @@
+#pragma once
+#include <memory>
+
+#include "engine/contested.hpp"
+#include "engine/footprint.hpp"
+#include "engine/id_pool.hpp"
+#include "engine/upkeep.hpp"
+#include "model/limits.hpp"
+
+namespace strake::client {
+
+// A request and, once it has come, its reply.
+struct Call {
+  Time sent;
+  Time answered;
+  std::uint64_t round = 0;  // One more than the round trips that had ended when it was sent.
+  // In a Pages reply, each page's `content` and `covers` have been completed from its base.
+  std::optional<protocol::Reply> reply;
+  bool lost = false;  // The session ended first.
+
+  // What the cache had of a Fetch's pages, and then of its upkeep (N10).
+  std::vector<std::pair<PageId, Part>> bases;
+  Miss miss = Miss::first;  // That its references are followed from.
+  std::size_t gaps = 0;  // This many of its upkeep, from the first, are its transaction's guesses.
+  // For the cache on disk.
+  protocol::Key view = 0;    // That asked, unless it reads under locks.
+  bool survey = false;       // Its upkeep is of no concern to the PageCache.
+  bool of_revision = false;  // Nor are its pages to the disk.
+
+  std::vector<Redo> parts;  // A Commit's.
+  // Cached pages before and after those, if they were built while the commit was on its way.
+  HashMap<PageId, std::pair<Page, Page>> foreseen;
+
+  [[nodiscard]] bool done() const { return reply || lost; }
+};
+
+// The client's protocol logic, for one session. It has no I/O, clock or thread of its own.
+//
+// 1. Each message to the server discloses all that every open transaction has read since the last.
+//    So an answer to a callback, an eviction or a commit never hides a read (C6).
+// 2. Each message from the server takes effect whole, whether or not anyone awaits it (C10).
+// 3. All that an open transaction has read is current at the horizon or at its snapshot, or else
+//    it has failed (P3).
+class Session {
+ public:
+  // The Hello was sent at `greeted`.
+  Session(PageCache& cache, const protocol::Welcome& welcome, Time greeted);
+  // Fails every open transaction and call (C12).
+  void end(const protocol::Failure& why);
+
+  void attach(Footprint& footprint);
+  // `ended` is false if the server has forgotten it already.
+  void detach(Footprint& footprint, bool ended);
+  void announce_end(protocol::Key key) { ended_.push_back(key); }
+  [[nodiscard]] std::size_t open_transactions() const { return open_.size(); }
+  [[nodiscard]] std::size_t open_updates() const {
+    return std::ranges::count_if(open_,
+                                 [](auto* open) { return open->locking || open->overruled; });
+  }
+
+  [[nodiscard]] std::vector<std::shared_ptr<Call>> commits_under_way() const;
+  // The updates whose functions `thread` is inside.
+  [[nodiscard]] std::vector<protocol::Key> updates_run_by(Link::Thread thread) const;
+  // An object of `part` that one of those has used, or whose file it has scanned.
+  [[nodiscard]] std::optional<ObjectId> used_by(Link::Thread thread, const Redo& part,
+                                                const HashMap<FileId, OpenPage>& open_pages) const;
+
+  // Whether the read lease is running. If not, the next request renews it.
+  [[nodiscard]] bool leased(Time now) {
+    used_lease_ = true;
+    return now < retained_until_;
+  }
+  // The copy, if it is retained under a lease that is running.
+  [[nodiscard]] PageCache::Copy* retained(PageId page, Time now);
+  // The copy, if the transaction may read what it knows (C4, N11).
+  [[nodiscard]] PageCache::Copy* for_view(const Footprint& view, PageId page, Time now);
+  [[nodiscard]] PageCache::Copy* for_update(const Footprint& update, PageId page, Time now);
+  // Whether any exchange at all is very likely to let the transaction read these from the cache.
+  [[nodiscard]] bool needs_only_an_exchange(const Footprint& reader,
+                                            const protocol::PageObjects& wanted, Time now);
+  // Call once for each transaction that uses a copy.
+  void note_use(PageId page, PageCache::Copy& copy, Time now) { upkeep_.on_use(page, copy, now); }
+
+  // Each gives the next message to send. `call` gets its reply, and `asker` is made known.
+  [[nodiscard]] protocol::ClientMessage ask(protocol::Request request, std::shared_ptr<Call> call,
+                                            Footprint* asker, Time now);
+  [[nodiscard]] protocol::ClientMessage tell(protocol::Request request, Time now);
+  // What time alone has made due: a renewal, a heartbeat or the news of a long transaction.
+  [[nodiscard]] std::optional<protocol::ClientMessage> tick(Time now);
+  // Before this, tick() gives nothing and silent() is false, unless a transaction begins.
+  [[nodiscard]] Time next_tick() const;
+  // Counts more reads or writes to disclose, and says whether there are enough for a message.
+  [[nodiscard]] bool note_news(std::size_t count) { return (news_ += count) >= most_news; }
+  // Throws Malformed.
+  [[nodiscard]] Call& call_for(const protocol::Answer& answer) const;
+  // Says whether a callback needs an answer. Throws Malformed.
+  [[nodiscard]] bool receive(protocol::ServerMessage message, Time now);
+
+  // Whether the server is sure to have kept the session until now.
+  [[nodiscard]] bool alive(Time now) const { return now - acknowledged_ < patience(); }
+  // On a slow link an answer may be far behind other messages, so any message counts.
+  [[nodiscard]] bool silent(Time now) const { return now - heard_ >= patience(); }
+  [[nodiscard]] const protocol::Witness& witness() const { return witness_; }
+  [[nodiscard]] std::uint64_t id() const { return id_; }
+  [[nodiscard]] Serial id_origin() const { return id_origin_; }
+  [[nodiscard]] const Contested& contested() const { return contested_; }
+  // As of the last pages that came, so nothing in the cache refers to a page from here on.
+  [[nodiscard]] PageId page_limit() const { return page_limit_; }
+
+ private:
+  // Each takes at most 16 bytes, so a disclosure fills at most a quarter of a frame.
+  static constexpr std::size_t most_news = limits::client_frame / 4 / 16;
+
+  [[nodiscard]] Duration patience() const { return session_lease_ * 7 / 8; }
+  [[nodiscard]] Time next_ping() const;
+  void take_marks() const;
+  [[nodiscard]] bool is_fresh_for(const Footprint& update, Time now) const;
+  // The copy, if the update may read it while the cache is fresh.
+  [[nodiscard]] PageCache::Copy* tracked_for(const Footprint& update, PageId page);
+  [[nodiscard]] protocol::ClientMessage compose(protocol::Request request, Footprint* asker,
+                                                Time now);
+  static void disclose(Footprint& footprint, protocol::Disclosure& disclosure, Time now);
+  void prepare(protocol::Fetch& fetch, Footprint& reader, Call& call, Time now);
+  void take_commit(CommitNumber commit, const Call& call);
+  void take_changes(const protocol::Notices& notices, Time now);
+  void take_snapshots(const protocol::Notices& notices);
+  void take_pages(protocol::Pages& reply, Call& call, Time now);
+  // Gives the copy that the reply went into, if any. Otherwise it leaves the reply in `base`.
+  PageCache::Copy* take_page(const protocol::PageReply& reply, Part& base, Time now);
+  void finish(protocol::Answer answer, Time now);
+  [[nodiscard]] Footprint* find(protocol::Key key) const;
+
+  PageCache& cache_;
+  Upkeep upkeep_{cache_};
+  Contested contested_;
+  PageId page_limit_ = std::numeric_limits<PageId>::max();
+  std::uint64_t id_;
+  Serial id_origin_;
+  Duration read_lease_;
+  Duration session_lease_;
+  protocol::Witness witness_;
+  CommitNumber horizon_;
+
+  Time heard_;
+  Time acknowledged_;  // When the newest answered request was sent.
+  Time asked_;         // When the newest request was sent.
+  Time renewal_asked_;
+  Time retained_until_;
+  bool used_lease_ = false;  // Since it was last renewed.
+
+  protocol::MessageNumber sent_ = 0;
+  protocol::MessageNumber received_ = 0;
+  protocol::MessageNumber answered_ = 0;  // The newest request that has been.
+  Time fresh_until_;                      // After which that answer is too old to read by.
+  HashMap<protocol::MessageNumber, std::shared_ptr<Call>> calls_;
+  std::vector<Footprint*> open_;
+  std::size_t usual_pages_ = 0;  // Room for as many as the last ones used saves rehashing.
+  std::size_t news_ = 0;         // Since the last message.
+  std::vector<protocol::Key> ended_;
+  HashMap<PageId, std::uint32_t> committing_;  // C9: not trusted until the outcome is known.
+};
+
+}  // namespace strake::client

@@ -1,0 +1,392 @@
+#include "engine/work.hpp"
+
+#include <algorithm>
+#include <deque>
+
+#include <fmt/format.h>
+#include <strake/errors.hpp>
+
+#include "base/check.hpp"
+#include "model/limits.hpp"
+
+namespace strake::client {
+namespace {
+
+using protocol::Cause;
+
+// Creating leaves a page room to grow. Creating near a neighbour may spill it a little.
+constexpr std::size_t load_limit = limits::page * 9 / 10;
+constexpr std::size_t near_limit = limits::page * 3 / 2;
+// Few enough that a callback's answer is never far behind them.
+constexpr std::size_t uploads_in_flight = 4;
+constexpr std::size_t most_adopted_pages = 16384;
+
+protocol::Begin introduce(const Lineage& lineage, Time now) {
+  check_label(lineage.label);
+  return {.age = now - lineage.born.value_or(now),
+          .retries = lineage.retries,
+          .yields = lineage.yields,
+          .label = lineage.label,
+          .longest_run = lineage.longest_run,
+          .last_loss = lineage.last_loss};
+}
+
+}  // namespace
+
+Work::Work(Client& client) : client_(client), participant_(client, std::nullopt) {}
+
+Work::Work(Client& client, Lineage lineage)
+    : client_(client),
+      participant_(client, introduce(lineage, client.now())),
+      contested_(std::move(lineage.contested)) {
+  Lock lock = participant_.lock();
+  participant_.raise_failure();
+  Footprint& footprint = participant_.footprint();
+  const Link::Thread thread = client.link_->thread();
+  if (!lineage.yields) footprint.begin.enclosing = client.current_->session.updates_run_by(thread);
+  if (lineage.encloses) footprint.run_by = thread;
+  // Adoptions can be forgotten only along with every id that they might concern.
+  if (client.current_->ids.adopted_pages() > most_adopted_pages &&
+      client.current_->session.open_updates() == 1) {
+    client.current_->ids.start_afresh();
+  }
+  pool_generation_ = client.current_->ids.generation();
+  id_ = lineage.id ? *lineage.id : client.next_id();
+  if (client.issued_now(id_) && !client.current_->settled.contains(id_.sequence)) return;
+  lock.unlock();
+  if (client.outcome(id_).outcome == Outcome::committed) {
+    throw Misuse("that transaction id has already committed; take a new one");
+  }
+  throw Unavailable(
+      "that transaction id has aborted for good, or its session has ended; take a new one");
+}
+
+Work::~Work() {
+  if (open_pages_.empty() && orders_.empty()) return;
+  try {
+    const Lock lock = participant_.lock();
+    // Once it has committed, the pool may forget which of these ids have been adopted (S7).
+    Client::Current* current = participant_.current();
+    if (current == nullptr || current->ids.generation() != pool_generation_) return;
+    for (const auto& [file, page] : open_pages_) current->ids.give_back(file, page);
+    orders_.bequeath(current->ids);
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): spare ids may go unused.
+  }
+}
+
+std::optional<Object> Work::find_in_update(ObjectId id) {
+  if (const auto* write = writes_.find(id)) return lend(id, *write);
+  return std::erase(contested_, id) > 0 ? reader_.find_for_update(id) : reader_.find(id);
+}
+
+std::optional<Object> Work::find_for_update(ObjectId id) {
+  if (const auto* write = writes_.find(id)) return lend(id, *write);
+  return is_view() ? reader_.find(id) : reader_.find_for_update(id);
+}
+
+std::optional<Object> Work::peek(ObjectId id) {
+  const auto* write = writes_.find(id);
+  return write != nullptr && write->edits.empty() ? writes_.lend(*write) : reader_.peek(id);
+}
+
+std::optional<Object> Work::lend(ObjectId id, const WriteSet::Write& write) {
+  if (write.edits.empty()) return writes_.lend(write);
+  settle(id);
+  return writes_.lend(*writes_.find(id));
+}
+
+void Work::settle(ObjectId id) {
+  std::optional<Object> committed = reader_.locked(id);
+  if (!committed && writes_.find(id)->start == WriteSet::Write::Start::committed) {
+    committed = reader_.find_for_update(id);
+  }
+  const Lock lock = begin_write(id);
+  if (committed && committed->kind == Kind::stub) lose_add(id, "has become large");
+  if (writes_.settle(id, committed) && committed) disclose_write(id);
+}
+
+bool Work::prefetch(std::span<const ObjectId> ids) {
+  // Sharing a contested object first would bring back the deadlock that made it so.
+  for (const ObjectId id : std::vector(contested_)) {
+    if (std::ranges::find(ids, id) != ids.end()) std::ignore = find(id);
+  }
+  if (!writes_.has_private()) return reader_.prefetch(ids);
+  SmallVector<ObjectId, 2> shared;
+  std::ranges::remove_copy_if(ids, std::back_inserter(shared),
+                              [&](ObjectId id) { return writes_.is_private(page_of(id)); });
+  return !shared.empty() && reader_.prefetch({shared.data(), shared.size()});
+}
+
+std::vector<Page> Work::read_pages(std::span<const PageId> pages, bool bulk) {
+  std::vector<PageId> shared(pages.begin(), pages.end());
+  std::erase_if(shared, [&](PageId page) { return writes_.is_private(page); });
+  std::vector<Page> committed = reader_.read_pages(shared, bulk);
+  std::vector<Page> images;
+  images.reserve(pages.size());
+  for (auto next = committed.begin(); const PageId page : pages) {
+    images.push_back(writes_.overlay(page, writes_.is_private(page) ? Page() : std::move(*next++)));
+  }
+  return images;
+}
+
+protocol::Inventory Work::inventory(bool credentials) {
+  Lock lock = participant_.lock();
+  participant_.raise_failure();
+  const auto call =
+      participant_.ask(protocol::AskInventory{participant_.footprint().key, credentials});
+  return std::move(expect<protocol::Inventory>(participant_.await(lock, *call)));
+}
+
+void Work::release() { reader_.release(); }
+
+void Work::put(ObjectId id, Kind kind, Bytes bytes) {
+  check(bytes.size() <= limits::stored_object, "larger objects are stored in chunks");
+  write(id, Object{serial_of(id), kind, bytes});
+}
+
+void Work::erase(ObjectId id) { write(id, std::nullopt); }
+
+void Work::patch(ObjectId id, std::size_t size, std::uint32_t offset, Bytes bytes) {
+  std::ignore = begin_write(id);
+  writes_.patch(id, size, offset, bytes);
+  if (writes_.overgrown(id)) settle(id);
+}
+
+bool Work::is_patched(ObjectId id) const {
+  const auto* write = writes_.find(id);
+  return write != nullptr && !write->edits.empty();
+}
+
+void Work::write(ObjectId id, const std::optional<Object>& object) {
+  const bool stub = object && object->kind == Kind::stub;
+  if (stub || !participant_.footprint().undisclosed_writes.has_room()) {
+    const Lock lock = begin_write(id);
+    if (stub) client_.current_->plain_at.erase(id);
+  }
+  const std::optional<Object> committed = reader_.locked(id);
+  if (writes_.set(id, object, committed) && committed) disclose_write(id);
+}
+
+Work::Lock Work::begin_write(ObjectId id) {
+  Lock lock = participant_.lock();
+  if (!client_.claims_.empty()) require_claims(lock, [&] { return client_.claims_.covering(id); });
+  std::ignore = writable();
+  Footprint& footprint = participant_.footprint();
+  footprint.wrote = true;
+  // A claim that is taken later can be lost only with the session, and that fails the transaction.
+  if (client_.claims_.empty()) footprint.undisclosed_writes.open();
+  participant_.note_news(footprint.undisclosed_writes.make_room());
+  return lock;
+}
+
+void Work::disclose_write(ObjectId id) { participant_.footprint().undisclosed_writes.add(id); }
+
+void Work::require_claims(Lock& lock, const Client::Covering& covering) {
+  Footprint& footprint = participant_.footprint();
+  if (const auto failure = client_.secure_claims(lock, footprint, covering))
+    footprint.fail(*failure);
+  participant_.raise_failure();
+}
+
+IdPool& Work::writable() {
+  Footprint& footprint = participant_.footprint();
+  if (footprint.overruled) footprint.fail(*footprint.overruled);
+  participant_.raise_failure();
+  return client_.current_->ids;
+}
+
+std::size_t Work::page_size(PageId page) {
+  const Lock lock = participant_.lock();
+  return std::max<std::ptrdiff_t>(
+      static_cast<std::ptrdiff_t>(reader_.known_size(page)) + writes_.growth(page), 0);
+}
+
+template <class Next>
+ObjectId Work::take_id(Next next) {
+  ObjectId id = next();
+  while (!adopted_.empty() && adopted_.contains(id)) id = next();
+  return taken_.emplace_back(id);
+}
+
+ObjectId Work::place(FileId file, std::size_t size) {
+  return take_id([&] { return next_in(file, size); });
+}
+
+ObjectId Work::place_near(ObjectId neighbour, std::size_t size) {
+  return take_id([&] { return next_near(neighbour, size); });
+}
+
+void Work::adopt(ObjectId id) {
+  if (!adopted_.insert(id).second) return;
+  const Lock lock = participant_.lock();
+  std::ignore = writable();
+  participant_.footprint().undisclosed_adoptions.push_back(id);
+  participant_.note_news();
+}
+
+void Work::check_taken_ids() {
+  IdPool& ids = client_.current_->ids;
+  if (ids.adopted_pages() == 0) return;
+  const auto lost = std::ranges::find_if(taken_, [&](ObjectId id) {
+    return ids.is_adopted(id) && !adopted_.contains(id) && writes_.find(id) != nullptr;
+  });
+  if (lost == taken_.end()) return;
+  // The ids that follow it may have gone the same way.
+  ids.drain();
+  open_pages_.clear();
+  participant_.footprint().fail(protocol::lost_to_adoption(*lost));
+  participant_.raise_failure();
+}
+
+ObjectId Work::next_in(FileId file, std::size_t size) {
+  const std::size_t footprint = Page::footprint(size);
+  OpenPage* open = find_in(open_pages_, file);
+  if (open == nullptr) {
+    const Lock lock = participant_.lock();
+    if (const auto borrowed = writable().borrow(file)) open = &(open_pages_[file] = *borrowed);
+  }
+  if (open == nullptr || open->size + footprint > load_limit) {
+    const OpenPage page = open_page(file);
+    open = &(open_pages_[file] = page);
+  }
+  return open->take_id(footprint);
+}
+
+ObjectId Work::next_near(ObjectId neighbour, std::size_t size) {
+  const PageId page = page_of(neighbour);
+  const bool fits = page_size(page) + Page::footprint(size) <= near_limit;
+  for (auto& [file, open] : open_pages_) {
+    if (open.page != page) continue;
+    if (!fits || open.taken == fresh_serials) return next_in(FileId{file}, size);
+    return open.take_id(Page::footprint(size));
+  }
+  if (!fits) return next_in(file_of(page), size);
+  Lock lock = participant_.lock();
+  std::optional<Serial> serial = writable().take_serial(page);
+  if (!serial) {
+    take_serials(lock, page);
+    serial = writable().take_serial(page);
+  }
+  lock.unlock();
+  return serial ? object_id(page, *serial) : next_in(file_of(page), size);
+}
+
+FileId Work::file_of(PageId page) {
+  for (Lock lock = participant_.lock();; take_serials(lock, page)) {
+    if (const auto file = writable().file_of(page)) return *file;
+  }
+}
+
+void Work::take_serials(Lock& lock, PageId page) {
+  const auto call = orders_.take(extent_of(page));
+  const auto& serials = expect<protocol::Serials>(participant_.await(lock, *call));
+  writable().add_serials(extent_of(page), serials);
+}
+
+// Adds them to the pool, and says which file they are of.
+FileId Work::take_pages(Lock& lock, protocol::TakePages request) {
+  const auto call = client_.ask(request);
+  const auto& fresh = expect<protocol::FreshPages>(participant_.await(lock, *call));
+  writable().add_pages(fresh);
+  return fresh.file;
+}
+
+OpenPage Work::open_page(FileId file) {
+  for (Lock lock = participant_.lock();;) {
+    if (const auto page = writable().take_page(file)) {
+      // An id on a user's page may reach another transaction before this one ends.
+      if (is_system(file)) writes_.add_private(page->page);
+      return *page;
+    }
+    std::ignore = take_pages(lock, {file, writable().appetite(file)});
+  }
+}
+
+FileId Work::new_file() {
+  Lock lock = participant_.lock();
+  std::ignore = writable();
+  return take_pages(lock, {.count = 1});
+}
+
+std::optional<ObjectId> Work::lost_write() {
+  if (writes_.empty()) return std::nullopt;
+  const Lock lock = participant_.lock();
+  const auto& failure = participant_.footprint().failure;
+  return failure && writes_.find(failure->object) != nullptr ? std::optional(failure->object)
+                                                             : std::nullopt;
+}
+
+void Work::upload(Lock& lock, std::span<const Redo> parts) {
+  std::deque<std::shared_ptr<Call>> calls;
+  for (auto next = parts.begin(); next != parts.end() || !calls.empty();) {
+    if (next != parts.end() && calls.size() < uploads_in_flight) {
+      calls.push_back(participant_.ask(protocol::Upload{participant_.footprint().key, *next++}));
+    } else {
+      std::ignore = expect<protocol::Done>(participant_.await(lock, *calls.front()));
+      calls.pop_front();
+    }
+  }
+}
+
+// Builds the pages as the commit will leave them, on a thread that would otherwise only wait.
+void Work::foresee(Lock& lock, Call& commit) {
+  decltype(commit.foreseen) pages;
+  const auto changes = commit.parts.back().pages();
+  for (const PageRedo& redo : changes) {
+    if (const auto* copy = client_.cache_.find(redo.page)) pages[redo.page].first = copy->image;
+  }
+  lock.unlock();
+  for (const PageRedo& redo : changes) {
+    auto* page = find_in(pages, redo.page);
+    if (page != nullptr) page->second = apply_redo(page->first, {&redo.records, 1});
+  }
+  lock.lock();
+  commit.foreseen = std::move(pages);
+}
+
+CommitNumber Work::commit() {
+  // Only this thread changes what locked() looks at.
+  std::vector<Redo> parts = writes_.redo([&](ObjectId id) { return reader_.locked(id); });
+  participant_.spare_enclosing_updates(parts, id_.history, open_pages_);
+  Lock lock = participant_.lock();
+  participant_.raise_failure();
+  Footprint& footprint = participant_.footprint();
+  // An overruled reader was a view after all. It commits only to make its id's outcome true.
+  if (footprint.overruled) participant_.start_afresh();
+  footprint.undisclosed_writes.clear();  // The redo names them.
+  if (parts.size() > uploads_in_flight + 1) {
+    protocol::TakeRoom room{footprint.key};
+    for (const Redo& part : parts) room.bytes += part.size();
+    const auto call = participant_.ask(room);
+    std::ignore = expect<protocol::Done>(participant_.await(lock, *call));
+  }
+  upload(lock, std::span(parts).first(parts.size() - 1));
+  const auto claims = [&] { return client_.claims_.covering(parts); };
+  require_claims(lock, claims);
+  check_taken_ids();
+  const std::vector<ObjectId> added = added_to(parts);
+  check_adds(added);
+
+  const protocol::Commit request{footprint.key, id_.sequence, parts.back(), claims(), plain_at_};
+  const auto call = participant_.ask(request, std::move(parts));
+  client_.claims_.note_commit(id_, call, [&](ObjectId id) { return writes_.find(id)->object(); });
+  foresee(lock, *call);
+  if (!participant_.answered(lock, *call)) {
+    throw OutcomeUnknown(
+        fmt::format("the commit of transaction {} was not answered; ask for its outcome",
+                    id_.to_string()),
+        id_);
+  }
+  remember_adds(added, *call->reply);
+  if (const auto* failure = std::get_if<protocol::Failure>(&*call->reply)) {
+    if (failure->cause == Cause::settled && client_.issued_now(id_))
+      client_.current_->settled.insert(id_.sequence);
+    // A Loss, which comes first, says more than the reply to a commit that crossed it.
+    footprint.fail(footprint.overruled.value_or(*failure));
+    participant_.raise_failure();
+  }
+  participant_.finish(true);
+  return expect<protocol::Committed>(*call->reply).commit;
+}
+
+}  // namespace strake::client

@@ -1,0 +1,1 @@
+strake_library(strake_link strake_client strake_net)

@@ -1,0 +1,125 @@
+#include "tree/leaf.hpp"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <boost/container/small_vector.hpp>
+#include <strake/errors.hpp>
+#include <strake/text.hpp>
+
+#include "model/limits.hpp"
+
+namespace strake::tree {
+namespace {
+
+using Length = std::uint16_t;
+using Scratch = boost::container::small_vector<std::byte, 256>;
+
+// Headers and items both begin with a number and a key.
+template <class Number>
+void append(Scratch& to, Number number, Key key) {
+  const std::size_t begin = to.size();
+  to.resize(begin + sizeof number + sizeof(Length) + key.size());
+  store(&to[begin], number);
+  store(&to[begin + sizeof number], static_cast<Length>(key.size()));
+  std::ranges::copy(bytes_of(key), to.end() - std::ssize(key));
+}
+
+template <class Number>
+std::pair<Number, Key> take(Bytes& from) {
+  constexpr std::size_t fixed = sizeof(Number) + sizeof(Length);
+  if (from.size() < fixed) damaged();
+  const auto length = load<Length>(from.data() + sizeof(Number));
+  if (from.size() - fixed < length) damaged();
+  const std::pair taken(load<Number>(from.data()), text_of(from.subspan(fixed, length)));
+  from = from.subspan(fixed + length);
+  return taken;
+}
+
+}  // namespace
+
+std::size_t Item::footprint() const {
+  return Page::footprint(sizeof value + sizeof(Length) + key.size());
+}
+
+std::optional<Leaf> Leaf::parse(PageId page, const std::optional<Object>& header) {
+  // A system tree's first leaf has no header until it splits.
+  if (!header) return page < system_pages ? std::optional(Leaf{.page = page}) : std::nullopt;
+  Bytes bytes = header->bytes;
+  const auto [donor, low] = take<PageId>(bytes);
+  return Leaf{page, donor, {low, text_of(bytes)}};
+}
+
+void Leaf::save(client::Work& work) const {
+  Scratch bytes;
+  append(bytes, donor, bounds.low);
+  std::ranges::copy(bytes_of(bounds.high), std::back_inserter(bytes));
+  work.put(header(), Kind::internal, {bytes.data(), bytes.size()});
+}
+
+Serial Bucket::serial_for(PageId root, Key key) {
+  const auto hash = static_cast<Serial>(XXH3_64bits_withSeed(key.data(), key.size(), root));
+  return std::max(hash, first_bucket_serial);
+}
+
+Bucket::Bucket(client::Work& work, PageId page, Serial serial) : id_(object_id(page, serial)) {
+  if (const auto object = work.find(id_)) bytes_ = object->bytes;
+}
+
+std::optional<Value> Bucket::find(Key key) const {
+  for (Bytes rest = bytes_; !rest.empty();) {
+    if (const auto [value, stored] = take<Value>(rest); stored == key) return value;
+  }
+  return std::nullopt;
+}
+
+void Bucket::save(client::Work& work, Key key, std::optional<Value> value) const {
+  Scratch bytes;
+  for (Bytes rest = bytes_; !rest.empty();) {
+    if (const auto [other, stored] = take<Value>(rest); stored != key) append(bytes, other, stored);
+  }
+  if (value) append(bytes, *value, key);
+  if (bytes.size() > limits::stored_object) {
+    throw LimitExceeded("too many keys have the same hash as this one: choose another");
+  }
+  if (bytes.empty()) {
+    work.erase(id_);
+  } else {
+    work.put(id_, Kind::internal, {bytes.data(), bytes.size()});
+  }
+}
+
+void collect(const Page& page, const Bounds& bounds, std::vector<Item>& items) {
+  for (std::size_t index = page.lower_bound(first_bucket_serial); index < page.count(); ++index) {
+    for (Bytes rest = page[index].bytes; !rest.empty();) {
+      const auto [value, key] = take<Value>(rest);
+      if (bounds.covers(key)) items.push_back({key, value});
+    }
+  }
+}
+
+Contents::Contents(client::Work& work, const Leaf& leaf, Page page) : own_(std::move(page)) {
+  if (leaf.donor != 0) donor_ = work.read_page(leaf.donor);
+  items_.reserve(own_.count());
+  collect(own_, leaf.bounds, items_);
+  collect(donor_, leaf.bounds, items_);
+  std::ranges::sort(items_, {}, &Item::key);
+}
+
+std::vector<Item> Contents::with(const Bounds& bounds, std::span<const Item> batch) const {
+  const auto first = std::ranges::lower_bound(batch, bounds.low, {}, &Item::key);
+  const auto last = std::partition_point(first, batch.end(),
+                                         [&](const Item& item) { return bounds.covers(item.key); });
+  std::vector<Item> all;
+  std::ranges::set_union(items_, std::span(first, last), std::back_inserter(all), {}, &Item::key,
+                         &Item::key);
+  return all;
+}
+
+std::vector<Item> Contents::left_with_donor(const Bounds& bounds) const {
+  std::vector<Item> left;
+  collect(donor_, bounds, left);
+  return left;
+}
+
+}  // namespace strake::tree

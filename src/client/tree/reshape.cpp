@@ -1,0 +1,131 @@
+#include "tree/reshape.hpp"
+
+#include <numeric>
+
+#include "model/limits.hpp"
+
+namespace strake::tree {
+namespace {
+
+using Child = Branch::Child;
+
+// Cuts `all` into runs that each fit a page. Growth at the end is likely to go on there, so then
+// the runs are nearly full; otherwise they are even, and leave room.
+template <class T, class Footprint>
+std::vector<std::span<const T>> cut(std::span<const T> all, bool ascending, Footprint footprint) {
+  const std::size_t total =
+      std::transform_reduce(all.begin(), all.end(), std::size_t{0}, std::plus(), footprint);
+  if (total <= limits::page) return {all};
+  const std::size_t roomy = limits::page * 3 / 4;
+  const std::size_t pieces = (total + roomy - 1) / roomy;
+  const std::size_t target = ascending ? limits::page * 7 / 8 : (total / pieces) + 1;
+
+  std::vector<std::span<const T>> runs;
+  while (!all.empty()) {
+    std::size_t count = 0;
+    for (std::size_t size = 0; count < all.size() && size < target;)
+      size += footprint(all[count++]);
+    runs.push_back(all.first(count));
+    all = all.subspan(count);
+  }
+  return runs;
+}
+
+// The shortest key that is above `low` and at most `high`.
+Key between(Key low, Key high) {
+  return high.substr(0, std::ranges::mismatch(low, high).in2 - high.begin() + 1);
+}
+
+// Stores a branch, in several pages if need be, and returns those that its parent must add.
+std::vector<Child> spread(const Tree& tree, PageId page, unsigned level,
+                          std::vector<Child> children, bool ascending) {
+  for (;; ++level) {
+    const auto runs = cut<Child>(children, ascending, Branch::footprint);
+    const bool grows = page == tree.root() && runs.size() > 1;
+    std::vector<Child> added;
+    for (const auto& run : runs) {
+      const bool stays = !grows && &run == runs.data();
+      const PageId home = stays ? page : tree.work().fresh_page(tree_file);
+      save_branch(tree, home, level, run);
+      if (!stays) added.push_back({run.front().low, home});
+    }
+    if (!grows) return added;
+    children = std::move(added);
+  }
+}
+
+// Adds neighbouring leaves to the branches above them.
+void graft(const Tree& tree, std::vector<Child> added) {
+  const Key key = added.front().low;
+  for (auto path = tree.path(key); !added.empty(); path.pop_back()) {
+    const auto& [page, branch] = path.back();
+    std::vector<Child> children = branch.children();
+    const auto after = children.begin() + static_cast<std::ptrdiff_t>(branch.index_for(key)) + 1;
+    const bool ascending = after == children.end();
+    children.insert(after, added.begin(), added.end());
+    added = spread(tree, page, branch.level(), std::move(children), ascending);
+  }
+}
+
+}  // namespace
+
+void save_branch(const Tree& tree, PageId page, unsigned level, std::span<const Child> children) {
+  tree.work().put(object_id(page, branch_serial), Kind::internal,
+                  Branch::build(level, page == tree.root(), children).bytes());
+}
+
+std::vector<Key> choose_cuts(std::span<const Item> items, Key newest) {
+  if (items.empty()) return {};
+  const bool ascending = newest >= items[items.size() * 7 / 8].key;
+  const auto runs = cut(items, ascending, std::mem_fn(&Item::footprint));
+  std::vector<Key> cuts;
+  for (std::size_t i = 1; i < runs.size(); ++i) {
+    cuts.push_back(between(runs[i - 1].back().key, runs[i].front().key));
+  }
+  return cuts;
+}
+
+std::vector<Leaf> divide(const Tree& tree, const Leaf& leaf, std::span<const Key> cuts) {
+  if (cuts.empty()) return {};
+  std::vector<Leaf> leaves;
+  std::vector<Child> children;
+  for (std::size_t i = 0; i < cuts.size(); ++i) {
+    const Key high = i + 1 < cuts.size() ? cuts[i + 1] : leaf.bounds.high;
+    leaves.push_back({tree.work().fresh_page(tree_file), leaf.page, {cuts[i], high}});
+    children.push_back({cuts[i], leaves.back().page});
+  }
+  graft(tree, std::move(children));
+  for (const Leaf& added : leaves) added.save(tree.work());
+  Leaf{.page = leaf.page, .bounds = {leaf.bounds.low, cuts.front()}}.save(tree.work());
+  return leaves;
+}
+
+void move_items(const Tree& tree, PageId from, PageId to, std::span<const Item> items) {
+  client::Work& work = tree.work();
+  std::vector<std::pair<Serial, Key>> moves;
+  std::vector<ObjectId> buckets;
+  for (const Item& item : items) {
+    const Serial serial = Bucket::serial_for(tree.root(), item.key);
+    moves.emplace_back(serial, item.key);
+    buckets.insert(buckets.end(), {object_id(from, serial), object_id(to, serial)});
+  }
+  // Locks are cheapest to take together, and in order.
+  std::ranges::sort(moves);
+  std::ranges::sort(buckets);
+  work.prefetch(buckets);
+
+  for (const auto& [serial, key] : moves) {
+    const Bucket old(work, from, serial);
+    const auto value = old.find(key);
+    if (!value) continue;
+    Bucket(work, to, serial).save(work, key, value);
+    old.save(work, key, std::nullopt);
+  }
+}
+
+void drain(const Tree& tree, Leaf leaf, std::span<const Item> items) {
+  move_items(tree, std::exchange(leaf.donor, 0), leaf.page, items);
+  leaf.save(tree.work());
+}
+
+}  // namespace strake::tree

@@ -1,0 +1,25 @@
+#pragma once
+#include "tree/tree.hpp"
+
+// The steps that change a tree's shape. Each keeps the tree's rules, so each can commit alone.
+// Each takes a leaf whose header the transaction has locked.
+namespace strake::tree {
+
+// Where to cut the sorted items of a leaf so that the pieces fit their pages with room to grow.
+// `newest` is the key that overfilled it. Points into the items; empty if they fit already.
+[[nodiscard]] std::vector<Key> choose_cuts(std::span<const Item> items, Key newest);
+
+// Gives the keys from each cut on to a new leaf, whose donor is this one. Moves no item, and so
+// locks none. The leaf has no donor of its own.
+std::vector<Leaf> divide(const Tree& tree, const Leaf& leaf, std::span<const Key> cuts);
+
+// Moves items from the leaf's donor, and forgets the donor. `items` has every key that is left
+// there: none can be added once the division has committed.
+void drain(const Tree& tree, Leaf leaf, std::span<const Item> items);
+
+// Parts of those steps, and of a merge.
+void move_items(const Tree& tree, PageId from, PageId to, std::span<const Item> items);
+void save_branch(const Tree& tree, PageId page, unsigned level,
+                 std::span<const Branch::Child> children);
+
+}  // namespace strake::tree

@@ -1,0 +1,198 @@
+#include "tree/tree.hpp"
+
+#include <array>
+
+#include <fmt/core.h>
+#include <strake/errors.hpp>
+
+#include "tree/seeking.hpp"
+
+namespace strake::tree {
+namespace {
+
+using client::Work;
+
+bool is_child(const std::optional<Branch>& lower, const Branch& upper) {
+  return lower && lower->level() + 1 == upper.level();
+}
+
+}  // namespace
+
+void no_such_tree(PageId root) {
+  throw NotFound(fmt::format("index {} does not exist: take its id from index()", root), {});
+}
+
+Tree Tree::create(Work& work, std::optional<PageId> at) {
+  const PageId root = at ? *at : work.fresh_page(tree_file);
+  const Leaf first{.page = work.fresh_page(tree_file)};
+  first.save(work);
+  work.put(object_id(root, branch_serial), Kind::internal,
+           Branch::build(1, true, std::array{Branch::Child{.page = first.page}}).bytes());
+  return {work, root};
+}
+
+void Tree::destroy() const { destroy(root_, root_branch(&Work::find_for_update)); }
+
+void Tree::destroy(PageId page, const Branch& branch) const {
+  for (const Branch::Child& child : branch.children()) {
+    if (branch.level() > 1) {
+      const auto lower = this->branch(child.page, &Work::find);
+      if (!is_child(lower, branch)) damaged();
+      destroy(child.page, lower.value());
+      continue;
+    }
+    const Page leaf = work_->read_page(child.page);
+    for (const Object& object : leaf.objects()) work_->erase(object_id(child.page, object.serial));
+  }
+  work_->erase(object_id(page, branch_serial));
+}
+
+std::optional<Branch> Tree::branch(PageId page, Read read) const {
+  return branch_in(page, (work_->*read)(object_id(page, branch_serial)));
+}
+
+Branch Tree::root_branch(Read read) const {
+  const auto found = branch(root_, read);
+  if (!found || !found->root()) no_such_tree(root_);
+  return *found;
+}
+
+std::optional<Branch> Tree::lowest_branch(Key key, Read read) const {
+  auto node = branch(root_, read);
+  if (!node || !node->root()) return std::nullopt;
+  while (node->level() > 1) {
+    const auto lower = branch(node->child_for(key), read);
+    if (!is_child(lower, *node)) return std::nullopt;
+    node = lower.value();
+  }
+  return node;
+}
+
+std::optional<PageId> Tree::descend(Key key, Read read) const {
+  const auto node = lowest_branch(key, read);
+  return node ? std::optional(node->child_for(key)) : std::nullopt;
+}
+
+Tree::Pages Tree::read_leaves(Key start, Order order, const Bounds& bounds,
+                              std::size_t most) const {
+  const auto node = lowest_branch(start, &Work::peek);
+  if (!node) return {};
+  std::size_t index = node->index_for(start);
+  const auto has_next = [&] {
+    if (order == Order::descending) return index > 0 && node->low(index) > bounds.low;
+    return index + 1 < node->count() && bounds.covers(node->low(index + 1));
+  };
+  std::vector<PageId> ids{node->page(index)};
+  while (ids.size() < most && has_next()) {
+    ids.push_back(node->page(order == Order::descending ? --index : ++index));
+  }
+  Pages pages;
+  for (auto id = ids.begin(); Page & page : work_->read_pages(ids, false)) {
+    pages.emplace(*id++, std::move(page));
+  }
+  return pages;
+}
+
+template <class HeaderOf>
+Leaf Tree::leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const {
+  const auto confirm = [&](std::optional<PageId> page) {
+    const auto found = page ? Leaf::parse(*page, header_of(*page)) : std::nullopt;
+    return found && found->bounds.covers(key) ? found : std::nullopt;
+  };
+  if (const auto hinted = confirm(hint)) return *hinted;
+  std::ignore = root_branch(&Work::find);
+  if (const auto exact = confirm(descend(key, &Work::find))) return *exact;
+  damaged();
+}
+
+Leaf Tree::leaf(Key key, std::optional<PageId> hint) const {
+  return leaf(key, hint, [&](PageId page) { return work_->find(object_id(page, header_serial)); });
+}
+
+void Tree::require(Key key) const {
+  const Seeking seeking(*work_, root_, {&key, 1});
+  const auto hint = branch(root_, &Work::peek);
+  if (!hint || !hint->root()) std::ignore = root_branch(&Work::find);
+}
+
+PageId Tree::likely_leaf(Key key) const {
+  const auto hint = descend(key, &Work::peek);
+  return hint ? *hint : leaf(key, std::nullopt).page;
+}
+
+std::vector<PageId> Tree::likely_leaves(std::span<const Key> keys) const {
+  std::vector<PageId> leaves;
+  leaves.reserve(keys.size());
+  for (Seeking seeking(*work_, root_, keys); const Key key : keys) {
+    leaves.push_back(likely_leaf(key));
+    seeking.advance();
+  }
+  return leaves;
+}
+
+void Tree::prefetch(std::span<const Key> keys) const {
+  std::vector<ObjectId> ids;
+  for (auto key = keys.begin(); const PageId page : likely_leaves(keys)) {
+    ids.push_back(object_id(page, header_serial));
+    ids.push_back(object_id(page, Bucket::serial_for(root_, *key++)));
+  }
+  std::ranges::sort(ids);
+  work_->prefetch(ids);
+
+  std::vector<ObjectId> left_behind;
+  for (const ObjectId id : ids) {
+    if (serial_of(id) == header_serial || work_->find(id)) continue;
+    const PageId donor = donor_in(work_->find(object_id(page_of(id), header_serial)));
+    if (donor != 0) left_behind.push_back(object_id(donor, serial_of(id)));
+  }
+  if (!left_behind.empty()) work_->prefetch(left_behind);
+}
+
+Tree::Spot Tree::locate(Key key, std::optional<PageId> hint) const {
+  const Seeking seeking(*work_, root_, {&key, 1});
+  const Serial serial = Bucket::serial_for(root_, key);
+  const auto look_in = [&](PageId page) {
+    const Bucket bucket(*work_, page, serial);
+    return Spot{bucket, bucket.find(key)};
+  };
+  if (!hint) hint = descend(key, &Work::peek);
+  if (hint) {
+    if (const Spot spot = look_in(*hint); spot.value) return spot;
+  }
+  const Leaf found = leaf(key, hint);
+  Spot spot = look_in(found.page);
+  if (spot.value || found.donor == 0) return spot;
+  if (const Spot left = look_in(found.donor); left.value) return left;
+  spot.draining = true;
+  return spot;
+}
+
+Tree::WholeLeaf Tree::whole_leaf(Key key, Pages* read) const {
+  const Seeking seeking(*work_, root_, {&key, 1});
+  WholeLeaf whole;
+  whole.leaf = leaf(key, descend(key, &Work::peek), [&](PageId page) {
+    const Page* known = read != nullptr ? find_in(*read, page) : nullptr;
+    whole.page = known != nullptr ? *known : work_->read_page(page);
+    if (known != nullptr) read->erase(page);
+    return whole.page.find(header_serial);
+  });
+  return whole;
+}
+
+std::vector<Tree::Step> Tree::path(Key key) const {
+  const auto read_at = [](unsigned level) {
+    return level == 1 ? &Work::find_for_update : &Work::find;
+  };
+  const auto hint = branch(root_, &Work::peek);
+  std::vector<Step> steps{{root_, root_branch(read_at(hint ? hint->level() : 1))}};
+  while (steps.back().branch.level() > 1) {
+    const Branch upper = steps.back().branch;
+    const PageId page = upper.child_for(key);
+    const auto lower = branch(page, read_at(upper.level() - 1));
+    if (!is_child(lower, upper)) damaged();
+    steps.push_back({page, lower.value()});
+  }
+  return steps;
+}
+
+}  // namespace strake::tree

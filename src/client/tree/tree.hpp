@@ -1,0 +1,90 @@
+#pragma once
+#include <strake/index.hpp>
+
+#include "tree/leaf.hpp"
+
+// An ordered map from keys to numbers, as ordinary transactional data. docs/objects.md has the
+// format.
+//
+// 1. The leaves' bounds cover every key exactly once.
+// 2. An item is stored once: in the leaf that covers it, or in that leaf's donor.
+// 3. A page belongs to one tree for ever.
+// 4. Branches agree with the leaves' bounds in every committed state.
+//
+// By 2 and 3, an item is right wherever it is found, and by 1, a header settles an absence. So
+// branches are only hints, read without locks, and a split never conflicts with their readers.
+namespace strake::tree {
+
+[[noreturn]] void no_such_tree(PageId root);  // Throws NotFound.
+
+// A tree's root never moves. A system tree's root is a system page, and its first leaf is the next
+// page: both may be empty.
+class Tree {
+ public:
+  // Where a key is, or would go.
+  struct Spot {
+    Bucket bucket;
+    std::optional<Value> value;
+    bool draining = false;  // If it would go into a leaf that has a donor.
+  };
+
+  // A leaf, with all of its page locked.
+  struct WholeLeaf {
+    Leaf leaf;  // Points into `page`.
+    Page page;
+  };
+
+  using Pages = HashMap<PageId, Page>;
+
+  struct Step {
+    PageId page = 0;
+    Branch branch;
+  };
+
+  // Every member throws NotFound if no tree has this root.
+  Tree(client::Work& work, PageId root) : work_(&work), root_(root) {}
+  // At a fresh page, or at an empty one that has been handed out.
+  [[nodiscard]] static Tree create(client::Work& work, std::optional<PageId> at = {});
+  // Erases every node and item.
+  void destroy() const;
+
+  [[nodiscard]] client::Work& work() const { return *work_; }
+  [[nodiscard]] PageId root() const { return root_; }
+
+  // Checks that the tree exists. That takes no lock if it does. `key` is about to be used.
+  void require(Key key) const;
+  // The leaf that the branches name for a key, with no lock. In an update they may be old.
+  [[nodiscard]] PageId likely_leaf(Key key) const;
+  // The same for each key, in one round trip for about a thousand.
+  [[nodiscard]] std::vector<PageId> likely_leaves(std::span<const Key> keys) const;
+  // Fetches what locate() will read for each key, in as few.
+  void prefetch(std::span<const Key> keys) const;
+  // The leaf that covers a key, with its header locked. It tries the hint first.
+  [[nodiscard]] Leaf leaf(Key key, std::optional<PageId> hint) const;
+  // Locks the key, present or absent. An absence locks the leaf's header too.
+  [[nodiscard]] Spot locate(Key key, std::optional<PageId> hint = {}) const;
+  [[nodiscard]] std::optional<Value> find(Key key) const { return locate(key).value; }
+  // Takes its page out of `read`, if it is there.
+  [[nodiscard]] WholeLeaf whole_leaf(Key key, Pages* read = nullptr) const;
+  // A few leaves within `bounds`, from the one that covers `start` on, in one round trip.
+  [[nodiscard]] Pages read_leaves(Key start, Order order, const Bounds& bounds,
+                                  std::size_t most) const;
+  // The branches from the root down to a key, locked, the last one for update.
+  [[nodiscard]] std::vector<Step> path(Key key) const;
+
+ private:
+  using Read = std::optional<Object> (client::Work::*)(ObjectId);
+
+  [[nodiscard]] std::optional<Branch> branch(PageId page, Read read) const;
+  [[nodiscard]] Branch root_branch(Read read) const;
+  [[nodiscard]] std::optional<Branch> lowest_branch(Key key, Read read) const;
+  [[nodiscard]] std::optional<PageId> descend(Key key, Read read) const;
+  template <class HeaderOf>
+  [[nodiscard]] Leaf leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const;
+  void destroy(PageId page, const Branch& branch) const;
+
+  client::Work* work_;
+  PageId root_;
+};
+
+}  // namespace strake::tree

@@ -1,0 +1,38 @@
+#pragma once
+#include <cstddef>
+
+// Limits that both ends enforce. docs/limits.md lists them for users.
+namespace strake::limits {
+
+inline constexpr std::size_t kib = 1024;
+inline constexpr std::size_t mib = 1024 * kib;
+
+// What a page is meant to hold. Concurrent edits may spill it up to `spilled_page`.
+inline constexpr std::size_t page = 8 * kib;
+inline constexpr std::size_t spilled_page = 4 * mib;
+// The most that a page stores for one object: a chunk of a large one.
+inline constexpr std::size_t stored_object = 64 * kib;
+
+// A transaction's redo travels and is logged in parts of about `redo_part` bytes.
+inline constexpr std::size_t redo_part = 256 * kib;
+inline constexpr std::size_t transaction_redo = 128 * mib;
+
+inline constexpr std::size_t client_frame = 8 * mib;
+inline constexpr std::size_t pages_per_fetch = 128;
+inline constexpr std::size_t server_frame = (pages_per_fetch + 8) * spilled_page;
+inline constexpr std::size_t upkeep_per_fetch = 1024;
+inline constexpr std::size_t follow_bytes = 4 * mib;
+inline constexpr std::size_t packed_pages = 16 * mib;  // Of one reply, before compression.
+inline constexpr std::size_t leads_per_fetch = 65536;
+inline constexpr std::size_t seeks_per_fetch = 1024;
+inline constexpr std::size_t open_transactions = 1024;   // Per session.
+inline constexpr std::size_t claimed_objects = 200'000;  // Per session; neighbours count once.
+inline constexpr std::size_t watches = 1024;             // Per session.
+inline constexpr std::size_t watched = 200'000;          // Objects and files, per session.
+inline constexpr std::size_t watch_backlog = 100'000;    // Changes that one watch keeps waiting.
+inline constexpr std::size_t check_out = 20'000;         // Objects and files, per request.
+inline constexpr std::size_t label = 200;
+inline constexpr std::size_t revisions = 1000;
+inline constexpr std::size_t revision_name = 200;
+
+}  // namespace strake::limits

@@ -1,0 +1,95 @@
+#include "model/object_set.hpp"
+
+#include <algorithm>
+
+#include "base/codec.hpp"
+
+namespace strake {
+namespace {
+
+using Range = ObjectSet::Range;
+
+// Whether at least one serial lies between the two.
+bool well_before(Range low, Range high) { return std::uint64_t{low.last} + 1 < high.first; }
+
+}  // namespace
+
+ObjectSet ObjectSet::all() {
+  ObjectSet set;
+  set.ranges_.push_back(everything);
+  return set;
+}
+
+void ObjectSet::add(Range range) {
+  if (ranges_.empty() || well_before(ranges_.back(), range)) return ranges_.push_back(range);
+  if (Range& back = ranges_.back(); back.first <= range.first) {
+    back.last = std::max(back.last, range.last);
+    return;
+  }
+  const auto [first, last] = std::ranges::equal_range(ranges_, range, well_before);
+  if (first == last) {
+    ranges_.insert(first, range);
+  } else {
+    *first = {std::min(first->first, range.first), std::max((last - 1)->last, range.last)};
+    ranges_.erase(first + 1, last);
+  }
+}
+
+void ObjectSet::add(const ObjectSet& other) {
+  if (other.empty()) return;
+  if (empty()) {
+    ranges_ = other.ranges_;
+    return;
+  }
+  boost::container::small_vector<Range, 64> both(ranges_.size() + other.ranges_.size());
+  std::ranges::merge(ranges_, other.ranges_, both.begin(), {}, &Range::first, &Range::first);
+  clear();
+  for (const Range range : both) add(range);
+}
+
+bool ObjectSet::contains(const ObjectSet& other) const {
+  return std::ranges::all_of(other.ranges_, [&](Range range) { return contains(range); });
+}
+
+std::optional<Serial> ObjectSet::overlap(const ObjectSet& other) const {
+  auto mine = ranges_.begin();
+  auto theirs = other.ranges_.begin();
+  while (mine != ranges_.end() && theirs != other.ranges_.end()) {
+    if (mine->last < theirs->first) {
+      ++mine;
+    } else if (theirs->last < mine->first) {
+      ++theirs;
+    } else {
+      return std::max(mine->first, theirs->first);
+    }
+  }
+  return std::nullopt;
+}
+
+ObjectSet ObjectSet::without(const ObjectSet& other) const {
+  ObjectSet rest;
+  auto cut = other.ranges_.begin();
+  for (const auto [first, last] : ranges_) {
+    while (cut != other.ranges_.end() && cut->last < first) ++cut;
+    std::uint64_t from = first;
+    for (auto next = cut; next != other.ranges_.end() && next->first <= last; ++next) {
+      if (next->first > from) rest.ranges_.push_back({static_cast<Serial>(from), next->first - 1});
+      from = std::uint64_t{next->last} + 1;
+    }
+    if (from <= last) rest.ranges_.push_back({static_cast<Serial>(from), last});
+  }
+  return rest;
+}
+
+ObjectSet ObjectSet::parse(Ranges ranges) {
+  for (std::size_t i = 0; i < ranges.size(); ++i) {
+    if (ranges[i].first > ranges[i].last || (i > 0 && !well_before(ranges[i - 1], ranges[i]))) {
+      throw Malformed("its ranges of objects are out of order");
+    }
+  }
+  ObjectSet set;
+  set.ranges_ = std::move(ranges);
+  return set;
+}
+
+}  // namespace strake

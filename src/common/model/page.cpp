@@ -1,0 +1,140 @@
+#include "model/page.hpp"
+
+#include <algorithm>
+
+#include <strake/errors.hpp>
+
+#include "base/check.hpp"
+#include "base/codec.hpp"
+#include "base/containers.hpp"
+#include "model/remnant.hpp"
+
+namespace strake {
+namespace {
+
+// In a page of 250 hashes, 19 in 20 are within this many slots of the guess.
+constexpr std::size_t reach = 16;
+
+}  // namespace
+
+Page Page::build(std::span<const Object> objects) {
+  if (objects.empty()) return {};
+  std::size_t size = slot_offset(0);
+  for (const Object& object : objects) size += footprint(object.bytes.size());
+  check(size >> Slot::kind_shift == 0, "a page's offsets fit their slots");
+
+  const auto fill = [&](std::byte* image) {
+    store<std::uint64_t>(image, objects.size());
+    std::size_t begin = slot_offset(objects.size());
+    for (std::size_t index = 0; const Object& object : objects) {
+      const auto end = static_cast<std::uint32_t>(begin + object.bytes.size());
+      const auto kind = static_cast<std::uint32_t>(object.kind) << Slot::kind_shift;
+      store(image + slot_offset(index++), Slot{object.serial, kind | end});
+      if (end % 8 != 0) store<std::uint64_t>(image + padded(end) - 8, 0);
+      copy_bytes(object.bytes, image + begin);
+      begin = padded(end);
+    }
+  };
+  Page page(Buffer::build(size, fill), objects.size());
+  page.has_stubs_ = std::ranges::find(objects, Kind::stub, &Object::kind) != objects.end();
+  return page;
+}
+
+Page Page::parse(Buffer image) {
+  if (image.size() == 0) return {};
+  if (Remnant::is_encoded_in(image.bytes())) {
+    std::ignore = Remnant::parse(image);
+    Page page(std::move(image), 0);
+    page.whole_ = false;
+    return page;
+  }
+  const auto count = Decoder(image.bytes()).get<std::uint64_t>();
+  if (count == 0 || count >= image.size() / sizeof(Slot)) {
+    throw Malformed("a page's slots overrun it");
+  }
+  Page page(std::move(image), count);
+  std::size_t begin = slot_offset(count);
+  for (std::size_t index = 0; index < count; ++index) {
+    const Slot slot = page.slot(index);
+    const bool ascends = index == 0 || page.serial(index - 1) < slot.serial;
+    if (!ascends || slot.end() < begin || slot.kind() > Kind::internal) {
+      throw Malformed("a page has a bad slot");
+    }
+    begin = padded(slot.end());
+    page.has_stubs_ |= slot.kind() == Kind::stub;
+  }
+  if (begin != page.size()) throw Malformed("a page's objects do not end where it does");
+  return page;
+}
+
+void Page::report_loss() {
+  throw Corrupt(
+      "a page is damaged on the server's disk, and only what has been written there since can be "
+      "read; an administrator must run `strake repair`");
+}
+
+std::optional<Object> Page::find_in_remnant(Serial wanted) const {
+  const Remnant left = Remnant::parse(image_);
+  const auto object = left.objects.find(wanted);  // It points into this page's own bytes.
+  if (!object && !left.erased.contains(wanted)) report_loss();
+  return object;
+}
+
+void Page::warm_around(std::size_t index) const {
+  const auto warm_near = [](Bytes bytes, std::size_t offset, std::size_t radius) {
+    const Bytes rest = bytes.subspan(offset - std::min(offset, radius));
+    warm(rest.first(std::min(rest.size(), 2 * radius)));
+  };
+  const Bytes objects = image_.bytes().subspan(slot_offset(count_));
+  warm_near(image_.bytes(), slot_offset(index), (reach + 4) * sizeof(Slot));
+  warm_near(objects, objects.size() * index / count_, 256);
+}
+
+Page::Window Page::window(Serial wanted) const {
+  const std::size_t middle = guess(wanted);
+  warm_around(middle);
+  const std::size_t low = middle - std::min(middle, reach);
+  const std::size_t high = std::min<std::size_t>(middle + reach, count_);
+  const bool within =
+      (low == 0 || serial(low) < wanted) && (high == count_ || serial(high - 1) >= wanted);
+  return within ? Window{low, high - low} : Window{0, count_};
+}
+
+std::vector<Object> Page::objects() const {
+  std::vector<Object> all;
+  all.reserve(count());
+  for (std::size_t index = 0; index < count_; ++index) all.push_back((*this)[index]);
+  return all;
+}
+
+std::size_t Page::count_in(const ObjectSet& serials) const {
+  const std::size_t end = count();
+  std::size_t index = 0;
+  std::size_t found = 0;
+  for (const auto [first, last] : serials.ranges()) {
+    for (; index < end && serial(index) <= last; ++index) found += serial(index) >= first ? 1 : 0;
+  }
+  return found;
+}
+
+Page Page::select(const ObjectSet& serials) const {
+  SmallVector<Object, 64> some;
+  for_each_in(serials, [&](const Object& object) { some.push_back(object); });
+  return some.size() == count_ ? *this : build({some.data(), some.size()});
+}
+
+Page Page::join(const ObjectSet& own, const Page& other, const ObjectSet& theirs) const {
+  SmallVector<Object, 64> mine;
+  for_each_in(own, [&](const Object& object) { mine.push_back(object); });
+  SmallVector<Object, 64> both;
+  auto next = mine.begin();
+  other.for_each_in(theirs, [&](const Object& object) {
+    while (next != mine.end() && next->serial < object.serial) both.push_back(*next++);
+    both.push_back(object);
+  });
+  if (both.empty()) return mine.size() == count_ ? *this : build({mine.data(), mine.size()});
+  both.insert(both.end(), next, mine.end());
+  return mine.empty() && both.size() == other.count_ ? other : build({both.data(), both.size()});
+}
+
+}  // namespace strake

@@ -1,0 +1,165 @@
+#pragma once
+#include <optional>
+#include <vector>
+
+#include "base/buffer.hpp"
+#include "model/address.hpp"
+#include "model/object_set.hpp"
+
+namespace strake {
+
+enum class Kind : std::uint8_t {
+  plain,     // A user's bytes.
+  stub,      // Stands for a user's object whose bytes are in chunks on other pages.
+  internal,  // A chunk or a tree node, which users never see.
+};
+
+struct Object {
+  Serial serial = 0;
+  Kind kind = Kind::plain;
+  Bytes bytes;
+};
+
+// An immutable image of a page's objects, the same in memory, on the wire and on disk.
+//
+//   u64 count
+//   count x { u32 serial, ascending; u32 kind << 30 | offset of the object's end }
+//   the objects, each padded with zeros to a multiple of 8 bytes
+//
+// A page with no objects is no bytes at all.
+//
+// A page that is not whole() holds a Remnant. Its find() throws Corrupt for a serial that is lost,
+// as do count() and all else that speaks of the page's objects together.
+class Page {
+ public:
+  Page() = default;
+  // `objects` ascend by serial.
+  [[nodiscard]] static Page build(std::span<const Object> objects);
+  // `image` is 8-byte aligned. Throws Malformed.
+  [[nodiscard]] static Page parse(Buffer image);
+  [[nodiscard]] const Buffer& encoded() const { return image_; }
+
+  // What an object of `size` bytes adds to an image.
+  [[nodiscard]] static constexpr std::size_t footprint(std::size_t size) {
+    return sizeof(Slot) + padded(size);
+  }
+  [[nodiscard]] std::size_t size() const { return image_.size(); }
+  [[nodiscard]] bool whole() const { return whole_; }
+  [[nodiscard]] std::size_t count() const {
+    if (!whole_) report_loss();
+    return count_;
+  }
+  // Whether the two share their bytes.
+  [[nodiscard]] bool same_as(const Page& other) const {
+    return image_.data() == other.image_.data();
+  }
+  [[nodiscard]] bool has_stubs() const { return has_stubs_; }
+  [[nodiscard]] Serial serial(std::size_t index) const { return slot(index).serial; }
+
+  [[nodiscard]] Object operator[](std::size_t index) const {
+    const Slot here = slot(index);
+    const std::size_t begin = index == 0 ? slot_offset(count_) : padded(slot(index - 1).end());
+    return {here.serial, here.kind(), {image_.data() + begin, here.end() - begin}};
+  }
+
+  // The index of the first object whose serial is at least `wanted`, or count().
+  [[nodiscard]] std::size_t lower_bound(Serial wanted) const {
+    // A page as it was filled has its serials in order from the first, and objects of like sizes.
+    // So the memory misses for the slot and the object can overlap.
+    if (const Serial index = dense_index(wanted); index < count_) {
+      const std::size_t likely =
+          slot_offset(count_) + (size() - slot_offset(count_)) / count_ * index;
+      warm(image_.bytes().subspan(likely).first(std::min<std::size_t>(size() - likely, 256)));
+      if (serial(index) == wanted) return index;
+    }
+    auto [low, span] = guess(wanted) == 0 ? Window{0, count_} : window(wanted);
+    while (span > 0) {
+      const std::size_t half = span / 2;
+      low += serial(low + half) < wanted ? span - half : 0;
+      span = half;
+    }
+    return low;
+  }
+
+  [[nodiscard]] std::optional<Object> find(Serial wanted) const {
+    const std::size_t index = lower_bound(wanted);
+    if (index != count_ && serial(index) == wanted) return (*this)[index];
+    return whole_ ? std::nullopt : find_in_remnant(wanted);
+  }
+
+  // Starts bringing the slots into the processor's cache.
+  void warm_slots() const { warm({image_.data(), std::min(slot_offset(count_), size())}); }
+
+  // Likewise, for one serial.
+  void warm_for(Serial wanted) const {
+    guess(wanted) == 0 || dense_index(wanted) < count_ ? warm_slots() : warm_around(guess(wanted));
+  }
+
+  [[nodiscard]] std::vector<Object> objects() const;
+  // Only the objects in `serials`.
+  [[nodiscard]] Page select(const ObjectSet& serials) const;
+  // This page with all that it has in `serials` replaced by what `newer` has there.
+  [[nodiscard]] Page replace(const ObjectSet& serials, const Page& newer) const {
+    return join(ObjectSet::all().without(serials), newer, serials);
+  }
+  // What this page has in `own` and `other` has in `theirs`. The two sets share no serial.
+  [[nodiscard]] Page join(const ObjectSet& own, const Page& other, const ObjectSet& theirs) const;
+  [[nodiscard]] std::size_t count_in(const ObjectSet& serials) const;
+  // Calls `each(Object)` for the objects in `serials`, in order.
+  template <class Each>
+  void for_each_in(const ObjectSet& serials, Each each) const {
+    const std::size_t end = count();
+    for (const auto [first, last] : serials.ranges()) {
+      for (std::size_t index = lower_bound(first); index < end && serial(index) <= last; ++index) {
+        each((*this)[index]);
+      }
+    }
+  }
+
+ private:
+  struct Slot {
+    static constexpr int kind_shift = 30;
+    Serial serial;
+    std::uint32_t kind_and_end;
+    [[nodiscard]] Kind kind() const { return static_cast<Kind>(kind_and_end >> kind_shift); }
+    [[nodiscard]] std::size_t end() const { return kind_and_end & ((1U << kind_shift) - 1); }
+  };
+
+  struct Window {
+    std::size_t low;
+    std::size_t span;
+  };
+
+  [[noreturn]] static void report_loss();
+  [[nodiscard]] std::optional<Object> find_in_remnant(Serial wanted) const;
+
+  // Where a serial would be if the page had all that it came with when fresh.
+  [[nodiscard]] Serial dense_index(Serial wanted) const {
+    return wanted - (first_block_ * fresh_serials);
+  }
+  // Where a serial would be if the page's were hashes, as a tree's are. Zero for small serials.
+  [[nodiscard]] std::size_t guess(Serial wanted) const {
+    return std::uint64_t{wanted} * count_ >> 32;
+  }
+  void warm_around(std::size_t index) const;
+  // The slots to search: a few around the guess if those will do, which spares memory misses.
+  [[nodiscard]] Window window(Serial wanted) const;
+
+  Page(Buffer image, std::size_t count)
+      : image_(std::move(image)),
+        count_(static_cast<std::uint32_t>(count)),
+        first_block_(serial(0) / fresh_serials) {}
+  static constexpr std::size_t padded(std::size_t size) { return (size + 7) & ~std::size_t{7}; }
+  static constexpr std::size_t slot_offset(std::size_t index) { return 8 + index * sizeof(Slot); }
+  [[nodiscard]] Slot slot(std::size_t index) const {
+    return load<Slot>(image_.data() + slot_offset(index));
+  }
+
+  Buffer image_;
+  std::uint32_t count_ = 0;
+  std::uint32_t first_block_ : 24 = 0;  // The first serial, in units of fresh_serials.
+  bool has_stubs_ = false;
+  bool whole_ = true;
+};
+
+}  // namespace strake

@@ -1,0 +1,258 @@
+#include "net/channel.hpp"
+
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <system_error>
+
+#include <fmt/core.h>
+#include <openssl/ssl.h>
+
+#include "base/check.hpp"
+#include "net/openssl_use.hpp"
+
+namespace strake::net {
+namespace {
+
+// How long the other end may leave data unacknowledged, or its window shut.
+constexpr unsigned stall_limit_ms = 30'000;
+// Room for the headers and tags of one slice's records.
+constexpr std::size_t sealing_overhead = 256;
+// Enough for all but bulk frames.
+constexpr std::size_t first_room = std::size_t{320} << 10;
+constexpr std::size_t room_growth = 8;
+
+ssize_t send_now(int descriptor, const char* from, std::size_t size) {
+  return send(descriptor, from, size, MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+}  // namespace
+
+// OpenSSL's own socket transport would raise SIGPIPE, write each 16 KiB record with a system call
+// of its own, and read until the socket refuses.
+struct Channel::Transport {
+  static Channel& of(BIO* bio) { return *static_cast<Channel*>(BIO_get_data(bio)); }
+
+  static int read(BIO* bio, char* to, int room) {
+    Channel& channel = of(bio);
+    BIO_clear_retry_flags(bio);
+    if (!std::exchange(channel.has_read_, true)) {
+      const ssize_t size = recv(channel.descriptor_, to, room, MSG_DONTWAIT);
+      channel.drained_ = size < room;
+      if (size > 0) return static_cast<int>(size);
+      if (size == 0 || errno != EAGAIN) channel.read_error_ = size == 0 ? 0 : errno;
+    }
+    BIO_set_retry_read(bio);
+    return -1;
+  }
+
+  static int write(BIO* bio, const char* from, int size) {
+    Channel& channel = of(bio);
+    std::vector<char>& sealed = channel.sealed_;
+    // If this fails, so will write_sealed().
+    const ssize_t sent =
+        channel.lone_record_ && sealed.empty() ? send_now(channel.descriptor_, from, size) : 0;
+    sealed.insert(sealed.end(), from + std::max<ssize_t>(sent, 0), from + size);
+    return size;
+  }
+
+  static long control(BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) {
+    return command == BIO_CTRL_FLUSH ? 1 : 0;
+  }
+
+  static BIO* attach(Channel& channel) {
+    static const BIO_METHOD* const method = [] {
+      BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "strake");
+      check(made != nullptr, "there is memory for TLS");
+      BIO_meth_set_read(made, read);
+      BIO_meth_set_write(made, write);
+      BIO_meth_set_ctrl(made, control);
+      return made;
+    }();
+    BIO* bio = BIO_new(method);
+    check(bio != nullptr, "there is memory for TLS");
+    BIO_set_data(bio, &channel);
+    BIO_set_init(bio, 1);
+    return bio;
+  }
+};
+
+Channel::Channel(const TlsContext& tls, Socket socket)
+    : socket_(std::move(socket)),
+      descriptor_(socket_.native_handle()),
+      tls_(tls.new_connection()),
+      records_per_key_(tls.records_per_key) {
+  // These fail only on a socket that has died, which the first read reports.
+  const int on = 1;
+  setsockopt(descriptor_, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  setsockopt(descriptor_, IPPROTO_TCP, TCP_USER_TIMEOUT, &stall_limit_ms, sizeof stall_limit_ms);
+  fcntl(descriptor_, F_SETFD, FD_CLOEXEC);
+
+  BIO* transport = Transport::attach(*this);
+  SSL_set_bio(tls_.get(), transport, transport);
+}
+
+Channel::~Channel() {
+  if (withdrawn_) ::close(descriptor_);
+}
+
+void Channel::probe_silence(bool wanted) const {
+  const int on = static_cast<int>(wanted);
+  const int seconds = 1;
+  setsockopt(descriptor_, IPPROTO_TCP, TCP_KEEPIDLE, &seconds, sizeof seconds);
+  setsockopt(descriptor_, IPPROTO_TCP, TCP_KEEPINTVL, &seconds, sizeof seconds);
+  setsockopt(descriptor_, SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
+}
+
+void Channel::limit_unsent(int bytes) const {
+  setsockopt(descriptor_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &bytes, sizeof bytes);
+}
+
+bool Channel::handshake() {
+  const OpenSslUse use;
+  const bool done = SSL_do_handshake(tls_.get()) == 1;
+  flush();  // A new socket has room for all of a handshake.
+  if (!done) end_turn();
+  return done;
+}
+
+std::optional<Buffer> Channel::receive(std::size_t limit) {
+  if (body_ == nullptr && !fill(header_)) return std::nullopt;
+  const std::size_t size = load<std::uint32_t>(header_.data());
+  if (size > limit) {
+    throw Malformed(fmt::format("it has {} bytes, and the limit is {}", size, limit));
+  }
+  do {
+    if (body_ == nullptr || filled_ == room_) make_room(size);
+    if (!fill({body_.get(), room_})) return std::nullopt;
+  } while (filled_ < size);
+  filled_ = 0;
+  const Bytes body(body_.get(), size);
+  return Buffer(std::exchange(body_, nullptr), body);
+}
+
+// Memory follows the bytes that have come, not the size that the other end claims.
+void Channel::make_room(std::size_t size) {
+  if (body_ == nullptr) filled_ = 0;
+  room_ = std::min(size, std::max(first_room, room_growth * filled_));
+  auto larger = std::make_shared_for_overwrite<std::byte[]>(room_);
+  std::copy_n(body_.get(), filled_, larger.get());
+  body_ = std::move(larger);
+}
+
+bool Channel::fill(std::span<std::byte> part) {
+  while (filled_ < part.size()) {
+    if (has_read_ && !read_error_ && SSL_has_pending(tls_.get()) == 0) {
+      has_read_ = false;  // Asking OpenSSL would cost about as much as a small message does.
+      return false;
+    }
+    std::size_t size = 0;
+    if (SSL_read_ex(tls_.get(), part.data() + filled_, part.size() - filled_, &size) != 1) {
+      end_turn();
+      return false;
+    }
+    filled_ += size;
+  }
+  return true;
+}
+
+// OpenSSL has stopped: either it needs more than this turn's read gave, or the connection is over.
+void Channel::end_turn() {
+  if (BIO_should_retry(SSL_get_rbio(tls_.get())) == 0) throw Disconnected(take_tls_error());
+  if (read_error_ == 0) throw Disconnected("the other end closed it");
+  if (read_error_) throw Disconnected(std::generic_category().message(*read_error_));
+  has_read_ = false;
+}
+
+void Channel::queue(Buffer frame) {
+  if (!can_send_) return;
+  backlog_ += frame.size();
+  queued_.push_back(std::move(frame));
+}
+
+Channel::Flow Channel::flush() {
+  if (sealed_.empty() && !queued_.empty()) seal_queued();
+  return write_sealed();
+}
+
+Channel::Flow Channel::write_sealed() {
+  if (!can_send_) return Flow::idle;
+  if (!sealed_.empty()) {
+    const ssize_t size = send_now(descriptor_, sealed_.data() + sent_, sealed_.size() - sent_);
+    if (size < 0 && errno != EAGAIN) {
+      abandon_output();
+      return Flow::idle;
+    }
+    sent_ += std::max<ssize_t>(size, 0);
+    if (sent_ < sealed_.size()) return Flow::blocked;
+    sealed_ = std::vector<char>();
+    sent_ = 0;
+  }
+  return queued_.empty() ? Flow::idle : Flow::more;
+}
+
+// Encrypts a slice of the queue. Small frames share a record, and so a system call.
+void Channel::seal_queued() {
+  const std::size_t most = std::min(backlog_ + queued_.size() * header_.size(), slice);
+  Plain plain(most + header_.size(), boost::container::default_init);
+  std::size_t size = 0;
+  auto frame = queued_.begin();
+  while (frame != queued_.end() && size < slice) {
+    const Bytes rest = frame->bytes().subspan(taken_);
+    const Bytes piece = rest.first(std::min(rest.size(), slice - size));
+    if (taken_ == 0) {
+      store(plain.data() + size, static_cast<std::uint32_t>(rest.size()));
+      size += header_.size();
+    }
+    copy_bytes(piece, plain.data() + size);
+    size += piece.size();
+    backlog_ -= piece.size();
+    taken_ += piece.size();
+    if (piece.size() == rest.size()) {
+      ++frame;
+      taken_ = 0;
+    }
+  }
+  queued_.erase(queued_.begin(), frame);
+  seal({plain.data(), size});
+}
+
+void Channel::seal(Bytes plain) {
+  if (!can_send_) return;
+  const std::size_t records = (plain.size() + record - 1) / record;
+  if (records_ += records; records_ > records_per_key_) {
+    records_ = records;
+    if (SSL_key_update(tls_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return abandon_output();
+  }
+  lone_record_ = records == 1;
+  if (!lone_record_) sealed_.reserve(plain.size() + sealing_overhead);
+  const int size = SSL_write(tls_.get(), plain.data(), static_cast<int>(plain.size()));
+  lone_record_ = false;
+  if (size <= 0) abandon_output();
+}
+
+// What the other end has sent can still be read: it may say why it has gone.
+void Channel::abandon_output() {
+  if (!std::exchange(can_send_, false)) return;
+  queued_.clear();
+  backlog_ = 0;
+  shutdown(descriptor_, SHUT_RDWR);
+}
+
+void Channel::move_to(asio::io_context& context) {
+  // Asio uses the family only to make addresses, which nobody asks a channel for.
+  socket_ = Socket(context, asio::ip::tcp::v6(), socket_.release());
+}
+
+int Channel::withdraw() {
+  withdrawn_ = true;
+  return socket_.release();
+}
+
+void Channel::close() {
+  abandon_output();
+  boost::system::error_code ignored;
+  std::ignore = socket_.close(ignored);
+}
+
+}  // namespace strake::net

@@ -1,0 +1,1 @@
+strake_library(strake_protocol strake_model ${STRAKE_ZSTD})

@@ -1,0 +1,54 @@
+#include "protocol/failure.hpp"
+
+#include <fmt/format.h>
+#include <strake/errors.hpp>
+
+namespace strake::protocol {
+
+void Failure::raise() const {
+  switch (cause) {
+    case Cause::conflict: throw Conflict(message, object);
+    case Cause::claimed: throw Claimed(message, object, holder);
+    case Cause::claim_lost: throw ClaimLost(message, object);
+    case Cause::settled:
+    case Cause::dismissed:
+    case Cause::not_primary:
+    case Cause::moving:
+    case Cause::leaving:
+    case Cause::unavailable: throw Unavailable(message);
+    case Cause::snapshot_expired: throw SnapshotExpired(message);
+    case Cause::not_found: throw NotFound(message, object);
+    case Cause::already_exists: throw AlreadyExists(message);
+    case Cause::limit_exceeded: throw LimitExceeded(message);
+    case Cause::storage_full: throw StorageFull(message);
+    case Cause::corrupt: throw Corrupt(message);
+    case Cause::denied: throw Denied(message);
+    case Cause::history_discarded: throw HistoryDiscarded(message);
+    case Cause::misuse: throw Misuse(message);
+  }
+  throw Error(message);
+}
+
+Failure lost_to_adoption(ObjectId id) {
+  return {Cause::conflict,
+          fmt::format("another transaction gave id {} to create_at meanwhile; run this one again",
+                      fmt::underlying(id)),
+          id};
+}
+
+Failure lost_add(ObjectId id, std::string_view why) {
+  return {Cause::conflict,
+          fmt::format("object {}, which this transaction added to, {}; run it again",
+                      fmt::underlying(id), why),
+          id};
+}
+
+Failure lost_claim(ObjectId id, std::string_view why) {
+  return {Cause::claim_lost,
+          fmt::format("the claim on object {} ended with its session, and {}; release the claim, "
+                      "take a new one and read its objects again",
+                      fmt::underlying(id), why),
+          id};
+}
+
+}  // namespace strake::protocol

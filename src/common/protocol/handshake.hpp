@@ -1,0 +1,63 @@
+#pragma once
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.hpp"
+#include "protocol/failure.hpp"
+
+namespace strake::protocol {
+
+inline constexpr std::uint32_t version = 3;
+
+// What changes in a Witness during an epoch.
+struct Attestation {
+  CommitNumber commit = 0;
+  std::uint64_t signature = 0;
+};
+
+// The server's signed statement that it once had `commit`. Shown to a server that lacks that
+// commit, it proves that the server runs on an old disk.
+struct Witness {
+  std::uint64_t history = 0;
+  std::uint64_t epoch = 0;  // Of the server that gave it. The signature does not cover this.
+  CommitNumber commit = 0;
+  std::uint64_t commit_epoch = 0;  // In which the commit was made.
+  std::uint64_t signature = 0;
+
+  void update(const Attestation& attested) {
+    if (attested.commit != commit) commit_epoch = epoch;
+    commit = attested.commit;
+    signature = attested.signature;
+  }
+};
+
+// The client's first frame. Its first field is the version in every version.
+struct Hello {
+  std::uint32_t protocol = version;
+  std::string account;
+  std::string secret;
+  std::string label;
+  std::optional<Witness> witness;
+  bool wants_epochs = false;
+};
+
+// From the commit after this one on, commits were made in the epoch.
+struct EpochStart {
+  std::uint64_t id = 0;
+  CommitNumber after = 0;
+};
+
+// Opens a session, which lasts as long as the connection at most.
+struct Welcome {
+  Witness state;
+  std::uint64_t session = 0;
+  Duration read_lease{};
+  Duration session_lease{};
+  std::uint32_t id_origin = 0;  // As in model/address.hpp.
+  // If they are wanted: all that made a commit, and the present one. By them a client tells which
+  // of the pages on its disk are from this server's past.
+  std::vector<EpochStart> epochs;
+};
+
+}  // namespace strake::protocol

@@ -1,0 +1,219 @@
+#pragma once
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/time.hpp"
+#include "model/redo.hpp"
+#include "protocol/check_outs.hpp"
+#include "protocol/revisions.hpp"
+
+// What a client sends after its Hello. docs/protocol.md tells how the pieces work together.
+namespace strake::protocol {
+
+// Names a view, one attempt at an update, a claim or a watch, within its session.
+using Key = std::uint64_t;
+// Each end counts its messages from 1, after the handshake.
+using MessageNumber = std::uint64_t;
+
+// Makes an update transaction known to the server.
+struct Begin {
+  Key key = 0;
+  Duration age{};  // Since its first attempt began.
+  std::uint32_t retries = 0;
+  bool yields = false;  // It loses every deadlock, and aborts rather than overrule anyone.
+  std::string label;
+  Duration longest_run{};  // Of its attempts that lost a conflict, once two have.
+  // Updates that cannot go on until it ends, so it must not defeat them.
+  std::vector<Key> enclosing;
+  ObjectId last_loss{};  // Over which it last lost, once it has lost twice.
+};
+
+// What an update transaction has done on its own since the client's last message.
+struct Progress {
+  Key key = 0;
+  std::vector<PageObjects> read;     // From the cache, by ascending page. These become S locks.
+  std::vector<PageObjects> written;  // Asks for X locks.
+  std::vector<PageObjects> adopted;  // Ids that it chose for new objects, instead of taking them.
+};
+
+// Every message discloses all that the client has done since its last one.
+struct Disclosure {
+  std::vector<Key> anchored;  // Views that now need a snapshot.
+  std::vector<Begin> begun;
+  std::vector<Progress> progress;
+  std::vector<Key> ended;
+  std::vector<PageId> evicted;  // Or kept, but no longer to be tracked.
+};
+
+// The most that a client wants promised of its copy of a page.
+enum class Keep : std::uint8_t {
+  no,
+  tracked,
+  retained_if_quiet,  // Unless another session has lately written nearby.
+  retained,           // The client has found that it reads the page more often than it changes.
+};
+
+// The serials that a client's copy knows, and a commit in whose state it was right about them.
+struct Base {
+  CommitNumber current_at = 0;
+  ObjectSet known;
+};
+
+struct PageRequest {
+  PageId page = 0;
+  ObjectSet objects;  // Those that it needs. An update transaction locks them.
+  bool part = false;  // Whether they will do, or it wants the whole page.
+  Keep keep = Keep::retained_if_quiet;
+  std::optional<Base> base;  // What is unchanged of this is not sent again.
+};
+
+// An object that is wanted together with what it refers to, to `depth` references from it.
+struct Lead {
+  ObjectId id{};
+  std::uint32_t depth = 0;
+};
+
+// The way down a tree to a key is wanted, from one of its nodes on.
+struct Seek {
+  PageId from = 0;
+  std::string key;
+  Serial bucket = 0;  // The key's.
+  bool whole_leaf = false;
+};
+
+// Pages as transaction `key` must see them. Answered by Pages.
+struct Fetch {
+  Key key = 0;
+  bool bulk = false;               // The client will not cache them.
+  bool for_update = false;         // Lock in X mode as well as S.
+  std::uint32_t follow_bytes = 0;  // How much it will take of what the objects refer to.
+  std::vector<PageRequest> pages;
+  std::vector<PageRequest> upkeep;  // For the cache's sake. These lock nothing, and may go unmet.
+  bool keep_followed = true;        // Otherwise what is followed stays private to its view.
+  std::vector<ObjectId> siblings;   // Guesses of its own, to be followed within `follow_bytes` too.
+
+  // The rest are for Pages::reached. They lock nothing, and each kind stops at `reach_bytes`.
+  std::uint32_t reach_bytes = 0;
+  bool chunks = false;      // Of the stubs that `pages` name.
+  std::vector<Lead> leads;  // By descending depth.
+  std::vector<Seek> seeks;
+
+  bool pack = false;  // The link is slow, so the reply is welcome compressed.
+};
+
+// The pages of a file, which an update transaction thereby locks. Answered by PageList.
+struct ListPages {
+  Key key = 0;
+  FileId file{};
+};
+
+// Fresh pages of `file`, or the first of a new file. Answered by FreshPages.
+struct TakePages {
+  std::optional<FileId> file;
+  std::uint32_t count = 0;
+};
+
+// Serials that only this session may use, on any page of an extent. Answered by Serials.
+struct TakeSerials {
+  ExtentIndex extent = 0;
+};
+
+// Room in the server's memory for all the redo of a large commit. Answered by Done once there is.
+struct TakeRoom {
+  Key key = 0;
+  std::uint64_t bytes = 0;
+};
+
+// A leading part of a large commit. Answered by Done.
+struct Upload {
+  Key key = 0;
+  Redo part;
+};
+
+// Answered by Committed once it is forced.
+struct Commit {
+  Key key = 0;
+  std::uint64_t sequence = 0;  // Of its TransactionId.
+  Redo last_part;
+  std::vector<Key> claims;    // That cover what it writes. It fails unless the session holds them.
+  CommitNumber plain_at = 0;  // No object that it only adds to has been a stub since this commit.
+};
+
+// Aborts the transaction unless it is in the log. Answered by a Verdict.
+struct AskOutcome {
+  TransactionId id;
+};
+
+// Keeps other sessions from writing the objects until `key` ends. Answered by Done.
+struct TakeClaim {
+  Key key = 0;
+  std::string label;
+  std::vector<PageObjects> objects;
+  // A client's secret, unless zero. Its earlier sessions' claims give way to this session.
+  std::uint64_t claimant = 0;
+};
+
+// Tells of each later commit to the objects and files until `key` ends. Answered by Done.
+struct TakeWatch {
+  Key key = 0;
+  std::vector<PageObjects> objects;
+  std::vector<FileId> files;
+  // Goes on from an earlier session. It is refused unless nothing has changed after this commit.
+  std::optional<CommitNumber> since;
+  Duration within = Duration::max();  // News is gathered for no longer, if the server has room.
+};
+
+// The snapshot of an open view, in any session.
+struct SnapshotName {
+  std::uint64_t history = 0;
+  std::uint64_t epoch = 0;
+  std::uint64_t session = 0;
+  Key view = 0;
+  CommitNumber commit = 0;
+};
+
+// Anchors the new view `key` where another is anchored. Answered by Done.
+struct JoinSnapshot {
+  Key key = 0;
+  SnapshotName name;
+};
+
+// What a copy of view `key`'s state needs besides its pages. Answered by Inventory.
+struct AskInventory {
+  Key key = 0;
+  bool credentials = false;  // Only for an administrator.
+};
+
+// An administrator has finished a backup of this state. Answered by Done.
+struct BackedUp {
+  std::uint64_t history = 0;
+  CommitNumber commit = 0;
+};
+
+// An administrator ends a session, or only one of its snapshots. Answered by Done.
+struct End {
+  std::uint64_t session = 0;
+  std::optional<Key> snapshot;
+};
+
+struct AskStatus {};  // Answered by Status.
+struct Ping {};       // Answered by Done.
+struct Goodbye {};    // The client no longer trusts its cache. Not answered.
+
+// No request at all just delivers the disclosure, and is not answered.
+using Request = std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, Upload,
+                             Commit, AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch,
+                             JoinSnapshot, AskInventory, End, TakeRoom, BackedUp, RevisionRequest,
+                             ChangeCheckOuts, ListCheckOuts, DropFile>;
+
+struct ClientMessage {
+  MessageNumber seen = 0;     // Answers the callbacks in the server's messages up to this one.
+  CommitNumber horizon = 0;   // That message's `visible`: the disclosed reads were current then.
+  std::optional<Time> renew;  // Renews the read lease from this moment on the client's clock.
+  Disclosure disclosure;
+  Request request;
+};
+
+}  // namespace strake::protocol

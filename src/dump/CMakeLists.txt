@@ -1,1 +1,0 @@
-strake_library(strake_dump strake_backup strake_core strake_api_core simdjson::simdjson)

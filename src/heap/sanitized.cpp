@@ -1,5 +1,0 @@
-#include "heap/ready_memory.hpp"
-
-// Sanitizers bring their own allocator.
-void strake::heap::keep_memory_ready(std::uint64_t /*limit*/) {}
-std::optional<strake::HeapUse> strake::heap::measure() { return std::nullopt; }

@@ -1,1 +1,0 @@
-strake_library(strake_protocol strake_model)

@@ -1,0 +1,29 @@
+#pragma once
+#include <functional>
+#include <variant>
+
+#include "protocol/replies.hpp"
+#include "store/store.hpp"
+
+namespace strake::core {
+class Premises;
+}
+
+namespace strake::coherence {
+
+// A fetch that holds its locks, or needs none, and the state to gather it from.
+struct Gathering {
+  protocol::Fetch fetch;
+  Snapshot state;
+};
+
+// Makes a reply that may have to wait for the disk. There may be no premises.
+using Chore = std::function<protocol::Reply(Store&, core::Premises*)>;
+
+// A request whose reply is decided, but is yet to be made.
+struct Errand {
+  protocol::MessageNumber request = 0;
+  std::variant<Gathering, Chore> work;
+};
+
+}  // namespace strake::coherence

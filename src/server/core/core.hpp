@@ -1,0 +1,64 @@
+#pragma once
+#include <atomic>
+#include <memory>
+#include <string_view>
+
+#include "core/sessions.hpp"
+
+namespace strake::core {
+
+class Notifier;
+struct Report;
+struct Traffic;
+
+// Locks, claims and the order of commits: events in, posts to sessions' mailboxes out. It has no
+// I/O, clock or thread of its own, and is called from one thread at a time. No page passes through.
+class Core {
+ public:
+  struct Admitted {
+    protocol::Welcome welcome;
+    std::shared_ptr<coherence::Holder> holder;
+  };
+  // What the caller must do after an event, once it has let go of the core.
+  struct Effects {
+    Sessions::Woken woken;
+    bool flush = false;  // The log has records to force.
+    // A client has seen a commit that the store lacks, and this core answers nobody from now on. It
+    // writes nothing of that down, so a host that can catch up may start another core later.
+    std::optional<std::string> halt;
+    Time timer = never;                      // When on_timer() is next due.
+    std::optional<std::string> slow_commit;  // A line for the log.
+  };
+
+  Core(Settings settings, Store& store, coherence::VisibleState& visible,
+       coherence::CopyTable& copies, Time now);
+  ~Core();
+
+  // The host has checked the Hello's version and account.
+  [[nodiscard]] std::variant<Admitted, Failure> on_open(Peer peer, const protocol::Hello& hello,
+                                                        std::weak_ptr<Responder> responder,
+                                                        Time now);
+  // After Mailbox::arrive(). It leaves the message its evictions. Throws Violation.
+  void on_message(SessionId id, MessageNumber number, protocol::ClientMessage& message, Time now);
+  void on_violation(SessionId id, const coherence::Violation& violation, Time now);
+  void on_close(SessionId id, Time now);
+  // After the notifier has posted its commits (N1).
+  void on_forced(Forced forced, Time now);
+  // Ends the account's sessions.
+  void on_revoked(std::string_view account, Time now);
+  void on_timer(Time now);
+  [[nodiscard]] Effects take_effects();
+
+  [[nodiscard]] std::shared_ptr<const Report> report(Time now) const;
+  [[nodiscard]] Notifier& notifier() const;
+  // Any thread may count here at any time.
+  [[nodiscard]] Traffic& traffic() const;
+  // No page from here on has been handed out. Any thread may read it at any time.
+  [[nodiscard]] const std::atomic<PageId>& page_limit() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace strake::core

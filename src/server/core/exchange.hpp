@@ -1,0 +1,42 @@
+#pragma once
+#include "core/parts.hpp"
+
+namespace strake::core {
+
+using coherence::require;
+using coherence::Violation;
+
+// One message being handled, and the checks on the keys that it names. They throw Violation.
+struct Exchange {
+  Parts& core;
+  Session& session;
+  Asker asker;
+  Time now;
+
+  [[nodiscard]] static Failure lost() {
+    return {Cause::conflict, "the transaction has aborted; run it again"};
+  }
+
+  void reply(protocol::Reply reply) const { core.sessions.reply(asker, std::move(reply)); }
+  [[nodiscard]] bool may_write() const { return session.peer.role != Role::read_only; }
+
+  void require_new(Key key) const {
+    require(!session.transactions.contains(key) && !session.mailbox().view(key), "a key is in use");
+    // Commits that a client has stopped waiting for count here too, so allow for them.
+    require(session.transactions.size() < 4 * limits::open_transactions,
+            "too many transactions are open");
+  }
+
+  // Null if the transaction has lost, which its client may not have heard yet.
+  [[nodiscard]] Transaction* running(Key key) const {
+    Transaction* const* found = find_in(session.transactions, key);
+    if (found == nullptr) return nullptr;
+    require((*found)->phase == Transaction::Phase::running,
+            "a transaction went on after its commit");
+    require((*found)->steps.size() < core.settings.waiting_requests,
+            "a transaction has too many requests waiting");
+    return *found;
+  }
+};
+
+}  // namespace strake::core

@@ -1,0 +1,59 @@
+#pragma once
+#include <cstdint>
+#include <optional>
+
+#include "model/object_set.hpp"
+
+namespace strake::core {
+
+enum class Mode : std::uint8_t { is, ix, s, six, x, ic, sic, c };
+
+// How much of a granule a lock covers.
+struct Scope {
+  bool intends = false;  // Parts of it, which have locks of their own.
+  ObjectSet objects;     // All of it or, in a page, just these objects.
+
+  [[nodiscard]] bool empty() const { return !intends && objects.empty(); }
+};
+
+// A two-version lock. A page's lock names its objects, so it holds their locks too.
+//
+// Writing excludes other writers. It excludes readers only once it is certified. That gives:
+//
+//        IS  IX  S   SIX X   IC  SIC C
+//   IS   y   y   y   y   y   y   y   -
+//   IX   y   y   y   y   -   y   y   -
+//   S    y   y   y   y   y   -   -   -
+//   SIX  y   y   y   y   -   -   -   -
+//   X    y   -   y   -   -   -   -   -
+//   IC   y   y   -   -   -   y   -   -
+//   SIC  y   y   -   -   -   -   -   -
+//   C    -   -   -   -   -   -   -   -
+//
+// Adding to an object is writing it, except that adders do not exclude each other.
+struct Lock {
+  Scope read;
+  Scope write;
+  bool certified = false;
+  bool bars_readers = false;  // New ones, though it is not yet certified.
+  ObjectSet only_adds;        // Some of the objects in `write`.
+
+  [[nodiscard]] static Lock of(Mode mode);
+  [[nodiscard]] static Lock reading(ObjectSet objects) {
+    return {.read = {false, std::move(objects)}};
+  }
+  [[nodiscard]] static Lock writing(ObjectSet objects, ObjectSet only_adds = {}) {
+    return {.write = {false, std::move(objects)}, .only_adds = std::move(only_adds)};
+  }
+
+  // The lock that the granules above this one need.
+  [[nodiscard]] Lock intention() const { return {{!read.empty()}, {!write.empty()}}; }
+  [[nodiscard]] bool only_intends() const { return read.objects.empty() && write.objects.empty(); }
+  [[nodiscard]] bool covers(const Lock& other) const;
+  void add(const Lock& other);
+};
+
+// If `one` cannot be granted beside `other`, a serial that they contend for.
+[[nodiscard]] std::optional<Serial> conflict(const Lock& one, const Lock& other);
+
+}  // namespace strake::core

@@ -1,0 +1,186 @@
+#pragma once
+#include <bitset>
+#include <memory>
+#include <vector>
+
+#include "base/containers.hpp"
+#include "base/time.hpp"
+#include "core/lock.hpp"
+
+namespace strake::core {
+
+enum class Level : std::uint8_t { database, file, page };
+
+struct Granule {
+  Level level = Level::database;
+  std::uint32_t id = 0;
+
+  [[nodiscard]] static Granule of(FileId file) {
+    return {Level::file, static_cast<std::uint32_t>(file)};
+  }
+  [[nodiscard]] static Granule of(PageId page) { return {Level::page, page}; }
+  bool operator==(const Granule&) const = default;
+  friend std::size_t hash_value(Granule granule) {
+    return std::size_t{granule.id} << 2 | static_cast<std::size_t>(granule.level);
+  }
+};
+
+class Locker;
+
+// Someone whom a locker waits for.
+struct Blocker {
+  Locker* locker = nullptr;
+  ObjectId object{};               // Zero if the granule is not a page.
+  std::optional<Time> held_since;  // Nothing if it is only ahead in the queue.
+};
+
+// Who holds and who awaits each granule.
+//
+// 1. No two holds on a granule conflict.
+// 2. A locker waits either for one lock, or to certify all that it writes.
+// 3. A waiter yields to the conflicting waiters ahead of it, except those that wait for it. So a
+//    certifier holds back new readers, and cannot starve earlier ones.
+// 4. Locks are certified all at once, and a certified locker never waits again.
+// 5. A waiter watches just one of its blockers, so a release wakes few however long the queue.
+// 6. Writers that queue for one object go in relays, with no readers between them. Otherwise each
+//    would outwait a new crowd of readers, and a long queue would hardly shrink.
+// 7. A page that nobody writes needs no entry. Its readers keep their locks *unlisted*, in their
+//    own memory, and whoever makes its entry collects them. Most read locks end without that.
+class LockTable {
+ public:
+  // Grants the lock, or else queues for it: watch(), and ask again when woken.
+  [[nodiscard]] bool acquire(Locker& locker, Granule granule, const Lock& lock, Time now);
+  // An object in `read` that a certified writer has overwritten.
+  [[nodiscard]] std::optional<ObjectId> overwritten(const Locker& reader, PageId page,
+                                                    const ObjectSet& read) const;
+  // Records a read that has already happened and is not overwritten, ahead of the queue.
+  void impose(Locker& locker, Granule granule, const Lock& lock, Time now);
+
+  // Queues to turn X into C, IX into IC and SIX into SIC.
+  void await_certification(Locker& locker);
+  // Does so, once nothing blocks the locker.
+  void certify(Locker& locker);
+  void release_reads(Locker& locker);
+  void release(Locker& locker);
+
+  [[nodiscard]] static bool blocked(const Locker& locker);
+  [[nodiscard]] static std::vector<Blocker> holders_blocking(const Locker& locker);
+  // Has take_woken() name a blocked locker once the nearest of its blockers moves on. If no waiter
+  // is in its way, gives the holders that are: it falls to this locker to outwait them.
+  [[nodiscard]] static std::vector<Blocker> watch(Locker& locker);
+  // The members of a cycle of waits through `locker`, or nothing.
+  [[nodiscard]] static std::vector<Blocker> find_deadlock(Locker& locker);
+  // The ids of waiters that may have become unblocked.
+  [[nodiscard]] std::vector<std::uint64_t> take_woken() { return std::exchange(woken_, {}); }
+
+  // The granules with entries, and the unlisted locks.
+  [[nodiscard]] std::size_t size() const;
+  [[nodiscard]] std::uint64_t grants() const { return grants_; }
+
+ private:
+  friend class Locker;
+  struct Entry;
+
+  struct Hold {
+    Hold(Locker* by, Entry* on, std::size_t at, Time now)
+        : locker(by), entry(on), position(at), since(now) {}
+
+    Locker* locker;
+    Entry* entry;
+    std::size_t position;  // In entry->holds.
+    Time since;
+    Lock lock;
+  };
+
+  struct Wait {
+    Locker* locker = nullptr;
+    Entry* entry = nullptr;
+    Lock lock;
+    std::uint64_t ticket = 0;  // Rises along the queue.
+  };
+
+  using Queue = SmallVector<Wait*, 1>;  // By ticket.
+
+  struct Entry {
+    Granule granule;
+    SmallVector<Hold*, 2> holds;
+    SmallVector<Hold*, 2> writers;  // The holds that do more than intend to write.
+    Queue queue;
+    // Parts of the queue, so that a long one is seldom searched: those that hold readers back, and
+    // those that only read, which are all that a certifier can find in its way.
+    Queue barring;
+    Queue readers;
+    std::size_t explicit_holds = 0;  // Holds that do more than intend.
+    std::size_t explicit_waits = 0;
+  };
+
+  struct UnlistedRead {
+    ObjectSet objects;  // None once it has been listed.
+    Time since;
+  };
+
+  // Says whether the lock could be granted so.
+  [[nodiscard]] bool grant_unlisted(Locker& locker, Granule granule, const Lock& lock, Time now);
+  void collect_unlisted(Entry& entry);
+  void list_all(Locker& locker);
+  void forget_unlisted(Locker& locker);
+
+  Entry& entry_for(Granule granule);
+  static void grant(Locker& locker, Entry& entry, const Lock& lock, Time now);
+  void drop(Hold& hold);
+  static void enqueue(Wait& wait);
+  static void insert(Queue& queue, Wait& wait);
+  static void begin_relay(const Hold& hold);
+  void stop_waiting(Locker& locker);
+  void wake_watchers(Locker& locker);
+  void erase_if_unused(const Entry& entry);
+  [[nodiscard]] static bool in_demand(const Locker& locker);
+
+  // These call `visit(Blocker)` until it returns true, and say whether it did. Waiters are visited
+  // from the nearest to the front of the queue. One that is not queued has ticket 0.
+  template <class Visit>
+  static bool any_holder(const Locker& locker, const Entry& entry, const Lock& lock, Visit visit);
+  template <class Visit>
+  static bool any_waiter(const Locker& locker, const Entry& entry, const Lock& lock,
+                         std::uint64_t ticket, Visit visit);
+  template <class Visit>
+  static bool any_blocker(const Locker& locker, Visit visit);
+
+  HashMap<Granule, std::unique_ptr<Entry>> entries_;
+  std::vector<Locker*> with_unlisted_;  // Oldest first.
+  std::vector<std::uint64_t> woken_;
+  std::uint64_t grants_ = 0;
+};
+
+// A transaction, as the lock table knows it. Release it before destroying it.
+class Locker {
+ public:
+  explicit Locker(std::uint64_t id) : id_(id) { holds_.reserve(usual_holds); }
+
+  [[nodiscard]] std::uint64_t id() const { return id_; }
+  [[nodiscard]] std::size_t lock_count() const { return holds_.size() + unlisted_.size(); }
+  [[nodiscard]] bool waiting() const { return !waits_.empty(); }
+  [[nodiscard]] bool awaits(Granule granule) const {
+    return waiting() && waits_[0].entry->granule == granule;
+  }
+  // Unlisted locks aside.
+  [[nodiscard]] const Lock* lock_on(Granule granule) const {
+    const auto* hold = find_in(holds_, granule);
+    return hold != nullptr ? &(*hold)->lock : nullptr;
+  }
+
+ private:
+  friend class LockTable;
+  static constexpr std::size_t usual_holds = 24;
+
+  std::uint64_t id_;
+  HashMap<Granule, std::unique_ptr<LockTable::Hold>> holds_;
+  // A search reads each of these only if the one before leaves doubt.
+  std::bitset<1024> unlisted_filter_;
+  std::vector<PageId> unlisted_pages_;
+  std::vector<LockTable::UnlistedRead> unlisted_;
+  std::vector<LockTable::Wait> waits_;
+  std::vector<std::uint64_t> watchers_;
+};
+
+}  // namespace strake::core

@@ -1,0 +1,38 @@
+#include "core/runner.hpp"
+
+namespace strake::core {
+
+void run_transaction(Parts& core, Transaction& transaction, Time now) {
+  while (!transaction.steps.empty()) {
+    if (!core.transactions.acquire(transaction, now)) return;
+    const auto* room = std::get_if<Transaction::Room>(&transaction.steps.front().then);
+    if (room != nullptr && !core.committer.take_room(transaction, room->bytes)) {
+      transaction.timeline.enter(Timeline::Stage::room, now);
+      return;
+    }
+    const Duration waited = transaction.timeline.enter(Timeline::Stage::none, now);
+    Transaction::Step step = std::move(transaction.steps.front());
+    transaction.steps.pop_front();
+    const Asker asker{transaction.session, step.request};
+    if (auto* fetch = std::get_if<protocol::Fetch>(&step.then)) {
+      core.traffic.fetch_locks.add(waited);
+      core.sessions.reply_with(asker, coherence::Gathering{std::move(*fetch), core.visible.pin()});
+    } else if (const auto* list = std::get_if<protocol::ListPages>(&step.then)) {
+      core.sessions.reply(asker, core.occupancy.list(list->file, core.publisher.witness().commit));
+    } else if (std::holds_alternative<Transaction::Room>(step.then)) {
+      core.sessions.reply(asker, protocol::Done{});
+    }
+  }
+  using Phase = Transaction::Phase;
+  if (transaction.phase == Phase::committing || transaction.phase == Phase::certifying) {
+    core.committer.certify(transaction, now);
+  }
+}
+
+void run_transactions(Parts& core, Time now) {
+  while (Transaction* transaction = core.transactions.next_runnable()) {
+    run_transaction(core, *transaction, now);
+  }
+}
+
+}  // namespace strake::core

@@ -1,0 +1,65 @@
+#pragma once
+#include <cstddef>
+#include <string>
+
+#include "base/time.hpp"
+#include "model/limits.hpp"
+
+namespace strake::core {
+
+using namespace std::chrono_literals;
+
+struct Settings {
+  std::string signing_key;  // Secret, and the same in every epoch.
+
+  Duration read_lease = 500ms;
+  Duration session_lease = 8s;
+  // The host has seen every earlier read lease end, so the first commit need not wait for that.
+  bool old_leases_ended = false;
+
+  // How long a lock is safe from being overruled. It doubles with each retry of its holder.
+  Duration first_patience = 30ms;
+  Duration longest_patience = 900ms;
+  // A holder that has lost twice gets twice its longest run instead, if that is more, up to this.
+  Duration slow_update_patience = 8s;
+
+  // How long another session's write counts against retaining its page's neighbours.
+  Duration neighbourhood_unrest = 10s;
+
+  // Callbacks for a page in more than `callback_burst` caches go out in bursts of that size.
+  std::size_t callback_burst = 24;
+  Duration callback_interval = 1ms;
+
+  // A transaction with this many locks goes on to lock whole files, and then the database.
+  std::size_t locks_before_files = 8192;
+  std::size_t locks_before_database = 65536;
+  std::size_t locked_ranges = std::size_t{4} << 20;  // For each session.
+  std::size_t waiting_requests = 8192;               // Likewise.
+
+  // Watchers hear of a commit within an interval, in which all together get about `watch_notes`.
+  Duration watch_interval = 192ms;
+  std::size_t watch_notes = std::size_t{1} << 20;
+  std::size_t early_news = 4096;  // Messages in an interval, for watches that want them sooner.
+  std::size_t watched = std::size_t{4} << 20;  // Files and ranges of objects, in all watches.
+
+  std::size_t checked_out = std::size_t{2} << 20;  // Objects and files, in all check-outs.
+
+  std::size_t sessions = 65536;
+  // For each account: ids of open sessions that it has had settled as aborted by asking.
+  std::size_t fences = std::size_t{1} << 20;
+  // For the locks, claims, transactions and waiting requests of all sessions.
+  std::size_t session_pool = 2048 * limits::mib;
+  std::size_t tracked_runs = std::size_t{16} << 20;  // Of 64 pages, in all caches together.
+  std::size_t contested_objects = 1024;
+  std::size_t unseen_changes = 4096;  // For each session. Past that, its copies are dropped.
+  // For redo on its way to the log: of commits that have asked for room first, and of the rest.
+  std::size_t large_redo_bytes = 512 * limits::mib;
+  std::size_t small_redo_bytes = 512 * limits::mib;
+  // New commits are refused while one of their kind has waited this long for the store.
+  Duration longest_throttle = 1s;
+
+  // How long the server honours a read lease, allowing for clocks that differ in rate.
+  [[nodiscard]] Duration read_lease_with_margin() const { return read_lease + read_lease / 20; }
+};
+
+}  // namespace strake::core

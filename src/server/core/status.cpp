@@ -1,0 +1,93 @@
+#include "core/status.hpp"
+
+#include <algorithm>
+
+namespace strake::core {
+namespace {
+
+constexpr std::size_t most_waits = 1000;
+constexpr std::size_t most_hot_pages = 10;
+
+}  // namespace
+
+Report::Report(const Parts& core, Time now)
+    : state(core.publisher.witness()),
+      check_outs(core.check_outs.all()),
+      callback_delays(core.callbacks.delays()),
+      core_waits(core.traffic.core_waits.sum()),
+      fetch_locks(core.traffic.fetch_locks.sum()),
+      fetch_memory(core.traffic.fetch_memory.sum()),
+      fetch_disk(core.traffic.fetch_disk.sum()),
+      fetch_scan(core.traffic.fetch_scan.sum()),
+      commit_waits(core.committer.times().histograms()),
+      counters{{"commits", core.committer.commits()},
+               {"slow_commits", core.committer.times().slow_commits()},
+               {"messages_received", core.traffic.messages_received},
+               {"messages_sent", core.traffic.messages_sent},
+               {"pages_sent", core.traffic.pages_sent},
+               {"callbacks", core.callbacks.sent()},
+               {"locks_granted", core.transactions.locks().grants()},
+               {"deadlocks", core.transactions.deadlocks()},
+               {"overrulings", core.transactions.overrulings()},
+               {"open_transactions", core.transactions.all().size()},
+               {"locked_granules", core.transactions.locks().size()},
+               {"watches", core.watches.size()},
+               {"watch_lapses", core.watches.lapses()},
+               {"tracked_runs", core.copies.size()}} {
+  clients.reserve(core.sessions.connected().size());
+  for (const auto& [id, session] : core.sessions.connected()) add_session(*session, now);
+  add_waits(core.transactions, core.sessions, now);
+  add_claims(core.claims, now);
+  for (const HotPages::Page& page : core.publisher.notifier().hottest(most_hot_pages, now)) {
+    hot_pages.push_back({page, core.sessions.name(page.last_writer)});
+  }
+}
+
+void Report::add_session(const Session& session, Time now) {
+  clients.push_back({session.id, session.peer, session.label,
+                     now - session.mailbox().summary().heard, session.transactions.size(),
+                     session.callbacks.size()});
+  for (const auto& [key, reader] : session.mailbox().views()) {
+    snapshots.push_back(
+        {session.id, key, describe(session, ""), reader.snapshot.commit(), now - reader.since});
+  }
+  const Session::SlowCallback& slow = session.slow_callback;
+  if (!session.callbacks.empty()) {
+    const Session::Callback& oldest = session.callbacks.front();
+    laggards.push_back({session.id, describe(session, ""), oldest.page, now - oldest.called});
+  } else if (slow.recent(now)) {
+    laggards.push_back(
+        {session.id, describe(session, ""), slow.page, slow.delay, now - slow.ended});
+  }
+}
+
+void Report::add_waits(const Transactions& transactions, const Sessions& sessions, Time now) {
+  for (const auto& [id, waiter] : transactions.all()) {
+    for (const Blocker& blocker : LockTable::holders_blocking(*waiter)) {
+      if (waits.size() == most_waits) return;
+      const auto& holder = static_cast<const Transaction&>(*blocker.locker);
+      waits.push_back({waiter->session, sessions.name(waiter->session, waiter->label),
+                       now - waiter->waiting_since, blocker.object, holder.session,
+                       sessions.name(holder.session, holder.label), holder.retries});
+      if (holder.phase == Transaction::Phase::running) {
+        waits.back().overruled_in =
+            std::max(*blocker.held_since + holder.patience - now, Duration{});
+      }
+    }
+  }
+}
+
+void Report::add_claims(const ClaimTable& table, Time now) {
+  for (const auto& [owner, claim] : table.all()) {
+    Claim shown{.session = owner.first, .holder = claim.holder, .age = now - claim.since};
+    for (const auto& [page, objects] : claim.objects) {
+      for (const auto [first, last] : objects.ranges()) {
+        if (shown.objects == 0) shown.first = object_id(page, first);
+        shown.objects += std::uint64_t{last} - first + 1;
+      }
+    }
+    claims.push_back(std::move(shown));
+  }
+}
+
+}  // namespace strake::core

@@ -1,0 +1,83 @@
+#pragma once
+#include <string>
+#include <vector>
+
+#include "core/parts.hpp"
+#include "core/premises.hpp"
+
+namespace strake::core {
+
+// What `strake status` shows, gathered on the core's thread and formatted on another.
+struct Report {
+  struct Client {
+    SessionId session = 0;
+    Peer peer;
+    std::string label;
+    Duration silent{};
+    std::size_t transactions = 0;
+    std::size_t unanswered_callbacks = 0;
+  };
+  struct Wait {
+    SessionId session = 0;
+    std::string waiter;
+    Duration waited{};
+    ObjectId object{};
+    SessionId holder_session = 0;
+    std::string holder;
+    std::uint32_t holder_reruns = 0;
+    std::optional<Duration> overruled_in;  // Unless the holder is committing.
+  };
+  struct Laggard {
+    SessionId session = 0;
+    std::string holder;
+    PageId page = 0;
+    Duration delay{};
+    std::optional<Duration> ago;  // Unless writers are still waiting.
+  };
+  struct HotPage {
+    HotPages::Page counts;
+    std::string last_writer;
+  };
+  struct Reader {
+    SessionId session = 0;
+    Key key = 0;
+    std::string holder;
+    CommitNumber commit = 0;
+    Duration age{};
+  };
+  struct Claim {
+    SessionId session = 0;
+    std::string holder;
+    ObjectId first{};
+    std::uint64_t objects = 0;
+    Duration age{};
+  };
+
+  Report() = default;  // Of a server that has no clients.
+  Report(const Parts& core, Time now);
+  [[nodiscard]] std::string to_json(const StoreStatus& store, const HostReport& host) const;
+
+  protocol::Witness state;
+  std::vector<Client> clients;
+  std::vector<Wait> waits;
+  std::vector<Laggard> laggards;
+  std::vector<HotPage> hot_pages;
+  std::vector<Reader> snapshots;
+  std::vector<Claim> claims;
+  CheckOutTable::Listing check_outs;
+  Latencies callback_delays;
+  Latencies core_waits;
+  Latencies fetch_locks;
+  Latencies fetch_memory;
+  Latencies fetch_disk;
+  Latencies fetch_scan;
+  CommitTimes::Histograms commit_waits;
+  std::vector<std::pair<const char*, std::uint64_t>> counters;
+
+ private:
+  void add_session(const Session& session, Time now);
+  void add_waits(const Transactions& transactions, const Sessions& sessions, Time now);
+  void add_claims(const ClaimTable& table, Time now);
+};
+
+}  // namespace strake::core

@@ -1,0 +1,199 @@
+// The form of `strake status --json`, which docs/monitoring.md describes.
+#include <algorithm>
+#include <ctime>
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "core/status.hpp"
+
+namespace strake::core {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+Json describe(const Report::Client& client) {
+  return {{"session", client.session},
+          {"account", client.peer.account},
+          {"address", client.peer.address},
+          {"label", client.label},
+          {"silent_seconds", seconds(client.silent)},
+          {"transactions", client.transactions},
+          {"unanswered_callbacks", client.unanswered_callbacks}};
+}
+
+Json describe(const Report::Wait& wait) {
+  return {{"session", wait.session},
+          {"waiter", wait.waiter},
+          {"seconds", seconds(wait.waited)},
+          {"object", wait.object},
+          {"holder_session", wait.holder_session},
+          {"holder", wait.holder},
+          {"holder_reruns", wait.holder_reruns},
+          {"overruled_in_seconds", wait.overruled_in ? Json(seconds(*wait.overruled_in)) : Json()}};
+}
+
+Json describe(const Report::Laggard& laggard) {
+  return {{"session", laggard.session},
+          {"holder", laggard.holder},
+          {"page", laggard.page},
+          {"seconds", seconds(laggard.delay)},
+          {"ended_seconds_ago", laggard.ago ? Json(seconds(*laggard.ago)) : Json()}};
+}
+
+Json describe(const Report::HotPage& page) {
+  return {{"page", page.counts.page},
+          {"writes", page.counts.writes},
+          {"copies_outdated", page.counts.outdated},
+          {"last_writer", page.last_writer}};
+}
+
+Json describe(const Report::Reader& reader) {
+  return {{"session", reader.session},
+          {"snapshot", reader.key},
+          {"holder", reader.holder},
+          {"commit", reader.commit},
+          {"seconds", seconds(reader.age)}};
+}
+
+Json describe(const Report::Claim& claim) {
+  return {{"session", claim.session},
+          {"holder", claim.holder},
+          {"first_object", claim.first},
+          {"objects", claim.objects},
+          {"seconds", seconds(claim.age)}};
+}
+
+Json describe(const StoreStatus& store) {
+  return {{"log_bytes", store.log_bytes},
+          {"checkpoint", store.checkpoint},
+          {"checkpoints", store.checkpoints},
+          {"flushes", store.flushes},
+          {"log_bytes_written", store.log_bytes_written},
+          {"page_bytes_written", store.page_bytes_written},
+          {"live_bytes", store.live_bytes},
+          {"disk_bytes", store.disk_bytes},
+          {"old_version_bytes", store.old_version_bytes},
+          {"revisions", store.revisions},
+          {"revision_bytes", store.revision_space.bytes},
+          {"revision_limit_bytes", store.revision_space.limit},
+          {"damaged_pages", store.damaged_pages},
+          {"mended_pages", store.mended_pages},
+          {"damaged_files", store.damaged_files},
+          {"scrubbed_bytes", store.scrubbed_bytes},
+          {"cleaner_lag_bytes", store.backlog_bytes},
+          {"cleaner_lag_limit_bytes", store.backlog_limit}};
+}
+
+Json describe(const Latencies& latencies) {
+  return {{"total_seconds", seconds(latencies.total)}, {"buckets", latencies.counts}};
+}
+
+Json describe(const HostReport::Threads& threads) {
+  return {{"count", threads.count},
+          {"running_seconds", seconds(threads.running)},
+          {"runnable_seconds", seconds(threads.runnable)}};
+}
+
+Json describe(const HostReport::Link& link) {
+  return {{"bytes_in", link.bytes_received},
+          {"bytes_out", link.bytes_sent},
+          {"round_trip_ms", std::chrono::duration<double, std::milli>(link.round_trip).count()}};
+}
+
+Json describe(const CheckedOut& check_out) {
+  const auto& [objects, files] = check_out.subjects;
+  const std::time_t since = std::chrono::system_clock::to_time_t(check_out.since);
+  return {{"number", check_out.number},
+          {"holder", holder_of(check_out)},
+          {"first_object",
+           objects.empty()
+               ? Json()
+               : Json(object_id(objects.front().page, objects.front().objects.ranges()[0].first))},
+          {"objects", count_objects(check_out.subjects)},
+          {"first_file", files.empty() ? Json() : Json(files.front())},
+          {"files", files.size()},
+          {"since", fmt::format("{:%FT%TZ}", fmt::gmtime(since))},
+          {"broken_by", check_out.broken_by ? Json(*check_out.broken_by) : Json()}};
+}
+
+// The largest `rank` first.
+template <class T, class Rank>
+Json describe(std::vector<T> items, Rank rank) {
+  std::ranges::stable_sort(items, std::greater{}, rank);
+  Json list = Json::array();
+  for (const T& item : items) list.push_back(describe(item));
+  return list;
+}
+
+Json problems(const StoreStatus& store, const HostReport& host) {
+  Json list = host.problems;
+  if (store.disk_full) list.push_back("the disk is full, so commits are refused; free some space");
+  if (const auto [bytes, limit] = store.revision_space; bytes > 0 && bytes >= limit / 5 * 4) {
+    list.push_back(fmt::format(
+        "revisions keep {} MiB of the {} MiB that `revision-limit` and the disk allow, and go on "
+        "growing; drop some, or make more room",
+        bytes / limits::mib, limit / limits::mib));
+  }
+  if (store.damaged_pages > 0) {
+    list.push_back(
+        fmt::format("the disk has damaged {} of the pages; check it, and run `strake repair`",
+                    store.damaged_pages));
+  }
+  return list;
+}
+
+}  // namespace
+
+std::string Report::to_json(const StoreStatus& store, const HostReport& host) const {
+  const auto busy = [](const Client& client) {
+    return std::pair(client.transactions, client.session);
+  };
+  Json json{{"history", fmt::format("{:016x}", state.history)},
+            {"epoch", fmt::format("{:016x}", state.epoch)},
+            {"commit", state.commit},
+            {"cpu_seconds", static_cast<double>(std::clock()) / CLOCKS_PER_SEC},
+            {"metrics", host.metrics_address},
+            {"problems", problems(store, host)},
+            {"store", describe(store)}};
+  if (host.archive) {
+    json["archive"] = {{"commit", host.archive->through},
+                       {"lag_bytes", store.kept_log_bytes},
+                       {"gaps", host.archive->gaps}};
+  }
+  for (const auto& [name, value] : counters) json["counters"][name] = value;
+  json["latencies"] = {{"log_flush", describe(host.flushes)},
+                       {"worker_wait", describe(host.worker_waits)},
+                       {"callback", describe(callback_delays)},
+                       {"core_wait", describe(core_waits)},
+                       {"fetch_locks", describe(fetch_locks)},
+                       {"fetch_memory", describe(fetch_memory)},
+                       {"fetch_disk", describe(fetch_disk)},
+                       {"fetch_scan", describe(fetch_scan)},
+                       {"commit_locks", describe(commit_waits.locks)},
+                       {"commit_callbacks", describe(commit_waits.callbacks)},
+                       {"commit_room", describe(commit_waits.room)},
+                       {"commit_log", describe(commit_waits.log)}};
+  json["threads"] = Json::object();
+  for (const HostReport::Threads& threads : host.threads) {
+    json["threads"][threads.kind] = describe(threads);
+  }
+  json["lock_waits"] = describe(waits, &Wait::waited);
+  json["slow_callbacks"] = describe(laggards, &Laggard::delay);
+  json["hot_pages"] = describe(hot_pages, [](const HotPage& page) { return page.counts.outdated; });
+  json["claims"] = describe(claims, &Claim::age);
+  json["check_outs"] = Json::array();
+  for (const auto& check_out : check_outs) json["check_outs"].push_back(describe(*check_out));
+  json["snapshots"] = describe(snapshots, &Reader::age);
+  json["sessions"] = describe(clients, busy);
+  for (Json& session : json["sessions"]) {
+    const auto* link = find_in(host.links, session["address"].get<std::string>());
+    session.update(describe(link != nullptr ? *link : HostReport::Link{}));
+  }
+  return json.dump(-1, ' ', true, Json::error_handler_t::replace);
+}
+
+}  // namespace strake::core

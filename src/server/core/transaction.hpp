@@ -1,0 +1,80 @@
+#pragma once
+#include <list>
+#include <variant>
+#include <vector>
+
+#include "core/lock_table.hpp"
+#include "core/redo_room.hpp"
+#include "core/session.hpp"
+#include "core/timeline.hpp"
+
+namespace strake::core {
+
+// An update transaction, from the first message that discloses it until it is visible or aborted.
+struct Transaction : Locker {
+  enum class Phase : std::uint8_t {
+    running,
+    committing,  // Its commit has arrived, so it is no longer overruled. It may lack X locks.
+    certifying,  // It awaits callbacks, readers and room in the log.
+    logged,      // Nothing can abort it (C11).
+  };
+
+  struct Wanted {
+    Granule granule;
+    Lock lock;
+  };
+
+  // Memory for all the redo of a large commit.
+  struct Room {
+    std::size_t bytes;
+  };
+
+  // Locks to take in order, and then a request to carry out.
+  struct Step {
+    std::vector<Wanted> wanted;
+    std::size_t granted = 0;
+    MessageNumber request = 0;
+    std::variant<std::monostate, protocol::Fetch, protocol::ListPages, Room> then;
+  };
+
+  using Locker::Locker;
+
+  SessionId session = 0;
+  Key key = 0;
+  std::string label;
+  Time born;  // Retries keep it, so the same transaction does not lose for ever.
+  std::uint32_t retries = 0;
+  Duration patience{};  // How long each of its locks is safe from being overruled.
+  bool yields = false;
+  std::vector<Key> enclosing;  // Updates of its session whose functions began it.
+
+  std::vector<ObjectId> contested;  // What it has fetched of the objects that others have lost.
+  bool took_turn = false;           // It was given an X lock on one of those, unasked.
+
+  Phase phase = Phase::running;
+  std::list<Step> steps;
+  std::size_t locked_ranges = 0;
+  bool runnable = false;
+  bool search_for_deadlock = false;
+  Time waiting_since;
+  Timeline timeline;
+
+  CommitNumber plain_at = 0;          // As in its Commit.
+  std::vector<FileId> dropped_files;  // Ascending.
+  std::vector<Redo> parts;
+  std::size_t redo_bytes = 0;
+  std::optional<RedoRoom::Ticket> room;
+  TransactionId commit_id;
+  MessageNumber commit_request = 0;
+  bool throttled = false;
+  std::optional<PageId> unsettled;  // The last page whose callbacks it had to await.
+
+  template <class Each>
+  void for_each_page(Each each) const {
+    for (const Redo& part : parts) {
+      for (const PageRedo& page : part.pages()) each(page);
+    }
+  }
+};
+
+}  // namespace strake::core

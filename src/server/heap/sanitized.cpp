@@ -1,0 +1,6 @@
+#include "heap/ready_memory.hpp"
+
+// Sanitizers bring their own allocator.
+void strake::heap::keep_memory_ready(std::uint64_t /*limit*/,
+                                     const std::filesystem::path& /*folder*/) {}
+std::optional<strake::HeapUse> strake::heap::measure() { return std::nullopt; }

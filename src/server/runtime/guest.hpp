@@ -1,0 +1,21 @@
+#pragma once
+#include <memory>
+#include <string>
+
+#include "core/peer.hpp"
+#include "net/channel.hpp"
+#include "protocol/failure.hpp"
+
+namespace strake::server {
+
+// A client's connection, which closes when this is destroyed.
+struct Guest {
+  std::shared_ptr<net::Channel> channel;
+  std::shared_ptr<const void> seat;  // Counts against the limit on connections while it lives.
+  core::Peer peer;                   // Only the address, until the door has checked the account.
+};
+
+// Tells a guest that has no session why it gets none, and logs that.
+void refuse(Guest& guest, const protocol::Failure& failure);
+
+}  // namespace strake::server

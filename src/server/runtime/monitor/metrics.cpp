@@ -1,0 +1,171 @@
+#include "runtime/monitor/metrics.hpp"
+
+#include <array>
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include "base/latencies.hpp"
+
+namespace strake::server {
+namespace {
+
+using Json = nlohmann::json;
+
+struct Metric {
+  std::string_view name;  // A counter's ends in _total.
+  const char* source;     // In the status. A list gives its length, and what is missing, zero.
+  const char* help;
+};
+
+constexpr auto metrics = std::to_array<Metric>({
+    {"problems", "/problems", "Things that an operator should act on; /health lists them."},
+    {"commit", "/commit", "The newest commit's number."},
+    {"sessions", "/sessions", "Connected clients."},
+    {"open_transactions", "/counters/open_transactions", "Open update transactions."},
+    {"lock_waits", "/lock_waits", "Waits for a lock, up to 1000."},
+    {"longest_lock_wait_seconds", "/lock_waits/0/seconds", "The longest present wait for a lock."},
+    {"claims", "/claims", "Claims held."},
+    {"check_outs", "/check_outs", "Check-outs, standing or broken."},
+    {"snapshots", "/snapshots", "Snapshots held by views."},
+    {"oldest_snapshot_seconds", "/snapshots/0/seconds", "The age of the oldest snapshot."},
+    {"cpu_seconds_total", "/cpu_seconds", "Processor time used."},
+    {"commits_total", "/counters/commits", "Commits acknowledged."},
+    {"slow_commits_total", "/counters/slow_commits", "Commits that waited 100 ms or more."},
+    {"messages_received_total", "/counters/messages_received", "Messages from clients."},
+    {"messages_sent_total", "/counters/messages_sent", "Messages to clients."},
+    {"pages_sent_total", "/counters/pages_sent", "Pages sent, whole or in part."},
+    {"locks_granted_total", "/counters/locks_granted", "Locks granted."},
+    {"deadlocks_total", "/counters/deadlocks", "Deadlocks broken."},
+    {"overrulings_total", "/counters/overrulings", "Slow holders of locks overruled."},
+    {"checkpoints_total", "/store/checkpoints", "Checkpoints written."},
+    {"log_written_bytes_total", "/store/log_bytes_written", "Bytes written to the log."},
+    {"page_written_bytes_total", "/store/page_bytes_written", "Bytes written to the page file."},
+    {"log_bytes", "/store/log_bytes", "The log that a restart would read."},
+    {"live_bytes", "/store/live_bytes", "The newest images of all pages."},
+    {"disk_bytes", "/store/disk_bytes", "The page file and the checkpoint."},
+    {"old_version_bytes", "/store/old_version_bytes", "Old versions kept for snapshots."},
+    {"cleaner_lag_bytes", "/store/cleaner_lag_bytes", "Redo not yet folded into pages."},
+    {"cleaner_lag_limit_bytes", "/store/cleaner_lag_limit_bytes", "The lag at which commits wait."},
+    {"revisions", "/store/revisions", "Revisions that have not been dropped."},
+    {"revision_bytes", "/store/revision_bytes", "Old pages kept for revisions."},
+    {"revision_limit_bytes", "/store/revision_limit_bytes", "New revisions are refused past this."},
+    {"damaged_pages", "/store/damaged_pages", "Pages that need strake repair."},
+    {"mended_pages_total", "/store/mended_pages", "Damaged images replaced with good ones."},
+    {"damaged_files_total", "/store/damaged_files",
+     "Damaged checkpoints and log that were replaced."},
+    {"scrubbed_bytes_total", "/store/scrubbed_bytes", "Bytes read in search of damage."},
+    {"archive_commit", "/archive/commit", "The newest commit in the archive."},
+    {"archive_lag_bytes", "/archive/lag_bytes", "The log that is kept for the archive."},
+    {"archive_gaps_total", "/archive/gaps", "Times that the archive has missed commits."},
+});
+
+constexpr auto histograms = std::to_array<Metric>({
+    {"log_flush_seconds", "/latencies/log_flush", "How long a group of commits takes to force."},
+    {"callback_seconds", "/latencies/callback", "How long a cache takes to give a page up."},
+    {"worker_wait_seconds", "/latencies/worker_wait", "How long a request waits for a worker."},
+    {"core_wait_seconds", "/latencies/core_wait", "How long a message waits for the lock table."},
+    {"fetch_locks_seconds", "/latencies/fetch_locks", "An update's fetch: waiting for locks."},
+    {"fetch_memory_seconds", "/latencies/fetch_memory", "A fetch: gathering from memory."},
+    {"fetch_disk_seconds", "/latencies/fetch_disk", "A fetch that needs the disk: reading."},
+    {"fetch_scan_seconds", "/latencies/fetch_scan", "A scan's fetch: giving way, and reading."},
+    {"commit_locks_seconds", "/latencies/commit_locks", "A commit: all its waits for locks."},
+    {"commit_callbacks_seconds", "/latencies/commit_callbacks", "A commit: waiting for caches."},
+    {"commit_room_seconds", "/latencies/commit_room", "A commit: waiting for room in the store."},
+    {"commit_log_seconds", "/latencies/commit_log", "A commit: becoming durable and visible."},
+});
+
+constexpr auto thread_metrics = std::to_array<Metric>({
+    {"threads", "count", "Threads of each kind."},
+    {"thread_running_seconds_total", "running_seconds", "Time that they have run."},
+    {"thread_runnable_seconds_total", "runnable_seconds", "Time that they have waited for a CPU."},
+});
+
+constexpr auto cluster_metrics = std::to_array<Metric>({
+    {"cluster_term", "/term", "Rises with each takeover."},
+    {"cluster_in_sync", "/in_sync", "Members that have every commit."},
+    {"cluster_etcd_answers", "/etcd_answers", "Whether the register can be read."},
+});
+
+constexpr auto member_metrics = std::to_array<Metric>({
+    {"member_primary", nullptr, "Whether the member is the primary."},
+    {"member_in_sync", "in_sync", "Whether the member has every commit."},
+    {"member_lag_bytes", "lag_bytes", "The log that the member lacks."},
+    {"member_copied_bytes", "copied_bytes", "How much of a copy the member has taken."},
+});
+
+std::string number(const Json& value) {
+  if (value.is_boolean()) return value.get<bool>() ? "1" : "0";
+  return value.is_array() ? std::to_string(value.size()) : value.dump();
+}
+
+std::string heading(const Metric& metric, const char* type) {
+  return fmt::format("# HELP strake_{0} {1}\n# TYPE strake_{0} {2}\n", metric.name, metric.help,
+                     type);
+}
+
+std::string heading(const Metric& metric) {
+  return heading(metric, metric.name.ends_with("_total") ? "counter" : "gauge");
+}
+
+std::string sample(const Metric& metric, const Json& status) {
+  const Json::json_pointer source(metric.source);
+  const Json zero = 0;
+  const Json& value = status.contains(source) ? status.at(source) : zero;
+  return heading(metric) + fmt::format("strake_{} {}\n", metric.name, number(value));
+}
+
+std::string histogram(const Metric& metric, const Json& status) {
+  const Json& latencies = status.at(Json::json_pointer(metric.source));
+  std::string text = heading(metric, "histogram");
+  std::uint64_t count = 0;
+  for (std::size_t i = 0; i <= Latencies::bounded; ++i) {
+    count += latencies.at("buckets").at(i).get<std::uint64_t>();
+    const double bound = std::chrono::duration<double>(Latencies::bound(i)).count();
+    text += fmt::format("strake_{}_bucket{{le=\"{}\"}} {}\n", metric.name,
+                        i < Latencies::bounded ? fmt::format("{}", bound) : "+Inf", count);
+  }
+  return text + fmt::format("strake_{0}_sum {1}\nstrake_{0}_count {2}\n", metric.name,
+                            latencies.at("total_seconds").dump(), count);
+}
+
+std::string thread_samples(const Json& threads) {
+  std::string text;
+  for (const Metric& metric : thread_metrics) {
+    text += heading(metric);
+    for (const auto& [kind, figures] : threads.items()) {
+      text += fmt::format("strake_{}{{kind={}}} {}\n", metric.name, Json(kind).dump(),
+                          number(figures.at(metric.source)));
+    }
+  }
+  return text;
+}
+
+// Members are labelled by their names, which the cluster gave them.
+std::string cluster_samples(const Json& cluster) {
+  std::string text;
+  for (const Metric& metric : cluster_metrics) text += sample(metric, cluster);
+  for (const Metric& metric : member_metrics) {
+    text += heading(metric, "gauge");
+    for (const Json& member : cluster.at("members")) {
+      const Json value = metric.source == nullptr ? Json(member.at("role") == "primary")
+                                                  : member.at(metric.source);
+      text += fmt::format("strake_{}{{member={}}} {}\n", metric.name, member.at("name").dump(),
+                          number(value));
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string prometheus_text(const Json& status) {
+  std::string text;
+  for (const Metric& metric : metrics) text += sample(metric, status);
+  for (const Metric& metric : histograms) text += histogram(metric, status);
+  if (status.contains("threads")) text += thread_samples(status.at("threads"));
+  if (status.contains("cluster")) text += cluster_samples(status.at("cluster"));
+  return text;
+}
+
+}  // namespace strake::server

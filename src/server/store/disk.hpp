@@ -1,0 +1,90 @@
+#pragma once
+#include <chrono>
+#include <cstdint>
+#include <future>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include <strake/errors.hpp>
+#include <strake/ids.hpp>
+
+#include "base/time.hpp"
+
+// All that the store knows of the outside world, so that a simulator can stand in for it.
+namespace strake {
+
+// Offsets, sizes and memory addresses of reads and writes are multiples of this. A power loss
+// leaves each block that was being written in any state, and no other block changed.
+inline constexpr std::size_t block_size = 4096;
+
+// An operation failed. Whatever was written since the last good force may be lost.
+class DiskError : public Error {
+ public:
+  using Error::Error;
+};
+
+// Safe for concurrent use. Every call may wait, and may throw DiskError.
+class File {
+ public:
+  struct Read {
+    std::uint64_t offset = 0;
+    std::span<std::byte> into;
+  };
+
+  virtual ~File() = default;
+  [[nodiscard]] virtual std::uint64_t size() = 0;
+  // Grows the file with zeros to at least `size`, or says that the disk has no room.
+  [[nodiscard]] virtual bool reserve(std::uint64_t size) = 0;
+  // Gives the space past `size` back.
+  virtual void truncate(std::uint64_t size) = 0;
+  // Does the reads side by side. What lies past the end reads as zeros.
+  virtual void read(std::span<const Read> reads) = 0;
+  // One read that may go on while the caller works. Destroying the future waits for it.
+  [[nodiscard]] virtual std::future<void> read_soon(Read one) {
+    return std::async(std::launch::deferred, [this, one] { read({&one, 1}); });
+  }
+  // Both write only to reserved space. The second returns once these bytes are durable.
+  virtual void write(std::uint64_t offset, Bytes bytes) = 0;
+  virtual void write_forced(std::uint64_t offset, Bytes bytes) = 0;
+  // Makes the file's size and contents durable, but not its name.
+  virtual void force() = 0;
+};
+
+// A database's folder. Files are named "folder/file", and each folder may be a disk of its own.
+// Safe for concurrent use. Every call but the clocks' may wait, and may throw DiskError.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+  // The names, folder included, in ascending order. A missing folder is empty.
+  [[nodiscard]] virtual std::vector<std::string> list(const std::string& folder) = 0;
+  // Null if there is no such file.
+  [[nodiscard]] virtual std::unique_ptr<File> open(const std::string& name) = 0;
+  // Makes an empty file, and its folder if need be. Null if the disk has no room.
+  [[nodiscard]] virtual std::unique_ptr<File> create(const std::string& name) = 0;
+  // Does reads of several files side by side.
+  struct Read {
+    File* file = nullptr;
+    File::Read part;
+  };
+  virtual void read(std::span<const Read> reads) {
+    for (const Read& one : reads) one.file->read({&one.part, 1});
+  }
+  // Within one folder. Replaces `to` atomically.
+  virtual void rename(const std::string& from, const std::string& to) = 0;
+  virtual void remove(const std::string& name) = 0;
+  // Makes the folder's creates, renames and removes durable.
+  virtual void force_folder(const std::string& folder) = 0;
+  [[nodiscard]] virtual std::uint64_t free_bytes(const std::string& folder) = 0;
+  // How to name a file or folder to an operator.
+  [[nodiscard]] virtual std::string path(const std::string& name) const = 0;
+  // The time of day. It only dates the log: it may step, so nothing is decided by it.
+  [[nodiscard]] virtual std::chrono::system_clock::time_point now() const = 0;
+  // For measuring how long something has lasted, within one run.
+  [[nodiscard]] virtual Time steady_now() const = 0;
+  // A number that no client can guess.
+  [[nodiscard]] virtual std::uint64_t random() = 0;
+};
+
+}  // namespace strake

@@ -1,0 +1,74 @@
+#pragma once
+#include <map>
+
+#include "base/codec.hpp"
+#include "base/containers.hpp"
+#include "store/log/records.hpp"
+
+namespace strake::storage {
+
+// A commit with all of its parts.
+struct Reassembled {
+  struct Part {
+    Redo redo;
+    Buffer logged;  // The same bytes, within their group's.
+    std::uint64_t address = 0;
+  };
+
+  TransactionId id;
+  CommitNumber number = 0;
+  SmallVector<Part, 1> parts;
+};
+
+// Puts transactions together for a reader of the log, who meets their parts among other records.
+class Reassembler {
+ public:
+  // Takes the group's redo, and calls `visit` with each Reassembled and each record without redo.
+  template <class Visit>
+  void read(Group& group, Visit visit) {
+    std::uint64_t end = group.records_offset + encoded_size(std::vector<LogRecord>());
+    for (LogRecord& record : group.records) {
+      end += encoded_size(record);
+      const auto take = [&](Redo& redo) {  // It is the last field of its record.
+        const std::uint64_t offset = end - redo.size();
+        Buffer logged = group.bytes.part(offset, redo.size());
+        return Reassembled::Part{std::move(redo), std::move(logged), group.begin.address + offset};
+      };
+      if (auto* part = std::get_if<PartRecord>(&record)) {
+        const auto found = unfinished_.try_emplace(part->id, Unfinished{group.begin}).first;
+        found->second.parts.push_back(take(part->redo));
+      } else if (auto* last = std::get_if<CommitRecord>(&record)) {
+        Reassembled whole{last->id, last->commit};
+        if (auto found = unfinished_.extract(last->id))
+          whole.parts = std::move(found.mapped().parts);
+        whole.parts.push_back(take(last->redo));
+        visit(whole);
+      } else {
+        if (std::holds_alternative<EpochRecord>(record)) unfinished_.clear();
+        std::visit(
+            [&](const auto& other) {
+              if constexpr (!requires { other.redo; }) visit(other);
+            },
+            record);
+      }
+    }
+  }
+
+  // Where a reader that has come to `end` would have to begin again.
+  [[nodiscard]] LogPoint resume(LogPoint end) const {
+    for (const auto& [id, transaction] : unfinished_) {
+      if (transaction.first_group.address < end.address) end = transaction.first_group;
+    }
+    return end;
+  }
+
+ private:
+  struct Unfinished {
+    LogPoint first_group;
+    decltype(Reassembled::parts) parts;
+  };
+
+  std::map<TransactionId, Unfinished> unfinished_;
+};
+
+}  // namespace strake::storage

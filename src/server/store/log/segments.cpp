@@ -1,0 +1,126 @@
+#include "store/log/segments.hpp"
+
+#include <fmt/format.h>
+
+#include "base/probe.hpp"
+
+namespace strake::storage {
+namespace {
+
+constexpr std::string_view segment_prefix = "log/segment-";
+constexpr const char* unfinished = "log/segment-new";
+constexpr std::uint64_t fill_bytes = 64 << 10;  // A force waits for the write ahead of it.
+
+void fill_with_zeros(File& file, std::uint64_t from, std::uint64_t to) {
+  Blocks memory;
+  const auto zeros = memory.get(std::min(to - from, fill_bytes));
+  std::ranges::fill(zeros, std::byte{});
+  for (std::uint64_t offset = from; offset < to; offset += zeros.size()) {
+    file.write(offset, zeros.first(std::min(zeros.size(), to - offset)));
+  }
+}
+
+}  // namespace
+
+Segments::Segments(Disk& disk, const Identity& identity, std::uint64_t address)
+    : disk_(disk), size_(identity.segment_bytes), first_(address / size_), end_(address / size_) {
+  const auto names = disk.list(folder);
+  while (std::ranges::binary_search(names, name(end()))) ++end_;
+}
+
+void Segments::hold_earlier() {
+  const auto names = disk_.list(folder);
+  while (first_ > 0 && std::ranges::binary_search(names, name(begin() - size_))) --first_;
+  held_from_ = 0;
+}
+
+void Segments::remove_strays() {
+  for (const std::string& file : disk_.list(folder)) {
+    if (file.starts_with(segment_prefix) && (file < name(begin()) || file >= name(end()))) {
+      disk_.remove(file);
+    }
+  }
+  disk_.force_folder(folder);
+}
+
+std::string Segments::name(std::uint64_t address) const {
+  return fmt::format("{}{:016x}", segment_prefix, address / size_);
+}
+
+std::unique_ptr<File> Segments::find(Index segment) const {
+  return disk_.open(name(segment * size_));
+}
+
+std::unique_ptr<File> Segments::open(std::uint64_t address) const {
+  auto file = open_existing(disk_, name(address));
+  if (const std::uint64_t size = file->size(); size != size_) {
+    storage::report_damage(disk_, name(address), std::min(size, size_),
+                           fmt::format("it has {} bytes instead of {}", size, size_));
+  }
+  return file;
+}
+
+void Segments::report_damage(std::uint64_t address, std::string_view what) const {
+  storage::report_damage(disk_, name(address), address % size_, what);
+}
+
+void Segments::erase(std::uint64_t from, std::uint64_t to) const {
+  while (from < to) {
+    const std::uint64_t segment = round_down(from, size_);
+    const auto file = open(from);
+    fill_with_zeros(*file, from - segment, std::min(to - segment, size_));
+    file->force();
+    from = segment + size_;
+  }
+}
+
+bool Segments::extend(bool fill) {
+  const auto file = create_reserved(disk_, unfinished, size_);
+  if (!file) return false;
+  if (fill) fill_with_zeros(*file, 0, size_);
+  file->force();
+  disk_.rename(unfinished, name(end()));
+  disk_.force_folder(folder);
+  ++end_;
+  return true;
+}
+
+std::vector<Segments::Index> Segments::retire(std::uint64_t address, std::uint64_t most_held) {
+  address = std::clamp(held_from_.load(), excess(address, most_held), address);
+  std::vector<Index> retired;
+  while (begin() + size_ <= address) retired.push_back(first_++);
+  return retired;
+}
+
+void Segments::add_spares(const std::vector<Index>& segments) {
+  spares_.insert(spares_.end(), segments.begin(), segments.end());
+  spare_bytes_ = spares_.size() * size_;
+}
+
+std::string Segments::take_spare() {
+  const Index spare = spares_.back();
+  spares_.pop_back();
+  spare_bytes_ -= size_;
+  return name(spare * size_);
+}
+
+bool Segments::reuse_spares(std::uint64_t wanted_end) {
+  std::uint64_t new_end = end();
+  for (; new_end < wanted_end && !spares_.empty(); new_end += size_) {
+    probe<"log segment reused">();
+    disk_.rename(take_spare(), name(new_end));
+  }
+  if (new_end == end()) return false;
+  disk_.force_folder(folder);
+  end_ = new_end / size_;
+  return true;
+}
+
+bool Segments::remove_spare(std::uint64_t allowed) {
+  if (spare_bytes_ <= allowed) return false;
+  disk_.remove(take_spare());
+  disk_.force_folder(folder);
+  return true;
+}
+
+}  // namespace strake::storage

@@ -1,0 +1,77 @@
+#pragma once
+#include <atomic>
+#include <vector>
+
+#include "store/frame.hpp"
+#include "store/identity.hpp"
+
+namespace strake::storage {
+
+// The log's files: equal, consecutively numbered and made ahead of need.
+//
+// 1. A segment gets its name only once it has its full size.
+// 2. The last one is never written. So a log that ends in its last file has lost a file.
+// 3. Those before begin() are retired. They keep their names until they are reused or removed.
+//
+// One thread at a time may call the functions that change the set of files.
+class Segments {
+ public:
+  static constexpr const char* folder = "log";
+  using Index = std::uint64_t;
+
+  // Finds the files from the one that holds `address` up to the first that is missing.
+  Segments(Disk& disk, const Identity& identity, std::uint64_t address);
+  // Adds the files that lead up to those, and holds them all until hold_from() says otherwise.
+  void hold_earlier();
+  // Removes what a crash left outside of those.
+  void remove_strays();
+
+  [[nodiscard]] std::uint64_t size() const { return size_; }
+  [[nodiscard]] std::uint64_t begin() const { return first_ * size_; }
+  [[nodiscard]] std::uint64_t end() const { return end_ * size_; }
+  [[nodiscard]] std::uint64_t writable_end() const { return excess(end(), size_); }
+  [[nodiscard]] std::uint64_t spare_bytes() const { return spare_bytes_; }
+  // Null if there is no such file.
+  [[nodiscard]] std::unique_ptr<File> find(Index segment) const;
+
+  // These take an address, and mean the segment that holds it.
+  [[nodiscard]] std::string name(std::uint64_t address) const;
+  // Throws Corrupt if it is missing or of the wrong size.
+  [[nodiscard]] std::unique_ptr<File> open(std::uint64_t address) const;
+  [[noreturn]] void report_damage(std::uint64_t address, std::string_view what) const;
+
+  // Overwrites a stretch with zeros, and forces them.
+  void erase(std::uint64_t from, std::uint64_t to) const;
+
+  // Adds a segment, or says that there is no room. Forced writes to one that was filled with
+  // zeros spare the file system a journal entry.
+  [[nodiscard]] bool extend(bool fill);
+  // Asks that the log from `address` on is not retired. From any thread.
+  void hold_from(std::uint64_t address) { held_from_ = address; }
+  // How much of the log before `address` is not retired only because it is held.
+  [[nodiscard]] std::uint64_t held_before(std::uint64_t address) const {
+    return excess(round_down(address, size_), std::max(begin(), round_down(held_from_, size_)));
+  }
+  // Retires the segments that end by `address`, but for `most_held` bytes of those held, and gives
+  // them.
+  [[nodiscard]] std::vector<Index> retire(std::uint64_t address, std::uint64_t most_held);
+  // Takes retired segments that nothing needs as spares.
+  void add_spares(const std::vector<Index>& segments);
+  // Reuses spares until the log reaches `wanted_end`. This and the next say whether they did any.
+  bool reuse_spares(std::uint64_t wanted_end);
+  // Removes one, if the spares take more than `allowed` bytes.
+  bool remove_spare(std::uint64_t allowed);
+
+ private:
+  [[nodiscard]] std::string take_spare();
+
+  Disk& disk_;
+  const std::uint64_t size_;
+  std::atomic<std::uint64_t> first_;
+  std::atomic<std::uint64_t> end_;
+  std::atomic<std::uint64_t> held_from_ = ~std::uint64_t{0};
+  std::vector<Index> spares_;
+  std::atomic<std::uint64_t> spare_bytes_ = 0;
+};
+
+}  // namespace strake::storage

@@ -1,0 +1,99 @@
+#include "store/log_tail.hpp"
+
+#include "store/log/reader.hpp"
+
+namespace strake::storage {
+namespace {
+
+constexpr std::uint64_t excerpt_bytes = 8 << 20;
+constexpr auto longest_stall = std::chrono::seconds(5);
+
+}  // namespace
+
+LogTail::LogTail(const Disk& disk, const Segments& segments, const LogWriter& log, const Root& root,
+                 std::uint64_t limit)
+    : disk_(disk),
+      segments_(segments),
+      log_(log),
+      identity_(root.identity),
+      limit_(limit),
+      next_(root.replay.resume),
+      commit_(root.replay.commit),
+      held_(root.replay) {}
+
+LogExcerpt LogTail::read() {
+  release_or_skip();
+  LogExcerpt excerpt{.after = commit_};
+  const std::uint64_t durable = log_.durable();
+  const std::uint64_t enough = std::min(durable, next_.address + excerpt_bytes);
+  std::vector<Group> groups;
+  try {
+    LogReader reader(segments_, identity_, next_, durable);
+    for (std::uint64_t address = next_.address; address < enough;) {
+      auto group = reader.next();
+      if (!group) segments_.report_damage(address, "a forced group is unreadable");
+      address = groups.emplace_back(std::move(*group)).end.address;
+    }
+  } catch (const Corrupt&) {
+    if (!left_behind()) throw;  // Otherwise its files have been reused.
+  }
+  for (Group& group : groups) take(std::move(group), excerpt);
+  excerpt.more = next_.address < durable;
+  return excerpt;
+}
+
+void LogTail::take(Group group, LogExcerpt& excerpt) {
+  reassembler_.read(group, [&]<class Item>(const Item& item) {
+    if constexpr (std::is_same_v<Item, Reassembled>) {
+      if (item.number <= commit_) return;
+      commit_ = item.number;
+      WholeCommit& commit = excerpt.commits.emplace_back(WholeCommit{item.number, group.time});
+      for (const Reassembled::Part& part : item.parts) commit.parts.push_back(part.redo);
+    } else if constexpr (std::is_same_v<Item, ExtentRecord>) {
+      excerpt.extents.push_back(item);
+    } else if constexpr (std::is_same_v<Item, AccountsRecord>) {
+      excerpt.accounts = item;
+    } else if constexpr (std::is_same_v<Item, EntriesRecord>) {
+      excerpt.entries.push_back({commit_, item});
+    }
+  });
+  next_ = group.end;
+}
+
+void LogTail::release_or_skip() {
+  const std::lock_guard lock(mutex_);
+  pressed_since_.reset();
+  if (std::exchange(left_behind_, false)) {
+    next_ = held_.resume;
+    commit_ = held_.commit;
+    reassembler_ = {};
+  }
+  held_ = {commit_, reassembler_.resume(next_)};
+}
+
+bool LogTail::left_behind() const {
+  const std::lock_guard lock(mutex_);
+  return left_behind_;
+}
+
+ReplayPoint LogTail::releasable(const ReplayPoint& cleaned, bool scarce) {
+  if (limit_ == 0) return cleaned;
+  const auto now = disk_.steady_now();
+  const std::lock_guard lock(mutex_);
+  const std::uint64_t held = excess(cleaned.resume.address, held_.resume.address);
+  if (held == 0) return {std::min(held_.commit, cleaned.commit), cleaned.resume};
+
+  if (scarce && !pressed_since_) pressed_since_ = now;
+  if (held > limit_ || (scarce && now - *pressed_since_ > longest_stall)) {
+    held_ = cleaned;
+    left_behind_ = true;
+  }
+  return {std::min(held_.commit, cleaned.commit), held_.resume};
+}
+
+std::uint64_t LogTail::held_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return limit_ == 0 ? 0 : excess(log_.durable(), held_.resume.address);
+}
+
+}  // namespace strake::storage

@@ -1,0 +1,46 @@
+#pragma once
+#include "store/log/reassembler.hpp"
+#include "store/log/writer.hpp"
+#include "store/state/root.hpp"
+
+namespace strake::storage {
+
+// Lets one follower read the forced log, and keeps for it what it has yet to make safe.
+//
+// The log is kept by holding the checkpoint's replay point back, so it is kept across restarts too.
+// A follower is left behind rather than allowed to stop commits: once it holds more than its limit,
+// or has stalled while the disk is short of space.
+class LogTail {
+ public:
+  LogTail(const Disk& disk, const Segments& segments, const LogWriter& log, const Root& root,
+          std::uint64_t limit);
+
+  // For the follower, which thereby says that it has made the last excerpt safe. Throws Corrupt.
+  [[nodiscard]] LogExcerpt read();
+  // For maintenance: how much of what is `cleaned` a checkpoint may let go.
+  [[nodiscard]] ReplayPoint releasable(const ReplayPoint& cleaned, bool scarce);
+  [[nodiscard]] std::uint64_t held_bytes() const;
+
+ private:
+  void release_or_skip();
+  [[nodiscard]] bool left_behind() const;
+  void take(Group group, LogExcerpt& excerpt);
+
+  const Disk& disk_;
+  const Segments& segments_;
+  const LogWriter& log_;
+  const Identity identity_;
+  const std::uint64_t limit_;
+
+  // The follower's.
+  LogPoint next_;
+  CommitNumber commit_;
+  Reassembler reassembler_;
+
+  mutable std::mutex mutex_;
+  ReplayPoint held_;
+  bool left_behind_ = false;
+  std::optional<Time> pressed_since_;
+};
+
+}  // namespace strake::storage

@@ -1,0 +1,235 @@
+#include "store/pages/page_file.hpp"
+
+#include <array>
+
+#include <fmt/format.h>
+
+#include "base/probe.hpp"
+
+namespace strake::storage {
+namespace {
+
+// An image is a frame that holds u32 page, u64 commit and the page's bytes.
+constexpr std::size_t image_header = sizeof(PageId) + sizeof(CommitNumber);
+constexpr std::uint64_t most_slabs_per_growth = 16;
+
+std::uint64_t stored_size(const Image& image) {
+  if (image.page.size() == 0) return 0;
+  return round_up(frame_header + image_header + image.page.size(), Location::unit);
+}
+
+void encode_image(std::span<std::byte> frame, const Image& image, std::uint64_t salt) {
+  std::byte* payload = frame.data() + frame_header;
+  store(payload, image.id);
+  store(payload + sizeof image.id, image.commit);
+  copy_bytes(image.page.encoded().bytes(), payload + image_header);
+  seal(frame, image_header + image.page.size(), salt);
+}
+
+struct StoredImage {
+  PageId id;
+  CommitNumber commit;
+  Bytes bytes;
+  [[nodiscard]] Page page() const { return Page::parse(Buffer::copy(bytes)); }
+};
+
+std::optional<StoredImage> decode_image(Bytes frame, std::uint64_t salt) {
+  if (frame_size(frame) <= frame_header + image_header) return std::nullopt;
+  const auto payload = unseal(frame, salt);
+  if (!payload) return std::nullopt;
+  return StoredImage{load<PageId>(payload->data()),
+                     load<CommitNumber>(payload->data() + sizeof(PageId)),
+                     payload->subspan(image_header)};
+}
+
+std::uint64_t blocks_spanned(Location location) {
+  return round_up(location.end()) - round_down(location.offset());
+}
+
+}  // namespace
+
+PageFile::PageFile(Disk& disk, const Identity& identity, std::uint64_t memory_bytes)
+    : disk_(disk),
+      identity_(identity),
+      file_(open_existing(disk, name)),
+      size_found_(round_down(file_->size(), identity.slab_bytes)),
+      slabs_(identity.slab_bytes, size_found_, 2 * memory_bytes / identity.slab_bytes) {}
+
+void PageFile::restore(Location location) {
+  if (location.size() == 0) return;
+  if (location.end() > size_found_) {
+    storage::report_damage(disk_, name, file_->size(), "it ends before its last page");
+  }
+  slabs_.restore(location);
+}
+
+std::vector<std::optional<Page>> PageFile::read(std::span<const ImageAddress> addresses) {
+  std::uint64_t total = 0;
+  for (const ImageAddress& address : addresses) total += blocks_spanned(address.location);
+  Blocks memory;
+  auto rest = memory.get(total);
+  std::vector<File::Read> reads;
+  for (const ImageAddress& address : addresses) {
+    const std::uint64_t size = blocks_spanned(address.location);
+    reads.push_back({round_down(address.location.offset()), rest.first(size)});
+    rest = rest.subspan(size);
+  }
+  file_->read(reads);
+
+  std::vector<std::optional<Page>> pages(addresses.size());
+  for (std::size_t i = 0; i < addresses.size(); ++i) {
+    const auto& [id, commit, location] = addresses[i];
+    const auto frame = reads[i].into.subspan(location.offset() % block_size, location.size());
+    const auto image = decode_image(frame, identity_.salt);
+    if (image && image->id == id && image->commit == commit) pages[i] = image->page();
+  }
+  return pages;
+}
+
+void PageFile::report_damage(const ImageAddress& address) const {
+  throw Corrupt(fmt::format(
+      "{} is damaged at byte {}: page {} is lost. Check the disk, and run `strake repair`",
+      disk_.path(name), address.location.offset(), address.id));
+}
+
+bool PageFile::try_read(std::uint64_t offset, std::span<std::byte> into) try {
+  file_->read(std::array{File::Read{offset, into}});
+  return true;
+} catch (const DiskError&) {
+  std::ranges::fill(into, std::byte{});
+  return false;
+}
+
+// The first block of a slab in use has been written, so its read does reach the disk.
+bool PageFile::answers_reads() {
+  constexpr int most_tries = 8;
+  Blocks memory;
+  auto slab = slabs_.next_in_use(0);
+  for (int tries = 0; slab && tries < most_tries; ++tries, slab = slabs_.next_in_use(*slab + 1)) {
+    if (try_read(*slab * identity_.slab_bytes, memory.get(block_size))) return true;
+  }
+  // Those may be all of a small file, and its damaged ones.
+  return !slab && try_read(slabs_.usage().file - block_size, memory.get(block_size));
+}
+
+std::vector<Image> PageFile::scan(Slabs::Index slab, std::uint64_t bytes_per_read,
+                                  const std::function<bool(const ImageAddress&)>& wanted) {
+  const std::uint64_t begin = slab * identity_.slab_bytes;
+  Blocks memory;
+  const auto bytes = memory.get(identity_.slab_bytes);
+  for (std::uint64_t done = 0; done < bytes.size(); done += bytes_per_read) {
+    const auto piece = bytes.subspan(done, std::min(bytes_per_read, bytes.size() - done));
+    try_read(begin + done, piece);
+  }
+
+  std::vector<Image> images;
+  for (std::uint64_t at = 0; at < bytes.size();) {
+    const auto frame = bytes.subspan(at);
+    const auto image = decode_image(frame, identity_.salt);
+    const std::uint64_t size = image ? round_up(frame_size(frame), Location::unit) : Location::unit;
+    if (image && wanted({image->id, image->commit, {begin + at, size}})) {
+      images.push_back({image->id, image->commit, image->page()});
+    }
+    at += size;
+  }
+  return images;
+}
+
+bool PageFile::write(Stream stream, std::span<const Image> images, const Written& written) {
+  while (!images.empty()) {
+    if (stored_size(images.front()) == 0) {
+      written(images.front(), {});
+      images = images.subspan(1);
+      continue;
+    }
+    auto room = find_room(stream, stored_size(images.front()));
+    if (!room) return false;
+    images = images.subspan(append(*room, images, written));
+    slabs_.give_back(stream, *room);
+  }
+  return true;
+}
+
+std::optional<Slabs::Room> PageFile::find_room(Stream stream, std::uint64_t size) {
+  for (;;) {
+    if (const auto room = slabs_.borrow(stream, size)) return room;
+    if (!grow(size)) return std::nullopt;
+  }
+}
+
+void PageFile::force() {
+  file_->force();
+  if (force_failed_) throw DiskError(fmt::format("cannot force {}", disk_.path(name)));
+}
+
+// Linux tells each open file of lost writes once, and force() must not miss that.
+void PageFile::force_size() {
+  try {
+    open_existing(disk_, name)->force();
+  } catch (const DiskError&) {
+    force_failed_ = true;
+    throw;
+  }
+}
+
+bool PageFile::grow(std::uint64_t size) {
+  if (!slabs_.begin_growing()) {
+    probe<"page file wanted while it shrinks">();
+    force_size();  // About as long as the shrinking takes. The disk is not full, so ask again.
+    return true;
+  }
+  const std::uint64_t slab = identity_.slab_bytes;
+  const std::uint64_t before = slabs_.usage().file;
+  const std::uint64_t ahead = std::min(round_down(before / 32, slab), most_slabs_per_growth * slab);
+  const std::uint64_t needed = before + round_up(size, slab);
+  std::uint64_t after = needed + ahead;
+  if (!file_->reserve(after)) after = file_->reserve(needed) ? needed : before;
+  if (after > before) force_size();
+  slabs_.end_growing(after);
+  return after > before;
+}
+
+std::size_t PageFile::append(Slabs::Room& room, std::span<const Image> images,
+                             const Written& written) {
+  std::size_t count = 1;
+  std::uint64_t size = stored_size(images.front());
+  while (count < images.size() &&
+         room.used + size + stored_size(images[count]) <= identity_.slab_bytes) {
+    size += stored_size(images[count++]);
+  }
+  images = images.first(count);
+
+  Blocks memory;
+  const auto bytes = memory.get(size);
+  auto rest = bytes;
+  std::vector<PageId> pages;
+  for (const Image& image : images) {
+    pages.push_back(image.id);
+    if (stored_size(image) != 0)
+      encode_image(rest.first(stored_size(image)), image, identity_.salt);
+    rest = rest.subspan(stored_size(image));
+  }
+  std::ranges::fill(rest, std::byte{});
+
+  std::uint64_t offset = room.first * identity_.slab_bytes + room.used;
+  file_->write(offset, bytes);
+  bytes_written_ += bytes.size();
+  room.used += bytes.size();
+  slabs_.fill(room, size, pages);
+  for (const Image& image : images) {
+    written(image, stored_size(image) == 0 ? Location() : Location(offset, stored_size(image)));
+    offset += stored_size(image);
+  }
+  return count;
+}
+
+bool PageFile::shrink() {
+  const auto size = slabs_.begin_shrinking();
+  if (!size) return false;
+  file_->truncate(*size);
+  force_size();
+  slabs_.end_shrinking();
+  return true;
+}
+
+}  // namespace strake::storage

@@ -1,0 +1,82 @@
+#pragma once
+#include <functional>
+
+#include "model/page.hpp"
+#include "store/frame.hpp"
+#include "store/identity.hpp"
+#include "store/pages/slabs.hpp"
+#include "store/pages/stamps.hpp"
+
+namespace strake::storage {
+
+// A page as of the commit that last changed it.
+struct Image {
+  PageId id = 0;
+  CommitNumber commit = 0;
+  Page page;
+  Stamps stamps;
+
+  // At least the serials that were written, created or erased after `since`.
+  [[nodiscard]] ObjectSet changed_since(CommitNumber since) const {
+    return since < commit ? stamps.later_than(since, commit) : ObjectSet();
+  }
+};
+
+// Where an image should be.
+struct ImageAddress {
+  PageId id = 0;
+  CommitNumber commit = 0;
+  Location location;
+};
+
+// The file of page images. They are written once, side by side, and never in place, so a crash
+// tears none that a checkpoint names. Thread-safe.
+class PageFile {
+ public:
+  static constexpr const char* folder = "pages";
+  static constexpr const char* name = "pages/images";
+  using Written = std::function<void(const Image&, Location)>;
+
+  PageFile(Disk& disk, const Identity& identity, std::uint64_t memory_bytes);
+  [[nodiscard]] const Disk& disk() const { return disk_; }
+  [[nodiscard]] Slabs& slabs() { return slabs_; }
+  [[nodiscard]] const Slabs& slabs() const { return slabs_; }
+  // During recovery: counts an image of the checkpoint. Throws Corrupt if the file is too short.
+  void restore(Location location);
+  // Makes the images durable, and the file's size.
+  void force();
+
+  // Nothing for an image that is not there: it has moved, or is damaged.
+  [[nodiscard]] std::vector<std::optional<Page>> read(std::span<const ImageAddress> addresses);
+  [[noreturn]] void report_damage(const ImageAddress& address) const;
+  // Whether the disk can read any of a few parts of the file.
+  [[nodiscard]] bool answers_reads();
+  // The images in a slab for which `wanted` holds, of those that are intact and can be read.
+  [[nodiscard]] std::vector<Image> scan(Slabs::Index slab, std::uint64_t bytes_per_read,
+                                        const std::function<bool(const ImageAddress&)>& wanted);
+
+  // Calls `written` for each image once it can be read. Stops, returning false, if out of room.
+  [[nodiscard]] bool write(Stream stream, std::span<const Image> images, const Written& written);
+  // Gives some surplus space at the end of the file back, and says whether there was any.
+  bool shrink();
+  [[nodiscard]] std::uint64_t bytes_written() const { return bytes_written_; }
+
+ private:
+  [[nodiscard]] std::optional<Slabs::Room> find_room(Stream stream, std::uint64_t size);
+  // Fills `into` with zeros if the disk fails, and says whether it did not.
+  bool try_read(std::uint64_t offset, std::span<std::byte> into);
+  void force_size();
+  [[nodiscard]] bool grow(std::uint64_t size);
+  // Returns how many of the images fitted.
+  std::size_t append(Slabs::Room& room, std::span<const Image> images, const Written& written);
+
+  Disk& disk_;
+  const Identity identity_;
+  const std::unique_ptr<File> file_;
+  const std::uint64_t size_found_;
+  Slabs slabs_;
+  std::atomic<std::uint64_t> bytes_written_ = 0;
+  std::atomic<bool> force_failed_ = false;
+};
+
+}  // namespace strake::storage

@@ -1,0 +1,284 @@
+#include "store/pages/slabs.hpp"
+
+#include <algorithm>
+
+#include "base/check.hpp"
+#include "store/frame.hpp"
+
+namespace strake::storage {
+namespace {
+
+// Compaction holds the slabs in use to this multiple of the peak of live bytes, plus `slack_slabs`.
+constexpr double space_target = 1.3;
+constexpr std::uint64_t slack_slabs = 4;
+// The file grows freely up to this multiple of the most that has been live.
+constexpr double space_limit = 1.4;
+constexpr int slabs_per_shrink = 8;
+constexpr std::uint64_t listed_page_bytes = 1024;
+
+}  // namespace
+
+Slabs::Slabs(std::uint64_t slab_bytes, std::uint64_t file_bytes, std::size_t most_listed)
+    : slab_bytes_(slab_bytes), most_listed_(most_listed), slabs_(file_bytes / slab_bytes) {}
+
+// Calls `change(slab, bytes)` for what the image counts for in each of its slabs.
+template <class Change>
+void Slabs::for_each_share(Location location, Change change) {
+  const auto first = static_cast<Index>(location.offset() / slab_bytes_);
+  if (location.size() <= slab_bytes_) return change(first, location.size());
+  for (Index slab = first; slab * slab_bytes_ < location.end(); ++slab) change(slab, slab_bytes_);
+}
+
+void Slabs::restore(Location location) {
+  for_each_share(location, [&](Index slab, std::uint64_t bytes) {
+    slabs_[slab].live += bytes;
+    live_bytes_ += bytes;
+    if (location.size() > slab_bytes_) slabs_[slab].state = State::immovable;
+  });
+}
+
+void Slabs::finish_restoring() {
+  for (Index index = 0; index < slabs_.size(); ++index) {
+    Slab& slab = slabs_[index];
+    slab.filled = slab_bytes_;
+    if (slab.live == 0) free_.insert(free_.end(), index);
+    if (slab.live != 0 && slab.state == State::free) slab.state = State::closed;
+  }
+  note_live_bytes();
+  bound_ = std::max(bound_, in_use(0));
+}
+
+void Slabs::note_live_bytes() {
+  peak_ = std::max<double>(peak_, live_bytes_);
+  bound_ = std::max(bound_, live_bytes_ * space_limit);
+}
+
+double Slabs::in_use(std::uint64_t ignored_slabs) const {
+  return excess(slabs_.size() - free_.size(), ignored_slabs) * slab_bytes_;
+}
+
+std::optional<Slabs::Room> Slabs::borrow(Stream stream, std::uint64_t size) {
+  const std::lock_guard lock(mutex_);
+  auto& open = open_[static_cast<std::size_t>(stream)];
+  while (size <= slab_bytes_ && !open.empty()) {
+    const Room room = open.back();
+    open.pop_back();
+    if (room.used + size <= slab_bytes_) return room;
+    close(room);
+  }
+  const auto count = static_cast<Index>(round_up(size, slab_bytes_) / slab_bytes_);
+  const auto first = free_run(count);
+  if (!first) return std::nullopt;
+  for (Index slab = *first; slab < *first + count; ++slab) {
+    free_.erase(slab);
+    slabs_[slab] = {.state = State::open};
+  }
+  if (listed_.size() < most_listed_) listed_.try_emplace(*first);
+  return Room{*first, count};
+}
+
+// The lowest, so that the end of the file drains.
+std::optional<Slabs::Index> Slabs::free_run(Index count) const {
+  Index first = 0;
+  Index end = 0;
+  for (const Index slab : free_) {
+    if (slab != end) first = slab;
+    end = slab + 1;
+    if (end - first == count) return first;
+  }
+  return std::nullopt;
+}
+
+void Slabs::fill(const Room& room, std::uint64_t live, std::span<const PageId> pages) {
+  const std::lock_guard lock(mutex_);
+  if (const auto list = listed_.find(room.first); list != listed_.end()) {
+    list->second.insert(list->second.end(), pages.begin(), pages.end());
+    // Tiny pages would make for a long list.
+    if (list->second.size() > slab_bytes_ / listed_page_bytes) listed_.erase(list);
+  }
+  const std::uint64_t share = room.count > 1 ? slab_bytes_ : live;
+  for (Slab& slab : std::span(slabs_).subspan(room.first, room.count)) {
+    slab.live += share;
+    slab.filled += share;
+    slab.last_write = ++writes_;
+    live_bytes_ += share;
+  }
+  note_live_bytes();
+}
+
+void Slabs::give_back(Stream stream, const Room& room) {
+  const std::lock_guard lock(mutex_);
+  if (room.count > 1 || room.used == slab_bytes_) {
+    close(room);
+  } else {
+    open_[static_cast<std::size_t>(stream)].push_back(room);
+  }
+}
+
+void Slabs::close(const Room& room) {
+  for (Index slab = room.first; slab < room.first + room.count; ++slab) {
+    slabs_[slab].state = room.count > 1 ? State::immovable : State::closed;
+    bury_if_empty(slab);
+  }
+  ++released_since_ranking_;
+}
+
+void Slabs::release(Location location) {
+  if (location.size() == 0) return;
+  const std::lock_guard lock(mutex_);
+  for_each_share(location, [&](Index slab, std::uint64_t bytes) {
+    check(slabs_[slab].live >= bytes, "an image is released once");
+    slabs_[slab].live -= bytes;
+    live_bytes_ -= bytes;
+    bury_if_empty(slab);
+  });
+  ++released_since_ranking_;
+}
+
+void Slabs::bury_if_empty(Index slab) {
+  if (slabs_[slab].live != 0 || slabs_[slab].state == State::open) return;
+  slabs_[slab].state = State::dead;
+  newly_dead_.push_back(slab);
+  ++dead_slabs_;
+  listed_.erase(slab);
+  if (compacting_ == slab) compacting_.reset();
+}
+
+std::vector<Slabs::Index> Slabs::take_dead() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(newly_dead_, {});
+}
+
+void Slabs::free(const std::vector<Index>& dead) {
+  const std::lock_guard lock(mutex_);
+  for (const Index slab : dead) slabs_[slab] = {};
+  free_.insert(dead.begin(), dead.end());
+  dead_slabs_ -= dead.size();
+}
+
+bool Slabs::begin_growing() {
+  const std::lock_guard lock(mutex_);
+  if (!shrinking_) ++growing_;
+  return !shrinking_;
+}
+
+void Slabs::end_growing(std::uint64_t file_bytes) {
+  const std::lock_guard lock(mutex_);
+  while (slabs_.size() < file_bytes / slab_bytes_) {
+    free_.insert(free_.end(), static_cast<Index>(slabs_.size()));
+    slabs_.emplace_back();
+  }
+  --growing_;
+}
+
+bool Slabs::mostly_free() const { return free_.size() > slabs_.size() / 4 + 2 * slack_slabs; }
+
+std::optional<std::uint64_t> Slabs::begin_shrinking() {
+  const std::lock_guard lock(mutex_);
+  if (growing_ > 0 || shrinking_) return std::nullopt;
+  for (int left = slabs_per_shrink; left > 0 && mostly_free() && slabs_.back().state == State::free;
+       --left) {
+    slabs_.pop_back();
+    free_.erase(static_cast<Index>(slabs_.size()));
+    shrinking_ = true;
+    bound_ = std::min<double>(bound_, slabs_.size() * slab_bytes_);
+    peak_ = std::min(peak_, bound_ / space_limit);
+    note_live_bytes();
+  }
+  return shrinking_ ? std::optional(slabs_.size() * slab_bytes_) : std::nullopt;
+}
+
+void Slabs::end_shrinking() {
+  const std::lock_guard lock(mutex_);
+  shrinking_ = false;
+}
+
+// Moving its images must gain space, even if they pack no better than they did before.
+bool Slabs::worth_compacting(Index index) const {
+  if (index >= slabs_.size() || slabs_[index].state != State::closed) return false;
+  const Slab& slab = slabs_[index];
+  return slab.live <= slab_bytes_ / 4 || slab.live <= slab.filled / 5 * 4;
+}
+
+void Slabs::rank_victims() {
+  released_since_ranking_ = 0;
+  for (Index slab = 0; slab < slabs_.size(); ++slab) {
+    if (worth_compacting(slab)) victims_.push_back(slab);
+  }
+  // One pass over a large file serves many picks.
+  const auto count = std::min(std::ssize(victims_), std::ssize(slabs_) / 1024 + 1);
+  std::ranges::partial_sort(victims_, victims_.begin() + count, {},
+                            [&](Index slab) { return slabs_[slab].live; });
+  victims_.resize(count);
+  std::ranges::reverse(victims_);
+}
+
+bool Slabs::overgrown() const {
+  const std::lock_guard lock(mutex_);
+  return in_use(slack_slabs) > bound_;
+}
+
+void Slabs::forget_peak(double share) {
+  const std::lock_guard lock(mutex_);
+  peak_ -= (peak_ - live_bytes_) * share;
+}
+
+std::optional<Slabs::Index> Slabs::pick_victim(bool eager) {
+  const std::lock_guard lock(mutex_);
+  if (eager || in_use(dead_slabs_ + slack_slabs) > peak_ * space_target) {
+    while (!victims_.empty() && !worth_compacting(victims_.back())) victims_.pop_back();
+    if (victims_.empty() && released_since_ranking_ > 0) rank_victims();
+    if (!victims_.empty()) return compacting_ = victims_.back();
+  }
+  return compacting_ = pick_from_end();
+}
+
+// Images at the end of a file that is largely free keep it from shrinking.
+std::optional<Slabs::Index> Slabs::pick_from_end() {
+  if (free_.size() <= slabs_.size() / 3 + 2 * slack_slabs) return std::nullopt;
+  const std::size_t boundary = slabs_.size() * 3 / 4;
+  for (auto& rooms : open_) {
+    std::erase_if(rooms, [&](const Room& room) {
+      if (room.first >= boundary) close(room);
+      return room.first >= boundary;
+    });
+  }
+  for (auto slab = static_cast<Index>(slabs_.size()); slab-- > boundary;) {
+    if (slabs_[slab].state == State::closed) return slab;
+  }
+  return std::nullopt;
+}
+
+std::optional<std::vector<PageId>> Slabs::pages_in(Index slab) const {
+  const std::lock_guard lock(mutex_);
+  const auto list = listed_.find(slab);
+  return list == listed_.end() ? std::nullopt : std::optional(list->second);
+}
+
+void Slabs::finish_compacting() {
+  const std::lock_guard lock(mutex_);
+  if (compacting_) slabs_[*compacting_].state = State::immovable;
+}
+
+std::optional<Slabs::Index> Slabs::next_in_use(Index from) const {
+  const std::lock_guard lock(mutex_);
+  while (from < slabs_.size() && slabs_[from].live == 0) ++from;
+  return from < slabs_.size() ? std::optional(from) : std::nullopt;
+}
+
+std::vector<Slabs::Written> Slabs::written() const {
+  std::vector<Written> in_use;
+  const std::lock_guard lock(mutex_);
+  for (Index slab = 0; slab < slabs_.size(); ++slab) {
+    if (slabs_[slab].state != State::free) in_use.push_back({slab, slabs_[slab].last_write});
+  }
+  return in_use;
+}
+
+Slabs::Usage Slabs::usage() const {
+  const std::lock_guard lock(mutex_);
+  return {live_bytes_, dead_slabs_ * slab_bytes_, free_.size() * slab_bytes_,
+          slabs_.size() * slab_bytes_};
+}
+
+}  // namespace strake::storage

@@ -1,0 +1,130 @@
+#pragma once
+#include <array>
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "model/address.hpp"
+#include "store/pages/location.hpp"
+
+namespace strake::storage {
+
+// Images that tend to die together are written together.
+enum class Stream : std::uint8_t { cleaned, compacted };
+
+// Accounts for the page file's space, in equal slabs. No I/O. Thread-safe.
+//
+//   free -> open -> closed -> dead -> free
+//
+// An open slab is appended to by one writer at a time. A closed one only loses images. A dead one
+// has none left, but the last checkpoint may still name them, so only the next one frees it.
+// An image larger than a slab has consecutive slabs to itself.
+//
+// Live bytes fall when a snapshot ends, and soon rise again. The file already has room for their
+// peak, so compaction aims at that: it comes evenly, and finds emptier slabs.
+class Slabs {
+ public:
+  using Index = std::uint32_t;
+  // Unwritten space, lent to one writer.
+  struct Room {
+    Index first = 0;
+    Index count = 1;
+    std::uint64_t used = 0;
+  };
+  struct Usage {
+    std::uint64_t live = 0;
+    std::uint64_t dead = 0;
+    std::uint64_t free = 0;
+    std::uint64_t file = 0;
+  };
+  struct Written {
+    Index slab = 0;
+    std::uint64_t last_write = 0;  // It changes after each write to the slab.
+  };
+
+  // For up to `most_listed` slabs it remembers which pages were written there.
+  Slabs(std::uint64_t slab_bytes, std::uint64_t file_bytes, std::size_t most_listed);
+  // During recovery: counts each image of the checkpoint, then sorts the slabs.
+  void restore(Location location);
+  void finish_restoring();
+
+  // Room for at least `size` bytes, or nothing if the file must grow first.
+  [[nodiscard]] std::optional<Room> borrow(Stream stream, std::uint64_t size);
+  // Counts `live` more bytes, of these pages, in a borrowed room.
+  void fill(const Room& room, std::uint64_t live, std::span<const PageId> pages);
+  void give_back(Stream stream, const Room& room);
+  // Notes that nothing in memory refers to the image any more.
+  void release(Location location);
+
+  [[nodiscard]] std::vector<Index> take_dead();
+  void free(const std::vector<Index>& dead);
+
+  // Growing and shrinking the file exclude each other. The begin calls say whether to go ahead.
+  [[nodiscard]] bool begin_growing();
+  void end_growing(std::uint64_t file_bytes);
+  [[nodiscard]] std::optional<std::uint64_t> begin_shrinking();
+  void end_shrinking();
+
+  // Whether slabs are freed so slowly that the file would outgrow the most that has been live.
+  [[nodiscard]] bool overgrown() const;
+  // Lowers the peak by this share of its lead over the live bytes.
+  void forget_peak(double share);
+  // A closed slab whose images are worth moving, if there is one. `eager` lowers the bar.
+  [[nodiscard]] std::optional<Index> pick_victim(bool eager);
+  // The pages that were written to a slab, if that is remembered.
+  [[nodiscard]] std::optional<std::vector<PageId>> pages_in(Index slab) const;
+  // After the victim's images have moved. If one was unreadable, it is not picked again.
+  void finish_compacting();
+  [[nodiscard]] std::optional<Index> next_in_use(Index from) const;
+  // The slabs that are not free, ascending.
+  [[nodiscard]] std::vector<Written> written() const;
+  [[nodiscard]] Usage usage() const;
+  [[nodiscard]] std::uint64_t slab_bytes() const { return slab_bytes_; }
+
+ private:
+  enum class State : std::uint8_t { free, open, closed, immovable, dead };
+  struct Slab {
+    std::uint32_t live = 0;
+    std::uint32_t filled = 0;  // The most that `live` has been.
+    State state = State::free;
+    std::uint64_t last_write = 0;
+  };
+
+  template <class Change>
+  void for_each_share(Location location, Change change);
+  void note_live_bytes();
+  // The bytes of the slabs that are not free.
+  [[nodiscard]] double in_use(std::uint64_t ignored_slabs) const;
+  [[nodiscard]] std::optional<Index> free_run(Index count) const;
+  void close(const Room& room);
+  void bury_if_empty(Index slab);
+  void rank_victims();
+  [[nodiscard]] bool worth_compacting(Index index) const;
+  [[nodiscard]] bool mostly_free() const;
+  [[nodiscard]] std::optional<Index> pick_from_end();
+
+  const std::uint64_t slab_bytes_;
+  const std::size_t most_listed_;
+  mutable std::mutex mutex_;
+  std::vector<Slab> slabs_;
+  std::set<Index> free_;
+  std::map<Index, std::vector<PageId>> listed_;
+  std::array<std::vector<Room>, 2> open_;
+  std::vector<Index> newly_dead_;
+  std::vector<Index> victims_;       // The emptiest last.
+  std::optional<Index> compacting_;  // Until it dies.
+  std::uint64_t writes_ = 0;
+  std::uint64_t live_bytes_ = 0;
+  double peak_ = 0;  // Of the live bytes.
+  // For the slabs in use. It falls only as the file shrinks, and stays above compaction's aim.
+  double bound_ = 0;
+  std::uint64_t dead_slabs_ = 0;
+  std::uint64_t released_since_ranking_ = 1;
+  int growing_ = 0;
+  bool shrinking_ = false;
+};
+
+}  // namespace strake::storage

@@ -1,0 +1,250 @@
+#include "store/state/checkpoints.hpp"
+
+#include "base/probe.hpp"
+#include "store/contents.hpp"
+
+namespace strake::storage {
+namespace {
+
+constexpr std::size_t rows_per_entry = 16384;
+constexpr std::size_t whole_journal_slack = 16 * block_size;
+
+template <class... Handlers>
+struct Overloaded : Handlers... {
+  using Handlers::operator()...;
+};
+
+// `pages` ascend. No run crosses an extent's end.
+std::vector<PageRun> runs_of(std::span<const PageId> pages) {
+  std::vector<PageRun> runs;
+  for (const PageId page : pages) {
+    if (runs.empty() || runs.back().first + runs.back().count != page || page % extent_pages == 0) {
+      runs.push_back({page, 0});
+    }
+    ++runs.back().count;
+  }
+  return runs;
+}
+
+}  // namespace
+
+Checkpoints::Checkpoints(Disk& disk, const Root& root, Contents& contents)
+    : disk_(disk),
+      index_(contents.index),
+      file_(contents.file),
+      ledger_(contents.ledger),
+      revisions_(contents.revisions, contents.kept_images),
+      root_(root) {}
+
+Root Checkpoints::root() const {
+  const std::lock_guard lock(mutex_);
+  return root_;
+}
+
+CommitNumber Checkpoints::load() {
+  const Overloaded load_entry{[&](const PageRuns& entry) { load_pages(entry.runs.bytes()); },
+                              [&](std::vector<SessionRecord> records) {
+                                for (SessionRecord& record : records)
+                                  ledger_.restore(std::move(record));
+                              },
+                              [&](ReceiptFiles entry) {
+                                ledger_.receipts().restore(std::move(entry.files), entry.through);
+                              },
+                              [&](const TermRecord& record) { ledger_.add(record); },
+                              [&](const AccountsRecord& record) { ledger_.add(record); },
+                              [&](const EntriesRecord& record) { ledger_.add(record); },
+                              [&](const std::vector<KeptRow>& rows) { revisions_.load(rows); },
+                              [&](SavedRevisions saved) { revisions_.load(std::move(saved)); },
+                              [&]<class Record>(const std::vector<Record>& records) {
+                                for (const Record& record : records) ledger_.add(record);
+                              }};
+  read_journal(disk_, root_, [&](JournalEntry entry) { std::visit(load_entry, std::move(entry)); });
+  std::ignore = ledger_.take_changed_extents();
+  receipts_through_ = ledger_.receipts().newest();
+  epochs_ = ledger_.epochs().size();
+  accounts_ = ledger_.accounts();
+  const EntriesRecord entries = ledger_.entries();
+  entries_through_ = entries.number;
+  whole_bytes_ = index_.table_bytes() + accounts_.text.size() + encoded_size(entries);
+  ledger_.receipts().verify_files();
+
+  CommitNumber newest = receipts_through_;
+  for (const ExtentIndex extent : index_.written_extents()) {
+    for (PageId page = 0; page < extent_pages; ++page) {
+      const PageId id = extent * extent_pages + page;
+      file_.restore(index_.restored_location(id));
+      const CommitNumber base = index_.head(id).newest;
+      for (const auto& kept : revisions_.settle(id, base)) file_.restore(kept.location);
+      newest = std::max(newest, base);
+    }
+  }
+  // Kept rows are copied later than the page table's, so one may be for an extent that it lacks.
+  for (PageSet pages = revisions_.kept_pages(); !pages.empty();) {
+    for (const PageId id : pages.take(extent_pages)) {
+      if (index_.head(id).newest == 0) std::ignore = revisions_.settle(id, 0);
+    }
+  }
+  file_.slabs().finish_restoring();
+  return newest;
+}
+
+void Checkpoints::load_pages(Bytes runs) {
+  for (Decoder decoder(runs); !decoder.done();) {
+    const auto run = decoder.get<PageRun>();
+    const Bytes rows = decoder.take(run.count * sizeof(PageRow));
+    for (PageId i = 0; i < run.count; ++i) {
+      index_.restore(run.first + i, strake::load<PageRow>(&rows[i * sizeof(PageRow)]));
+    }
+  }
+}
+
+void Checkpoints::confirm() {
+  // The copies may differ, or one be unforced, and the files that the older needs are about to go.
+  confirm_root(disk_, root_);
+  file_.force();  // The last run may have died between growing it and forcing it.
+  remove_other_journals(disk_, root_);
+  ledger_.receipts().remove_strays();
+}
+
+bool Checkpoints::write(const ReplayPoint& replay, const LogWriter& log,
+                        std::size_t receipts_per_file) {
+  gather_changes();
+  while (ledger_.receipts().file(receipts_per_file, receipts_through_)) {
+  }
+  ledger_.receipts().retire_files();
+
+  Root next = root();
+  const bool overgrown = next.journal_bytes > whole_bytes_ * 3 / 2 + whole_journal_slack;
+  const bool whole = (overgrown || whole_wanted_) && write_whole(next);
+  if (!whole && !write_changes(next)) return false;
+  file_.force();  // After the rows are copied, so that it covers every image that they name.
+  ++next.checkpoints;
+  next.replay = replay;
+  next.log_end = log.durable();
+  write_root(*open_existing(disk_, root_name), next);
+  {
+    const std::lock_guard lock(mutex_);
+    root_ = next;
+  }
+
+  changed_pages_.clear();
+  changed_extents_.clear();
+  revisions_.confirm();
+  file_.slabs().free(std::exchange(dead_slabs_, {}));
+  whole_wanted_ = false;  // If there was no room for it, the scrub asks again.
+  if (whole) remove_other_journals(disk_, next);
+  ledger_.receipts().remove_strays();
+  return true;
+}
+
+void Checkpoints::gather_changes() {
+  const auto dead = file_.slabs().take_dead();  // Before the rows, by rule 3.
+  dead_slabs_.insert(dead_slabs_.end(), dead.begin(), dead.end());
+
+  const auto pages = index_.take_changed();
+  changed_pages_.insert(changed_pages_.end(), pages.begin(), pages.end());
+  sort_unique(changed_pages_);
+
+  auto extents = ledger_.take_changed_extents();
+  extents.merge(changed_extents_);
+  changed_extents_ = std::move(extents);
+}
+
+bool Checkpoints::write_whole(Root& root) {
+  Root fresh = root;
+  ++fresh.journal;
+  fresh.journal_bytes = 0;
+  const auto file = disk_.create(journal_name(fresh.journal));
+  if (!file) return false;
+  JournalWriter journal(*file, fresh);
+
+  std::vector<PageRun> runs;
+  for (const ExtentIndex extent : index_.written_extents()) {
+    runs.push_back({extent * extent_pages, extent_pages});
+  }
+  add_pages(journal, runs);
+  revisions_.add_to(journal, /*whole=*/true);
+  std::vector<ExtentRecord> extents;
+  for (const Extent& extent : ledger_.extents()) {
+    extents.push_back({static_cast<ExtentIndex>(extents.size()), extent});
+  }
+  journal.add(std::move(extents));
+  for (auto some = ledger_.sessions_after({}); !some.empty();) {
+    auto more = ledger_.sessions_after(some.back().key);
+    journal.add(std::exchange(some, std::move(more)));
+  }
+  if (!finish(journal, fresh, 0, 0)) {
+    disk_.remove(journal_name(fresh.journal));
+    return false;
+  }
+  disk_.force_folder(state_folder);
+  probe<"whole checkpoint">();
+  whole_bytes_ = fresh.journal_bytes;
+  root = fresh;
+  return true;
+}
+
+bool Checkpoints::write_changes(Root& root) {
+  const auto file = open_existing(disk_, journal_name(root.journal));
+  JournalWriter journal(*file, root);
+  add_pages(journal, runs_of(changed_pages_));
+  revisions_.add_to(journal, /*whole=*/false);
+  std::vector<ExtentRecord> extents;
+  extents.reserve(changed_extents_.size());
+  for (const auto& [index, extent] : changed_extents_) extents.push_back({index, extent});
+  journal.add(std::move(extents));
+  return finish(journal, root, receipts_through_, epochs_);
+}
+
+void Checkpoints::add_pages(JournalWriter& journal, std::span<const PageRun> runs) {
+  std::vector<std::byte> bytes;
+  const auto append = [&](Bytes more) { bytes.insert(bytes.end(), more.begin(), more.end()); };
+  std::array<PageRow, extent_pages> all_rows;
+  for (const PageRun& run : runs) {
+    const auto rows = std::span(all_rows).first(run.count);
+    index_.copy_rows(run.first, rows);
+    append(std::as_bytes(std::span(&run, 1)));
+    append(std::as_bytes(rows));
+    if (bytes.size() >= rows_per_entry * sizeof(PageRow) || &run == &runs.back()) {
+      journal.add(PageRuns{Buffer::copy(bytes)});
+      bytes.clear();
+    }
+  }
+}
+
+// Adds what both kinds of checkpoint end with.
+bool Checkpoints::finish(JournalWriter& journal, Root& root, CommitNumber receipts_after,
+                         std::size_t first_epoch) {
+  const auto epochs = ledger_.epochs();
+  std::vector<EpochRecord> new_epochs;
+  for (std::size_t i = first_epoch; i < epochs.size(); ++i) new_epochs.push_back({i, epochs[i]});
+  journal.add(std::move(new_epochs));
+  journal.add(TermRecord{ledger_.term()});
+  AccountsRecord accounts = ledger_.accounts();
+  if (root.journal_bytes == 0 || accounts.text != accounts_.text) journal.add(accounts);
+  EntriesRecord entries =
+      root.journal_bytes == 0 ? ledger_.entries() : ledger_.entries_after(entries_through_);
+  const std::uint64_t entries_number = entries.number;
+  if (entries_number > (root.journal_bytes == 0 ? 0 : entries_through_))
+    journal.add(std::move(entries));
+
+  const Receipts& receipts = ledger_.receipts();
+  journal.add(ReceiptFiles{receipts.files(), receipts.filed_through()});
+  CommitNumber through = std::max(receipts_after, receipts.filed_through());
+  for (const CommitNumber newest = receipts.newest(); through < newest;) {
+    auto some = receipts.after(through, newest - through);
+    through = some.back().commit;
+    journal.add(std::move(some));
+  }
+
+  const auto length = journal.finish();
+  if (!length) return false;
+  root.journal_bytes = *length;
+  receipts_through_ = through;
+  epochs_ = epochs.size();
+  accounts_ = std::move(accounts);
+  entries_through_ = entries_number;
+  return true;
+}
+
+}  // namespace strake::storage

@@ -1,0 +1,56 @@
+#pragma once
+#include <functional>
+
+#include "store/pages/page_index.hpp"
+#include "store/state/ledger.hpp"
+#include "store/state/root.hpp"
+
+// A journal file holds a whole checkpoint, then what each later one changed.
+namespace strake::storage {
+
+// Runs of consecutive pages: u32 first page, u32 count, then a PageRow for each.
+struct PageRuns {
+  Buffer runs;
+};
+
+struct ReceiptFiles {
+  std::vector<ReceiptFile> files;
+  CommitNumber through = 0;
+};
+
+using JournalEntry =
+    std::variant<PageRuns, std::vector<ExtentRecord>, std::vector<EpochRecord>,
+                 std::vector<SessionRecord>, std::vector<Receipt>, ReceiptFiles, TermRecord,
+                 AccountsRecord, EntriesRecord, std::vector<KeptRow>, SavedRevisions>;
+
+[[nodiscard]] std::string journal_name(std::uint64_t number);
+void remove_other_journals(Disk& disk, const Root& root);
+// Hands each entry that `root` covers to `load`, which may throw Malformed. Throws Corrupt.
+void read_journal(Disk& disk, const Root& root, const std::function<void(JournalEntry)>& load);
+
+// Reads only the frame at `offset`, and gives the offset of the next. Throws Corrupt.
+[[nodiscard]] std::uint64_t verify_journal_frame(Disk& disk, const Root& root,
+                                                 std::uint64_t offset);
+
+// Appends entries, in frames of about a megabyte. Out of room, it drops all that follows.
+class JournalWriter {
+ public:
+  // Continues where `root` says that the file ends.
+  JournalWriter(File& file, const Root& root) : file_(file), root_(root) {}
+
+  void add(JournalEntry entry);
+  // Returns the file's new length once it is durable, or nothing if it ran out of room.
+  [[nodiscard]] std::optional<std::uint64_t> finish();
+
+ private:
+  void write_frame();
+
+  File& file_;
+  Root root_;
+  std::vector<JournalEntry> entries_;
+  std::size_t size_ = 0;
+  Blocks memory_;
+  bool out_of_room_ = false;
+};
+
+}  // namespace strake::storage

@@ -1,0 +1,132 @@
+#include "store/state/ledger.hpp"
+
+namespace strake::storage {
+
+void SessionVerdicts::add(std::uint64_t sequence, CommitNumber commit) {
+  first_commit = first_commit == 0 ? commit : std::min(first_commit, commit);
+  last_commit = std::max(last_commit, commit);
+
+  auto range = std::ranges::lower_bound(ranges, sequence, {}, &Range::last);
+  if (range != ranges.end() && range->first <= sequence) return;
+  const bool joins_next = range != ranges.end() && range->first - 1 == sequence;
+  const bool joins_previous = range != ranges.begin() && std::prev(range)->last + 1 == sequence;
+  if (joins_previous) std::prev(range)->last = joins_next ? range->last : sequence;
+  if (joins_next) range->first = sequence;
+  if (joins_previous && joins_next) ranges.erase(range);
+  if (!joins_previous && !joins_next) ranges.insert(range, {sequence, sequence});
+}
+
+bool SessionVerdicts::contains(std::uint64_t sequence) const {
+  const auto range = std::ranges::lower_bound(ranges, sequence, {}, &Range::last);
+  return range != ranges.end() && range->first <= sequence;
+}
+
+Ledger::Ledger(Disk& disk, std::uint64_t salt)
+    : extents_{{tree_file, system_pages}, {chunk_file, system_pages}}, receipts_(disk, salt) {}
+
+void Ledger::add(const Receipt& receipt) {
+  const std::lock_guard lock(mutex_);
+  sessions_[receipt.session].add(receipt.sequence, receipt.commit);
+  receipts_.add(receipt);
+}
+
+void Ledger::add(const ExtentRecord& record) {
+  const std::lock_guard lock(mutex_);
+  if (record.index > extents_.size()) throw Malformed("an extent is missing before this one");
+  if (record.index == extents_.size()) extents_.emplace_back();
+  if (std::exchange(extents_[record.index], record.extent) != record.extent) {
+    changed_extents_[record.index] = record.extent;
+  }
+}
+
+void Ledger::add(const EpochRecord& record) {
+  const std::lock_guard lock(mutex_);
+  if (record.index == epochs_.size()) epochs_.push_back(record.epoch);
+}
+
+void Ledger::add(const TermRecord& record) {
+  const std::lock_guard lock(mutex_);
+  term_ = std::max(term_, record.term);
+}
+
+void Ledger::add(const AccountsRecord& record) {
+  const std::lock_guard lock(mutex_);
+  accounts_ = record;
+}
+
+void Ledger::add(const EntriesRecord& record) {
+  const std::lock_guard lock(mutex_);
+  entries_.add(record);
+}
+
+void Ledger::restore(SessionRecord record) {
+  const std::lock_guard lock(mutex_);
+  sessions_[record.key] = std::move(record.verdicts);
+}
+
+Verdict Ledger::verdict(const TransactionId& id) {
+  const SessionKey key{id.epoch, id.session};
+  std::unique_lock lock(mutex_);
+  const auto found = sessions_.find(key);
+  if (found == sessions_.end() || !found->second.contains(id.sequence)) return {Outcome::aborted};
+  const CommitNumber first = found->second.first_commit;
+  const CommitNumber last = found->second.last_commit;
+  lock.unlock();
+  return {Outcome::committed, receipts_.find(key, id.sequence, first, last)};
+}
+
+std::vector<Epoch> Ledger::epochs() const {
+  const std::lock_guard lock(mutex_);
+  return epochs_;
+}
+
+std::uint64_t Ledger::term() const {
+  const std::lock_guard lock(mutex_);
+  return term_;
+}
+
+AccountsRecord Ledger::accounts() const {
+  const std::lock_guard lock(mutex_);
+  return accounts_;
+}
+
+EntriesRecord Ledger::entries() const {
+  const std::lock_guard lock(mutex_);
+  return entries_.all();
+}
+
+std::uint64_t Ledger::entries_number() const {
+  const std::lock_guard lock(mutex_);
+  return entries_.number();
+}
+
+EntriesRecord Ledger::entries_after(std::uint64_t saved) {
+  const std::lock_guard lock(mutex_);
+  entries_.forget_erased_through(saved);
+  return entries_.changed_after(saved);
+}
+
+std::vector<Extent> Ledger::extents() const {
+  const std::lock_guard lock(mutex_);
+  return extents_;
+}
+
+std::map<ExtentIndex, Extent> Ledger::take_changed_extents() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(changed_extents_, {});
+}
+
+std::vector<SessionRecord> Ledger::sessions_after(std::optional<SessionKey> key) const {
+  constexpr std::size_t ranges_per_step = 4096;
+  std::vector<SessionRecord> records;
+  std::size_t ranges = 0;
+  const std::lock_guard lock(mutex_);
+  for (auto session = key ? sessions_.upper_bound(*key) : sessions_.begin();
+       session != sessions_.end() && ranges < ranges_per_step; ++session) {
+    records.push_back({session->first, session->second});
+    ranges += session->second.ranges.size();
+  }
+  return records;
+}
+
+}  // namespace strake::storage

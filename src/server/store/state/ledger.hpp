@@ -1,0 +1,72 @@
+#pragma once
+#include <map>
+#include <set>
+
+#include "store/log/records.hpp"
+#include "store/state/entry_table.hpp"
+#include "store/state/receipts.hpp"
+
+namespace strake::storage {
+
+// The sequences of one session that committed.
+struct SessionVerdicts {
+  struct Range {
+    std::uint64_t first = 0;
+    std::uint64_t last = 0;
+  };
+  std::vector<Range> ranges;  // Ascending, with gaps between them.
+  CommitNumber first_commit = 0;
+  CommitNumber last_commit = 0;
+
+  void add(std::uint64_t sequence, CommitNumber commit);
+  [[nodiscard]] bool contains(std::uint64_t sequence) const;
+};
+
+struct SessionRecord {
+  SessionKey key;
+  SessionVerdicts verdicts;
+};
+
+// All that is durable besides pages: epochs, extents, verdicts, accounts and entries. Adding
+// anything twice is harmless, so a checkpoint may run ahead of its replay point. Thread-safe.
+class Ledger {
+ public:
+  Ledger(Disk& disk, std::uint64_t salt);
+
+  void add(const Receipt& receipt);
+  void add(const ExtentRecord& record);  // Throws Malformed if indexes skip.
+  void add(const EpochRecord& record);
+  void add(const TermRecord& record);
+  void add(const AccountsRecord& record);
+  void add(const EntriesRecord& record);
+  void restore(SessionRecord record);
+
+  [[nodiscard]] Verdict verdict(const TransactionId& id);
+  [[nodiscard]] std::vector<Epoch> epochs() const;
+  [[nodiscard]] std::vector<Extent> extents() const;
+  [[nodiscard]] std::uint64_t term() const;
+  [[nodiscard]] AccountsRecord accounts() const;
+  [[nodiscard]] EntriesRecord entries() const;
+  [[nodiscard]] std::uint64_t entries_number() const;
+  [[nodiscard]] Receipts& receipts() { return receipts_; }
+
+  // For checkpoints. The extents that have changed since the last call:
+  [[nodiscard]] std::map<ExtentIndex, Extent> take_changed_extents();
+  // What changed after the record of that number, which the journal has:
+  [[nodiscard]] EntriesRecord entries_after(std::uint64_t saved);
+  // Some of the sessions after `key`, in order, or of all if there is no key:
+  [[nodiscard]] std::vector<SessionRecord> sessions_after(std::optional<SessionKey> key) const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::vector<Epoch> epochs_;
+  std::uint64_t term_ = 0;
+  AccountsRecord accounts_;
+  EntryTable entries_;
+  std::vector<Extent> extents_;
+  std::map<ExtentIndex, Extent> changed_extents_;
+  std::map<SessionKey, SessionVerdicts> sessions_;
+  Receipts receipts_;
+};
+
+}  // namespace strake::storage

@@ -1,0 +1,211 @@
+#include "store/state/receipts.hpp"
+
+#include <ranges>
+
+#include <fmt/format.h>
+
+#include "store/state/root.hpp"
+
+#include "base/probe.hpp"
+
+namespace strake::storage {
+namespace {
+
+constexpr std::string_view receipts_prefix = "state/receipts-";
+constexpr std::size_t receipts_per_block = (block_size - frame_header - 4) / sizeof(Receipt);
+constexpr std::size_t blocks_per_write = 256;
+// Receipts are copied out of memory in steps, so that adding one never waits for long.
+constexpr std::size_t receipts_per_step = 4096;
+constexpr std::chrono::seconds retention = std::chrono::hours(25);
+
+std::string name_of(const ReceiptFile& file) {
+  return fmt::format("{}{:016x}", receipts_prefix, file.first);
+}
+
+std::uint64_t blocks_in(const ReceiptFile& file) {
+  return (file.last - file.first) / receipts_per_block + 1;
+}
+
+auto transaction_of(const Receipt& receipt) { return std::pair(receipt.session, receipt.sequence); }
+
+// Each block is a frame of its own, so that a search reads and checks only a few.
+void write_blocks(File& file, std::span<const Receipt> receipts, std::uint64_t seed) {
+  Blocks memory;
+  Blocks one;
+  for (std::uint64_t offset = 0; !receipts.empty();) {
+    const auto bytes = memory.get(blocks_per_write * block_size);
+    std::size_t size = 0;
+    for (; size < bytes.size() && !receipts.empty(); size += block_size) {
+      const auto some = receipts.first(std::min(receipts.size(), receipts_per_block));
+      const std::vector<Receipt> block(some.begin(), some.end());
+      copy_bytes(seal(one, block, seed + offset + size), &bytes[size]);
+      receipts = receipts.subspan(some.size());
+    }
+    file.write(offset, bytes.first(size));
+    offset += size;
+  }
+  file.force();
+}
+
+}  // namespace
+
+void Receipts::add(const Receipt& receipt) {
+  const std::lock_guard lock(mutex_);
+  if (receipt.commit == filed_through_ + recent_.size() + 1) recent_.push_back(receipt);
+}
+
+CommitNumber Receipts::newest() const {
+  const std::lock_guard lock(mutex_);
+  return filed_through_ + recent_.size();
+}
+
+std::vector<Receipt> Receipts::after(CommitNumber commit, std::size_t limit) const {
+  const std::lock_guard lock(mutex_);
+  const auto begin = std::ranges::upper_bound(recent_, commit, {}, &Receipt::commit);
+  const auto count = std::min({limit, receipts_per_step, std::size_t(recent_.end() - begin)});
+  return {begin, begin + static_cast<std::ptrdiff_t>(count)};
+}
+
+std::optional<CommitNumber> Receipts::find(SessionKey session, std::uint64_t sequence,
+                                           CommitNumber first, CommitNumber last) {
+  const Receipt wanted{session, sequence};
+  // Newest first, as most questions are about the last moments. Memory comes before the files,
+  // since receipts move that way.
+  for (CommitNumber to = std::min(last, newest()); to >= first && to > filed_through();) {
+    const CommitNumber from = excess(to, receipts_per_step);
+    for (const Receipt& receipt : after(from, to - from)) {
+      if (transaction_of(receipt) == transaction_of(wanted)) return receipt.commit;
+    }
+    to = from;
+  }
+  const auto candidates = files();
+  for (const ReceiptFile& file : std::views::reverse(candidates)) {
+    if (file.first > last || file.last < first) continue;
+    if (const auto commit = search(file, wanted)) return commit;
+  }
+  return std::nullopt;
+}
+
+std::optional<CommitNumber> Receipts::search(const ReceiptFile& file, const Receipt& wanted) {
+  const auto opened = disk_.open(name_of(file));
+  for (std::uint64_t low = 0, high = opened ? blocks_in(file) : 0; low < high;) {
+    const std::uint64_t middle = (low + high) / 2;
+    const auto block = read_block(*opened, file, middle);
+    const auto found = std::ranges::lower_bound(block, transaction_of(wanted), {}, transaction_of);
+    if (found == block.end()) {
+      low = middle + 1;
+    } else if (transaction_of(*found) == transaction_of(wanted)) {
+      return found->commit;
+    } else {
+      high = found == block.begin() ? middle : low;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<Receipt> Receipts::read_block(File& opened, const ReceiptFile& file,
+                                          std::uint64_t index) const {
+  Blocks memory;
+  const std::uint64_t offset = index * block_size;
+  const auto payload =
+      unseal(memory.read(opened, offset, block_size), (salt_ ^ file.first) + offset);
+  if (!payload) report_damage(disk_, name_of(file), offset, "a block fails its checksum");
+  return decode<std::vector<Receipt>>(*payload);
+}
+
+void Receipts::verify_blocks() {
+  for (const ReceiptFile& file : files()) verify_blocks(file, 0, blocks_in(file));
+}
+
+bool Receipts::verify_blocks(const ReceiptFile& file, std::uint64_t first, std::uint64_t count) {
+  const auto opened = open_existing(disk_, name_of(file));
+  const std::uint64_t end = std::min(first + count, blocks_in(file));
+  for (std::uint64_t i = first; i < end; ++i) std::ignore = read_block(*opened, file, i);
+  return end == blocks_in(file);
+}
+
+bool Receipts::file(std::size_t count, CommitNumber through) {
+  const CommitNumber before = filed_through();
+  if (before + count > through) return false;
+  const ReceiptFile added{before + 1, before + count, retention.count()};
+  const auto created = create_reserved(disk_, name_of(added), blocks_in(added) * block_size);
+  if (!created) return false;
+
+  std::vector<Receipt> receipts;
+  while (receipts.size() < count) {
+    const auto some = after(before + receipts.size(), count - receipts.size());
+    receipts.insert(receipts.end(), some.begin(), some.end());
+  }
+  std::ranges::sort(receipts, {}, transaction_of);
+  write_blocks(*created, receipts, salt_ ^ added.first);
+  disk_.force_folder(state_folder);
+
+  probe<"commit numbers filed">();
+  const std::lock_guard lock(mutex_);
+  age_files();
+  files_.push_back(added);
+  forget_filed(added.last);
+  return true;
+}
+
+void Receipts::forget_filed(CommitNumber through) {
+  filed_through_ = through;
+  recent_.erase(recent_.begin(), std::ranges::upper_bound(recent_, through, {}, &Receipt::commit));
+}
+
+void Receipts::age_files() {
+  const auto passed = std::chrono::floor<std::chrono::seconds>(disk_.steady_now() - aged_at_);
+  aged_at_ += passed;
+  for (ReceiptFile& file : files_) file.seconds_left -= passed.count();
+}
+
+void Receipts::retire_files() {
+  const std::lock_guard lock(mutex_);
+  age_files();
+  std::erase_if(files_, [](const ReceiptFile& file) { return file.seconds_left < 0; });
+}
+
+void Receipts::retire(const ReceiptFile& file) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(files_, [&](const ReceiptFile& each) { return each.first == file.first; });
+}
+
+std::vector<ReceiptFile> Receipts::files() const {
+  const std::lock_guard lock(mutex_);
+  return files_;
+}
+
+CommitNumber Receipts::filed_through() const {
+  const std::lock_guard lock(mutex_);
+  return filed_through_;
+}
+
+void Receipts::remove_strays() {
+  const auto in_use = files();
+  for (const std::string& name : disk_.list(state_folder)) {
+    if (name.starts_with(receipts_prefix) &&
+        !std::ranges::binary_search(in_use, name, {}, name_of)) {
+      disk_.remove(name);
+    }
+  }
+}
+
+void Receipts::restore(std::vector<ReceiptFile> files, CommitNumber filed_through) {
+  const std::lock_guard lock(mutex_);
+  files_ = std::move(files);
+  // Format 1 has a Unix time here, which is far larger, so its files begin their day again.
+  for (ReceiptFile& file : files_)
+    file.seconds_left = std::min(file.seconds_left, retention.count());
+  forget_filed(filed_through);
+}
+
+void Receipts::verify_files() {
+  for (const ReceiptFile& file : files()) {
+    const std::uint64_t size = open_existing(disk_, name_of(file))->size();
+    if (size < blocks_in(file) * block_size) {
+      report_damage(disk_, name_of(file), size, "it ends too soon");
+    }
+  }
+}
+
+}  // namespace strake::storage

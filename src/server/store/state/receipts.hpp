@@ -1,0 +1,77 @@
+#pragma once
+#include <deque>
+#include <mutex>
+
+#include "store/frame.hpp"
+
+namespace strake::storage {
+
+struct SessionKey {
+  std::uint64_t epoch = 0;
+  std::uint64_t session = 0;
+  auto operator<=>(const SessionKey&) const = default;
+};
+
+struct Receipt {
+  SessionKey session;
+  std::uint64_t sequence = 0;
+  CommitNumber commit = 0;
+};
+
+// An immutable file of the receipts of consecutive commits, sorted by transaction.
+struct ReceiptFile {
+  CommitNumber first = 0;
+  CommitNumber last = 0;
+  std::int64_t seconds_left = 0;  // Of the server's running time, until it may be removed.
+};
+
+// The commit number of each transaction, for at least a day. The newest are in memory and in the
+// checkpoint, the rest in files. Thread-safe; one thread at a time may file or remove.
+class Receipts {
+ public:
+  Receipts(Disk& disk, std::uint64_t salt) : disk_(disk), salt_(salt) {}
+
+  // Ignores one that it already has.
+  void add(const Receipt& receipt);
+  [[nodiscard]] CommitNumber newest() const;
+  // Looks among the commits from `first` to `last`. May wait for the disk.
+  [[nodiscard]] std::optional<CommitNumber> find(SessionKey session, std::uint64_t sequence,
+                                                 CommitNumber first, CommitNumber last);
+  // Those in memory that are later than `commit`, oldest first and at most `limit`.
+  [[nodiscard]] std::vector<Receipt> after(CommitNumber commit, std::size_t limit) const;
+
+  // Moves `count` receipts to a file, if there are that many up to `through` and there is room.
+  bool file(std::size_t count, CommitNumber through);
+  // Stops using the files that the server has kept for over a day of running.
+  void retire_files();
+  void retire(const ReceiptFile& file);
+  [[nodiscard]] std::vector<ReceiptFile> files() const;
+  [[nodiscard]] CommitNumber filed_through() const;
+  // Removes the files that are not in use.
+  void remove_strays();
+
+  void restore(std::vector<ReceiptFile> files, CommitNumber filed_through);
+  // Throws Corrupt if a file in use is missing or short.
+  void verify_files();
+  // Reads all of them. Throws Corrupt.
+  void verify_blocks();
+  // Reads some blocks of one, and says whether they were its last.
+  bool verify_blocks(const ReceiptFile& file, std::uint64_t first, std::uint64_t count);
+
+ private:
+  [[nodiscard]] std::optional<CommitNumber> search(const ReceiptFile& file, const Receipt& wanted);
+  [[nodiscard]] std::vector<Receipt> read_block(File& opened, const ReceiptFile& file,
+                                                std::uint64_t index) const;
+  void forget_filed(CommitNumber through);
+  void age_files();
+
+  Disk& disk_;
+  const std::uint64_t salt_;
+  mutable std::mutex mutex_;
+  std::deque<Receipt> recent_;  // One for each commit after `filed_through_`.
+  std::vector<ReceiptFile> files_;
+  CommitNumber filed_through_ = 0;
+  Time aged_at_ = disk_.steady_now();  // When `files_` had their `seconds_left`.
+};
+
+}  // namespace strake::storage

@@ -1,0 +1,1 @@
+strake_library(strake_backup strake_runtime strake_client)

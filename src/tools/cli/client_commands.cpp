@@ -1,0 +1,99 @@
+#include "cli/client_commands.hpp"
+
+#include <algorithm>
+#include <vector>
+
+#include <fmt/core.h>
+#include <strake/strake.hpp>
+
+#include "api/connect/connect.hpp"
+#include "cli/streams.hpp"
+
+namespace strake::cli {
+namespace {
+
+// Holds the objects that `put` creates.
+constexpr std::string_view put_file = "strake put";
+constexpr std::uint64_t output_block = std::uint64_t{8} << 20;
+
+Database connect(const Target& target, std::string label) {
+  return Database(open_client(target, std::move(label)));
+}
+
+void store_under(Transaction& transaction, const std::string& name, const Upload& content) {
+  const auto named = transaction.lookup(name);
+  if (named && transaction.contains(*named)) {
+    transaction.write(*named, content);
+    return;
+  }
+  const auto file = transaction.file(put_file);
+  const ObjectId id = transaction.create(file ? *file : transaction.create_file(put_file), content);
+  if (named) {
+    transaction.rebind(name, id);
+  } else {
+    transaction.bind(name, id);
+  }
+}
+
+}  // namespace
+
+const std::string& url_of(const Target& target) {
+  if (!target.url.empty()) return target.url;
+  throw Misuse(
+      "no server is named; give --url, or set STRAKE_URL, to what `strake url DIR` prints");
+}
+
+std::chrono::milliseconds timeout_of(const Target& target) {
+  const std::chrono::duration<double> timeout(target.timeout_seconds);
+  return std::chrono::ceil<std::chrono::milliseconds>(timeout);
+}
+
+std::shared_ptr<client::Client> open_client(const Target& target, std::string label) {
+  return api::connect(url_of(target), {.timeout = timeout_of(target), .label = std::move(label)});
+}
+
+void put(const Target& target, const std::string& name, const std::string& path) {
+  Input input(path);
+  Database database = connect(target, "strake put");
+  Upload content = database.upload();
+  for (auto block = input.read(); !block.empty(); block = input.read()) {
+    content.append(bytes_of(block));
+  }
+  const TransactionId id = database.new_transaction_id();
+  write_output(id.to_string() + '\n');
+  database.update([&](Transaction& transaction) { store_under(transaction, name, content); },
+                  {.id = id});
+}
+
+void get(const Target& target, const std::string& name,
+         const std::optional<std::string>& revision) {
+  enum class Written { none, part, all } written = Written::none;
+  const auto write = [&](View& view) {
+    if (written != Written::none) return;  // A rerun might read another version.
+    const auto id = view.lookup(name);
+    if (!id) throw NotFound(fmt::format("nothing is stored under the name \"{}\"", name), {});
+    const std::uint64_t size = view.size(*id);
+    std::vector<std::byte> block(std::min(size, output_block));
+    for (std::uint64_t offset = 0; offset < size; offset += block.size()) {
+      write_output(text_of({block.data(), view.read_range(*id, offset, block)}));
+      written = offset + block.size() < size ? Written::part : Written::all;
+    }
+  };
+  Database database = connect(target, "strake get");
+  revision ? database.view(write, Revision{*revision}) : database.view(write);
+  if (written == Written::part)
+    throw Unavailable("the object was cut short by a lost session; get it again");
+}
+
+void outcome(const Target& target, const std::string& id) {
+  const auto parsed = TransactionId::parse(id);
+  const Verdict verdict = connect(target, "strake outcome").outcome(parsed);
+  if (verdict.outcome == Outcome::aborted) {
+    write_output("aborted\n");
+  } else {
+    write_output(verdict.commit ? fmt::format("committed as commit {}\n", *verdict.commit)
+                                : "committed\n");
+  }
+}
+
+}  // namespace strake::cli

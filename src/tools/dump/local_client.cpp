@@ -1,0 +1,105 @@
+#include "dump/local_client.hpp"
+
+#include <deque>
+#include <thread>
+
+#include <strake/errors.hpp>
+
+#include "base/codec.hpp"
+#include "net/crypto.hpp"
+#include "serving/service.hpp"
+
+namespace strake::dump {
+namespace {
+
+// With one client there is nobody to give way to, so no lease or patience runs out.
+constexpr Duration for_ever = std::chrono::years(10);
+
+// Keeps the service's frames for the client's thread.
+class LocalOutlet final : public serving::Outlet {
+ public:
+  void send(const protocol::ServerFrame& frame) override { frames.push_back(encode(frame)); }
+  bool congested() override { return false; }
+  void resume() override {}
+  void wake() override {}
+  void close() override { throw Error("the command failed: its own session ended"); }
+
+  std::deque<Buffer> frames;
+};
+
+// Runs the service whenever the client waits.
+class LocalLink final : public client::Link, private serving::Host {
+ public:
+  LocalLink(Store& store, std::function<Forced()> flush)
+      : flush_(std::move(flush)),
+        service_({.signing_key = "unused", .session_lease = for_ever, .longest_throttle = for_ever},
+                 store, *this, nullptr) {}
+
+  void start(Listener& listener) override { listener_ = &listener; }
+  void stop() override {}
+  void dial(Attempt attempt, const std::string& /*address*/) override { attempt_ = attempt; }
+  void transmit(Attempt /*attempt*/, Buffer frame) override {
+    to_service_.push_back(std::move(frame));
+  }
+  void hang_up(Attempt /*attempt*/) override {}
+  Time now() override { return LeaseClock::now(); }
+  std::uint64_t random() override { return net::random_number(); }
+  void wake() override {}
+
+  void wait(std::unique_lock<std::mutex>& lock, Time /*deadline*/) override {
+    lock.unlock();
+    const std::unique_ptr<std::unique_lock<std::mutex>, Relock> relock(&lock);
+    if (!std::exchange(connected_, true)) listener_->on_connected(attempt_);
+    run_service();
+    std::deque<Buffer>& frames = outlet_->frames;
+    if (frames.empty() && !must_flush_) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    for (; !frames.empty(); frames.pop_front())
+      listener_->on_frame(attempt_, frames.front().bytes());
+  }
+
+ private:
+  struct Relock {
+    void operator()(std::unique_lock<std::mutex>* lock) const { lock->lock(); }
+  };
+
+  void run_service() {
+    for (; !to_service_.empty(); to_service_.pop_front()) {
+      if (session_) {
+        service_.on_message(*session_,
+                            decode<protocol::ClientMessage>(to_service_.front().bytes()));
+      } else {
+        session_ = service_.on_open(outlet_, {.role = Role::read_write}, {});
+      }
+    }
+    must_flush_ = false;
+    service_.on_forced(flush_());
+    std::ignore = service_.on_timer();
+    if (session_) service_.respond(*session_);
+  }
+
+  void flush() override { must_flush_ = true; }
+  void set_timer(Time /*due*/) override {}
+  void defer(std::function<void()> job, bool /*bulk*/) override { job(); }
+  void halt(const std::string& reason) override { throw Error("the command failed: " + reason); }
+
+  std::function<Forced()> flush_;
+  serving::Service service_;
+  const std::shared_ptr<LocalOutlet> outlet_ = std::make_shared<LocalOutlet>();
+  std::shared_ptr<serving::Session> session_;
+  Listener* listener_ = nullptr;
+  Attempt attempt_ = 0;
+  bool connected_ = false;
+  bool must_flush_ = false;
+  std::deque<Buffer> to_service_;
+};
+
+}  // namespace
+
+std::shared_ptr<client::Client> local_client(Store& store, std::function<Forced()> flush) {
+  flush();
+  return std::make_shared<client::Client>(
+      std::make_unique<LocalLink>(store, std::move(flush)),
+      client::Settings{.cache_bytes = 256 * limits::mib, .timeout = for_ever});
+}
+
+}  // namespace strake::dump

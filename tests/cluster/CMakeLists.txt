@@ -1,0 +1,6 @@
+strake_test(cluster_test strake_api strake_etcd strake_fault_records)
+
+add_test(NAME ClusterFullDisk.H26CommitsGoOnWithoutAFullPrimaryAndThenAFullStandby
+  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/full_disk ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+set_tests_properties(ClusterFullDisk.H26CommitsGoOnWithoutAFullPrimaryAndThenAFullStandby
+  PROPERTIES SKIP_RETURN_CODE 77)
