@@ -106,7 +106,7 @@ class Walk {
 // STRAKE_STORE_SEEDS=N walks further.
 TEST(StoreModel, RandomWalksMatchTheModel) {
   const char* seeds = std::getenv("STRAKE_STORE_SEEDS");  // NOLINT(concurrency-mt-unsafe)
-  for (std::uint64_t seed = 0; seed < (seeds ? std::stoull(seeds) : 15) && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 0; seed < (seeds ? std::stoull(seeds) : 30) && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Walk(seed, DiskState::quick).run(1000);
     SCOPED_TRACE("on a slow disk");

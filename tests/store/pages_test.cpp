@@ -3,6 +3,7 @@
 
 #include "model/limits.hpp"
 #include "store/pacer.hpp"
+#include "store/pages/slabs.hpp"
 #include "store/rig.hpp"
 
 namespace strake::test {
