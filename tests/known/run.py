@@ -1,0 +1,115 @@
+"""run.py MODULE CASE: runs one test of a known bug, so that it cannot fail a build.
+
+The test gets a process group, a folder and, where the system allows, mounts of its own. All are
+gone when this ends. It prints the verdict, and exits with 0 if the test passed, or else SKIPPED.
+"""
+
+import contextlib
+import importlib
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+import unittest
+from pathlib import Path
+
+SKIPPED = 77
+MOST_SECONDS = 120
+MOST_RESIDENT = 4 << 30
+PASSED = "passed"
+
+
+def run_case(module, case, verdict_file):
+    """Runs in the test's own process."""
+    try:
+        getattr(importlib.import_module(module), f"test_{case}")()
+        verdict = PASSED
+    except unittest.SkipTest as reason:
+        verdict = f"could not run: {reason}"
+    except BaseException as error:
+        traceback.print_exc()
+        verdict = f"expected failure: {type(error).__name__}: {error}"
+    Path(verdict_file).write_text(" ".join(verdict.split())[:400])
+    os._exit(0)  # Threads of the test may be stuck.
+
+
+def private_mounts():
+    """The words that run a command with mounts of its own, or none if that is not allowed."""
+    words = ["unshare", "--mount", *(["--map-root-user"] if os.geteuid() else [])]
+    allowed = subprocess.run([*words, "true"], capture_output=True, check=False).returncode == 0
+    return ["env", "PRIVATE_MOUNTS=1", *words] if allowed else []
+
+
+def living(group):
+    """The resident bytes of each process of the group that has not ended."""
+    sizes = []
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError, IndexError):
+            fields = stat.read_text().rpartition(")")[2].split()
+            if int(fields[2]) == group and fields[0] != "Z":
+                sizes.append(int(fields[21]) * os.sysconf("SC_PAGE_SIZE"))
+    return sizes
+
+
+def watch(test):
+    """Waits for the test's process, without reaping it. Returns the bound that it broke, if any."""
+    deadline = time.monotonic() + MOST_SECONDS
+    while not os.waitid(os.P_PID, test.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+        if time.monotonic() > deadline:
+            return f"it hung for {MOST_SECONDS} s"
+        if sum(living(test.pid)) > MOST_RESIDENT:
+            return f"it took over {MOST_RESIDENT >> 30} GiB of memory"
+        time.sleep(0.25)
+    return None
+
+
+def end(test):
+    os.killpg(test.pid, signal.SIGKILL)
+    deadline = time.monotonic() + 10
+    while living(test.pid) and time.monotonic() < deadline:
+        time.sleep(0.05)
+    test.poll()
+
+
+def supervise(module, case):
+    with tempfile.TemporaryDirectory(prefix="strake-known-", ignore_cleanup_errors=True) as folder:
+        verdict, output = Path(folder, "verdict"), Path(folder, "output")
+        child = [sys.executable, "-u", Path(__file__).resolve(), module, case, verdict]
+        # Not a pipe, which a process that outlived the test would keep open.
+        with output.open("w") as file:
+            test = subprocess.Popen(
+                [*private_mounts(), *child],
+                stdin=subprocess.DEVNULL,
+                stdout=file,
+                stderr=file,
+                cwd=folder,
+                env={**os.environ, "TMPDIR": folder},
+                start_new_session=True,
+            )
+        try:
+            broken = watch(test)
+        finally:
+            end(test)
+        print(output.read_text(errors="replace")[-8000:])
+        if verdict.exists():
+            return verdict.read_text()
+        return f"expected failure: {broken or f'its process ended with {test.returncode}'}"
+
+
+def main(module, case):
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        verdict = supervise(module, case)
+    except Exception as error:
+        verdict = f"could not run: {error!r}"
+    print(f"Known.{module}.{case}: {verdict}")
+    return 0 if verdict == PASSED else SKIPPED
+
+
+if __name__ == "__main__":
+    if len(sys.argv) == 4:
+        run_case(*sys.argv[1:])
+    sys.exit(main(*sys.argv[1:]))
