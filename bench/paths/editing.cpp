@@ -48,7 +48,8 @@ void time_watching(Lab& lab, std::size_t count) {
   Watch watch = lab.database().watch(ids);
   lab.time(fmt::format("write {} and hear of it", count), "object", [&] {
     lab.database().update([&](Transaction& update) { write_all(lab, update, ids); });
-    return expect(watch.next().changes.size(), count, "changes told");
+    // News may come after the acknowledgement.
+    return expect(watch.next(std::chrono::minutes(1)).changes.size(), count, "changes told");
   });
 }
 

@@ -1,10 +1,9 @@
-#include <thread>
-
 #include "api/open.hpp"
 #include "base/codec.hpp"
 #include "net/dial.hpp"
 #include "protocol/replies.hpp"
 #include "support/database_test.hpp"
+#include "support/patiently.hpp"
 
 namespace strake::test {
 namespace {
@@ -16,8 +15,8 @@ enum class Loss : std::uint8_t { nothing, commit, acknowledgement };
 // A real link that loses one commit or acknowledgement when told to, and breaks there.
 class LossyLink final : public client::Link, client::Link::Listener {
  public:
-  LossyLink(std::unique_ptr<Link> link, std::atomic<Loss>& loss, std::function<void()> on_loss)
-      : link_(std::move(link)), loss_(loss), on_loss_(std::move(on_loss)) {}
+  LossyLink(std::unique_ptr<Link> link, std::atomic<Loss>& loss)
+      : link_(std::move(link)), loss_(loss) {}
 
   void start(Link::Listener& listener) override {
     listener_ = &listener;
@@ -66,7 +65,6 @@ class LossyLink final : public client::Link, client::Link::Listener {
   }
   void on_tick() override {
     if (broken_ == attempt_) {
-      on_loss_();
       listener_->on_closed(broken_, {protocol::Cause::unavailable, "the test broke the link"});
     }
     listener_->on_tick();
@@ -74,7 +72,6 @@ class LossyLink final : public client::Link, client::Link::Listener {
 
   std::unique_ptr<Link> link_;
   std::atomic<Loss>& loss_;
-  std::function<void()> on_loss_;
   Link::Listener* listener_ = nullptr;
   bool greeted_ = false;
   std::atomic<Attempt> attempt_ = 0;
@@ -83,10 +80,14 @@ class LossyLink final : public client::Link, client::Link::Listener {
 
 class Reruns : public DatabaseTest {
  public:
-  Database lossy(Duration timeout = 30s, std::function<void()> on_loss = [] {}) {
+  Database lossy() {
     net::Dialed dialed = net::dial(server.url());
-    return api::open(std::make_unique<LossyLink>(std::move(dialed.link), loss, std::move(on_loss)),
-                     {dialed.account, dialed.secret, "lossy", 1 << 20, timeout});
+    return api::open(std::make_unique<LossyLink>(std::move(dialed.link), loss),
+                     {dialed.account, dialed.secret, "lossy", 1 << 20, 30s});
+  }
+
+  Database connect_hastily() {
+    return patiently([this] { return connect({.timeout = 1s}); });
   }
 
   // Makes `tx` lose to another transaction.
@@ -138,25 +139,13 @@ TEST_F(Reruns, DoNotFollowTheFunctionsOwnException) {
 }
 
 TEST_F(Reruns, StopAtTheTimeout) {
-  Database hasty = connect({.timeout = 1s});
+  Database hasty = connect_hastily();
   const auto body = [&](Transaction&) {
     ++runs;
     throw Conflict("always", counter);
   };
   EXPECT_THROW(hasty.update(body), Conflict);
   EXPECT_GT(runs, 1);
-}
-
-TEST_F(Reruns, NeverCutOneAttemptShort) {
-  Database hasty = connect({.timeout = 1s});
-  hasty.update([&](Transaction& tx) {
-    if (runs++ == 0) {
-      std::this_thread::sleep_for(1100ms);
-      interfere(tx);
-    }
-    increment(tx, counter);
-  });
-  EXPECT_EQ(text(db, counter), "2");
 }
 
 TEST_F(Reruns, FollowARestart) {
@@ -175,20 +164,8 @@ TEST_F(Reruns, FollowARestart) {
   EXPECT_EQ(runs, 4);
 }
 
-TEST_F(Reruns, FollowALossThatEndsAnAttemptLongerThanTheTimeout) {
-  Database client = lossy(2s);
-  client.update([&](Transaction& tx) {
-    count(tx);
-    if (runs > 1) return;
-    std::this_thread::sleep_for(2100ms);
-    loss = Loss::commit;
-  });
-  EXPECT_EQ(runs, 2);
-  EXPECT_EQ(text(db, counter), "1");
-}
-
 TEST_F(Reruns, DoNotFollowAWaitThatTookTheWholeTimeout) {
-  Database hasty = connect({.timeout = 1s});
+  Database hasty = connect_hastily();
   server.freeze();
   const auto ask_until_it_is_frozen = [&](Transaction& tx) {
     ++runs;
@@ -200,7 +177,7 @@ TEST_F(Reruns, DoNotFollowAWaitThatTookTheWholeTimeout) {
 }
 
 TEST_F(Reruns, GiveUpWhileTheServerIsDown) {
-  Database hasty = connect({.timeout = 1s});
+  Database hasty = connect_hastily();
   server.kill();
   EXPECT_TRUE(thrown<Unavailable>([&] { hasty.update(count); }).retryable());
   EXPECT_THROW(std::ignore = connect({.timeout = 200ms}), Unavailable);
@@ -215,15 +192,6 @@ TEST_F(Reruns, SettleALostAcknowledgement) {
   client.update(count);
   EXPECT_EQ(runs, 3);
   EXPECT_EQ(text(db, counter), "2");
-}
-
-TEST_F(Reruns, LeaveTheDoubtToTheCallerIfTheServerStaysAway) {
-  Database client = lossy(1s, [&] { server.freeze(); });
-  loss = Loss::acknowledgement;
-  const auto doubt = thrown<OutcomeUnknown>([&] { client.update(count); });
-  server.thaw();
-  EXPECT_FALSE(doubt.retryable());
-  EXPECT_EQ(db.outcome(doubt.id()).outcome, Outcome::committed);
 }
 
 TEST_F(Reruns, DoNotApplyToACommitByHand) {

@@ -77,7 +77,8 @@ TEST_F(Program, FindsEveryAcknowledgedEditAfterACrashOfTheServer) {
 }
 
 TEST_F(Program, EndsAStalledRunAndCountsWhatItNeverReached) {
-  const test::Process bench(run_command("yard --seconds 3 --checks 0"));
+  // The run is frozen at its start. It is long so that a late freeze still falls inside it.
+  const test::Process bench(run_command("yard --seconds 15 --checks 0"));
   wait_for_an_edit();
   server.freeze();
   ASSERT_TRUE(test::eventually([&] { return bench.err().find("auditing") != std::string::npos; }));

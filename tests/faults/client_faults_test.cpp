@@ -53,7 +53,7 @@ struct Holder {
   TransactionId id;
 };
 
-// H8. A slow machine only makes the checks later, so it cannot fail this test.
+// H8. The ten seconds are the promise's own, and count from when the last fault has taken hold.
 TEST(ALostClient, HoldsNothingAfterTenSecondsAndCannotCommitOnItsReturn) {
   Site site(2);
   Database database = site.connect();
@@ -65,7 +65,7 @@ TEST(ALostClient, HoldsNothingAfterTenSecondsAndCannotCommitOnItsReturn) {
   holder("killed").process.signal(SIGKILL);
   holder("powered off").relay.cut(Cut::both_ways);
   lost.back().process.signal(SIGKILL);
-  holder("frozen").process.signal(SIGSTOP);
+  holder("frozen").process.freeze();
   holder("unheard").relay.cut(Cut::to_server);
   holder("deaf").relay.cut(Cut::to_client);
   holder("cut off").relay.cut(Cut::both_ways);

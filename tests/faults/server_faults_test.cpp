@@ -53,7 +53,6 @@ TEST_F(UnderLoad, AServerOnADiskFromAnEarlierRunAnswersNobodyAndStops) {
 
 TEST_F(UnderLoad, AServerOnADiskFromEarlierInItsRunAnswersNobodyAndStops) {
   server.freeze();
-  std::this_thread::sleep_for(200ms);
   fs::copy(server.folder(), other_disk.path(), fs::copy_options::recursive);
   server.thaw();
   // The first commit may have been in the log that was copied.

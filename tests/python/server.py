@@ -8,6 +8,7 @@ import subprocess
 import sys
 import tempfile
 import textwrap
+import threading
 import time
 import unittest
 from pathlib import Path
@@ -33,6 +34,38 @@ def wait_until(condition):
     while not condition():
         assert time.monotonic() < deadline, "it never happened"
         time.sleep(0.005)
+
+
+def patiently(prepare):
+    """Repeats `prepare`, which has a short timeout, for as long as a stall uses that up."""
+    deadline = time.monotonic() + HANG_TIME
+    while True:
+        try:
+            return prepare()
+        except strake.Unavailable:
+            if time.monotonic() > deadline:
+                raise
+
+
+@contextlib.contextmanager
+def signal_at_first_wait(handler):
+    """Runs `handler` as that of a signal, which comes when the block first waits."""
+    armed = threading.Lock()
+    armed.acquire()
+    main = threading.get_ident()
+    sender = threading.Thread(
+        target=lambda: armed.acquire() and signal.pthread_kill(main, signal.SIGALRM)
+    )
+    before = signal.signal(signal.SIGALRM, handler), sys.getswitchinterval()
+    sys.setswitchinterval(HANG_TIME)  # So the sender runs only when this thread waits.
+    sender.start()
+    try:
+        armed.release()
+        yield
+    finally:
+        sys.setswitchinterval(before[1])
+        sender.join()
+        signal.signal(signal.SIGALRM, before[0])
 
 
 class Server:

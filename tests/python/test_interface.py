@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import strake
-from server import HANG_TIME, ServerTest
+from server import HANG_TIME, ServerTest, patiently
 
 
 class Objects(ServerTest):
@@ -168,8 +168,12 @@ class Errors(ServerTest):
         self.assertRaises(strake.Misuse, strake.connect, "http://127.0.0.1")
 
     def test_a_lost_acknowledgement_carries_its_id(self):
-        tx = self.connect(timeout=2).begin()
-        tx.write(self.bolt, b"perhaps")
+        def prepare():
+            tx = self.connect(timeout=2).begin()
+            tx.write(self.bolt, b"perhaps")
+            return tx
+
+        tx = patiently(prepare)
         with self.server.frozen(), self.assertRaises(strake.OutcomeUnknown) as raised:
             tx.commit()
         committed = self.db.outcome(raised.exception.id).outcome == strake.Outcome.committed

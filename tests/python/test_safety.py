@@ -8,7 +8,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import strake
-from server import HANG_TIME, ServerTest
+from server import HANG_TIME, ServerTest, signal_at_first_wait
 
 
 class Lifetimes(ServerTest):
@@ -127,9 +127,11 @@ class Threads(ServerTest):
 
 class Signals(ServerTest):
     def interrupt(self, action, handler=signal.default_int_handler, raises=KeyboardInterrupt):
-        self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, handler))
-        with self.server.frozen(), self.assertRaises(raises) as raised:
-            signal.setitimer(signal.ITIMER_REAL, 0.1)
+        with (
+            self.server.frozen(),
+            self.assertRaises(raises) as raised,
+            signal_at_first_wait(handler),
+        ):
             action()
         return raised.exception
 

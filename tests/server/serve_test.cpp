@@ -8,6 +8,7 @@
 #include "server/commands.hpp"
 #include "server/guarded_server.hpp"
 #include "server/raw_client.hpp"
+#include "support/patiently.hpp"
 
 namespace strake::test {
 namespace {
@@ -168,8 +169,10 @@ TEST(Serve, OnAnOldDiskExitsOnceAClientShowsIt) {
   server.stop();
   fs::copy(server.folder(), old.path(), fs::copy_options::recursive);
   server.start();
-  Database database = Database::connect(server.url(), {.timeout = std::chrono::seconds(3)});
-  database.update([](Transaction& edit) { edit.create_file("parts"); });
+  Database database = patiently(
+      [&] { return Database::connect(server.url(), {.timeout = std::chrono::seconds(3)}); });
+  patiently(
+      [&] { database.update([](Transaction& edit) { edit.create_file(edit.id().to_string()); }); });
   server.kill();
   fs::remove_all(server.folder());
   fs::rename(old.path(), server.folder());
@@ -186,7 +189,10 @@ TEST(Serve, ExitsWithTheReasonWhenAForceFails) {
   // The limit leaves room for the server's messages, and lies behind the log's end.
   ASSERT_THAT(run_at(server.url(), {"put", "plate"}, std::string(100'000, 'x')), succeeds());
   ASSERT_THAT(run({"prlimit", "--pid", std::to_string(server.pid()), "--fsize=8192"}), succeeds());
-  EXPECT_NE(run_at(server.url(), {"put", "keel", "--timeout", "1"}, "wood").code, 0);
+  EXPECT_TRUE(eventually([&] {  // A stall may use up the timeout before the commit is sent.
+    EXPECT_NE(run_at(server.url(), {"put", "keel", "--timeout", "1"}, "wood").code, 0);
+    return !server.running();
+  }));
   EXPECT_EQ(server.wait(), disk_error);
   EXPECT_THAT(server.log(), HasSubstr(server.folder()));
   server.start();

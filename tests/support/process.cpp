@@ -37,10 +37,15 @@ pid_t spawn(Command command, const fs::path& files) {
 }
 
 // Leaves the child unreaped, so that its id cannot pass to another process.
-int await_exit(pid_t pid) {
-  siginfo_t ending{};
-  while (waitid(P_PID, pid, &ending, WEXITED | WNOWAIT) != 0 && errno == EINTR) {
+siginfo_t await_change(pid_t pid, int changes) {
+  siginfo_t change{};
+  while (waitid(P_PID, pid, &change, changes | WNOWAIT) != 0 && errno == EINTR) {
   }
+  return change;
+}
+
+int await_exit(pid_t pid) {
+  const siginfo_t ending = await_change(pid, WEXITED);
   return ending.si_code == CLD_EXITED ? ending.si_status : 128 + ending.si_status;
 }
 
@@ -86,6 +91,11 @@ Process::~Process() {
 }
 
 void Process::signal(int number) const { kill(pid_, number); }
+
+void Process::freeze() const {
+  signal(SIGSTOP);
+  await_change(pid_, WSTOPPED | WEXITED);
+}
 
 bool Process::running() const {
   return exit_.wait_for(std::chrono::seconds(0)) != std::future_status::ready;

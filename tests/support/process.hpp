@@ -54,6 +54,8 @@ class Process {
 
   [[nodiscard]] pid_t pid() const { return pid_; }
   void signal(int number) const;
+  // Returns once all its threads have stopped, or it has ended. SIGCONT resumes it.
+  void freeze() const;
   [[nodiscard]] bool running() const;
   // The exit code, or 128 plus the signal that ended it. Throws after `limit`.
   [[nodiscard]] int wait(std::chrono::seconds limit = hang_time) const;

@@ -90,7 +90,7 @@ int ServerProcess::wait() {
   return process_->wait();
 }
 
-void ServerProcess::freeze() const { process_->signal(SIGSTOP); }
+void ServerProcess::freeze() const { process_->freeze(); }
 void ServerProcess::thaw() const { process_->signal(SIGCONT); }
 
 void ServerProcess::end_with(int signal, int expected_code) {

@@ -62,6 +62,8 @@ class ServerProcess {
     kill();
     start();
   }
+  [[nodiscard]] bool running() const { return process_->running(); }
+  // Returns once all its threads have stopped.
   void freeze() const;
   void thaw() const;
 
