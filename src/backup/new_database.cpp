@@ -93,7 +93,7 @@ void NewDatabase::finish(const protocol::Credentials& credentials) {
   stop();
   flush();
   store_.cap_log();
-  Folder::complete(folder_.path(), credentials);
+  Folder::complete(disk_.directory(), credentials);
   folder_.keep();
 }
 

@@ -53,7 +53,7 @@ std::string verify_database(const fs::path& path, const OnProgress& progress) {
                     path.string()));
   }
   std::ignore = folder.accounts();
-  PosixDisk disk(path);
+  PosixDisk disk(folder.directory());
   return fmt::format("ok: a database at commit {}\n", Store::verify(disk, progress));
 }
 

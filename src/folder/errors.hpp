@@ -1,16 +1,12 @@
 #pragma once
 #include <strake/errors.hpp>
 
+#include "store/directory.hpp"
+
 namespace strake {
 
 // The folder is not a database, or cannot be made into one.
 class WrongFolder : public Error {
- public:
-  using Error::Error;
-};
-
-// Another server is running on the folder.
-class FolderInUse : public Error {
  public:
   using Error::Error;
 };

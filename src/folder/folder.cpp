@@ -33,12 +33,22 @@ auto parse_file(const fs::path& path, std::string_view text, Parse parse) {
   }
 }
 
-bool holds_database(const fs::path& path) {
-  std::error_code error;
-  const bool found = fs::exists(path / keys_file, error);
-  if (error)
-    throw WrongFolder(fmt::format("cannot look in {}: {}", path.string(), error.message()));
-  return found;
+// Nothing if it holds no database.
+std::optional<Directory> find_database(const fs::path& path) {
+  try {
+    auto found = fs::is_regular_file(path) ? std::nullopt : Directory::find(path);
+    return found && found->contains(keys_file) ? found : std::nullopt;
+  } catch (const std::runtime_error& error) {
+    throw WrongFolder(fmt::format("cannot look in {}: {}", path.string(), error.what()));
+  }
+}
+
+Directory open_database(const fs::path& path) {
+  if (auto found = find_database(path)) return *std::move(found);
+  throw WrongFolder(
+      fmt::format("there is no database in {0}, which has no {1}; check the path and that its "
+                  "disk is mounted, or make a new database with `strake init {0}`",
+                  path.string(), keys_file));
 }
 
 Accounts::iterator find_account(Accounts& accounts, const std::string& name) {
@@ -69,59 +79,55 @@ protocol::Credentials new_credentials() {
 }
 
 void Folder::create(const fs::path& path) {
-  if (holds_database(path)) {
+  if (find_database(path)) {
     throw WrongFolder(
         fmt::format("{} holds a database; serve it, or choose another folder", path.string()));
   }
   make_folder(path);
-  PosixDisk disk(path);
+  const Directory folder(path);
+  PosixDisk disk(folder);
   try {
     Store::create(disk, net::random_number());
   } catch (const AlreadyExists& error) {
     throw WrongFolder(error.what());
   }
-  complete(path, new_credentials());
+  complete(folder, new_credentials());
 }
 
-void Folder::complete(const fs::path& path, const protocol::Credentials& credentials) {
-  replace_file(path / accounts_file, credentials.accounts);
-  replace_file(path / address_file, "\n");
-  replace_file(path / keys_file, credentials.keys);
+void Folder::complete(const Directory& folder, const protocol::Credentials& credentials) {
+  replace_file(folder, accounts_file, credentials.accounts);
+  replace_file(folder, address_file, "\n");
+  replace_file(folder, keys_file, credentials.keys);
 }
 
-Folder::Folder(fs::path path) : path_(std::move(path)) {
-  if (!holds_database(path_)) {
-    throw WrongFolder(
-        fmt::format("there is no database in {0}, which has no {1}; check the path and that its "
-                    "disk is mounted, or make a new database with `strake init {0}`",
-                    path_.string(), keys_file));
-  }
-  const fs::path file = path_ / keys_file;
-  keys_ = parse_file(file, PrivateFile(file, O_RDONLY).read(), parse_keys);
+Folder::Folder(const fs::path& path)
+    : directory_(open_database(path)),
+      keys_(parse_file(path / keys_file, read(keys_file), parse_keys)) {}
+
+std::string Folder::read(const char* file) const {
+  return PrivateFile(directory_, file, O_RDONLY).read();
 }
 
 Accounts Folder::accounts() const {
-  const fs::path file = path_ / accounts_file;
-  return parse_file(file, PrivateFile(file, O_RDONLY).read(), parse_accounts);
+  return parse_file(path() / accounts_file, read(accounts_file), parse_accounts);
 }
 
 protocol::Credentials Folder::credentials() const { return {to_text(keys_), to_text(accounts())}; }
 
 std::optional<Accounts> Folder::accounts_if_changed(std::string& seen) const {
-  const fs::path file = path_ / accounts_file;
-  std::string text = PrivateFile(file, O_RDONLY).read();
+  std::string text = read(accounts_file);
   if (text == seen) return std::nullopt;
   seen = std::move(text);
-  return parse_file(file, seen, parse_accounts);
+  return parse_file(path() / accounts_file, seen, parse_accounts);
 }
 
 template <class Change>
 void Folder::change_accounts(Change change) const {
-  const PrivateFile guard(path_ / keys_file, O_RDWR);
+  const PrivateFile guard(directory_, keys_file, O_RDWR);
   guard.lock();
   Accounts changed = accounts();
   change(changed);
-  replace_file(path_ / accounts_file, to_text(changed));
+  replace_file(directory_, accounts_file, to_text(changed));
 }
 
 void Folder::add_account(const std::string& name, Role role) const {
@@ -147,27 +153,27 @@ net::Url Folder::url(const std::string& account, const net::Address& address) co
 }
 
 std::unique_ptr<PrivateFile> Folder::announce(const net::Address& address) const {
-  auto file = std::make_unique<PrivateFile>(path_ / address_file, O_WRONLY | O_CREAT);
+  auto file = std::make_unique<PrivateFile>(directory_, address_file, O_WRONLY | O_CREAT);
   file->write(address.to_string() + '\n');
   file->lock();
   return file;
 }
 
 void Folder::mark_behind(std::string_view reason) const {
-  replace_file(path_ / behind_file, fmt::format("{}\n", reason));
+  replace_file(directory_, behind_file, fmt::format("{}\n", reason));
 }
 
 void Folder::require_current() const {
-  if (!fs::exists(path_ / behind_file)) return;
+  if (!directory_.contains(behind_file)) return;
   throw Halted(fmt::format(
       "a client has shown that {} is an old disk. Serve the current one, or restore a backup to "
       "start a new history. If this is the current one after all, remove {}",
-      path_.string(), (path_ / behind_file).string()));
+      path().string(), (path() / behind_file).string()));
 }
 
 std::optional<net::Address> Folder::announced() const {
-  if (!fs::exists(path_ / address_file)) return std::nullopt;
-  const PrivateFile file(path_ / address_file, O_RDONLY);
+  if (!directory_.contains(address_file)) return std::nullopt;
+  const PrivateFile file(directory_, address_file, O_RDONLY);
   if (!file.locked_elsewhere()) return std::nullopt;
   const std::string text = file.read();
   return net::Address::parse(text.substr(0, text.find('\n')));

@@ -22,11 +22,13 @@ class Folder {
   // Makes an empty database with one administrator. Throws WrongFolder if there is one.
   static void create(const std::filesystem::path& path);
   // Makes a database of a folder that holds only a store.
-  static void complete(const std::filesystem::path& path, const protocol::Credentials& credentials);
+  static void complete(const Directory& folder, const protocol::Credentials& credentials);
   // Throws WrongFolder if there is no database.
-  explicit Folder(std::filesystem::path path);
+  explicit Folder(const std::filesystem::path& path);
 
-  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] const std::filesystem::path& path() const { return directory_.path(); }
+  // The folder that was opened, whatever has become of its path.
+  [[nodiscard]] const Directory& directory() const { return directory_; }
   [[nodiscard]] const Keys& keys() const { return keys_; }
 
   [[nodiscard]] Accounts accounts() const;
@@ -51,8 +53,9 @@ class Folder {
  private:
   template <class Change>
   void change_accounts(Change change) const;
+  [[nodiscard]] std::string read(const char* file) const;
 
-  std::filesystem::path path_;
+  Directory directory_;
   Keys keys_;
 };
 

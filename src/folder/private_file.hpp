@@ -5,6 +5,8 @@
 #include <string>
 #include <string_view>
 
+#include "store/directory.hpp"
+
 // Files other than the store's. Everything here throws DiskError.
 namespace strake {
 
@@ -12,10 +14,8 @@ namespace strake {
 class PrivateFile {
  public:
   // `flags` are those of open(2).
-  PrivateFile(std::filesystem::path path, int flags);
-  PrivateFile(const PrivateFile&) = delete;
-  PrivateFile& operator=(const PrivateFile&) = delete;
-  ~PrivateFile();
+  PrivateFile(const Directory& folder, const std::string& name, int flags);
+  PrivateFile(const std::filesystem::path& path, int flags);
 
   [[nodiscard]] std::string read() const;
   // Returns how much of `into` it filled.
@@ -36,12 +36,12 @@ class PrivateFile {
   void require(bool succeeded, std::string_view action) const;
 
   std::filesystem::path path_;
-  int descriptor_;
+  Descriptor descriptor_;
 };
 
 void force_folder(const std::filesystem::path& path);
 
 // Durably gives the file this text. A reader, or a crash, finds all of the old or all of the new.
-void replace_file(const std::filesystem::path& path, std::string_view text);
+void replace_file(const Directory& folder, const std::string& name, std::string_view text);
 
 }  // namespace strake

@@ -101,7 +101,7 @@ void serve(const ServeOptions& options) {
                                   options.folder.string(), address->to_string()));
   }
   folder.require_current();
-  PosixDisk disk(options.folder);
+  PosixDisk disk(folder.directory());
 
   // The port is taken first: a mistake shows at once, and early clients wait out the recovery.
   asio::io_context context{1};

@@ -1,4 +1,5 @@
 #pragma once
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <future>
@@ -50,19 +51,23 @@ class File {
   virtual void force() = 0;
 };
 
+inline constexpr std::array store_folders = {"state", "pages", "log"};
+
 // A database's folder. Files are named "folder/file", and each folder may be a disk of its own.
 // Safe for concurrent use. Every call but now() may wait, and may throw DiskError.
 class Disk {
  public:
   virtual ~Disk() = default;
+  // Durably, if it is missing. Only while nothing else uses the disk.
+  virtual void make_folder(const std::string& folder) = 0;
   // The names, folder included, in ascending order. A missing folder is empty.
   [[nodiscard]] virtual std::vector<std::string> list(const std::string& folder) = 0;
   // Null if there is no such file.
   [[nodiscard]] virtual std::unique_ptr<File> open(const std::string& name) = 0;
-  // Makes an empty file, and its folder if need be. Null if the disk has no room.
+  // Makes an empty file. Null if the disk has no room.
   [[nodiscard]] virtual std::unique_ptr<File> create(const std::string& name) = 0;
-  // Within one folder. Replaces `to` atomically.
-  virtual void rename(const std::string& from, const std::string& to) = 0;
+  // Within one folder. Replaces `to` atomically, or says that there is no room for the name.
+  [[nodiscard]] virtual bool rename(const std::string& from, const std::string& to) = 0;
   virtual void remove(const std::string& name) = 0;
   // Makes the folder's creates, renames and removes durable.
   virtual void force_folder(const std::string& folder) = 0;

@@ -1,7 +1,7 @@
 #pragma once
-#include <filesystem>
+#include <map>
 
-#include "store/disk.hpp"
+#include "store/directory.hpp"
 
 namespace strake {
 
@@ -9,16 +9,20 @@ namespace strake {
 // the subfolders log, pages and state; any of them may be a mount or a symbolic link.
 class PosixDisk : public Disk {
  public:
-  // Locks the folder for this object's lifetime. Throws DiskError if it is missing or locked.
-  explicit PosixDisk(std::filesystem::path folder);
+  // Holds and locks the folder and its subfolders for this object's lifetime. Throws FolderInUse.
+  explicit PosixDisk(const Directory& folder);
+  explicit PosixDisk(const std::filesystem::path& folder) : PosixDisk(Directory(folder)) {}
   PosixDisk(const PosixDisk&) = delete;
   PosixDisk& operator=(const PosixDisk&) = delete;
-  ~PosixDisk() override;
+  ~PosixDisk() override = default;
 
+  [[nodiscard]] const Directory& directory() const { return root_; }
+
+  void make_folder(const std::string& folder) override;
   std::vector<std::string> list(const std::string& folder) override;
   std::unique_ptr<File> open(const std::string& name) override;
   std::unique_ptr<File> create(const std::string& name) override;
-  void rename(const std::string& from, const std::string& to) override;
+  bool rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
   void force_folder(const std::string& folder) override;
   std::uint64_t free_bytes(const std::string& folder) override;
@@ -27,8 +31,13 @@ class PosixDisk : public Disk {
   std::uint64_t random() override;
 
  private:
-  std::filesystem::path root_;
-  int lock_;
+  void hold(const std::string& name, const Directory& folder);
+  // The subfolder that a name lies in or is. If there is none, one gives null and the other throws.
+  [[nodiscard]] const Directory* find(const std::string& name) const;
+  [[nodiscard]] const Directory& held(const std::string& name) const;
+
+  Directory root_;
+  std::map<std::string, Directory> folders_;
 };
 
 }  // namespace strake

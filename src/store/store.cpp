@@ -147,7 +147,7 @@ struct Store::State {
 };
 
 void Store::create(Disk& disk, std::uint64_t history, const StoreOptions& options) {
-  for (const char* folder : {state_folder, Segments::folder, PageFile::folder}) {
+  for (const char* folder : store_folders) {
     const auto names = disk.list(folder);
     // A folder that is a mount point is never quite empty.
     if (std::ranges::all_of(names, [](auto& name) { return name.ends_with("/lost+found"); }))
@@ -155,6 +155,7 @@ void Store::create(Disk& disk, std::uint64_t history, const StoreOptions& option
     throw AlreadyExists(fmt::format(
         "{} already holds a database, or part of one. Choose an empty folder", disk.path("")));
   }
+  for (const char* folder : store_folders) disk.make_folder(folder);
   const auto make = [&](const std::string& name, const char* folder, std::uint64_t size) {
     auto file = create_reserved(disk, name, size);
     if (!file) report_no_room(disk, folder);

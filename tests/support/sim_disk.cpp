@@ -226,10 +226,11 @@ std::unique_ptr<File> SimDisk::create(const std::string& name) {
   return std::make_unique<SimFile>(*this, name, names_[name]);
 }
 
-void SimDisk::rename(const std::string& from, const std::string& to) {
+bool SimDisk::rename(const std::string& from, const std::string& to) {
   const auto lock = begin(Kind::rename, from);
   if (!names_.contains(from)) report_failure(from);
   change_name({from, to, names_[from]});
+  return true;
 }
 
 void SimDisk::remove(const std::string& name) {

@@ -44,10 +44,11 @@ class SimDisk final : public Disk {
   // For planting damage. The file must exist.
   [[nodiscard]] std::vector<std::byte>& contents(const std::string& name);
 
+  void make_folder(const std::string& /*folder*/) override {}
   std::vector<std::string> list(const std::string& folder) override;
   std::unique_ptr<File> open(const std::string& name) override;
   std::unique_ptr<File> create(const std::string& name) override;
-  void rename(const std::string& from, const std::string& to) override;
+  bool rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
   void force_folder(const std::string& folder) override;
   std::uint64_t free_bytes(const std::string& folder) override;

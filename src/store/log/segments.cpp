@@ -63,7 +63,10 @@ bool Segments::extend(bool fill) {
   if (!file) return false;
   if (fill) fill_with_zeros(*file, size_);
   file->force();
-  disk_.rename(unfinished, name(end()));
+  if (!disk_.rename(unfinished, name(end()))) {
+    disk_.remove(unfinished);
+    return false;
+  }
   disk_.force_folder(folder);
   ++end_;
   return true;
@@ -91,7 +94,8 @@ bool Segments::reuse_spares(std::uint64_t wanted_end) {
   std::uint64_t new_end = end();
   for (; new_end < wanted_end && !spares_.empty(); new_end += size_) {
     probe<"log segment reused">();
-    disk_.rename(take_spare(), name(new_end));
+    if (!disk_.rename(name(spares_.back() * size_), name(new_end))) break;
+    std::ignore = take_spare();
   }
   if (new_end == end()) return false;
   disk_.force_folder(folder);

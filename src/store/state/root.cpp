@@ -9,7 +9,7 @@ namespace strake::storage {
 namespace {
 
 constexpr std::uint64_t magic = 0x4244'454b'4152'5453;  // "STRAKEDB"
-constexpr std::uint32_t format_version = 1;
+constexpr std::uint32_t format_version = 3;             // Format 2 was never released.
 
 struct Stamp {
   std::uint64_t magic = 0;
@@ -21,6 +21,21 @@ struct StampedRoot {
   Root root;
 };
 
+// Format 3 only adds to format 1, so every other file of such a database is read as it is.
+struct Format1Root {
+  Stamp stamp;
+  Identity identity;
+  std::uint64_t checkpoints = 0;
+  std::uint64_t journal = 0;
+  std::uint64_t journal_bytes = 0;
+  ReplayPoint replay;
+  std::uint64_t log_end = 0;
+};
+
+Root upgrade(const Format1Root& old) {
+  return {old.identity, old.checkpoints, old.journal, old.journal_bytes, old.replay, old.log_end};
+}
+
 std::optional<Root> decode_copy(const Disk& disk, Bytes block) {
   const auto payload = unseal(block, 0);
   if (!payload) return std::nullopt;
@@ -28,8 +43,10 @@ std::optional<Root> decode_copy(const Disk& disk, Bytes block) {
     const auto stamp = Decoder(*payload).get<Stamp>();
     if (stamp.magic != magic) return std::nullopt;
     if (stamp.version == format_version) return decode<StampedRoot>(*payload).root;
-    throw Corrupt(fmt::format("{} has format {}, and this server reads {}. Use a matching server",
-                              disk.path(root_name), stamp.version, format_version));
+    if (stamp.version == 1) return upgrade(decode<Format1Root>(*payload));
+    throw Corrupt(
+        fmt::format("{} has format {}, and this server reads 1 and {}. Use a matching server",
+                    disk.path(root_name), stamp.version, format_version));
   } catch (const Malformed&) {
     return std::nullopt;
   }
@@ -71,7 +88,10 @@ void repair_root(File& file, const Root& root) {
   Blocks wanted;
   Blocks found;
   const Bytes copy = seal(wanted, StampedRoot{{magic, format_version}, root}, 0);
-  for (std::uint64_t offset = 0; offset < root_bytes; offset += block_size) {
+  // A torn write must leave a whole copy, so one that is not whole is written first.
+  std::array<std::uint64_t, 2> offsets{0, block_size};
+  if (unseal(found.read(file, 0, block_size), 0)) std::ranges::reverse(offsets);
+  for (const std::uint64_t offset : offsets) {
     if (!std::ranges::equal(found.read(file, offset, block_size), copy)) {
       file.write_forced(offset, copy);
     }

@@ -8,7 +8,8 @@ namespace strake::storage {
 inline constexpr const char* state_folder = "state";
 inline constexpr const char* root_name = "state/root";
 
-// Names the current checkpoint. Everything else on disk is found from here.
+// Names the current checkpoint. Everything else on disk is found from here. A database of
+// format 1 has the fields up to `log_end`, and the defaults of the rest.
 struct Root {
   Identity identity;
   std::uint64_t checkpoints = 0;
@@ -23,7 +24,8 @@ struct Root {
 [[nodiscard]] Root read_root(Disk& disk);
 // Writes two copies, one after the other, so that neither a crash nor damage to one loses it.
 void write_root(File& file, const Root& root);
-// Makes both copies durably equal to the root that was read, without risking a good one.
+// Makes both copies durably equal to the root that was read, without risking a good one. This
+// is also the whole migration from format 1, so it comes before anything of format 3 is written.
 void repair_root(File& file, const Root& root);
 inline constexpr std::uint64_t root_bytes = 2 * block_size;
 

@@ -9,10 +9,8 @@ namespace strake::driver {
 // A real folder behind one queue that admits so many operations, and so many bytes, a second.
 class SlowDisk final : public PosixDisk {
  public:
-  SlowDisk(std::filesystem::path folder, double operations, double bytes)
-      : PosixDisk(std::move(folder)),
-        operations_per_second_(operations),
-        bytes_per_second_(bytes) {}
+  SlowDisk(const std::filesystem::path& folder, double operations, double bytes)
+      : PosixDisk(folder), operations_per_second_(operations), bytes_per_second_(bytes) {}
 
   std::unique_ptr<File> open(const std::string& name) override {
     return slow(PosixDisk::open(name));
