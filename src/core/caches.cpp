@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.hpp"
 #include "base/probe.hpp"
 
 namespace strake::core {
@@ -15,6 +16,12 @@ Caches::Caches(const Settings& settings, Store& store, Sessions& sessions, CopyT
       callbacks_(callbacks),
       visible_(store.newest()),
       history_(settings.remembered_changes) {}
+
+void Caches::set_visible(Snapshot state) {
+  check(!visible_.expired() && !state.expired(), "the visible state never expires");
+  visible_ = std::move(state);
+  visible_.make_current();
+}
 
 void Caches::serve(Asker asker, const protocol::Fetch& fetch, const Snapshot& state, Time now) {
   protocol::Pages reply;

@@ -14,7 +14,7 @@ class Caches {
 
   // The newest state that clients may see (S1).
   [[nodiscard]] const Snapshot& visible() const { return visible_; }
-  void set_visible(Snapshot state) { visible_ = std::move(state); }
+  void set_visible(Snapshot state);
 
   // Replies with the pages as they are in `state`.
   void serve(Asker asker, const protocol::Fetch& fetch, const Snapshot& state, Time now);

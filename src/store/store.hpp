@@ -24,6 +24,8 @@ class Snapshot {
   [[nodiscard]] CommitNumber commit() const { return commit_; }
   // Whether the store has given the state up to keep old versions within their limit.
   [[nodiscard]] bool expired() const;
+  // The store's owner now regards this state as current. Only those before it may expire.
+  void make_current() const;
 
  private:
   CommitNumber commit_ = 0;
@@ -120,7 +122,7 @@ class Store {
   void note_disk(DiskState state);
 
   // The last commit in `state` that changed the page, or zero. Never waits for the disk.
-  // The answer is meaningless once `state` has expired; the newest few states never do.
+  // If `state` has expired and the version is gone, it is later than any commit.
   [[nodiscard]] CommitNumber version(PageId page, const Snapshot& state) const;
   // From any thread. A page that was never written is empty. A `bulk` read leaves the cache as it
   // is. All throw Corrupt or SnapshotExpired; try_read gives nothing where read would wait.

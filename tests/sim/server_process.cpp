@@ -86,8 +86,15 @@ void ServerProcess::write_log() {
       if (!flush_wanted_ && !ended_) flush_signal_.wait(1h);
       continue;
     }
-    while (store_->force()) later(latency(), [this] { index(); });
+    while (store_->force()) later(indexing_latency(), [this] { index(); });
   }
+}
+
+// Now and then, groups pile up to be indexed together, or the cleaners run before the core hears.
+Duration ServerProcess::indexing_latency() {
+  const Duration longest = options_.longest_indexing;
+  if (longest <= options_.thread_latency || scheduler_.dice().percent(80)) return latency();
+  return scheduler_.dice().scale(longest / 16, longest);
 }
 
 void ServerProcess::index() {
@@ -95,7 +102,7 @@ void ServerProcess::index() {
   if (!forced) return;
   scheduler_.trace("server has forced commit {}", forced->state.commit());
   forced_.push_back(std::move(*forced));
-  later(latency(), [this] {
+  later(indexing_latency(), [this] {
     Forced oldest = std::move(forced_.front());
     forced_.pop_front();
     core_->on_forced(std::move(oldest), machine_.now());

@@ -13,6 +13,7 @@ struct ServerOptions {
   unsigned maintainers = 1;
   Duration maintenance_interval = 100ms;  // The longest rest after a step that found no work.
   Duration thread_latency = 10us;         // The longest that work waits to change threads.
+  Duration longest_indexing = 10us;  // From a force to its indexing, and from that to the core.
 };
 
 // Unwinds the threads of a process that has ended.
@@ -62,6 +63,7 @@ class ServerProcess final : public core::Host, public std::enable_shared_from_th
   void later(Duration delay, Action action);
   void rest(Duration span);
   [[nodiscard]] Duration latency() { return scheduler_.dice().scale(1us, options_.thread_latency); }
+  [[nodiscard]] Duration indexing_latency();
 
   void recover(Disk& disk);
   void write_log();

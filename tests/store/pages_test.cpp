@@ -112,6 +112,7 @@ TEST(StoreSnapshots, H16OldVersionsGiveWayOnAFullDisk) {
 class StoreQueuedStates : public testing::Test {
  protected:
   StoreQueuedStates() {
+    rig.owner_lags = true;
     for (int i = 0; i < 100; ++i) {
       rewrite(rig, 1);
       queue.push_back(rig.store->newest());
@@ -131,6 +132,35 @@ class StoreQueuedStates : public testing::Test {
 TEST_F(StoreQueuedStates, StatesOnTheirWayToTheOwnerNeverExpire) {
   rig.settle();
   for (const Snapshot& state : queue) rig.verify(state);
+}
+
+TEST(StoreSnapshots, W1TheOwnersStateOutlivesGroupsThatAreIndexedTogether) {
+  StoreOptions options = StoreOptions::tiny();
+  options.old_version_bytes = 0;
+  Rig rig(1, options);
+  rewrite(rig, 1);
+  const Snapshot visible = rig.store->newest();
+  for (const char* value : {"first", "second"}) {
+    rig.append(Rig::put(object_id(1, 1), value));
+    ASSERT_TRUE(rig.store->force());
+  }
+  const auto on_its_way = rig.store->index();
+  rig.idle();
+  ASSERT_FALSE(visible.expired());
+  rig.verify(visible);
+}
+
+TEST(StoreSnapshots, W1AVersionThatIsGoneCountsAsChanged) {
+  StoreOptions options = StoreOptions::tiny();
+  options.old_version_bytes = 0;
+  Rig rig(1, options);
+  rewrite(rig, 1);
+  const Snapshot old = rig.store->newest();
+  rewrite(rig, 1);
+  rewrite(rig, 2);
+  rig.idle();
+  ASSERT_TRUE(old.expired());
+  EXPECT_GT(rig.store->version(1, old), old.commit());
 }
 
 TEST_F(StoreQueuedStates, CommitsDoNotWaitForAStateThatCannotExpire) {

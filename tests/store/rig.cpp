@@ -124,8 +124,10 @@ void Rig::churn(int commits) {
 
 bool Rig::flush() {
   const auto forced = store->flush();
-  if (forced) acknowledged_ = forced->state.commit();
-  return forced.has_value();
+  if (!forced) return false;
+  acknowledged_ = forced->state.commit();
+  if (!owner_lags) forced->state.make_current();
+  return true;
 }
 
 void Rig::flush_all() {

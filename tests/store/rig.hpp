@@ -58,6 +58,7 @@ class Rig {
   SimDisk disk;
   StoreOptions options;
   std::unique_ptr<Store> store;
+  bool owner_lags = false;  // Forced states are not made current.
 
  private:
   using PageHistory = std::map<CommitNumber, Objects>;

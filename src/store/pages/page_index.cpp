@@ -97,7 +97,7 @@ CommitNumber PageIndex::version(PageId id, CommitNumber as_of) {
   if (const CommitNumber newest = head(id).newest; newest <= as_of) return newest;
   const Access access(*this, id);
   const Version* version = access.chain().as_of(as_of);
-  return version ? version->commit : 0;
+  return version ? version->commit : std::numeric_limits<CommitNumber>::max();
 }
 
 CommitNumber PageIndex::base_commit(PageId id) {

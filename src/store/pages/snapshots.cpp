@@ -20,18 +20,14 @@ struct Snapshot::Pin {
 
 bool Snapshot::expired() const { return pin_ && pin_->expired; }
 
+void Snapshot::make_current() const { pin_->owner->current_ = commit_; }
+
 namespace storage {
-namespace {
-
-// How many forced states may be on their way to the store's owner at once.
-constexpr std::uint64_t states_in_flight = 4096;
-
-}  // namespace
 
 Snapshot Snapshots::pin(CommitNumber commit) {
   auto pin = std::make_shared<Snapshot::Pin>(shared_from_this(), commit);
   const std::lock_guard lock(mutex_);
-  live_.emplace_hint(live_.end(), commit, Live{pin.get(), pinned_++});
+  live_.emplace_hint(live_.end(), commit, Live{pin.get()});
   return {commit, std::move(pin)};
 }
 
@@ -68,10 +64,7 @@ std::vector<PageId> Snapshots::take_released(std::size_t limit) {
 }
 
 bool Snapshots::oldest_is_expendable() const {
-  if (live_.empty()) return false;
-  // The owner takes states in order, so it is past this one if a later one has been dropped.
-  const std::uint64_t since = pinned_ - live_.begin()->second.ordinal;
-  return since != live_.size() || since > states_in_flight;
+  return !live_.empty() && live_.begin()->first < current_;
 }
 
 bool Snapshots::can_release() const {

@@ -1,4 +1,5 @@
 #pragma once
+#include <atomic>
 #include <deque>
 #include <map>
 #include <mutex>
@@ -21,16 +22,16 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
   void keep(CommitNumber snapshot, PageId page);
   [[nodiscard]] std::vector<PageId> take_released(std::size_t limit);
 
-  // Ends the oldest snapshot, unless the store's owner may still regard it as the newest state.
+  // Ends the oldest snapshot, if the store's owner has made a later one current.
   bool expire_oldest();
   // Whether either of the last two has anything to give.
   [[nodiscard]] bool can_release() const;
 
  private:
+  friend Snapshot;
   friend struct Snapshot::Pin;
   struct Live {
     Snapshot::Pin* pin = nullptr;
-    std::uint64_t ordinal = 0;
     std::vector<PageId> pages;
   };
 
@@ -38,9 +39,9 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
   void unpin(CommitNumber commit);
   void release(std::map<CommitNumber, Live>::iterator snapshot);
 
+  std::atomic<CommitNumber> current_ = 0;
   mutable std::mutex mutex_;
   std::map<CommitNumber, Live> live_;
-  std::uint64_t pinned_ = 0;
   std::deque<std::vector<PageId>> released_;
 };
 

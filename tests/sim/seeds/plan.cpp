@@ -105,6 +105,10 @@ Plan draw_plan(Dice& dice) {
   plan.transactions = dice.between(40, 300);
   if (dice.percent(15)) plan.ending = dice.percent(70) ? Ending::old_disk : Ending::new_history;
   if (dice.percent(40)) strain_caches(dice, plan);
+  if (dice.percent(20)) {  // The cleaners expire what they can while the core lags behind.
+    plan.server.longest_indexing = dice.scale(50ms, 500ms);
+    plan.server.store.old_version_bytes = dice.below(4 * kib);
+  }
   return plan;
 }
 

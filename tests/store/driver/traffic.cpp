@@ -78,6 +78,7 @@ class Host {
     while (appended_.wait(lock, stop, [&] { return !due_.empty(); })) {
       lock.unlock();
       const Forced forced = *store_.flush();
+      forced.state.make_current();
       const auto now = Clock::now();
       lock.lock();
       for (; through < forced.state.commit(); ++through, due_.pop_front()) {
