@@ -16,6 +16,9 @@ struct Entry {
 // A range that streams entries in bounded memory, for one pass. An entry, and whatever it points
 // to, lasts until the next step.
 //
+// Its transaction may change what it scans. It visits what existed when it began and still does
+// when it is reached, as it is then.
+//
 // A scan belongs to its transaction's thread, and each step can throw what a read can. A step
 // after the transaction has ended throws Misuse.
 template <class T>

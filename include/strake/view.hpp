@@ -59,14 +59,16 @@ class View {
   // The object that a name is bound to.
   std::optional<ObjectId> lookup(std::string_view name);
   std::optional<FileId> file(std::string_view name);
-  // Every object of the file, in ascending order of id. A Transaction sees the changes that it
-  // made before the call, and keeps others from changing the file. Throws NotFound.
+  // Every object of the file, in ascending order of id. In a Transaction, it sees the changes made
+  // before the call, and another's change to the file either waits or makes this one lose. Scan has
+  // the rule for later changes. Throws NotFound.
   [[nodiscard]] Scan<Entry> scan(FileId file) &;
 
   std::optional<IndexId> index(std::string_view name);
   // Throws NotFound for the index.
   std::optional<ObjectId> lookup(IndexId index, std::string_view key);
-  // In order of key. In a Transaction, nobody else can add to the part that has been scanned.
+  // In order of key. In a Transaction, another's change to the part that has been scanned either
+  // waits or makes this one lose.
   [[nodiscard]] Scan<Binding<ObjectId>> scan(IndexId index, KeyRange range = {}) &;
 
   // Likewise, in order of name. Objects, files and indexes each have their own names.

@@ -132,7 +132,7 @@ Scan<Entry> View::scan(FileId file) & {
   Attempt::Open& open = attempt().open();
   api::require_file(open, file);
   return Scan<Entry>(std::make_unique<Stream<Entry, api::FileCursor>>(
-      attempt_, std::make_shared<api::FileCursor>(open.work, file, attempt_->is_update())));
+      attempt_, std::make_shared<api::FileCursor>(open.work, file)));
 }
 
 std::optional<IndexId> View::index(std::string_view name) {

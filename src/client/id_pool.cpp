@@ -57,4 +57,10 @@ void IdPool::drain() {
   blocks_.clear();
 }
 
+void IdPool::start_afresh() {
+  drain();
+  adopted_ = {};
+  ++generation_;
+}
+
 }  // namespace strake::client

@@ -38,6 +38,9 @@ class IdPool {
   [[nodiscard]] bool is_adopted(ObjectId id) const;
   // Lets go of every page and serial.
   void drain();
+  // Lets go of the adoptions too. Nothing that was taken before may come back, so it counts these.
+  void start_afresh();
+  [[nodiscard]] std::uint64_t generation() const { return generation_; }
 
  private:
   struct File {
@@ -54,6 +57,7 @@ class IdPool {
   HashMap<FileId, File> files_;
   HashMap<ExtentIndex, Block> blocks_;
   HashMap<PageId, ObjectSet> adopted_;
+  std::uint64_t generation_ = 0;
 };
 
 }  // namespace strake::client

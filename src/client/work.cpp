@@ -42,8 +42,9 @@ Work::Work(Client& client, Lineage lineage)
   // Adoptions can be forgotten only along with every id that they might concern.
   if (client.current_->ids.adopted_pages() > most_adopted_pages &&
       client.current_->session.open_updates() == 1) {
-    client.current_->ids = {};
+    client.current_->ids.start_afresh();
   }
+  pool_generation_ = client.current_->ids.generation();
   id_ = lineage.id ? *lineage.id : client.next_id();
   if (client.issued_now(id_) && !client.current_->settled.contains(id_.sequence)) return;
   lock.unlock();
@@ -57,7 +58,8 @@ Work::Work(Client& client, Lineage lineage)
 Work::~Work() {
   if (open_pages_.empty() && orders_.empty()) return;
   const Lock lock = participant_.lock();
-  if (Client::Current* current = participant_.current()) {
+  Client::Current* current = participant_.current();
+  if (current != nullptr && current->ids.generation() == pool_generation_) {
     for (const auto& [file, page] : open_pages_) current->ids.give_back(file, page);
     orders_.bequeath(current->ids);
   }
@@ -79,7 +81,10 @@ std::optional<Object> Work::peek(ObjectId id) {
 }
 
 std::optional<Object> Work::lend(const WriteSet::Write& write) {
-  if (write.kind && !std::exchange(write.lent, true)) lent_.push_back(write.bytes);
+  if (write.kind && write.lent_after != releases_) {
+    lent_.push_back(write.bytes);
+    write.lent_after = releases_;
+  }
   return write.object();
 }
 
@@ -115,7 +120,11 @@ protocol::Inventory Work::inventory(bool credentials) {
   return std::move(expect<protocol::Inventory>(participant_.await(lock, *call)));
 }
 
-void Work::release() { reader_.release(); }
+void Work::release() {
+  lent_.clear();
+  ++releases_;
+  reader_.release();
+}
 
 void Work::put(ObjectId id, Kind kind, Bytes bytes) {
   check(bytes.size() <= limits::stored_object, "larger objects are stored in chunks");
@@ -165,7 +174,8 @@ ObjectId Work::place_near(ObjectId neighbour, std::size_t size) {
 }
 
 void Work::adopt(ObjectId id) {
-  if (!adopted_.insert(id).second) return;
+  // An id that it has erased itself was in use, or was taken here and is checked as such.
+  if (writes_.find(id) != nullptr || !adopted_.insert(id).second) return;
   const Lock lock = participant_.lock();
   std::ignore = writable();
   participant_.footprint().undisclosed_adoptions.push_back(id);

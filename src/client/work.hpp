@@ -2,8 +2,8 @@
 #include <optional>
 #include <vector>
 
+#include "client/baseline.hpp"
 #include "client/reader.hpp"
-#include "client/write_set.hpp"
 
 namespace strake::client {
 
@@ -58,6 +58,7 @@ class Work {
   [[nodiscard]] std::size_t mark() const { return writes_.mark(); }
   void roll_back(std::size_t mark) { writes_.roll_back(mark); }
   void forget_marks() { writes_.forget_marks(); }
+  [[nodiscard]] Baseline baseline() { return Baseline(writes_); }
 
   // New ids, for objects that will store `size` bytes.
   [[nodiscard]] ObjectId place(FileId file, std::size_t size);
@@ -110,7 +111,9 @@ class Work {
   TransactionId id_;
   std::vector<ObjectId> contested_;
   WriteSet writes_;
-  std::vector<Buffer> lent_;
+  std::vector<Buffer> lent_;  // Bytes of its own writes, which must outlive a rewrite.
+  std::uint32_t releases_ = 0;
+  std::uint64_t pool_generation_ = 0;  // Of the IdPool that its pages and serials came from.
   HashMap<FileId, OpenPage> open_pages_;
   SmallVector<ObjectId, 8> taken_;
   HashSet<ObjectId> adopted_;

@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 #include <strake/errors.hpp>
 
+#include "client/baseline.hpp"
 #include "model/limits.hpp"
 
 namespace strake::client {
@@ -42,6 +43,10 @@ bool WriteSet::is_private(PageId page) const {
 }
 
 const WriteSet::Write* WriteSet::find(ObjectId id) const {
+  if (const auto* then = reading_at_ != nullptr ? reading_at_->replaced(id) : nullptr) {
+    if (then->has_value()) return &**then;
+    return is_private(page_of(id)) ? &absent : nullptr;
+  }
   const PageWrites* page = find_in(pages_, page_of(id));
   if (page == nullptr) return nullptr;
   const auto write = std::ranges::lower_bound(page->writes, serial_of(id), {}, &Write::serial);
@@ -58,6 +63,7 @@ bool WriteSet::set(PageId page, Write write, const std::optional<Object>& commit
     throw LimitExceeded(fmt::format("a transaction may write {} MiB; split it up",
                                     limits::transaction_redo / limits::mib));
   }
+  tell_baselines(object_id(page, write.serial), earlier);
   auto& [writes, growth, is_private] = pages_[page];
   undo_.push_back({object_id(page, write.serial), growth, std::exchange(redo_bytes_, total)});
   growth +=
@@ -71,11 +77,19 @@ bool WriteSet::set(PageId page, Write write, const std::optional<Object>& commit
   return earlier == nullptr;
 }
 
+void WriteSet::tell_baselines(ObjectId id, const Write* replaced) {
+  for (Baseline* baseline : baselines_) {
+    baseline->replaced_[page_of(id)].try_emplace(
+        serial_of(id), replaced != nullptr ? std::optional(*replaced) : std::nullopt);
+  }
+}
+
 void WriteSet::roll_back(std::size_t mark) {
   for (; undo_.size() > mark; undo_.pop_back()) {
     Undo& undo = undo_.back();
     auto& [writes, growth, is_private] = pages_.at(page_of(undo.id));
     const auto place = std::ranges::lower_bound(writes, serial_of(undo.id), {}, &Write::serial);
+    tell_baselines(undo.id, &*place);
     if (undo.earlier) {
       *place = std::move(*undo.earlier);
     } else {
@@ -94,12 +108,25 @@ std::ptrdiff_t WriteSet::growth(PageId page) const {
 
 Page WriteSet::overlay(PageId page, Page committed) const {
   const PageWrites* found = find_in(pages_, page);
-  if (found == nullptr) return committed;
+  const auto* then = reading_at_ != nullptr ? find_in(reading_at_->replaced_, page) : nullptr;
+  if (found == nullptr && then == nullptr) return committed;
+  std::vector<const Write*> writes;
+  if (found != nullptr) {
+    for (const Write& write : found->writes) {
+      if (then == nullptr || !then->contains(write.serial)) writes.push_back(&write);
+    }
+  }
+  if (then != nullptr) {
+    for (const auto& [serial, write] : *then) {
+      if (write) writes.push_back(&*write);
+    }
+    std::ranges::sort(writes, {}, &Write::serial);
+  }
   ObjectSet written;
   std::vector<Object> objects;
-  for (const Write& write : found->writes) {
-    written.add(write.serial);
-    if (const auto object = write.object()) objects.push_back(*object);
+  for (const Write* write : writes) {
+    written.add(write->serial);
+    if (const auto object = write->object()) objects.push_back(*object);
   }
   return committed.replace(written, Page::build(objects));
 }

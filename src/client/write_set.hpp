@@ -8,6 +8,8 @@
 
 namespace strake::client {
 
+class Baseline;
+
 // A transaction's private versions of the objects that it has changed.
 class WriteSet {
  public:
@@ -15,7 +17,8 @@ class WriteSet {
     Serial serial = 0;
     std::optional<Kind> kind;  // Nothing if the object is erased.
     Buffer bytes;
-    mutable bool lent = false;  // To the user, so the bytes must outlive a rewrite.
+    // How many releases had come before the bytes were last lent to the user.
+    mutable std::optional<std::uint32_t> lent_after{};
 
     [[nodiscard]] std::optional<Object> object() const {
       return kind ? std::optional(Object{serial, *kind, bytes.bytes()}) : std::nullopt;
@@ -37,7 +40,7 @@ class WriteSet {
   void roll_back(std::size_t mark);
   void forget_marks() { undo_.clear(); }
 
-  [[nodiscard]] bool empty() const { return pages_.empty(); }
+  [[nodiscard]] bool empty() const { return pages_.empty() && reading_at_ == nullptr; }
   // What the writes add to the page's size.
   [[nodiscard]] std::ptrdiff_t growth(PageId page) const;
   [[nodiscard]] Page overlay(PageId page, Page committed) const;
@@ -46,6 +49,8 @@ class WriteSet {
       const std::function<std::optional<Object>(ObjectId)>& locked) const;
 
  private:
+  friend class Baseline;
+
   struct PageWrites {
     std::vector<Write> writes;  // By serial.
     std::ptrdiff_t growth = 0;
@@ -60,7 +65,11 @@ class WriteSet {
     std::optional<Write> earlier;
   };
 
+  void tell_baselines(ObjectId id, const Write* replaced);
+
   HashMap<PageId, PageWrites> pages_;
+  std::vector<Baseline*> baselines_;
+  const Baseline* reading_at_ = nullptr;  // What find() and overlay() answer for, if not now.
   std::vector<Undo> undo_;
   std::size_t redo_bytes_ = 0;  // At most.
   bool has_private_ = false;

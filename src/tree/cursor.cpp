@@ -8,27 +8,40 @@ constexpr std::size_t most_ahead = 128;
 }  // namespace
 
 Cursor::Cursor(Tree tree, Key from, std::optional<std::string> before)
-    : tree_(tree), from_(from), before_(std::move(before)) {
+    : tree_(tree), began_(tree.work().baseline()), from_(from), before_(std::move(before)) {
   load();
 }
 
 const Item* Cursor::next() {
-  while (rest_.empty() && from_) load();
-  if (rest_.empty()) return nullptr;
-  const Item* item = rest_.data();
-  rest_ = rest_.subspan(1);
-  return item;
+  for (;;) {
+    while (rest_.empty() && from_) began_.as_it_was([this] { load(); });
+    if (rest_.empty()) break;
+    item_ = rest_.front();
+    // Whatever changes a key, or moves it, writes to the page where it was.
+    const bool changed = began_.has_changed(pages_[0]) || began_.has_changed(pages_[1]);
+    if (changed && !tree_.exists()) break;
+    const std::optional value = changed ? tree_.find(item_.key) : item_.value;
+    rest_ = rest_.subspan(1);
+    if (!value) continue;
+    item_.value = *value;
+    return &item_;
+  }
+  rest_ = {};
+  from_.reset();
+  began_.stop();
+  return nullptr;
 }
 
 void Cursor::load() {
   const Key from = from_.value();
-  // An update would lock leaves that it may never come to, and might change them meanwhile.
+  // An update would lock leaves that it may never come to.
   if (ahead_.empty() && leaves_ > 1 && tree_.work().is_view()) {
     ahead_ = tree_.read_leaves({from, before_ ? *before_ : Key()}, std::min(leaves_, most_ahead));
   }
   ++leaves_;
   auto [leaf, page] = tree_.whole_leaf(from, &ahead_);
   contents_ = Contents(tree_.work(), leaf, std::move(page));
+  pages_ = {leaf.page, leaf.donor != 0 ? leaf.donor : leaf.page};
 
   const std::vector<Item>& items = contents_.items();
   const auto first = std::ranges::lower_bound(items, from, {}, &Item::key);

@@ -1,4 +1,5 @@
 #pragma once
+#include <array>
 #include <string>
 
 #include "tree/tree.hpp"
@@ -6,7 +7,8 @@
 namespace strake::tree {
 
 // Streams items in order, a leaf at a time, locking each leaf so that no phantom can appear. It
-// keeps its place by key, so the transaction may change the tree meanwhile.
+// visits the keys that existed when it began and still do when it reaches them, with their values
+// then.
 class Cursor {
  public:
   // Without `before`, to the end.
@@ -20,12 +22,15 @@ class Cursor {
   [[nodiscard]] bool wanted(Key key) const { return !before_ || key < *before_; }
 
   Tree tree_;
+  client::Baseline began_;
   std::optional<std::string> from_;  // Where the next leaf begins, if there is one.
   std::optional<std::string> before_;
   std::size_t leaves_ = 0;  // So far. A view reads as many again ahead.
   Tree::Pages ahead_;
   Contents contents_;
+  std::array<PageId, 2> pages_{};  // Where the contents were stored: the leaf, and its donor.
   std::span<const Item> rest_;
+  Item item_;
 };
 
 }  // namespace strake::tree

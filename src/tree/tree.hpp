@@ -49,6 +49,8 @@ class Tree {
   [[nodiscard]] client::Work& work() const { return *work_; }
   [[nodiscard]] PageId root() const { return root_; }
 
+  // False once this transaction has destroyed it, or rolled back past its creation.
+  [[nodiscard]] bool exists() const { return branch(root_, &client::Work::peek).has_value(); }
   // Locks the key, present or absent. An absence takes two locks, best asked for together.
   [[nodiscard]] Spot locate(Key key, bool likely_absent = false) const;
   [[nodiscard]] std::optional<Value> find(Key key) const { return locate(key).value; }

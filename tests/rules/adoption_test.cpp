@@ -1,4 +1,5 @@
 // create_at under an id that a connection has yet to use, or has used without committing.
+#include "client/work.hpp"
 #include "rules/stage.hpp"
 
 namespace strake::sim {
@@ -6,6 +7,7 @@ namespace {
 
 class S7 : public PatientStage {
  protected:
+  using PatientStage::PatientStage;
   static ObjectId after(ObjectId id) { return ObjectId{static_cast<std::uint64_t>(id) + 1}; }
   ObjectId create(Actor& actor) {
     return actor.db.update([&](Transaction& tx) { return tx.create(file, bytes_of("created")); });
@@ -81,6 +83,50 @@ TEST_F(S7, ARevivalDisturbsNeitherTheCreatorNorItself) {
   a.exchange();
   tx.commit();
   EXPECT_EQ(truth(id) + truth(undone), "12");
+}
+
+TEST_F(S7, E7ACreateThatIsUndoneAndRedoneStillLoses) {
+  const ObjectId guess = after(create(a));
+  adopt(b, guess);
+  const ObjectId id = a.db.update([&](Transaction& tx) {
+    const ObjectId created = tx.create(file, bytes_of("created"));
+    tx.erase(created);
+    tx.create_at(created, bytes_of("redone"));
+    return created;
+  });
+  EXPECT_NE(id, guess);
+  EXPECT_EQ(truth(guess) + truth(id), "adoptedredone");
+}
+
+class S7AtFullSize : public S7 {
+ protected:
+  S7AtFullSize() : S7({.store = {}}) {}
+};
+
+// A transaction that has committed returns its open page only as it is destroyed.
+TEST_F(S7AtFullSize, W10APageDoesNotOutlastTheAdoptionsOnIt) {
+  client::Client client(std::make_unique<Link>(scheduler, world.add_workstation("importer")),
+                        {.cache_bytes = limits::mib, .timeout = 60s});
+  const auto add = [](client::Work& work, ObjectId id) {
+    work.put(id, Kind::plain, bytes_of("created"));
+    return id;
+  };
+  const FileId imports = a.db.update([](Transaction& tx) { return tx.create_file("imports"); });
+  std::optional<client::Work> ending(std::in_place, client, client::Lineage{});
+  const ObjectId guess = after(add(*ending, ending->place(file, 8)));
+  {
+    client::Work import(client, {});
+    for (int i = 0; i < 17'000; ++i) import.adopt(import.place(imports, limits::page));
+    import.commit();
+  }
+  adopt(b, guess);
+  ending->commit();
+
+  client::Work next(client, {});
+  ending.reset();
+  add(next, next.place(file, 8));
+  next.commit();
+  EXPECT_EQ(truth(guess), "adopted");
 }
 
 TEST_F(S7, AnIdThatIsGrantedOnlyLaterIsRefused) {

@@ -1,0 +1,63 @@
+// What a long update keeps in memory.
+#include <malloc.h>
+
+#include "support/database_test.hpp"
+
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+// NOLINTNEXTLINE(bugprone-reserved-identifier): GCC ships no header for it.
+extern "C" std::size_t __sanitizer_get_current_allocated_bytes();
+#endif
+
+namespace strake::test {
+namespace {
+
+class UpdateMemory : public DatabaseTest {
+ public:
+  static constexpr std::size_t mib = 1 << 20;
+
+  static std::size_t allocated() {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+    return __sanitizer_get_current_allocated_bytes();
+#else
+    const auto heap = mallinfo2();
+    return heap.uordblks + heap.hblkhd;
+#endif
+  }
+};
+
+TEST_F(UpdateMemory, E44DoesNotGrowWithRewritesThatAreReleased) {
+  const std::string bytes(2000, 'x');
+  const ObjectId id = create(bytes);
+  Transaction tx = db.begin();
+  const std::size_t before = allocated();
+  for (int i = 0; i < 20'000; ++i) {
+    tx.write(id, bytes_of(bytes));
+    tx.release();
+  }
+  EXPECT_LT(allocated(), before + (8 * mib));
+
+  const Bytes kept = tx.read(id);
+  tx.write(id, bytes_of("short"));
+  tx.write(id, bytes_of(std::string(2000, 'y')));
+  EXPECT_EQ(text_of(kept), bytes);
+}
+
+TEST_F(UpdateMemory, E44DoesNotGrowWithAScanOfAFileWithLargeObjects) {
+  constexpr int batches = 8;
+  constexpr int batch = 2000;
+  for (int done = 0; done < batches; ++done) {
+    db.update([&](Transaction& tx) {
+      for (int i = 0; i < batch; ++i) {
+        tx.create(file, bytes_of(std::string(i % 4 == 0 ? 2100 : 2000, 'x')));
+      }
+    });
+  }
+  Database small = connect({.cache_bytes = mib});
+  Transaction tx = small.begin();
+  const std::size_t before = allocated();
+  EXPECT_EQ(std::ranges::distance(tx.scan(file)), batches * batch);
+  EXPECT_LT(allocated(), before + (8 * mib));
+}
+
+}  // namespace
+}  // namespace strake::test
