@@ -11,6 +11,8 @@
 #include <strake/errors.hpp>
 #include <strake/ids.hpp>
 
+#include "base/time.hpp"
+
 // All that the store knows of the outside world, so that a simulator can stand in for it.
 namespace strake {
 
@@ -54,7 +56,7 @@ class File {
 inline constexpr std::array store_folders = {"state", "pages", "log"};
 
 // A database's folder. Files are named "folder/file", and each folder may be a disk of its own.
-// Safe for concurrent use. Every call but now() may wait, and may throw DiskError.
+// Safe for concurrent use. Every call but the clocks may wait, and may throw DiskError.
 class Disk {
  public:
   virtual ~Disk() = default;
@@ -74,8 +76,10 @@ class Disk {
   [[nodiscard]] virtual std::uint64_t free_bytes(const std::string& folder) = 0;
   // How to name a file or folder to an operator.
   [[nodiscard]] virtual std::string path(const std::string& name) const = 0;
-  // The time of day. It only decides when old commit numbers may be forgotten.
+  // The time of day, which may step either way. It only dates the log's groups.
   [[nodiscard]] virtual std::chrono::system_clock::time_point now() const = 0;
+  // For measuring how long something has taken.
+  [[nodiscard]] virtual Time steady_now() const { return LeaseClock::now(); }
   // A number that no client can guess.
   [[nodiscard]] virtual std::uint64_t random() = 0;
 };

@@ -22,7 +22,8 @@ struct LogExcerpt {
   CommitNumber after = 0;  // The commits are those that follow this one.
   std::vector<ExtentRecord> extents;
   std::vector<WholeCommit> commits;
-  bool more = false;  // The log goes on.
+  bool more = false;     // The log goes on.
+  bool skipped = false;  // Some log lies between the last excerpt and this, if only grants of ids.
 };
 
 }  // namespace strake

@@ -6,7 +6,8 @@ namespace strake::storage {
 namespace {
 
 constexpr std::uint64_t excerpt_bytes = 8 << 20;
-constexpr auto longest_stall = std::chrono::seconds(5);
+// Commits may be waiting for the room meanwhile.
+constexpr auto longest_stall = std::chrono::milliseconds(300);
 
 }  // namespace
 
@@ -22,8 +23,8 @@ LogTail::LogTail(const Disk& disk, const Segments& segments, const LogWriter& lo
       held_(root.replay) {}
 
 LogExcerpt LogTail::read() {
-  release_or_skip();
-  LogExcerpt excerpt{.after = commit_};
+  const bool skipped = release_or_skip();
+  LogExcerpt excerpt{.after = commit_, .skipped = skipped};
   const std::uint64_t forced = log_.forced();
   const std::uint64_t enough = std::min(forced, next_.address + excerpt_bytes);
   std::vector<Group> groups;
@@ -56,15 +57,16 @@ void LogTail::take(Group group, LogExcerpt& excerpt) {
   next_ = group.end;
 }
 
-void LogTail::release_or_skip() {
+bool LogTail::release_or_skip() {
   const std::lock_guard lock(mutex_);
-  pressed_since_.reset();
-  if (std::exchange(left_behind_, false)) {
+  const bool skip = std::exchange(left_behind_, false);
+  if (skip) {
     next_ = held_.resume;
     commit_ = held_.commit;
     reassembler_ = {};
   }
   held_ = {commit_, reassembler_.resume(next_)};
+  return skip;
 }
 
 bool LogTail::left_behind() const {
@@ -74,13 +76,16 @@ bool LogTail::left_behind() const {
 
 ReplayPoint LogTail::releasable(const ReplayPoint& cleaned, bool scarce) {
   if (limit_ == 0) return cleaned;
-  const auto now = disk_.now();
+  const Time now = disk_.steady_now();
   const std::lock_guard lock(mutex_);
   const std::uint64_t held = excess(cleaned.resume.address, held_.resume.address);
+  if (pressure_ && held_.resume.address >= pressure_->address) pressure_.reset();
   if (held == 0) return {std::min(held_.commit, cleaned.commit), cleaned.resume};
 
-  if (scarce && !pressed_since_) pressed_since_ = now;
-  if (held > limit_ || (scarce && now - *pressed_since_ > longest_stall)) {
+  const bool holds_a_file =
+      held_.resume.address < round_down(cleaned.resume.address, identity_.segment_bytes);
+  if (scarce && holds_a_file && !pressure_) pressure_ = {now, cleaned.resume.address};
+  if (held > limit_ || (scarce && pressure_ && now - pressure_->since > longest_stall)) {
     held_ = cleaned;
     left_behind_ = true;
   }

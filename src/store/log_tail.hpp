@@ -9,7 +9,7 @@ namespace strake::storage {
 //
 // The log is kept by holding the checkpoint's replay point back, so it is kept across restarts too.
 // A follower is left behind rather than allowed to stop commits: once it holds more than its limit,
-// or has stalled while the disk is short of space.
+// or trails the cleaner for more than a moment while the disk is short of space.
 class LogTail {
  public:
   LogTail(const Disk& disk, const Segments& segments, const LogWriter& log, const Root& root,
@@ -22,7 +22,14 @@ class LogTail {
   [[nodiscard]] std::uint64_t held_bytes() const;
 
  private:
-  void release_or_skip();
+  // The disk has needed the log before `address` back. Lesser progress does not end that.
+  struct Pressure {
+    Time since;
+    std::uint64_t address = 0;
+  };
+
+  // Says whether it skipped.
+  bool release_or_skip();
   [[nodiscard]] bool left_behind() const;
   void take(Group group, LogExcerpt& excerpt);
 
@@ -40,7 +47,7 @@ class LogTail {
   mutable std::mutex mutex_;
   ReplayPoint held_;
   bool left_behind_ = false;
-  std::optional<std::chrono::system_clock::time_point> pressed_since_;
+  std::optional<Pressure> pressure_;
 };
 
 }  // namespace strake::storage

@@ -47,6 +47,20 @@ TEST(StoreLedger, CommitNumbersLastADayAndVerdictsForEver) {
   EXPECT_EQ(rig.disk.list("state").size(), 2) << "only the root and the journal are left";
 }
 
+// W16c.
+TEST(StoreLedger, NoStepOfTheClockErasesACommitNumber) {
+  Rig rig(1);
+  for (const auto step : {26h, -26h, -26h, 26h, 1000h}) {
+    rig.churn(50);
+    rig.disk.step_clock(step);
+    rig.churn(50);
+    rig.restart();
+  }
+  for (CommitNumber commit = 1; commit <= 500; ++commit) {
+    ASSERT_EQ(rig.store->outcome(rig.id_of(commit)).commit, commit);
+  }
+}
+
 TEST(StoreLedger, ExtentsAndEpochsSurviveCheckpoints) {
   Rig rig(1);
   std::vector<Extent> extents = {{tree_file, system_pages}, {chunk_file, system_pages}};

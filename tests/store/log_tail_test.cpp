@@ -81,5 +81,25 @@ TEST(LogTail, StalledFollowerDoesNotKeepADiskFull) {
   }
 }
 
+// E46. Every step of the follower is progress, but it never catches up.
+TEST(LogTail, SlowFollowerOnAFullDiskHoldsNoCommitForASecond) {
+  using namespace std::chrono_literals;
+  Rig rig(1, keeping(1 << 30));
+  rig.disk.set_capacity(2 << 20);
+  const auto rewrite = Rig::put(object_id(1, 1), std::string(4000, 'x'));
+  bool skipped = false;
+  Time granted = rig.disk.steady_now();
+  for (int step = 1; step <= 4000; ++step) {
+    if (rig.try_append(rewrite) == Admission::granted) granted = rig.disk.steady_now();
+    ASSERT_LT(rig.disk.steady_now() - granted, 1s);
+    rig.flush();
+    rig.store->maintain();
+    rig.disk.set_now(rig.disk.now() + 10ms);
+    rig.disk.step_clock(-10ms);
+    if (step % 300 == 0) skipped |= rig.store->read_log().skipped;
+  }
+  EXPECT_TRUE(skipped);
+}
+
 }  // namespace
 }  // namespace strake::test

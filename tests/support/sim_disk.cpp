@@ -153,6 +153,7 @@ std::unique_ptr<SimDisk> SimDisk::clone() const {
   copy->unforced_names_ = unforced_names_;
   copy->capacity_ = capacity_;
   copy->now_ = now_;
+  copy->steady_now_ = steady_now_;
 
   std::map<const Node*, std::shared_ptr<Node>> copies;
   const auto unshare = [&](std::shared_ptr<Node>& node) {
@@ -184,7 +185,17 @@ std::uint64_t SimDisk::used() const {
 
 void SimDisk::set_now(std::chrono::system_clock::time_point now) {
   const std::lock_guard lock(mutex_);
-  now_ = now;
+  steady_now_ += now - std::exchange(now_, now);
+}
+
+void SimDisk::step_clock(Duration step) {
+  const std::lock_guard lock(mutex_);
+  now_ += step;
+}
+
+Time SimDisk::steady_now() const {
+  const std::lock_guard lock(mutex_);
+  return steady_now_;
 }
 
 std::vector<std::byte>& SimDisk::contents(const std::string& name) {

@@ -40,7 +40,10 @@ class SimDisk final : public Disk {
   [[nodiscard]] std::unique_ptr<SimDisk> clone() const;
   void set_capacity(std::uint64_t bytes);
   [[nodiscard]] std::uint64_t used_bytes() const;
+  // Lets time pass until the time of day is `now`.
   void set_now(std::chrono::system_clock::time_point now);
+  // Changes the time of day, though no time passes.
+  void step_clock(Duration step);
   // For planting damage. The file must exist.
   [[nodiscard]] std::vector<std::byte>& contents(const std::string& name);
 
@@ -54,6 +57,7 @@ class SimDisk final : public Disk {
   std::uint64_t free_bytes(const std::string& folder) override;
   [[nodiscard]] std::string path(const std::string& name) const override { return "sim/" + name; }
   [[nodiscard]] std::chrono::system_clock::time_point now() const override;
+  [[nodiscard]] Time steady_now() const override;
   std::uint64_t random() override;
 
  private:
@@ -90,6 +94,7 @@ class SimDisk final : public Disk {
   std::uint64_t capacity_ = std::uint64_t{1} << 50;
   std::uint64_t crashes_ = 0;
   std::chrono::system_clock::time_point now_;
+  Time steady_now_;
 };
 
 }  // namespace strake

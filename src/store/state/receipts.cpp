@@ -16,7 +16,7 @@ constexpr std::size_t receipts_per_block = (block_size - frame_header - 4) / siz
 constexpr std::size_t blocks_per_write = 256;
 // Receipts are copied out of memory in steps, so that adding one never waits for long.
 constexpr std::size_t receipts_per_step = 4096;
-constexpr auto retention = std::chrono::hours(25);
+constexpr std::chrono::seconds retention = std::chrono::hours(25);
 
 std::string name_of(const ReceiptFile& file) {
   return fmt::format("{}{:016x}", receipts_prefix, file.first);
@@ -27,10 +27,6 @@ std::uint64_t blocks_in(const ReceiptFile& file) {
 }
 
 auto transaction_of(const Receipt& receipt) { return std::pair(receipt.session, receipt.sequence); }
-
-std::int64_t seconds_of(std::chrono::system_clock::time_point time) {
-  return std::chrono::duration_cast<std::chrono::seconds>(time.time_since_epoch()).count();
-}
 
 // Each block is a frame of its own, so that a search reads and checks only a few.
 void write_blocks(File& file, std::span<const Receipt> receipts, std::uint64_t seed) {
@@ -127,7 +123,7 @@ void Receipts::verify_blocks() {
 bool Receipts::file(std::size_t count, CommitNumber through) {
   const CommitNumber before = filed_through();
   if (before + count > through) return false;
-  const ReceiptFile added{before + 1, before + count, seconds_of(disk_.now())};
+  const ReceiptFile added{before + 1, before + count};
   const auto created = create_reserved(disk_, name_of(added), blocks_in(added) * block_size);
   if (!created) return false;
 
@@ -142,6 +138,7 @@ bool Receipts::file(std::size_t count, CommitNumber through) {
 
   probe<"commit numbers filed">();
   const std::lock_guard lock(mutex_);
+  age_files();
   files_.push_back(added);
   forget_filed(added.last);
   return true;
@@ -152,10 +149,16 @@ void Receipts::forget_filed(CommitNumber through) {
   recent_.erase(recent_.begin(), std::ranges::upper_bound(recent_, through, {}, &Receipt::commit));
 }
 
+void Receipts::age_files() {
+  const auto passed = std::chrono::floor<std::chrono::seconds>(disk_.steady_now() - aged_at_);
+  aged_at_ += passed;
+  for (ReceiptFile& file : files_) file.age += passed.count();
+}
+
 void Receipts::retire_files() {
-  const std::int64_t cutoff = seconds_of(disk_.now() - retention);
   const std::lock_guard lock(mutex_);
-  std::erase_if(files_, [&](const ReceiptFile& file) { return file.written_at < cutoff; });
+  age_files();
+  std::erase_if(files_, [](const ReceiptFile& file) { return file.age > retention.count(); });
 }
 
 std::vector<ReceiptFile> Receipts::files() const {
@@ -181,6 +184,10 @@ void Receipts::remove_strays() {
 void Receipts::restore(std::vector<ReceiptFile> files, CommitNumber filed_through) {
   const std::lock_guard lock(mutex_);
   files_ = std::move(files);
+  for (ReceiptFile& file : files_) {
+    // No checkpoint lists a file that old, so this is format 1's date.
+    if (file.age > retention.count()) file.age = 0;
+  }
   forget_filed(filed_through);
 }
 

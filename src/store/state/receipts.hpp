@@ -22,14 +22,17 @@ struct Receipt {
 struct ReceiptFile {
   CommitNumber first = 0;
   CommitNumber last = 0;
-  std::int64_t written_at = 0;  // Seconds since 1970.
+  // In seconds that a server has run, so no step of the time of day can age it. Format 1 has the
+  // Unix time of writing here.
+  std::int64_t age = 0;
 };
 
 // The commit number of each transaction, for at least a day. The newest are in memory and in the
 // checkpoint, the rest in files. Thread-safe; one thread at a time may file or remove.
 class Receipts {
  public:
-  Receipts(Disk& disk, std::uint64_t salt) : disk_(disk), salt_(salt) {}
+  Receipts(Disk& disk, std::uint64_t salt)
+      : disk_(disk), salt_(salt), aged_at_(disk.steady_now()) {}
 
   // Ignores one that it already has.
   void add(const Receipt& receipt);
@@ -59,13 +62,16 @@ class Receipts {
   [[nodiscard]] std::optional<CommitNumber> search(const ReceiptFile& file, const Receipt& wanted);
   [[nodiscard]] std::vector<Receipt> read_block(File& opened, const ReceiptFile& file,
                                                 std::uint64_t index) const;
+  // Both need the mutex.
   void forget_filed(CommitNumber through);
+  void age_files();
 
   Disk& disk_;
   const std::uint64_t salt_;
   mutable std::mutex mutex_;
   std::deque<Receipt> recent_;  // One for each commit after `filed_through_`.
   std::vector<ReceiptFile> files_;
+  Time aged_at_;  // When the files had their ages.
   CommitNumber filed_through_ = 0;
 };
 
