@@ -92,7 +92,7 @@ void NewDatabase::stop() {
 void NewDatabase::finish(const protocol::Credentials& credentials) {
   stop();
   flush();
-  store_.cap_log();
+  store_.close();
   Folder::complete(disk_.directory(), credentials);
   folder_.keep();
 }

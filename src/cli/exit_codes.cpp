@@ -7,7 +7,7 @@
 #include "dump/load.hpp"
 #include "folder/errors.hpp"
 #include "server/errors.hpp"
-#include "store/disk.hpp"
+#include "store/ownership.hpp"
 
 namespace strake::cli {
 namespace {
@@ -48,6 +48,8 @@ constexpr std::array kinds = {
     Kind{19, is<Halted>, "the server found that it is behind what it acknowledged"},
     Kind{20, is<StreamError>, "the input cannot be read, or the output written"},
     Kind{21, is<dump::BadDump>, "a line of the dump cannot be loaded"},
+    Kind{22, is<CopiedFolder>,
+         "the folder is a copy, or shares a part with another; see `strake adopt`"},
 };
 
 }  // namespace

@@ -55,6 +55,13 @@ void serve(const server::ServeOptions& options) {
   server::serve(measured);
 }
 
+void adopt(const std::string& folder, bool new_history) {
+  Folder(folder).adopt(new_history);
+  fmt::print(stderr, "Adopted{}. Start it with `strake serve {}`.\n",
+             new_history ? ", as a new history. Take a new backup once it runs" : "",
+             printable(folder));
+}
+
 void url(const std::string& folder, const std::string& account,
          const std::optional<std::string>& address) {
   const Folder database(folder);

@@ -123,6 +123,18 @@ void add_server_commands(CLI::App& app, Arguments& args) {
 
   add_serve_command(app, args);
 
+  auto& adopting =
+      folder_command(app, "adopt", "Say what a copied folder is, so that it is served", args);
+  auto& standing = *adopting.add_option_group("What it is");
+  standing.add_flag("--current")
+      ->description("It holds every commit, and the original is never served again")
+      ->disable_flag_override();
+  const auto* new_history = standing.add_flag("--new-history")
+                                ->description("It may lack commits, which are given up")
+                                ->disable_flag_override();
+  standing.require_option(1);
+  adopting.callback([&args, new_history] { adopt(args.folder, new_history->count() > 0); });
+
   auto& locating = folder_command(app, "url", "Print the URL that a client connects with", args);
   add_address_option(locating, args);
   locating.add_option("--account", args.account, "Whose URL")->option_text("NAME=" + args.account);

@@ -10,28 +10,53 @@
 
 namespace strake::core {
 
+namespace {
+
+// A signature's low bits tell which epoch made the commit, and the rest authenticate the whole.
+constexpr std::uint64_t maker_bits = (1U << 24) - 1;
+
+}  // namespace
+
 protocol::Witness Notary::attest(CommitNumber commit) const {
   protocol::Witness witness{store_.history(), store_.epochs().back().id, commit};
-  witness.signature = signature(witness);
+  witness.signature = signature(witness, maker_of(commit));
   return witness;
 }
 
+// The epoch that gave the witness proves nothing: a copy that only served reads has one too.
 Notary::Finding Notary::judge(const protocol::Witness& witness, CommitNumber visible) const {
   if (witness.history != store_.history()) return Finding::consistent;
-  if (witness.signature != signature(witness)) return Finding::forged;
-  const std::vector<Epoch>& epochs = store_.epochs();
-  const auto epoch = std::ranges::find(epochs, witness.epoch, &Epoch::id);
-  if (epoch == epochs.end()) return Finding::server_behind;
-  const CommitNumber last = epoch + 1 == epochs.end() ? visible : (epoch + 1)->after;
-  return witness.commit <= last ? Finding::consistent : Finding::server_behind;
+  const std::uint64_t maker = witness.signature & maker_bits;
+  bool same_maker = maker == maker_of(witness.commit);
+  if (witness.signature != signature(witness, maker)) {
+    // A client that stayed up through an upgrade has one that names no maker.
+    if (witness.signature != mac(std::array{witness.history, witness.epoch, witness.commit})) {
+      return Finding::forged;
+    }
+    const std::vector<Epoch>& epochs = store_.epochs();
+    const auto epoch = std::ranges::find(epochs, witness.epoch, &Epoch::id);
+    same_maker = epoch != epochs.end() &&
+                 (epoch + 1 == epochs.end() || witness.commit <= (epoch + 1)->after);
+  }
+  return witness.commit <= visible && same_maker ? Finding::consistent : Finding::server_behind;
 }
 
-std::uint64_t Notary::signature(const protocol::Witness& witness) const {
-  const std::array statement{witness.history, witness.epoch, witness.commit};
+std::uint64_t Notary::maker_of(CommitNumber commit) const {
+  const std::vector<Epoch>& epochs = store_.epochs();
+  const auto later = std::ranges::lower_bound(epochs, commit, {}, &Epoch::after);
+  return later == epochs.begin() ? 0 : std::prev(later)->id & maker_bits;
+}
+
+std::uint64_t Notary::signature(const protocol::Witness& witness, std::uint64_t maker) const {
+  return (mac(std::array{witness.history, witness.epoch, witness.commit, maker}) & ~maker_bits) |
+         maker;
+}
+
+std::uint64_t Notary::mac(std::span<const std::uint64_t> statement) const {
   std::array<std::uint64_t, EVP_MAX_MD_SIZE / 8> digest{};
   const auto* signed_ok =
       HMAC(EVP_sha256(), key_.data(), static_cast<int>(key_.size()),
-           reinterpret_cast<const unsigned char*>(statement.data()), sizeof statement,
+           reinterpret_cast<const unsigned char*>(statement.data()), statement.size_bytes(),
            reinterpret_cast<unsigned char*>(digest.data()), nullptr);
   check(signed_ok != nullptr, "HMAC-SHA-256 is available");
   return digest[0];

@@ -19,7 +19,10 @@ class Notary {
   [[nodiscard]] Finding judge(const protocol::Witness& witness, CommitNumber visible) const;
 
  private:
-  [[nodiscard]] std::uint64_t signature(const protocol::Witness& witness) const;
+  [[nodiscard]] std::uint64_t maker_of(CommitNumber commit) const;
+  [[nodiscard]] std::uint64_t signature(const protocol::Witness& witness,
+                                        std::uint64_t maker) const;
+  [[nodiscard]] std::uint64_t mac(std::span<const std::uint64_t> statement) const;
 
   std::string key_;
   const Store& store_;

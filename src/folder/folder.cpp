@@ -22,6 +22,9 @@ constexpr const char* accounts_file = "accounts.json";
 // Locked while the address in it is good. It is rewritten in place, which works on a full disk.
 constexpr const char* address_file = "address";
 constexpr const char* behind_file = "behind";
+// On a disk with no room for that file, the address file says so here, past any address.
+constexpr std::uint64_t behind_offset = 512;
+constexpr std::string_view behind_note = "behind\n";
 
 template <class Parse>
 auto parse_file(const fs::path& path, std::string_view text, Parse parse) {
@@ -64,13 +67,11 @@ Accounts::iterator find_account(Accounts& accounts, const std::string& name) {
 
 void make_folder(const fs::path& path) {
   std::error_code error;
-  if (fs::create_directories(path, error)) {
-    fs::permissions(path, fs::perms::owner_all);
-    force_folder(path / "..");
-  }
+  if (fs::create_directories(path, error)) fs::permissions(path, fs::perms::owner_all);
   if (error) {
     throw WrongFolder(fmt::format("cannot make the folder {}: {}", path.string(), error.message()));
   }
+  Directory(path).force_path();
 }
 
 protocol::Credentials new_credentials() {
@@ -160,15 +161,41 @@ std::unique_ptr<PrivateFile> Folder::announce(const net::Address& address) const
 }
 
 void Folder::mark_behind(std::string_view reason) const {
-  replace_file(directory_, behind_file, fmt::format("{}\n", reason));
+  try {
+    replace_file(directory_, behind_file, fmt::format("{}\n", reason));
+  } catch (const DiskError&) {
+    const PrivateFile file(directory_, address_file, O_WRONLY);
+    file.write(behind_note, behind_offset);
+    file.force();
+  }
+}
+
+bool Folder::noted_behind() const {
+  return directory_.contains(address_file) && read(address_file).size() > behind_offset;
 }
 
 void Folder::require_current() const {
-  if (!directory_.contains(behind_file)) return;
+  if (!directory_.contains(behind_file) && !noted_behind()) return;
   throw Halted(fmt::format(
-      "a client has shown that {} is an old disk. Serve the current one, or restore a backup to "
-      "start a new history. If this is the current one after all, remove {}",
-      path().string(), (path() / behind_file).string()));
+      "a client has shown that {0} is an old disk. Serve the current one, or start a new history "
+      "by restoring a backup or with `strake adopt {0} --new-history`. If this is the current one "
+      "after all, run `strake adopt {0} --current`",
+      path().string()));
+}
+
+void Folder::adopt(bool new_history) const {
+  PosixDisk disk(directory_);
+  for (const char* file : {keys_file, accounts_file})
+    PrivateFile(directory_, file, O_RDONLY).force();
+  directory_.force();
+  directory_.force_path();
+  Store::adopt(disk, new_history ? std::optional(net::random_number()) : std::nullopt);
+  if (noted_behind()) {
+    const PrivateFile file(directory_, address_file, O_WRONLY);
+    file.truncate(behind_offset);
+    file.force();
+  }
+  if (directory_.remove(behind_file)) directory_.force();
 }
 
 std::optional<net::Address> Folder::announced() const {

@@ -49,10 +49,13 @@ class Folder {
   // Halted, so that a restart does not serve it to clients that cannot know better.
   void mark_behind(std::string_view reason) const;
   void require_current() const;
+  // Lets a copy, or a folder that was marked behind, be served. Throws FolderInUse or CopiedFolder.
+  void adopt(bool new_history) const;
 
  private:
   template <class Change>
   void change_accounts(Change change) const;
+  [[nodiscard]] bool noted_behind() const;
   [[nodiscard]] std::string read(const char* file) const;
 
   Directory directory_;

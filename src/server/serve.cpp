@@ -91,6 +91,19 @@ net::Address public_address(const asio::ip::tcp::endpoint& endpoint) {
   return {address.is_unspecified() ? asio::ip::host_name() : address.to_string(), endpoint.port()};
 }
 
+void mark_if_behind(const Folder& folder, const Alarm& alarm) {
+  try {
+    alarm.rethrow_if_sounded();
+  } catch (const Halted& halted) {
+    try {
+      folder.mark_behind(halted.what());
+    } catch (const DiskError& error) {
+      spdlog::error("could not mark the folder as old, so do not serve it again: {}", error.what());
+    }
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): serve() ends by throwing it.
+  }
+}
+
 }  // namespace
 
 void serve(const ServeOptions& options) {
@@ -102,6 +115,7 @@ void serve(const ServeOptions& options) {
   }
   folder.require_current();
   PosixDisk disk(folder.directory());
+  folder.directory().force_path();  // It may just have been renamed.
 
   // The port is taken first: a mistake shows at once, and early clients wait out the recovery.
   asio::io_context context{1};
@@ -129,14 +143,12 @@ void serve(const ServeOptions& options) {
                  net::Address{endpoint.address().to_string(), endpoint.port()}.to_string(),
                  store.newest().commit(), capacity);
     alarm.guard([&context] { context.run(); });
+    mark_if_behind(folder, alarm);  // At once, since stopping may take long or be cut short.
     spdlog::info("stopping");
   }
-  try {
-    alarm.rethrow_if_sounded();
-  } catch (const Halted& halted) {
-    folder.mark_behind(halted.what());
-    throw;
-  }
+  mark_if_behind(folder, alarm);
+  alarm.rethrow_if_sounded();
+  store.close();
 }
 
 }  // namespace strake::server

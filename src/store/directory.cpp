@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <set>
 
 #include <fmt/format.h>
 
@@ -150,6 +151,22 @@ bool Directory::remove(const std::string& name) const {
 
 void Directory::force() const {
   if (fsync(descriptor()) != 0) throw_disk_error("force", path_);
+}
+
+void Directory::force_path() const {
+  std::set<fs::path> above;
+  std::error_code ignored;
+  // The first has the links on the way, and the second what they lead to.
+  for (fs::path path : {fs::absolute(path_, ignored), fs::canonical(path_, ignored)}) {
+    while (path.has_relative_path()) above.insert(path = path.parent_path());
+  }
+  for (const fs::path& path : above) {
+    // One that this user may not read, or that cannot be written, has no name of theirs.
+    const Descriptor folder(::open(path.c_str(), directory_flags));
+    if (folder && fsync(folder.get()) != 0 && errno != EINVAL && errno != EROFS) {
+      throw_disk_error("force", path);
+    }
+  }
 }
 
 std::uint64_t Directory::free_bytes() const {

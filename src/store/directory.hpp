@@ -73,6 +73,8 @@ class Directory {
   bool remove(const std::string& name) const;  // NOLINT(modernize-use-nodiscard)
   // Makes its creates, renames and removes durable.
   void force() const;
+  // Makes durable the names that lead to it, whoever made them.
+  void force_path() const;
   [[nodiscard]] std::uint64_t free_bytes() const;
 
  private:

@@ -60,7 +60,7 @@ inline constexpr std::array store_folders = {"state", "pages", "log"};
 class Disk {
  public:
   virtual ~Disk() = default;
-  // Durably, if it is missing. Only while nothing else uses the disk.
+  // Makes it if it is missing, and its name durable. Only while nothing else uses the disk.
   virtual void make_folder(const std::string& folder) = 0;
   // The names, folder included, in ascending order. A missing folder is empty.
   [[nodiscard]] virtual std::vector<std::string> list(const std::string& folder) = 0;
@@ -74,6 +74,11 @@ class Disk {
   // Makes the folder's creates, renames and removes durable.
   virtual void force_folder(const std::string& folder) = 0;
   [[nodiscard]] virtual std::uint64_t free_bytes(const std::string& folder) = 0;
+  // A number for a file, a folder or, as "", the database's folder. Renames, remounts and reboots
+  // keep it, and a copy has another.
+  [[nodiscard]] virtual std::uint64_t fingerprint(const std::string& name) = 0;
+  // Whether the folder is neither a link nor a mount, so that it is no other database folder's.
+  [[nodiscard]] virtual bool lies_inside(const std::string& folder) = 0;
   // How to name a file or folder to an operator.
   [[nodiscard]] virtual std::string path(const std::string& name) const = 0;
   // The time of day, which may step either way. It only dates the log's groups.

@@ -58,6 +58,12 @@ std::unique_ptr<File> open_existing(Disk& disk, const std::string& file) {
   return opened;
 }
 
+bool holds_nothing(Disk& disk, const std::string& folder) {
+  // A folder that is a mount point is never quite empty.
+  return std::ranges::all_of(disk.list(folder),
+                             [](const std::string& name) { return name.ends_with("/lost+found"); });
+}
+
 std::unique_ptr<File> create_reserved(Disk& disk, const std::string& file, std::uint64_t size) {
   auto created = disk.create(file);
   if (!created || created->reserve(size)) return created;

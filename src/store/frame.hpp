@@ -70,6 +70,7 @@ template <class T>
                                 std::string_view what);
 // Throws Corrupt if there is no such file.
 [[nodiscard]] std::unique_ptr<File> open_existing(Disk& disk, const std::string& file);
+[[nodiscard]] bool holds_nothing(Disk& disk, const std::string& folder);
 // Makes a file of `size` zeros, or leaves nothing behind if there is no room.
 [[nodiscard]] std::unique_ptr<File> create_reserved(Disk& disk, const std::string& file,
                                                     std::uint64_t size);

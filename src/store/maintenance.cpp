@@ -5,13 +5,15 @@ namespace {
 
 // A store forgets the peak of its live bytes over a minute or two of idle steps, or once quiet.
 constexpr std::uint64_t quiet_spells_per_peak = 40;
+constexpr auto log_end_period = std::chrono::seconds(1);
 
 }  // namespace
 
-Maintenance::Maintenance(const StoreOptions& options, Contents& contents, Segments& segments,
-                         const LogWriter& log, Checkpoints& checkpoints, Space& space,
-                         LogTail& tail, TailMemory& tail_memory)
-    : options_(options),
+Maintenance::Maintenance(const Disk& disk, const StoreOptions& options, Contents& contents,
+                         Segments& segments, const LogWriter& log, Checkpoints& checkpoints,
+                         Space& space, LogTail& tail, TailMemory& tail_memory)
+    : disk_(disk),
+      options_(options),
       contents_(contents),
       segments_(segments),
       log_(log),
@@ -59,6 +61,7 @@ bool Maintenance::step() {
   const bool eager = space_.scarce;
 
   Tally tally{.progressed = contents_.builder.refresh_postponed()};
+  checkpointing_.take([&] { return record_log_end(); });
   resize_files(eager, tally);
   const bool folded = write_pages(eager, tally);
   const bool drained = pacer_.quiet() && !tally.progressed;
@@ -131,6 +134,16 @@ Progress Maintenance::remove_spare(bool eager) {
   // Spares come in bursts, as checkpoints and snapshots end, and are soon wanted again.
   const bool in_demand = !eager && contents_.backlog.weight() > 0;
   return segments_.remove_spare(in_demand ? backlog_limit() : 0) ? Progress::some : Progress::none;
+}
+
+// So that a log which has lost its end is not taken for whole.
+Progress Maintenance::record_log_end() {
+  const Time now = disk_.steady_now();
+  if (now - log_end_recorded_ >= log_end_period) {
+    checkpoints_.record_log_end(log_.forced());
+    log_end_recorded_ = now;
+  }
+  return Progress::none;
 }
 
 Progress Maintenance::checkpoint(bool eager) {

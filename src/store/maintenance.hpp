@@ -10,7 +10,7 @@ namespace strake::storage {
 // Chooses the next step of background work. Thread-safe, and no caller ever waits for another.
 class Maintenance {
  public:
-  Maintenance(const StoreOptions& options, Contents& contents, Segments& segments,
+  Maintenance(const Disk& disk, const StoreOptions& options, Contents& contents, Segments& segments,
               const LogWriter& log, Checkpoints& checkpoints, Space& space, LogTail& tail,
               TailMemory& tail_memory);
 
@@ -47,7 +47,9 @@ class Maintenance {
   Progress extend_log();
   Progress remove_spare(bool eager);
   Progress checkpoint(bool eager);
+  Progress record_log_end();
 
+  const Disk& disk_;
   const StoreOptions options_;
   Contents& contents_;
   Segments& segments_;
@@ -59,6 +61,7 @@ class Maintenance {
   Cleaner cleaner_;
   Pacer pacer_;
   std::uint64_t cleaned_at_checkpoint_;
+  Time log_end_recorded_ = disk_.steady_now();
   std::atomic<std::uint64_t> steps_ = 0;
   std::atomic<std::uint64_t> backlog_limit_ = 0;
   Turn changing_segments_;

@@ -8,6 +8,7 @@
 
 #include <fmt/format.h>
 
+#include "store/fingerprint.hpp"
 #include "store/posix_file.hpp"
 
 namespace strake {
@@ -37,6 +38,12 @@ void PosixDisk::hold(const std::string& name, const Directory& folder) {
   const auto is_it = [&](const auto& held) { return held.second.same_as(folder); };
   if (!folder.same_as(root_) && std::ranges::none_of(folders_, is_it)) lock(folder);
   folders_.emplace(name, folder);
+  for (const std::string& file : folder.list()) {
+    // One that cannot be opened is either not the store's, or reported when it is needed.
+    if (const Descriptor found = folder.try_open(file, O_RDWR | O_NONBLOCK)) {
+      forget_cached(found, folder.path() / file);
+    }
+  }
 }
 
 const Directory* PosixDisk::find(const std::string& name) const {
@@ -52,6 +59,7 @@ const Directory& PosixDisk::held(const std::string& name) const {
 
 void PosixDisk::make_folder(const std::string& folder) {
   if (find(folder) == nullptr) hold(folder, root_.make_child(folder));
+  if (!lies_inside(folder)) held(folder).force_path();
 }
 
 std::vector<std::string> PosixDisk::list(const std::string& folder) {
@@ -88,6 +96,14 @@ void PosixDisk::remove(const std::string& name) {
 void PosixDisk::force_folder(const std::string& folder) { held(folder).force(); }
 
 std::uint64_t PosixDisk::free_bytes(const std::string& folder) { return held(folder).free_bytes(); }
+
+std::uint64_t PosixDisk::fingerprint(const std::string& name) {
+  if (name.empty()) return strake::fingerprint(root_.descriptor(), root_.path());
+  if (name == folder_of(name)) return strake::fingerprint(held(name).descriptor(), path(name));
+  return strake::fingerprint(held(name).open(file_of(name), O_RDONLY).get(), path(name));
+}
+
+bool PosixDisk::lies_inside(const std::string& folder) { return is_plain_directory(root_, folder); }
 
 std::string PosixDisk::path(const std::string& name) const { return root_.path() / name; }
 

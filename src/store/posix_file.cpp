@@ -8,27 +8,31 @@
 
 #include <algorithm>
 #include <array>
+#include <mutex>
+
+#include "store/frame.hpp"
 
 namespace strake {
 namespace {
 
 namespace fs = std::filesystem;
+using storage::round_down;
 
-// A thread's queue of asynchronous reads.
+// A thread's queue of asynchronous reads. If the system has none to spare, its reads get no bytes.
 class ReadQueue {
  public:
   static constexpr std::size_t depth = 32;
 
-  explicit ReadQueue(const fs::path& path) {
-    if (const int result = io_setup(depth, &context_); result < 0)
-      throw_disk_error("read", path, -result);
-  }
+  ReadQueue() : usable_(io_setup(depth, &context_) == 0) {}
   ReadQueue(const ReadQueue&) = delete;
   ReadQueue& operator=(const ReadQueue&) = delete;
-  ~ReadQueue() { io_destroy(context_); }
+  ~ReadQueue() {
+    if (usable_) io_destroy(context_);
+  }
 
   // Tries at most `depth` reads, and returns how many bytes each got.
   std::array<std::size_t, depth> attempt(int file, std::span<const File::Read> reads) {
+    if (!usable_) return {};
     std::array<iocb, depth> requests{};
     std::array<iocb*, depth> pointers{};
     for (std::size_t i = 0; i < reads.size(); ++i) {
@@ -50,6 +54,7 @@ class ReadQueue {
 
  private:
   io_context_t context_{};
+  bool usable_;
 };
 
 class PosixFile final : public File {
@@ -66,9 +71,10 @@ class PosixFile final : public File {
     int error = EINTR;
     for (const std::uint64_t from = size(); error == EINTR;) {
       if (from >= wanted) return true;
-      error =
-          posix_fallocate(file_.get(), static_cast<off_t>(from), static_cast<off_t>(wanted - from));
+      const auto length = static_cast<off_t>(wanted - from);
+      error = fallocate(file_.get(), 0, static_cast<off_t>(from), length) == 0 ? 0 : errno;
     }
+    if (error == EOPNOTSUPP) error = append_zeros(wanted);
     if (error != 0 && !is_no_room(error)) throw_disk_error("grow", path_, error);
     return error == 0;
   }
@@ -79,7 +85,7 @@ class PosixFile final : public File {
 
   void read(std::span<const Read> reads) override {
     while (reads.size() > 1) {
-      thread_local ReadQueue queue(path_);
+      thread_local ReadQueue queue;
       const auto some = reads.first(std::min(reads.size(), ReadQueue::depth));
       const auto got = queue.attempt(file_.get(), some);
       for (std::size_t i = 0; i < some.size(); ++i) finish(some[i], got[i]);
@@ -100,17 +106,46 @@ class PosixFile final : public File {
   }
 
  private:
-  void finish(const Read& read, std::size_t done) {
-    while (done < read.into.size()) {
-      const auto rest = read.into.subspan(done);
-      // Only the end of the file leaves a read in the middle of a block.
-      const auto offset = static_cast<off_t>(read.offset + done);
-      const ssize_t got =
-          done % block_size != 0 ? 0 : pread(file_.get(), rest.data(), rest.size(), offset);
-      if (got < 0) throw_disk_error("read", path_);
-      if (got == 0) std::ranges::fill(rest, std::byte{});
-      done += got == 0 ? rest.size() : got;
+  // For a file system that cannot allocate ahead. Returns an errno, or zero.
+  int append_zeros(std::uint64_t wanted) {
+    constexpr std::uint64_t step = 1 << 20;
+    storage::Blocks memory;
+    const auto zeros = memory.get(step);
+    std::ranges::fill(zeros, std::byte{});
+    const std::lock_guard lock(appending_);
+    for (std::uint64_t end = storage::round_up(size()); end < wanted;) {
+      const std::uint64_t length = std::min(step, storage::round_up(wanted - end));
+      const ssize_t wrote = pwrite(file_.get(), zeros.data(), length, static_cast<off_t>(end));
+      if (wrote < 0) return errno;
+      if (round_down(wrote) == 0) return ENOSPC;
+      end += round_down(wrote);
     }
+    return 0;
+  }
+
+  // A read may come back short anywhere. Only the file's size says where it ends.
+  void finish(const Read& read, std::size_t done) {
+    constexpr int most_tries = 3;
+    for (int tries = 0; done < read.into.size(); ++tries) {
+      done = round_down(done);
+      const auto rest = read.into.subspan(done);
+      const std::uint64_t offset = read.offset + done;
+      const ssize_t got = pread(file_.get(), rest.data(), rest.size(), static_cast<off_t>(offset));
+      if (got < 0 && errno == EINTR) continue;
+      if (got < 0) report_unreadable(offset, errno);
+      if (got == std::ssize(rest)) return;
+      if (offset + got >= size()) {
+        std::ranges::fill(rest.subspan(got), std::byte{});
+        return;
+      }
+      if (round_down(got) > 0) tries = 0;
+      if (tries >= most_tries) report_unreadable(offset + got, EIO);
+      done += got;
+    }
+  }
+
+  [[noreturn]] void report_unreadable(std::uint64_t offset, int error) const {
+    throw_disk_error("read", path_.string() + " at byte " + std::to_string(offset), error);
   }
 
   void write(std::uint64_t offset, Bytes bytes, int flags) {
@@ -126,13 +161,24 @@ class PosixFile final : public File {
 
   Descriptor file_;
   fs::path path_;
+  std::mutex appending_;  // Keeps zeros off the space that another thread has just been given.
 };
+
+// Some file systems refuse, such as those that live in memory.
+bool bypass_cache(const Descriptor& file) { return fcntl(file.get(), F_SETFL, O_DIRECT) == 0; }
 
 }  // namespace
 
+void forget_cached(const Descriptor& file, const fs::path& path) {
+  if (bypass_cache(file)) return;
+  // Pages that wait to be written cannot be dropped.
+  if (fdatasync(file.get()) != 0) throw_disk_error("force", path);
+  const int error = posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  if (error != 0) throw_disk_error("drop the cached pages of", path, error);
+}
+
 std::unique_ptr<File> posix_file(Descriptor file, fs::path path) {
-  // A file system that lives in memory has no cache to bypass, and may refuse.
-  fcntl(file.get(), F_SETFL, O_DIRECT);
+  std::ignore = bypass_cache(file);
   return std::make_unique<PosixFile>(std::move(file), std::move(path));
 }
 

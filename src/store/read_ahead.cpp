@@ -16,7 +16,7 @@ Bytes ReadAhead::at(std::uint64_t offset, std::uint64_t size) {
 Bytes ReadAhead::rest_of_chunk(std::uint64_t offset) {
   const std::uint64_t begin = round_down(offset, chunk_bytes_);
   Chunk& chunk = request(begin);
-  if (chunk.arrival.valid()) chunk.arrival.get();
+  chunk.arrival.get();
   if (begin + chunk_bytes_ < end_) request(begin + chunk_bytes_);
   return chunk.bytes.subspan(offset - begin);
 }
@@ -25,12 +25,13 @@ ReadAhead::Chunk& ReadAhead::request(std::uint64_t offset) {
   Chunk& chunk = chunks_[offset / chunk_bytes_ % chunks_.size()];
   if (chunk.offset == offset) return chunk;
   chunk.arrival = {};
+  chunk.offset.reset();
   auto [file, position] = locate_(offset);
   const auto into = chunk.memory.get(chunk_bytes_);
-  chunk.offset = offset;
   chunk.bytes = into;
   chunk.file = std::move(file);
   chunk.arrival = chunk.file->read_soon({position, into});
+  chunk.offset = offset;
   return chunk;
 }
 

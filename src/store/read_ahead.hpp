@@ -25,7 +25,8 @@ class ReadAhead {
     Blocks memory;
     Bytes bytes;
     std::unique_ptr<File> file;
-    std::future<void> arrival;  // Last, as it uses the rest until it is destroyed.
+    // Last, as it uses the rest until it is destroyed. Shared, so that it keeps its error.
+    std::shared_future<void> arrival;
   };
 
   Chunk& request(std::uint64_t offset);

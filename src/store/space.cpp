@@ -20,7 +20,7 @@ Space::Space(Disk& disk, const Identity& identity, const Contents& contents,
 Admission Space::check(std::uint64_t log_bytes, std::uint64_t growth) {
   const Admission pages = check_pages(growth);
   const Admission admission =
-      pages == Admission::granted ? check_log(log_bytes + block_size) : pages;
+      pages == Admission::granted ? check_log(log_bytes + LogWriter::room_for(0)) : pages;
   if (admission == Admission::disk_full) {
     room_wanted_ = free_for_log_ + free_for_pages_ + margin_;
   } else if (admission == Admission::granted && growth > 0 && room_wanted_ != 0) {
@@ -30,8 +30,9 @@ Admission Space::check(std::uint64_t log_bytes, std::uint64_t growth) {
 }
 
 Admission Space::check_small_record() {
-  const bool fits = log_.promised() + block_size + restart_reserve_ / 2 <= segments_.writable_end();
-  return fits ? Admission::granted : check_log(block_size);
+  const std::uint64_t room = LogWriter::room_for(0);
+  const bool fits = log_.promised() + room + restart_reserve_ / 2 <= segments_.writable_end();
+  return fits ? Admission::granted : check_log(room);
 }
 
 Admission Space::check_pages(std::uint64_t growth) {

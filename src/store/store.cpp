@@ -6,6 +6,7 @@
 #include "base/probe.hpp"
 #include "store/log/reader.hpp"
 #include "store/maintenance.hpp"
+#include "store/ownership.hpp"
 
 namespace strake {
 
@@ -21,10 +22,9 @@ constexpr std::uint64_t most_groups_queued = 16;
 }
 
 // Loads the checkpoint and scans the log, changing nothing.
-LogPoint replay(const Root& root, Segments& segments, Checkpoints& checkpoints,
-                Contents& contents) {
+LogPoint replay(const Root& root, const Segments& segments, LogReader& reader,
+                Checkpoints& checkpoints, Contents& contents) {
   const CommitNumber traced = checkpoints.load();
-  LogReader reader(segments, root.identity, root.replay.resume);
   while (auto group = reader.next()) {
     const std::uint64_t address = group->begin.address;
     try {
@@ -33,17 +33,23 @@ LogPoint replay(const Root& root, Segments& segments, Checkpoints& checkpoints,
       segments.report_damage(address, error.what());
     }
   }
-  const LogPoint end = reader.finish(root.log_end);
+  const LogPoint end = reader.finish(root);
   if (traced > contents.last_commit()) {
     segments.report_damage(end.address, "the log lacks commits that its checkpoint holds");
   }
   return end;
 }
 
-LogPoint recover(const Root& root, Segments& segments, Checkpoints& checkpoints,
+LogPoint recover(Disk& disk, const Root& root, Segments& segments, Checkpoints& checkpoints,
                  Contents& contents) {
-  const LogPoint end = replay(root, segments, checkpoints, contents);
-  checkpoints.confirm();
+  require_original(disk, root.parts_marked);
+  LogReader reader(segments, root.identity, root.replay.resume);
+  const LogPoint end = replay(root, segments, reader, checkpoints, contents);
+  reader.write_repairs();
+  // A database of format 1 opens even on a disk that has no room for marks yet.
+  const bool marked = root.parts_marked || mark_parts(disk);
+  checkpoints.confirm(end.address, marked);
+  if (marked) advance_marks(disk);
   segments.remove_strays();
   return end;
 }
@@ -58,11 +64,11 @@ struct Store::State {
         segments(disk, root.identity, root.replay.resume.address),
         contents(disk, root, segments, options.memory_bytes),
         checkpoints(disk, root, contents.index, contents.file, contents.ledger),
-        log(segments, root.identity, epoch, recover(root, segments, checkpoints, contents),
+        log(segments, root.identity, epoch, recover(disk, root, segments, checkpoints, contents),
             tail_memory),
         space(disk, root.identity, contents, segments, log),
         tail(disk, segments, log, root, options.kept_log_bytes),
-        maintenance(options, contents, segments, log, checkpoints, space, tail, tail_memory),
+        maintenance(disk, options, contents, segments, log, checkpoints, space, tail, tail_memory),
         log_begin(log.forced()) {}
 
   void begin_epoch(std::uint64_t epoch) {
@@ -148,10 +154,7 @@ struct Store::State {
 
 void Store::create(Disk& disk, std::uint64_t history, const StoreOptions& options) {
   for (const char* folder : store_folders) {
-    const auto names = disk.list(folder);
-    // A folder that is a mount point is never quite empty.
-    if (std::ranges::all_of(names, [](auto& name) { return name.ends_with("/lost+found"); }))
-      continue;
+    if (holds_nothing(disk, folder)) continue;
     throw AlreadyExists(fmt::format(
         "{} already holds a database, or part of one. Choose an empty folder", disk.path("")));
   }
@@ -164,11 +167,14 @@ void Store::create(Disk& disk, std::uint64_t history, const StoreOptions& option
     return file;
   };
 
-  const Root root{{history, disk.random(), options.segment_bytes, options.slab_bytes}};
+  const Root root{.identity = {history, disk.random(), options.segment_bytes, options.slab_bytes},
+                  .log_has_parity = true,
+                  .parts_marked = true};
   Segments segments(disk, root.identity, 0);
   if (!segments.extend(true) || !segments.extend(true)) report_no_room(disk, Segments::folder);
   make(PageFile::name, PageFile::folder, 0);
   make(journal_name(root.journal), state_folder, 0);
+  if (!mark_parts(disk)) report_no_room(disk, state_folder);
   write_root(*make(root_name, state_folder, root_bytes), root);
 }
 
@@ -179,12 +185,35 @@ Store::Store(Disk& disk, const StoreOptions& options, std::uint64_t epoch)
 
 Store::~Store() = default;
 
+void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
+  require_unshared(disk);
+  Root root = read_root(disk);
+  // Whatever copied the files may have left them in memory.
+  for (const char* folder : store_folders) {
+    if (holds_nothing(disk, folder)) continue;
+    disk.make_folder(folder);
+    for (const std::string& name : disk.list(folder)) {
+      if (!name.ends_with("/lost+found")) open_existing(disk, name)->force();
+    }
+    disk.force_folder(folder);
+  }
+  if (new_history) {
+    // The marks come last, so that a crash leaves a copy that is still not served.
+    root.identity.history = *new_history;
+    const auto file = open_existing(disk, root_name);
+    repair_root(*file, read_root(disk));
+    write_root(*file, root);
+  }
+  if (!mark_parts(disk)) report_no_room(disk, state_folder);
+}
+
 CommitNumber Store::verify(Disk& disk, const OnProgress& progress) {
   const Root root = read_root(disk);
   Segments segments(disk, root.identity, root.replay.resume.address);
   Contents contents(disk, root, segments, StoreOptions{}.memory_bytes);
   Checkpoints checkpoints(disk, root, contents.index, contents.file, contents.ledger);
-  replay(root, segments, checkpoints, contents);
+  LogReader reader(segments, root.identity, root.replay.resume);
+  replay(root, segments, reader, checkpoints, contents);
   contents.ledger.receipts().verify_blocks();
 
   const auto extents = contents.index.written_extents();
@@ -272,6 +301,15 @@ void Store::cap_log() {
     return;
   state.unless_failed([&] { state.force({}); });
   state.capped = state.forced;
+}
+
+void Store::close() {
+  cap_log();
+  State& state = *state_;
+  state.unless_failed([&] {
+    state.checkpoints.record_log_end(state.log.forced());
+    if (state.checkpoints.root().parts_marked) advance_marks(state.disk);
+  });
 }
 
 bool Store::maintain() {

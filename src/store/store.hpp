@@ -80,9 +80,13 @@ class Store {
  public:
   // Makes an empty database. Refuses a disk that holds one.
   static void create(Disk& disk, std::uint64_t history, const StoreOptions& options = {});
-  // Recovers, forces what it found and durably begins `epoch`. Throws Corrupt, naming the place.
+  // Recovers, forces what it found and durably begins `epoch`. Throws Corrupt, naming the place,
+  // or CopiedFolder.
   Store(Disk& disk, const StoreOptions& options, std::uint64_t epoch);
   ~Store();
+  // Lets a copy that is not open be served: as it is, or as the start of another history. Throws
+  // CopiedFolder if it shares a part with another folder.
+  static void adopt(Disk& disk, std::optional<std::uint64_t> new_history);
   // Reads all of a database that is not open, changing nothing, and returns its newest commit.
   // Throws Corrupt, naming the place.
   static CommitNumber verify(Disk& disk, const OnProgress& progress);
@@ -115,6 +119,8 @@ class Store {
   // For the forcing thread, when it has been idle for `cap_after` and before it stops.
   void cap_log();
   static constexpr std::chrono::milliseconds cap_after{100};
+  // Caps the log and records where it ends. For a clean stop, once no other thread writes.
+  void close();
   // Does one bounded step of cleaning, compaction or checkpointing, and says whether it found
   // any. After it throws, stop the server.
   bool maintain();

@@ -74,6 +74,9 @@ class Compatibility : public testing::TestWithParam<std::string> {
 TEST_P(Compatibility, AKilledServersDatabaseOpensWhole) {
   fs::rename(copy.path() / "database", server.folder());
   EXPECT_THAT(run_strake({"verify", server.folder()}), succeeds());
+  if (GetParam() != "format-1") {
+    ASSERT_THAT(run_strake({"adopt", server.folder(), "--current"}), succeeds());
+  }
   server.start();
   expect_state("database");
   expect_verdicts();

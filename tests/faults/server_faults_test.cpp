@@ -45,6 +45,8 @@ TEST_F(UnderLoad, AServerOnADiskFromAnEarlierRunAnswersNobodyAndStops) {
   server.start();
   site.await_commits();
   server.kill();
+  EXPECT_EQ(serve_from(other_disk.path()), 22);
+  ASSERT_EQ(test::run_strake({"adopt", other_disk.path(), "--current"}).code, 0);  // It is not.
   EXPECT_EQ(serve_from(other_disk.path()), 19);
   // Where no client finds it, it must remember by itself.
   EXPECT_EQ(test::run_strake({"serve", other_disk.path(), "--listen", "127.0.0.1:0"}).code, 19);
@@ -59,6 +61,7 @@ TEST_F(UnderLoad, AServerOnADiskFromEarlierInItsRunAnswersNobodyAndStops) {
   site.await_commits();
   site.await_commits();
   server.kill();
+  ASSERT_EQ(test::run_strake({"adopt", other_disk.path(), "--current"}).code, 0);
   EXPECT_EQ(serve_from(other_disk.path()), 19);
   server.start();
 }

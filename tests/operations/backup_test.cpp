@@ -126,7 +126,7 @@ TEST(RottenPage, IsNamedAndNeverServed) {
   EXPECT_THAT(run_strake({"verify", server.folder()}), prints(StartsWith("ok: a database")));
   server.start();
 
-  const fs::path pages = fs::directory_iterator(server.folder() / "pages")->path();
+  const fs::path pages = server.folder() / "pages/images";
   const std::size_t at = read_file(pages).find(mark);
   ASSERT_NE(at, std::string::npos);
   std::fstream(pages, std::ios::in | std::ios::out).seekp(static_cast<std::streamoff>(at)) << 'A';

@@ -1,3 +1,4 @@
+#include "core/notary.hpp"
 #include "rules/raw_client.hpp"
 #include "rules/stage.hpp"
 
@@ -223,6 +224,35 @@ TEST_F(S5, AServerThatAClientShowsToBeBehindStops) {
   pass(2 * lease);
   EXPECT_THROW(a.read(p), Unavailable);
   EXPECT_EQ(server.exits.at(0).first, Exit::halted);
+}
+
+TEST_F(S5, W8AClientThatOnlyReadFromACopyDoesNotStopTheRealServer) {
+  a.write({p}, "1");
+  server.stop(Crash::kill);
+  auto real_disk = server.disk().clone();
+  start_server();
+  pass(2 * lease);
+  ASSERT_EQ(a.read(p), "1");
+  server.stop(Crash::kill);
+  server.replace_disk(std::move(real_disk));
+  start_server();
+  pass(2 * lease);
+  EXPECT_EQ(a.read(p), "1");
+  EXPECT_TRUE(server.exits.empty());
+}
+
+TEST_F(S5, AnOldDiskThatHasReusedTheCommitNumbersStopsToo) {
+  auto old_disk = server.disk().clone();
+  a.write({p}, "1");
+  server.stop(Crash::kill);
+  start_server();
+  const CommitNumber seen = server.store().newest().commit();
+  const protocol::Witness witness = core::Notary("key", server.store()).attest(seen);
+
+  Store other(*old_disk, StoreOptions::tiny(), 1);
+  ASSERT_LT(other.newest().commit(), seen);
+  EXPECT_EQ(core::Notary("key", other).judge(witness, seen + 5),
+            core::Notary::Finding::server_behind);
 }
 
 class S6 : public PatientStage {

@@ -23,6 +23,7 @@ enum Exit {
   halted = 19,
   stream_error = 20,
   bad_dump = 21,
+  copied_folder = 22,
 };
 
 inline void PrintTo(const Ran& ran, std::ostream* to) {

@@ -80,7 +80,7 @@ void expect_damage_to_the_last_commit_to_be_named(auto end) {
   std::string log = read_file(segment);
   const std::size_t place = log.find(value);
   ASSERT_NE(place, std::string::npos);
-  end(server, [&] { return read_file(segment).at((place / 4096 + 1) * 4096 + 8) != 0; });
+  end(server, [&] { return read_file(segment).at((place / 4096 + 2) * 4096 + 8) != 0; });
   log = read_file(segment);
   log[place] ^= 1;
   write_file(segment, log);
@@ -176,6 +176,7 @@ TEST(Serve, OnAnOldDiskExitsOnceAClientShowsIt) {
   server.kill();
   fs::remove_all(server.folder());
   fs::rename(old.path(), server.folder());
+  ASSERT_THAT(run_strake({"adopt", server.folder(), "--current"}), succeeds());  // It is not.
 
   server.start();
   EXPECT_THROW(database.update([](Transaction& edit) { edit.create_file("more"); }), Unavailable);

@@ -44,7 +44,23 @@ TEST(StoreLedger, CommitNumbersLastADayAndVerdictsForEver) {
   EXPECT_EQ(rig.store->outcome(rig.id_of(1)).outcome, Outcome::committed);
   EXPECT_EQ(rig.store->outcome(rig.id_of(1)).commit, std::nullopt);
   EXPECT_EQ(rig.store->outcome(rig.id_of(900)).commit, 900);
-  EXPECT_EQ(rig.disk.list("state").size(), 2) << "only the root and the journal are left";
+  EXPECT_EQ(rig.disk.list("state").size(), 3) << "only the root, the journal and the mark are left";
+}
+
+TEST(StoreLedger, E58AVerdictOutlastsDamageToItsNumber) {
+  for (const bool unreadable : {false, true}) {
+    Rig rig(1);
+    rig.churn(100);
+    rig.settle();
+    for (const std::string& name : rig.disk.list("state")) {
+      if (!name.starts_with("state/receipts-")) continue;
+      if (unreadable) rig.disk.make_unreadable(name, 0);
+      if (!unreadable) rig.disk.contents(name)[20] ^= std::byte{1};
+    }
+    const Verdict verdict = rig.store->outcome(rig.id_of(1));
+    EXPECT_EQ(verdict.outcome, Outcome::committed);
+    EXPECT_EQ(verdict.commit, std::nullopt);
+  }
 }
 
 // W16c.

@@ -1,4 +1,6 @@
 // What recovery makes of a log that is torn, damaged or reused.
+#include <bit>
+
 #include <gmock/gmock.h>
 
 #include "store/rig.hpp"
@@ -10,7 +12,7 @@ using Call = SimDisk::Operation::Kind;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-// Each commit is one group of two blocks, and nothing is cleaned.
+// Each commit is one group of a block and its parity, and nothing is cleaned.
 class StoreLog : public testing::Test {
  protected:
   static constexpr std::uint64_t group = 2 * block_size;
@@ -22,8 +24,7 @@ class StoreLog : public testing::Test {
   }
 
   void SetUp() override {
-    rig.restart();  // A second epoch's block puts the groups on even blocks.
-    for (char c = 'a'; c < 'u'; ++c) rig.commit(Rig::put(object_id(1, c), std::string(5000, c)));
+    for (char c = 'a'; c < 'u'; ++c) rig.commit(Rig::put(object_id(1, c), std::string(3000, c)));
   }
 
   void expect_refusal(const std::string& place) {
@@ -35,18 +36,23 @@ class StoreLog : public testing::Test {
   const std::string last_written = "log/segment-0000000000000002";
 };
 
-TEST_F(StoreLog, H11AnyBlockOfTheLastGroupMayBeMissing) {
-  for (const std::uint64_t block : {8, 9}) {
+TEST_F(StoreLog, H11AnyBlocksOfTheLastGroupMayBeMissing) {
+  rig.commit(Rig::put(object_id(1, 0), std::string(5000, 'z')));  // In blocks 10 to 12.
+  for (unsigned missing = 1; missing < 8; ++missing) {
     const auto copy = rig.disk.clone();
-    std::fill_n(&copy->contents(last_written)[block * block_size], block_size, std::byte{});
+    for (const unsigned block : {0, 1, 2}) {
+      if ((missing >> block & 1) == 0) continue;
+      std::fill_n(&copy->contents(last_written)[(10 + block) * block_size], block_size,
+                  std::byte{});
+    }
     const Store store(*copy, rig.options, 1);
-    EXPECT_EQ(store.newest().commit(), 19);
+    EXPECT_EQ(store.newest().commit(), std::has_single_bit(missing) ? 21 : 20) << missing;
   }
 }
 
 TEST_F(StoreLog, H11DamageToTheLastCommitIsNamedOnceTheLogIsCapped) {
   rig.store->cap_log();
-  rig.disk.contents(last_written)[9 * block_size] ^= std::byte{1};
+  rig.disk.contents(last_written)[(8 * block_size) + 2000] ^= std::byte{1};
   expect_refusal(last_written + " is damaged at byte 32768");
 }
 
@@ -54,14 +60,15 @@ TEST_F(StoreLog, H11ACapIsWrittenOnceAndMayBeTorn) {
   const std::uint64_t before = rig.store->status().log_bytes_written;
   rig.store->cap_log();
   rig.store->cap_log();
-  EXPECT_EQ(rig.store->status().log_bytes_written, before + block_size);
-  rig.disk.contents(last_written)[10 * block_size] ^= std::byte{1};
+  EXPECT_EQ(rig.store->status().log_bytes_written, before + group);
+  for (const auto block : {10, 11})
+    rig.disk.contents(last_written)[block * block_size] ^= std::byte{1};
   rig.restart();
   EXPECT_EQ(rig.store->newest().commit(), 20);
 }
 
 TEST_F(StoreLog, H11DamagedRecordBeforeTheTailIsNamed) {
-  rig.disk.contents(second)[group + 5000] ^= std::byte{1};
+  rig.disk.contents(second)[group + 2000] ^= std::byte{1};
   expect_refusal(second + " is damaged at byte 8192");
 }
 
@@ -84,6 +91,7 @@ TEST_F(StoreLog, H11SegmentShortenedBetweenGroupsIsNamed) {
 TEST_F(StoreLog, H11AnyMissingSegmentThatWasWrittenIsNamed) {
   for (const std::string& name : rig.disk.list("log")) {
     if (name > last_written) break;
+    if (!name.starts_with("log/segment-")) continue;
     const auto copy = rig.disk.clone();
     copy->remove(name);
     EXPECT_THAT([&] { Store(*copy, rig.options, 1); }, ThrowsMessage<Corrupt>(HasSubstr(name)));
@@ -99,14 +107,14 @@ TEST_F(StoreLog, H11MissingEndOfTheLogIsNoticed) {
 }
 
 TEST_F(StoreLog, S4RefusedStartChangesNothing) {
-  rig.disk.contents(second)[group + 5000] ^= std::byte{1};
+  rig.disk.contents(second)[group + 2000] ^= std::byte{1};
   rig.disk.before = [](const SimDisk::Operation& operation) {
     EXPECT_THAT(operation.kind, testing::AnyOf(Call::examine, Call::read)) << operation.name;
     return false;
   };
   expect_refusal(second);
   rig.disk.before = nullptr;
-  rig.disk.contents(second)[group + 5000] ^= std::byte{1};
+  rig.disk.contents(second)[group + 2000] ^= std::byte{1};
   rig.restart();
 }
 

@@ -224,7 +224,7 @@ class StoreKeptLog : public testing::Test {
 
   void edit(int times) {
     for (int i = 0; i < times; ++i) {
-      const std::string value(1500, static_cast<char>(rig.draw(256)));
+      const std::string value(3000, static_cast<char>(rig.draw(256)));
       rig.commit(Rig::put(object_id(rig.draw(pages), 1), value));
       rig.store->maintain();
     }
@@ -505,7 +505,8 @@ TEST(StorePages, TheFirstWaveOfFoldingIsHardlyLargerThanWhatFollows) {
     };
     const std::uint64_t at_first = most_written_in_a_spell();
     EXPECT_LT(at_first, most_written_in_a_spell() * 11 / 10) << slow;
-    EXPECT_LT(at_first, commits_per_spell * block_size * 4 / 3) << slow;  // A commit logs a block.
+    EXPECT_LT(at_first, commits_per_spell * 2 * block_size * 4 / 3)
+        << slow;  // A commit logs two blocks.
   }
 }
 

@@ -52,6 +52,8 @@ class SimDisk::SimFile final : public File {
     const auto lock = begin(Kind::read);
     for (const auto& [offset, into] : reads) {
       check_aligned(offset, into);
+      const auto bad = node_->unreadable.lower_bound(offset);
+      if (bad != node_->unreadable.end() && *bad < offset + into.size()) report_failure(name_);
       const Bytes rest = Bytes(node_->bytes).subspan(std::min(offset, node_->bytes.size()));
       std::memset(into.data(), 0, into.size());
       copy_bytes(rest.first(std::min(rest.size(), into.size())), into.data());
@@ -65,6 +67,7 @@ class SimDisk::SimFile final : public File {
     check(offset + bytes.size() <= node_->bytes.size(), "writes go to reserved space");
     for (std::uint64_t at = offset; at < offset + bytes.size(); at += block_size) {
       const std::byte* block = node_->bytes.data() + at;
+      node_->unreadable.erase(at);
       node_->unforced.try_emplace(at, block, block + block_size);
     }
     copy_bytes(bytes, node_->bytes.data() + offset);
@@ -154,6 +157,9 @@ std::unique_ptr<SimDisk> SimDisk::clone() const {
   copy->capacity_ = capacity_;
   copy->now_ = now_;
   copy->steady_now_ = steady_now_;
+  copy->fingerprints_ = fingerprints_;
+  copy->folder_fingerprints_ = folder_fingerprints_;
+  copy->linked_ = linked_;
 
   std::map<const Node*, std::shared_ptr<Node>> copies;
   const auto unshare = [&](std::shared_ptr<Node>& node) {
@@ -165,6 +171,23 @@ std::unique_ptr<SimDisk> SimDisk::clone() const {
   for (auto& [name, node] : copy->forced_names_) unshare(node);
   for (NameChange& change : copy->unforced_names_) unshare(change.node);
   return copy;
+}
+
+std::unique_ptr<SimDisk> SimDisk::copy(const std::set<std::string>& linked) const {
+  auto made = clone();
+  made->linked_ = linked;
+  made->folder_fingerprints_[""] = ++made->fingerprints_;
+  for (const auto& [name, node] : made->names_) {
+    const std::string folder = name.substr(0, name.find('/'));
+    if (linked.contains(folder)) continue;
+    node->fingerprint = made->folder_fingerprints_[folder] = ++made->fingerprints_;
+  }
+  return made;
+}
+
+void SimDisk::make_unreadable(const std::string& name, std::uint64_t offset) {
+  const std::lock_guard lock(mutex_);
+  names_.at(name)->unreadable.insert(offset / block_size * block_size);
 }
 
 void SimDisk::set_capacity(std::uint64_t bytes) {
@@ -234,6 +257,7 @@ std::unique_ptr<File> SimDisk::open(const std::string& name) {
 std::unique_ptr<File> SimDisk::create(const std::string& name) {
   const auto lock = begin(Kind::create, name);
   change_name({"", name, std::make_shared<Node>()});
+  names_[name]->fingerprint = ++fingerprints_;
   return std::make_unique<SimFile>(*this, name, names_[name]);
 }
 
@@ -262,6 +286,11 @@ void SimDisk::force_folder(const std::string& folder) {
 std::uint64_t SimDisk::free_bytes(const std::string& folder) {
   const auto lock = begin(Kind::examine, folder);
   return unused();
+}
+
+std::uint64_t SimDisk::fingerprint(const std::string& name) {
+  const auto lock = begin(Kind::examine, name);
+  return names_.contains(name) ? names_[name]->fingerprint : folder_fingerprints_[name];
 }
 
 std::chrono::system_clock::time_point SimDisk::now() const {

@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 #include <random>
+#include <set>
 
 #include "store/disk.hpp"
 
@@ -38,12 +39,16 @@ class SimDisk final : public Disk {
   void crash();
   // The same contents, unforced changes included, with no hook.
   [[nodiscard]] std::unique_ptr<SimDisk> clone() const;
+  // What `cp -a` makes of it. The folders that are `linked` stay the very same ones.
+  [[nodiscard]] std::unique_ptr<SimDisk> copy(const std::set<std::string>& linked = {}) const;
   void set_capacity(std::uint64_t bytes);
   [[nodiscard]] std::uint64_t used_bytes() const;
   // Lets time pass until the time of day is `now`.
   void set_now(std::chrono::system_clock::time_point now);
   // Changes the time of day, though no time passes.
   void step_clock(Duration step);
+  // Reads that touch this block fail, until it is written.
+  void make_unreadable(const std::string& name, std::uint64_t offset);
   // For planting damage. The file must exist.
   [[nodiscard]] std::vector<std::byte>& contents(const std::string& name);
 
@@ -55,6 +60,8 @@ class SimDisk final : public Disk {
   void remove(const std::string& name) override;
   void force_folder(const std::string& folder) override;
   std::uint64_t free_bytes(const std::string& folder) override;
+  std::uint64_t fingerprint(const std::string& name) override;
+  bool lies_inside(const std::string& folder) override { return !linked_.contains(folder); }
   [[nodiscard]] std::string path(const std::string& name) const override { return "sim/" + name; }
   [[nodiscard]] std::chrono::system_clock::time_point now() const override;
   [[nodiscard]] Time steady_now() const override;
@@ -64,7 +71,9 @@ class SimDisk final : public Disk {
   class SimFile;
   struct Node {
     std::vector<std::byte> bytes;
+    std::uint64_t fingerprint = 0;
     std::uint64_t forced_size = 0;
+    std::set<std::uint64_t> unreadable;  // Offsets of blocks.
     // By offset, what each unforced block held when it was last forced.
     std::map<std::uint64_t, std::vector<std::byte>> unforced;
   };
@@ -92,6 +101,9 @@ class SimDisk final : public Disk {
   Names forced_names_;
   std::vector<NameChange> unforced_names_;
   std::uint64_t capacity_ = std::uint64_t{1} << 50;
+  std::uint64_t fingerprints_ = 0;  // How many have been given out.
+  std::map<std::string, std::uint64_t> folder_fingerprints_;
+  std::set<std::string> linked_;
   std::uint64_t crashes_ = 0;
   std::chrono::system_clock::time_point now_;
   Time steady_now_;

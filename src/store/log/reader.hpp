@@ -1,31 +1,57 @@
 #pragma once
+#include <exception>
+#include <map>
+
 #include "store/log/records.hpp"
 #include "store/log/segments.hpp"
 #include "store/read_ahead.hpp"
 
 namespace strake::storage {
 
-// One forward scan of the log.
+struct Root;
+
+// One forward scan of the log. Calls throw Corrupt, or DiskError if a block that may count is
+// unreadable.
 class LogReader {
  public:
   // For a log that is in use, `until` is how far it is forced.
   LogReader(const Segments& segments, const Identity& identity, LogPoint from,
             std::optional<std::uint64_t> until = {});
 
-  // The next whole group, or nothing at the end or at a torn tail. Throws Corrupt.
+  // The next whole group, or nothing at the end or at a torn tail. In a log that is not in use,
+  // one wrong block of the last group is rebuilt.
   [[nodiscard]] std::optional<Group> next();
-  // After the last group: throws Corrupt if anything shows that the log once went further, which
-  // `known_end` may do, and otherwise forces what was found and returns its end.
-  [[nodiscard]] LogPoint finish(std::uint64_t known_end);
+  // After the last group: throws if the log may once have gone further, and otherwise forces what
+  // was found and returns its end.
+  [[nodiscard]] LogPoint finish(const Root& root);
+  // Durably puts the rebuilt blocks in place of the wrong ones.
+  void write_repairs() const;
 
  private:
-  [[nodiscard]] std::optional<GroupHeader> header_at(std::uint64_t address);
+  struct Header : GroupHeader {
+    bool has_parity = true;  // Groups of format 1 have none.
+    [[nodiscard]] std::uint64_t group_size() const;
+  };
+
+  [[nodiscard]] std::optional<Header> parse_header(Bytes block, std::uint64_t address) const;
+  [[nodiscard]] std::optional<Header> next_header();
+  [[nodiscard]] Bytes group_bytes(const Header& header);
+  [[nodiscard]] std::optional<Header> scan_rest();
+  [[nodiscard]] std::optional<Group> repair(const Header& header, bool header_lost);
+  [[nodiscard]] Group take(const Header& header, Bytes bytes);
+  // Unreadable blocks come as zeros. Lasts until the next call.
+  [[nodiscard]] Bytes read(std::uint64_t address, std::uint64_t size);
+  void require_readable(std::uint64_t from, std::uint64_t to) const;
 
   const Segments& segments_;
   const Identity identity_;
+  const bool in_use_;
   LogPoint point_;
   std::uint64_t last_group_;
   ReadAhead bytes_;
+  Blocks retried_;
+  std::map<std::uint64_t, std::exception_ptr> unreadable_;  // Both are by address.
+  std::map<std::uint64_t, Buffer> repairs_;
 };
 
 }  // namespace strake::storage

@@ -39,16 +39,19 @@ struct Group {
   Buffer bytes;  // As they lie in the log.
 };
 
-// Begins a group, at a block boundary, in a frame of its own. The records follow.
+// Begins a group, at a block boundary, in a frame of its own. The records follow, and then a
+// block of parity.
 struct GroupHeader {
   std::uint64_t history = 0;
   std::uint64_t epoch = 0;
   // Where the group lies. All that comes before was forced before this was written.
   LogPoint begin;
   std::uint64_t size = 0;                      // Of the records.
-  std::uint64_t checksum = 0;                  // Of the records, seeded with `begin.chain`.
+  std::uint64_t checksum = 0;                  // Of the records.
   std::chrono::system_clock::time_point time;  // For restoring to a time of day.
 };
 inline constexpr std::size_t group_header = 68;
+// For the header's frame. In format 1 it was the salt itself.
+constexpr std::uint64_t group_seed(std::uint64_t salt) { return ~salt; }
 
 }  // namespace strake::storage

@@ -58,6 +58,11 @@ void Segments::report_damage(std::uint64_t address, std::string_view what) const
   storage::report_damage(disk_, name(address), address % size_, what);
 }
 
+void Segments::report_unreleased_format(std::uint64_t address) const {
+  throw Corrupt(fmt::format("{} has a format that was never released. Use the server that wrote it",
+                            disk_.path(name(address))));
+}
+
 bool Segments::extend(bool fill) {
   const auto file = create_reserved(disk_, unfinished, size_);
   if (!file) return false;

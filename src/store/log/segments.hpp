@@ -37,6 +37,7 @@ class Segments {
   // Throws Corrupt if it is missing or of the wrong size.
   [[nodiscard]] std::unique_ptr<File> open(std::uint64_t address) const;
   [[noreturn]] void report_damage(std::uint64_t address, std::string_view what) const;
+  [[noreturn]] void report_unreleased_format(std::uint64_t address) const;
 
   // Adds a segment, or says that there is no room. Forced writes to one that was filled with
   // zeros spare the file system a journal entry.

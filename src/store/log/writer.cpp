@@ -1,6 +1,7 @@
 #include "store/log/writer.hpp"
 
 #include "base/check.hpp"
+#include "store/log/parity.hpp"
 
 namespace strake::storage {
 namespace {
@@ -13,7 +14,17 @@ std::size_t redo_size(const LogRecord& record) {
 
 std::size_t memory_of(const LogRecord& record) { return sizeof record + redo_size(record); }
 
+std::uint64_t group_size(std::uint64_t records_size) {
+  return round_up(group_header + records_size) + block_size;
+}
+
 }  // namespace
+
+std::uint64_t LogWriter::room_for(std::size_t redo_size) {
+  // A commit has the most besides its redo.
+  static const std::size_t overhead = encoded_size(std::vector<LogRecord>{CommitRecord{}});
+  return group_size(overhead + redo_size);
+}
 
 LogWriter::LogWriter(const Segments& segments, const Identity& identity, std::uint64_t epoch,
                      LogPoint end, TailMemory& memory)
@@ -33,7 +44,7 @@ LogPosition LogWriter::append(LogRecord record) {
 }
 
 std::vector<LogRecord> LogWriter::take() {
-  const std::uint64_t limit = memory_.best_fit() - 2 * group_header;
+  const std::uint64_t limit = excess(memory_.best_fit(), 2 * group_header + block_size);
   std::vector<LogRecord> records;
   const std::lock_guard lock(mutex_);
   records.reserve(queue_.size());
@@ -50,13 +61,14 @@ std::vector<LogRecord> LogWriter::take() {
 Group LogWriter::write(std::vector<LogRecord> records, std::chrono::system_clock::time_point time) {
   GroupHeader header{identity_.history, epoch_, {forced_, chain_}, encoded_size(records)};
   header.time = time;
-  auto [group, bytes] = memory_.take(round_up(group_header + header.size));
+  auto [group, bytes] = memory_.take(group_size(header.size));
   const auto body = group.subspan(group_header, header.size);
   encode_into(body.data(), records);
   std::ranges::fill(group.subspan(group_header + header.size), std::byte{});
-  header.checksum = checksum(body, chain_);
+  header.checksum = records_checksum(group, header);
   encode_into(group.data() + frame_header, header);
-  seal(group.first(group_header), group_header - frame_header, identity_.salt);
+  seal(group.first(group_header), group_header - frame_header, group_seed(identity_.salt));
+  fill_parity(group);
 
   check(forced_ + group.size() <= segments_.writable_end(), "log space is reserved first");
   force(forced_, group);
@@ -65,6 +77,7 @@ Group LogWriter::write(std::vector<LogRecord> records, std::chrono::system_clock
 
   std::uint64_t room = 0;
   for (const LogRecord& record : records) room += room_for(redo_size(record));
+  check(records.empty() || group.size() <= room, "a group fits the room that was reserved");
   check(reserved_.fetch_sub(room) >= room, "every record was admitted");
   return {header.begin, {forced_, chain_}, std::move(records), time, std::move(bytes)};
 }

@@ -17,10 +17,7 @@ class LogWriter {
             TailMemory& memory);
 
   // The most log that a record with `redo_size` bytes of redo can take.
-  [[nodiscard]] static constexpr std::uint64_t room_for(std::size_t redo_size) {
-    constexpr std::size_t record_header = 48;
-    return round_up(group_header + record_header + redo_size);
-  }
+  [[nodiscard]] static std::uint64_t room_for(std::size_t redo_size);
 
   // Room for a record with redo is reserved ahead; any other reserves its own when appended.
   void reserve(std::uint64_t room) { reserved_ += room; }

@@ -77,12 +77,26 @@ void Checkpoints::load_pages(Bytes runs) {
   }
 }
 
-void Checkpoints::confirm() {
+void Checkpoints::confirm(std::uint64_t log_end, bool parts_marked) {
+  root_.log_end = log_end;
+  root_.log_has_parity = true;
+  root_.parts_marked = parts_marked;
   // The copies may differ, or one be unforced, and the files that the older needs are about to go.
   repair_root(*open_existing(disk_, root_name), root_);
   file_.force();  // The last run may have died between growing it and forcing it.
   remove_other_journals(disk_, root_);
   ledger_.receipts().remove_strays();
+}
+
+void Checkpoints::record_log_end(std::uint64_t log_end) {
+  Root next = root();
+  if (std::exchange(next.log_end, log_end) != log_end) publish(next);
+}
+
+void Checkpoints::publish(const Root& next) {
+  write_root(*open_existing(disk_, root_name), next);
+  const std::lock_guard lock(mutex_);
+  root_ = next;
 }
 
 bool Checkpoints::write(const ReplayPoint& replay, const LogWriter& log,
@@ -100,11 +114,7 @@ bool Checkpoints::write(const ReplayPoint& replay, const LogWriter& log,
   ++next.checkpoints;
   next.replay = replay;
   next.log_end = log.forced();
-  write_root(*open_existing(disk_, root_name), next);
-  {
-    const std::lock_guard lock(mutex_);
-    root_ = next;
-  }
+  publish(next);
 
   changed_pages_.clear();
   changed_extents_.clear();

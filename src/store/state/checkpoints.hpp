@@ -19,8 +19,11 @@ class Checkpoints {
   // Fills the page table, the page file's accounts and the ledger. Returns the newest commit
   // that has left a trace in them. Throws Corrupt.
   [[nodiscard]] CommitNumber load();
-  // Makes sure of the root that was loaded, and removes what a crash left outside of it.
-  void confirm();
+  // Makes sure of the root that was loaded, with what recovery adds to it, and removes what a crash
+  // left outside of it.
+  void confirm(std::uint64_t log_end, bool parts_marked);
+  // Notes in the root how far the log is forced. It needs no room.
+  void record_log_end(std::uint64_t log_end);
   // The pages must already be clean up to `replay`. Fails if the disk has no room.
   [[nodiscard]] bool write(const ReplayPoint& replay, const LogWriter& log,
                            std::size_t receipts_per_file);
@@ -29,6 +32,7 @@ class Checkpoints {
 
  private:
   void load_pages(Bytes runs);
+  void publish(const Root& next);
   void gather_changes();
   // Both advance `root`, and fail if the disk has no room.
   [[nodiscard]] bool write_whole(Root& root);

@@ -57,7 +57,14 @@ Verdict Ledger::verdict(const TransactionId& id) {
   const CommitNumber first = found->second.first_commit;
   const CommitNumber last = found->second.last_commit;
   lock.unlock();
-  return {Outcome::committed, receipts_.find(key, id.sequence, first, last)};
+  // The verdict does not rest on the receipts, which only add its number.
+  try {
+    return {Outcome::committed, receipts_.find(key, id.sequence, first, last)};
+  } catch (const Corrupt&) {
+    return {Outcome::committed};
+  } catch (const DiskError&) {
+    return {Outcome::committed};
+  }
 }
 
 std::vector<Epoch> Ledger::epochs() const {

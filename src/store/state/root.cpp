@@ -52,6 +52,16 @@ std::optional<Root> decode_copy(const Disk& disk, Bytes block) {
   }
 }
 
+// Empty if it cannot be read.
+Bytes read_copy(File& file, std::uint64_t offset, Blocks& memory, std::exception_ptr& error) {
+  try {
+    return memory.read(file, offset, block_size);
+  } catch (const DiskError&) {
+    error = std::current_exception();
+    return {};
+  }
+}
+
 bool plausible(const Identity& identity) {
   const auto fits = [](std::uint64_t size) {
     return size > 0 && size % (4 * block_size) == 0 && size <= 1U << 30;
@@ -67,12 +77,15 @@ Root read_root(Disk& disk) {
     throw NotFound(
         fmt::format("{} holds no database. Check the path, or run strake init", disk.path("")), {});
   }
+  const auto file = open_existing(disk, root_name);
   Blocks memory;
-  const Bytes copies = memory.read(*open_existing(disk, root_name), 0, root_bytes);
+  std::exception_ptr error;
   // The first is written first, so it is never the older.
-  for (const Bytes copy : {copies.first(block_size), copies.last(block_size)}) {
-    if (const auto root = decode_copy(disk, copy); root && plausible(root->identity)) return *root;
+  for (const std::uint64_t offset : {std::size_t{0}, block_size}) {
+    const auto root = decode_copy(disk, read_copy(*file, offset, memory, error));
+    if (root && plausible(root->identity)) return *root;
   }
+  if (error) std::rethrow_exception(error);
   report_damage(disk, root_name, 0, "both of its copies are unreadable");
 }
 
@@ -87,12 +100,13 @@ void repair_root(File& file, const Root& root) {
   file.force();
   Blocks wanted;
   Blocks found;
+  std::exception_ptr ignored;
   const Bytes copy = seal(wanted, StampedRoot{{magic, format_version}, root}, 0);
   // A torn write must leave a whole copy, so one that is not whole is written first.
   std::array<std::uint64_t, 2> offsets{0, block_size};
-  if (unseal(found.read(file, 0, block_size), 0)) std::ranges::reverse(offsets);
+  if (unseal(read_copy(file, 0, found, ignored), 0)) std::ranges::reverse(offsets);
   for (const std::uint64_t offset : offsets) {
-    if (!std::ranges::equal(found.read(file, offset, block_size), copy)) {
+    if (!std::ranges::equal(read_copy(file, offset, found, ignored), copy)) {
       file.write_forced(offset, copy);
     }
   }

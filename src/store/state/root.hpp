@@ -16,11 +16,14 @@ struct Root {
   std::uint64_t journal = 0;  // The number of the journal file, and how much of it counts.
   std::uint64_t journal_bytes = 0;
   ReplayPoint replay;
-  // The checkpoint holds effects of the log up to here, so the log may not end sooner.
+  // The log was forced up to here, so it may not end sooner. The checkpoint holds nothing later.
   std::uint64_t log_end = 0;
+  bool log_has_parity = false;  // From `log_end` on.
+  bool parts_marked = false;    // Whether each folder has its owner's mark. See ownership.hpp.
 };
 
-// Throws NotFound if the disk holds no database, and Corrupt if the root is unreadable.
+// Throws NotFound if the disk holds no database, and Corrupt or DiskError if neither copy of the
+// root can be used.
 [[nodiscard]] Root read_root(Disk& disk);
 // Writes two copies, one after the other, so that neither a crash nor damage to one loses it.
 void write_root(File& file, const Root& root);

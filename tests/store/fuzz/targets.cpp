@@ -1,5 +1,6 @@
 #include "targets.hpp"
 
+#include "store/log/parity.hpp"
 #include "store/log/segments.hpp"
 #include "store/state/journal.hpp"
 #include "support/sim_disk.hpp"
@@ -31,11 +32,13 @@ bool opens_after(Bytes input, Plant plant) {
 
 bool log(Bytes records) {
   return opens_after(records, [](SimDisk& disk, const Root& root, Bytes body) {
-    Blocks memory;
-    const GroupHeader header{root.identity.history, 1, {}, body.size(), checksum(body, 0)};
-    auto& segment = disk.contents(disk.list(Segments::folder).front());
-    std::ranges::copy(seal(memory, header, root.identity.salt), segment.begin());
+    auto& segment = disk.contents(Segments(disk, root.identity, 0).name(0));
     std::ranges::copy(body, segment.begin() + group_header);
+    GroupHeader header{root.identity.history, 1, {}, body.size()};
+    header.checksum = records_checksum(segment, header);
+    encode_into(&segment[frame_header], header);
+    seal(std::span(segment).first(group_header), group_header - frame_header,
+         group_seed(root.identity.salt));
   });
 }
 

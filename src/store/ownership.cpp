@@ -1,0 +1,133 @@
+#include "store/ownership.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <charconv>
+
+#include <fmt/format.h>
+
+#include "store/frame.hpp"
+
+namespace strake::storage {
+namespace {
+
+constexpr const char* first_part = store_folders.front();
+
+struct Mark {
+  std::string part;
+  std::uint64_t owner = 0;
+  std::uint64_t self = 0;
+  std::uint64_t count = 0;
+
+  // The part is named twice, since two parts may be links to one folder.
+  [[nodiscard]] std::string prefix() const { return fmt::format("{0}/{0}-owner-", part); }
+  [[nodiscard]] std::string name() const {
+    return fmt::format("{}{:016x}-{:016x}-{:016x}", prefix(), owner, self, count);
+  }
+};
+
+std::vector<Mark> marks_in(Disk& disk, const std::string& part) {
+  constexpr std::size_t digits = 16;
+  std::vector<Mark> marks;
+  for (const std::string& name : disk.list(part)) {
+    Mark mark{part};
+    if (name.size() != mark.name().size()) continue;
+    std::size_t at = mark.prefix().size();
+    for (std::uint64_t* field : {&mark.owner, &mark.self, &mark.count}) {
+      std::from_chars(name.data() + at, name.data() + at + digits, *field, 16);
+      at += digits + 1;
+    }
+    if (name == mark.name()) marks.push_back(mark);
+  }
+  return marks;
+}
+
+std::uint64_t self_of(Disk& disk, const std::string& part, const std::string& file) {
+  return disk.fingerprint(file) ^ std::rotl(disk.fingerprint(part), 32);
+}
+
+bool is_true(Disk& disk, const Mark& mark) {
+  return mark.self == self_of(disk, mark.part, mark.name());
+}
+
+[[noreturn]] void report_copy(const Disk& disk, const char* part) {
+  throw CopiedFolder(fmt::format(
+      "{0} is a copy, or its folder {1} is, and may lack commits. If it holds every commit, as "
+      "after a move, run `strake adopt {0} --current`. Otherwise serve the original, or run "
+      "`strake adopt {0} --new-history`",
+      disk.path(""), part));
+}
+
+// Durably, or not at all if there is no room.
+bool rename_mark(Disk& disk, const std::string& from, const Mark& to) {
+  if (from != to.name() && !disk.rename(from, to.name())) return false;
+  disk.force_folder(to.part);
+  return true;
+}
+
+bool make_mark(Disk& disk, Mark mark) {
+  const std::string draft = mark.prefix() + "new";
+  const auto file = disk.create(draft);
+  if (!file) return false;
+  file->force();
+  mark.self = self_of(disk, mark.part, draft);
+  return rename_mark(disk, draft, mark);
+}
+
+}  // namespace
+
+void require_unshared(Disk& disk) {
+  for (const char* part : store_folders) {
+    for (const Mark& mark : marks_in(disk, part)) {
+      if (mark.owner == disk.fingerprint("") || disk.lies_inside(part) || !is_true(disk, mark)) {
+        continue;
+      }
+      throw CopiedFolder(fmt::format(
+          "{} belongs to another database folder, of which this may be a copy. Give this one a "
+          "copy of its own, as `cp -aL` does. Only if the other is gone for good, remove {} and "
+          "run `strake adopt`",
+          disk.path(part), disk.path(mark.name())));
+    }
+  }
+}
+
+void require_original(Disk& disk, bool marked) {
+  require_unshared(disk);
+  std::uint64_t most = 0;
+  for (const char* part : store_folders) {
+    const std::vector<Mark> marks = marks_in(disk, part);
+    // A part with nothing in it is lost rather than copied, which recovery reports.
+    if (marks.empty() && marked && !holds_nothing(disk, part)) report_copy(disk, part);
+    for (const Mark& mark : marks) {
+      // The first part's count is advanced first, and only once the root says `marked`.
+      if (marked && std::string_view(part) == first_part) most = mark.count;
+      if (marks.size() > 1 || mark.count > most || !is_true(disk, mark)) report_copy(disk, part);
+    }
+  }
+}
+
+bool mark_parts(Disk& disk) {
+  return std::ranges::all_of(store_folders, [&](const char* part) {
+    const Mark wanted{part, disk.fingerprint("")};
+    const std::vector<Mark> marks = marks_in(disk, part);
+    if (marks.size() == 1 && marks[0].count == 0 && is_true(disk, marks[0])) {
+      disk.force_folder(part);  // Whoever made it may have died before this.
+      return true;
+    }
+    for (const Mark& mark : marks) disk.remove(mark.name());
+    if (!marks.empty()) disk.force_folder(part);
+    return make_mark(disk, wanted);
+  });
+}
+
+void advance_marks(Disk& disk) {
+  std::optional<std::uint64_t> count;
+  for (const char* part : store_folders) {
+    for (const Mark& mark : marks_in(disk, part)) {
+      if (!count) count = mark.count + 1;
+      if (!rename_mark(disk, mark.name(), {part, disk.fingerprint(""), mark.self, *count})) return;
+    }
+  }
+}
+
+}  // namespace strake::storage

@@ -1,0 +1,84 @@
+// Cuts the power at each step of the first opening of format 1.
+#include <gmock/gmock.h>
+
+#include "base/buffer.hpp"
+#include "store/ownership.hpp"
+#include "store/state/root.hpp"
+#include "support/process.hpp"
+#include "support/sim_disk.hpp"
+
+namespace strake::test {
+namespace {
+
+class Migration : public testing::Test {
+ protected:
+  void SetUp() override {
+    const TempFolder folder;
+    ASSERT_EQ(run({STRAKE_CMAKE, "-E", "chdir", folder.path(), STRAKE_CMAKE, "-E", "tar", "xf",
+                   std::string(STRAKE_FIXTURES) + "/format-1.tar.xz"})
+                  .code,
+              0);
+    for (const char* part : store_folders) {
+      for (const auto& entry :
+           std::filesystem::directory_iterator(folder.path() / "database" / part)) {
+        const std::string name = part + ("/" + entry.path().filename().string());
+        const std::string text = read_file(entry);
+        const auto file = old.create(name);
+        ASSERT_TRUE(file->reserve(text.size()));
+        copy_bytes(std::as_bytes(std::span(text)), old.contents(name).data());
+        file->force();
+      }
+      old.force_folder(part);
+    }
+    newest = Store::verify(old, [](auto, auto) {});
+    ASSERT_GT(newest, 0);
+  }
+
+  // Says whether there was such a step.
+  static bool cut_power_at(int step, SimDisk& disk) {
+    disk.before = [&step](const SimDisk::Operation& operation) {
+      using enum SimDisk::Operation::Kind;
+      return operation.kind != examine && operation.kind != read && step-- == 0;
+    };
+    try {
+      const Store store(disk, {}, 1);
+    } catch (const DiskError&) {
+      EXPECT_LT(step, 0);
+    }
+    disk.before = nullptr;
+    disk.crash();
+    return step < 0;
+  }
+
+  SimDisk old{1};
+  CommitNumber newest = 0;
+};
+
+class EachStep : public Migration, public testing::WithParamInterface<int> {};
+
+// The parameter is the copy of the root that an earlier power cut had torn, if any.
+TEST_P(EachStep, APowerCutLosesNothingAndNeedsNoOperator) {
+  if (GetParam() >= 0)
+    old.contents(storage::root_name)[(GetParam() * block_size) + 30] ^= std::byte{1};
+  int step = 0;
+  for (bool cut = true; cut; ++step) {
+    std::ignore = old.random();  // So that each clone tears in its own way.
+    const auto disk = old.clone();
+    cut = cut_power_at(step, *disk);
+    ASSERT_EQ(Store(*disk, {}, 2).newest().commit(), newest) << step;
+    EXPECT_TRUE(storage::read_root(*disk).parts_marked);
+  }
+  EXPECT_GT(step, 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(Migration, EachStep, testing::Values(-1, 0, 1));
+
+TEST_F(Migration, AnOldCopyWrittenOverTheMigratedFolderIsNoticed) {
+  const auto root = old.contents(storage::root_name);
+  EXPECT_EQ(Store(old, {}, 1).newest().commit(), newest);
+  old.contents(storage::root_name) = root;
+  EXPECT_THROW(Store(old, {}, 2), CopiedFolder);
+}
+
+}  // namespace
+}  // namespace strake::test

@@ -1,0 +1,97 @@
+// Copies of a database's folder, and folders that share a part.
+#include "store/ownership.hpp"
+
+#include <gmock/gmock.h>
+
+#include "store/rig.hpp"
+
+namespace strake::test {
+namespace {
+
+using Call = SimDisk::Operation::Kind;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class StoreCopy : public testing::Test {
+ protected:
+  void SetUp() override {
+    rig.churn(30);
+    rig.store->close();
+  }
+
+  void expect_refusal(SimDisk& disk, const std::string& words) const {
+    disk.before = [](const SimDisk::Operation& operation) {
+      EXPECT_THAT(operation.kind, testing::AnyOf(Call::examine, Call::read)) << operation.name;
+      return false;
+    };
+    EXPECT_THAT([&] { Store(disk, rig.options, 1); },
+                ThrowsMessage<CopiedFolder>(HasSubstr(words)));
+    disk.before = nullptr;
+  }
+
+  Rig rig{1};
+};
+
+TEST_F(StoreCopy, W7IsServedOnlyOnceItIsAdopted) {
+  const auto copy = rig.disk.copy();
+  expect_refusal(*copy, "strake adopt");
+  EXPECT_EQ(Store::verify(*copy, [](auto, auto) {}), 30);
+  Store::adopt(*copy, {});
+  Store store(*copy, rig.options, 1);
+  EXPECT_EQ(store.history(), Rig::history);
+  EXPECT_EQ(store.outcome(rig.id_of(30)).commit, 30);
+}
+
+TEST_F(StoreCopy, W7IsNoticedWhenWrittenOverTheOriginalsFiles) {
+  const auto old = rig.disk.copy();
+  rig.restart();
+  rig.churn(5);
+  rig.store.reset();
+  for (const char* folder : store_folders) {
+    for (const std::string& name : old->list(folder)) {
+      if (!rig.disk.open(name)) std::ignore = rig.disk.create(name);
+      rig.disk.contents(name) = old->contents(name);
+    }
+  }
+  expect_refusal(rig.disk, "is a copy");
+}
+
+TEST_F(StoreCopy, W7ANewHistorySurvivesAPowerCutAtAnyStep) {
+  int steps = 0;
+  for (bool cut = true; cut; ++steps) {
+    const auto copy = rig.disk.copy();
+    copy->before = [left = steps](const SimDisk::Operation& operation) mutable {
+      return operation.kind != Call::examine && operation.kind != Call::read && left-- == 0;
+    };
+    try {
+      Store::adopt(*copy, 99);
+      cut = false;
+    } catch (const DiskError&) {
+    }
+    copy->before = nullptr;
+    copy->crash();
+    try {
+      EXPECT_EQ(Store(*copy, rig.options, 1).history(), 99) << steps;
+    } catch (const CopiedFolder&) {
+      ASSERT_TRUE(cut);
+      Store::adopt(*copy, 99);
+    }
+    const Store store(*copy, rig.options, 2);
+    EXPECT_EQ(store.history(), 99);
+    EXPECT_EQ(store.newest().commit(), 30);
+  }
+  EXPECT_GT(steps, 10);
+}
+
+TEST_F(StoreCopy, E2ThatSharesAPartIsRefusedAdoptedOrNot) {
+  for (const std::string part : store_folders) {
+    const auto copy = rig.disk.copy({part});
+    const std::string words = "sim/" + part + " belongs to another database folder";
+    EXPECT_THAT([&] { Store::adopt(*copy, {}); }, ThrowsMessage<CopiedFolder>(HasSubstr(words)));
+    EXPECT_THAT([&] { Store::adopt(*copy, 9); }, ThrowsMessage<CopiedFolder>(HasSubstr(words)));
+    expect_refusal(*copy, words);
+  }
+}
+
+}  // namespace
+}  // namespace strake::test
