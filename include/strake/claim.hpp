@@ -13,7 +13,9 @@ class Client;
 //
 // Ownership  Move-only. It is released when destroyed, and keeps the connection open until then.
 // Threads    One at a time.
-// Failures   It ends with its session, when the connection is lost. Nothing here throws.
+// Failures   It is lost with its session. While a lost Claim lives, a commit on its connection that
+//            would overwrite another's change to one of its objects throws ClaimLost. Claiming that
+//            object again ends this, and so does release(). Nothing here throws.
 class Claim {
  public:
   Claim() = default;  // Holds nothing.
@@ -21,7 +23,8 @@ class Claim {
   Claim& operator=(Claim&& other) noexcept;
   ~Claim();
 
-  // False once it has been released, moved from or lost. Sends no message.
+  // False for good once it has been released, moved from or lost. It asks the server unless that
+  // has vouched for the session within half a second. With no answer in time, the claim is lost.
   [[nodiscard]] bool held() const;
   void release() noexcept;
 

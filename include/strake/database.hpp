@@ -52,7 +52,7 @@ class Database {
   // If the transaction fails with Conflict, Unavailable or SnapshotExpired, even if `f` swallows
   // the error, `f` is run again, until the timeout has passed since the first failure, or one wait
   // for the server has taken all of it. Any other exception from `f` ends the transaction and
-  // passes through.
+  // passes through, unless a call within `f` has already thrown the transaction's failure.
   template <class F>
     requires OutlivesItsTransaction<api::Result<F, View>>
   auto view(F&& f) {
@@ -70,10 +70,14 @@ class Database {
 
   // Runs f(Transaction&), commits, and returns the result. It reruns `f` as view() does, and
   // settles a lost acknowledgement, so `f` takes effect once. If it throws, nothing was committed,
-  // unless the error is OutcomeUnknown: the server stayed out of reach for the whole timeout.
+  // unless the error is OutcomeUnknown: the server stayed out of reach for the whole timeout, or
+  // its database has been restored meanwhile.
+  //
+  // An update that `f` itself makes on this Database is a separate transaction. It throws Misuse
+  // if it needs a lock that this one holds.
   //
   // With an id, it throws Unavailable once that id has been settled as aborted or its session has
-  // ended: take a new one.
+  // ended, and Misuse once it has committed: take a new one.
   template <class F>
     requires OutlivesItsTransaction<api::Result<F, Transaction>>
   auto update(F&& f, UpdateOptions options = {}) {

@@ -51,6 +51,16 @@ class Claimed : public Error {
   std::string holder_;
 };
 
+// A Claim on `object()` was lost, and someone else has changed the object. Nothing was committed.
+class ClaimLost : public Error {
+ public:
+  ClaimLost(const std::string& message, ObjectId object) : Error(message), object_(object) {}
+  [[nodiscard]] ObjectId object() const noexcept { return object_; }
+
+ private:
+  ObjectId object_;
+};
+
 // The server is out of reach or overloaded. The transaction certainly did not commit.
 class Unavailable : public Error {
  public:
@@ -106,7 +116,7 @@ class Denied : public Error {
   using Error::Error;
 };
 
-// The transaction id belongs to a history that this server does not have.
+// The transaction id, token or upload belongs to a history that this server does not have.
 class HistoryDiscarded : public Error {
  public:
   using Error::Error;

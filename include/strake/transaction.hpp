@@ -79,7 +79,8 @@ class Transaction : public View {
   void roll_back(Savepoint savepoint);
 
   // Returns once the changes are durable. Ends the transaction even if it throws, and then it
-  // has aborted, unless the error is OutcomeUnknown. Inside Database::update it is Misuse.
+  // has aborted, unless the error is OutcomeUnknown. Throws ClaimLost as Claim describes. Inside
+  // Database::update it is Misuse.
   CommitNumber commit();
   // Discards the changes and ends the transaction. Harmless once it has aborted.
   void abort();

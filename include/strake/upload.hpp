@@ -18,8 +18,9 @@ class Staging;
 //            once it and the transactions given it are gone or, if its session ends, when anyone
 //            next uploads.
 // Threads    One at a time.
-// Failures   append() throws what Database::update does, after which every call is Misuse. Using
-//            an upload that has been discarded throws NotFound.
+// Failures   append() throws Unavailable, StorageFull or Denied, after which every call is Misuse.
+//            Using an upload that has been discarded throws NotFound, and one from before a restore
+//            HistoryDiscarded.
 class Upload {
  public:
   Upload(Upload&&) noexcept = default;

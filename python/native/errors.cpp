@@ -26,6 +26,8 @@ py::object to_exception(const Error& error) {
   } else if (const auto* claimed = dynamic_cast<const Claimed*>(&error)) {
     exception.attr("object") = claimed->object();
     exception.attr("holder") = to_str(claimed->holder(), "replace");
+  } else if (const auto* lost = dynamic_cast<const ClaimLost*>(&error)) {
+    exception.attr("object") = lost->object();
   } else if (const auto* doubt = dynamic_cast<const OutcomeUnknown*>(&error)) {
     exception.attr("id") = doubt->id();
   }

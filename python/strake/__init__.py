@@ -16,6 +16,7 @@ from strake._native import (
 from strake.errors import (
     AlreadyExists,
     Claimed,
+    ClaimLost,
     Conflict,
     Corrupt,
     Denied,
@@ -51,6 +52,7 @@ __all__ = [
     "Binding",
     "Change",
     "Claim",
+    "ClaimLost",
     "Claimed",
     "CommitNumber",
     "Conflict",

@@ -30,6 +30,12 @@ class Claimed(Error):
     holder: str = ""  # The holder's account and label.
 
 
+class ClaimLost(Error):
+    """A claim was lost, and someone else has changed the object. Nothing was committed."""
+
+    object: ObjectId = 0
+
+
 class Unavailable(Error):
     """The server is out of reach or overloaded. The transaction certainly did not commit."""
 

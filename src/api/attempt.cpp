@@ -6,10 +6,15 @@
 
 namespace strake::api {
 
-Attempt::Attempt(std::shared_ptr<client::Client> client) { open_.emplace(std::move(client)); }
+Attempt::Attempt(std::shared_ptr<client::Client> client, bool managed) : managed_(managed) {
+  open_.emplace(std::move(client));
+}
 
-Attempt::Attempt(std::shared_ptr<client::Client> client, client::Lineage lineage) {
-  id_ = open_.emplace(std::move(client), std::move(lineage)).work.id();
+Attempt::Attempt(std::shared_ptr<client::Client> client, client::Lineage lineage, bool managed)
+    : managed_(managed) {
+  client::Work& work = open_.emplace(std::move(client), std::move(lineage)).work;
+  id_ = work.id();
+  work.participant().enclose(managed);
 }
 
 std::uint64_t Attempt::savepoint() {
@@ -29,19 +34,35 @@ void Attempt::roll_back(std::uint64_t savepoint) {
 }
 
 void Attempt::restore(Mark mark) {
-  if (open_->work.mark() == mark.writes) return;
-  open_->work.roll_back(mark.writes);
+  if (spoiled_ || open_->work.mark() == mark.writes) return;
+  try {
+    open_->work.roll_back(mark.writes);
+  } catch (...) {
+    spoil();
+    throw;
+  }
   open_->erased.resize(mark.erased);
   open_->objects.outdate_all();
   open_->known_file.reset();
 }
 
+void Attempt::spoil() noexcept {
+  spoiled_ = true;
+  client::Participant& participant = open_->work.participant();
+  const auto lock = participant.lock();
+  // So short a message needs no memory.
+  participant.footprint().fail({protocol::Cause::unavailable, "out of memory"});
+}
+
 CommitNumber Attempt::commit() {
   Open& state = open();
   const std::shared_ptr<client::Client> client = state.client;
-  std::vector<tree::Chore> chores = state.editor.chores();
+  std::vector<tree::Chore> chores;
   CommitNumber number = 0;
   try {
+    chores = state.editor.chores();
+    // One that was begun by hand may have been passed into another's function since.
+    if (!managed_) state.work.participant().enclose(false);
     number = state.work.commit();
   } catch (const OutcomeUnknown&) {
     may_have_committed_ = true;

@@ -2,6 +2,8 @@
 #include <list>
 #include <map>
 
+#include <strake/errors.hpp>
+
 #include "api/objects.hpp"
 #include "tree/editor.hpp"
 
@@ -30,8 +32,10 @@ class Attempt {
         : client(std::move(owner)), work(*client, std::move(lineage)) {}
   };
 
-  explicit Attempt(std::shared_ptr<client::Client> client);                  // A view.
-  Attempt(std::shared_ptr<client::Client> client, client::Lineage lineage);  // An update.
+  // A view, and an update. A `managed` one leaves its commit and its end to the loop that reruns
+  // it.
+  explicit Attempt(std::shared_ptr<client::Client> client, bool managed = false);
+  Attempt(std::shared_ptr<client::Client> client, client::Lineage lineage, bool managed = false);
 
   // Throws Misuse after the end.
   [[nodiscard]] Open& open() {
@@ -44,7 +48,8 @@ class Attempt {
   [[nodiscard]] bool is_update() const { return id_.has_value(); }
   [[nodiscard]] TransactionId id() const { return id_.value(); }
 
-  // Calls `make(Open&)`, and undoes all that it wrote if it throws.
+  // Calls `make(Open&)`, and undoes all that it wrote if it throws an Error. Anything else, such as
+  // a lack of memory, may have struck within a write, and fails the transaction.
   template <class Make>
   auto change(Make make) {
     Open& state = open();
@@ -52,8 +57,11 @@ class Attempt {
     const Mark before = mark();
     try {
       return make(state);
-    } catch (...) {
+    } catch (const Error&) {
       restore(before);
+      throw;
+    } catch (...) {
+      spoil();
       throw;
     }
   }
@@ -63,8 +71,6 @@ class Attempt {
   // Throws Misuse unless it is this attempt's, and has not been rolled past.
   void roll_back(std::uint64_t savepoint);
 
-  // Leaves its commit and its end to the loop that reruns it.
-  void manage() { managed_ = true; }
   [[nodiscard]] bool managed() const { return managed_; }
 
   // Ends it, whatever happens.
@@ -85,6 +91,7 @@ class Attempt {
 
   [[nodiscard]] Mark mark() const { return {open_->work.mark(), open_->erased.size()}; }
   void restore(Mark mark);
+  void spoil() noexcept;
   [[noreturn]] void refuse() const;
 
   std::optional<Open> open_;
@@ -93,6 +100,7 @@ class Attempt {
   std::optional<ObjectId> lost_write_;
   bool timed_out_ = false;
   bool managed_ = false;
+  bool spoiled_ = false;
   bool may_have_committed_ = false;
 };
 

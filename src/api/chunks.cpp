@@ -3,6 +3,7 @@
 #include <strake/errors.hpp>
 #include <strake/limits.hpp>
 
+#include "base/check.hpp"
 #include "base/codec.hpp"
 #include "base/huge_pages.hpp"
 
@@ -113,6 +114,7 @@ Buffer Chunks::read_all() const {
 }
 
 void Chunks::write(std::uint64_t offset, Bytes bytes) {
+  check(offset <= size_, "a large object has no gaps");
   while (!bytes.empty()) {
     const std::size_t count = std::min(bytes.size(), chunk_size - (offset % chunk_size));
     write_chunk(offset / chunk_size, offset % chunk_size, bytes.first(count));

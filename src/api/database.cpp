@@ -51,13 +51,22 @@ TransactionId Database::new_transaction_id() { return client()->new_transaction_
 Verdict Database::outcome(TransactionId id) { return client()->outcome(id); }
 
 Claim Database::claim(std::span<const ObjectId> objects, std::string_view label) {
-  // Nobody may claim what the library needs to write.
-  api::run_view(client(), [&](const auto& attempt) {
-    api::Attempt::Open& open = attempt->open();
-    open.work.prefetch(objects);
-    for (const ObjectId id : objects) std::ignore = open.objects.get(id);
-  });
-  return {client(), client()->claim(objects, std::string(label))};
+  const auto read = [&] {
+    std::vector<client::ClaimedObjects::Digest> digests;
+    api::run_view(client(), [&](const auto& attempt) {
+      api::Attempt::Open& open = attempt->open();
+      open.work.prefetch(objects);
+      digests.clear();
+      for (const ObjectId id : objects) {
+        digests.push_back(client::ClaimedObjects::digest_of(open.objects.get(id)));
+      }
+    });
+    return digests;
+  };
+  read();  // Nobody may claim what the library needs to write, even for a moment.
+  Claim claim(client(), client()->claim(objects, std::string(label)));
+  client()->guard(claim.key_, objects, read);  // One of them may have been erased meanwhile.
+  return claim;
 }
 
 Claim Database::claim(ObjectId object, std::string_view label) {

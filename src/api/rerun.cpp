@@ -25,7 +25,7 @@ class Reruns {
     } catch (const Unavailable&) {
       // The attempt may have spent the whole timeout waiting for the server. And a caller's id
       // does not outlive its session or a verdict, which the next beginning finds out.
-      const bool waited = attempt == nullptr || attempt->timed_out();
+      const bool waited = attempt == nullptr || attempt->timed_out() || client_.timed_out();
       if ((lineage_.id && attempt == nullptr) || is_late_since(waited ? began : client_.now()))
         throw;
     }
@@ -51,13 +51,15 @@ class Reruns {
   Time deadline_ = never;
 };
 
-// If the attempt has failed, that is what it throws, whatever the body made of the failure.
+// Once the body has met the attempt's failure, that is what it throws, whatever the body made of
+// it. A failure that the body never met has not caused its exception, and does not replace it.
 void run_body(const Body& body, const std::shared_ptr<Attempt>& attempt) {
-  attempt->manage();
   try {
     body(attempt);
   } catch (const std::exception&) {
-    if (attempt->is_open()) attempt->open().work.verify();
+    if (attempt->is_open() && attempt->open().work.participant().failure_raised()) {
+      attempt->open().work.verify();
+    }
     throw;
   }
   attempt->open().work.verify();
@@ -66,9 +68,7 @@ void run_body(const Body& body, const std::shared_ptr<Attempt>& attempt) {
 bool has_committed(Client& client, const OutcomeUnknown& doubt) {
   try {
     return client.outcome(doubt.id()).outcome == Outcome::committed;
-  } catch (const HistoryDiscarded&) {
-    throw;
-  } catch (const Error&) {
+  } catch (const std::exception&) {
     throw OutcomeUnknown(doubt);
   }
 }
@@ -107,7 +107,7 @@ void run(Client& client, Reruns reruns, const Body& body, Begin begin, Finish fi
 void run_view(const std::shared_ptr<Client>& client, const Body& body,
               const std::optional<protocol::SnapshotName>& shared) {
   const auto begin = [&](const client::Lineage&) {
-    auto attempt = std::make_shared<Attempt>(client);
+    auto attempt = std::make_shared<Attempt>(client, true);
     if (shared) attempt->open().work.join(*shared);
     return attempt;
   };
@@ -118,7 +118,9 @@ void run_view(const std::shared_ptr<Client>& client, const Body& body,
 void run_update(const std::shared_ptr<Client>& client, const Body& body, UpdateOptions options) {
   run(
       *client, {*client, {.id = options.id, .label = std::move(options.label)}}, body,
-      [&](const client::Lineage& lineage) { return std::make_shared<Attempt>(client, lineage); },
+      [&](const client::Lineage& lineage) {
+        return std::make_shared<Attempt>(client, lineage, true);
+      },
       [&](Attempt& attempt) { commit_and_settle(*client, attempt); });
 }
 

@@ -19,93 +19,123 @@ constexpr const char* label = "upload";
 
 std::string key_for(ObjectId record) { return key_of(static_cast<std::uint64_t>(record)); }
 
-tree::Value session_of(const TransactionId& id) { return id.epoch ^ (id.session << 32); }
-
 void erase_record(Attempt::Open& open, ObjectId record) {
   open.work.erase(record);
   remove_key(open, roots::uploads, key_for(record), "upload");
 }
 
-void discard(const ClientPointer& client, ObjectId record) {
+// It does not wait for a server that has already kept the caller waiting.
+void discard(const ClientPointer& client, ObjectId record, std::uint64_t history) noexcept {
+  if (!client->in_touch()) return;
   try {
     const auto body = [&](const auto& attempt) {
       Attempt::Open& open = attempt->open();
+      if (open.work.id().history != history) return;
       if (const auto stub = open.work.find_for_update(record)) {
         Chunks(open.work, stub->bytes).erase();
         erase_record(open, record);
       }
     };
     run_update(client, body, {.label = label});
-  } catch (const Error&) {
+  } catch (const std::exception&) {
     return;  // It is still in use, or is left for the next sweep.
   }
 }
 
 void sweep(const ClientPointer& client) {
-  const tree::Value mine = session_of(client->new_transaction_id());
+  std::uint64_t history = 0;
   std::vector<ObjectId> records;
   run_view(client, [&](const auto& attempt) {
     records.clear();
+    history = attempt->open().work.participant().history();
     tree::Cursor cursor({attempt->open().work, roots::uploads}, {}, std::nullopt);
     while (const tree::Item* item = cursor.next()) {
       if (item->key.size() != sizeof(ObjectId)) tree::damaged();
-      if (item->value != mine) records.push_back(load<ObjectId>(bytes_of(item->key).data()));
+      records.push_back(load<ObjectId>(bytes_of(item->key).data()));
     }
   });
-  for (const ObjectId record : records) discard(client, record);
+  for (const ObjectId record : records) {
+    if (!client->uploads().contains(record)) discard(client, record, history);
+  }
+}
+
+[[noreturn]] void not_sent() {
+  throw Unavailable("the server did not take part of an upload in time; nothing was saved");
 }
 
 }  // namespace
 
 Staging::~Staging() {
-  if (claim_) client_->release(*claim_);
-  if (record_) discard(client_, *record_);
+  let_go();
+  if (record_) discard(client_, *record_, history_);
+}
+
+void Staging::let_go() noexcept {
+  if (const auto claim = std::exchange(claim_, std::nullopt)) client_->release(*claim);
+  if (record_) client_->uploads().remove(*record_);
 }
 
 void Staging::append(Bytes bytes) {
   check_intact();
   if (offered_) throw Misuse("this upload has been given to a transaction: start another");
   check_object_size(size() + bytes.size());
+  broken_ = true;  // The caller cannot tell how much a failure has left out.
   while (!bytes.empty()) {
     if (tail_.size() == batch) flush();
     const Bytes piece = bytes.first(std::min(bytes.size(), batch - tail_.size()));
     tail_.insert(tail_.end(), piece.begin(), piece.end());
     bytes = bytes.subspan(piece.size());
   }
+  broken_ = false;
 }
 
+// It can be repeated after a failure, even one that left the batch in doubt.
 void Staging::flush() {
-  broken_ = true;
-  if (!record_) sweep(client_);
-  run_update(client_, [this](const auto& attempt) { extend_record(attempt->open()); },
-             {.label = label});
+  try {
+    if (!record_) sweep(client_);
+    run_update(client_, [this](const auto& attempt) { extend_record(attempt->open()); },
+               {.label = label});
+  } catch (const OutcomeUnknown&) {
+    not_sent();
+  } catch (const Conflict&) {
+    not_sent();
+  } catch (const Claimed&) {
+    not_sent();
+  } catch (const SnapshotExpired&) {
+    not_sent();
+  }
   staged_ += tail_.size();
   tail_.clear();
-  broken_ = false;
+}
+
+void Staging::begin_record(Attempt::Open& open) {
+  const ObjectId record = object_id(open.work.fresh_page(chunk_file), record_serial);
+  client_->uploads().add(record);
+  let_go();
+  record_ = record;
+  history_ = open.work.id().history;
 }
 
 void Staging::extend_record(Attempt::Open& open) {
   // A fresh page is good only within its session, which a first batch may outlast.
-  if (staged_ == 0) {
-    record_ = object_id(open.work.fresh_page(chunk_file), record_serial);
-    if (const auto old = std::exchange(claim_, std::nullopt)) client_->release(*old);
-  }
+  if (staged_ == 0) begin_record(open);
+  check_history(open);
   const ObjectId record = record_.value();
-  if (!claim_ || !client_->holds(*claim_)) claim_ = client_->claim({&record, 1}, label);
+  if (!claim_ || !client_->was_granted(*claim_)) claim_ = client_->claim({&record, 1}, label);
   open.work.put(record, Kind::internal, gather(open).save().bytes());
-
-  const tree::Value session = session_of(open.work.id());
-  if (find_key(open, roots::uploads, key_for(record)) != session) {
-    assign_key(open, roots::uploads, key_for(record), session);
-  }
+  if (staged_ == 0) assign_key(open, roots::uploads, key_for(record), 0);
 }
 
 Chunks Staging::gather(Attempt::Open& open) const {
   Chunks chunks(open.work);
   if (staged_ != 0) {
+    check_history(open);
     const auto stub = open.work.find(record_.value());
     if (!stub) throw NotFound("this upload has been published or discarded: start another", {});
     chunks = Chunks(open.work, stub->bytes);
+    if (chunks.size() != staged_ && chunks.size() != size()) {
+      throw HistoryDiscarded("the database has lost part of this upload: start another");
+    }
   }
   chunks.write(staged_, tail_);
   return chunks;
@@ -126,6 +156,12 @@ void Staging::publish(Attempt::Open& open, ObjectId id, const std::optional<Obje
 
 void Staging::check_intact() const {
   if (broken_) throw Misuse("part of this upload failed to arrive: start another");
+}
+
+void Staging::check_history(const Attempt::Open& open) const {
+  if (open.work.id().history != history_) {
+    throw HistoryDiscarded("this upload began before the database was restored: start another");
+  }
 }
 
 }  // namespace strake::api

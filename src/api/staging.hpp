@@ -8,7 +8,9 @@ namespace strake::api {
 // 1. A record is listed in the tree of uploads from the commit that makes it to the one that
 //    erases it, by publishing or discarding. Both read it first, so only one of them happens.
 // 2. The uploader claims the record. Anyone may discard a record that they are able to write,
-//    unless it is listed under their own session, whose claims do not stop them.
+//    unless it is in use on their own connection, whose claims do not stop them.
+// 3. A record's id means nothing in another history.
+// 4. The batches are the library's own transactions, so no error speaks of them or their ids.
 class Staging : public std::enable_shared_from_this<Staging> {
  public:
   explicit Staging(std::shared_ptr<client::Client> client) : client_(std::move(client)) {}
@@ -23,13 +25,17 @@ class Staging : public std::enable_shared_from_this<Staging> {
 
  private:
   void flush();
+  void begin_record(Attempt::Open& open);
+  void let_go() noexcept;
   void extend_record(Attempt::Open& open);
   // The staged bytes and the tail.
   [[nodiscard]] Chunks gather(Attempt::Open& open) const;
   void check_intact() const;
+  void check_history(const Attempt::Open& open) const;
 
   std::shared_ptr<client::Client> client_;
   std::optional<ObjectId> record_;
+  std::uint64_t history_ = 0;  // The record's.
   std::optional<protocol::Key> claim_;
   std::uint64_t staged_ = 0;
   std::vector<std::byte> tail_;

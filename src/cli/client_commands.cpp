@@ -51,13 +51,17 @@ void put(const Target& target, const std::string& name, const std::string& path)
   Input input(path);
   Database database = connect(target, "strake put");
   Upload content = database.upload();
-  for (auto block = input.read(); !block.empty(); block = input.read()) {
-    content.append(bytes_of(block));
+  try {
+    for (auto block = input.read(); !block.empty(); block = input.read()) {
+      content.append(bytes_of(block));
+    }
+    const TransactionId id = database.new_transaction_id();
+    write_output(id.to_string() + '\n');
+    database.update([&](Transaction& transaction) { store_under(transaction, name, content); },
+                    {.id = id});
+  } catch (const NotFound&) {  // Only the upload can be missing.
+    throw Unavailable("the connection broke, and what had been sent was discarded; run it again");
   }
-  const TransactionId id = database.new_transaction_id();
-  write_output(id.to_string() + '\n');
-  database.update([&](Transaction& transaction) { store_under(transaction, name, content); },
-                  {.id = id});
 }
 
 void get(const Target& target, const std::string& name) {

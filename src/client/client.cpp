@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <strake/errors.hpp>
 
+#include "base/check.hpp"
 #include "base/codec.hpp"
 #include "base/probe.hpp"
 #include "model/limits.hpp"
@@ -53,7 +54,7 @@ Client::Client(std::unique_ptr<Link> link, Settings settings)
 Client::~Client() {
   {
     const Lock lock(mutex_);
-    if (current_) send(current_->session.tell(protocol::Goodbye{}, now()));
+    tell(protocol::Goodbye{});
     current_.reset();
     ++attempt_;
     next_step_ = never;
@@ -64,13 +65,15 @@ Client::~Client() {
 TransactionId Client::new_transaction_id() {
   Lock lock(mutex_);
   await_session(lock, deadline());
-  return next_id();
+  const TransactionId id = next_id();
+  current_->unused.insert(id.sequence);
+  return id;
 }
 
 Verdict Client::outcome(const TransactionId& id) {
   Lock lock(mutex_);
   const auto verdict = insist<Verdict>(lock, protocol::AskOutcome{id});
-  if (verdict.outcome == Outcome::aborted && issued_now(id)) current_->settled.insert(id.sequence);
+  if (issued_now(id)) current_->unused.erase(id.sequence);
   return verdict;
 }
 
@@ -90,38 +93,6 @@ void Client::end(protocol::End what) {
   std::ignore = expect<protocol::Done>(*call->reply);
 }
 
-protocol::Key Client::claim(std::span<const ObjectId> objects, const std::string& label) {
-  check_label(label);
-  if (objects.size() >= limits::claimed_objects) {
-    throw LimitExceeded(
-        fmt::format("a connection may claim fewer than {} objects", limits::claimed_objects));
-  }
-  Lock lock(mutex_);
-  const protocol::Key key = ++last_key_;
-  try {
-    const protocol::TakeClaim request{key, label, by_page({objects.begin(), objects.end()})};
-    std::ignore = insist<protocol::Done>(lock, request);
-  } catch (const Unavailable&) {
-    if (current_) current_->session.announce_end(key);  // It may yet be granted.
-    throw;
-  }
-  current_->claims.insert(key);
-  return key;
-}
-
-bool Client::holds(protocol::Key claim) {
-  const Lock lock(mutex_);
-  return current_ && current_->claims.contains(claim) && current_->session.alive(now());
-}
-
-void Client::release(protocol::Key claim) {
-  Lock lock(mutex_);
-  if (!current_ || current_->claims.erase(claim) == 0) return;
-  current_->session.announce_end(claim);
-  // Wait, so that whoever is told of the release next finds the objects free.
-  std::ignore = await(lock, *ask(protocol::Ping{}), deadline());
-}
-
 CommitNumber Client::newest_commit() {
   const Lock lock(mutex_);
   return current_ ? current_->session.witness().commit : 0;
@@ -135,16 +106,32 @@ Counters Client::counters() {
 
 void Client::back_off(unsigned retries) {
   Lock lock(mutex_);
+  back_off(lock, retries);
+}
+
+void Client::back_off(Lock& lock, unsigned retries) {
   const Time until = now() + jitter(link_->random(), 100us, retries, 100ms);
-  while (!over(until)) link_->wait(lock, until);
+  while (!over(until)) wait(lock, until);
+}
+
+bool Client::timed_out() {
+  const Lock lock(mutex_);
+  return timed_out_;
+}
+
+bool Client::in_touch() {
+  const Lock lock(mutex_);
+  return connected() && !timed_out_;
 }
 
 void Client::on_connected(Link::Attempt attempt) {
   const Lock lock(mutex_);
   if (attempt != attempt_) return;
   greeted_ = now();
-  link_->send(encode(protocol::Hello{protocol::version, settings_.account, settings_.secret,
-                                     settings_.label, witness_}));
+  contain([&] {
+    link_->send(encode(protocol::Hello{protocol::version, settings_.account, settings_.secret,
+                                       settings_.label, witness_}));
+  });
 }
 
 void Client::on_frame(Link::Attempt attempt, Bytes frame) {
@@ -152,15 +139,20 @@ void Client::on_frame(Link::Attempt attempt, Bytes frame) {
   try {
     auto decoded = decode<protocol::ServerFrame>(frame);
     lock.lock();
-    if (attempt != attempt_) return;
+    if (attempt != attempt_ || broken_) return;
     ++counters_.messages_received;
     counters_.bytes_received += frame.size();
+    timed_out_ = false;
     take(std::move(decoded));
-  } catch (const Malformed& error) {
+  } catch (const std::exception& error) {
     if (!lock) lock.lock();
-    if (attempt != attempt_) return;
-    drop({Cause::unavailable, fmt::format("it sent a bad message: {}", error.what())});
-    cache_.clear();
+    if (attempt != attempt_ && !broken_) return;
+    broken_ = true;
+    cache_.clear();  // The message may have taken effect in part.
+    const char* const fault = dynamic_cast<const Malformed*>(&error) != nullptr
+                                  ? "it sent a bad message"
+                                  : "this process could not take in a message";
+    contain([&] { drop({Cause::unavailable, fmt::format("{}: {}", fault, error.what())}); });
   }
   lock.unlock();
   link_->wake();
@@ -182,7 +174,7 @@ void Client::take(protocol::ServerFrame frame) {
     ++counters_.sessions;
     connecting_ = false;
     failed_attempts_ = 0;
-    return;
+    return identify();
   }
   if (!current_) throw Malformed("no welcome");
   auto& message = std::get<protocol::ServerMessage>(frame);
@@ -190,28 +182,34 @@ void Client::take(protocol::ServerFrame frame) {
   for (const protocol::Key watch : current_->feeds.take(message.notices)) {
     current_->session.announce_end(watch);
   }
-  if (current_->session.receive(std::move(message), now())) {
+  const bool called_back = current_->session.receive(std::move(message), now());
+  claimed_.take_replies();
+  if (called_back) {
     ++counters_.callbacks;
-    send(current_->session.tell({}, now()));
+    tell();
   }
 }
 
 void Client::on_closed(Link::Attempt attempt, const Failure& why) {
   const Lock lock(mutex_);
-  if (attempt == attempt_) drop(why);
+  if (attempt == attempt_) contain([&] { drop(why); });
 }
 
 void Client::on_tick() {
   const Lock lock(mutex_);
-  const Time time = now();
-  if (current_ ? current_->session.silent(time) : connecting_ && time >= next_step_) {
-    drop({Cause::unavailable, "it has stopped answering"});
-  } else if (current_) {
-    if (const auto message = current_->session.tick(time)) send(*message);
-  } else if (time >= next_step_) {
-    connect();
-  }
-  plan_ticks();
+  drop_if_broken();
+  if (broken_) return;
+  contain([&] {
+    const Time time = now();
+    if (current_ ? current_->session.silent(time) : connecting_ && time >= next_step_) {
+      drop({Cause::unavailable, "it has stopped answering"});
+    } else if (current_) {
+      if (const auto message = current_->session.tick(time)) send(*message);
+    } else if (time >= next_step_) {
+      connect();
+    }
+    plan_ticks();
+  });
 }
 
 void Client::plan_ticks() {
@@ -225,7 +223,9 @@ void Client::connect() {
   link_->connect(++attempt_);
 }
 
+// If it throws, the connection stays broken, and it is called again.
 void Client::drop(const Failure& why) {
+  broken_ = true;
   ++attempt_;
   link_->disconnect();
   connecting_ = false;
@@ -244,7 +244,12 @@ void Client::drop(const Failure& why) {
     current_.reset();
   }
   plan_ticks();
+  broken_ = false;
   link_->wake();
+}
+
+void Client::drop_if_broken() noexcept {
+  if (broken_) contain([&] { drop({Cause::unavailable, "this process failed to use it"}); });
 }
 
 Time Client::deadline() {
@@ -252,15 +257,25 @@ Time Client::deadline() {
   return settings_.timeout < never - time ? time + settings_.timeout : never;
 }
 
+void Client::wait(Lock& lock, Time deadline) {
+  try {
+    link_->wait(lock, deadline);
+  } catch (const std::exception&) {
+    if (!lock) lock.lock();
+    broken_ = true;  // It may have been reading the socket.
+    throw;
+  }
+}
+
 Client::Current& Client::await_session(Lock& lock, Time deadline) {
-  while (!current_) {
+  for (drop_if_broken(); !connected(); wait(lock, deadline)) {
     if (trouble_.cause == Cause::denied) trouble_.raise();
     if (over(deadline)) {
+      timed_out_ = true;
       throw Unavailable(
           fmt::format("cannot reach the server: {}; check that it is running at the URL's address",
                       trouble_.message));
     }
-    link_->wait(lock, deadline);
   }
   return *current_;
 }
@@ -277,36 +292,64 @@ bool Client::issued_now(const TransactionId& id) const {
          id.session == current_->session.id() && id.sequence <= current_->next_sequence;
 }
 
+void Client::require_unused(Lock& lock, const TransactionId& id) {
+  if (issued_now(id) && current_->unused.contains(id.sequence)) return;
+  if (insist<Verdict>(lock, protocol::AskOutcome{id}).outcome == Outcome::committed) {
+    throw Misuse("that transaction id has already committed; take a new one");
+  }
+  throw Unavailable(
+      "that transaction id has aborted for good, or its session has ended; take a new one");
+}
+
 void Client::send(const protocol::ClientMessage& message) {
+  check(!broken_, "no message follows one that may be missing");
   ++counters_.messages_sent;
   link_->send(encode(message));
 }
 
-std::shared_ptr<Call> Client::ask(protocol::Request request, Footprint* asker,
-                                  std::vector<Redo> parts) {
-  if (const auto* fetch = std::get_if<protocol::Fetch>(&request)) {
-    counters_.page_misses += fetch->pages.size();
-  }
-  auto call = std::make_shared<Call>(Call{.parts = std::move(parts)});
-  send(current_->session.ask(std::move(request), call, asker, now()));
+void Client::tell(protocol::Request request) noexcept {
+  if (connected()) contain([&] { send(current_->session.tell(std::move(request), now())); });
+}
+
+void Client::announce_end(protocol::Key key) noexcept {
+  contain([&] { current_->session.announce_end(key); });
+}
+
+std::shared_ptr<Call> Client::ask(protocol::Request request, Footprint* asker) {
+  auto call = std::make_shared<Call>();
+  ask(std::move(request), call, asker);
   return call;
 }
 
+void Client::ask(protocol::Request request, const std::shared_ptr<Call>& call, Footprint* asker) {
+  call->lost = !connected();
+  if (call->lost) return;
+  if (const auto* fetch = std::get_if<protocol::Fetch>(&request)) {
+    counters_.page_misses += fetch->pages.size();
+  }
+  try {
+    send(current_->session.ask(std::move(request), call, asker, now()));
+  } catch (const std::exception&) {
+    broken_ = call->lost = true;
+    throw;
+  }
+}
+
 bool Client::await(Lock& lock, const Call& call, Time deadline) {
-  while (!call.done() && !over(deadline)) link_->wait(lock, deadline);
+  for (drop_if_broken(); !call.done() && !over(deadline); drop_if_broken()) wait(lock, deadline);
+  timed_out_ |= !call.done();
   return call.reply.has_value();
 }
 
-template <class Reply>
-Reply Client::insist(Lock& lock, const protocol::Request& request) {
-  for (const Time until = deadline();;) {
-    await_session(lock, until);
+protocol::Reply Client::insist(Lock& lock, const protocol::Request& request, Time deadline) {
+  for (;;) {
+    await_session(lock, deadline);
     const std::uint64_t session = counters_.sessions;
     const std::shared_ptr<Call> call = ask(request);
-    if (await(lock, *call, until) && current_ && counters_.sessions == session) {
-      return std::move(expect<Reply>(*call->reply));
+    if (await(lock, *call, deadline) && current_ && counters_.sessions == session) {
+      return std::move(*call->reply);
     }
-    if (over(until)) throw Unavailable("the server did not answer in time; try again");
+    if (over(deadline)) throw Unavailable("the server did not answer in time; try again");
   }
 }
 

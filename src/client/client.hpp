@@ -5,9 +5,11 @@
 
 #include <strake/counters.hpp>
 
+#include "client/claimed_objects.hpp"
 #include "client/feeds.hpp"
 #include "client/id_pool.hpp"
 #include "client/link.hpp"
+#include "client/open_uploads.hpp"
 #include "client/pace.hpp"
 #include "client/session.hpp"
 
@@ -23,6 +25,9 @@ struct Settings {
 
 // One connection and one page cache, shared by threads. It reconnects by itself. Calls block for
 // at most the timeout each time they wait, and throw the public errors.
+//
+// Both ends number messages by counting them. So if one cannot be sent or taken in whole, as when
+// memory runs out, the connection is broken: nothing more passes over it, and the session ends.
 class Client final : private Link::Listener {
  public:
   // Waits for the first session. Throws Denied or Unavailable.
@@ -37,10 +42,18 @@ class Client final : private Link::Listener {
   void end(protocol::End what);
 
   [[nodiscard]] protocol::Key claim(std::span<const ObjectId> objects, const std::string& label);
-  // False once the claim's session has ended.
+  // Until release(), no commit overwrites another's change to the objects, even once the claim has
+  // been lost. `read` gives their digests.
+  void guard(protocol::Key claim, std::span<const ObjectId> objects,
+             const std::function<std::vector<ClaimedObjects::Digest>()>& read);
+  // Whether the claim's session is the present one, for all that the client has heard.
+  [[nodiscard]] bool was_granted(protocol::Key claim);
+  // Whether the server honours the claim, which it asks if it is unsure. With no answer, the claim
+  // is lost.
   [[nodiscard]] bool holds(protocol::Key claim);
-  void release(protocol::Key claim);
+  void release(protocol::Key claim) noexcept;
 
+  [[nodiscard]] OpenUploads& uploads() { return uploads_; }
   [[nodiscard]] Counters counters();
   // The newest commit that the present session has heard of.
   [[nodiscard]] CommitNumber newest_commit();
@@ -50,6 +63,10 @@ class Client final : private Link::Listener {
   [[nodiscard]] bool over(Time deadline) { return now() >= deadline || link_->interrupted(); }
   // Waits a random time that grows with `retries`.
   void back_off(unsigned retries);
+  // Whether a wait has been given up, and nothing has come from the server since.
+  [[nodiscard]] bool timed_out();
+  // Whether there is a session, and no wait has been given up since it last heard from the server.
+  [[nodiscard]] bool in_touch();
 
  private:
   friend class Participant;
@@ -64,7 +81,7 @@ class Client final : private Link::Listener {
     Session session;
     IdPool ids;
     std::uint64_t next_sequence = 0;
-    HashSet<std::uint64_t> settled;  // Sequences that can never commit.
+    HashSet<std::uint64_t> unused;  // Sequences from new_transaction_id() that are free to commit.
     HashSet<protocol::Key> claims;
     Feeds feeds;
   };
@@ -78,32 +95,68 @@ class Client final : private Link::Listener {
   void connect();
   void drop(const protocol::Failure& why);
 
+  // Ends the session if the connection is broken.
+  void drop_if_broken() noexcept;
+  // Runs `f`. If that throws, the connection is broken.
+  template <class F>
+  void contain(F f) noexcept {
+    try {
+      f();
+    } catch (const std::exception&) {
+      broken_ = true;
+    }
+  }
+
+  [[nodiscard]] bool connected() const { return current_ && !broken_; }
   [[nodiscard]] Time deadline();
+  // Unlocks for a while. It has the lock again, even if it throws.
+  void wait(Lock& lock, Time deadline);
+  void back_off(Lock& lock, unsigned retries);
   Current& await_session(Lock& lock, Time deadline);
   [[nodiscard]] TransactionId next_id();
   [[nodiscard]] bool issued_now(const TransactionId& id) const;
+  // Throws unless the id is from new_transaction_id(), and free to commit.
+  void require_unused(Lock& lock, const TransactionId& id);
+
   void send(const protocol::ClientMessage& message);
-  [[nodiscard]] std::shared_ptr<Call> ask(protocol::Request request, Footprint* asker = nullptr,
-                                          std::vector<Redo> parts = {});
+  void tell(protocol::Request request = {}) noexcept;
+  void announce_end(protocol::Key key) noexcept;
+  [[nodiscard]] std::shared_ptr<Call> ask(protocol::Request request, Footprint* asker = nullptr);
+  // If it throws, the request may or may not arrive.
+  void ask(protocol::Request request, const std::shared_ptr<Call>& call, Footprint* asker);
   // Says whether the reply has come.
   [[nodiscard]] bool await(Lock& lock, const Call& call, Time deadline);
-  // For requests that are safe to repeat in the next session.
+  [[nodiscard]] bool ping(Lock& lock, Time deadline) noexcept;
+  // For requests that are safe to repeat in the next session. The reply is the present session's.
+  [[nodiscard]] protocol::Reply insist(Lock& lock, const protocol::Request& request, Time deadline);
   template <class Reply>
   [[nodiscard]] Reply insist(Lock& lock, const protocol::Request& request);
 
+  void identify();
+  [[nodiscard]] bool has_claim(protocol::Key claim) const;
+  // Says whether the server had to be told.
+  bool give_up(protocol::Key claim) noexcept;
+  // Learns how the unanswered commits to claimed objects ended.
+  void settle_claimed(Lock& lock);
+
   const std::unique_ptr<Link> link_;
   const Settings settings_;
-  std::mutex mutex_;
+  OpenUploads uploads_;
+  std::mutex mutex_;  // Guards all that follows.
   PageCache cache_;
   Pace pace_;
   std::optional<Current> current_;
   Counters counters_;  // `sessions` also tells one session from the next.
   protocol::Key last_key_ = 0;
+  ClaimedObjects claimed_;
+  std::optional<std::uint64_t> identity_;  // From its first claim on.
 
   std::optional<protocol::Witness> witness_;
   protocol::Failure trouble_;  // Why there is no session.
   Link::Attempt attempt_ = 0;
   bool connecting_ = false;
+  bool broken_ = false;
+  bool timed_out_ = false;
   unsigned failed_attempts_ = 0;
   Time next_tick_ = Time::min();
   Time greeted_;
@@ -114,9 +167,13 @@ class Client final : private Link::Listener {
 template <class Wanted>
 [[nodiscard]] Wanted& expect(protocol::Reply& reply) {
   if (auto* wanted = std::get_if<Wanted>(&reply)) return *wanted;
-  if (const auto* failure = std::get_if<protocol::Failure>(&reply)) failure->raise();
-  protocol::Failure{protocol::Cause::unavailable, "the server gave the wrong kind of reply"}
-      .raise();
+  std::get<protocol::Failure>(reply).raise();  // The session lets no other kind through.
+}
+
+template <class Reply>
+Reply Client::insist(Lock& lock, const protocol::Request& request) {
+  protocol::Reply reply = insist(lock, request, deadline());
+  return std::move(expect<Reply>(reply));
 }
 
 // Throws LimitExceeded for a label that the server would not take.

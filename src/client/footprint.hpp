@@ -25,6 +25,7 @@ struct Footprint {
   bool locking = false;
   bool known = false;  // To the server, as an anchored view or a begun update.
   bool wrote = false;
+  const void* thread = nullptr;  // That runs its function, if Database::update began it.
   std::optional<protocol::Failure> failure;
   std::optional<protocol::Failure> overruled;
 

@@ -32,7 +32,7 @@ class Link {
 
   // These are called with the client's mutex held, and never block.
   virtual void connect(Attempt attempt) = 0;
-  virtual void send(Buffer frame) = 0;
+  virtual void send(Buffer frame) = 0;  // If it throws, the frame may or may not arrive.
   virtual void disconnect() = 0;
   // on_tick() has nothing to do before `time`, so it need not be called.
   virtual void rest_until(Time /*time*/) {}
@@ -45,6 +45,11 @@ class Link {
   virtual void wake() = 0;
   // Whether the calling thread is to give up as though its time had run out, as after Ctrl-C.
   [[nodiscard]] virtual bool interrupted() { return false; }
+  // Tells the calling thread from every other.
+  [[nodiscard]] virtual const void* thread() {
+    static thread_local const char token = 0;
+    return &token;
+  }
 };
 
 }  // namespace strake::client

@@ -22,13 +22,14 @@ bool fails_transaction(protocol::Cause cause) {
 Participant::Participant(Client& client, std::optional<protocol::Begin> begin)
     : client_(client), is_view_(!begin) {
   Lock lock(client.mutex_);
-  if (!client.current_) client.await_session(lock, client.deadline());
+  if (!client.connected()) client.await_session(lock, client.deadline());
   Session& session = client.current_->session;
   if (session.open_transactions() >= limits::open_transactions) {
     throw LimitExceeded(fmt::format("a connection may have {} transactions open; end some",
                                     limits::open_transactions));
   }
   session_ = client.counters_.sessions;
+  history_ = session.witness().history;
   footprint_.key = ++client.last_key_;
   footprint_.began = client.now();
   footprint_.locking = !is_view_;
@@ -39,8 +40,8 @@ Participant::Participant(Client& client, std::optional<protocol::Begin> begin)
   }
   if (begin) footprint_.begin = std::move(*begin);
   session.attach(footprint_);
-  client.plan_ticks();
   attached_ = true;
+  client.contain([&] { client.plan_ticks(); });
 }
 
 Participant::~Participant() {
@@ -49,23 +50,20 @@ Participant::~Participant() {
   finish(false);
 }
 
-void Participant::finish(bool server_knows) {
+void Participant::finish(bool server_knows) noexcept {
   Client::Current* now = current();
   if (!std::exchange(attached_, false) || now == nullptr) return;
-  now->session.detach(footprint_, !server_knows);
+  client_.contain([&] { now->session.detach(footprint_, !server_knows); });
   // Others may be waiting for its locks. A snapshot that is not shared can go later.
-  if (footprint_.known && (footprint_.locking || shared_) && !server_knows) {
-    client_.send(now->session.tell({}, client_.now()));
-  }
+  if (footprint_.known && (footprint_.locking || shared_) && !server_knows) client_.tell();
 }
 
 void Participant::note_news() {
-  Session& session = client_.current_->session;
-  if (session.note_news()) client_.send(session.tell({}, client_.now()));
+  if (client_.current_->session.note_news()) client_.tell();
 }
 
 void Participant::start_afresh() {
-  current()->session.announce_end(std::exchange(footprint_.key, ++client_.last_key_));
+  client_.announce_end(std::exchange(footprint_.key, ++client_.last_key_));
   footprint_.locking = true;
   footprint_.known = false;
   footprint_.overruled.reset();
@@ -77,12 +75,24 @@ Client::Current* Participant::current() {
 }
 
 void Participant::raise_failure() const {
+  failure_raised_ = footprint_.failure.has_value();
   if (footprint_.failure) footprint_.failure->raise();
 }
 
 void Participant::verify() {
   const Lock lock(client_.mutex_);
   raise_failure();
+}
+
+void Participant::enclose(bool encloses_others) {
+  const Lock lock(client_.mutex_);
+  if (footprint_.failure || !footprint_.locking) return;
+  const void* const thread = client_.link_->thread();
+  std::vector<protocol::Key> outer = client_.current_->session.updates_run_by(thread);
+  if (encloses_others) footprint_.thread = thread;
+  if (outer.empty() || std::exchange(outer_, outer) == outer) return;
+  if (outer.size() > limits::enclosing_updates) outer.resize(limits::enclosing_updates);
+  std::ignore = ask(protocol::Enclose{footprint_.key, std::move(outer)});
 }
 
 protocol::SnapshotName Participant::share() {
@@ -105,8 +115,8 @@ void Participant::join(const protocol::SnapshotName& name) {
   std::ignore = expect<protocol::Done>(await(lock, *call));
 }
 
-std::shared_ptr<Call> Participant::ask(protocol::Request request, std::vector<Redo> parts) {
-  return client_.ask(std::move(request), &footprint_, std::move(parts));
+std::shared_ptr<Call> Participant::ask(protocol::Request request) {
+  return client_.ask(std::move(request), &footprint_);
 }
 
 bool Participant::answered(Lock& lock, const Call& call) {
@@ -116,7 +126,8 @@ bool Participant::answered(Lock& lock, const Call& call) {
 }
 
 protocol::Reply& Participant::await(Lock& lock, Call& call) {
-  if (!answered(lock, call)) {
+  // An interrupted caller drops its result, so the transaction fails even if the reply came.
+  if (!answered(lock, call) || client_.link_->interrupted()) {
     footprint_.fail({protocol::Cause::unavailable,
                      "the server did not answer in time; run the transaction again"});
   } else if (const auto* failure = std::get_if<protocol::Failure>(&*call.reply)) {

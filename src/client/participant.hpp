@@ -18,10 +18,16 @@ class Participant {
   Participant& operator=(const Participant&) = delete;
 
   [[nodiscard]] bool is_view() const { return is_view_; }
+  [[nodiscard]] std::uint64_t history() const { return history_; }
   // Whether one of its waits took the whole timeout.
   [[nodiscard]] bool timed_out() const { return timed_out_; }
   // Throws if the transaction has failed.
   void verify();
+  // Whether a call has thrown the transaction's failure.
+  [[nodiscard]] bool failure_raised() const { return failure_raised_; }
+  // Tells the server of the updates whose functions this thread is in, which this one must not
+  // defeat. With `encloses_others`, this one is among them from now on.
+  void enclose(bool encloses_others);
   // For views. share() anchors it, and join() anchors one that has read nothing at another's state.
   [[nodiscard]] protocol::SnapshotName share();
   void join(const protocol::SnapshotName& name);
@@ -33,7 +39,7 @@ class Participant {
   [[nodiscard]] Client::Current* current();
   void raise_failure() const;
   // Makes the transaction known to the server, if it is not yet. It must not have failed.
-  [[nodiscard]] std::shared_ptr<Call> ask(protocol::Request request, std::vector<Redo> parts = {});
+  [[nodiscard]] std::shared_ptr<Call> ask(protocol::Request request);
   // Waits for a reply, and says whether it came.
   [[nodiscard]] bool answered(Lock& lock, const Call& call);
   // Waits for a reply. Throws if the transaction has failed, as it does if none comes.
@@ -42,15 +48,18 @@ class Participant {
   void note_news();
   // Makes an overruled transaction a new one that holds nothing.
   void start_afresh();
-  void finish(bool server_knows);
+  void finish(bool server_knows) noexcept;
 
  private:
   Client& client_;
   const bool is_view_;
   std::uint64_t session_ = 0;
+  std::uint64_t history_ = 0;
   bool attached_ = false;
   bool shared_ = false;
   bool timed_out_ = false;
+  mutable bool failure_raised_ = false;
+  std::vector<protocol::Key> outer_;  // As the server was last told.
   Footprint footprint_;
 };
 

@@ -26,6 +26,19 @@ std::optional<ObjectId> exposed_read(const Footprint& footprint, PageId page, Me
   return object_id(page, hold->locked.ranges().front().first);
 }
 
+// The kind of reply that answers a request.
+struct Answer {
+  Reply operator()(const Fetch& /*request*/) const { return Pages{}; }
+  Reply operator()(const ListPages& /*request*/) const { return PageList{}; }
+  Reply operator()(const TakePages& /*request*/) const { return PageList{}; }
+  Reply operator()(const TakeSerials& /*request*/) const { return Serials{}; }
+  Reply operator()(const Commit& /*request*/) const { return Committed{}; }
+  Reply operator()(const AskOutcome& /*request*/) const { return Verdict{}; }
+  Reply operator()(const AskStatus& /*request*/) const { return Status{}; }
+  Reply operator()(const AskInventory& /*request*/) const { return Inventory{}; }
+  Reply operator()(const auto& /*request*/) const { return Done{}; }
+};
+
 }  // namespace
 
 Session::Session(PageCache& cache, const Welcome& welcome, Time greeted)
@@ -36,20 +49,35 @@ Session::Session(PageCache& cache, const Welcome& welcome, Time greeted)
       witness_(welcome.state),
       horizon_(welcome.state.commit),
       heard_(greeted),
-      acknowledged_(greeted),
       asked_(greeted),
       renewal_asked_(greeted),
       retained_until_(greeted) {}
 
 void Session::end(const Failure& why) {
-  for (Footprint* footprint : open_) footprint->fail(why);
   for (const auto& [number, call] : calls_) call->lost = true;
+  for (Footprint* footprint : open_) footprint->fail(why);
   cache_.untrack_all(horizon_);
 }
 
 void Session::detach(Footprint& footprint, bool ended) {
   std::erase(open_, &footprint);
   if (footprint.known && ended) announce_end(footprint.key);
+}
+
+std::vector<Key> Session::updates_run_by(const void* thread) const {
+  std::vector<Key> keys;
+  for (auto open = open_.rbegin(); open != open_.rend(); ++open) {
+    if ((*open)->thread == thread) keys.push_back((*open)->key);
+  }
+  return keys;
+}
+
+Calls Session::commits_under_way() const {
+  Calls commits;
+  for (const auto& [number, call] : calls_) {
+    if (!call->parts.empty()) commits.push_back(call);
+  }
+  return commits;
 }
 
 const Page* Session::retained(PageId page, Time now) {
@@ -78,6 +106,7 @@ ClientMessage Session::ask(Request request, std::shared_ptr<Call> call, Footprin
     cache_.advance_generation();
   }
   call->sent = asked_ = now;
+  call->expected = std::visit(Answer{}, request).index();
   ClientMessage message = compose(std::move(request), asker, now);
   calls_[sent_] = std::move(call);
   // Only a client at work renews its read lease, so an idle one gets no callbacks.
@@ -207,7 +236,9 @@ void Session::take_notices(const Notices& notices, MessageNumber seen) {
 }
 
 void Session::finish(Call& call, Reply reply) {
-  acknowledged_ = std::max(acknowledged_, call.sent);
+  if (reply.index() != call.expected && !std::holds_alternative<Failure>(reply)) {
+    throw Malformed("it is the wrong kind of reply");
+  }
   if (auto* pages = std::get_if<Pages>(&reply)) take_pages(*pages, call);
   if (const auto* committed = std::get_if<Committed>(&reply)) take_commit(*committed, call);
   for (const auto& [page, base] : std::exchange(call.bases, {})) cache_.unpin(page);

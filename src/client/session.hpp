@@ -11,6 +11,7 @@ namespace strake::client {
 struct Call {
   Time sent;
   Time answered;
+  std::size_t expected = 0;  // The kind of Reply, unless that is a Failure.
   // In a Pages reply, each `content` is the whole page.
   std::optional<protocol::Reply> reply;
   bool lost = false;  // The session ended first.
@@ -24,6 +25,7 @@ struct Call {
 
   [[nodiscard]] bool done() const { return reply || lost; }
 };
+using Calls = std::vector<std::shared_ptr<Call>>;
 
 // The client's protocol logic, for one session. It has no I/O, clock or thread of its own.
 //
@@ -49,6 +51,15 @@ class Session {
                                  [](auto* open) { return open->locking || open->overruled; });
   }
 
+  // The updates whose functions `thread` is running, innermost first.
+  [[nodiscard]] std::vector<protocol::Key> updates_run_by(const void* thread) const;
+  [[nodiscard]] Calls commits_under_way() const;
+
+  // Says whether the read lease is running, and has it renewed.
+  [[nodiscard]] bool use_lease(Time now) {
+    used_lease_ = true;
+    return now < retained_until_;
+  }
   // The page, if it is retained under a lease that is running.
   [[nodiscard]] const Page* retained(PageId page, Time now);
   // The page as the view must see it, if the cache can tell (C4).
@@ -67,8 +78,6 @@ class Session {
   // Says whether a callback needs an answer. Throws Malformed.
   [[nodiscard]] bool receive(protocol::ServerMessage message, Time now);
 
-  // Whether the server is sure to have kept the session until now.
-  [[nodiscard]] bool alive(Time now) const { return now - acknowledged_ < patience(); }
   // On a slow link an answer may be far behind other messages, so any message counts.
   [[nodiscard]] bool silent(Time now) const { return now - heard_ >= patience(); }
   [[nodiscard]] const protocol::Witness& witness() const { return witness_; }
@@ -98,8 +107,7 @@ class Session {
   CommitNumber horizon_;
 
   Time heard_;
-  Time acknowledged_;  // When the newest answered request was sent.
-  Time asked_;         // When the newest request was sent.
+  Time asked_;  // When the newest request was sent.
   Time renewal_asked_;
   Time retained_until_;
   bool used_lease_ = false;  // Since it was last renewed.

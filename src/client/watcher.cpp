@@ -26,13 +26,13 @@ Watcher::~Watcher() { unsubscribe(); }
 void Watcher::unsubscribe() {
   const Client::Lock lock(client_->mutex_);
   if (auto& current = client_->current_; current && current->feeds.close(request_.key)) {
-    current->session.announce_end(request_.key);
+    client_->announce_end(request_.key);
   }
 }
 
 News Watcher::next(Duration wait) {
   Client::Lock lock(client_->mutex_);
-  for (const Time until = client_->now() + wait;; client_->link_->wait(lock, until)) {
+  for (const Time until = client_->now() + wait;; client_->wait(lock, until)) {
     if (News news = poll(); news || client_->over(until)) return news;
   }
 }

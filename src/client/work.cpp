@@ -1,7 +1,6 @@
 #include "client/work.hpp"
 
 #include <algorithm>
-#include <deque>
 
 #include <fmt/format.h>
 #include <strake/errors.hpp>
@@ -17,8 +16,6 @@ using protocol::Cause;
 // Creating leaves a page room to grow. Creating near a neighbour may spill it a little.
 constexpr std::size_t load_limit = limits::page * 9 / 10;
 constexpr std::size_t near_limit = limits::page * 3 / 2;
-// Few enough that a callback's answer is never far behind them.
-constexpr std::size_t uploads_in_flight = 4;
 constexpr std::size_t most_adopted_pages = 16384;
 
 protocol::Begin introduce(const Lineage& lineage, Time now) {
@@ -36,6 +33,7 @@ Work::Work(Client& client) : client_(client), participant_(client, std::nullopt)
 Work::Work(Client& client, Lineage lineage)
     : client_(client),
       participant_(client, introduce(lineage, client.now())),
+      id_given_(lineage.id.has_value()),
       contested_(std::move(lineage.contested)) {
   Lock lock = participant_.lock();
   participant_.raise_failure();
@@ -46,13 +44,7 @@ Work::Work(Client& client, Lineage lineage)
   }
   pool_generation_ = client.current_->ids.generation();
   id_ = lineage.id ? *lineage.id : client.next_id();
-  if (client.issued_now(id_) && !client.current_->settled.contains(id_.sequence)) return;
-  lock.unlock();
-  if (client.outcome(id_).outcome == Outcome::committed) {
-    throw Misuse("that transaction id has already committed; take a new one");
-  }
-  throw Unavailable(
-      "that transaction id has aborted for good, or its session has ended; take a new one");
+  if (id_given_) client.require_unused(lock, id_);
 }
 
 Work::~Work() {
@@ -60,8 +52,10 @@ Work::~Work() {
   const Lock lock = participant_.lock();
   Client::Current* current = participant_.current();
   if (current != nullptr && current->ids.generation() == pool_generation_) {
-    for (const auto& [file, page] : open_pages_) current->ids.give_back(file, page);
-    orders_.bequeath(current->ids);
+    client_.contain([&] {
+      for (const auto& [file, page] : open_pages_) current->ids.give_back(file, page);
+      orders_.bequeath(current->ids);
+    });
   }
 }
 
@@ -275,66 +269,6 @@ std::optional<ObjectId> Work::lost_write() {
   const auto& failure = participant_.footprint().failure;
   return failure && writes_.find(failure->object) != nullptr ? std::optional(failure->object)
                                                              : std::nullopt;
-}
-
-void Work::upload(Lock& lock, std::span<const Redo> parts) {
-  std::deque<std::shared_ptr<Call>> calls;
-  for (auto next = parts.begin(); next != parts.end() || !calls.empty();) {
-    if (next != parts.end() && calls.size() < uploads_in_flight) {
-      calls.push_back(participant_.ask(protocol::Upload{participant_.footprint().key, *next++}));
-    } else {
-      std::ignore = expect<protocol::Done>(participant_.await(lock, *calls.front()));
-      calls.pop_front();
-    }
-  }
-}
-
-// Builds the pages as the commit will leave them, on a thread that would otherwise only wait.
-void Work::foresee(Lock& lock, Call& commit) {
-  decltype(commit.foreseen) pages;
-  const auto changes = commit.parts.back().pages();
-  for (const PageRedo& redo : changes) {
-    if (const auto* copy = client_.cache_.find(redo.page)) pages[redo.page].first = copy->image;
-  }
-  lock.unlock();
-  for (const PageRedo& redo : changes) {
-    auto* page = find_in(pages, redo.page);
-    if (page != nullptr) page->second = apply_redo(page->first, {&redo.records, 1});
-  }
-  lock.lock();
-  commit.foreseen = std::move(pages);
-}
-
-CommitNumber Work::commit() {
-  // Only this thread changes what locked() looks at.
-  std::vector<Redo> parts = writes_.redo([&](ObjectId id) { return reader_.locked(id); });
-  Lock lock = participant_.lock();
-  participant_.raise_failure();
-  Footprint& footprint = participant_.footprint();
-  // An overruled reader was a view after all. It commits only to make its id's outcome true.
-  if (footprint.overruled) participant_.start_afresh();
-  footprint.undisclosed_writes.clear();  // The redo names them.
-  upload(lock, std::span(parts).first(parts.size() - 1));
-  check_taken_ids();
-
-  const protocol::Commit request{footprint.key, id_.sequence, parts.back()};
-  const auto call = participant_.ask(request, std::move(parts));
-  foresee(lock, *call);
-  if (!participant_.answered(lock, *call)) {
-    throw OutcomeUnknown(
-        fmt::format("the commit of transaction {} was not answered; ask for its outcome",
-                    id_.to_string()),
-        id_);
-  }
-  if (const auto* failure = std::get_if<protocol::Failure>(&*call->reply)) {
-    if (failure->cause == Cause::settled && client_.issued_now(id_))
-      client_.current_->settled.insert(id_.sequence);
-    // A Loss, which comes first, says more than the reply to a commit that crossed it.
-    footprint.fail(footprint.overruled.value_or(*failure));
-    participant_.raise_failure();
-  }
-  participant_.finish(true);
-  return expect<protocol::Committed>(*call->reply).commit;
 }
 
 }  // namespace strake::client

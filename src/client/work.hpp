@@ -72,10 +72,12 @@ class Work {
   [[nodiscard]] FileId file_of(PageId page);
 
   [[nodiscard]] TransactionId id() const { return id_; }
-  // Throws OutcomeUnknown if the commit was sent and not answered.
+  // Throws OutcomeUnknown if the commit may have been sent, and was not answered. After any other
+  // exception, it has not committed.
   CommitNumber commit();
   // The object that it failed over, if it had written that.
   [[nodiscard]] std::optional<ObjectId> lost_write();
+  [[nodiscard]] Participant& participant() { return participant_; }
   [[nodiscard]] bool timed_out() const { return participant_.timed_out(); }
   // Throws if the transaction has failed.
   void verify() { participant_.verify(); }
@@ -101,6 +103,10 @@ class Work {
   // Fails the transaction if another has adopted an id that it took and used. Needs the mutex.
   void check_taken_ids();
   void take_serials(Lock& lock, PageId page);
+  // Throws ClaimLost if the commit would overwrite another's change to an object of a lost claim.
+  void check_lost_claims(Lock& lock, std::span<const Redo> parts);
+  [[nodiscard]] bool send_commit(Lock& lock, protocol::Commit request,
+                                 const std::shared_ptr<Call>& call) noexcept;
   void foresee(Lock& lock, Call& commit);
   void upload(Lock& lock, std::span<const Redo> parts);
 
@@ -109,6 +115,7 @@ class Work {
   SerialOrders orders_{client_};
   Reader reader_{client_, participant_, orders_};
   TransactionId id_;
+  bool id_given_ = false;
   std::vector<ObjectId> contested_;
   WriteSet writes_;
   std::vector<Buffer> lent_;  // Bytes of its own writes, which must outlive a rewrite.

@@ -51,6 +51,17 @@ void ClaimTable::release_all(SessionId session) {
     release((claim++)->first);
   }
   ranges_.erase(session);
+  abandoned_.erase(session);
+}
+
+void ClaimTable::abandon(SessionId session, Time until, Time now) {
+  if (until <= now || ranges_of(session) == 0) return release_all(session);
+  abandoned_.insert(session);
+  lapses_.emplace(until, session);
+}
+
+void ClaimTable::on_timer(Time now) {
+  for (; next_timer() <= now; lapses_.erase(lapses_.begin())) release_all(lapses_.begin()->second);
 }
 
 std::optional<Failure> ClaimTable::obstacle(SessionId session, PageId page,
@@ -61,6 +72,12 @@ std::optional<Failure> ClaimTable::obstacle(SessionId session, PageId page,
     const auto serial = part.owner.first != session ? part.objects->overlap(objects) : std::nullopt;
     if (!serial) continue;
     const ObjectId object = object_id(page, *serial);
+    if (abandoned(part.owner.first)) {
+      return Failure{
+          Cause::unavailable,
+          fmt::format("a claim on object {} is ending; try again shortly", fmt::underlying(object)),
+          object};
+    }
     const std::string& holder = claims_.at(part.owner).holder;
     return Failure{Cause::claimed,
                    fmt::format("object {} is claimed by {}; ask them to release it",

@@ -10,6 +10,9 @@ namespace strake::core {
 
 // Claims keep other sessions from writing objects. They outlast transactions and are never
 // overruled, so nobody waits for one: whoever runs into it is told who holds it.
+//
+// A client believes in its claims while its read lease runs, so they outlast its session until
+// then. Whoever runs into such a claim is told to try again.
 class ClaimTable {
  public:
   using Owner = std::pair<SessionId, Key>;
@@ -24,6 +27,11 @@ class ClaimTable {
   [[nodiscard]] std::optional<Failure> take(Owner owner, Claim claim);
   void release(Owner owner);
   void release_all(SessionId session);
+  // The session has ended. Its claims go at `until`.
+  void abandon(SessionId session, Time until, Time now);
+  [[nodiscard]] bool abandoned(SessionId session) const { return abandoned_.contains(session); }
+  void on_timer(Time now);
+  [[nodiscard]] Time next_timer() const { return lapses_.empty() ? never : lapses_.begin()->first; }
   // Why `session` may not write the objects.
   [[nodiscard]] std::optional<Failure> obstacle(SessionId session, PageId page,
                                                 const ObjectSet& objects) const;
@@ -43,6 +51,8 @@ class ClaimTable {
   std::map<Owner, Claim> claims_;
   HashMap<PageId, std::vector<Part>> pages_;
   HashMap<SessionId, std::size_t> ranges_;
+  HashSet<SessionId> abandoned_;
+  std::multimap<Time, SessionId> lapses_;
 };
 
 }  // namespace strake::core

@@ -27,6 +27,8 @@ class Committer {
 
   // Why the store cannot take a small record now.
   [[nodiscard]] std::optional<Failure> refusal_to_log();
+  // Whether no client can still trust a page or a claim from an earlier epoch.
+  [[nodiscard]] bool is_open(Time now) const { return now >= opens_at_; }
   void log_extent(ExtentIndex index);
   // Sends the reply once all that has begun to enter the log is forced and visible (S1).
   void reply_when_forced(Asker asker, protocol::Reply reply, Outgoing rest = {});

@@ -56,26 +56,27 @@ struct Core::State : Parts {
     host.close(connection);
   }
 
-  void expel(Session& session, Failure failure) {
-    end(session);
+  void expel(Session& session, Failure failure, Time now) {
+    end(session, now);
     refuse(session.connection, std::move(failure));
   }
 
-  // P4. Its retained locks stay until its read lease ends (C12), and what is in the log commits.
-  void end(Session& session) {
+  // P4. Its retained locks and claims stay until its read lease ends (C12), and what is in the log
+  // commits.
+  void end(Session& session, Time now) {
     sessions.close(session);
     pool.cover(session.drawn, 0);
     for (const auto& [key, transaction] : std::exchange(session.transactions, {})) {
       if (transaction->phase != Transaction::Phase::logged) transactions.withdraw(*transaction, {});
     }
     session.readers.clear();
-    claims.release_all(session.id);
+    claims.abandon(session.id, session.read_lease_end, now);
     watches.remove_all(session.id);
     departed.push_back(session.id);
   }
 
   // S6: the limits on one session would add up to too much. The sizes are estimates.
-  void weigh(Session& session) {
+  void weigh(Session& session, Time now) {
     const std::size_t entries = session.locked_ranges + claims.ranges_of(session.id) +
                                 session.fenced.size() + session.adoptions.size();
     const std::size_t records =
@@ -83,24 +84,25 @@ struct Core::State : Parts {
     if (pool.cover(session.drawn, entries * 64 + records * 2048)) return;
     expel(session,
           {Cause::unavailable,
-           "the server has no room for more locks, claims or requests; hold fewer at once"});
+           "the server has no room for more locks, claims or requests; hold fewer at once"},
+          now);
   }
 
   // C12: the client has stopped trusting its cache, so nobody need wait for it.
   void say_goodbye(Session& session, Time now) {
     session.read_lease_end = now;
     callbacks.on_answer(session, std::numeric_limits<MessageNumber>::max(), now);
-    end(session);
+    end(session, now);
     host.close(session.connection);
   }
 
   template <class Predicate>
-  void expel_if(Predicate predicate, const Failure& failure) {
+  void expel_if(Predicate predicate, const Failure& failure, Time now) {
     std::vector<Session*> chosen;
     for (const auto& [connection, session] : sessions.connected()) {
       if (predicate(*session)) chosen.push_back(session);
     }
-    for (Session* session : chosen) expel(*session, failure);
+    for (Session* session : chosen) expel(*session, failure, now);
   }
 
   void expire_sessions(Time now) {
@@ -110,7 +112,7 @@ struct Core::State : Parts {
       oldest = std::min(oldest, session.heard);
       return false;
     };
-    expel_if(lapsed, {Cause::unavailable, "the session's lease ran out"});
+    expel_if(lapsed, {Cause::unavailable, "the session's lease ran out"}, now);
     next_expiry = std::max(oldest + settings.session_lease, now + settings.session_lease / 64);
   }
 
@@ -162,14 +164,16 @@ void Core::on_message(ConnectionId connection, protocol::ClientMessage message, 
       core.say_goodbye(*session, now);
     } else {
       dispatch(core, *session, std::move(message), now);
-      core.weigh(*session);
+      core.weigh(*session, now);
     }
   } catch (const Violation& violation) {
     core.expel(*session,
-               {Cause::misuse, fmt::format("the client broke the protocol: {}", violation.what())});
+               {Cause::misuse, fmt::format("the client broke the protocol: {}", violation.what())},
+               now);
   }
-  if (Session* dismissed = std::exchange(core.dismissed, nullptr)) {
-    core.expel(*dismissed, {Cause::unavailable, "an administrator ended the session"});
+  if (const auto dismissal = std::exchange(core.dismissal, std::nullopt);
+      dismissal && dismissal->session->open) {
+    core.expel(*dismissal->session, {Cause::unavailable, dismissal->why}, now);
   }
   core.settle(now);
 }
@@ -189,7 +193,7 @@ void Core::anticipate(ConnectionId connection, const protocol::ClientMessage& me
 void Core::on_close(ConnectionId connection, Time now) {
   Session* session = state_->sessions.on(connection);
   if (session == nullptr || state_->halted) return;
-  state_->end(*session);
+  state_->end(*session, now);
   state_->settle(now);
 }
 
@@ -205,7 +209,7 @@ void Core::on_revoked(std::string_view account, Time now) {
   if (state_->halted) return;
   state_->expel_if(
       [&](const Session& session) { return session.peer.account == account; },
-      {Cause::denied, "the account has been revoked; ask the administrator for a new URL"});
+      {Cause::denied, "the account has been revoked; ask the administrator for a new URL"}, now);
   state_->settle(now);
 }
 
@@ -213,6 +217,7 @@ void Core::on_timer(Time now) {
   State& core = *state_;
   if (core.halted) return;
   core.callbacks.on_timer(now);
+  core.claims.on_timer(now);
   core.transactions.on_timer(now);
   if (now >= core.next_expiry) core.expire_sessions(now);
   if (now >= core.next_sweep) core.sweep(now);
@@ -229,8 +234,8 @@ Time Core::next_timer() const {
   const State& core = *state_;
   if (core.halted) return never;
   return std::min({core.callbacks.next_timer(), core.transactions.next_timer(),
-                   core.committer.next_timer(), core.watches.next_timer(), core.next_expiry,
-                   core.departed.empty() ? never : core.next_sweep});
+                   core.committer.next_timer(), core.watches.next_timer(), core.claims.next_timer(),
+                   core.next_expiry, core.departed.empty() ? never : core.next_sweep});
 }
 
 }  // namespace strake::core

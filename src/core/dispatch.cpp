@@ -125,11 +125,31 @@ class Dispatcher : private Exchange {
   void operator()(TakeClaim& take) {
     require(take.label.size() <= limits::label, "a label is too long");
     if (!may_write()) return reply(read_only_account());
+    if (!core.committer.is_open(now)) {
+      return reply(Failure{Cause::unavailable, "the server has only just started; try again"});
+    }
     const auto failure = core.claims.take(
         {session.id, take.key}, {describe(session, take.label), now, std::move(take.objects)});
     if (failure) return reply(*failure);
     // Writers that are already in the log finish first.
     core.committer.reply_when_forced(asker, Done{});
+  }
+
+  void operator()(Identify identify) {
+    require(!session.identity, "it names itself twice");
+    if (Session* superseded = core.sessions.identify(session, identify.secret)) {
+      core.claims.release_all(superseded->id);
+      core.dismissal = {superseded, "its client has connected again"};
+    }
+    reply(Done{});
+  }
+
+  void operator()(Enclose& enclose) {
+    require(enclose.outer.size() <= limits::enclosing_updates, "too many updates enclose one");
+    if (Transaction* transaction = running(enclose.key)) {
+      transaction->outer = std::move(enclose.outer);
+    }
+    reply(Done{});
   }
 
   void operator()(TakeWatch& take) {
@@ -186,7 +206,7 @@ class Dispatcher : private Exchange {
           {*end.snapshot, {Cause::snapshot_expired, "an administrator ended the view's snapshot"}});
       core.sessions.hurry(*target);
     } else {
-      core.dismissed = target;
+      core.dismissal = {target, "an administrator ended the session"};
     }
     reply(Done{});
   }

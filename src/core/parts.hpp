@@ -28,7 +28,11 @@ struct Parts {
   Transactions transactions{settings, sessions, space, caches, callbacks};
   Adoptions adoptions{sessions, space, transactions};
   Committer committer;
-  Session* dismissed = nullptr;  // By the message that is being dispatched.
+  struct Dismissal {
+    Session* session;
+    const char* why;
+  };
+  std::optional<Dismissal> dismissal;  // By the message that is being dispatched.
   std::uint64_t messages_received = 0;
 };
 

@@ -60,6 +60,7 @@ struct Session {
   ConnectionId connection = 0;
   Peer peer;
   std::string label;
+  std::optional<std::uint64_t> identity;  // Its client's secret.
   bool open = true;
 
   Time heard;

@@ -27,6 +27,21 @@ void Sessions::close(Session& session) {
   connected_.erase(session.connection);
 }
 
+Session* Sessions::identify(Session& session, std::uint64_t secret) {
+  session.identity = secret;
+  Session*& newest = identified_[{secret, session.peer.account}];
+  if (newest != nullptr && newest->id > session.id) return &session;
+  return std::exchange(newest, &session);
+}
+
+void Sessions::erase(SessionId id) {
+  if (const Session* session = find(id); session != nullptr && session->identity) {
+    const auto entry = identified_.find({*session->identity, session->peer.account});
+    if (entry != identified_.end() && entry->second == session) identified_.erase(entry);
+  }
+  sessions_.erase(id);
+}
+
 Session* Sessions::find(SessionId id) const {
   const auto* found = find_in(sessions_, id);
   return found != nullptr ? found->get() : nullptr;

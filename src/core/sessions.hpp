@@ -1,5 +1,6 @@
 #pragma once
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -16,7 +17,9 @@ class Sessions {
   Session& open(ConnectionId connection, Peer peer, std::string label, Time now);
   // Stops sending to it. find() still finds it.
   void close(Session& session);
-  void erase(SessionId id) { sessions_.erase(id); }
+  void erase(SessionId id);
+  // Notes whose session it is. If that client has another, gives the earlier of the two.
+  [[nodiscard]] Session* identify(Session& session, std::uint64_t secret);
 
   [[nodiscard]] Session* find(SessionId id) const;
   [[nodiscard]] Session* on(ConnectionId connection) const;
@@ -47,6 +50,7 @@ class Sessions {
   std::function<void(Session&)> collect_;
   HashMap<SessionId, std::unique_ptr<Session>> sessions_;
   HashMap<ConnectionId, Session*> connected_;
+  std::map<std::pair<std::uint64_t, std::string>, Session*> identified_;  // By secret and account.
   SessionId last_id_ = 0;
   std::vector<SessionId> urgent_;
   CommitNumber visible_ = 0;

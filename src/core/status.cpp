@@ -71,6 +71,7 @@ void Report::add_waits(const Transactions& transactions, const Sessions& session
 
 void Report::add_claims(const ClaimTable& table, Time now) {
   for (const auto& [owner, claim] : table.all()) {
+    if (table.abandoned(owner.first)) continue;
     Claim shown{.session = owner.first, .holder = claim.holder, .age = now - claim.since};
     for (const auto& [page, objects] : claim.objects) {
       for (const auto [first, last] : objects.ranges()) {

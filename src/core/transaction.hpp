@@ -38,6 +38,7 @@ struct Transaction : Locker {
   Time born;  // Retries keep it, so the same transaction does not lose for ever.
   std::uint32_t retries = 0;
   bool yields = false;
+  std::vector<Key> outer;  // Its session's updates that cannot go on until it has ended.
 
   Phase phase = Phase::running;
   std::list<Step> steps;

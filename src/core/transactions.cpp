@@ -168,6 +168,13 @@ void Transactions::review(Transaction& waiter, Time now) {
   for (const Blocker& blocker : LockTable::watch(waiter)) {
     Transaction& holder = owner(blocker);
     if (holder.phase != Phase::running) continue;
+    if (holder.session == waiter.session && std::ranges::count(waiter.outer, holder.key) > 0) {
+      return abort(waiter, {Cause::misuse,
+                            fmt::format("this update needs {}, which an update that encloses it "
+                                        "holds; do the work in that one's transaction, or after it",
+                                        describe(blocker.object)),
+                            blocker.object});
+    }
     const Time spent = *blocker.held_since + patience(holder);
     if (spent <= now && waiter.yields) {
       return abort(waiter, {Cause::conflict, "it gave way to another transaction", blocker.object});

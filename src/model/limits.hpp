@@ -21,6 +21,7 @@ inline constexpr std::size_t client_frame = 8 * mib;
 inline constexpr std::size_t pages_per_fetch = 128;
 inline constexpr std::size_t server_frame = (pages_per_fetch + 4) * spilled_page;
 inline constexpr std::size_t confirmations_per_fetch = 1024;
+inline constexpr std::size_t enclosing_updates = 128;
 inline constexpr std::size_t open_transactions = 1024;   // Per session.
 inline constexpr std::size_t claimed_objects = 200'000;  // Per session; neighbours count once.
 inline constexpr std::size_t watches = 1024;             // Per session.

@@ -144,6 +144,19 @@ struct End {
   std::optional<Key> snapshot;
 };
 
+// Names the client by a secret of its own choice. The earlier of two sessions with one account and
+// secret ends, and its claims are free at once. Answered by Done.
+struct Identify {
+  std::uint64_t secret = 0;
+};
+
+// The updates `outer` cannot go on until update `key` has ended, so it must fail rather than wait
+// for them. Answered by Done.
+struct Enclose {
+  Key key = 0;
+  std::vector<Key> outer;
+};
+
 struct AskStatus {};  // Answered by Status.
 struct Ping {};       // Answered by Done.
 struct Goodbye {};    // The client no longer trusts its cache. Not answered.
@@ -151,7 +164,7 @@ struct Goodbye {};    // The client no longer trusts its cache. Not answered.
 // No request at all just delivers the disclosure, and is not answered.
 using Request = std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, Upload,
                              Commit, AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch,
-                             JoinSnapshot, AskInventory, End>;
+                             JoinSnapshot, AskInventory, End, Identify, Enclose>;
 
 struct ClientMessage {
   MessageNumber seen = 0;     // Answers the callbacks in the server's messages up to this one.

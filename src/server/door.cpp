@@ -29,7 +29,8 @@ struct Refusal : std::runtime_error {
 };
 
 protocol::Hello decode_hello(Bytes frame) {
-  if (const auto version = Decoder(frame).get<std::uint32_t>(); version != protocol::version) {
+  const auto version = Decoder(frame).get<std::uint32_t>();
+  if (version != protocol::version && version != protocol::oldest_version) {
     throw Refusal(Cause::denied,
                   fmt::format("the client speaks version {} of the protocol and the server version "
                               "{}; use a client library that matches the server",

@@ -52,23 +52,29 @@ class Round {
   std::vector<Chore> next_;
 };
 
+// Returns the chores that follow from these.
+std::vector<Chore> perform(client::Client& client, std::span<const Chore> chores) {
+  try {
+    Round round(client);
+    for (const Chore& chore : chores) round.perform(chore);
+    return round.commit();
+  } catch (const Conflict&) {
+    return {};  // Someone is using one of these leaves. The others may be free.
+  }
+}
+
 }  // namespace
 
-void keep_up(client::Client& client, std::vector<Chore> chores) {
-  while (!chores.empty()) {
-    const std::size_t kept = chores.size() - std::min(chores.size(), chores_per_commit);
-    std::vector<Chore> next;
-    try {
-      Round round(client);
-      for (const Chore& chore : std::span(chores).subspan(kept)) round.perform(chore);
-      next = round.commit();
-    } catch (const Conflict&) {
-      next.clear();  // Someone is using one of these leaves. The others may be free.
-    } catch (const Error&) {
-      return;
+void keep_up(client::Client& client, std::vector<Chore> chores) noexcept {
+  try {
+    while (!chores.empty()) {
+      const std::size_t kept = chores.size() - std::min(chores.size(), chores_per_commit);
+      std::vector<Chore> next = perform(client, std::span(chores).subspan(kept));
+      chores.resize(kept);
+      std::ranges::move(next, std::back_inserter(chores));
     }
-    chores.resize(kept);
-    std::ranges::move(next, std::back_inserter(chores));
+  } catch (const std::exception&) {
+    return;
   }
 }
 

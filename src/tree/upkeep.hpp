@@ -13,6 +13,6 @@ struct Chore {
 
 // Reshapes leaves in short transactions that yield to all others. The tree is right whether or not
 // they commit, so failures are ignored: a later change to the leaf brings the chore back.
-void keep_up(client::Client& client, std::vector<Chore> chores);
+void keep_up(client::Client& client, std::vector<Chore> chores) noexcept;
 
 }  // namespace strake::tree

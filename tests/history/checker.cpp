@@ -75,6 +75,7 @@ class Checker {
   Report run() && {
     each<Complaint>([&](const Complaint& it) { breach(Anomaly::complaint, "{}", it.text); });
     check_locks();
+    check_claims();
     collect_attempts();
     each<Answer>([&](const Answer& answer) { settle(answer); });
     // Without every writer's place, sound reads would be blamed.
@@ -119,6 +120,26 @@ class Checker {
           breach(Anomaly::lock_outlived,
                  "process {} fell silent at {:.3f} s but held a lock at {:.3f} s", met.holder,
                  seconds(silence.from), seconds(met.from));
+        }
+      }
+    });
+  }
+
+  void check_claims() {
+    std::map<ObjectId, std::multimap<Duration, const Holding*>> by_grant;
+    each<Holding>([&](const Holding& it) { by_grant[it.object].emplace(it.granted, &it); });
+    each<Holding>([&](const Holding& first) {
+      const auto& grants = by_grant.at(first.object);
+      for (auto next = grants.upper_bound(first.granted);
+           next != grants.end() && next->first < first.confirmed; ++next) {
+        const Holding& second = *next->second;
+        const Duration error = first.machine == second.machine ? Duration{} : options_.clock_error;
+        if (second.process != first.process && second.asked - error > first.granted &&
+            second.granted + error < first.confirmed) {
+          breach(Anomaly::two_holders,
+                 "process {} was granted o{:x} at {:.6f} s, yet process {} held it at {:.6f} s",
+                 second.process, fmt::underlying(first.object), seconds(second.granted),
+                 first.process, seconds(first.confirmed));
         }
       }
     });

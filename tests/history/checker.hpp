@@ -16,6 +16,7 @@ enum class Anomaly : std::uint8_t {
   unsettled,         // P5: nobody learned how a commit ended, so the history cannot be judged.
   id_reused,
   lock_outlived,  // P4
+  two_holders,    // A claim was granted while another process still held one on its object.
   mistold,        // A watch missed, invented or misordered a change.
   complaint,
 };

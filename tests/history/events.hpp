@@ -82,6 +82,17 @@ struct Obstruction {
   Duration until{};
 };
 
+// A claim was asked for and granted, and held() was then called and true. It is recorded anew for
+// each such call, and at first with `confirmed` equal to `granted`.
+struct Holding {
+  Machine machine = 0;
+  Process process = 0;
+  ObjectId object{};
+  Duration asked{};
+  Duration granted{};
+  Duration confirmed{};
+};
+
 // The changes to some objects that a watch has told of since it began or last said "reread".
 struct Telling {
   Machine machine = 0;
@@ -96,7 +107,7 @@ struct Complaint {
   std::string text;
 };
 
-using Event = std::variant<Attempt, Answer, Silence, Obstruction, Telling, Complaint>;
+using Event = std::variant<Attempt, Answer, Silence, Obstruction, Holding, Telling, Complaint>;
 // In any order, so histories merge by concatenation.
 using History = std::vector<Event>;
 

@@ -41,6 +41,12 @@ std::string line_of(const Obstruction& obstruction) {
                      obstruction.from.count(), obstruction.until.count());
 }
 
+std::string line_of(const Holding& holding) {
+  return fmt::format("holding {} {} {:x} {} {} {}", holding.machine, holding.process,
+                     fmt::underlying(holding.object), holding.asked.count(),
+                     holding.granted.count(), holding.confirmed.count());
+}
+
 std::string line_of(const Telling& telling) {
   std::string line =
       fmt::format("telling {} {} {}", telling.machine, telling.process, telling.begin.count());
@@ -152,6 +158,11 @@ Event parse_line(std::string_view line) {
   if (type == "silence") return Silence{words.number(), words.number(), words.time(), words.time()};
   if (type == "obstruction")
     return Obstruction{words.number(), words.number(), words.time(), words.time()};
+  if (type == "holding") {
+    return Holding{
+        words.number(), words.number(), ObjectId{to_number<std::uint64_t>(words.next(), 16)},
+        words.time(),   words.time(),   words.time()};
+  }
   require(type == "complaint", "an event");
   return Complaint{std::string(words.rest())};
 }

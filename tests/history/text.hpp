@@ -13,6 +13,7 @@
 //   answer MACHINE AT ID committed|aborted COMMIT|-
 //   silence MACHINE PROCESS FROM UNTIL
 //   obstruction MACHINE HOLDER FROM UNTIL
+//   holding MACHINE PROCESS OBJECT ASKED GRANTED CONFIRMED
 //   telling MACHINE PROCESS BEGIN OBJECT... OBJECT@COMMIT...
 //   complaint TEXT
 namespace strake::history {

@@ -55,6 +55,12 @@ void Actor::isolate() {
   hold(to_client);
 }
 
+void Actor::reset(Direction told) {
+  for (const Direction direction : {to_server, to_client}) {
+    station.route.connection()->sever(direction, direction == told);
+  }
+}
+
 void Actor::rejoin() {
   station.route.release(to_server);
   station.route.release(to_client);

@@ -84,6 +84,8 @@ class Actor {
   void hold(Direction direction) { station.route.hold(direction); }
   void isolate();
   void rejoin();
+  // Breaks its connection, and only the end that `told` leads to sees that.
+  void reset(Direction told);
 
  private:
   Scheduler& scheduler_;

@@ -39,6 +39,7 @@ class Link final : public client::Link {
   [[nodiscard]] std::uint64_t random() override { return scheduler_.dice().next(); }
   void wait(std::unique_lock<std::mutex>& lock, Time deadline) override;
   void wake() override { woken_.notify(station_.wake_latency); }
+  [[nodiscard]] const void* thread() override { return scheduler_.current_task(); }
 
  private:
   void tick_later();

@@ -36,6 +36,7 @@ class Scheduler {
   [[nodiscard]] Duration now() const { return now_; }
   // Like now(), but never the same twice, so that a history shows the order within an instant.
   [[nodiscard]] Duration stamp() { return ++now_; }
+  [[nodiscard]] const Task* current_task() const { return current_.get(); }
   [[nodiscard]] std::size_t running_tasks() const { return running_tasks_; }
 
   // An action for a machine waits while that is paused.

@@ -258,6 +258,16 @@ TEST_F(Checker, CatchesALockThatOutlivesItsHolder) {
   EXPECT_THAT(found(), ElementsAre(Anomaly::lock_outlived));
 }
 
+TEST_F(Checker, CatchesAClaimWithTwoHolders) {
+  const ObjectId part{5};
+  history.insert(history.end(),
+                 {Holding{0, 1, part, 1s, 2s, 8s}, Holding{0, 1, part, 3s, 4s, 4s},
+                  Holding{0, 2, ObjectId{6}, 3s, 4s, 5s}, Holding{0, 2, part, 7s, 9s, 10s}});
+  EXPECT_THAT(found(), IsEmpty());
+  history.emplace_back(Holding{0, 3, part, 5s, 6s, 6s});
+  EXPECT_THAT(found(), ElementsAre(Anomaly::two_holders));
+}
+
 TEST_F(Checker, FindsOneStaleReadAmongAMillionTransactions) {
   constexpr int rounds = 500'000;
   Dice dice(1);
@@ -275,7 +285,8 @@ TEST_F(Checker, ReadsBackWhatWasWrittenUpToATornLine) {
   commit(2, 2, 3, {read(x, 1), create(y, 0xabc), add(size, ~Value{0})});
   answer(4, offer(3, {}), std::nullopt);
   view(4, 5, {});
-  history.insert(history.end(), {Silence{1, 2, 3s}, Obstruction{1, 2, 4s, 5s}, Complaint{"a\nb"}});
+  history.insert(history.end(), {Silence{1, 2, 3s}, Obstruction{1, 2, 4s, 5s},
+                                 Holding{1, 2, ObjectId{0xab}, 4s, 5s, 6s}, Complaint{"a\nb"}});
   const auto path =
       std::filesystem::temp_directory_path() / ("history-" + std::to_string(getpid()));
   FileWriter writer(path);

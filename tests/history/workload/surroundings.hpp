@@ -2,6 +2,8 @@
 #include <array>
 #include <bit>
 #include <functional>
+#include <map>
+#include <memory>
 #include <mutex>
 #include <random>
 
@@ -54,6 +56,24 @@ class Rumours {
   std::size_t told_ = 0;
 };
 
+// Things that only one thread has at a time.
+template <class T>
+class Turns {
+ public:
+  // Null if another has it. The turn lasts as long as the result.
+  [[nodiscard]] std::shared_ptr<void> take(const T& thing) {
+    const std::scoped_lock lock(mutex_);
+    if (!taken_[thing].expired()) return nullptr;
+    auto turn = std::make_shared<bool>();
+    taken_[thing] = turn;
+    return turn;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<T, std::weak_ptr<void>> taken_;
+};
+
 // A view's token, and what the view had read by then.
 struct SharedView {
   std::string token;
@@ -71,6 +91,7 @@ struct Grapevine {
   Rumours<ObjectId> objects;
   Rumours<Grave> graves;  // Of committed objects that someone set out to erase.
   Rumours<SharedView> snapshots;
+  Turns<std::pair<Process, ObjectId>> edits;
 };
 
 // What a worker needs from the real or simulated world.

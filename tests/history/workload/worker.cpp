@@ -7,12 +7,10 @@
 namespace strake::history {
 namespace {
 
-constexpr std::string_view claim_label = "process ";
-
 std::optional<Process> process_in(const std::string& holder) {
-  const std::size_t at = holder.find(claim_label);
+  const std::size_t at = holder.find(Worker::claim_label);
   if (at == std::string::npos) return std::nullopt;
-  return std::stoul(holder.substr(at + claim_label.size()));
+  return std::stoul(holder.substr(at + Worker::claim_label.size()));
 }
 
 }  // namespace
@@ -35,7 +33,13 @@ bool Worker::step() {
     if (const auto holder = process_in(error.holder())) {
       world_.record(Obstruction{world_.machine, *holder, begin, world_.now()});
     }
+  } catch (const ClaimLost&) {
+    return false;  // Any of the process's threads may meet it. The claim's own checks it.
   } catch (const OutcomeUnknown& error) {
+    if (error.id() != offered_) {
+      world_.record(Complaint{fmt::format("process {} was given the id {}, which is not its own",
+                                          world_.process, error.id().to_string())});
+    }
     grapevine_.transactions.tell(error.id());
   } catch (const Error& error) {
     if (!error.retryable()) {
@@ -96,7 +100,7 @@ void Worker::update(const Body& body, const UpdateOptions& options) {
   std::optional<TransactionId> last;
   const auto attempt = [&](Transaction& transaction) {
     if (last && last != transaction.id()) answer(*last, {Outcome::aborted});
-    last = transaction.id();
+    offered_ = last = transaction.id();
     grapevine_.transactions.tell(*last);
     Recording txn(world_, transaction, std::exchange(begin, world_.now()));
     body(txn);
@@ -117,6 +121,7 @@ void Worker::update_once(const Body& body) {
   const Duration begin = world_.now();
   Transaction transaction = database_.begin();
   const TransactionId id = transaction.id();
+  offered_ = id;
   grapevine_.transactions.tell(id);
   {
     Recording txn(world_, transaction, begin);
@@ -134,26 +139,6 @@ void Worker::update_once(const Body& body) {
   }
 }
 
-void Worker::work_under_claim() {
-  const Layout::Fixture fixture = steps_.any_fixture();
-  const Claim claim = database_.claim(fixture.id, fmt::format("{}{}", claim_label, world_.process));
-  const auto look = [&] {
-    std::string bytes;
-    view([&](Recording& txn) { bytes = text_of(txn.find(fixture.id).value_or(Bytes{})); });
-    return bytes;
-  };
-  const std::string before = look();
-  steps_.think();
-  const std::string after = look();
-  const Process writer = Steps::writer_of(bytes_of(after)).value_or(world_.process);
-  if (claim.held() && before != after && writer != world_.process) {
-    world_.record(
-        Complaint{fmt::format("process {} wrote o{:x} while process {} had claimed it", writer,
-                              static_cast<std::uint64_t>(fixture.id), world_.process)});
-  }
-  update([&](Recording& txn) { steps_.rewrite(txn, fixture); });
-}
-
 // With large enough objects, it takes several commits to stage.
 void Worker::upload() {
   const Layout::Fixture fixture = steps_.any_fixture();
@@ -161,14 +146,9 @@ void Worker::upload() {
   const std::vector<std::byte> bytes = steps_.fresh_bytes(fixture.file, size);
   const std::uint64_t session = database_.counters().sessions;
   Upload upload = database_.upload();
-  bool staged = false;
   try {
     upload.append(bytes);
-    staged = true;
     update([&](Recording& txn) { txn.write(fixture.id, upload, bytes); });
-  } catch (const OutcomeUnknown&) {
-    if (staged) throw;
-    return;  // The id is the library's own, so the history has no attempt for it.
   } catch (const NotFound&) {
     if (database_.counters().sessions == session) throw;
     return;  // Its session ended, and another upload swept it away.

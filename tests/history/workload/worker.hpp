@@ -11,6 +11,9 @@ namespace strake::history {
 // stopped, and then check_history() on everything that was recorded.
 class Worker {
  public:
+  // Followed by the holder's number.
+  static constexpr std::string_view claim_label = "process ";
+
   Worker(Database& database, Surroundings world, Grapevine& grapevine, Shape shape,
          std::uint64_t seed);
   Worker(const Worker&) = delete;
@@ -50,6 +53,7 @@ class Worker {
   Shape shape_;
   Dice dice_;
   Steps steps_;
+  std::optional<TransactionId> offered_;  // Of its last update.
 };
 
 // Every id that an attempt asked to commit or that an answer was about.

@@ -1,0 +1,123 @@
+// The Client's claims.
+#include <fmt/format.h>
+#include <strake/errors.hpp>
+
+#include "client/client.hpp"
+#include "model/limits.hpp"
+
+namespace strake::client {
+
+protocol::Key Client::claim(std::span<const ObjectId> objects, const std::string& label) {
+  check_label(label);
+  if (objects.size() >= limits::claimed_objects) {
+    throw LimitExceeded(
+        fmt::format("a connection may claim fewer than {} objects", limits::claimed_objects));
+  }
+  const auto pages = by_page({objects.begin(), objects.end()});
+  Lock lock(mutex_);
+  const protocol::Key key = ++last_key_;
+  if (!identity_) {
+    identity_ = link_->random();
+    if (current_) identify();
+  }
+  try {
+    const Time until = deadline();
+    for (unsigned retries = 0;; back_off(lock, retries++)) {
+      protocol::Reply reply = insist(lock, protocol::TakeClaim{key, label, pages}, until);
+      // For a read lease, someone may still believe in a claim that has ended.
+      const auto* failure = std::get_if<protocol::Failure>(&reply);
+      if (failure != nullptr && failure->cause == protocol::Cause::unavailable && !over(until)) {
+        continue;
+      }
+      std::ignore = expect<protocol::Done>(reply);
+      current_->claims.insert(key);
+      return key;
+    }
+  } catch (const Claimed&) {
+    throw;
+  } catch (const std::exception&) {
+    if (lock && current_) announce_end(key);  // It may yet be granted.
+    throw;
+  }
+}
+
+void Client::guard(protocol::Key claim, std::span<const ObjectId> objects,
+                   const std::function<std::vector<ClaimedObjects::Digest>()>& read) {
+  Lock lock(mutex_);
+  claimed_.add(claim, objects);
+  // The claim does not stop these, and has missed their sending, so the read must follow them.
+  const Time until = deadline();
+  for (const auto& commit : current_ ? current_->session.commits_under_way() : Calls{}) {
+    if (!await(lock, *commit, until) && !commit->lost) {
+      throw Unavailable("the server did not answer in time; try again");
+    }
+  }
+  lock.unlock();
+  const std::vector<ClaimedObjects::Digest> digests = read();
+  lock.lock();
+  claimed_.fill(claim, digests, std::bind_front(&Client::has_claim, this));
+}
+
+bool Client::has_claim(protocol::Key claim) const {
+  return connected() && current_->claims.contains(claim);
+}
+
+bool Client::was_granted(protocol::Key claim) {
+  const Lock lock(mutex_);
+  return has_claim(claim);
+}
+
+bool Client::holds(protocol::Key claim) {
+  Lock lock(mutex_);
+  const Time until = deadline();
+  // An answer that outlasts the lease that it brings may be old news, so it is asked for again. A
+  // second such shows a slow link, on which no fresher one can be had.
+  for (int answers = 0; has_claim(claim); ++answers) {
+    if (current_->session.use_lease(now()) || answers == 2) {
+      contain([&] { plan_ticks(); });
+      return true;
+    }
+    if (ping(lock, until)) continue;
+    if (link_->interrupted()) return false;  // The caller raises, and so tells nobody.
+    give_up(claim);
+  }
+  return false;
+}
+
+void Client::release(protocol::Key claim) noexcept {
+  Lock lock(mutex_);
+  claimed_.remove(claim);
+  // Wait, so that whoever is told of the release next finds the objects free.
+  if (give_up(claim) && !timed_out_) std::ignore = ping(lock, deadline());
+}
+
+bool Client::give_up(protocol::Key claim) noexcept {
+  if (!current_ || current_->claims.erase(claim) == 0) return false;
+  announce_end(claim);
+  tell();
+  return true;
+}
+
+bool Client::ping(Lock& lock, Time deadline) noexcept {
+  bool answered = false;
+  contain([&] { answered = await(lock, *ask(protocol::Ping{}), deadline); });
+  return answered;
+}
+
+void Client::identify() {
+  if (identity_) contain([&] { std::ignore = ask(protocol::Identify{*identity_}); });
+}
+
+void Client::settle_claimed(Lock& lock) {
+  while (const auto id = claimed_.doubt()) {
+    std::optional<Outcome> outcome;
+    try {
+      outcome = insist<Verdict>(lock, protocol::AskOutcome{*id}).outcome;
+    } catch (const HistoryDiscarded&) {
+      outcome.reset();
+    }
+    claimed_.settle(*id, outcome);
+  }
+}
+
+}  // namespace strake::client

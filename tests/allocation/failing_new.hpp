@@ -1,0 +1,9 @@
+#pragma once
+#include <functional>
+
+namespace strake::sim {
+
+// While this is set, operator new throws whenever it returns true. It must not allocate.
+inline std::function<bool()> allocation_fails;  // NOLINT(*-avoid-non-const-global-variables)
+
+}  // namespace strake::sim

@@ -1,0 +1,69 @@
+// A worker's long edits.
+#include <fmt/format.h>
+
+#include "history/workload/worker.hpp"
+
+namespace strake::history {
+
+void Worker::work_under_claim() {
+  const Layout::Fixture fixture = steps_.any_fixture();
+  // Another claim by this process would rightly end the protection that this one is checked for.
+  const auto turn = grapevine_.edits.take({world_.process, fixture.id});
+  if (!turn) return;
+  const auto complain = [&](const std::string& what) {
+    world_.record(Complaint{fmt::format("process {} claimed o{:x}, and {}", world_.process,
+                                        static_cast<std::uint64_t>(fixture.id), what)});
+  };
+  const auto read = [&](Recording& txn) {
+    return std::string(text_of(txn.find(fixture.id).value_or(Bytes{})));
+  };
+  const auto look = [&] {
+    std::string bytes;
+    view([&](Recording& txn) { bytes = read(txn); });
+    return bytes;
+  };
+
+  Holding holding{world_.machine, world_.process, fixture.id, world_.now()};
+  const Claim claim = database_.claim(fixture.id, fmt::format("{}{}", claim_label, world_.process));
+  holding.granted = holding.confirmed = world_.now();
+  world_.record(holding);
+  bool lost = false;
+  const auto held = [&] {
+    holding.confirmed = world_.now();
+    const bool answer = claim.held();
+    if (answer) world_.record(holding);
+    if (answer && lost) complain("held it again after losing it");
+    lost = lost || !answer;
+    return answer;
+  };
+
+  const std::string draft = look();
+  const bool drafted_under_claim = held();
+  const auto is_anothers_edit = [&](const std::string& bytes) {
+    return bytes != draft &&
+           Steps::writer_of(bytes_of(bytes)).value_or(world_.process) != world_.process;
+  };
+  steps_.think();
+  if (dice_.percent(50)) {
+    const std::string later = look();
+    if (held() && is_anothers_edit(later)) complain("another wrote it while the claim was held");
+  } else if (dice_.percent(50)) {
+    held();
+  }
+
+  std::string replaced;
+  try {
+    update([&](Recording& txn) {
+      replaced = read(txn);
+      txn.write(fixture.id, steps_.fresh_bytes(fixture.file));
+    });
+  } catch (const ClaimLost&) {
+    // Only bytes that name their writer are sure never to come back.
+    const bool unchanged = replaced == draft && Steps::writer_of(bytes_of(draft)).has_value();
+    if (held() || (drafted_under_claim && unchanged)) complain("was wrongly told of its loss");
+    throw;
+  }
+  if (is_anothers_edit(replaced)) complain("its save overwrote another's edit");
+}
+
+}  // namespace strake::history

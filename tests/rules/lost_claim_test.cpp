@@ -1,0 +1,187 @@
+#include "rules/stage.hpp"
+
+namespace strake::sim {
+namespace {
+
+class LostClaim : public Stage {
+ protected:
+  void lose_session(Actor& actor) {
+    actor.reset(to_client);
+    pass(1s);
+  }
+  // Leaves a's write of p in doubt, and a without its claims.
+  void write_unanswered(Direction lost, std::string_view text) {
+    Transaction txn = a.db.begin();
+    set(txn, p, text);
+    a.hold(lost);
+    auto commit = a.start_commit(txn);
+    pass(2 * lease);
+    a.reset(to_client);
+    a.rejoin();
+    EXPECT_THROW(commit.get(), OutcomeUnknown);
+    pass(1s);
+  }
+};
+
+TEST_F(LostClaim, W2StopsASaveOverAnothersEdit) {
+  const std::array<Action, 3> losses{[&] { a.reset(to_server); }, [&] { a.reset(to_client); },
+                                     [&] { restart_server(); }};
+  for (const std::string& start : {std::string("small"), std::string(100'000, 'x')}) {
+    for (const Action& lose : losses) {
+      a.write({p}, start);
+      const Claim claim = a.db.claim(std::array{p, q});
+      lose();
+      pass(10s);
+      b.db.update([&](Transaction& txn) { txn.patch(p, 0, bytes_of("B")); });
+      EXPECT_THAT([&] { a.write({q, p}, "draft"); },
+                  testing::Throws<ClaimLost>(testing::Property(&ClaimLost::object, p)));
+      EXPECT_TRUE(truth(p).starts_with("B"));
+      EXPECT_EQ(truth(q), "0");
+    }
+  }
+}
+
+TEST_F(LostClaim, W2StopsEveryKindOfWrite) {
+  const Claim claim = a.db.claim(std::array{p, q});
+  lose_session(a);
+  pass(10s);
+  b.write({p}, "B");
+  b.db.update([&](Transaction& txn) { txn.erase(q); });
+  EXPECT_THROW(a.db.update([&](Transaction& txn) { txn.erase(p); }), ClaimLost);
+  EXPECT_THROW(a.db.update([&](Transaction& txn) { txn.drop_file("p"); }), ClaimLost);
+  EXPECT_THROW(a.db.update([&](Transaction& txn) { txn.create_at(q, {}); }), ClaimLost);
+  Transaction by_hand = a.db.begin();
+  by_hand.patch(p, 0, bytes_of("A"));
+  EXPECT_THROW(by_hand.commit(), ClaimLost);
+  EXPECT_EQ(truth(p), "B");
+}
+
+TEST_F(LostClaim, W2LetsASaveThroughIfOnlyTheHolderHasChangedTheObject) {
+  const Claim claim = a.db.claim(std::array{p, q});
+  a.write({p}, "1");
+  restart_server();
+  b.write({p2, q}, "B");
+  a.write({p}, "2");
+  a.write({p}, "3");
+  b.write({p}, "B");
+  EXPECT_THROW(a.write({p}, "4"), ClaimLost);
+}
+
+TEST_F(LostClaim, W2EndsWithAReleaseOrAnotherClaim) {
+  Claim first = a.db.claim(std::array{p, q});
+  restart_server();
+  b.write({p, q}, "B");
+  const Claim again = a.db.claim(p);
+  a.write({p}, "A");
+  EXPECT_THROW(a.write({q}, "A"), ClaimLost);
+  first.release();
+  a.write({q}, "A");
+}
+
+TEST_F(LostClaim, W2KnowsTheHoldersUnansweredCommitsFromOthers) {
+  const Claim claim = a.db.claim(p);
+  write_unanswered(to_client, "1");
+  a.write({p}, "one");
+  write_unanswered(to_server, "never");
+  a.write({p}, "2");
+
+  write_unanswered(to_client, "3");
+  pass(10s);
+  b.write({p}, "2");  // Undoes it.
+  EXPECT_THROW(a.write({p}, "4"), ClaimLost);
+}
+
+TEST_F(LostClaim, W2CountsACommitThatWasOnItsWayAsTheHoldersOwn) {
+  b.retain({p});
+  b.isolate();
+  auto write = a.start_write(p, "1");
+  ASSERT_FALSE(write.done());
+  const Claim claim = a.db.claim(p);
+  write.get();
+  restart_server();
+  a.write({p}, "2");
+}
+
+TEST_F(LostClaim, W3IsNotHeldOnceAnotherHasClaimedOrWritten) {
+  const std::array<Action, 2> losses{[&] { a.reset(to_server); },
+                                     [&] {
+                                       a.isolate();
+                                       restart_server();
+                                     }};
+  for (const Action& lose : losses) {
+    for (const bool claims : {true, false}) {
+      const Claim claim = a.db.claim(p);
+      ASSERT_TRUE(claim.held());
+      lose();
+      pass(moment);
+      Actor rival(world, "rival");
+      const Claim second = claims ? rival.db.claim(p) : Claim();
+      if (!claims) rival.increment(p);
+      EXPECT_FALSE(claim.held());
+      a.rejoin();
+    }
+  }
+}
+
+TEST_F(LostClaim, W3IsStillHeldAfterAnIdleHourAndAsksOnlyWhenUnsure) {
+  const Claim claim = a.db.claim(p);
+  pass(1h);
+  EXPECT_TRUE(claim.held());
+  EXPECT_EQ(timed([&] { EXPECT_TRUE(claim.held()); }), 0s);
+}
+
+TEST_F(LostClaim, W3IsHeldOnALinkSlowerThanTheReadLease) {
+  const Claim claim = a.db.claim(p);
+  a.station.route.least_delay = a.station.route.most_delay = 2 * lease;
+  pass(10s);
+  EXPECT_TRUE(claim.held());
+}
+
+TEST_F(LostClaim, W3StaysLostOnceItHasBeenCalledSo) {
+  Workstation& station = world.add_workstation("hasty");
+  Database hasty = world.connect(station, {.cache_bytes = limits::mib, .timeout = 1s});
+  const Claim claim = hasty.claim(p);
+  station.route.hold(to_client);
+  pass(2 * lease);
+  EXPECT_FALSE(claim.held());
+  station.route.release(to_client);
+  pass(moment);
+  EXPECT_FALSE(claim.held());
+  EXPECT_EQ(hasty.counters().sessions, 1U);
+  b.write({p}, "B");
+  EXPECT_THROW(hasty.update([&](Transaction& txn) { set(txn, p, "A"); }), ClaimLost);
+}
+
+TEST_F(LostClaim, E43DoesNotStopItsOwnHolder) {
+  const Claim claim = a.db.claim(p);
+  const Claim others = b.db.claim(q);
+  lose_session(a);
+  a.write({p}, "1");
+  EXPECT_TRUE(a.db.claim(p).held());
+  EXPECT_THROW(a.write({q}, "1"), Claimed);
+}
+
+TEST_F(LostClaim, E13AClaimAndAnEraseNeverBothSucceed) {
+  a.station.route.least_delay = a.station.route.most_delay = 25ms;
+  for (Duration delay = 0ms; delay < 150ms; delay += 10ms) {
+    const ObjectId id = b.db.update([&](Transaction& txn) { return txn.create(file, {}); });
+    auto claiming = a.start([&] {
+      try {
+        return a.db.claim(id);
+      } catch (const NotFound&) {
+        return Claim();
+      }
+    });
+    pass(delay);
+    bool erased = true;
+    try {
+      b.db.update([&](Transaction& txn) { txn.erase(id); });
+    } catch (const Claimed&) {
+      erased = false;
+    }
+    EXPECT_NE(claiming.get().held(), erased) << delay.count();
+  }
+}
+
+}  // namespace
+}  // namespace strake::sim

@@ -1,0 +1,149 @@
+// What update() returns or throws is true of the caller's own transaction.
+#include "base/codec.hpp"
+#include "protocol/replies.hpp"
+#include "rules/stage.hpp"
+
+namespace strake::sim {
+namespace {
+
+using OwnOutcome = Stage;
+
+TEST_F(OwnOutcome, E8AnIdThatHasCommittedIsMisuseEvenIfTheAnswerWouldBeLost) {
+  const TransactionId id = a.db.new_transaction_id();
+  a.db.update([&](Transaction& txn) { set(txn, p, "1"); }, {.id = id});
+  a.retain({q});
+  a.hold(to_client);
+  auto second =
+      a.start([&] { a.db.update([&](Transaction& txn) { set(txn, q, "1"); }, {.id = id}); });
+  a.reset(to_client);
+  a.rejoin();
+  EXPECT_THROW(second.get(), Misuse);
+  EXPECT_EQ(truth(q), "0");
+}
+
+TEST_F(OwnOutcome, E8AnIdThatCommitsWhileTheFunctionRunsIsMisuseToo) {
+  const TransactionId id = a.db.new_transaction_id();
+  auto slow = a.start([&] {
+    const auto body = [&](Transaction& txn) {
+      set(txn, q, "1");
+      pass(1s);
+      a.hold(to_client);
+    };
+    a.db.update(body, {.id = id});
+  });
+  a.db.update([&](Transaction& txn) { set(txn, p, "1"); }, {.id = id});
+  pass(2s);
+  a.reset(to_client);
+  a.rejoin();
+  EXPECT_THROW(slow.get(), Misuse);
+}
+
+TEST_F(OwnOutcome, E9TheFunctionsExceptionPassesAFailureThatItNeverSaw) {
+  int runs = 0;
+  const auto body = [&](Transaction& txn) {
+    set(txn, p, "cancelled");
+    if (++runs > 1) return;
+    b.write({p}, "B");
+    pass(moment);
+    throw std::logic_error("cancel");
+  };
+  EXPECT_THROW(a.db.update(body), std::logic_error);
+  EXPECT_EQ(truth(p), "B");
+}
+
+TEST_F(OwnOutcome, E10AReplyOfTheWrongKindEndsTheSession) {
+  Connection::Receiver& receiver = a.station.route.connection()->receivers[to_client];
+  receiver = [honest = receiver](Connection& connection, Packet packet) {
+    if (packet.kind == Packet::Kind::frame) {
+      auto frame = decode<protocol::ServerFrame>(packet.frame.bytes());
+      protocol::Reply& reply = std::get<protocol::ServerMessage>(frame).reply;
+      if (std::holds_alternative<protocol::Committed>(reply)) reply = protocol::Done{};
+      packet.frame = encode(frame);
+    }
+    honest(connection, packet);
+  };
+  int runs = 0;
+  a.db.update([&](Transaction& txn) {
+    if (++runs > 1) throw std::logic_error("it has committed, and is run again");
+    set(txn, p, "1");
+  });
+  EXPECT_EQ(a.db.counters().sessions, 2U);
+  EXPECT_EQ(a.read(p), "1");
+}
+
+TEST_F(OwnOutcome, E11ACommitInDoubtStaysSoInANewHistory) {
+  a.retain({p});
+  a.hold(to_client);
+  auto write = a.start_write(p, "1");
+  server.stop(Crash::kill);
+  server.create_database();
+  start_server();
+  a.reset(to_client);
+  a.rejoin();
+  EXPECT_THROW(write.get(), OutcomeUnknown);
+}
+
+class Nested : public Stage {
+ protected:
+  using Step = std::function<void(Transaction&)>;
+
+  // Says whether `inner` was refused inside an update that has done `outer`, which commits at once.
+  bool refused(const Step& outer, const Action& inner) {
+    int runs = 0;
+    return a.db.update([&](Transaction& txn) {
+      if (++runs > 1) throw std::logic_error("the outer update was defeated");
+      outer(txn);
+      bool misuse = false;
+      try {
+        inner();
+      } catch (const Misuse&) {
+        misuse = true;
+      }
+      set(txn, r, "outer");
+      return misuse;
+    });
+  }
+  Action updating(Step step) {
+    return [this, step = std::move(step)] { a.db.update(step); };
+  }
+
+  const Step read_p = [this](Transaction& txn) { txn.read(p); };
+  const Step write_p = [this](Transaction& txn) { set(txn, p, "1"); };
+};
+
+TEST_F(Nested, W13AnUpdateThatWouldDefeatOneAroundItIsMisuse) {
+  EXPECT_TRUE(refused(read_p, updating(write_p)));
+  EXPECT_TRUE(refused(read_p, updating([&](Transaction&) { a.increment(p); })));
+  EXPECT_TRUE(refused([&](Transaction& txn) { txn.read_for_update(p); },
+                      updating([&](Transaction& txn) { txn.read_for_update(p); })));
+  EXPECT_TRUE(refused([&](Transaction& txn) { std::ignore = txn.scan(file).begin(); },
+                      updating([&](Transaction& txn) { txn.create(file, {}); })));
+  EXPECT_TRUE(refused([&](Transaction& txn) { std::ignore = txn.lookup("keel"); },
+                      updating([&](Transaction& txn) { txn.bind("keel", p); })));
+  EXPECT_TRUE(refused(read_p, [&] {
+    Transaction by_hand = a.db.begin();
+    write_p(by_hand);
+    by_hand.commit();
+  }));
+  Transaction earlier = a.db.begin();
+  write_p(earlier);
+  EXPECT_TRUE(refused(read_p, [&] { earlier.commit(); }));
+  EXPECT_EQ(truth(p), "0");
+}
+
+TEST_F(Nested, W13OtherUpdatesGoAhead) {
+  EXPECT_FALSE(refused(read_p, [&] { a.increment(p2); }));
+  EXPECT_FALSE(refused(write_p, updating(read_p)));
+
+  // Another thread's is not inside it.
+  int runs = 0;
+  a.db.update([&](Transaction& txn) {
+    const std::string seen = get(txn, p);
+    if (++runs == 1) a.start_write(p, "thread").get();
+    set(txn, q, seen);
+  });
+  EXPECT_EQ(truth(q), "thread");
+}
+
+}  // namespace
+}  // namespace strake::sim

@@ -1,0 +1,81 @@
+#include "base/codec.hpp"
+#include "rules/stage.hpp"
+
+namespace strake::sim {
+namespace {
+
+class UploadFault : public Stage {
+ protected:
+  static constexpr Duration timeout = 2s;
+
+  [[nodiscard]] Upload uploaded(Database& db) const {
+    Upload upload = db.upload();
+    upload.append(bytes_of(mesh));
+    return upload;
+  }
+
+  const std::string mesh = std::string((2 * limits::mib) + 1, 'm');
+  Workstation& station = world.add_workstation("hasty");
+  Database hasty = world.connect(station, {.cache_bytes = limits::mib, .timeout = timeout});
+};
+
+TEST_F(UploadFault, E3AnUnansweredBatchIsNotTheCallersCommit) {
+  std::ignore = uploaded(hasty);  // So that the log has room, and the next batch enters it.
+  pass(1s);
+  Connection::Receiver& receiver = station.route.connection()->receivers[to_server];
+  receiver = [this, plain = receiver](Connection& connection, const Packet& packet) {
+    if (packet.kind == Packet::Kind::frame &&
+        std::holds_alternative<protocol::Commit>(
+            decode<protocol::ClientMessage>(packet.frame.bytes()).request)) {
+      stall_disk();
+    }
+    plain(connection, packet);
+  };
+  EXPECT_THROW(std::ignore = uploaded(hasty), Unavailable);
+  resume_disk();
+  pass(1s);
+
+  Upload upload = hasty.upload();
+  EXPECT_THROW(hasty.update([&](Transaction&) { upload.append(bytes_of(mesh)); }), Unavailable);
+  resume_disk();
+}
+
+TEST_F(UploadFault, E43ItCarriesOnAfterAResetThatOnlyTheClientSees) {
+  Upload upload = uploaded(a.db);
+  a.reset(to_client);
+  upload.append(bytes_of(mesh));
+  a.reset(to_client);
+  a.db.update([&](Transaction& txn) { txn.write(p, upload); });
+  EXPECT_TRUE(truth(p) == mesh + mesh);
+}
+
+TEST_F(UploadFault, E43ASweepSparesTheConnectionsOwn) {
+  const Upload first = uploaded(a.db);
+  restart_server();
+  pass(2s);
+  const Upload second = uploaded(a.db);
+  a.db.update([&](Transaction& txn) { txn.write(p, first); });
+  EXPECT_TRUE(truth(p) == mesh);
+}
+
+TEST_F(UploadFault, E43ManyWaitOnceForAServerThatHasGone) {
+  const std::array<Action, 2> faults{[&] { server.machine().pause(); },
+                                     [&] { server.crash(Crash::kill); }};
+  for (const Action& fault : faults) {
+    Duration struck{};
+    const auto body = [&](Transaction& txn) {
+      for (int i = 0; i < 4; ++i) txn.create(file, uploaded(hasty));
+      Upload last = uploaded(hasty);
+      fault();
+      struck = now();
+      last.append(bytes_of(mesh));
+    };
+    EXPECT_THROW(hasty.update(body), Unavailable);
+    EXPECT_LT(now() - struck, timeout * 3 / 2);
+    server.machine().resume();
+    pass(1s);
+  }
+}
+
+}  // namespace
+}  // namespace strake::sim
