@@ -10,8 +10,6 @@
 namespace strake::api {
 namespace {
 
-// Not a serial that tree nodes have, so that no user's bytes can be taken for one.
-constexpr Serial chunk_serial = 2;
 constexpr std::uint32_t stub_format = 1;
 constexpr std::size_t chunks_per_fetch = 64;
 
@@ -133,7 +131,8 @@ void Chunks::write_chunk(std::size_t index, std::size_t offset, Bytes bytes) {
     std::ranges::copy(bytes, &merged[offset]);
     bytes = merged;
   }
-  work_->put(object_id(pages_[index], chunk_serial), Kind::internal, bytes);
+  work_->put(object_id(pages_[index], chunk_serial), Kind::internal, bytes,
+             /*in_part=*/!merged.empty());
 }
 
 void Chunks::drop_from(std::size_t count) {
@@ -152,6 +151,15 @@ void Chunks::assign(Bytes bytes) {
 void Chunks::erase() {
   assign({});
   std::ignore = save();
+}
+
+void Chunks::erase_readable(client::Work& work, Bytes stub) {
+  std::ignore = parse(stub);
+  try {
+    Chunks(work, stub).erase();
+  } catch (const Corrupt&) {
+    return;
+  }
 }
 
 Buffer Chunks::save() {

@@ -25,6 +25,7 @@ class Chunks {
   [[nodiscard]] static std::size_t stub_size(std::uint64_t size);
 
   [[nodiscard]] std::uint64_t size() const { return size_; }
+  [[nodiscard]] std::span<const PageId> pages() const { return pages_; }
   // The range must lie within size(). The transaction keeps none of the pages.
   void read(std::uint64_t offset, std::span<std::byte> into) const;
   [[nodiscard]] Buffer read_all() const;
@@ -34,6 +35,8 @@ class Chunks {
   // Reuses the pages.
   void assign(Bytes bytes);
   void erase();
+  // Erases a stub's chunks, unless the list of them is lost to damage.
+  static void erase_readable(client::Work& work, Bytes stub);
   // Finishes a change. The caller stores the stub that it returns.
   [[nodiscard]] Buffer save();
 

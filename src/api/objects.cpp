@@ -111,7 +111,8 @@ void Objects::patch(ObjectId id, const Object& old, std::uint64_t offset, Bytes 
 }
 
 void Objects::erase(ObjectId id, const Object& old) {
-  if (old.kind == Kind::stub) take_chunks(id, old).erase();
+  current_.erase(id);
+  if (old.kind == Kind::stub) Chunks::erase_readable(*work_, old.bytes);
   work_->erase(id);
 }
 

@@ -41,9 +41,22 @@ ObjectId place_near(Open& open, ObjectId neighbour, std::uint64_t size) {
 void erase_objects(Open& open, FileId file) {
   client::PageScan pages(open.work, file);
   while (const auto step = pages.next()) {
-    for (const Object& object : step->page.objects()) {
+    const Page known = Remnant::known_part(step->page);
+    for (const Object& object : known.objects()) {
       open.objects.erase(object_id(step->id, object.serial), object);
     }
+    if (!step->page.whole()) open.work.erase_lost(step->id);
+  }
+}
+
+// One that is lost to damage may be erased, though nothing says whether it was there.
+void erase_object(Open& open, ObjectId id) {
+  try {
+    open.objects.erase(id, open.objects.get(id));
+  } catch (const Corrupt&) {
+    if (!open.work.read_page(page_of(id)).is_lost(serial_of(id))) throw;
+    api::require_file(open, open.work.file_of(page_of(id)));
+    open.work.erase(id);
   }
 }
 
@@ -141,7 +154,7 @@ void Transaction::patch(ObjectId id, std::uint64_t offset, Bytes bytes) & {
 
 void Transaction::erase(ObjectId id) & {
   attempt().change([&](Open& open) {
-    open.objects.erase(id, open.objects.get(id));
+    erase_object(open, id);
     open.erased.push_back(id);
   });
 }

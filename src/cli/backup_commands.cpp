@@ -14,6 +14,7 @@
 #include "dump/dump.hpp"
 #include "dump/load.hpp"
 #include "folder/accounts.hpp"
+#include "lost/losses.hpp"
 
 namespace strake::cli {
 namespace {
@@ -69,6 +70,17 @@ void restore(const std::string& source, const std::string& folder,
 void verify(const std::string& path) {
   const std::string found = backup::verify(path, ProgressBar("Verifying").listener());
   write_output(found);
+}
+
+void list_losses(const Target& target, bool erase) {
+  const auto client = open_client(target, "strake lost");
+  const auto losses = lost::find_losses(*client, erase, ProgressBar("Reading").listener());
+  if (losses.empty()) return write_output("No page is damaged\n");
+  for (const std::string& loss : losses) {
+    write_output(fmt::format("{}: {}\n", erase ? "Erased" : "Lost", printable(loss)));
+  }
+  if (erase) return;
+  throw Corrupt("pages are damaged. Restore a backup, or give up what is listed with --erase");
 }
 
 void dump(const Target& target) {

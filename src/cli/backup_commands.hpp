@@ -11,6 +11,7 @@ void take_backup(const Target& target, const std::string& destination);
 void restore(const std::string& source, const std::string& folder,
              const std::optional<std::string>& archive, const std::optional<std::string>& until);
 void verify(const std::string& path);
+void list_losses(const Target& target, bool erase);
 void dump(const Target& target);
 void load(const std::string& path, const std::string& folder);
 

@@ -36,6 +36,7 @@ struct Arguments {
   std::string path;
   std::optional<std::string> until;
 
+  bool erase = false;
   bool json = false;
   double interval_seconds = 1;
   std::optional<unsigned> count;
@@ -216,6 +217,10 @@ void add_backup_commands(CLI::App& app, Arguments& args) {
       *app.add_subcommand("verify", "Check a backup, an archive or a stopped database");
   checking.add_option("PATH", args.path, "Its folder")->required();
   checking.callback([&] { verify(args.path); });
+
+  auto& listing = client_command(app, "lost", "List what damaged pages have cost", args);
+  listing.add_flag("--erase", args.erase, "Erase it for good, so that backups work again");
+  listing.callback([&] { list_losses(args.target, args.erase); });
 
   client_command(app, "dump", "Write one state to standard output, as JSON Lines", args)
       .callback([&] { dump(args.target); });

@@ -325,7 +325,7 @@ void Reader::release() {
 std::optional<Object> Reader::locked(ObjectId id) const {
   const Footprint::Hold* hold = find_in(footprint_.holds, page_of(id));
   if (hold == nullptr || !hold->image || !hold->locked.contains(serial_of(id))) return std::nullopt;
-  return hold->image->find(serial_of(id));
+  return hold->image->is_lost(serial_of(id)) ? std::nullopt : hold->image->find(serial_of(id));
 }
 
 std::size_t Reader::known_size(PageId page) {

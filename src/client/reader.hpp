@@ -50,6 +50,8 @@ class Reader {
   };
 
   [[nodiscard]] std::optional<Object> find_in_page(const Page& page, Serial serial) {
+    if (!page.whole()) [[unlikely]]
+      return page.find(serial);
     ++index_;
     if (index_ >= page.count() || page.serial(index_) != serial) {
       index_ = page.lower_bound(serial);

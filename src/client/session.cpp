@@ -262,7 +262,8 @@ void Session::take_pages(Pages& reply, const Call& call) {
     if (!page.replaces.is_all()) {
       page.content = page.replaces.empty() ? base : base.replace(page.replaces, page.content);
     }
-    if (page.standing != Standing::untracked) {  // C5
+    // A damaged page may be mended with no commit to say so.
+    if (page.standing != Standing::untracked && page.content.whole()) {  // C5
       cache_.install(page.page, page.content, page.version, page.standing);
     }
   }

@@ -120,12 +120,23 @@ void Work::release() {
   reader_.release();
 }
 
-void Work::put(ObjectId id, Kind kind, Bytes bytes) {
+void Work::put(ObjectId id, Kind kind, Bytes bytes, bool in_part) {
   check(bytes.size() <= limits::stored_object, "larger objects are stored in chunks");
-  write(page_of(id), {serial_of(id), kind, Buffer::copy(bytes)});
+  write(page_of(id), {serial_of(id), kind, Buffer::copy(bytes), in_part});
 }
 
 void Work::erase(ObjectId id) { write(page_of(id), {serial_of(id)}); }
+
+void Work::erase_lost(PageId page) {
+  const Page image = read_page(page);
+  if (image.whole()) return;
+  const Page known = Remnant::known_part(image);
+  if (known.count() == 0) erase(object_id(page, 0));
+  for (const Object& object : known.objects()) {
+    put(object_id(page, object.serial), object.kind, object.bytes);
+  }
+  writes_.clear_beneath(page);
+}
 
 void Work::write(PageId page, WriteSet::Write write) {
   const ObjectId id = object_id(page, write.serial);

@@ -48,8 +48,11 @@ class Work {
   void release();
 
   // Copies the bytes. It does not read the object, so find() first unless the id is new.
-  void put(ObjectId id, Kind kind, Bytes bytes);
+  // Only what the user has changed `in_part` may be logged as a patch, which needs the old image.
+  void put(ObjectId id, Kind kind, Bytes bytes, bool in_part = false);
   void erase(ObjectId id);
+  // Erases whatever a damaged page has lost, so that the commit leaves it whole.
+  void erase_lost(PageId page);
   // About how large the page is with this transaction's changes. Locks nothing.
   [[nodiscard]] std::size_t page_size(PageId page);
 

@@ -64,8 +64,10 @@ bool WriteSet::set(PageId page, Write write, const std::optional<Object>& commit
                                     limits::transaction_redo / limits::mib));
   }
   tell_baselines(object_id(page, write.serial), earlier);
-  auto& [writes, growth, is_private] = pages_[page];
-  undo_.push_back({object_id(page, write.serial), growth, std::exchange(redo_bytes_, total)});
+  auto& [writes, growth, is_private, cleared] = pages_[page];
+  undo_.push_back(
+      {object_id(page, write.serial), growth, std::exchange(redo_bytes_, total), cleared});
+  write.in_part &= earlier == nullptr || earlier->in_part;
   growth +=
       footprint(write.object()) - footprint(earlier != nullptr ? earlier->object() : committed);
   const auto place = std::ranges::lower_bound(writes, write.serial, {}, &Write::serial);
@@ -87,7 +89,7 @@ void WriteSet::tell_baselines(ObjectId id, const Write* replaced) {
 void WriteSet::roll_back(std::size_t mark) {
   for (; undo_.size() > mark; undo_.pop_back()) {
     Undo& undo = undo_.back();
-    auto& [writes, growth, is_private] = pages_.at(page_of(undo.id));
+    auto& [writes, growth, is_private, cleared] = pages_.at(page_of(undo.id));
     const auto place = std::ranges::lower_bound(writes, serial_of(undo.id), {}, &Write::serial);
     tell_baselines(undo.id, &*place);
     if (undo.earlier) {
@@ -96,6 +98,7 @@ void WriteSet::roll_back(std::size_t mark) {
       writes.erase(place);
     }
     growth = undo.growth;
+    cleared = undo.cleared;
     redo_bytes_ = undo.redo_bytes;
     if (writes.empty() && !is_private) pages_.erase(page_of(undo.id));
   }
@@ -147,10 +150,11 @@ std::vector<Redo> WriteSet::redo(
       parts.push_back(builder.finish());
     }
     if (builder.size() == 0) builder.reserve(std::min(left, limits::redo_part + limits::page));
+    if (changes.cleared) builder.clear(page);
     for (const Write& write : changes.writes) {
       const ObjectId id = object_id(page, write.serial);
       if (const auto object = write.object()) {
-        add_record(builder, id, *object, locked(id));
+        add_record(builder, id, *object, write.in_part ? locked(id) : std::nullopt);
       } else if (!changes.is_private) {
         builder.erase(id);
       }

@@ -17,6 +17,7 @@ class WriteSet {
     Serial serial = 0;
     std::optional<Kind> kind;  // Nothing if the object is erased.
     Buffer bytes;
+    bool in_part = false;  // It may be logged as a patch.
     // How many releases had come before the bytes were last lent to the user.
     mutable std::optional<std::uint32_t> lent_after{};
 
@@ -34,6 +35,9 @@ class WriteSet {
   // `committed` is the object that it replaces, if known. Says whether it is the object's first
   // write. Throws LimitExceeded, changing nothing.
   bool set(PageId page, Write write, const std::optional<Object>& committed);
+  // The commit will erase all of the page that has not been written. It is undone with the last
+  // write, which must be a whole one to this page. Reads do not show it.
+  void clear_beneath(PageId page) { pages_.at(page).cleared = true; }
 
   // roll_back() undoes the writes made since a mark, unless forget_marks() has come between.
   [[nodiscard]] std::size_t mark() const { return undo_.size(); }
@@ -44,7 +48,7 @@ class WriteSet {
   // What the writes add to the page's size.
   [[nodiscard]] std::ptrdiff_t growth(PageId page) const;
   [[nodiscard]] Page overlay(PageId page, Page committed) const;
-  // At least one part. An object that `locked(id)` gives is patched, if that is shorter.
+  // At least one part. A write `in_part` of what `locked(id)` gives is a patch, if that is shorter.
   [[nodiscard]] std::vector<Redo> redo(
       const std::function<std::optional<Object>(ObjectId)>& locked) const;
 
@@ -55,6 +59,7 @@ class WriteSet {
     std::vector<Write> writes;  // By serial.
     std::ptrdiff_t growth = 0;
     bool is_private = false;
+    bool cleared = false;
   };
 
   // How things stood before a write.
@@ -62,6 +67,7 @@ class WriteSet {
     ObjectId id{};
     std::ptrdiff_t growth = 0;
     std::size_t redo_bytes = 0;
+    bool cleared = false;
     std::optional<Write> earlier;
   };
 

@@ -76,7 +76,7 @@ Standing Caches::publish(const PageRedo& redo, CommitNumber commit, SessionId wr
     history_.follow(redo.page, commit - 1);
     hot_pages_.note(redo.page, writer, outdated.size(), now);
   }
-  history_.record(redo.page, commit, writer, now, redo.objects);
+  history_.record(redo.page, commit, writer, now, redo.changed());
   return copies_.standing(redo.page, writer);
 }
 

@@ -24,7 +24,18 @@ Failure failure_for(Admission admission) {
     return {Cause::limit_exceeded,
             "a page would outgrow its limit; create objects near fewer others"};
   }
+  if (admission == Admission::page_damaged) {
+    return {Cause::corrupt,
+            "it changes part of an object or index that is damaged on the server's disk; see "
+            "`strake status`"};
+  }
   return overloaded();
+}
+
+Admission admit(Store& store, std::span<const Redo> parts) {
+  Admission admission = Admission::granted;
+  for (const Redo& part : parts) admission = std::max(admission, store.vouch_for(part));
+  return admission == Admission::granted ? store.admit(parts) : admission;
 }
 
 }  // namespace
@@ -81,6 +92,7 @@ bool Committer::upload(Transaction& transaction, Redo part, Time now) {
     transactions_.abort(transaction, *failure);
     return false;
   }
+  std::ignore = store_.vouch_for(part);  // So that any read is under way by its turn.
   if (part.size() > 0) transactions_.add_part(transaction, std::move(part));
   return true;
 }
@@ -97,7 +109,7 @@ bool Committer::commit(Transaction& transaction, MessageNumber request, protocol
   Transaction::Step step;
   step.wanted.reserve(transaction.parts.front().pages().size());
   transaction.for_each_page([&](const PageRedo& redo) {
-    step.wanted.push_back({Granule::of(redo.page), Lock::writing(redo.objects)});
+    step.wanted.push_back({Granule::of(redo.page), Lock::writing(redo.changed())});
   });
   transaction.steps.push_back(std::move(step));
   return true;
@@ -143,7 +155,7 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
   });
   if (!failure) {
     const Admission admission =
-        now < opens_at_ ? Admission::later : store_.admit(transaction.parts);
+        now < opens_at_ ? Admission::later : admit(store_, transaction.parts);
     if (admission == Admission::later) return false;
     if (admission != Admission::granted) failure = failure_for(admission);
   }

@@ -26,6 +26,7 @@ auto unfilled(Outgoing& outgoing) {
 }
 
 void fill(protocol::PageReply& page, Page image) {
+  if (!image.whole()) page.replaces = ObjectSet::all();
   page.content = page.replaces.is_all() ? std::move(image) : image.select(page.replaces);
 }
 

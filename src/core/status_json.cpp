@@ -93,6 +93,7 @@ Json describe(std::vector<T> items, Rank rank) {
 
 Json problems(const StoreStatus& store, const HostReport& host) {
   Json list = host.problems;
+  if (!store.damage.empty()) list.push_back(store.damage);
   if (store.disk_full) list.push_back("the disk is full, so commits are refused; free some space");
   return list;
 }

@@ -52,6 +52,16 @@ void ObjectSet::add(const ObjectSet& other) {
   for (const Range range : both) add(range);
 }
 
+void ObjectSet::remove(Range range) {
+  const auto before = [](Range low, Range high) { return low.last < high.first; };
+  const auto [first, last] = std::ranges::equal_range(ranges_, range, before);
+  if (first == last) return;
+  Ranges rest;
+  if (first->first < range.first) rest.push_back({first->first, range.first - 1});
+  if ((last - 1)->last > range.last) rest.push_back({range.last + 1, (last - 1)->last});
+  ranges_.insert(ranges_.erase(first, last), rest.begin(), rest.end());
+}
+
 bool ObjectSet::contains(Serial serial) const { return covers(ranges_, {serial, serial}); }
 
 bool ObjectSet::contains(const ObjectSet& other) const {

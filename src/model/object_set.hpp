@@ -25,6 +25,7 @@ class ObjectSet {
   void add(Range range);
   void add(Serial serial) { add(Range{serial, serial}); }
   void add(const ObjectSet& other);
+  void remove(Range range);
   void clear() { ranges_.clear(); }
 
   [[nodiscard]] bool empty() const { return ranges_.empty(); }

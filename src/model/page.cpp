@@ -2,8 +2,11 @@
 
 #include <algorithm>
 
+#include <strake/errors.hpp>
+
 #include "base/check.hpp"
 #include "base/codec.hpp"
+#include "model/remnant.hpp"
 
 namespace strake {
 namespace {
@@ -38,6 +41,12 @@ Page Page::build(std::span<const Object> objects) {
 
 Page Page::parse(Buffer image) {
   if (image.size() == 0) return {};
+  if (Remnant::is_encoded_in(image.bytes())) {
+    std::ignore = Remnant::parse(image);
+    Page page(std::move(image), 0);
+    page.whole_ = false;
+    return page;
+  }
   const auto count = Decoder(image.bytes()).get<std::uint64_t>();
   if (count == 0 || count >= image.size() / sizeof(Slot)) {
     throw Malformed("a page's slots overrun it");
@@ -55,6 +64,19 @@ Page Page::parse(Buffer image) {
   }
   if (begin != page.size()) throw Malformed("a page's objects do not end where it does");
   return page;
+}
+
+void Page::report_loss() const { throw Corrupt(Remnant::parse(image_).loss.cause); }
+
+bool Page::is_lost(Serial serial) const {
+  return !whole_ && Remnant::parse(image_).loss.serials.contains(serial);
+}
+
+std::optional<Object> Page::find_in_remnant(Serial wanted) const {
+  const auto [objects, loss] = Remnant::parse(image_);
+  const auto object = objects.find(wanted);  // It points into this page's own bytes.
+  if (!object && loss.serials.contains(wanted)) throw Corrupt(loss.cause);
+  return object;
 }
 
 void Page::warm_around(std::size_t index) const {
@@ -79,12 +101,13 @@ Page::Window Page::window(Serial wanted) const {
 
 std::vector<Object> Page::objects() const {
   std::vector<Object> all;
-  all.reserve(count_);
+  all.reserve(count());
   for (std::size_t index = 0; index < count_; ++index) all.push_back((*this)[index]);
   return all;
 }
 
 Page Page::select(const ObjectSet& serials) const {
+  if (!whole_) report_loss();
   std::vector<Object> chosen;
   for (const auto [first, last] : serials.ranges()) {
     for (std::size_t index = lower_bound(first); index < count_ && serial(index) <= last; ++index) {
@@ -95,6 +118,11 @@ Page Page::select(const ObjectSet& serials) const {
 }
 
 Page Page::replace(const ObjectSet& serials, const Page& newer) const {
+  if (auto left = Remnant::of(*this)) {
+    left->objects = left->objects.replace(serials, newer);
+    for (const ObjectSet::Range range : serials.ranges()) left->loss.serials.remove(range);
+    return left->as_page();
+  }
   std::vector<Object> merged = objects();
   std::erase_if(merged, [&](const Object& object) { return serials.contains(object.serial); });
   const auto kept = std::ssize(merged);

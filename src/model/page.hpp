@@ -26,6 +26,9 @@ struct Object {
 //   the objects, each padded with zeros to a multiple of 8 bytes
 //
 // A page with no objects is no bytes at all.
+//
+// A page that is not whole() holds a Remnant. Its find() throws Corrupt for a serial that is lost,
+// as do count() and all else that speaks of the page's objects together.
 class Page {
  public:
   Page() = default;
@@ -40,7 +43,11 @@ class Page {
     return sizeof(Slot) + padded(size);
   }
   [[nodiscard]] std::size_t size() const { return image_.size(); }
-  [[nodiscard]] std::size_t count() const { return count_; }
+  [[nodiscard]] bool whole() const { return whole_; }
+  [[nodiscard]] std::size_t count() const {
+    if (!whole_) report_loss();
+    return count_;
+  }
   // Whether the two share their bytes.
   [[nodiscard]] bool same_as(const Page& other) const {
     return image_.data() == other.image_.data();
@@ -75,9 +82,10 @@ class Page {
 
   [[nodiscard]] std::optional<Object> find(Serial wanted) const {
     const std::size_t index = lower_bound(wanted);
-    if (index == count_ || serial(index) != wanted) return std::nullopt;
-    return (*this)[index];
+    if (index != count_ && serial(index) == wanted) return (*this)[index];
+    return whole_ ? std::nullopt : find_in_remnant(wanted);
   }
+  [[nodiscard]] bool is_lost(Serial serial) const;
 
   // Starts bringing the slots into the processor's cache.
   void warm_slots() const { warm({image_.data(), std::min(slot_offset(count_), size())}); }
@@ -107,6 +115,9 @@ class Page {
     std::size_t span;
   };
 
+  [[noreturn]] void report_loss() const;
+  [[nodiscard]] std::optional<Object> find_in_remnant(Serial wanted) const;
+
   // Where a serial would be if the page's were hashes, as a tree's are. Zero for small serials.
   [[nodiscard]] std::size_t guess(Serial wanted) const {
     return std::uint64_t{wanted} * count_ >> 32;
@@ -126,6 +137,7 @@ class Page {
   Buffer image_;
   std::uint32_t count_ = 0;
   bool has_stubs_ = false;
+  bool whole_ = true;
 };
 
 }  // namespace strake

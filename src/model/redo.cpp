@@ -9,7 +9,7 @@
 namespace strake {
 namespace {
 
-enum class Operation : std::uint8_t { put, patch, erase };
+enum class Operation : std::uint8_t { put, patch, erase, clear };
 
 constexpr int operation_shift = 30;
 constexpr int kind_shift = 28;
@@ -32,7 +32,7 @@ Record next_record(Decoder& records) {
   const auto operation = static_cast<Operation>(description >> operation_shift);
   const auto kind = static_cast<Kind>(description >> kind_shift & 3);
   const std::size_t size = description & ((1U << kind_shift) - 1);
-  if (operation > Operation::erase || kind > Kind::internal || size > limits::stored_object) {
+  if (kind > Kind::internal || size > limits::stored_object) {
     throw Malformed("a redo record has a bad header");
   }
   const auto offset = operation == Operation::patch ? records.get<std::uint32_t>() : 0;
@@ -43,13 +43,20 @@ PageRedo next_section(Decoder& redo) {
   PageRedo section{.page = redo.get<PageId>()};
   section.records = redo.take(redo.get<std::uint32_t>());
   if (section.records.empty()) throw Malformed("redo names a page but does not change it");
+  std::uint64_t least_serial = 0;
   for (Decoder records(section.records); !records.done();) {
     const auto [operation, offset, object] = next_record(records);
-    if (!section.objects.empty() && object.serial <= section.objects.ranges().back().last) {
+    const bool clears = operation == Operation::clear;
+    if (clears ? !section.objects.empty() || object.serial != 0 : object.serial < least_serial) {
       throw Malformed("redo records are out of order");
     }
+    if (!clears) least_serial = std::uint64_t{object.serial} + 1;
+    section.clears |= clears;
     section.objects.add(object.serial);
     if (operation == Operation::put) section.growth += Page::footprint(object.bytes.size());
+    section.needs_image |=
+        !section.clears && (operation == Operation::patch ||
+                            (object.kind == Kind::internal && object.serial != chunk_serial));
   }
   return section;
 }
@@ -66,6 +73,7 @@ class Draft {
     auto old = objects_.begin();
     for (Decoder records(change); !records.done();) {
       const Record record = next_record(records);
+      if (record.operation == Operation::clear) old = objects_.end();
       while (old != objects_.end() && old->serial < record.object.serial) merged_.push_back(*old++);
       const bool exists = old != objects_.end() && old->serial == record.object.serial;
       if (record.operation == Operation::put) merged_.push_back(record.object);
@@ -89,6 +97,46 @@ class Draft {
   std::vector<Object> merged_;
   std::map<Serial, std::vector<std::byte>> patched_;
 };
+
+// What is lost is accounted for within this many bytes, which no page's growth has counted.
+constexpr std::size_t most_for_a_loss = limits::mib;
+
+void account_for(const Record& record, Bytes encoded, Remnant::Loss& loss) {
+  const Serial serial = record.object.serial;
+  const bool patches = record.operation == Operation::patch;
+  if (record.operation == Operation::clear || (loss.one_object && !patches)) loss.serials.clear();
+  if (!loss.serials.contains(serial)) return;
+
+  const std::array erase{serial, describe(Operation::erase, {}, 0)};
+  const Bytes kept = patches ? encoded : std::as_bytes(std::span(erase));
+  if (loss.records.size() + kept.size() > most_for_a_loss) loss.location = 0;
+  if (loss.location != 0) loss.records.insert(loss.records.end(), kept.begin(), kept.end());
+  if (!patches && loss.serials.ranges().size() * sizeof(ObjectSet::Range) < most_for_a_loss) {
+    loss.serials.remove({serial, serial});
+  }
+}
+
+// Calls `each(record, its bytes)`.
+template <class Each>
+void for_each_record(Bytes records, Each each) {
+  for (Decoder decoder(records); !decoder.done();) {
+    const Record record = next_record(decoder);
+    const Bytes bytes = record.object.bytes;
+    const auto size = static_cast<std::size_t>(bytes.data() + bytes.size() - records.data());
+    each(record, records.first(size));
+    records = records.subspan(size);
+  }
+}
+
+Page apply_to_remnant(Remnant left, std::span<const Bytes> changes) {
+  for (const Bytes change : changes) {
+    for_each_record(change, [&](const Record& record, Bytes encoded) {
+      account_for(record, encoded, left.loss);
+    });
+  }
+  left.objects = apply_redo(left.objects, changes);
+  return left.as_page();
+}
 
 }  // namespace
 
@@ -120,6 +168,10 @@ void RedoBuilder::erase(ObjectId id) {
   add(id, std::array{serial_of(id), describe(Operation::erase, {}, 0)}, {});
 }
 
+void RedoBuilder::clear(PageId page) {
+  add(object_id(page, 0), std::array{Serial{0}, describe(Operation::clear, {}, 0)}, {});
+}
+
 void RedoBuilder::add(ObjectId id, std::span<const std::uint32_t> header, Bytes bytes) {
   if (bytes_.empty() || load<PageId>(&bytes_[section_]) != page_of(id)) {
     section_ = bytes_.size();
@@ -140,11 +192,25 @@ Redo RedoBuilder::finish() {
 
 Page apply_redo(const Page& base, std::span<const Bytes> changes) {
   if (changes.empty()) return base;
+  if (auto left = Remnant::of(base)) return apply_to_remnant(std::move(*left), changes);
   warm(base.encoded().bytes());
   for (const Bytes change : changes) warm(change, limits::page);
   Draft draft(base);
   for (const Bytes change : changes) draft.apply(change);
   return draft.finish();
+}
+
+Page mend(const Remnant& left, const Page& damaged) {
+  std::vector<Bytes> changes;
+  for_each_record(left.loss.records,
+                  [&](const Record& /*record*/, Bytes encoded) { changes.push_back(encoded); });
+  RedoBuilder puts;
+  for (const Object& object : left.objects.objects()) {
+    puts.put(object_id(0, object.serial), object.kind, object.bytes);
+  }
+  const Redo redo = puts.finish();
+  for (const PageRedo& page : redo.pages()) changes.push_back(page.records);
+  return apply_redo(damaged, changes);
 }
 
 }  // namespace strake

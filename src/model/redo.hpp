@@ -1,7 +1,7 @@
 #pragma once
 #include <vector>
 
-#include "model/page.hpp"
+#include "model/remnant.hpp"
 
 namespace strake {
 
@@ -11,6 +11,11 @@ struct PageRedo {
   Bytes records;           // Points into the Redo.
   ObjectSet objects;       // The serials that the records name.
   std::size_t growth = 0;  // The most that the records can add to the page's image.
+  bool clears = false;     // They begin by erasing every object.
+  // What they write is of no use without the page's image: they patch, or belong to a tree.
+  bool needs_image = false;
+
+  [[nodiscard]] ObjectSet changed() const { return clears ? ObjectSet::all() : objects; }
 };
 
 // Redo records, as a client builds them and the log stores them.
@@ -19,8 +24,9 @@ struct PageRedo {
 //     for each serial, ascending: u32 serial, u32 operation << 30 | kind << 28 | size,
 //                                 u32 offset (patch only), `size` bytes
 //
-// The operations are put (0), patch (1) and erase (2). Redo that parses applies to any page: a
-// patch that misses its object, like an erase of nothing, changes nothing.
+// The operations are put (0), patch (1), erase (2) and clear (3), which erases every object. A
+// clear names serial 0, and comes before the page's other records. Redo that parses applies to any
+// page: a patch that misses its object, like an erase of nothing, changes nothing.
 class Redo {
  public:
   Redo() = default;
@@ -42,6 +48,7 @@ class RedoBuilder {
   void put(ObjectId id, Kind kind, Bytes bytes);
   void patch(ObjectId id, std::uint32_t offset, Bytes bytes);
   void erase(ObjectId id);
+  void clear(PageId page);
   void reserve(std::size_t size) { bytes_.reserve(size); }
   [[nodiscard]] std::size_t size() const { return bytes_.size(); }
   // Leaves the builder empty.
@@ -56,5 +63,7 @@ class RedoBuilder {
 
 // `base` after each of `changes`, the `records` of its PageRedos, oldest first.
 [[nodiscard]] Page apply_redo(const Page& base, std::span<const Bytes> changes);
+// The page that a remnant stands for, given the image that was damaged.
+[[nodiscard]] Page mend(const Remnant& left, const Page& damaged);
 
 }  // namespace strake

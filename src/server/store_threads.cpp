@@ -2,6 +2,8 @@
 
 #include <sys/resource.h>
 
+#include <spdlog/spdlog.h>
+
 #include "server/flush_pace.hpp"
 
 namespace strake::server {
@@ -12,6 +14,7 @@ constexpr int maintainers = 4;
 // They give way to the log, but not so far that they starve while holding a lock.
 constexpr int maintainer_niceness = 8;
 constexpr auto maintainer_rest = std::chrono::milliseconds(10);
+constexpr std::uint64_t steps_per_report = 64;
 
 }  // namespace
 
@@ -78,9 +81,19 @@ void StoreThreads::cap_log() {
 
 void StoreThreads::maintain() {
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + maintainer_niceness);
-  while (!stopping_ && !alarm_.sounded()) {
+  for (std::uint64_t steps = 0; !stopping_ && !alarm_.sounded(); ++steps) {
     if (!store_.maintain()) std::this_thread::sleep_for(maintainer_rest);
+    if (steps % steps_per_report == 0) log_damage();
   }
+}
+
+void StoreThreads::log_damage() {
+  const std::unique_lock lock(logging_, std::try_to_lock);
+  if (!lock) return;
+  const std::string damage = store_.status().damage;
+  if (damage == std::exchange(logged_damage_, damage)) return;
+  if (damage.empty()) return spdlog::info("no page is known to be damaged any more");
+  spdlog::error("{}", damage);
 }
 
 }  // namespace strake::server

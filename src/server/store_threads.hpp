@@ -25,6 +25,7 @@ class StoreThreads {
   void index();
   void cap_log();
   void maintain();
+  void log_damage();
 
   Store& store_;
   Signal& flush_wanted_;
@@ -33,6 +34,8 @@ class StoreThreads {
   Alarm& alarm_;
   Signal index_wanted_;
   std::mutex indexing_;  // Keeps the forced states in order on their way to the core.
+  std::mutex logging_;   // Guards the next.
+  std::string logged_damage_;
   std::atomic<bool> stopping_ = false;
   std::vector<std::jthread> threads_;
 };

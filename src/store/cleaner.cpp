@@ -28,6 +28,7 @@ Progress Cleaner::fold(std::uint64_t bytes) {
   auto batch =
       contents_.backlog.take(std::min(bytes / bytes_per_change_ + 1, most_changes_per_fold));
   if (!batch) return Progress::none;
+  Output output = begin_output();
   const CommitNumber as_of = horizon(batch->changes.back().commit);
 
   std::vector<PageId> pages;
@@ -45,16 +46,15 @@ Progress Cleaner::fold(std::uint64_t bytes) {
   }
 
   prunes_earned_ += prunes_per_folded_page * recipes.size();
-  const auto written = build_and_write(std::move(recipes));
-  contents_.backlog.hand_back(*batch, written.has_value());
+  const bool written = build_and_write(std::move(recipes), output);
+  contents_.backlog.hand_back(*batch, written && output.all_placed);
   if (!written) return Progress::no_room;
-  bytes_per_change_ = (3 * bytes_per_change_ + *written / batch->changes.size()) / 4 + 1;
-  bytes_folded_ += *written;
+  bytes_per_change_ = (3 * bytes_per_change_ + output.bytes / batch->changes.size()) / 4 + 1;
+  bytes_folded_ += output.bytes;
   return Progress::some;
 }
 
-std::optional<std::uint64_t> Cleaner::build_and_write(std::vector<Recipe> recipes) {
-  std::uint64_t total = 0;
+bool Cleaner::build_and_write(std::vector<Recipe> recipes, Output& output) {
   for (auto next = recipes.begin(); next != recipes.end();) {
     std::vector<Recipe> some;
     for (std::uint64_t size = 0; next != recipes.end() && size < options_.batch_bytes * 3 / 2;
@@ -63,36 +63,35 @@ std::optional<std::uint64_t> Cleaner::build_and_write(std::vector<Recipe> recipe
       size += next->changes.empty() ? 0 : next->changes.front().place.size;
       some.push_back(std::move(*next));
     }
-    const auto written =
-        write(Stream::cleaned, contents_.builder.build(std::move(some)), 2 * options_.batch_bytes);
-    if (!written) return std::nullopt;
-    total += *written;
+    const auto images = contents_.builder.build(std::move(some));
+    if (!write(Stream::cleaned, images, 2 * options_.batch_bytes, output)) return false;
   }
-  return total;
+  return true;
 }
 
-std::optional<std::uint64_t> Cleaner::write(Stream stream, std::span<const Image> images,
-                                            std::uint64_t bytes_per_write) {
-  std::uint64_t total = 0;
+bool Cleaner::write(Stream stream, std::span<const Image> images, std::uint64_t bytes_per_write,
+                    Output& output) {
   const auto place = [&](const Image& image, Location location) {
-    contents_.index.place(image, location, stream == Stream::cleaned);
-    total += location.size();
+    output.all_placed &=
+        contents_.index.place(image, location, stream == Stream::cleaned, output.mends);
+    output.bytes += location.size();
   };
   while (!images.empty()) {
     std::size_t count = 0;
     for (std::uint64_t size = 0; count < images.size() && size < bytes_per_write;) {
       size += images[count++].page.size();
     }
-    if (!contents_.file.write(stream, images.first(count), place)) return std::nullopt;
+    if (!contents_.file.write(stream, images.first(count), place)) return false;
     images = images.subspan(count);
   }
-  return total;
+  return true;
 }
 
 Progress Cleaner::compact(bool eager, std::uint64_t bytes_per_write) {
   Slabs& slabs = contents_.file.slabs();
   const auto victim = slabs.pick_victim(eager);
   if (!victim) return Progress::none;
+  Output output = begin_output();
 
   // An image that has redo waiting would soon be written again, so it is folded, not copied.
   std::vector<Image> copies;
@@ -104,11 +103,12 @@ Progress Cleaner::compact(bool eager, std::uint64_t bytes_per_write) {
       copies.push_back(std::move(image));
     }
   }
-  if (!write(Stream::cleaned, contents_.builder.build(std::move(successors)), bytes_per_write) ||
-      !write(Stream::compacted, copies, bytes_per_write)) {
+  const auto folded = contents_.builder.build(std::move(successors));
+  if (!write(Stream::cleaned, folded, bytes_per_write, output) ||
+      !write(Stream::compacted, copies, bytes_per_write, output)) {
     return Progress::no_room;
   }
-  slabs.finish_compacting();
+  if (output.all_placed) slabs.finish_compacting();
   probe<"slab compacted">();
   return Progress::some;
 }
@@ -152,6 +152,18 @@ Progress Cleaner::tend_old_versions(bool folding, bool disk_short) {
   for (const PageId page : released) contents_.index.prune(page);
   if (!released.empty()) return Progress::some;
   return !within_limits && contents_.snapshots->expire_oldest() ? Progress::some : Progress::none;
+}
+
+Progress Cleaner::mend() {
+  const auto page = contents_.index.damage().next_after(last_tried_);
+  if (!page) return Progress::none;
+  last_tried_ = *page;
+  Output output = begin_output();
+  auto recipe = contents_.index.recipe(*page, contents_.newest().commit(), Use::no);
+  const auto images = recipe ? contents_.builder.build({std::move(*recipe)}) : std::vector<Image>();
+  if (images.empty() || !images.front().page.whole()) return Progress::none;
+  return write(Stream::cleaned, images, options_.batch_bytes, output) ? Progress::some
+                                                                      : Progress::no_room;
 }
 
 Progress Cleaner::warm() {

@@ -19,15 +19,24 @@ class Cleaner {
   Progress compact(bool eager, std::uint64_t bytes_per_write);
   // Drops the old versions that ended snapshots kept, and holds the rest within their limits.
   Progress tend_old_versions(bool folding, bool disk_short);
+  // Tries the next damaged page again, and stores it anew if it is whole.
+  Progress mend();
   // After a restart, reads one more slab into the cache, if the whole database fits there.
   Progress warm();
 
  private:
   [[nodiscard]] CommitNumber horizon(CommitNumber oldest_unfolded) const;
-  // Both return the bytes that they wrote, or nothing if the disk has no room.
-  std::optional<std::uint64_t> build_and_write(std::vector<Recipe> recipes);
-  std::optional<std::uint64_t> write(Stream stream, std::span<const Image> images,
-                                     std::uint64_t bytes_per_write);
+  // One job's writing.
+  struct Output {
+    std::uint64_t mends = 0;  // The damage's count when the job began.
+    std::uint64_t bytes = 0;
+    bool all_placed = true;
+  };
+  [[nodiscard]] Output begin_output() const { return {contents_.index.damage().mends()}; }
+  // Both fail if the disk has no room.
+  [[nodiscard]] bool build_and_write(std::vector<Recipe> recipes, Output& output);
+  [[nodiscard]] bool write(Stream stream, std::span<const Image> images,
+                           std::uint64_t bytes_per_write, Output& output);
   // A later version that would serve every snapshot that needs this image.
   [[nodiscard]] std::optional<Recipe> successor(const Image& image);
   [[nodiscard]] std::vector<Image> images_in(Slabs::Index slab, std::uint64_t bytes_per_read);
@@ -38,6 +47,7 @@ class Cleaner {
   std::atomic<std::uint64_t> bytes_per_change_ = limits::page;  // A moving average.
   std::atomic<std::uint64_t> bytes_folded_ = 0;
   std::atomic<std::size_t> prunes_earned_ = 0;
+  PageId last_tried_ = 0;  // Of the damaged pages.
   std::optional<Slabs::Index> next_to_warm_ = 0;
 };
 

@@ -70,6 +70,7 @@ bool Maintenance::step() {
   const bool cramped = eager || space_.short_after(backlog_limit_ / 2);
   if (cramped) contents_.file.slabs().forget_peak(1);
   tally.note(tending_.take([&] { return cleaner_.tend_old_versions(folded, cramped); }));
+  tally.note(mending_.take([&] { return mend(); }));
   tally.note(warming_.take([&] { return cleaner_.warm(); }));
 
   const auto [progressed, out_of_room] = tally;
@@ -110,6 +111,14 @@ void Maintenance::note_idle_step() {
   pacer_.note_idle_step();
   const std::uint64_t steps = pacer_.quiet() ? 1 : quiet_spells_per_peak * options_.quiet_steps;
   contents_.file.slabs().forget_peak(1.0 / steps);
+}
+
+// A read of a bad sector is slow, and wears the disk.
+Progress Maintenance::mend() {
+  if (++steps_since_mending_ < options_.quiet_steps) return Progress::none;
+  const Progress progress = cleaner_.mend();
+  if (progress != Progress::some) steps_since_mending_ = 0;
+  return progress;
 }
 
 Progress Maintenance::extend_log() {
@@ -156,7 +165,7 @@ Progress Maintenance::checkpoint(bool eager) {
   const std::uint64_t distance = std::min(options_.checkpoint_bytes, backlog_limit_ / 4);
   const bool due =
       std::max(advanced, cleaned.resume.address - cleaned_at_checkpoint_) >= distance ||
-      dead >= 2 * distance;
+      dead >= 2 * distance || contents_.index.damage().changed();
   const bool frees_space = dead > 0 || (advanced > 0 && freed >= segments_.size());
   if (!due && !(eager && frees_space)) return Progress::none;
   if (!checkpoints_.write(replay, log_, options_.receipts_per_file)) return Progress::no_room;

@@ -44,6 +44,7 @@ class Maintenance {
   // Says whether it folded.
   bool write_pages(bool eager, Tally& tally);
   void note_idle_step();
+  Progress mend();
   Progress extend_log();
   Progress remove_spare(bool eager);
   Progress checkpoint(bool eager);
@@ -62,12 +63,14 @@ class Maintenance {
   Pacer pacer_;
   std::uint64_t cleaned_at_checkpoint_;
   Time log_end_recorded_ = disk_.steady_now();
+  std::uint64_t steps_since_mending_ = 0;
   std::atomic<std::uint64_t> steps_ = 0;
   std::atomic<std::uint64_t> backlog_limit_ = 0;
   Turn changing_segments_;
   Turn checkpointing_;
   Turn tending_;
   Turn compacting_;
+  Turn mending_;
   Turn warming_;
 };
 

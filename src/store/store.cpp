@@ -223,7 +223,9 @@ CommitNumber Store::verify(Disk& disk, const OnProgress& progress) {
       const PageId id = (extents[done] * extent_pages) + page;
       recipes.push_back(contents.index.recipe(id, contents.last_commit(), Use::no).value());
     }
-    std::ignore = contents.builder.build(std::move(recipes), PageBuilder::OnDamage::throw_corrupt);
+    for (const Image& image : contents.builder.build(std::move(recipes))) {
+      if (const auto left = Remnant::of(image.page)) throw Corrupt(left->loss.cause);
+    }
   }
   return contents.last_commit();
 }
@@ -253,6 +255,15 @@ Admission Store::admit(std::span<const Redo> parts) {
   state.log.reserve(log_bytes);
   for (const Redo& part : parts) state.contents.page_limit.admit(part);
   return Admission::granted;
+}
+
+Admission Store::vouch_for(const Redo& part) {
+  Admission admission = Admission::granted;
+  for (const PageRedo& redo : part.pages()) {
+    if (!redo.needs_image) continue;
+    admission = std::max(admission, state_->contents.builder.vouch_for(redo.page));
+  }
+  return admission;
 }
 
 LogPosition Store::append_part(const TransactionId& id, Redo part) {
@@ -354,7 +365,8 @@ StoreStatus Store::status() const {
           .backlog_bytes = state.contents.backlog.weight(),
           .backlog_limit = state.maintenance.backlog_limit(),
           .kept_log_bytes = state.tail.held_bytes(),
-          .disk_full = state.space.full()};
+          .disk_full = state.space.full(),
+          .damage = state.contents.index.damage().summary()};
 }
 
 }  // namespace strake

@@ -51,6 +51,7 @@ enum class Admission : std::uint8_t {
   later,    // The log or the cleaner is behind.
   disk_full,
   page_too_large,  // A page might outgrow limits::spilled_page.
+  page_damaged,    // What it writes could not be read.
 };
 
 struct StoreStatus {
@@ -67,6 +68,7 @@ struct StoreStatus {
   std::uint64_t backlog_limit = 0;   // Commits wait at this much.
   std::uint64_t kept_log_bytes = 0;  // For read_log().
   bool disk_full = false;
+  std::string damage;  // Says which pages have been found damaged, if any.
 };
 
 // Told how far a long job has come, in any unit.
@@ -103,6 +105,9 @@ class Store {
   // number of leading parts, between other records, and a last part that commits it. Its parts
   // change different pages. Commit numbers count up by one.
   [[nodiscard]] Admission admit(std::span<const Redo> parts);
+  // Whether what the part writes could be read. It may have to read a page first, which it leaves
+  // to maintain(). So it is best asked early, and again before admit().
+  [[nodiscard]] Admission vouch_for(const Redo& part);
   LogPosition append_part(const TransactionId& id, Redo part);
   LogPosition append_commit(const TransactionId& id, CommitNumber commit, Redo last_part);
   // Needs an admit({}) that was granted. New extents come in the order of their indexes.
@@ -131,7 +136,8 @@ class Store {
   // If `state` has expired and the version is gone, it is later than any commit.
   [[nodiscard]] CommitNumber version(PageId page, const Snapshot& state) const;
   // From any thread. A page that was never written is empty. A `bulk` read leaves the cache as it
-  // is. All throw Corrupt or SnapshotExpired; try_read gives nothing where read would wait.
+  // is. A damaged page is not whole(). All throw Corrupt or SnapshotExpired; try_read gives nothing
+  // where read would wait.
   [[nodiscard]] std::vector<Page> read(std::span<const PageId> pages, const Snapshot& state,
                                        bool bulk);
   [[nodiscard]] Page read(PageId page, const Snapshot& state, bool bulk) {

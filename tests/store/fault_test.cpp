@@ -202,7 +202,7 @@ TEST(StoreRot, S4CommitsToADamagedPageHarmNoOther) {
     rig.idle();
     EXPECT_EQ(rig.store->status().backlog_bytes, 0);
     const Snapshot state = rig.store->newest();
-    EXPECT_THROW(std::ignore = rig.store->read(0, state, false), Corrupt);
+    EXPECT_THROW(std::ignore = rig.store->read(0, state, false).find(0), Corrupt);
     for (PageId n = 0; n < Rig::page_count; ++n) rig.verify_page(Rig::nth_page(n), state);
     rig.store.reset();
     EXPECT_THROW(Store::verify(rig.disk, [](auto, auto) {}), Corrupt);

@@ -75,6 +75,12 @@ class Chain {
   [[nodiscard]] bool dirty() const { return base_ + 1 < versions_.size(); }
   // Whether it says no more than the page table does.
   [[nodiscard]] bool idle() const { return versions_.size() == 1 && !base().cached; }
+  // Whether the newest version can be built with no read of the page file.
+  [[nodiscard]] bool in_memory() const {
+    const auto cached = [](const Version& version) { return version.cached != nullptr; };
+    return base().location.size() == 0 ||
+           std::ranges::any_of(std::span(versions_).subspan(base_), cached);
+  }
   [[nodiscard]] const Footprint& footprint() const { return footprint_; }
   // The newest image is no larger than this, and exactly this large if measured().
   [[nodiscard]] std::uint64_t size_bound() const { return size_ + growth_; }

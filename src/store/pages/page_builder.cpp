@@ -3,6 +3,8 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/check.hpp"
+#include "base/probe.hpp"
+#include "model/limits.hpp"
 
 namespace strake::storage {
 namespace {
@@ -67,7 +69,8 @@ void PageBuilder::fetch_starts(std::span<Recipe> recipes) {
   if (sources.empty()) return;
   auto starts = file_.read(sources);
   for (auto start = starts.begin(); Recipe & recipe : recipes) {
-    if (!recipe.start) recipe.start = std::move(*start++);
+    if (recipe.start) continue;
+    if (auto& page = *start++) recipe.start = try_to_mend(recipe.id, std::move(*page));
   }
 }
 
@@ -79,7 +82,13 @@ bool PageBuilder::fetch(Recipe& recipe) {
     const bool same = again->source.location == recipe.source.location &&
                       again->changes.size() == recipe.changes.size();
     misses_here = same ? misses_here + 1 : 0;
-    if (misses_here == 2) report_damage(recipe);
+    if (misses_here == 2) {
+      if (recipe.start) {
+        log_.report_damage(std::ranges::find_if(recipe.changes, &Change::only_in_log)->place);
+      }
+      again->start = remnant_for(recipe);
+      misses_here = 0;
+    }
     recipe = std::move(*again);
     fetch_starts({&recipe, 1});
   }
@@ -95,22 +104,39 @@ bool PageBuilder::fetch_changes(Recipe& recipe) {
   return true;
 }
 
-void PageBuilder::report_damage(const Recipe& recipe) const {
-  if (!recipe.start) file_.report_damage(recipe.source);
-  log_.report_damage(std::ranges::find_if(recipe.changes, &Change::only_in_log)->place);
+std::optional<Page> PageBuilder::remnant_for(const Recipe& recipe) {
+  const ImageAddress& damaged = recipe.source;
+  const Remnant left{.loss = {.cause = file_.describe_damage(damaged),
+                              .one_object = file_of_(damaged.id) == chunk_file,
+                              .commit = damaged.commit,
+                              .location = damaged.location.bits()}};
+  if (!index_.note_damage(recipe, left.loss.cause)) return std::nullopt;
+  probe<"damaged image met">();
+  return left.as_page();
 }
 
-std::vector<Image> PageBuilder::build(std::vector<Recipe> recipes, OnDamage on_damage) {
+Page PageBuilder::try_to_mend(PageId id, Page page) {
+  // The damaged image may itself be a remnant.
+  for (std::set<std::uint64_t> tried{0};;) {
+    const auto left = Remnant::of(page);
+    if (!left || !tried.insert(left->loss.location).second) break;
+    const ImageAddress address{id, left->loss.commit, Location(left->loss.location)};
+    const auto damaged = file_.read({&address, 1}).front();
+    if (!damaged) break;
+    Page mended = mend(*left, *damaged);
+    if (mended.size() > limits::spilled_page) break;
+    probe<"damaged image read after all">();
+    page = std::move(mended);
+  }
+  return page;
+}
+
+std::vector<Image> PageBuilder::build(std::vector<Recipe> recipes) {
   fetch_starts(recipes);
   std::vector<Image> images;
   images.reserve(recipes.size());
   for (Recipe& recipe : recipes) {
-    try {
-      if (fetch(recipe)) images.push_back(cook(recipe));
-    } catch (const Corrupt&) {
-      if (on_damage == OnDamage::throw_corrupt) throw;
-      images.push_back({.id = recipe.id, .commit = recipe.commit, .damaged = true});
-    }
+    if (fetch(recipe)) images.push_back(cook(recipe));
   }
   return images;
 }
@@ -145,8 +171,37 @@ bool PageBuilder::refresh_postponed() {
   std::vector<Recipe> recipes;
   recipes.reserve(pages.size());
   for (const PageId id : pages) recipes.push_back(*newest_recipe(id));
-  for (const Image& image : build(std::move(recipes))) index_.remember(image);
+  std::set<PageId> whole;
+  for (const Image& image : build(std::move(recipes))) {
+    index_.remember(image);
+    if (image.page.whole()) whole.insert(image.id);
+  }
+  const std::lock_guard lock(mutex_);
+  for (const PageId id : pages) {
+    const auto awaited = vouched_.find(id);
+    if (awaited == vouched_.end()) continue;
+    const bool damaged = !whole.contains(id) && index_.damage().has(id);
+    awaited->second = damaged ? Admission::page_damaged : Admission::granted;
+  }
   return !pages.empty();
+}
+
+Admission PageBuilder::vouch_for(PageId id) {
+  // Commits that are aborted leave theirs behind. One commit's pages are far fewer than this.
+  constexpr std::size_t most_vouched = 1 << 22;
+  if (index_.in_memory(id)) return Admission::granted;
+  const std::lock_guard lock(mutex_);
+  if (vouched_.size() > most_vouched) vouched_.clear();
+  const auto [entry, added] = vouched_.try_emplace(id, Admission::later);
+  if (added) postponed_.insert(id);
+  const Admission admission = entry->second;
+  if (admission == Admission::page_damaged) vouched_.erase(entry);
+  return admission;
+}
+
+void PageBuilder::stop_vouching(PageId id) {
+  const std::lock_guard lock(mutex_);
+  vouched_.erase(id);
 }
 
 }  // namespace strake::storage

@@ -5,26 +5,32 @@
 
 namespace strake::storage {
 
-// Turns recipes into images, reading the disk where it must. Thread-safe.
+// Turns recipes into images, reading the disk where it must. An image that cannot be read is noted
+// as damage, and a remnant stands in for it. Thread-safe.
 class PageBuilder {
  public:
-  PageBuilder(PageIndex& index, PageFile& file, const KeptLog& log)
-      : index_(index), file_(file), log_(log) {}
+  using FileOf = std::function<std::optional<FileId>(PageId)>;
+  PageBuilder(PageIndex& index, PageFile& file, const KeptLog& log, FileOf file_of)
+      : index_(index), file_(file), log_(log), file_of_(std::move(file_of)) {}
 
   // As in Store.
   [[nodiscard]] std::vector<Page> read(std::span<const PageId> ids, const Snapshot& state,
                                        bool bulk);
   [[nodiscard]] std::optional<Page> try_read(PageId id, const Snapshot& state, bool bulk);
-  // Leaves out the versions that have been dropped meanwhile.
-  enum class OnDamage : std::uint8_t { mark_image, throw_corrupt };
-  [[nodiscard]] std::vector<Image> build(std::vector<Recipe> recipes,
-                                         OnDamage on_damage = OnDamage::mark_image);
+  // Leaves out the versions that have been dropped meanwhile. Throws if it needs old redo, and
+  // cannot read that from the log.
+  [[nodiscard]] std::vector<Image> build(std::vector<Recipe> recipes);
 
   // Builds a page's newest version, so that the index learns its size and readers find it ready.
   // Never waits for the disk: what needs that is left for refresh_postponed().
   void refresh(PageId id);
   void postpone_refresh(PageId id);
   bool refresh_postponed();
+  // Whether the page's newest version has just been seen to be whole. If that takes a read, it is
+  // left for refresh_postponed(), and the answer is `later`.
+  [[nodiscard]] Admission vouch_for(PageId id);
+  // The next vouch_for() will look again.
+  void stop_vouching(PageId id);
 
  private:
   [[nodiscard]] Recipe recipe_in(const Snapshot& state, PageId id, Use use);
@@ -35,14 +41,21 @@ class PageBuilder {
   [[nodiscard]] bool fetch(Recipe& recipe);
   // Says whether the recipe is then all in memory.
   [[nodiscard]] bool fetch_changes(Recipe& recipe);
-  [[noreturn]] void report_damage(const Recipe& recipe) const;
+  // To stand in for its source. Nothing if that has moved.
+  [[nodiscard]] std::optional<Page> remnant_for(const Recipe& recipe);
+  // As much of the page as can be had now that its damaged image has been tried again.
+  [[nodiscard]] Page try_to_mend(PageId id, Page page);
   [[nodiscard]] std::optional<Recipe> newest_recipe(PageId id);
 
   PageIndex& index_;
   PageFile& file_;
   const KeptLog& log_;
-  std::mutex mutex_;
+  const FileOf file_of_;
+  std::mutex mutex_;  // Guards the next two.
   std::set<PageId> postponed_;
+  // The pages that commits wait for, and what reading each has shown. The cache might not keep
+  // them.
+  std::map<PageId, Admission> vouched_;
 };
 
 }  // namespace strake::storage

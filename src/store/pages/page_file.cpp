@@ -14,16 +14,11 @@ constexpr std::size_t image_header = sizeof(PageId) + sizeof(CommitNumber);
 constexpr std::uint64_t most_slabs_per_growth = 16;
 
 std::uint64_t stored_size(const Image& image) {
-  if (image.damaged) return Location::unit;
   if (image.page.size() == 0) return 0;
   return round_up(frame_header + image_header + image.page.size(), Location::unit);
 }
 
 void encode_image(std::span<std::byte> frame, const Image& image, std::uint64_t salt) {
-  if (image.damaged) {
-    std::ranges::fill(frame, std::byte{});
-    return;
-  }
   std::byte* payload = frame.data() + frame_header;
   store(payload, image.id);
   store(payload + sizeof image.id, image.commit);
@@ -79,7 +74,7 @@ std::vector<std::optional<Page>> PageFile::read(std::span<const ImageAddress> ad
     reads.push_back({round_down(address.location.offset()), rest.first(size)});
     rest = rest.subspan(size);
   }
-  file_->read(reads);
+  read_or_zero(reads);
 
   std::vector<std::optional<Page>> pages(addresses.size());
   for (std::size_t i = 0; i < addresses.size(); ++i) {
@@ -91,9 +86,22 @@ std::vector<std::optional<Page>> PageFile::read(std::span<const ImageAddress> ad
   return pages;
 }
 
-void PageFile::report_damage(const ImageAddress& address) const {
-  storage::report_damage(disk_, name, address.location.offset(),
-                         fmt::format("page {} fails its checksum", address.id));
+void PageFile::read_or_zero(std::span<const File::Read> reads) {
+  try {
+    file_->read(reads);
+  } catch (const DiskError&) {
+    probe<"page file unreadable">();
+    if (reads.size() == 1) return void(std::ranges::fill(reads.front().into, std::byte{}));
+    for (const File::Read& one : reads) read_or_zero({&one, 1});
+  }
+}
+
+std::string PageFile::describe_damage(const ImageAddress& address) const {
+  return fmt::format(
+      "{} is damaged at byte {}: page {} is unreadable, or fails its checksum. Check the disk, "
+      "then "
+      "restore a backup or see `strake lost`",
+      disk_.path(name), address.location.offset(), address.id);
 }
 
 std::vector<Image> PageFile::scan(Slabs::Index slab, std::uint64_t bytes_per_read,
@@ -103,7 +111,7 @@ std::vector<Image> PageFile::scan(Slabs::Index slab, std::uint64_t bytes_per_rea
   const auto bytes = memory.get(identity_.slab_bytes);
   for (std::uint64_t done = 0; done < bytes.size(); done += bytes_per_read) {
     const auto piece = bytes.subspan(done, std::min(bytes_per_read, bytes.size() - done));
-    file_->read(std::array{File::Read{begin + done, piece}});
+    read_or_zero(std::array{File::Read{begin + done, piece}});
   }
 
   std::vector<Image> images;

@@ -13,8 +13,6 @@ struct Image {
   PageId id = 0;
   CommitNumber commit = 0;
   Page page;
-  // It cannot be built. It is written as a blank, which reads as damaged in its turn.
-  bool damaged = false;
 };
 
 // Where an image should be.
@@ -40,10 +38,10 @@ class PageFile {
   // Makes the images durable, and the file's size.
   void force();
 
-  // Nothing for an image that is not there: it has moved, or is damaged.
+  // Nothing for an image that is not there: it has moved, is damaged, or the disk fails to read it.
   [[nodiscard]] std::vector<std::optional<Page>> read(std::span<const ImageAddress> addresses);
-  [[noreturn]] void report_damage(const ImageAddress& address) const;
-  // The intact images in a slab for which `wanted` holds.
+  [[nodiscard]] std::string describe_damage(const ImageAddress& address) const;
+  // The intact and readable images in a slab for which `wanted` holds.
   [[nodiscard]] std::vector<Image> scan(Slabs::Index slab, std::uint64_t bytes_per_read,
                                         const std::function<bool(const ImageAddress&)>& wanted);
 
@@ -55,6 +53,8 @@ class PageFile {
 
  private:
   [[nodiscard]] std::optional<Slabs::Room> find_room(Stream stream, std::uint64_t size);
+  // Leaves zeros for each read that fails.
+  void read_or_zero(std::span<const File::Read> reads);
   void force_size();
   [[nodiscard]] bool grow(std::uint64_t size);
   // Returns how many of the images fitted.

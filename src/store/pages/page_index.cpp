@@ -43,7 +43,7 @@ class PageIndex::Access {
   [[nodiscard]] Chain& chain() const { return chain_->second; }
 
   void cache(Version& version, const Image& image) {
-    if (version.cached || image.damaged || version.commit == 0) return;
+    if (version.cached || !image.page.whole() || version.commit == 0) return;
     version.cached = std::make_unique<ImageCache::Entry>(shard_.cache, chain().tier_of(version),
                                                          id_, version.commit, image.page);
     cache_grew_ = true;
@@ -144,22 +144,38 @@ bool PageIndex::holds(const ImageAddress& address) {
   return version != nullptr && version->location == address.location;
 }
 
+bool PageIndex::in_memory(PageId id) { return Access(*this, id).chain().in_memory(); }
+
+bool PageIndex::note_damage(const Recipe& recipe, const std::string& cause) {
+  const Access access(*this, recipe.id);
+  const Version& base = access.chain().base();
+  if (recipe.commit < base.commit) return true;
+  if (base.commit != recipe.source.commit || base.location != recipe.source.location) return false;
+  damage_.add({recipe.id, base.location.bits(), cause});
+  return true;
+}
+
 void PageIndex::remember(const Image& image) {
   Access access(*this, image.id);
   access.chain().note_size(image.commit, image.page.size());
   if (Version* version = access.chain().exactly(image.commit)) access.cache(*version, image);
 }
 
-void PageIndex::place(const Image& image, Location location, bool cache) {
+bool PageIndex::place(const Image& image, Location location, bool cache, std::uint64_t mends) {
+  bool accepted = false;
   {
     Access access(*this, image.id);
     Chain& chain = access.chain();
-    if (Version* version = chain.exactly(image.commit)) {
+    accepted = image.page.whole() || mends == damage_.mends();
+    if (Version* version = accepted ? chain.exactly(image.commit) : nullptr) {
       const CommitNumber former_base = chain.base().commit;
       if (version->change.only_in_log()) log_.release(version->change.place);
       location = chain.store(*version, location);
       chain.note_size(image.commit, image.page.size());
-      if (version == &chain.base()) access.publish_base();
+      if (version == &chain.base()) {
+        access.publish_base();
+        if (image.page.whole()) damage_.mend(image.id);
+      }
       if (cache) access.cache(*version, image);
       access.prune();
       const bool has_room = old_memory_ < budget_.for_old_redo();
@@ -167,6 +183,7 @@ void PageIndex::place(const Image& image, Location location, bool cache) {
     }
   }
   slabs_.release(location);  // The former copy, or this one if nobody needs it any more.
+  return accepted;
 }
 
 void PageIndex::prune(PageId id) { Access(*this, id).prune(); }

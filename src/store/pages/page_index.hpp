@@ -2,6 +2,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "store/pages/chain.hpp"
+#include "store/pages/damage.hpp"
 #include "store/pages/memory_budget.hpp"
 #include "store/pages/page_table.hpp"
 
@@ -44,10 +45,19 @@ class PageIndex {
   // Whether a version is stored at this address.
   [[nodiscard]] bool holds(const ImageAddress& address);
 
+  // Whether the newest version can be built with no read of the page file.
+  [[nodiscard]] bool in_memory(PageId id);
+  [[nodiscard]] Damage& damage() { return damage_; }
+  [[nodiscard]] const Damage& damage() const { return damage_; }
+  // Adds the recipe's source to the damage, unless only snapshots see it. Fails if it has moved.
+  [[nodiscard]] bool note_damage(const Recipe& recipe, const std::string& cause);
+
   // Offers a built image to the cache.
   void remember(const Image& image);
   // Takes over a stored copy of a version. If that is unfolded, it becomes the base.
-  void place(const Image& image, Location location, bool cache);
+  // `mends` is the damage's count from before the image was built. If that has changed, a remnant
+  // is refused, since it could take the place of the page that was mended.
+  [[nodiscard]] bool place(const Image& image, Location location, bool cache, std::uint64_t mends);
   // Drops the page's old versions that no snapshot needs any more.
   void prune(PageId id);
   // Shares memory out anew, given the heap's size if that is known, and trims the cache to suit.
@@ -90,6 +100,7 @@ class PageIndex {
   Snapshots& snapshots_;
   Slabs& slabs_;
   KeptLog& log_;
+  Damage damage_{slabs_};
   PageTable table_;
   std::array<Shard, shard_count> shards_;
   std::atomic<std::uint64_t> backlog_room_ = 0;

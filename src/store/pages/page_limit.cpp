@@ -26,6 +26,7 @@ void PageLimit::admit(const Redo& part) {
   std::uint64_t sum = 0;
   for (const PageRedo& redo : part.pages()) {
     admitted(redo.page) += redo.growth;
+    if (redo.needs_image) builder_.stop_vouching(redo.page);
     sum += redo.growth;
   }
   total_ += sum;

@@ -122,6 +122,15 @@ void Slabs::close(const Room& room) {
   ++released_since_ranking_;
 }
 
+void Slabs::retain(Location location) {
+  const std::lock_guard lock(mutex_);
+  for_each_share(location, [&](Index slab, std::uint64_t bytes) {
+    check(slabs_[slab].live >= bytes, "only an image that is in use is retained");
+    slabs_[slab].live += bytes;
+    live_bytes_ += bytes;
+  });
+}
+
 void Slabs::release(Location location) {
   if (location.size() == 0) return;
   const std::lock_guard lock(mutex_);

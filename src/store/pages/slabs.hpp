@@ -52,6 +52,8 @@ class Slabs {
   // Counts `live` more bytes, of these pages, in a borrowed room.
   void fill(const Room& room, std::uint64_t live, std::span<const PageId> pages);
   void give_back(Stream stream, const Room& room);
+  // Counts an image that is in use once more, so that it takes one more release.
+  void retain(Location location);
   // Notes that nothing in memory refers to the image any more.
   void release(Location location);
 

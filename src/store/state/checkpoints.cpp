@@ -37,17 +37,18 @@ Root Checkpoints::root() const {
 }
 
 CommitNumber Checkpoints::load() {
-  const Overloaded load_entry{[&](const PageRuns& entry) { load_pages(entry.runs.bytes()); },
-                              [&](std::vector<SessionRecord> records) {
-                                for (SessionRecord& record : records)
-                                  ledger_.restore(std::move(record));
-                              },
-                              [&](ReceiptFiles entry) {
-                                ledger_.receipts().restore(std::move(entry.files), entry.through);
-                              },
-                              [&]<class Record>(const std::vector<Record>& records) {
-                                for (const Record& record : records) ledger_.add(record);
-                              }};
+  const Overloaded load_entry{
+      [&](const PageRuns& entry) { load_pages(entry.runs.bytes()); },
+      [&](std::vector<SessionRecord> records) {
+        for (SessionRecord& record : records) ledger_.restore(std::move(record));
+      },
+      [&](ReceiptFiles entry) {
+        ledger_.receipts().restore(std::move(entry.files), entry.through);
+      },
+      [&](const std::vector<DamagedImage>& images) { index_.damage().restore(images); },
+      [&]<class Record>(const std::vector<Record>& records) {
+        for (const Record& record : records) ledger_.add(record);
+      }};
   read_journal(disk_, root_, [&](JournalEntry entry) { std::visit(load_entry, std::move(entry)); });
   std::ignore = ledger_.take_changed_extents();
   receipts_through_ = ledger_.receipts().newest();
@@ -62,6 +63,9 @@ CommitNumber Checkpoints::load() {
       file_.restore(index_.restored_location(id));
       newest = std::max<CommitNumber>(newest, index_.head(id).newest);
     }
+  }
+  for (const DamagedImage& image : index_.damage().for_checkpoint()) {
+    file_.restore(Location(image.location));
   }
   file_.slabs().finish_restoring();
   return newest;
@@ -128,6 +132,7 @@ void Checkpoints::gather_changes() {
   const auto dead = file_.slabs().take_dead();  // Before the rows, by rule 3.
   dead_slabs_.insert(dead_slabs_.end(), dead.begin(), dead.end());
 
+  index_.damage().begin_checkpoint();
   const auto pages = index_.take_changed();
   changed_pages_.insert(changed_pages_.end(), pages.begin(), pages.end());
   sort_unique(changed_pages_);
@@ -204,6 +209,8 @@ bool Checkpoints::finish(JournalWriter& journal, Root& root, CommitNumber receip
   std::vector<EpochRecord> new_epochs;
   for (std::size_t i = first_epoch; i < epochs.size(); ++i) new_epochs.push_back({i, epochs[i]});
   journal.add(std::move(new_epochs));
+
+  journal.add(index_.damage().for_checkpoint());
 
   const Receipts& receipts = ledger_.receipts();
   journal.add(ReceiptFiles{receipts.files(), receipts.filed_through()});

@@ -19,7 +19,8 @@ struct ReceiptFiles {
 };
 
 using JournalEntry = std::variant<PageRuns, std::vector<ExtentRecord>, std::vector<EpochRecord>,
-                                  std::vector<SessionRecord>, std::vector<Receipt>, ReceiptFiles>;
+                                  std::vector<SessionRecord>, std::vector<Receipt>, ReceiptFiles,
+                                  std::vector<DamagedImage>>;
 
 [[nodiscard]] std::string journal_name(std::uint64_t number);
 void remove_other_journals(Disk& disk, const Root& root);

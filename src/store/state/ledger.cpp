@@ -77,6 +77,13 @@ std::vector<Extent> Ledger::extents() const {
   return extents_;
 }
 
+std::optional<FileId> Ledger::file_of(PageId page) const {
+  const std::lock_guard lock(mutex_);
+  const ExtentIndex index = extent_of(page);
+  if (index >= extents_.size() || page % extent_pages >= extents_[index].pages) return std::nullopt;
+  return extents_[index].file;
+}
+
 std::map<ExtentIndex, Extent> Ledger::take_changed_extents() {
   const std::lock_guard lock(mutex_);
   return std::exchange(changed_extents_, {});

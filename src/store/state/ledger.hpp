@@ -40,6 +40,7 @@ class Ledger {
   [[nodiscard]] Verdict verdict(const TransactionId& id);
   [[nodiscard]] std::vector<Epoch> epochs() const;
   [[nodiscard]] std::vector<Extent> extents() const;
+  [[nodiscard]] std::optional<FileId> file_of(PageId page) const;
   [[nodiscard]] Receipts& receipts() { return receipts_; }
 
   // For checkpoints. The extents that have changed since the last call:

@@ -12,7 +12,8 @@ enum class Fault : std::uint8_t {
   freeze_server,
   crash_server,  // At a moment, or at a disk operation, which may be one of recovery's.
   stall_disk,
-  fail_disk,  // An operation fails.
+  fail_disk,        // An operation fails.
+  fail_page_reads,  // All of them, for a while.
   fill_disk,
 };
 

@@ -55,6 +55,12 @@ class Run {
     for (unsigned i = 0; i < plan_.clients; ++i) crew_.hire();
     saboteur_.run();
     if (!crew_.finish()) complain("a client hangs though the faults are over");
+    if (!saboteur_.failed_page_reads()) return;
+    // The audit then shows that all of it can be read again.
+    std::erase_if(crew_.history(), [](const auto& event) {
+      const auto* complaint = std::get_if<history::Complaint>(&event);
+      return complaint != nullptr && complaint->text.find(" is damaged ") != std::string::npos;
+    });
   }
 
   void audit(Database& database, history::Worker& worker) {

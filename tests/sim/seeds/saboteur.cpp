@@ -16,7 +16,7 @@ Crash any_crash(Dice& dice) { return dice.percent(70) ? Crash::power_loss : Cras
 void Saboteur::run() {
   Scheduler& scheduler = world_.scheduler();
   Server& server = world_.server();
-  server.before_disk = [this](const auto& /*operation*/) { return before_disk(); };
+  server.before_disk = [this](const auto& operation) { return before_disk(operation); };
   const Duration end = scheduler.now() + longest_run;
   while (crew_.has_work() && scheduler.now() < end) {
     const Duration gap = dice_.scale(plan_.fault_interval / 30, plan_.fault_interval);
@@ -56,6 +56,11 @@ void Saboteur::inflict(Fault fault) {
     case Fault::fail_disk:
       if (dice_.percent(40)) fail_in_ = dice_.scale(1, 30);
       return;
+    case Fault::fail_page_reads:
+      if (dice_.percent(70)) return;
+      world_.scheduler().trace("reads of pages fail");
+      ++read_faults_;
+      return for_a_while([this] { --read_faults_; });
     case Fault::fill_disk: return fill_disk();
   }
 }
@@ -120,10 +125,14 @@ void Saboteur::fill_disk() {
   });
 }
 
-bool Saboteur::before_disk() {
+bool Saboteur::before_disk(const SimDisk::Operation& operation) {
   Scheduler& scheduler = world_.scheduler();
   if (disk_stalled_until_ > scheduler.now()) scheduler.sleep(disk_stalled_until_ - scheduler.now());
   if (strikes(crash_in_)) world_.server().crash(any_crash(dice_));
+  if (read_faults_ > 0 && operation.kind == SimDisk::Operation::Kind::read &&
+      operation.name == "pages/images") {
+    return failed_page_reads_ = true;
+  }
   return strikes(fail_in_);
 }
 

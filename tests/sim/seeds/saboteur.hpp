@@ -11,6 +11,8 @@ class Saboteur {
 
   // Returns once the crew has used up its work and every fault has been mended.
   void run();
+  // Whether clients may have been told that a page is damaged.
+  [[nodiscard]] bool failed_page_reads() const { return failed_page_reads_; }
 
  private:
   void inflict(Fault fault);
@@ -20,7 +22,7 @@ class Saboteur {
   void freeze_server();
   void crash_server();
   void fill_disk();
-  bool before_disk();
+  bool before_disk(const SimDisk::Operation& operation);
   void restart_if_down();
   [[nodiscard]] Duration any_span();
 
@@ -30,6 +32,8 @@ class Saboteur {
   Dice& dice_;
   unsigned unmended_ = 0;
   bool server_frozen_ = false;
+  unsigned read_faults_ = 0;  // In force.
+  bool failed_page_reads_ = false;
   Duration disk_stalled_until_{};
   // Each counts disk operations down, and strikes at 1.
   std::uint64_t crash_in_ = 0;

@@ -1,0 +1,41 @@
+#pragma once
+#include <set>
+
+#include "client/work.hpp"
+
+namespace strake::lost {
+
+// The database as it would be if what is lost on its damaged pages were erased.
+class Wreck {
+ public:
+  // Those of the `suspects` that the update still finds damaged are the damaged pages.
+  Wreck(client::Work& update, std::vector<Extent> extents, const std::set<PageId>& suspects)
+      : update_(update), extents_(std::move(extents)) {
+    for (const PageId id : suspects) {
+      if (!update_.read_page(id).whole()) damaged_.insert(id);
+    }
+  }
+
+  [[nodiscard]] const std::set<PageId>& damaged() const { return damaged_; }
+  // Throws Corrupt for damage that has come since.
+  [[nodiscard]] Page page(PageId id) const {
+    const Page page = update_.read_page(id);
+    return damaged_.contains(id) ? Remnant::known_part(page) : page;
+  }
+  [[nodiscard]] FileId file_of(PageId page) const { return extents_.at(extent_of(page)).file; }
+
+  template <class Visit>
+  void for_each_tree_page(Visit visit) const {
+    for (PageId first = 0; const Extent& extent : extents_) {
+      for (PageId i = 0; extent.file == tree_file && i < extent.pages; ++i) visit(first + i);
+      first += extent_pages;
+    }
+  }
+
+ private:
+  client::Work& update_;
+  const std::vector<Extent> extents_;
+  std::set<PageId> damaged_;
+};
+
+}  // namespace strake::lost

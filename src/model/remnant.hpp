@@ -1,0 +1,38 @@
+#pragma once
+#include <string>
+
+#include "model/page.hpp"
+
+namespace strake {
+
+// What is left of a page whose stored image cannot be read: the objects that have been written
+// whole since, and the rest of its redo, in case that image can be read again one day. It is stored
+// and sent in the page's place:
+//
+//   u64 1 << 63 | size of `objects`, their image, `loss`
+struct Remnant {
+  struct Loss {
+    std::string cause;                     // For the user. It names the place.
+    ObjectSet serials = ObjectSet::all();  // Those of which nothing is known.
+    bool one_object = false;  // The page holds no other, so a put or an erase makes it whole.
+    // The damaged image, as its row of the page table had it. Zero if it is of no more use.
+    CommitNumber commit = 0;
+    std::uint64_t location = 0;
+    // What has happened to that image's objects: redo records, in the order of their commits.
+    std::vector<std::byte> records;
+  };
+
+  Page objects;
+  Loss loss;
+
+  [[nodiscard]] static bool is_encoded_in(Bytes image);
+  [[nodiscard]] static Remnant parse(const Buffer& image);  // Throws Malformed.
+  // Nothing if the page is whole.
+  [[nodiscard]] static std::optional<Remnant> of(const Page& page);
+  // A whole page, if no serial is lost.
+  [[nodiscard]] Page as_page() const;
+  // The objects that are known, of any page.
+  [[nodiscard]] static Page known_part(const Page& page);
+};
+
+}  // namespace strake

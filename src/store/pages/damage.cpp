@@ -1,0 +1,75 @@
+#include "store/pages/damage.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include <fmt/format.h>
+
+namespace strake::storage {
+
+void Damage::add(DamagedImage image) {
+  const std::lock_guard lock(mutex_);
+  auto& known = pages_[image.page];
+  if (std::ranges::count(known, image.location, &DamagedImage::location) > 0) return;
+  slabs_.retain(Location(image.location));
+  known.push_back(std::move(image));
+  any_ = changed_ = true;
+}
+
+void Damage::restore(const std::vector<DamagedImage>& images) {
+  const std::lock_guard lock(mutex_);
+  pages_.clear();
+  for (const DamagedImage& image : images) pages_[image.page].push_back(image);
+  any_ = !pages_.empty();
+}
+
+void Damage::mend(PageId page) {
+  if (!any_) return;
+  const std::lock_guard lock(mutex_);
+  const auto found = pages_.extract(page);
+  if (!found) return;
+  for (DamagedImage& image : found.mapped()) {
+    slabs_.release(Location(image.location));
+    mended_.push_back(std::move(image));
+  }
+  any_ = !pages_.empty();
+  changed_ = true;
+  ++mends_;
+}
+
+bool Damage::has(PageId page) const {
+  if (!any_) return false;
+  const std::lock_guard lock(mutex_);
+  return pages_.contains(page);
+}
+
+std::optional<PageId> Damage::next_after(PageId page) const {
+  const std::lock_guard lock(mutex_);
+  if (pages_.empty()) return std::nullopt;
+  const auto next = pages_.upper_bound(page);
+  return (next == pages_.end() ? pages_.begin() : next)->first;
+}
+
+std::string Damage::summary() const {
+  const std::lock_guard lock(mutex_);
+  if (pages_.empty()) return {};
+  const std::string& first = pages_.begin()->second.front().cause;
+  return pages_.size() == 1 ? first : fmt::format("{} pages are damaged. {}", pages_.size(), first);
+}
+
+void Damage::begin_checkpoint() {
+  const std::lock_guard lock(mutex_);
+  mended_.clear();
+  changed_ = false;
+}
+
+std::vector<DamagedImage> Damage::for_checkpoint() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<DamagedImage> images = mended_;
+  for (const auto& some : std::views::values(pages_)) {
+    images.insert(images.end(), some.begin(), some.end());
+  }
+  return images;
+}
+
+}  // namespace strake::storage

@@ -1,0 +1,54 @@
+#pragma once
+#include <map>
+#include <string>
+
+#include "store/pages/slabs.hpp"
+
+namespace strake::storage {
+
+// An image that could not be read.
+struct DamagedImage {
+  PageId page = 0;
+  std::uint64_t location = 0;
+  std::string cause;
+};
+
+// The pages that have been found damaged, until a whole image of each is stored. The place of a
+// damaged image is not reused meanwhile, since the error may pass. No I/O. Thread-safe.
+class Damage {
+ public:
+  explicit Damage(Slabs& slabs) : slabs_(slabs) {}
+
+  // The image's place must still be in use.
+  void add(DamagedImage image);
+  // During recovery: the list of a checkpoint. Their places are left for the caller to count.
+  void restore(const std::vector<DamagedImage>& images);
+  // Once the page's row names a whole image.
+  void mend(PageId page);
+
+  [[nodiscard]] bool has(PageId page) const;
+  // Counts the pages that have been mended.
+  [[nodiscard]] std::uint64_t mends() const { return mends_; }
+  // The first damaged page after this one, going round.
+  [[nodiscard]] std::optional<PageId> next_after(PageId page) const;
+  // For the operator. Empty if there is no damage.
+  [[nodiscard]] std::string summary() const;
+
+  // A checkpoint calls the first of these before it copies any row, and the second after the last.
+  // So its list has every image that one of its rows may need.
+  void begin_checkpoint();
+  [[nodiscard]] std::vector<DamagedImage> for_checkpoint() const;
+  // Whether the last checkpoint's list is out of date.
+  [[nodiscard]] bool changed() const { return changed_; }
+
+ private:
+  Slabs& slabs_;
+  mutable std::mutex mutex_;  // Guards the next two.
+  std::map<PageId, std::vector<DamagedImage>> pages_;
+  std::vector<DamagedImage> mended_;  // Since the last checkpoint began.
+  std::atomic<bool> any_ = false;
+  std::atomic<bool> changed_ = false;
+  std::atomic<std::uint64_t> mends_ = 0;
+};
+
+}  // namespace strake::storage

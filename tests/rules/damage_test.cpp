@@ -1,0 +1,173 @@
+// What users and operators can do about a damaged page.
+#include "api/catalogue.hpp"
+#include "lost/losses.hpp"
+#include "rules/stage.hpp"
+
+namespace strake::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class W5 : public Stage {
+ protected:
+  // Takes all redo so far into images, and out of the log.
+  void clean() {
+    const std::uint64_t written = status()["commit"];
+    while (status()["store"]["checkpoint"] < written) c.write({r}, std::string(1500, 'r'));
+  }
+
+  // Restarts the server with a bit flipped in every image of the page.
+  void damage(PageId page) {
+    server.stop(Crash::kill);
+    auto& images = server.disk().contents("pages/images");
+    for (std::size_t at = 0; at < images.size(); at += 64) {
+      if (load<PageId>(&images[at + 12]) == page) images[at] ^= std::byte{1};
+    }
+    start_server();
+  }
+
+  // The page whose image has the text.
+  PageId page_with(std::string_view text) {
+    const Bytes images = server.disk().contents("pages/images");
+    std::size_t at = text_of(images).rfind(text) / 64 * 64;
+    // Only a frame's header has a size and then a page that small.
+    while (load<std::uint32_t>(&images[at + 8]) > 100'000 ||
+           load<std::uint32_t>(&images[at + 8]) < 20 || load<PageId>(&images[at + 12]) > 5000 ||
+           load<CommitNumber>(&images[at + 16]) > 5000) {
+      at -= 64;
+    }
+    return load<PageId>(&images[at + 12]);
+  }
+
+  std::vector<std::string> losses(bool erase) {
+    client::Client client(std::make_unique<Link>(scheduler, world.add_workstation("operator")),
+                          {.account = "operator", .cache_bytes = limits::mib, .timeout = 60s});
+    return lost::find_losses(client, erase, [](auto, auto) {});
+  }
+
+  void expect_all_well() {
+    EXPECT_THAT(losses(false), IsEmpty());
+    pass(5s);
+    restart_server();
+    EXPECT_THAT(status()["problems"], IsEmpty());
+  }
+
+  const std::string text = std::string(200, 'a');
+};
+
+TEST_F(W5, AWriteFromACachedCopyCanBeRead) {
+  a.write({p}, text);
+  clean();
+  ASSERT_EQ(a.read(p), text);
+  damage(page_of(p));
+  a.write({p}, text.substr(1) + "b");
+  clean();
+  restart_server();
+  EXPECT_THAT(status()["problems"].dump(), HasSubstr("pages/images is damaged"));
+  EXPECT_EQ(truth(p), text.substr(1) + "b");
+  EXPECT_THROW((void)truth(p2), Corrupt);
+
+  EXPECT_THAT(losses(false), ElementsAre(HasSubstr("file \"p\": the objects with ids from")));
+  EXPECT_THROW((void)truth(p2), Corrupt);
+  EXPECT_EQ(losses(true).size(), 1U);
+  EXPECT_THROW(a.read(p2), NotFound);
+  expect_all_well();
+  EXPECT_EQ(truth(p), text.substr(1) + "b");
+}
+
+TEST_F(W5, WhatIsLostCanBeErasedAndDropped) {
+  clean();
+  damage(page_of(p));
+  b.db.update([&](Transaction& txn) { txn.erase(p2); });
+  EXPECT_THROW((void)truth(p2), NotFound);
+  b.db.update([&](Transaction& txn) {
+    const Savepoint before = txn.savepoint();
+    txn.drop_file("p");
+    txn.roll_back(before);
+    txn.create_at(p2, bytes_of("again"));
+  });
+  EXPECT_THROW((void)truth(p), Corrupt);
+  b.db.update([&](Transaction& txn) { txn.drop_file("p"); });
+  expect_all_well();
+}
+
+class W5Large : public W5 {
+ protected:
+  W5Large() {
+    a.write({q}, large);
+    clean();
+    EXPECT_EQ(a.read(q), large);
+    damage(page_with(large.substr(0, 100)));
+  }
+  std::string large = std::string(5000, 'L');
+};
+
+TEST_F(W5Large, APatchIsRefusedAndAWholeWriteMends) {
+  const auto patch = [&](Transaction& txn) {
+    (void)txn.read(q);
+    txn.patch(q, 9, bytes_of("!"));
+  };
+  EXPECT_THROW(a.db.update(patch), Corrupt);
+  large[9] = '!';
+  a.db.update([&](Transaction& txn) {
+    (void)txn.read(q);
+    set(txn, q, large);
+  });
+  expect_all_well();
+  EXPECT_EQ(truth(q), large);
+}
+
+TEST_F(W5Large, TheObjectIsNamedAndErased) {
+  EXPECT_THAT(losses(true), ElementsAre(HasSubstr(fmt::format("object {}", fmt::underlying(q)))));
+  EXPECT_THROW((void)truth(q), NotFound);
+  expect_all_well();
+}
+
+class W5Index : public W5 {
+ protected:
+  static constexpr int keys = 1500;
+  static std::string key(int n) { return fmt::format("key-{:04}", n); }
+
+  W5Index() {
+    for (int from = 0; from < keys; from += 100) {
+      a.db.update([&](Transaction& txn) {
+        for (int n = from; n < from + 100; ++n) txn.bind(index, key(n), p);
+      });
+    }
+    clean();
+  }
+
+  int keys_found() {
+    return Actor(world, "counter").db.view([&](View& view) {
+      int found = 0;
+      for (int n = 0; n < keys; ++n) found += view.lookup(index, key(n)) ? 1 : 0;
+      return found;
+    });
+  }
+
+  const IndexId index = a.db.update([](Transaction& txn) { return txn.create_index("parts"); });
+};
+
+TEST_F(W5Index, ALostLeafCostsOnlyItsKeys) {
+  const auto bind = [&](Transaction& txn) { txn.bind(index, key(keys - 1) + "a", q); };
+  a.db.view([&](View& view) { ASSERT_TRUE(view.lookup(index, key(keys - 1))); });
+  damage(page_with(key(keys - 1)));
+  EXPECT_THROW(a.db.update(bind), Corrupt);
+  EXPECT_THAT(losses(true), ElementsAre(HasSubstr("index \"parts\": keys from \"key-")));
+  EXPECT_GT(keys_found(), keys * 2 / 3);
+  a.db.update(bind);
+  expect_all_well();
+}
+
+TEST_F(W5Index, ALostBranchCostsNoKey) {
+  damage(api::root_of(index));
+  EXPECT_THROW(keys_found(), Corrupt);
+  EXPECT_THAT(losses(true), ElementsAre(HasSubstr("no key")));
+  EXPECT_EQ(keys_found(), keys);
+  expect_all_well();
+}
+
+}  // namespace
+}  // namespace strake::sim
