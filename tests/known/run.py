@@ -46,9 +46,9 @@ def private_mounts():
 def living(group):
     """The resident bytes of each process of the group that has not ended."""
     sizes = []
-    for stat in Path("/proc").glob("[0-9]*/stat"):
+    for process in filter(str.isdigit, os.listdir("/proc")):
         with contextlib.suppress(OSError, IndexError):
-            fields = stat.read_text().rpartition(")")[2].split()
+            fields = Path("/proc", process, "stat").read_text().rpartition(")")[2].split()
             if int(fields[2]) == group and fields[0] != "Z":
                 sizes.append(int(fields[21]) * os.sysconf("SC_PAGE_SIZE"))
     return sizes

@@ -69,11 +69,15 @@ def signal_at_first_wait(handler):
 
 
 class Server:
-    """A new database in a temporary folder. Its URL holds across restarts."""
+    """A new database, in a temporary folder by default. Its URL holds across restarts.
 
-    def __init__(self):
+    Each start passes `flags` to `strake serve`, and runs it under the command `launcher`.
+    """
+
+    def __init__(self, *flags, folder=None, memory="256MiB", launcher=()):
+        self.flags, self.memory, self.launcher = flags, memory, launcher
         self._home = tempfile.TemporaryDirectory()
-        self.folder = Path(self._home.name, "db")
+        self.folder = folder or Path(self._home.name, "db")
         # Bound but not listening, which keeps other tests off the port.
         self._port = socket.socket()
         self._port.bind(("127.0.0.1", 0))
@@ -84,13 +88,15 @@ class Server:
         self.start()
 
     def start(self):
-        log = Path(self._home.name, "log")
-        options = ["--listen", self.address, "--memory", "256MiB"]
-        with log.open("w") as output:
-            command = [*DIES_WITH_US, BIN / "strake", "serve", self.folder, *options]
-            self.process = subprocess.Popen(command, stderr=output)
-        wait_until(lambda: " ready " in log.read_text() or self.process.poll() is not None)
-        assert self.process.poll() is None, log.read_text()
+        options = ["--listen", self.address, "--memory", self.memory, *self.flags]
+        serve = [BIN / "strake", "serve", self.folder, *options]
+        with Path(self._home.name, "log").open("w") as output:
+            self.process = subprocess.Popen([*self.launcher, *DIES_WITH_US, *serve], stderr=output)
+        wait_until(lambda: " ready " in self.log() or self.process.poll() is not None)
+        assert self.process.poll() is None, self.log()
+
+    def log(self):
+        return Path(self._home.name, "log").read_text()
 
     def kill(self):
         self.process.kill()
@@ -113,7 +119,7 @@ class Server:
 
     def close(self):
         if self.process.poll() is not None:
-            log = Path(self._home.name, "log").read_text()
+            log = self.log()
             print(f"the server had ended with {self.process.returncode}:\n{log}", file=sys.stderr)
         self.kill()
         self._port.close()

@@ -1,0 +1,106 @@
+// Preloaded into a program, this deals it the fault named by $FAULT while the file $FAULT_SWITCH
+// exists. The faults of a disk strike the files whose paths contain $FAULT_DETAIL.
+#include <dlfcn.h>
+#include <linux/aio_abi.h>
+#include <netdb.h>
+#include <pthread.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <chrono>
+#include <cstdlib>
+#include <filesystem>
+#include <mutex>
+#include <string>
+#include <thread>
+
+namespace {
+
+using namespace std::chrono_literals;
+
+std::string setting(const char* name) {
+  const char* value = secure_getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+bool strikes(std::string_view fault) {
+  return setting("FAULT") == fault && access(setting("FAULT_SWITCH").c_str(), F_OK) == 0;
+}
+
+bool strikes(std::string_view fault, int file) {
+  if (!strikes(fault)) return false;
+  std::error_code ignored;
+  const auto path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), ignored);
+  return path.string().find(setting("FAULT_DETAIL")) != std::string::npos;
+}
+
+template <class Function>
+Function* real(Function* /*replacement*/, const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+void wait_out_a_stall(int file) {
+  while (strikes("stall", file)) std::this_thread::sleep_for(20ms);
+}
+
+// A disk with few reads serves 500 a second, in the order that they come.
+void before_reading(int file, long count) {
+  wait_out_a_stall(file);
+  if (!strikes("few-reads", file)) return;
+  static std::mutex mutex;  // Guards `free_at`.
+  static std::chrono::steady_clock::time_point free_at;
+  std::unique_lock lock(mutex);
+  const auto done = free_at = std::max(free_at, std::chrono::steady_clock::now()) + count * 2ms;
+  lock.unlock();
+  std::this_thread::sleep_until(done);
+}
+
+}  // namespace
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's are reserved.
+#pragma GCC visibility push(default)
+extern "C" {
+
+ssize_t pread(int file, void* into, size_t size, off_t offset) {
+  before_reading(file, 1);
+  return real(pread, "pread")(file, into, size, offset);
+}
+
+ssize_t pwritev2(int file, const iovec* pieces, int count, off_t offset, int flags) {
+  wait_out_a_stall(file);
+  if (strikes("slow-writes", file)) std::this_thread::sleep_for(50ms);
+  return real(pwritev2, "pwritev2")(file, pieces, count, offset, flags);
+}
+
+int fsync(int file) {
+  if (strikes("slow-force", file)) std::this_thread::sleep_for(3s);
+  return real(fsync, "fsync")(file);
+}
+
+// Asks no name server. Every name has the address 127.0.0.1, after 127.0.0.2 or after a delay.
+int getaddrinfo(const char* /*name*/, const char* port, const addrinfo* hints, addrinfo** found) {
+  if (strikes("slow-lookup")) std::this_thread::sleep_for(5500ms);
+  auto* const look_up = real(getaddrinfo, "getaddrinfo");
+  if (strikes("two-addresses") && look_up("127.0.0.2", port, hints, found) == 0) {
+    while (*found != nullptr) found = &(*found)->ai_next;
+  }
+  return look_up("127.0.0.1", port, hints, found);
+}
+
+// Not a fault: it only makes a thread likelier to be caught holding one of OpenSSL's locks.
+int pthread_rwlock_wrlock(pthread_rwlock_t* lock) noexcept {
+  static auto* const acquire = real(pthread_rwlock_wrlock, "pthread_rwlock_wrlock");
+  const int result = acquire(lock);
+  if (strikes("slow-locks")) std::this_thread::sleep_for(100us);
+  return result;
+}
+
+int io_submit(void* context, long count, iocb** requests) {
+  before_reading(static_cast<int>((*requests)->aio_fildes), count);
+  return real(io_submit, "io_submit")(context, count, requests);
+}
+
+}  // extern "C"
+#pragma GCC visibility pop
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)

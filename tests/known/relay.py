@@ -1,0 +1,53 @@
+"""A faulty network between clients and one server."""
+
+import contextlib
+import queue
+import socket
+import time
+
+from harness import background
+
+
+class Relay:
+    """Clients that connect to `url` are `delay` seconds from the server, each way.
+
+    The ways are "up", towards the server, and "down". Each may have a `rate` in bytes a second, and
+    those in `cut` discard what comes, and the close too.
+    """
+
+    def __init__(self, server, url=None, delay=0):
+        self.rate, self.cut = {}, set()
+        self._delay, self._target = delay, ("127.0.0.1", server.port)
+        self._listener = socket.create_server(("127.0.0.1", 0), backlog=1024)
+        address = f"127.0.0.1:{self._listener.getsockname()[1]}"
+        self.url = (url or server.url).replace(server.address, address)
+        self._sockets = []
+        background(self._accept)
+
+    def _accept(self):
+        while True:
+            near = self._listener.accept()[0]
+            with contextlib.suppress(ConnectionError):
+                far = socket.create_connection(self._target)
+                self._sockets += near, far
+                for way, source, sink in ("up", near, far), ("down", far, near):
+                    sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                    on_the_way = queue.Queue()
+                    background(self._take, source, on_the_way)
+                    background(self._deliver, way, on_the_way, sink)
+
+    def _take(self, source, on_the_way):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 13):
+                on_the_way.put((time.monotonic() + self._delay, data))
+        on_the_way.put(None)
+
+    def _deliver(self, way, on_the_way, sink):
+        with contextlib.suppress(OSError):
+            for due, data in iter(on_the_way.get, None):
+                sending = len(data) / self.rate[way] if way in self.rate else 0
+                time.sleep(max(sending, due - time.monotonic()))
+                if way not in self.cut:
+                    sink.sendall(data)
+            if way not in self.cut:
+                sink.shutdown(socket.SHUT_RDWR)
