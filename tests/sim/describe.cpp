@@ -15,7 +15,9 @@ struct Show {
   std::string operator()(const std::string& text) const { return '"' + text + '"'; }
   std::string operator()(const TransactionId& id) const { return id.to_string(); }
   std::string operator()(const Status& /*status*/) const { return ""; }  // It has real CPU time.
-  std::string operator()(const Page& page) const { return fmt::format("{}obj", page.count()); }
+  std::string operator()(const Page& page) const {
+    return fmt::format("{}obj", Remnant::known_part(page).count());
+  }
 
   std::string operator()(Standing standing) const {
     if (standing == Standing::untracked) return "untracked";
