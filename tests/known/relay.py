@@ -24,6 +24,12 @@ class Relay:
         self._sockets = []
         background(self._accept)
 
+    def reset(self):
+        """Ends the present connections, and tells both sides."""
+        for end in self._sockets:
+            with contextlib.suppress(OSError):
+                end.shutdown(socket.SHUT_RDWR)
+
     def _accept(self):
         while True:
             near = self._listener.accept()[0]
