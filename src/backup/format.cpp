@@ -5,30 +5,31 @@
 #include "folder/errors.hpp"
 
 namespace strake::backup {
+namespace {
 
-namespace fs = std::filesystem;
-
-std::string page_file_name(std::size_t number) { return fmt::format("pages-{:06}", number); }
-
-bool looks_like_backup(const fs::path& folder) {
-  return fs::exists(folder / manifest_name) || fs::exists(folder / page_file_name(0));
+Directory open_backup(const std::filesystem::path& path) {
+  if (std::filesystem::is_directory(path)) {
+    if (Directory folder(path); holds_backup(folder)) return folder;
+  }
+  throw WrongFolder(fmt::format("there is no backup in {}; name a folder that `strake backup` made",
+                                path.string()));
 }
 
-BackupReader::BackupReader(fs::path folder) : folder_(std::move(folder)) {
-  if (!looks_like_backup(folder_)) {
-    throw WrongFolder(fmt::format(
-        "there is no backup in {}; name a folder that `strake backup` made", folder_.string()));
-  }
-  const fs::path path = folder_ / manifest_name;
-  if (!fs::exists(path)) {
+}  // namespace
+
+BackupReader::BackupReader(const std::filesystem::path& folder) : folder_(open_backup(folder)) {
+  if (!folder_.contains(manifest_name)) {
     throw Corrupt(
         fmt::format("{} is missing, so the backup was never finished or has lost it. "
                     "Use another backup",
-                    path.string()));
+                    (folder / manifest_name).string()));
   }
-  RecordReader file(path, manifest_kind);
+  RecordReader file(folder_, manifest_name, manifest_kind);
   auto manifest = file.next<Manifest>();
-  if (!manifest || !manifest->inventory.credentials || file.next<Manifest>()) {
+  const bool has_epoch = file.format() != first_record_format;
+  if (has_epoch) epoch_ = file.next<std::uint64_t>();
+  if (!manifest || !manifest->inventory.credentials || has_epoch != epoch_.has_value() ||
+      file.next<Manifest>()) {
     file.report_damage("it is not one manifest");
   }
   manifest_ = std::move(*manifest);
@@ -40,7 +41,7 @@ void BackupReader::read_pages(const std::function<void(const PageRecord&)>& each
   for (const RecordPoint& end : manifest_.page_files) total += end.offset;
   std::uint64_t done = 0;
   for (std::size_t number = 0; const RecordPoint& end : manifest_.page_files) {
-    RecordReader file(folder_ / page_file_name(number++), pages_kind);
+    RecordReader file(folder_, page_file_name(number++), pages_kind);
     while (const auto record = file.next<PageRecord>()) {
       each(*record);
       progress(done + file.end().offset, total);

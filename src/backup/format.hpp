@@ -1,7 +1,8 @@
 #pragma once
 #include <chrono>
 
-#include "folder/record_file.hpp"
+#include "folder/archive.hpp"
+#include "folder/kinds.hpp"
 #include "protocol/replies.hpp"
 #include "store/store.hpp"
 
@@ -16,34 +17,34 @@ struct PageRecord {
   Page image;
 };
 
+// Except in format 1, a second record follows: the epoch that made the commit.
 struct Manifest {
   protocol::Inventory inventory;
-  WallTime taken;                       // No commit in the state is later.
+  WallTime taken;                       // Just after the state was chosen.
   std::vector<RecordPoint> page_files;  // Where each one ends.
 };
 
-inline constexpr const char* manifest_name = "manifest";
 inline constexpr FileKind manifest_kind = {'S', 'T', 'R', 'A', 'K', 'M', 'A', 'N'};
 inline constexpr FileKind pages_kind = {'S', 'T', 'R', 'A', 'K', 'P', 'G', 'S'};
-
-[[nodiscard]] std::string page_file_name(std::size_t number);
-// Whether the folder holds any file of a backup.
-[[nodiscard]] bool looks_like_backup(const std::filesystem::path& folder);
 
 // Checks all that it reads. Throws Corrupt, naming the file and the place, or DiskError.
 class BackupReader {
  public:
   // Throws WrongFolder if there is no trace of a backup.
-  explicit BackupReader(std::filesystem::path folder);
+  explicit BackupReader(const std::filesystem::path& folder);
 
   [[nodiscard]] const Manifest& manifest() const { return manifest_; }
+  [[nodiscard]] CommitId commit() const { return {manifest_.inventory.commit, epoch_.value_or(0)}; }
+  // In format 1 the time is that of the machine that took the backup.
+  [[nodiscard]] bool dated_by_server() const { return epoch_.has_value(); }
   // Gives each page that is not empty, in ascending order.
   void read_pages(const std::function<void(const PageRecord&)>& each,
                   const OnProgress& progress) const;
 
  private:
-  std::filesystem::path folder_;
+  Directory folder_;
   Manifest manifest_;
+  std::optional<std::uint64_t> epoch_;
 };
 
 }  // namespace strake::backup

@@ -24,7 +24,7 @@ Disk& with_empty_store(Disk& disk) {
 
 NewDatabase::NewDatabase(const std::filesystem::path& path)
     : folder_(path),
-      disk_(path),
+      disk_(folder_),
       store_(with_empty_store(disk_), options, net::random_number()),
       forced_{0, store_.newest()} {
   keep_doing("strake-log", [this] { return flush_a_group(); });
@@ -94,6 +94,7 @@ void NewDatabase::finish(const protocol::Credentials& credentials) {
   stop();
   flush();
   store_.close();
+  for (const std::string& name : Folder::completing_files()) folder_.note(name);
   Folder::complete(disk_.directory(), credentials);
   folder_.keep();
 }

@@ -5,7 +5,6 @@
 #include "backup/new_folder.hpp"
 #include "base/alarm.hpp"
 #include "protocol/replies.hpp"
-#include "store/posix_disk.hpp"
 #include "store/store.hpp"
 
 namespace strake::backup {
@@ -39,7 +38,7 @@ class NewDatabase {
   void stop();
 
   NewFolder folder_;
-  PosixDisk disk_;
+  NewDisk disk_;
   Store store_;
   CommitNumber last_commit_ = 0;
 

@@ -1,25 +1,49 @@
 #pragma once
 #include <filesystem>
-#include <vector>
+#include <mutex>
+#include <set>
+
+#include "folder/record_file.hpp"
+#include "store/posix_disk.hpp"
 
 namespace strake::backup {
 
-// A folder that a command is filling. Unless it is kept, what was put there goes with this object.
+// A folder that a command is filling. Unless it is kept, what the command made there goes with
+// this object, and nothing else does. Thread-safe.
 class NewFolder {
  public:
   // Makes it if need be. Throws WrongFolder if it holds any file, or another command is filling it.
-  explicit NewFolder(std::filesystem::path path);
+  explicit NewFolder(const std::filesystem::path& path);
   NewFolder(const NewFolder&) = delete;
   NewFolder& operator=(const NewFolder&) = delete;
   ~NewFolder();
 
-  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] const std::filesystem::path& path() const { return directory_.path(); }
+  [[nodiscard]] const Directory& directory() const { return directory_; }
+  [[nodiscard]] RecordWriter make_file(const std::string& name, FileKind kind);
+  // The command has made a file or a folder, whose `name` is relative to this one.
+  void note(const std::string& name);
   void keep();
 
  private:
-  std::filesystem::path path_;
-  std::vector<std::filesystem::path> found_;  // The folders that were there, such as mount points.
+  bool made_folder_;
+  Directory directory_;
+  std::mutex mutex_;  // Guards `made_`.
+  std::set<std::string> made_;
   bool kept_ = false;
+};
+
+// A store's disk in a NewFolder, which it tells of all that the store makes.
+class NewDisk final : public PosixDisk {
+ public:
+  explicit NewDisk(NewFolder& folder) : PosixDisk(folder.directory()), folder_(folder) {}
+
+  void make_folder(const std::string& folder) override;
+  std::unique_ptr<File> create(const std::string& name) override;
+  bool rename(const std::string& from, const std::string& to) override;
+
+ private:
+  NewFolder& folder_;
 };
 
 }  // namespace strake::backup

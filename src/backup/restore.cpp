@@ -1,9 +1,9 @@
 #include "backup/restore.hpp"
 
-#include <fmt/chrono.h>
+#include <fmt/core.h>
 
 #include "backup/new_database.hpp"
-#include "folder/archive.hpp"
+#include "folder/accounts.hpp"
 #include "folder/errors.hpp"
 #include "model/limits.hpp"
 
@@ -14,14 +14,14 @@ constexpr std::size_t commit_bytes = limits::mib;
 
 class Restorer {
  public:
-  Restorer(const RestoreOptions& options, const Manifest& manifest)
-      : until_(options.until),
-        history_(manifest.inventory.history),
-        reached_{manifest.inventory.commit, manifest.taken},
-        database_(options.folder) {
-    for (ExtentIndex index = 0; const Extent& extent : manifest.inventory.extents) {
-      take(ExtentRecord{index++, extent});
-    }
+  Restorer(const std::filesystem::path& folder, const Manifest& manifest,
+           std::optional<CommitNumber> until)
+      : until_(until),
+        backup_(manifest.inventory),
+        reached_{backup_.commit, manifest.taken},
+        credentials_(backup_.credentials.value()),
+        database_(folder) {
+    take(backup_.extents);
   }
 
   void copy_pages(const BackupReader& backup, const OnProgress& progress) {
@@ -41,122 +41,129 @@ class Restorer {
     commit();
   }
 
-  void roll_forward(std::span<const ArchiveFile> files, const OnProgress& progress) {
-    for (std::size_t done = 0; done < files.size() && !arrived_; progress(++done, files.size())) {
-      if (until_ == Until(reached_.commit)) return;
-      if (files[done].after > reached_.commit) {
-        throw Corrupt(fmt::format(
-            "the archive lacks commits {} to {}, before {}. Put its files back, use a later "
-            "backup, or stop with --until {}",
-            reached_.commit + 1, files[done].after, files[done].path.string(), reached_.commit));
-      }
-      replay(files[done]);
+  // It reads on to the commit after the last one wanted, for the revocations between the two.
+  void roll_forward(const ArchiveReader& archive, CommitId from, const OnProgress& progress) {
+    bool taking = false;
+    const auto visit = [&](const ArchiveRecord& record) {
+      if (arrived() && std::holds_alternative<WholeCommit>(record)) return false;
+      taking = true;
+      std::visit([this](const auto& known) { this->take(known); }, record);
+      taking = false;
+      return true;
+    };
+    const auto advised = [&](const Error& error) {
+      return fmt::format("{}, or stop with --until {}", error.what(), reached_.commit);
+    };
+    try {
+      archive.read(from, visit, progress);
+    } catch (const Corrupt& error) {
+      if (taking || !arrived()) throw Corrupt(advised(error));
+    } catch (const DiskError& error) {
+      if (taking) throw;
+      if (!arrived()) throw DiskError(advised(error));
     }
   }
 
-  Restored finish(const protocol::Credentials& credentials) {
-    if (until_ && std::holds_alternative<CommitNumber>(*until_) &&
-        until_ != Until(reached_.commit)) {
+  Restored finish() {
+    if (until_ && !arrived()) {
       throw Misuse(fmt::format("the archive ends at commit {}; give that or less to --until",
                                reached_.commit));
     }
-    database_.finish(credentials);
+    database_.finish(import_credentials(credentials_));
     return reached_;
   }
 
  private:
-  void replay(const ArchiveFile& file) {
-    try {
-      ArchiveFileReader reader(file, history_);
-      while (!arrived_) {
-        const auto record = reader.next();
-        if (!record) return;
-        std::visit([this](const auto& known) { this->take(known); }, *record);
-      }
-    } catch (const Corrupt& damage) {
-      throw Corrupt(fmt::format("{}, or stop with --until {}", damage.what(), reached_.commit));
-    }
+  [[nodiscard]] bool arrived() const { return until_ == reached_.commit; }
+
+  [[noreturn]] static void report_lost_grant() {
+    throw Corrupt("the archive lacks ids that were handed out after this backup. Use a later one");
   }
 
   // The backup may know of more ids than the archive did at that point, and none may come back.
   void take(const ExtentRecord& record) {
-    if (record.index >= extents_.size()) extents_.resize(std::size_t{record.index} + 1);
-    Extent& extent = extents_[record.index];
-    extent = {record.extent.file, std::max(extent.pages, record.extent.pages),
-              std::max(extent.next_serial, record.extent.next_serial)};
-    database_.append({record.index, extent});
+    if (record.index > extents_.size()) report_lost_grant();
+    if (merge_grant(extents_, record)) database_.append({record.index, extents_[record.index]});
+  }
+
+  void take(const std::vector<Extent>& extents) {
+    for (ExtentIndex index = 0; const Extent& extent : extents) take(ExtentRecord{index++, extent});
   }
 
   void take(const WholeCommit& commit) {
-    if (commit.number <= reached_.commit) return;
-    const auto* last_moment = until_ ? std::get_if<WallTime>(&*until_) : nullptr;
-    arrived_ = last_moment != nullptr && commit.time > *last_moment;
-    if (arrived_) return;
     for (const Redo& part : commit.parts) {
       for (const PageRedo& redo : part.pages()) {
         if (!issued(extents_, object_id(redo.page, redo.objects.ranges().back().last))) {
-          throw Corrupt("the archive began too late for this backup. Use a later one");
+          report_lost_grant();
         }
       }
     }
     database_.commit(commit.parts);
     reached_ = {commit.number, commit.time};
-    arrived_ = until_ == Until(commit.number);
   }
 
-  std::optional<Until> until_;
-  std::uint64_t history_;
+  // Before the backup's next commit, only the revision tells which of the two is the newer.
+  void take(const protocol::Credentials& archived) {
+    const protocol::Credentials& own = backup_.credentials.value();
+    const bool newer =
+        reached_.commit > backup_.commit ||
+        parse_accounts(archived.accounts).revision >= parse_accounts(own.accounts).revision;
+    credentials_ = newer ? archived : own;
+  }
+
+  void take(const ArchiveHeader& /*header*/) {}
+  void take(const EpochMark& /*mark*/) {}
+
+  std::optional<CommitNumber> until_;
+  const protocol::Inventory& backup_;
   Restored reached_;
-  bool arrived_ = false;
+  protocol::Credentials credentials_;
   std::vector<Extent> extents_;
   NewDatabase database_;
 };
 
-// From the one that holds the backup's commit: ids may have been handed out just after that.
-std::vector<ArchiveFile> files_to_replay(const std::filesystem::path& archive,
-                                         const protocol::Inventory& state) {
-  std::vector<ArchiveFile> files = archived_files(archive, state.history);
-  if (files.empty()) {
-    throw WrongFolder(
-        fmt::format("{} holds no log of the backup's history, {:016x}; name the folder that the "
-                    "server's --archive named",
-                    archive.string(), state.history));
-  }
-  const auto later = std::ranges::lower_bound(files, state.commit, {}, &ArchiveFile::after);
-  if (later != files.begin()) files.erase(files.begin(), later - 1);
-  return files;
+std::optional<ArchiveReader> open_archive(const RestoreOptions& options, std::uint64_t history) {
+  if (!options.archive) return std::nullopt;
+  if (auto archive = ArchiveReader::open(*options.archive, history)) return archive;
+  throw WrongFolder(
+      fmt::format("{} holds no log of the backup's history, {:016x}; name the folder that the "
+                  "server's --archive named",
+                  options.archive->string(), history));
 }
 
-void check_reachable(const RestoreOptions& options, const Manifest& manifest) {
-  if (!options.until || options.until == Until(manifest.inventory.commit)) return;
-  const Until begins = std::holds_alternative<WallTime>(*options.until)
-                           ? Until(manifest.taken)
-                           : Until(manifest.inventory.commit);
-  const std::string holds = fmt::format("the backup holds commit {} of {}",
-                                        manifest.inventory.commit, to_string(manifest.taken));
-  if (*options.until < begins) throw Misuse(holds + ", which is past --until; use an older backup");
-  if (!options.archive) throw Misuse(holds + "; name an --archive to go further");
+CommitNumber last_commit(const Until& until, const BackupReader& backup,
+                         const std::optional<ArchiveReader>& archive) {
+  const Manifest& manifest = backup.manifest();
+  const CommitNumber first = manifest.inventory.commit;
+  if (until == Until(first)) return first;
+  const auto* time = std::get_if<WallTime>(&until);
+  const bool too_early = time == nullptr
+                             ? until < Until(first)
+                             : *time < manifest.taken && (backup.dated_by_server() || !archive);
+  const std::string holds =
+      fmt::format("the backup holds commit {} of {}", first, to_string(manifest.taken));
+  if (too_early) throw Misuse(holds + ", which is past --until; use an older backup");
+  if (!archive) throw Misuse(holds + "; name an --archive to go further");
+  return time == nullptr ? std::get<CommitNumber>(until) : commit_at(*time, backup, *archive);
 }
 
 }  // namespace
 
 Restored restore(const RestoreOptions& options, const OnProgress& progress) {
   const BackupReader backup(options.backup);
-  const Manifest& manifest = backup.manifest();
-  check_reachable(options, manifest);
-  std::vector<ArchiveFile> files;
-  if (options.archive) files = files_to_replay(*options.archive, manifest.inventory);
+  const auto archive = open_archive(options, backup.manifest().inventory.history);
+  std::optional<CommitNumber> until;
+  if (options.until) until = last_commit(*options.until, backup, archive);
 
-  Restorer restorer(options, manifest);
+  Restorer restorer(options.folder, backup.manifest(), until);
   restorer.copy_pages(backup, progress);
-  restorer.roll_forward(files, progress);
-  return restorer.finish(*manifest.inventory.credentials);
+  if (archive) restorer.roll_forward(*archive, backup.commit(), progress);
+  return restorer.finish();
 }
 
-std::string to_string(WallTime time) {
-  const auto second = std::chrono::floor<std::chrono::seconds>(time);
-  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(std::chrono::system_clock::to_time_t(second)),
-                     (time - second) / std::chrono::milliseconds(1));
+CommitNumber commit_at(WallTime time, const RestoreOptions& options) {
+  const BackupReader backup(options.backup);
+  return last_commit(time, backup, open_archive(options, backup.manifest().inventory.history));
 }
 
 }  // namespace strake::backup

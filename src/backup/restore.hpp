@@ -1,7 +1,7 @@
 #pragma once
 #include <variant>
 
-#include "backup/format.hpp"
+#include "backup/dating.hpp"
 
 namespace strake::backup {
 
@@ -21,11 +21,11 @@ struct Restored {
   WallTime time;
 };
 
-// Makes a database with a new history, and the backup's keys and accounts, in a new or empty
-// folder. Leaves nothing behind if it throws: Corrupt, or Misuse if it cannot stop at `until`.
+// Makes a database with a new history, at which the URLs of the restored state work, in a new or
+// empty folder. Leaves nothing behind if it throws: Corrupt, or Misuse if it cannot stop at
+// `until`.
 Restored restore(const RestoreOptions& options, const OnProgress& progress);
-
-// As 2031-05-17T09:30:00.250Z.
-[[nodiscard]] std::string to_string(WallTime time);
+// The last commit that it would restore for a `time`. Throws Misuse if it cannot tell.
+[[nodiscard]] CommitNumber commit_at(WallTime time, const RestoreOptions& options);
 
 }  // namespace strake::backup

@@ -4,6 +4,7 @@
 
 #include "backup/new_folder.hpp"
 #include "client/page_scan.hpp"
+#include "folder/accounts.hpp"
 
 namespace strake::backup {
 namespace {
@@ -41,7 +42,7 @@ class Pacer {
 
 class PageFiles {
  public:
-  explicit PageFiles(std::filesystem::path folder) : folder_(std::move(folder)) { begin(); }
+  explicit PageFiles(NewFolder& folder) : folder_(folder) { begin(); }
 
   void add(const PageRecord& record) {
     if (file_->end().offset >= page_file_bytes) {
@@ -57,13 +58,13 @@ class PageFiles {
   }
 
  private:
-  void begin() { file_.emplace(folder_ / page_file_name(ends_.size()), pages_kind); }
+  void begin() { file_ = folder_.make_file(page_file_name(ends_.size()), pages_kind); }
   void end() {
     ends_.push_back(file_->end());
     file_->seal();
   }
 
-  std::filesystem::path folder_;
+  NewFolder& folder_;
   std::optional<RecordWriter> file_;
   std::vector<RecordPoint> ends_;
 };
@@ -74,7 +75,12 @@ Manifest take(client::Client& client, const std::filesystem::path& destination,
               const OnProgress& progress) {
   NewFolder folder(destination);
   client::Work view(client);
-  Manifest manifest{view.inventory(/*credentials=*/true), std::chrono::system_clock::now()};
+  Manifest manifest{view.inventory(/*credentials=*/true)};
+  if (has_first_format(manifest.inventory.credentials.value().keys)) {
+    throw Denied("the server is of an earlier release; back it up with its own `strake`");
+  }
+  const protocol::BackupDate date = view.note_backup(/*finished=*/false);
+  manifest.taken = date.time;
 
   std::vector<PageRun> runs;
   std::uint64_t total = 0;
@@ -82,7 +88,7 @@ Manifest take(client::Client& client, const std::filesystem::path& destination,
     runs.push_back({static_cast<PageId>(runs.size() * extent_pages), extent.pages});
     total += extent.pages;
   }
-  PageFiles files(destination);
+  PageFiles files(folder);
   Pacer pacer(client);
   client::PageScan scan(view, runs);
   for (std::uint64_t done = 0; auto step = scan.next(); progress(++done, total)) {
@@ -91,10 +97,16 @@ Manifest take(client::Client& client, const std::filesystem::path& destination,
   }
   manifest.page_files = files.finish();
 
-  RecordWriter file(destination / manifest_name, manifest_kind);
+  RecordWriter file = folder.make_file(manifest_name, manifest_kind);
   file.add(manifest);
+  file.add(date.epoch);
   file.seal();
   folder.keep();
+  try {
+    view.note_backup(/*finished=*/true);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+    // The backup is whole. The server goes on holding its archive to an earlier one.
+  }
   return manifest;
 }
 

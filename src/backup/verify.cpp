@@ -2,8 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "backup/restore.hpp"
-#include "folder/archive.hpp"
+#include "backup/dating.hpp"
 #include "folder/errors.hpp"
 #include "folder/folder.hpp"
 #include "store/posix_disk.hpp"
@@ -25,24 +24,11 @@ std::string verify_backup(const fs::path& path, const OnProgress& progress) {
 
 std::string verify_archive(const fs::path& path, std::uint64_t history,
                            const OnProgress& progress) {
-  const std::vector<ArchiveFile> files = archived_files(path, history);
-  if (files.empty()) return {};
-  CommitNumber through = files.front().after;
-  for (std::size_t done = 0; const ArchiveFile& file : files) {
-    if (file.after != through) {
-      throw Corrupt(fmt::format(
-          "the archive lacks commits {} to {}, before {}. Put its files back, or take a new "
-          "backup and remove the files before that one",
-          through + 1, file.after, file.path.string()));
-    }
-    ArchiveFileReader reader(file, history);
-    while (reader.next()) {
-    }
-    through = reader.through();
-    progress(++done, files.size());
-  }
+  const auto archive = ArchiveReader::open(path, history);
+  if (!archive) return {};
+  const auto [after, through] = archive->verify(progress);
   return fmt::format("ok: an archive of history {:016x} from commit {} to commit {}\n", history,
-                     files.front().after, through);
+                     after, through);
 }
 
 std::string verify_database(const fs::path& path, const OnProgress& progress) {
@@ -60,13 +46,16 @@ std::string verify_database(const fs::path& path, const OnProgress& progress) {
 }  // namespace
 
 std::string verify(const fs::path& path, const OnProgress& progress) {
-  if (looks_like_backup(path)) return verify_backup(path, progress);
-  for (const char* part : {"state", "pages", "keys.json"}) {
-    if (fs::exists(path / part)) return verify_database(path, progress);
-  }
+  // One folder may be several of these, and none must pass for the rest.
   std::string found;
   if (fs::is_directory(path)) {
-    for (const std::uint64_t history : archived_histories(path)) {
+    const Directory folder(path);
+    if (holds_backup(folder)) found += verify_backup(path, progress);
+    const auto has = [&](const char* part) { return folder.contains(part); };
+    if (std::ranges::any_of(std::array{"state", "pages", "keys.json"}, has)) {
+      found += verify_database(path, progress);
+    }
+    for (const std::uint64_t history : archived_histories(folder)) {
       found += verify_archive(path, history, progress);
     }
   }

@@ -19,32 +19,71 @@
 namespace strake::cli {
 namespace {
 
-std::optional<backup::WallTime> parse_time(const std::string& text) {
+// The moments at which a clock in that zone showed `given`: none, one or, when it went back, two.
+std::vector<std::time_t> moments_of(const std::tm& given, bool zoned) {
+  std::tm utc = given;
+  const std::time_t as_utc = timegm(&utc);
+  if (utc.tm_mday != given.tm_mday) return {};
+  if (zoned) return {as_utc - given.tm_gmtoff};
+
+  tzset();
+  const auto offset_at = [](std::time_t moment) {
+    std::tm local{};
+    return localtime_r(&moment, &local) != nullptr ? local.tm_gmtoff : 0;
+  };
+  constexpr std::time_t day = std::chrono::seconds(std::chrono::days(1)).count();
+  std::vector<std::time_t> moments;
+  for (const auto offset : {offset_at(as_utc - day), offset_at(as_utc), offset_at(as_utc + day)}) {
+    const std::time_t moment = as_utc - offset;
+    if (offset_at(moment) == offset && std::ranges::count(moments, moment) == 0) {
+      moments.push_back(moment);
+    }
+  }
+  return moments;
+}
+
+std::vector<backup::WallTime> parse_time(const std::string& text) {
   const std::regex form(
       R"((\d{4}-\d\d-\d\d)[T ](\d\d:\d\d)(:\d\d)?([.,]\d{1,9})? ?(Z|[+-]\d\d(?::?\d\d)?)?)");
   std::smatch part;
-  if (!std::regex_match(text, part, form)) return std::nullopt;
+  if (!std::regex_match(text, part, form)) return {};
   const bool zoned = part[5].matched;
   const std::string whole =
       fmt::format("{} {}{} {}", part.str(1), part.str(2), part[3].matched ? part.str(3) : ":00",
                   zoned ? part.str(5) : "Z");
-  std::tm fields{.tm_isdst = -1};
-  if (strptime(whole.c_str(), "%F %T %z", &fields) == nullptr) return std::nullopt;
-  const std::tm given = fields;
-  const std::time_t second = zoned ? timegm(&fields) - given.tm_gmtoff : std::mktime(&fields);
+  std::tm fields{};
   constexpr int last_year = 2200 - 1900;  // Later ones overflow the clock.
-  if (fields.tm_mday != given.tm_mday || second < 0 || given.tm_year > last_year)
-    return std::nullopt;
-  const std::string fraction = (part.str(4) + "0000000000").substr(1, 9);
-  return std::chrono::system_clock::from_time_t(second) +
-         std::chrono::nanoseconds(std::stol(fraction));
+  if (strptime(whole.c_str(), "%F %T %z", &fields) == nullptr || fields.tm_year > last_year) {
+    return {};
+  }
+  const std::chrono::nanoseconds fraction(std::stol((part.str(4) + "0000000000").substr(1, 9)));
+  std::vector<backup::WallTime> times;
+  for (const std::time_t second : moments_of(fields, zoned)) {
+    if (second >= 0) times.push_back(std::chrono::system_clock::from_time_t(second) + fraction);
+  }
+  return times;
 }
 
-backup::Until parse_until(const std::string& text) {
+std::string describe(backup::WallTime time, const backup::RestoreOptions& options) {
+  try {
+    return fmt::format("{} (commit {})", backup::to_string(time), backup::commit_at(time, options));
+  } catch (const Misuse& refusal) {
+    return fmt::format("{} ({})", backup::to_string(time), refusal.what());
+  }
+}
+
+backup::Until parse_until(const std::string& text, const backup::RestoreOptions& options) {
   if (std::regex_match(text, std::regex(R"(\d{1,19})"))) return CommitNumber{std::stoull(text)};
-  if (const auto time = parse_time(text)) return *time;
-  throw Misuse(fmt::format(
-      "--until takes a commit's number, or a time such as 2031-05-17T09:30:00Z, not \"{}\"", text));
+  const auto times = parse_time(text);
+  if (times.size() == 1) return times.front();
+  if (times.empty()) {
+    throw Misuse(fmt::format(
+        "--until takes a commit's number, or a time such as 2031-05-17T09:30:00Z, not \"{}\"",
+        text));
+  }
+  throw Misuse(fmt::format("{} is ambiguous, as the local time came twice; give --until {} or {}",
+                           text, describe(times.front(), options),
+                           describe(times.back(), options)));
 }
 
 }  // namespace
@@ -59,12 +98,13 @@ void take_backup(const Target& target, const std::string& destination) {
 void restore(const std::string& source, const std::string& folder,
              const std::optional<std::string>& archive, const std::optional<std::string>& until) {
   backup::RestoreOptions options{source, folder, archive};
-  if (until) options.until = parse_until(*until);
+  if (until) options.until = parse_until(*until, options);
   const auto restored = backup::restore(options, ProgressBar("Restoring").listener());
   write_output(
       fmt::format("Restored commit {} of {} to {}, as a new history.\n"
-                  "Its accounts are those of the backup: check them with `strake user list`.\n",
-                  restored.commit, backup::to_string(restored.time), printable(folder)));
+                  "Its accounts are those of {}: check them with `strake user list`.\n",
+                  restored.commit, backup::to_string(restored.time), printable(folder),
+                  archive ? "that point in the archive" : "the backup"));
 }
 
 void verify(const std::string& path) {

@@ -62,6 +62,14 @@ void adopt(const std::string& folder, bool new_history) {
              printable(folder));
 }
 
+void rekey(const std::string& folder) {
+  Folder(folder).replace_keys();
+  fmt::print(stderr,
+             "Replaced the keys. Hand out new URLs from `strake url {} --account NAME`, and take a "
+             "new backup.\n",
+             printable(folder));
+}
+
 void url(const std::string& folder, const std::string& account,
          const std::optional<std::string>& address) {
   const Folder database(folder);
@@ -77,7 +85,8 @@ void add_user(const std::string& folder, const std::string& account, const std::
 }
 
 void list_users(const std::string& folder) {
-  for (const auto& [name, account] : Folder(folder).accounts()) {
+  const Accounts accounts = Folder(folder).accounts();
+  for (const auto& [name, account] : accounts.by_name) {
     write_output(fmt::format("{:<24} {}\n", name, name_of(account.role)));
   }
 }

@@ -10,6 +10,7 @@ namespace strake::cli {
 void init(const std::string& folder);
 void serve(const server::ServeOptions& options);
 void adopt(const std::string& folder, bool new_history);
+void rekey(const std::string& folder);
 
 // Without an address, a URL has that of the folder's running server, or else the default.
 void url(const std::string& folder, const std::string& account,

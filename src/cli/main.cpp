@@ -136,6 +136,9 @@ void add_server_commands(CLI::App& app, Arguments& args) {
   standing.require_option(1);
   adopting.callback([&args, new_history] { adopt(args.folder, new_history->count() > 0); });
 
+  folder_command(app, "rekey", "Replace a stopped database's keys, and so every URL", args)
+      .callback([&] { rekey(args.folder); });
+
   auto& locating = folder_command(app, "url", "Print the URL that a client connects with", args);
   add_address_option(locating, args);
   locating.add_option("--account", args.account, "Whose URL")->option_text("NAME=" + args.account);

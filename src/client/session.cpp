@@ -36,6 +36,7 @@ struct Answer {
   Reply operator()(const AskOutcome& /*request*/) const { return Verdict{}; }
   Reply operator()(const AskStatus& /*request*/) const { return Status{}; }
   Reply operator()(const AskInventory& /*request*/) const { return Inventory{}; }
+  Reply operator()(const NoteBackup& /*request*/) const { return BackupDate{}; }
   Reply operator()(const auto& /*request*/) const { return Done{}; }
 };
 

@@ -114,6 +114,13 @@ protocol::Inventory Work::inventory(bool credentials) {
   return std::move(expect<protocol::Inventory>(participant_.await(lock, *call)));
 }
 
+protocol::BackupDate Work::note_backup(bool finished) {
+  Lock lock = participant_.lock();
+  participant_.raise_failure();
+  const auto call = participant_.ask(protocol::NoteBackup{participant_.footprint().key, finished});
+  return expect<protocol::BackupDate>(participant_.await(lock, *call));
+}
+
 void Work::release() {
   lent_.clear();
   ++releases_;

@@ -44,6 +44,8 @@ class Work {
   [[nodiscard]] std::size_t cache_capacity() const { return client_.cache_.capacity(); }
   // Of a view. Only an administrator may have the credentials.
   [[nodiscard]] protocol::Inventory inventory(bool credentials);
+  // Of an administrator's view.
+  protocol::BackupDate note_backup(bool finished);
   // Lets go of the bytes returned so far.
   void release();
 

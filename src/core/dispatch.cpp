@@ -193,6 +193,15 @@ class Dispatcher : private Exchange {
         {.with_credentials = ask.credentials});
   }
 
+  void operator()(NoteBackup note) {
+    if (!is_administrator()) return reply(only_administrators());
+    const auto* reader = find_in(session.readers, note.key);
+    if (reader == nullptr) return reply(lost());
+    const CommitNumber commit = reader->snapshot.commit();
+    core.sessions.reply(asker, BackupDate{epoch_of(commit, core.store.epochs())},
+                        {.backup = {{commit, note.finished}}});
+  }
+
   void operator()(End end) {
     if (!is_administrator()) return reply(only_administrators());
     Session* target = core.sessions.find(end.session);

@@ -72,7 +72,7 @@ bool fill_pages(Outgoing& outgoing, Store& store, Source source) {
 }  // namespace
 
 bool Outgoing::try_complete(Store& store) {
-  if (!pages_from) return !verdict_of && !status && !with_credentials;
+  if (!pages_from) return !verdict_of && !status && !with_credentials && !backup;
   return fill_pages(*this, store, Source::memory);
 }
 
@@ -87,9 +87,13 @@ void Outgoing::complete(Store& store, Premises* premises) {
       reply_in(frame) = protocol::Status{status(store.status(), host)};
     } else if (with_credentials && premises != nullptr) {
       std::get<protocol::Inventory>(reply_in(frame)).credentials = premises->credentials();
+    } else if (backup && premises != nullptr) {
+      std::get<protocol::BackupDate>(reply_in(frame)).time = premises->time_of_day();
+      if (backup->finished) premises->on_backup(backup->commit);
     }
   } catch (const Error& error) {
-    if (premises != nullptr) premises->on_damage(error.what());
+    // The host watches the accounts itself, and knows when they have been put right.
+    if (premises != nullptr && !with_credentials) premises->on_damage(error.what());
     // A read that failed may succeed next time. One that gave the wrong bytes will not.
     const bool corrupt = dynamic_cast<const Corrupt*>(&error) != nullptr;
     reply_in(frame) =

@@ -18,6 +18,11 @@ struct Outgoing {
   std::optional<TransactionId> verdict_of;
   std::function<std::string(const StoreStatus&, const HostReport&)> status;
   bool with_credentials = false;
+  struct Backup {
+    CommitNumber commit;
+    bool finished;
+  };
+  std::optional<Backup> backup;
   std::vector<Redo> spent;  // Goes back to be freed by the thread that allocated it.
 
   // Completes `frame` if that needs no wait for the disk.

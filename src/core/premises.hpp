@@ -27,6 +27,9 @@ class Premises {
   [[nodiscard]] virtual HostReport report() = 0;
   // For a backup that is beginning. Throws Error.
   [[nodiscard]] virtual protocol::Credentials credentials() = 0;
+  [[nodiscard]] virtual std::chrono::system_clock::time_point time_of_day() const = 0;
+  // A backup of that commit is whole and durable.
+  virtual void on_backup(CommitNumber commit) = 0;
   // A client was told that stored data is damaged or cannot be read.
   virtual void on_damage(const std::string& message) = 0;
 };

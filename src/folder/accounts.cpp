@@ -3,21 +3,41 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 #include <strake/errors.hpp>
+#include <strake/text.hpp>
 
 #include "base/codec.hpp"
 #include "net/crypto.hpp"
 #include "net/url.hpp"
+#include "store/frame.hpp"
 
 namespace strake {
 namespace {
 
 using Json = nlohmann::json;
 
-constexpr int accounts_format = 1;
+constexpr int first_accounts_format = 1;
+constexpr int accounts_format = 3;
+
+std::string checksum_of_fields(const Json& fields) {
+  return fmt::format("{:016x}", storage::checksum(bytes_of(fields.dump()), 0));
+}
 
 std::string with_version(Json fields) {
   fields["format"] = accounts_format;
+  fields["checksum"] = checksum_of_fields(fields);
   return fields.dump(2) + '\n';
+}
+
+void check_version(Json fields) {
+  const int format = fields.at("format");
+  if (format != accounts_format && format != first_accounts_format) {
+    throw Malformed(fmt::format("it has format {}, and this version reads formats {} and {}",
+                                format, first_accounts_format, accounts_format));
+  }
+  if (format == first_accounts_format && !fields.contains("checksum")) return;
+  const std::string found = fields.at("checksum");
+  fields.erase("checksum");
+  if (found != checksum_of_fields(fields)) throw Malformed("it fails its checksum");
 }
 
 // The library's own messages quote the text, which may be secret.
@@ -25,10 +45,7 @@ template <class Read>
 auto parse_with(std::string_view text, Read read) {
   try {
     const Json fields = Json::parse(text);
-    if (const int format = fields.at("format"); format != accounts_format) {
-      throw Malformed(fmt::format("it has format {}, and this version reads only format {}", format,
-                                  accounts_format));
-    }
+    check_version(fields);
     return read(fields);
   } catch (const Json::parse_error& error) {
     throw Malformed(fmt::format("it stops being JSON at byte {}", error.byte));
@@ -44,6 +61,8 @@ std::string hex_field(const Json& fields, const char* name, std::size_t bytes) {
   if (!net::is_hex(value, bytes)) throw Malformed(fmt::format("its field {} is malformed", name));
   return value;
 }
+
+std::string verifier_of(std::string_view secret) { return net::derive_secret("verifier", secret); }
 
 }  // namespace
 
@@ -66,16 +85,48 @@ std::string secret_of(const Keys& keys, std::string_view name, const Account& ac
   return net::derive_secret(keys.accounts, fmt::format("{}:{}", name, account.salt));
 }
 
+bool proves(std::string_view secret, const Keys& keys, std::string_view name,
+            const Account& account) {
+  bool right = net::same_secret(secret, secret_of(keys, name, account));
+  const std::string given = verifier_of(secret);
+  for (const std::string& verifier : account.verifiers) right |= net::same_secret(given, verifier);
+  return right;
+}
+
+protocol::Credentials export_credentials(const Keys& keys, Accounts accounts) {
+  for (auto& [name, account] : accounts.by_name) {
+    account.verifiers.push_back(verifier_of(secret_of(keys, name, account)));
+  }
+  return {with_version({{"tls", keys.tls}}), to_text(accounts)};
+}
+
+protocol::Credentials import_credentials(const protocol::Credentials& exported) {
+  const protocol::Credentials safe =
+      has_first_format(exported.keys)
+          ? export_credentials(parse_keys(exported.keys), parse_accounts(exported.accounts))
+          : exported;
+  Keys keys = new_keys();
+  keys.tls = parse_with(
+      safe.keys, [](const Json& fields) { return hex_field(fields, "tls", net::key_bytes); });
+  return {to_text(keys), to_text(parse_accounts(safe.accounts))};
+}
+
+bool has_first_format(std::string_view text) {
+  return parse_with(
+      text, [](const Json& fields) { return fields.at("format") == first_accounts_format; });
+}
+
 std::string to_text(const Keys& keys) {
   return with_version({{"tls", keys.tls}, {"signing", keys.signing}, {"accounts", keys.accounts}});
 }
 
 std::string to_text(const Accounts& accounts) {
   Json list = Json::object();
-  for (const auto& [name, account] : accounts) {
+  for (const auto& [name, account] : accounts.by_name) {
     list[name] = {{"role", name_of(account.role)}, {"salt", account.salt}};
+    if (!account.verifiers.empty()) list[name]["verifiers"] = account.verifiers;
   }
-  return with_version({{"accounts", list}});
+  return with_version({{"accounts", list}, {"revision", accounts.revision}});
 }
 
 Keys parse_keys(std::string_view text) {
@@ -88,11 +139,12 @@ Keys parse_keys(std::string_view text) {
 
 Accounts parse_accounts(std::string_view text) {
   return parse_with(text, [](const Json& fields) {
-    Accounts accounts;
+    Accounts accounts{.revision = fields.value("revision", std::uint64_t{0})};
     for (const auto& [name, account] : fields.at("accounts").get_ref<const Json::object_t&>()) {
       if (!net::is_account_name(name)) throw Malformed("an account's name is malformed");
-      accounts[name] = {role_named(account.at("role").get<std::string>()),
-                        hex_field(account, "salt", net::secret_bytes)};
+      accounts.by_name[name] = {role_named(account.at("role").get<std::string>()),
+                                hex_field(account, "salt", net::secret_bytes),
+                                account.value("verifiers", std::vector<std::string>())};
     }
     return accounts;
   });

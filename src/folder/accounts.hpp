@@ -3,12 +3,14 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "model/role.hpp"
+#include "protocol/replies.hpp"
 
 namespace strake {
 
-// Made once, by `strake init`.
+// Only `tls` ever leaves the database's folder.
 struct Keys {
   std::string tls;       // The private key that proves the server.
   std::string signing;   // For the core's witnesses.
@@ -19,11 +21,16 @@ struct Keys {
 struct Account {
   Role role = Role::read_only;
   std::string salt;
+  // Hashes of the secrets that it had before a restore, which still prove it.
+  std::vector<std::string> verifiers;
 
   bool operator==(const Account&) const = default;
 };
 
-using Accounts = std::map<std::string, Account, std::less<>>;
+struct Accounts {
+  std::map<std::string, Account, std::less<>> by_name;
+  std::uint64_t revision = 0;  // Counts the changes.
+};
 
 inline constexpr std::string_view first_administrator = "admin";
 // In the order of Role.
@@ -38,11 +45,22 @@ inline constexpr std::array<std::string_view, 3> role_names = {"read-only", "rea
 [[nodiscard]] Account new_account(Role role);
 [[nodiscard]] std::string secret_of(const Keys& keys, std::string_view name,
                                     const Account& account);
+// Takes the same time whichever part of `secret` is wrong.
+[[nodiscard]] bool proves(std::string_view secret, const Keys& keys, std::string_view name,
+                          const Account& account);
+
+// For a backup or an archive: the server's identity, and enough to check a secret but not to make
+// one, nor to sign anything.
+[[nodiscard]] protocol::Credentials export_credentials(const Keys& keys, Accounts accounts);
+// The files of a new database at which the same URLs work. Throws Malformed.
+[[nodiscard]] protocol::Credentials import_credentials(const protocol::Credentials& exported);
 
 // The files' formats. The parsers throw Malformed, and never repeat the text.
 [[nodiscard]] std::string to_text(const Keys& keys);
 [[nodiscard]] std::string to_text(const Accounts& accounts);
 [[nodiscard]] Keys parse_keys(std::string_view text);
 [[nodiscard]] Accounts parse_accounts(std::string_view text);
+// The first format has no checksum, and was exported with every key.
+[[nodiscard]] bool has_first_format(std::string_view text);
 
 }  // namespace strake

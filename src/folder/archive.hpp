@@ -2,62 +2,93 @@
 #include <variant>
 
 #include "folder/record_file.hpp"
+#include "protocol/replies.hpp"
 #include "store/log_excerpt.hpp"
 
-// An archive holds a folder for each history, and in it record files of consecutive commits. Each
-// is named after its first commit, and all but the newest are sealed.
+// An archive holds a folder for each history, and in it record files of consecutive commits, each
+// named after its first. Files may overlap, as when two folders have been put together.
 namespace strake {
 
-using ArchiveRecord = std::variant<ExtentRecord, WholeCommit>;
+// Names one state among all the copies of a history, since no two runs of a server share an epoch.
+struct CommitId {
+  CommitNumber number = 0;
+  std::uint64_t epoch = 0;  // The one that made the commit. Zero if unknown, as in format 1.
 
-struct ArchiveFile {
-  std::filesystem::path path;
-  CommitNumber after = 0;  // The commit before its first.
-  bool unsealed = false;
+  [[nodiscard]] bool contradicts(const CommitId& other) const {
+    return number == other.number && epoch != 0 && other.epoch != 0 && epoch != other.epoch;
+  }
 };
+
+// The first record of a file, except in format 1.
+struct ArchiveHeader {
+  struct Previous {
+    CommitNumber after = 0;
+    std::uint64_t size = 0;
+  };
+
+  CommitId after;
+  std::optional<Previous> previous;  // The file that this one continues with no gap.
+};
+
+// The commits that follow were made by this epoch.
+struct EpochMark {
+  std::uint64_t epoch = 0;
+};
+
+// Format 1 has only the first two. In later files, all the extents and the credentials come before
+// the first commit, so that a file needs none before it.
+using ArchiveRecord = std::variant<ExtentRecord, WholeCommit, ArchiveHeader, EpochMark,
+                                   std::vector<Extent>, protocol::Credentials>;
+
+// What a file stores. Each record says whose it is, so no file can pass for another history's.
+struct StoredRecord {
+  std::uint64_t history = 0;
+  ArchiveRecord record;
+};
+
+// What the files cannot say of themselves: how far they had been forced. They may go further.
+struct ArchiveEnd {
+  CommitNumber file_after = 0;  // Of the newest file.
+  std::uint64_t file_size = 0;
+  CommitId through;
+  std::chrono::system_clock::time_point time;  // No other commit had been confirmed by then.
+};
+
+inline constexpr FileKind archive_kind = {'S', 'T', 'R', 'A', 'K', 'L', 'O', 'G'};
+inline constexpr const char* archive_end_name = "end";
+
+[[nodiscard]] std::string history_folder_name(std::uint64_t history);
+// Of the file whose first commit follows `after`.
+[[nodiscard]] std::string archive_file_name(CommitNumber after);
 
 // The histories of which `archive` holds a part.
-[[nodiscard]] std::vector<std::uint64_t> archived_histories(const std::filesystem::path& archive);
-// Oldest first.
-[[nodiscard]] std::vector<ArchiveFile> archived_files(const std::filesystem::path& archive,
-                                                      std::uint64_t history);
+[[nodiscard]] std::vector<std::uint64_t> archived_histories(const Directory& archive);
+// For each file in a history's folder, the commit before its first. Ascending.
+[[nodiscard]] std::vector<CommitNumber> archived_files(const Directory& folder);
 
-// Throws Corrupt or DiskError.
+// Takes a grant into `extents` and says whether it was news. No id that they cover comes back.
+bool merge_grant(std::vector<Extent>& extents, const ExtentRecord& record);
+
+// Reads one file, which need not be sealed. Throws Corrupt or DiskError.
 class ArchiveFileReader {
  public:
-  ArchiveFileReader(const ArchiveFile& file, std::uint64_t history);
+  ArchiveFileReader(const Directory& folder, std::uint64_t history, CommitNumber after);
+
+  [[nodiscard]] const std::optional<ArchiveHeader>& header() const { return header_; }
+  // Gives no header and no mark.
   [[nodiscard]] std::optional<ArchiveRecord> next();
-  // The last commit that it has given.
-  [[nodiscard]] CommitNumber through() const { return through_; }
-  [[nodiscard]] RecordPoint end() const { return records_.end(); }
+  // The last commit that it has given, or else the one before the file.
+  [[nodiscard]] CommitId through() const { return through_; }
+  [[nodiscard]] const RecordReader& records() const { return records_; }
 
  private:
+  [[nodiscard]] std::optional<ArchiveRecord> next_stored();
+
   RecordReader records_;
   std::uint64_t history_;
-  CommitNumber through_;
-};
-
-// Throws DiskError, after which it must be made anew.
-class ArchiveWriter {
- public:
-  // Carries on after the last whole record that is there.
-  ArchiveWriter(const std::filesystem::path& archive, std::uint64_t history,
-                std::uint64_t file_bytes);
-
-  // The newest commit that it has, unless it is empty.
-  [[nodiscard]] std::optional<CommitNumber> through() const { return through_; }
-  // Durably adds what it lacks. If commits are missing before the excerpt, it leaves a gap.
-  void append(const LogExcerpt& excerpt);
-
- private:
-  void begin_file(CommitNumber after);
-
-  std::filesystem::path folder_;
-  std::uint64_t history_;
-  std::uint64_t file_bytes_;
-  std::optional<CommitNumber> through_;
-  CommitNumber file_after_ = 0;
-  std::optional<RecordWriter> file_;
+  std::optional<ArchiveHeader> header_;
+  CommitId through_;
+  std::uint64_t epoch_ = 0;
 };
 
 }  // namespace strake

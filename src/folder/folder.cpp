@@ -6,6 +6,7 @@
 
 #include "base/codec.hpp"
 #include "folder/errors.hpp"
+#include "folder/kinds.hpp"
 #include "net/crypto.hpp"
 #include "net/tls.hpp"
 #include "store/posix_disk.hpp"
@@ -54,9 +55,9 @@ Directory open_database(const fs::path& path) {
                   path.string(), keys_file));
 }
 
-Accounts::iterator find_account(Accounts& accounts, const std::string& name) {
-  const auto found = accounts.find(name);
-  if (found == accounts.end()) {
+auto find_account(Accounts& accounts, const std::string& name) {
+  const auto found = accounts.by_name.find(name);
+  if (found == accounts.by_name.end()) {
     throw NotFound(
         fmt::format("there is no account named {}; `strake user list DIR` shows them", name), {});
   }
@@ -75,7 +76,7 @@ void make_folder(const fs::path& path) {
 }
 
 protocol::Credentials new_credentials() {
-  const Accounts accounts = {{std::string(first_administrator), new_account(Role::administrator)}};
+  const Accounts accounts{{{std::string(first_administrator), new_account(Role::administrator)}}};
   return {to_text(new_keys()), to_text(accounts)};
 }
 
@@ -86,6 +87,10 @@ void Folder::create(const fs::path& path) {
   }
   make_folder(path);
   const Directory folder(path);
+  if (holds_backup(folder) || holds_archive(folder)) {
+    throw WrongFolder(
+        fmt::format("{} holds a backup or an archive; choose another folder", path.string()));
+  }
   PosixDisk disk(folder);
   try {
     Store::create(disk, net::random_number());
@@ -101,6 +106,14 @@ void Folder::complete(const Directory& folder, const protocol::Credentials& cred
   replace_file(folder, keys_file, credentials.keys);
 }
 
+std::vector<std::string> Folder::completing_files() {
+  std::vector<std::string> names;
+  for (const std::string name : {accounts_file, address_file, keys_file}) {
+    names.insert(names.end(), {name, draft_of(name)});
+  }
+  return names;
+}
+
 Folder::Folder(const fs::path& path)
     : directory_(open_database(path)),
       keys_(parse_file(path / keys_file, read(keys_file), parse_keys)) {}
@@ -113,22 +126,47 @@ Accounts Folder::accounts() const {
   return parse_file(path() / accounts_file, read(accounts_file), parse_accounts);
 }
 
-protocol::Credentials Folder::credentials() const { return {to_text(keys_), to_text(accounts())}; }
+protocol::Credentials Folder::credentials() const { return export_credentials(keys_, accounts()); }
 
 std::optional<Accounts> Folder::accounts_if_changed(std::string& seen) const {
   std::string text = read(accounts_file);
-  if (text == seen) return std::nullopt;
+  if (text == seen && !seen.empty()) return std::nullopt;
+  Accounts changed = parse_file(path() / accounts_file, text, parse_accounts);
   seen = std::move(text);
-  return parse_file(path() / accounts_file, seen, parse_accounts);
+  return changed;
+}
+
+FileVersion Folder::accounts_version() const { return version_of(directory_, accounts_file); }
+
+void Folder::check_keys() const {
+  std::ignore = parse_file(path() / keys_file, read(keys_file), parse_keys);
 }
 
 template <class Change>
-void Folder::change_accounts(Change change) const {
-  const PrivateFile guard(directory_, keys_file, O_RDWR);
-  guard.lock();
+void Folder::change_accounts(Change change, const std::optional<Keys>& keys) const {
+  const PrivateFile guard = lock_file(directory_, keys_file);
   Accounts changed = accounts();
   change(changed);
+  ++changed.revision;
   replace_file(directory_, accounts_file, to_text(changed));
+  if (keys) replace_file(directory_, keys_file, to_text(*keys));
+}
+
+void Folder::add_checksums() const {
+  const auto lacks_one = [this](const char* file) {
+    return parse_file(path() / file, read(file), has_first_format);
+  };
+  if (lacks_one(keys_file) || lacks_one(accounts_file)) change_accounts([](Accounts&) {}, keys_);
+}
+
+void Folder::replace_keys() {
+  const PosixDisk no_server(directory_);
+  const Keys keys = new_keys();
+  const auto forget_secrets = [](Accounts& accounts) {
+    for (auto& [name, account] : accounts.by_name) account.verifiers.clear();
+  };
+  change_accounts(forget_secrets, keys);
+  keys_ = keys;
 }
 
 void Folder::add_account(const std::string& name, Role role) const {
@@ -136,7 +174,7 @@ void Folder::add_account(const std::string& name, Role role) const {
     throw Misuse("an account's name is 1 to 64 letters, digits, dots, dashes and underscores");
   }
   change_accounts([&](Accounts& accounts) {
-    if (!accounts.emplace(name, new_account(role)).second) {
+    if (!accounts.by_name.emplace(name, new_account(role)).second) {
       throw AlreadyExists(fmt::format(
           "there is an account named {}; revoke it first to change its role or secret", name));
     }
@@ -144,7 +182,8 @@ void Folder::add_account(const std::string& name, Role role) const {
 }
 
 void Folder::revoke_account(const std::string& name) const {
-  change_accounts([&](Accounts& accounts) { accounts.erase(find_account(accounts, name)); });
+  change_accounts(
+      [&](Accounts& accounts) { accounts.by_name.erase(find_account(accounts, name)); });
 }
 
 net::Url Folder::url(const std::string& account, const net::Address& address) const {

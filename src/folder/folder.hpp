@@ -19,10 +19,13 @@ void make_folder(const std::filesystem::path& path);
 // whether or not a server is running. Calls throw DiskError, or Corrupt for a damaged file.
 class Folder {
  public:
-  // Makes an empty database with one administrator. Throws WrongFolder if there is one.
+  // Makes an empty database with one administrator. Throws WrongFolder if the folder holds a
+  // database, a backup or an archive.
   static void create(const std::filesystem::path& path);
   // Makes a database of a folder that holds only a store.
   static void complete(const Directory& folder, const protocol::Credentials& credentials);
+  // All that complete() may leave there.
+  [[nodiscard]] static std::vector<std::string> completing_files();
   // Throws WrongFolder if there is no database.
   explicit Folder(const std::filesystem::path& path);
 
@@ -32,9 +35,17 @@ class Folder {
   [[nodiscard]] const Keys& keys() const { return keys_; }
 
   [[nodiscard]] Accounts accounts() const;
+  // For a backup or an archive.
   [[nodiscard]] protocol::Credentials credentials() const;
   // Nothing if the accounts file still has the text `seen`, which this brings up to date.
   [[nodiscard]] std::optional<Accounts> accounts_if_changed(std::string& seen) const;
+  [[nodiscard]] FileVersion accounts_version() const;
+  // Reads the keys' file again, only to find damage.
+  void check_keys() const;
+  // Rewrites keys and accounts that have the first format.
+  void add_checksums() const;
+  // Ends every URL. Throws FolderInUse.
+  void replace_keys();
   // Throws Misuse or AlreadyExists.
   void add_account(const std::string& name, Role role) const;
   // Both throw NotFound.
@@ -54,7 +65,7 @@ class Folder {
 
  private:
   template <class Change>
-  void change_accounts(Change change) const;
+  void change_accounts(Change change, const std::optional<Keys>& keys = std::nullopt) const;
   [[nodiscard]] bool noted_behind() const;
   [[nodiscard]] std::string read(const char* file) const;
 

@@ -1,29 +1,52 @@
 #include "folder/private_file.hpp"
 
-#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <fmt/core.h>
+
 namespace strake {
+namespace {
+
+std::optional<struct stat> find_status(const Directory& folder, const std::string& name) {
+  struct stat status{};
+  if (fstatat(folder.descriptor(), name.c_str(), &status, 0) == 0) return status;
+  if (errno != ENOENT) throw_disk_error("examine", folder.path() / name);
+  return std::nullopt;
+}
+
+}  // namespace
 
 PrivateFile::PrivateFile(const Directory& folder, const std::string& name, int flags)
     : path_(folder.path() / name), descriptor_(folder.open(name, flags)) {}
 
-PrivateFile::PrivateFile(const std::filesystem::path& path, int flags)
-    : PrivateFile(Directory(path.has_parent_path() ? path.parent_path() : "."), path.filename(),
-                  flags) {}
-
 std::string PrivateFile::read() const {
   std::string text(size(), '\0');
-  text.resize(read(std::as_writable_bytes(std::span(text)), 0));
+  read_exactly(std::as_writable_bytes(std::span(text)), 0);
   return text;
 }
 
+// A read that runs into a bad sector gives the bytes before it, and only the next gives the error.
 std::size_t PrivateFile::read(std::span<std::byte> into, std::uint64_t offset) const {
-  const ssize_t size =
-      pread(descriptor_.get(), into.data(), into.size(), static_cast<off_t>(offset));
-  require(size >= 0, "read");
-  return size;
+  std::size_t done = 0;
+  while (done < into.size()) {
+    const ssize_t size = pread(descriptor_.get(), into.data() + done, into.size() - done,
+                               static_cast<off_t>(offset + done));
+    if (size == 0) break;
+    if (size > 0) {
+      done += size;
+    } else if (const int error = errno; error != EINTR) {
+      throw_disk_error(fmt::format("read byte {} of", offset + done), path_, error);
+    }
+  }
+  return done;
+}
+
+void PrivateFile::read_exactly(std::span<std::byte> into, std::uint64_t offset) const {
+  const std::size_t done = read(into, offset);
+  if (done == into.size()) return;
+  throw DiskError(fmt::format("cannot read byte {} of {}: it was longer a moment ago",
+                              offset + done, path_.string()));
 }
 
 std::uint64_t PrivateFile::size() const {
@@ -62,22 +85,64 @@ void PrivateFile::lock() const {
   require(fcntl(descriptor_.get(), F_OFD_SETLKW, &whole) == 0, "lock");
 }
 
+bool PrivateFile::try_lock() const {
+  struct flock whole{.l_type = F_WRLCK};
+  if (fcntl(descriptor_.get(), F_OFD_SETLK, &whole) == 0) return true;
+  require(errno == ENOLCK || errno == EAGAIN || errno == EACCES, "lock");
+  return errno == ENOLCK;  // A file system that has no locks is no reason to do without it.
+}
+
 bool PrivateFile::locked_elsewhere() const {
   struct flock whole{.l_type = F_RDLCK};
   require(fcntl(descriptor_.get(), F_OFD_GETLK, &whole) == 0, "test the lock of");
   return whole.l_type != F_UNLCK;
 }
 
+bool PrivateFile::is_at(const Directory& folder) const {
+  struct stat mine{};
+  require(fstat(descriptor_.get(), &mine) == 0, "examine");
+  const auto found = find_status(folder, path_.filename());
+  return found && found->st_dev == mine.st_dev && found->st_ino == mine.st_ino;
+}
+
+void PrivateFile::copy_access(const Directory& folder, const std::string& name) const {
+  const auto model = find_status(folder, name);
+  if (!model) return;
+  struct stat mine{};
+  require(fstat(descriptor_.get(), &mine) == 0, "examine");
+  const bool group_matters = (model->st_mode & S_IRWXG) != 0 || geteuid() == 0;
+  if (mine.st_uid != model->st_uid || (mine.st_gid != model->st_gid && group_matters)) {
+    require(fchown(descriptor_.get(), model->st_uid, model->st_gid) == 0, "set the owner of");
+  }
+  if (mine.st_mode != model->st_mode) {
+    require(fchmod(descriptor_.get(), model->st_mode & ACCESSPERMS) == 0, "set the mode of");
+  }
+}
+
 void PrivateFile::require(bool succeeded, std::string_view action) const {
   if (!succeeded) throw_disk_error(action, path_);
 }
 
-void force_folder(const std::filesystem::path& path) { Directory(path).force(); }
+PrivateFile lock_file(const Directory& folder, const std::string& name) {
+  for (;;) {
+    PrivateFile file(folder, name, O_RDWR);
+    file.lock();
+    if (file.is_at(folder)) return file;
+  }
+}
+
+FileVersion version_of(const Directory& folder, const std::string& name) {
+  const auto found = find_status(folder, name);
+  if (!found) return {};
+  return {static_cast<std::int64_t>(found->st_ino), found->st_size, found->st_ctim.tv_sec,
+          found->st_ctim.tv_nsec};
+}
 
 void replace_file(const Directory& folder, const std::string& name, std::string_view text) {
-  const std::string draft = name + ".new";
+  const std::string draft = draft_of(name);
   folder.remove(draft);  // A crash may have left one.
   const PrivateFile file(folder, draft, O_WRONLY | O_CREAT | O_EXCL);
+  file.copy_access(folder, name);
   file.write(text);
   file.force();
   folder.rename(draft, name);

@@ -1,4 +1,7 @@
 #pragma once
+#include <fcntl.h>
+
+#include <array>
 #include <filesystem>
 #include <optional>
 #include <span>
@@ -15,11 +18,12 @@ class PrivateFile {
  public:
   // `flags` are those of open(2).
   PrivateFile(const Directory& folder, const std::string& name, int flags);
-  PrivateFile(const std::filesystem::path& path, int flags);
 
   [[nodiscard]] std::string read() const;
-  // Returns how much of `into` it filled.
+  // Returns how much of `into` it filled, which is less than all only at the file's end.
   [[nodiscard]] std::size_t read(std::span<std::byte> into, std::uint64_t offset) const;
+  // For bytes that the file is known to have.
+  void read_exactly(std::span<std::byte> into, std::uint64_t offset) const;
   [[nodiscard]] std::uint64_t size() const;
   void write(std::string_view text, std::uint64_t offset = 0) const;
   // For a long file: starts to write it out, and waits for and forgets what lies well before
@@ -30,7 +34,14 @@ class PrivateFile {
 
   // Waits for the file's lock, which lasts until it is closed.
   void lock() const;
+  [[nodiscard]] bool try_lock() const;
   [[nodiscard]] bool locked_elsewhere() const;
+
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  // Whether its name in `folder` leads to this very file.
+  [[nodiscard]] bool is_at(const Directory& folder) const;
+  // Takes the owner, group and mode of the folder's file `name`, if there is one.
+  void copy_access(const Directory& folder, const std::string& name) const;
 
  private:
   void require(bool succeeded, std::string_view action) const;
@@ -39,9 +50,17 @@ class PrivateFile {
   Descriptor descriptor_;
 };
 
-void force_folder(const std::filesystem::path& path);
+// Waits for the lock of whichever file has that name, as it may be replaced meanwhile.
+[[nodiscard]] PrivateFile lock_file(const Directory& folder, const std::string& name);
 
+// Differs once the file has been replaced or, in a later tick of the clock, written.
+using FileVersion = std::array<std::int64_t, 4>;
+[[nodiscard]] FileVersion version_of(const Directory& folder, const std::string& name);
+
+// Where replace_file() puts the new text first.
+[[nodiscard]] inline std::string draft_of(const std::string& name) { return name + ".new"; }
 // Durably gives the file this text. A reader, or a crash, finds all of the old or all of the new.
+// Whoever could read the old file can read the new one, or else nothing is changed.
 void replace_file(const Directory& folder, const std::string& name, std::string_view text);
 
 }  // namespace strake

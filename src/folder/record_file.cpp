@@ -1,7 +1,5 @@
 #include "folder/record_file.hpp"
 
-#include <fcntl.h>
-
 #include <fmt/core.h>
 #include <strake/errors.hpp>
 #include <strake/text.hpp>
@@ -11,9 +9,6 @@
 namespace strake {
 namespace {
 
-namespace fs = std::filesystem;
-
-constexpr std::uint32_t record_format = 1;
 // Small enough that a log on the same disk never queues behind much.
 constexpr std::size_t write_bytes = 512 << 10;
 
@@ -28,17 +23,24 @@ struct Stamp {
   std::uint32_t version = record_format;
 };
 
-fs::path existing(fs::path path) {
-  if (!fs::exists(path)) {
-    throw Corrupt(fmt::format("{} is missing. Put it back, or use another copy", path.string()));
+PrivateFile open_to_read(const Directory& folder, const std::string& name) {
+  if (!folder.contains(name)) {
+    throw Corrupt(fmt::format("{} is missing. Put it back, or use another copy",
+                              (folder.path() / name).string()));
   }
-  return path;
+  return {folder, name, O_RDONLY};
 }
 
 }  // namespace
 
-RecordWriter::RecordWriter(const fs::path& path, FileKind kind, RecordPoint end)
-    : path_(path), file_(path, O_WRONLY | O_CREAT), end_(end) {
+RecordWriter::RecordWriter(Directory folder, const std::string& name, FileKind kind)
+    : folder_(std::move(folder)), file_(folder_, name, O_WRONLY | O_CREAT | O_EXCL) {
+  add(Stamp{std::bit_cast<std::uint64_t>(kind)});
+}
+
+RecordWriter::RecordWriter(Directory folder, const std::string& name, FileKind kind,
+                           RecordPoint end)
+    : folder_(std::move(folder)), file_(folder_, name, O_WRONLY), end_(end) {
   file_.truncate(end.offset);
   if (end.offset == 0) add(Stamp{std::bit_cast<std::uint64_t>(kind)});
 }
@@ -67,7 +69,7 @@ void RecordWriter::write() {
 void RecordWriter::force() {
   write();
   file_.force();
-  if (!std::exchange(named_, true)) force_folder(path_.parent_path());
+  if (!std::exchange(named_, true)) folder_.force();
 }
 
 void RecordWriter::seal() {
@@ -76,19 +78,19 @@ void RecordWriter::seal() {
   force();
 }
 
-RecordReader::RecordReader(fs::path path, FileKind kind, bool unsealed)
-    : path_(std::move(path)),
-      file_(existing(path_), O_RDONLY),
-      size_(file_.size()),
-      unsealed_(unsealed) {
+RecordReader::RecordReader(const Directory& folder, const std::string& name, FileKind kind,
+                           bool unsealed)
+    : file_(open_to_read(folder, name)), size_(file_.size()), unsealed_(unsealed) {
   const auto stamp = next<Stamp>();
   if (!stamp && unsealed) return;
   if (!stamp || stamp->kind != std::bit_cast<std::uint64_t>(kind)) {
     report_damage("it is another kind of file");
   }
-  if (stamp->version != record_format) {
-    throw Corrupt(fmt::format("{} has format {}, and this program reads {}. Use a matching program",
-                              path_.string(), stamp->version, record_format));
+  format_ = stamp->version;
+  if (format_ != record_format && format_ != first_record_format) {
+    throw Corrupt(
+        fmt::format("{} has format {}, and this program reads {} and {}. Use a matching program",
+                    path().string(), format_, first_record_format, record_format));
   }
 }
 
@@ -105,6 +107,7 @@ std::optional<Bytes> RecordReader::next_frame() {
   }
   if (header.size == 0) {
     if (frame_ + sizeof header != size_) report_damage("it goes on after its end");
+    sealed_ = true;
     return std::nullopt;
   }
   end_ = {frame_ + sizeof header + header.size, header.checksum};
@@ -115,15 +118,16 @@ std::optional<Bytes> RecordReader::bytes_at(std::uint64_t offset, std::size_t si
   if (offset + size <= size_) {
     buffer_.resize(std::max(buffer_.size(), size));
     const auto into = std::span(buffer_).first(size);
-    if (file_.read(into, offset) == size) return into;
+    file_.read_exactly(into, offset);
+    return into;
   }
   if (!unsealed_) report_damage("it ends too soon");
   return std::nullopt;
 }
 
 void RecordReader::report_damage(std::string_view what) const {
-  throw Corrupt(
-      fmt::format("{} is damaged at byte {}: {}. Use another copy", path_.string(), frame_, what));
+  throw Damage(
+      fmt::format("{} is damaged at byte {}: {}. Use another copy", path().string(), frame_, what));
 }
 
 }  // namespace strake

@@ -16,6 +16,16 @@ namespace strake {
 
 using FileKind = std::array<char, 8>;
 
+// Files of the first format are read, and only the present one is written.
+inline constexpr std::uint32_t first_record_format = 1;
+inline constexpr std::uint32_t record_format = 3;
+
+// A file was read, and its bytes are wrong.
+class Damage : public Corrupt {
+ public:
+  using Corrupt::Corrupt;
+};
+
 // A boundary between frames.
 struct RecordPoint {
   std::uint64_t offset = 0;
@@ -26,8 +36,10 @@ struct RecordPoint {
 // Throws DiskError.
 class RecordWriter {
  public:
-  // Cuts the file off at `end`, making it if need be, and carries on from there.
-  RecordWriter(const std::filesystem::path& path, FileKind kind, RecordPoint end = {});
+  // Makes the file, which must be new.
+  RecordWriter(Directory folder, const std::string& name, FileKind kind);
+  // Cuts an existing file off at `end`, and carries on from there.
+  RecordWriter(Directory folder, const std::string& name, FileKind kind, RecordPoint end);
 
   template <class T>
   void add(const T& record) {
@@ -39,7 +51,7 @@ class RecordWriter {
   void force();
   void seal();
 
-  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] const PrivateFile& file() const { return file_; }
   [[nodiscard]] RecordPoint end() const { return end_; }
 
  private:
@@ -47,7 +59,7 @@ class RecordWriter {
   void end_frame(std::size_t size);
   void write();
 
-  std::filesystem::path path_;
+  Directory folder_;
   PrivateFile file_;
   RecordPoint end_;
   std::vector<std::byte> buffer_;
@@ -59,7 +71,8 @@ class RecordWriter {
 class RecordReader {
  public:
   // An `unsealed` file may end anywhere, as one does that is still being written.
-  RecordReader(std::filesystem::path path, FileKind kind, bool unsealed = false);
+  RecordReader(const Directory& folder, const std::string& name, FileKind kind,
+               bool unsealed = false);
 
   // Nothing at the end.
   template <class T>
@@ -72,19 +85,25 @@ class RecordReader {
     }
   }
 
+  [[nodiscard]] const std::filesystem::path& path() const { return file_.path(); }
+  [[nodiscard]] std::uint64_t size() const { return size_; }
+  [[nodiscard]] std::uint32_t format() const { return format_; }
+  // Whether it has come to a seal.
+  [[nodiscard]] bool sealed() const { return sealed_; }
   // Where the last whole frame ends, not counting a seal.
   [[nodiscard]] RecordPoint end() const { return end_; }
-  // Blames the frame that was read last.
+  // Throws Damage, blaming the frame that was read last.
   [[noreturn]] void report_damage(std::string_view what) const;
 
  private:
   [[nodiscard]] std::optional<Bytes> next_frame();
   [[nodiscard]] std::optional<Bytes> bytes_at(std::uint64_t offset, std::size_t size);
 
-  std::filesystem::path path_;
   PrivateFile file_;
   std::uint64_t size_;
   bool unsealed_;
+  bool sealed_ = false;
+  std::uint32_t format_ = record_format;
   RecordPoint end_;
   std::uint64_t frame_ = 0;
   std::vector<std::byte> buffer_;

@@ -46,10 +46,11 @@ struct Status {
   std::string json;
 };
 
-// The texts of the files that let clients in.
+// The texts of the files that let clients in. Those that a server sends lack its secret keys.
 struct Credentials {
   std::string keys;
   std::string accounts;
+  bool operator==(const Credentials&) const = default;
 };
 
 struct Inventory {
@@ -59,10 +60,15 @@ struct Inventory {
   std::optional<Credentials> credentials;
 };
 
+struct BackupDate {
+  std::uint64_t epoch = 0;                     // The one that made the view's commit.
+  std::chrono::system_clock::time_point time;  // On the server's clock.
+};
+
 struct Done {};
 
-using Reply =
-    std::variant<Done, Failure, Pages, PageList, Serials, Committed, Verdict, Status, Inventory>;
+using Reply = std::variant<Done, Failure, Pages, PageList, Serials, Committed, Verdict, Status,
+                           Inventory, BackupDate>;
 
 struct Anchor {
   Key key = 0;

@@ -157,6 +157,12 @@ struct Enclose {
   std::vector<Key> outer;
 };
 
+// An administrator is taking a backup of view `key`, or has finished it. Answered by BackupDate.
+struct NoteBackup {
+  Key key = 0;
+  bool finished = false;
+};
+
 struct AskStatus {};  // Answered by Status.
 struct Ping {};       // Answered by Done.
 struct Goodbye {};    // The client no longer trusts its cache. Not answered.
@@ -164,7 +170,7 @@ struct Goodbye {};    // The client no longer trusts its cache. Not answered.
 // No request at all just delivers the disclosure, and is not answered.
 using Request = std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, Upload,
                              Commit, AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch,
-                             JoinSnapshot, AskInventory, End, Identify, Enclose>;
+                             JoinSnapshot, AskInventory, End, Identify, Enclose, NoteBackup>;
 
 struct ClientMessage {
   MessageNumber seen = 0;     // Answers the callbacks in the server's messages up to this one.

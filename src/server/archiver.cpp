@@ -8,57 +8,167 @@
 namespace strake::server {
 namespace {
 
+namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr std::uint64_t file_bytes = 256 << 20;
-constexpr auto interval = 100ms;
-constexpr auto retry_interval = 1s;
+constexpr Duration interval = 100ms;
+constexpr Duration retry_interval = 1s;
+constexpr Duration survey_interval = 1s;
+// A commit waits for the write that is under way, for its own, and behind a commit that did both.
+constexpr Duration quick_write = ArchiveGate::longest_wait / 4;
 
 }  // namespace
 
-Archiver::Archiver(std::filesystem::path archive, Store& store, Vitals& vitals)
-    : archive_(std::move(archive)), store_(store), vitals_(vitals) {
-  vitals_.on_archived(0);
+Archiver::Archiver(const fs::path& archive, const Folder& folder, Store& store, ArchiveGate& gate)
+    : archive_(fs::absolute(archive)),
+      folder_(folder),
+      store_(store),
+      gate_(gate),
+      source_{store.history(), store.epochs(), store.recovered_extents()} {
   thread_ = net::start_thread("strake-archive", [this] { run(); });
+  gate_.open(store.epochs().back().after);
 }
 
-Archiver::~Archiver() { stop_.release(); }
+Archiver::~Archiver() { gate_.close(); }
 
 void Archiver::run() {
-  for (bool last = false;;) {
-    const bool worked = try_to_catch_up();
+  for (bool last = false, worked_before = false;;) {
+    const auto backup = gate_.backup();
+    if (backup) note_backup(*backup);
+    const bool worked = try_to_catch_up(last);
+    if (backup) gate_.on_backup_noted(*backup);
     if (last) return;
-    last = stop_.try_acquire_for(worked ? interval : retry_interval);
+    const bool failed_again = !std::exchange(worked_before, worked) && !worked;
+    last = !gate_.wait_for_work(failed_again ? retry_interval : interval, /*eager=*/worked);
   }
 }
 
-bool Archiver::try_to_catch_up() {
+bool Archiver::try_to_catch_up(bool last) {
   try {
-    for (bool more = true; more; unwritten_.reset()) {
+    if (!writer_) open();
+    for (bool more = true; more;) {
+      const Time began = LeaseClock::now();
       const bool stale = unwritten_.has_value();
-      if (!stale) unwritten_ = store_.read_log();
+      if (!stale) unwritten_ = read_log();
+      // After the log, so that a revocation comes before every commit that followed it.
+      read_credentials(/*surely=*/last || began >= survey_due_);
       write(*unwritten_);
-      more = stale || unwritten_->more;
+      more = stale || unwritten_->excerpt.more;
+      unwritten_.reset();
+      if (!writer_->current_file()) {
+        if (more) continue;
+        throw Error("it goes further than this database: is the database on an old disk?");
+      }
+      const bool surveying = began >= survey_due_;
+      if (surveying) survey();
+      gate_.on_archived(*writer_->through(), !more && LeaseClock::now() - began < quick_write);
+      if (surveying || last) writer_->force_end();
+      // A backup is noted between passes, and under load the log may never end.
+      if (gate_.backup() && !surveying && !last) break;
     }
     return true;
   } catch (const std::exception& error) {
     writer_.reset();
-    vitals_.on_archive_failure(error.what());
+    gate_.on_failure(error.what());
     return false;
   }
 }
 
-void Archiver::write(const LogExcerpt& excerpt) {
-  if (!writer_) writer_.emplace(archive_, store_.history(), file_bytes);
-  const std::optional<CommitNumber> had = writer_->through();
-  if (had > store_.newest().commit()) {
+// From now on the archive need only reach back to this backup.
+void Archiver::note_backup(CommitNumber commit) {
+  if (!state_) return;
+  state_->needed_from = std::max(state_->needed_from.value_or(0), commit);
+  if (found_empty_) state_->place.reset();
+  std::ignore = try_to_save();  // The next survey tries again, and reports.
+  survey_due_ = {};
+}
+
+void Archiver::open() {
+  if (!state_) saved_ = state_ = ArchiveState::read(folder_.directory(), source_.history);
+  source_.newest_file = state_->newest_file;
+  const std::string name = history_folder_name(source_.history);
+  const auto found = Directory::find(archive_ / name);
+  found_empty_ = state_->place == ArchiveState::place_of(archive_) &&
+                 (!found || archived_files(*found).empty());
+  if (found_empty_) {
     throw Error(fmt::format(
-        "it has commit {}, which this database lacks: is the database on an old disk?", *had));
+        "{} no longer has its files: is its disk mounted? Put them back, or take a new backup to "
+        "begin it afresh",
+        archive_.string()));
   }
-  if (had ? *had < excerpt.after : has_written_) vitals_.on_archive_gap(excerpt.after);
-  writer_->append(excerpt);
-  has_written_ = true;
-  vitals_.on_archived(*writer_->through());
+  // Not the folders above, whose absence may mean that a disk is not mounted.
+  if (fs::create_directory(archive_)) Directory(archive_ / "..").force();
+  const Directory folder = Directory(archive_).make_child(name);
+  writer_.emplace(folder, source_, file_bytes);
+  survey_.emplace(folder, source_.history);
+  if (!state_->needed_from) state_->needed_from = writer_->through();
+  survey_due_ = {};
+}
+
+Archiver::Reading Archiver::read_log() {
+  Reading reading{std::chrono::system_clock::now(), store_.read_log()};
+  if (reading.excerpt.skipped) {
+    for (ExtentIndex index = 0; const Extent& extent : store_.recovered_extents()) {
+      merge_grant(source_.extents, {index++, extent});
+    }
+  }
+  for (const ExtentRecord& grant : reading.excerpt.extents) merge_grant(source_.extents, grant);
+  return reading;
+}
+
+void Archiver::read_credentials(bool surely) {
+  try {
+    const FileVersion version = folder_.accounts_version();
+    if (version == accounts_version_ && !surely) return;
+    if (auto accounts = folder_.accounts_if_changed(accounts_text_)) {
+      source_.credentials = export_credentials(folder_.keys(), *std::move(accounts));
+    }
+    accounts_version_ = version;
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the roster reports it.
+  }
+}
+
+void Archiver::write(const Reading& reading) {
+  const auto file_before = writer_->current_file();
+  writer_->append(reading.excerpt, reading.time);
+  const auto file = writer_->current_file();
+  if (file == file_before) return;
+  state_->place = ArchiveState::place_of(archive_);
+  state_->newest_file = *file;
+  if (!state_->needed_from) state_->needed_from = reading.excerpt.after;
+  survey_due_ = {};
+}
+
+void Archiver::survey() {
+  survey_due_ = LeaseClock::now() + survey_interval;
+  std::optional<std::string> problem = try_to_save();
+  const std::optional<CommitNumber> gap_before = gap_;
+  try {
+    gap_ = survey_->last_gap(state_->needed_from.value(), writer_->current_file().value());
+    if (gap_) {
+      problem = fmt::format(
+          "the archive has a gap that ends at commit {}, so it cannot carry earlier backups past "
+          "it; put back any files that were moved, or take a new backup",
+          *gap_);
+    }
+  } catch (const Error& error) {
+    problem = fmt::format("the archive may have a gap, as {}; mend that, or take a new backup",
+                          error.what());
+  }
+  gate_.on_survey(std::move(problem), gap_ && gap_ != gap_before);
+}
+
+// Returns the problem, if there is one. It must not stop the archive, as the database's disk may
+// be the one that is failing.
+std::optional<std::string> Archiver::try_to_save() {
+  try {
+    if (state_ != saved_) state_->write(folder_.directory());
+    saved_ = state_;
+    return std::nullopt;
+  } catch (const Error& error) {
+    return fmt::format("the archive's state cannot be recorded: {}", error.what());
+  }
 }
 
 }  // namespace strake::server

@@ -1,35 +1,59 @@
 #pragma once
-#include <semaphore>
 #include <thread>
 
-#include "folder/archive.hpp"
-#include "server/vitals.hpp"
-#include "store/store.hpp"
+#include "folder/archive_state.hpp"
+#include "folder/archive_survey.hpp"
+#include "folder/archive_writer.hpp"
+#include "folder/folder.hpp"
+#include "server/archive_gate.hpp"
 
 namespace strake::server {
 
-// Copies the forced log to an archive, on a thread of its own. No commit waits for it, and no
-// failure of it stops the server: it tells `vitals`, and keeps trying.
+// Copies the forced log and the accounts to an archive, on a thread of its own, and watches that
+// the archive still carries the newest backup to the present. No failure of it stops the server:
+// it tells the gate, and keeps trying.
 class Archiver {
  public:
-  Archiver(std::filesystem::path archive, Store& store, Vitals& vitals);
+  Archiver(const std::filesystem::path& archive, const Folder& folder, Store& store,
+           ArchiveGate& gate);
   Archiver(const Archiver&) = delete;
   Archiver& operator=(const Archiver&) = delete;
   // Makes one last attempt to copy all that has been forced.
   ~Archiver();
 
  private:
+  struct Reading {
+    std::chrono::system_clock::time_point time;
+    LogExcerpt excerpt;
+  };
+
   void run();
-  [[nodiscard]] bool try_to_catch_up();
-  void write(const LogExcerpt& excerpt);
+  [[nodiscard]] bool try_to_catch_up(bool last);
+  void note_backup(CommitNumber commit);
+  void open();
+  [[nodiscard]] Reading read_log();
+  void read_credentials(bool surely);
+  void write(const Reading& reading);
+  void survey();
+  [[nodiscard]] std::optional<std::string> try_to_save();
 
   const std::filesystem::path archive_;
+  const Folder& folder_;
   Store& store_;
-  Vitals& vitals_;
+  ArchiveGate& gate_;
+
+  ArchiveSource source_;
+  FileVersion accounts_version_{};
+  std::string accounts_text_;
+  std::optional<ArchiveState> state_;
+  std::optional<ArchiveState> saved_;
+  bool found_empty_ = false;  // Where it had files.
+
   std::optional<ArchiveWriter> writer_;
-  std::optional<LogExcerpt> unwritten_;
-  bool has_written_ = false;
-  std::binary_semaphore stop_{0};
+  std::optional<ArchiveSurvey> survey_;
+  std::optional<Reading> unwritten_;
+  std::optional<CommitNumber> gap_;
+  Time survey_due_;
   std::jthread thread_;
 };
 

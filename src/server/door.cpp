@@ -67,12 +67,12 @@ tcp::acceptor listen_on(asio::io_context& context, const net::Address& address, 
 }
 
 Door::Door(asio::io_context& context, tcp::acceptor acceptor, const Folder& folder,
-           std::size_t capacity, CoreRunner& core)
+           std::size_t capacity, CoreRunner& core, Vitals& vitals)
     : context_(context),
       acceptor_(std::move(acceptor)),
       patrol_timer_(context),
       tls_(net::TlsContext::server(folder.keys().tls)),
-      roster_(folder),
+      roster_(folder, vitals),
       capacity_(capacity),
       core_(core) {
   patrol();

@@ -19,7 +19,7 @@ class Door {
  public:
   // Keeps at most `capacity` connections open, admitted ones included.
   Door(net::asio::io_context& context, net::asio::ip::tcp::acceptor acceptor, const Folder& folder,
-       std::size_t capacity, CoreRunner& core);
+       std::size_t capacity, CoreRunner& core, Vitals& vitals);
 
  private:
   struct Stranger {

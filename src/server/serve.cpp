@@ -125,17 +125,22 @@ void serve(const ServeOptions& options) {
 
   spdlog::info("recovering");
   Store store(disk, options.store, net::random_number());
+  try {
+    folder.add_checksums();
+  } catch (const DiskError& error) {
+    spdlog::warn("the keys and accounts stay without checksums for now: {}", error.what());
+  }
   Alarm alarm([&context] { context.stop(); });
   {
     Vitals vitals(folder);
     std::optional<Archiver> archiver;
-    if (options.archive) archiver.emplace(*options.archive, store, vitals);
+    if (options.archive) archiver.emplace(*options.archive, folder, store, vitals.archive());
     Engine engine(folder, store, pool_bytes(options.store), vitals, alarm);
     const Monitor monitor(options.metrics,
                           [&] { return status_json(engine.core(), store, vitals); });
     vitals.on_monitor(monitor.address().to_string());
     spdlog::info("metrics on http://{}/metrics", monitor.address().to_string());
-    Door door(context, std::move(acceptor), folder, capacity, engine.core());
+    Door door(context, std::move(acceptor), folder, capacity, engine.core(), vitals);
     // Once these are gone, a second signal ends the process at once, which is just as safe.
     asio::signal_set signals(context, SIGTERM, SIGINT);
     signals.async_wait([&context](auto /*error*/, int /*signal*/) { context.stop(); });

@@ -69,7 +69,10 @@ void StoreThreads::index_when_asked() {
 
 void StoreThreads::index() {
   const std::scoped_lock lock(indexing_);
-  if (auto forced = store_.index()) core_.submit(std::move(*forced));
+  auto forced = store_.index();
+  if (!forced) return;
+  vitals_.archive().let_through(forced->state.commit());
+  core_.submit(std::move(*forced));
 }
 
 void StoreThreads::cap_log() {

@@ -4,6 +4,7 @@
 
 #include "core/premises.hpp"
 #include "folder/folder.hpp"
+#include "server/archive_gate.hpp"
 
 namespace strake::server {
 
@@ -17,25 +18,28 @@ class Vitals final : public core::Premises {
   void flush_begins();
   void flush_ends(bool wrote);
 
-  // The archive has all the log that it was given, up to `through`.
-  void on_archived(CommitNumber through);
-  void on_archive_failure(const std::string& reason);
-  void on_archive_gap(CommitNumber resumes_after);
+  [[nodiscard]] ArchiveGate& archive() { return archive_; }
+  // Why the keys or the accounts cannot be read, if they cannot.
+  void on_credentials(const std::optional<std::string>& failure);
+  void on_backup(CommitNumber commit) override { archive_.on_backup(commit); }
   void on_damage(const std::string& message) override;
 
   [[nodiscard]] core::HostReport report() override;
   [[nodiscard]] protocol::Credentials credentials() override;
+  [[nodiscard]] std::chrono::system_clock::time_point time_of_day() const override {
+    return std::chrono::system_clock::now();
+  }
 
  private:
-  enum class Topic : std::uint8_t { damage, archive_stuck, archive_gap };
+  enum class Topic : std::uint8_t { damage, credentials };
   void complain(Topic topic, std::string problem);
 
   const Folder& folder_;
+  ArchiveGate archive_;
   std::mutex mutex_;
   core::HostReport report_;
   std::map<Topic, std::string> problems_;
   Time flushing_since_ = never;
-  Time archived_at_ = never;
 };
 
 }  // namespace strake::server

@@ -1,4 +1,5 @@
 #pragma once
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -37,6 +38,12 @@ struct Epoch {
   std::uint64_t id = 0;
   CommitNumber after = 0;  // The newest commit when it began.
 };
+
+// The id of the epoch that made `commit`, or zero for the empty state.
+[[nodiscard]] inline std::uint64_t epoch_of(CommitNumber commit, std::span<const Epoch> epochs) {
+  const auto later = std::ranges::lower_bound(epochs, commit, {}, &Epoch::after);
+  return later == epochs.begin() ? 0 : std::prev(later)->id;
+}
 
 // Counts this epoch's appends, from 1.
 using LogPosition = std::uint64_t;

@@ -1,31 +1,9 @@
-#include <fmt/chrono.h>
-
-#include "folder/archive.hpp"
-#include "operations/fixture.hpp"
+#include "folder/archive_survey.hpp"
+#include "folder/archive_writer.hpp"
+#include "operations/archive_fixture.hpp"
 
 namespace strake::test {
 namespace {
-
-class Archive : public Operations {
- public:
-  Archive() : Operations(/*archiving=*/true) { EXPECT_THAT(ask({"backup", backup}), succeeds()); }
-
-  CommitNumber write(const std::string& value) {
-    set(db, parts[0], value);
-    return status().at("commit");
-  }
-
-  [[nodiscard]] Ran restore_until(const std::string& until) const {
-    return run_strake({"restore", backup, target, "--archive", archive, "--until", until});
-  }
-
-  [[nodiscard]] bool caught_up() const {
-    return eventually([&] {
-      const auto now = status();
-      return now.at("archive").at("commit") == now.at("commit");
-    });
-  }
-};
 
 TEST_F(Archive, CarriesABackupForwardAcrossACrash) {
   db.update([&](Transaction& tx) { tx.create(tx.create_file("later"), bytes_of(noise(900'000))); });
@@ -38,7 +16,7 @@ TEST_F(Archive, CarriesABackupForwardAcrossACrash) {
   expect_fresh_ids(db, used);
   ASSERT_TRUE(caught_up());
   EXPECT_THAT(run_strake({"verify", archive}), prints(StartsWith("ok: an archive")));
-  EXPECT_EQ(archived_histories(archive).size(), 2);
+  EXPECT_EQ(archived_histories(Directory(archive)).size(), 2);
 }
 
 TEST_F(Archive, StopsAtACommit) {
@@ -49,18 +27,6 @@ TEST_F(Archive, StopsAtACommit) {
   EXPECT_THAT(restore_until("0"), fails(misuse, "older backup"));
   EXPECT_THAT(restore_until("2031-02-30 10:00"), fails(misuse, "--until takes"));
   replace_database({"restore", "--archive", archive, "--until", std::to_string(good), backup});
-  EXPECT_EQ(text(db, parts[0]), "good");
-}
-
-TEST_F(Archive, StopsAtATime) {
-  using namespace std::chrono_literals;
-  write("good");
-  const auto abroad = std::chrono::system_clock::now().time_since_epoch() + 2h;
-  const std::string then =
-      fmt::format("{:%FT%T}.{:09}+02:00", fmt::gmtime(abroad / 1s), (abroad % 1s).count());
-  write("bad");
-  EXPECT_THAT(restore_until("2001-01-01T00:00Z"), fails(misuse, "older backup"));
-  replace_database({"restore", "--archive", archive, "--until", then, backup});
   EXPECT_EQ(text(db, parts[0]), "good");
 }
 
@@ -91,7 +57,7 @@ TEST_F(StuckArchive, IsReportedAndLosesNothingWithinItsLimit) {
   write("kept");
   EXPECT_TRUE(eventually([&] { return server.log().find("is stuck") != std::string::npos; }));
   free();
-  EXPECT_EQ(get("/health"), "ok\n200");
+  EXPECT_TRUE(healthy());
   replace_database({"restore", "--archive", archive, backup});
   EXPECT_EQ(text(db, parts[0]), "kept");
 }
@@ -106,12 +72,40 @@ TEST_F(StuckArchive, LeavesAGapRatherThanFillTheDisk) {
   EXPECT_THAT(run_strake({"restore", backup, target, "--archive", archive}),
               fails(corrupt, "--until"));
 
-  fs::remove_all(backup);
-  ASSERT_THAT(ask({"backup", backup}), succeeds());
-  EXPECT_EQ(get("/health"), "ok\n200");
+  // W15d. Neither a restart nor a backup that fails ends the alarm.
+  server.restart();
+  Command cramped = strake_command({"backup", target, "--url", server.url()});
+  cramped.insert(cramped.begin(), {"prlimit", "--fsize=4096"});
+  ASSERT_NE(run(cramped).code, 0);
+  ASSERT_TRUE(caught_up());
+  EXPECT_THAT(get("/health"), HasSubstr("take a new backup\n503"));
+
+  back_up_again();
+  EXPECT_TRUE(healthy());
   write("after the gap");
   replace_database({"restore", "--archive", archive, backup});
   EXPECT_EQ(text(db, parts[0]), "after the gap");
+}
+
+TEST_F(StuckArchive, E57LosesNoGrantWithTheLogThatItSkips) {
+  // Each grant takes a block of the log, and no commit is among them.
+  ObjectId reserved{};
+  for (int i = 0; status().at("store").at("log_bytes_written") < 20 << 20; ++i) {
+    Transaction tx = db.begin();
+    if (i == 1) reserved = tx.reserve(file, 2000);
+    for (int j = 0; j < 200; ++j) tx.create_file(std::to_string(j));
+    tx.abort();
+  }
+  ASSERT_TRUE(eventually([&] { return status().at("store").at("log_bytes") < 16 << 20; }));
+  free();
+  db.update([&](Transaction& tx) {
+    tx.create_at(reserved, bytes_of("reserved"));
+    tx.create(tx.create_file("later"), bytes_of("later"));
+  });
+  EXPECT_TRUE(healthy());
+  const Contents before = contents_of(db);
+  replace_database({"restore", "--archive", archive, backup});
+  EXPECT_EQ(contents_of(db), before);
 }
 
 class ArchiveFiles : public testing::Test {
@@ -120,18 +114,28 @@ class ArchiveFiles : public testing::Test {
 
   // As a server would that has just started.
   void append(CommitNumber after, CommitNumber through) const {
-    ArchiveWriter writer(folder.path(), history, /*file_bytes=*/200);
-    for (; after < through; ++after) writer.append({after, {}, {{after + 1, {}, {Redo()}}}});
+    ArchiveWriter writer(directory(), source, /*file_bytes=*/300);
+    for (; after < through; ++after) writer.append({after, {}, {{after + 1, {}, {Redo()}}}}, {});
   }
   [[nodiscard]] Ran verify() const { return run_strake({"verify", folder.path()}); }
-  [[nodiscard]] auto files() const { return archived_files(folder.path(), history); }
+  [[nodiscard]] Directory directory() const {
+    return Directory(folder.path()).make_child(history_folder_name(history));
+  }
+  [[nodiscard]] std::vector<fs::path> files() const {
+    std::vector<fs::path> paths;
+    for (const CommitNumber after : archived_files(directory())) {
+      paths.push_back(directory().path() / archive_file_name(after));
+    }
+    return paths;
+  }
 
+  ArchiveSource source{history, {{.id = 100}}};
   TempFolder folder;
 };
 
 TEST_F(ArchiveFiles, CarryOnFromWhereverACrashCutTheLastOne) {
   append(0, 11);
-  const fs::path last = files().back().path;
+  const fs::path last = files().back();
   const std::string whole = read_file(last);
   for (std::size_t size = 0; size < whole.size(); size += 5) {
     for (const std::string& garbage : {std::string(), std::string(64, '\0')}) {
@@ -145,7 +149,7 @@ TEST_F(ArchiveFiles, CarryOnFromWhereverACrashCutTheLastOne) {
 
 TEST_F(ArchiveFiles, ThatAreDamagedOrMissingAreNamed) {
   append(0, 20);
-  const fs::path second = files().at(1).path;
+  const fs::path second = files().at(1);
   const std::string sound = read_file(second);
   flip_byte(second, 50);
   EXPECT_THAT(verify(), fails(corrupt, second));
@@ -153,6 +157,43 @@ TEST_F(ArchiveFiles, ThatAreDamagedOrMissingAreNamed) {
   EXPECT_THAT(verify(), fails(corrupt, second));
   fs::remove(second);
   EXPECT_THAT(verify(), fails(corrupt, "lacks commits"));
+}
+
+TEST_F(ArchiveFiles, W15TheNewestIsMissedToo) {
+  append(0, 20);
+  const fs::path newest = files().back();
+  fs::remove(newest);
+  EXPECT_THAT(verify(), fails(corrupt, newest));
+  fs::remove(directory().path() / archive_end_name);
+  EXPECT_THAT(verify(), fails(corrupt, newest));
+}
+
+TEST_F(ArchiveFiles, AServerNoticesWhichAreMissingSinceItsBackup) {
+  append(0, 20);
+  const std::vector<CommitNumber> afters = archived_files(directory());
+  ArchiveSurvey survey(directory(), history);
+  EXPECT_EQ(survey.last_gap(0, afters.back()), std::nullopt);
+  const fs::path second = files().at(1);
+  const std::string sound = read_file(second);
+  fs::remove(second);
+  EXPECT_EQ(survey.last_gap(0, afters.back()), afters.at(2));
+  EXPECT_EQ(survey.last_gap(afters.at(2), afters.back()), std::nullopt);
+  write_file(second, sound.substr(0, sound.size() / 2));
+  EXPECT_EQ(survey.last_gap(0, afters.back()), afters.at(2));
+  write_file(second, sound);
+  EXPECT_EQ(survey.last_gap(0, afters.back()), std::nullopt);
+}
+
+// E47. The archive reads what is forced, which may be more than the store has made readable.
+TEST_F(ArchiveFiles, OnlyAnotherEpochsCommitsAreTakenForAnotherCopys) {
+  append(0, 5);
+  EXPECT_NO_THROW(append(5, 6));
+  source.epochs.push_back({.id = 101, .after = 6});
+  EXPECT_NO_THROW(append(2, 8));
+  source.epochs.back() = {.id = 102, .after = 4};
+  EXPECT_THROW(append(4, 20), Error);
+  source.epochs.push_back({.id = 103, .after = 20});
+  EXPECT_THROW(append(20, 21), Error);
 }
 
 }  // namespace

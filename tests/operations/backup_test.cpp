@@ -1,6 +1,6 @@
 #include <fstream>
 
-#include "operations/fixture.hpp"
+#include "operations/archive_fixture.hpp"
 
 namespace strake::test {
 namespace {
@@ -105,6 +105,38 @@ TEST_F(Backup, RestoreThatIsKilledCannotBeServed) {
   }
   EXPECT_THAT(run_serve(target), fails(wrong_folder, "no database"));
   EXPECT_THAT(run_strake({"verify", target}), fails(wrong_folder, "no database"));
+}
+
+TEST_F(Backup, E6RestoreThatFailsRemovesOnlyWhatItMade) {
+  ASSERT_THAT(ask({"backup", backup}), succeeds());
+  // It waits at a pipe, and fails once that has been opened and closed.
+  const fs::path pipe = backup / "pages-000000";
+  fs::remove(pipe);
+  ASSERT_THAT(run({"mkfifo", pipe}), succeeds());
+  const Process restoring(strake_command({"restore", backup, target}));
+  ASSERT_TRUE(eventually([&] { return fs::exists(target / "state/root"); }));
+  ASSERT_THAT(ask({"backup", target / "monday"}), succeeds());
+  write_file(target / "note", "mine");
+  write_file(target / "log/note", "mine");
+  write_file(pipe, "");
+  ASSERT_EQ(restoring.wait(), corrupt);
+
+  EXPECT_THAT(run_strake({"verify", target / "monday"}), succeeds());
+  fs::remove_all(target / "monday");
+  EXPECT_THAT(std::vector<fs::path>(fs::recursive_directory_iterator(target), {}),
+              testing::UnorderedElementsAre(target / "note", target / "log", target / "log/note"));
+}
+
+TEST_F(Archive, E52InitRefusesItsFolderAndABackupsAndVerifyHidesNeither) {
+  for (const fs::path& folder : {backup, archive, history_folder()}) {
+    EXPECT_THAT(run_strake({"init", folder}), fails(wrong_folder, "choose another folder"));
+    EXPECT_FALSE(fs::exists(folder / "state"));
+  }
+  const fs::path history = history_folder().filename();
+  server.stop();
+  fs::rename(archive / history, server.folder() / history);
+  flip_byte(newest_file_in(server.folder() / history), 1000);
+  EXPECT_THAT(run_strake({"verify", server.folder()}), fails(corrupt, history));
 }
 
 TEST_F(Backup, IsForAdministrators) {

@@ -44,8 +44,9 @@ inline void flip_byte(const fs::path& path, std::size_t offset) {
 // A server whose database has something of every kind.
 class Operations : public testing::Test {
  public:
-  explicit Operations(bool archiving = false)
-      : server({.flags = archiving ? Command{"--archive", archive, "--archive-limit", "16MiB"}
+  explicit Operations(bool archiving = false, const Command& wrapper = {})
+      : server({.wrapper = wrapper,
+                .flags = archiving ? Command{"--archive", archive, "--archive-limit", "16MiB"}
                                    : Command{}}) {
     db.update([&](Transaction& tx) {
       file = tx.create_file("parts");

@@ -110,7 +110,7 @@ TEST(Serve, NamesDamagedKeysWithoutShowingThem) {
   EXPECT_THAT(ran, fails(corrupt, file));
   EXPECT_THAT(ran.err, testing::Not(HasSubstr(keys.substr(keys.size() - 40, 20))));
 
-  const std::string format = "\"format\": 1";
+  const std::string format = "\"format\": 3";
   write_file(file, keys.replace(keys.find(format), format.size(), "\"format\": 2"));
   EXPECT_THAT(run_serve(folder.path()), fails(corrupt, "format 2"));
 }

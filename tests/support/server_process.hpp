@@ -50,6 +50,8 @@ class ServerProcess {
   // Returns the new account's URL.
   [[nodiscard]] std::string add_user(const std::string& name, const std::string& role) const;
 
+  // For later starts.
+  void set_flags(Command flags) { options_.flags = std::move(flags); }
   // Returns once the server is ready.
   void start();
   // As in a crash.

@@ -1,0 +1,47 @@
+#pragma once
+#include "folder/archive.hpp"
+#include "store/store.hpp"
+
+namespace strake::backup {
+
+// Reads one history's files as one log. Throws Corrupt, naming what is missing or damaged, or
+// DiskError.
+class ArchiveReader {
+ public:
+  // Takes a record, and says whether to go on.
+  using Visit = std::function<bool(const ArchiveRecord&)>;
+
+  // Nothing if the archive has no trace of that history.
+  [[nodiscard]] static std::optional<ArchiveReader> open(const std::filesystem::path& archive,
+                                                         std::uint64_t history);
+
+  // Reads every byte, and returns the commit before the first file and the last commit.
+  [[nodiscard]] std::pair<CommitNumber, CommitNumber> verify(const OnProgress& progress) const;
+  // Gives each commit after `from` once, in order, with the records among and just before them.
+  // Unless it is stopped, it ends at the archive's true end.
+  void read(CommitId from, const Visit& visit, const OnProgress& progress) const;
+  // Gives whatever commits can be read from `from` on, ascending, past any gap or damage.
+  void skim(CommitNumber from, const std::function<void(const WholeCommit&)>& each) const;
+
+  [[nodiscard]] const std::optional<ArchiveEnd>& end() const { return end_; }
+
+ private:
+  enum class Tolerate : std::uint8_t { nothing, damage_that_loses_nothing };
+
+  ArchiveReader(Directory folder, std::uint64_t history);
+  [[nodiscard]] std::span<const CommitNumber> files_from(CommitNumber commit) const;
+  void walk(std::span<const CommitNumber> files, CommitId& reached, Tolerate tolerate,
+            const Visit& visit, const OnProgress& progress) const;
+  [[nodiscard]] bool read_file(ArchiveFileReader& reader, CommitId& reached,
+                               const Visit& visit) const;
+  [[nodiscard]] bool stands_alone(CommitNumber file, CommitNumber reached) const;
+  void check_end(const ArchiveFileReader* last, CommitId reached) const;
+  [[nodiscard]] std::string path_of(CommitNumber file) const;
+
+  Directory folder_;
+  std::uint64_t history_;
+  std::optional<ArchiveEnd> end_;  // Read before the files are listed, as a server may be adding.
+  std::vector<CommitNumber> files_;
+};
+
+}  // namespace strake::backup

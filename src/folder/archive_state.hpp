@@ -1,0 +1,26 @@
+#pragma once
+#include <optional>
+
+#include "store/directory.hpp"
+
+namespace strake {
+
+// What a database remembers of its archive, in its own folder: an archive that is empty, or has
+// lost files, cannot say so itself. Calls throw DiskError.
+struct ArchiveState {
+  std::uint64_t history = 0;
+  std::optional<std::uint64_t> place;  // Of the folder that has been given files.
+  // The commit of the newest backup or, until one finishes, where this server found the archive.
+  std::optional<CommitNumber> needed_from;
+  CommitNumber newest_file = 0;  // The commit before it.
+
+  bool operator==(const ArchiveState&) const = default;
+
+  // A blank one if the database has none for this history. Throws Corrupt.
+  [[nodiscard]] static ArchiveState read(const Directory& database, std::uint64_t history);
+  void write(const Directory& database) const;
+  // Follows no link, as a link to an empty disk is the same place.
+  [[nodiscard]] static std::uint64_t place_of(const std::filesystem::path& archive);
+};
+
+}  // namespace strake

@@ -1,0 +1,28 @@
+#pragma once
+#include <map>
+
+#include "folder/archive.hpp"
+
+namespace strake {
+
+// Finds whether one history's files still join up, mostly from their names, sizes and headers.
+class ArchiveSurvey {
+ public:
+  ArchiveSurvey(Directory folder, std::uint64_t history)
+      : folder_(std::move(folder)), history_(history) {}
+
+  // The commit that ends the last gap between commit `from` and the file that follows `newest`.
+  // Throws Corrupt or DiskError.
+  [[nodiscard]] std::optional<CommitNumber> last_gap(CommitNumber from, CommitNumber newest);
+
+ private:
+  [[nodiscard]] bool joins(CommitNumber earlier, CommitNumber later);
+
+  Directory folder_;
+  std::uint64_t history_;
+  // What it has read, by each file's `after`.
+  std::map<CommitNumber, ArchiveHeader> headers_;
+  std::map<std::array<std::uint64_t, 3>, bool> joints_;  // Also by its size, and the next file's.
+};
+
+}  // namespace strake

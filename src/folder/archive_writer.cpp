@@ -1,0 +1,215 @@
+#include "folder/archive_writer.hpp"
+
+#include <ranges>
+
+#include <spdlog/spdlog.h>
+#include <strake/text.hpp>
+
+#include "base/check.hpp"
+
+namespace strake {
+namespace {
+
+std::uint64_t checksum_of(const WholeCommit& commit) {
+  return storage::checksum(encode(commit).bytes(), 0);
+}
+
+void copy_range(const PrivateFile& from, const PrivateFile& to, std::uint64_t begin,
+                std::uint64_t end) {
+  std::vector<std::byte> memory(1 << 20);
+  for (std::uint64_t offset = begin; offset < end; offset += memory.size()) {
+    const auto piece = std::span(memory).first(std::min(memory.size(), end - offset));
+    from.read_exactly(piece, offset);
+    to.write(text_of(piece), offset);
+  }
+}
+
+}  // namespace
+
+ArchiveWriter::ArchiveWriter(Directory folder, const ArchiveSource& source,
+                             std::uint64_t file_bytes)
+    : folder_(std::move(folder)),
+      source_(source),
+      file_bytes_(file_bytes),
+      end_file_(folder_, archive_end_name, encode(ArchiveEnd{})),
+      end_(SlotFile::read<ArchiveEnd>(folder_, archive_end_name).value_or(ArchiveEnd{})),
+      earliest_file_(std::max(source.newest_file, end_.file_after)) {
+  require_ours(end_.through);
+  const std::vector<CommitNumber> files = archived_files(folder_);
+  if (!files.empty()) earliest_file_ = std::max(earliest_file_, files.back());
+  for (const CommitNumber after : std::views::reverse(files)) {
+    if (resume(after)) break;
+    if (!blank_file_) blank_file_ = after;
+  }
+}
+
+// Says whether the file holds anything to carry on from.
+bool ArchiveWriter::resume(CommitNumber after) {
+  RecordPoint whole;
+  CommitId through{after};
+  bool headed = false;
+  std::optional<Damage> damage;
+  try {
+    ArchiveFileReader reader(folder_, source_.history, after);
+    headed = reader.header().has_value();
+    for (std::optional<ArchiveRecord> record;;) {
+      whole = reader.records().end();
+      through = reader.through();
+      const auto* commit = record ? std::get_if<WholeCommit>(&*record) : nullptr;
+      if (commit != nullptr && !headed) through_checksum_ = checksum_of(*commit);
+      if (record = reader.next(); !record) break;
+    }
+  } catch (const Damage& found) {  // Bytes that were read and are wrong. No other error cuts.
+    damage = found;
+  }
+  const bool blank = !headed && through.number == after;
+  if (!blank) require_ours(through);
+  if (damage) save_damaged(after, *damage);
+  if (blank) {
+    if (damage) PrivateFile(folder_, archive_file_name(after), O_WRONLY).truncate(0);
+    return false;
+  }
+
+  write_again(after, whole.offset);
+  file_.emplace(folder_, archive_file_name(after), archive_kind, whole).force();
+  file_after_ = after;
+  through_ = through.number;
+  appendable_ = headed && after == earliest_file_;
+  epoch_ = through.epoch;
+  return true;
+}
+
+// A power loss tears only what the store still has. Anything worse will show as a gap.
+void ArchiveWriter::save_damaged(CommitNumber after, const Damage& damage) const {
+  const std::string name = archive_file_name(after);
+  const std::string stem = std::filesystem::path(name).replace_extension("damaged");
+  std::string saved = stem;
+  for (int i = 2; folder_.contains(saved); ++i) saved = fmt::format("{}-{}", stem, i);
+
+  const std::string draft = draft_of(stem);
+  const PrivateFile file(folder_, name, O_RDONLY);
+  const PrivateFile copy(folder_, draft, O_WRONLY | O_CREAT | O_TRUNC);
+  copy_range(file, copy, 0, file.size());
+  copy.force();
+  folder_.rename(draft, saved);
+  folder_.force();
+  spdlog::warn("cutting an archive's file back, with a copy in {}, since {}", saved, damage.what());
+}
+
+// After a failed force the kernel still gives the bytes back, and no later force writes them.
+void ArchiveWriter::write_again(CommitNumber after, std::uint64_t size) const {
+  if (after < end_.file_after) return;
+  const PrivateFile file(folder_, archive_file_name(after), O_RDWR);
+  copy_range(file, file, after == end_.file_after ? end_.file_size : 0, size);
+}
+
+CommitId ArchiveWriter::id_of(CommitNumber commit) const {
+  return {commit, epoch_of(commit, source_.epochs)};
+}
+
+void ArchiveWriter::require_ours(CommitId commit) const {
+  const bool of_this_run = commit.number > source_.epochs.back().after;
+  if (commit.contradicts(id_of(commit.number)) || (of_this_run && commit.epoch == 0)) {
+    refuse(commit.number);
+  }
+}
+
+void ArchiveWriter::refuse(CommitNumber commit) const {
+  throw Error(fmt::format(
+      "{} has a commit {} that this database lacks: is the database on an old disk? If this is the "
+      "one to keep, give it a new folder for its archive, and take a backup",
+      folder_.path().string(), commit));
+}
+
+void ArchiveWriter::append(const LogExcerpt& excerpt,
+                           std::chrono::system_clock::time_point read_at) {
+  for (const WholeCommit& commit : excerpt.commits) {
+    if (through_checksum_ && commit.number == through_ &&
+        checksum_of(commit) != *through_checksum_) {
+      refuse(commit.number);
+    }
+  }
+  const CommitNumber last = excerpt.after + excerpt.commits.size();
+  const CommitNumber start = std::max({through_.value_or(0), earliest_file_, excerpt.after});
+  if (last < start) return;  // After a restart the log repeats.
+  through_checksum_.reset();
+
+  if (!appendable_ || start != through_) begin_file(start);
+  const RecordPoint before = file_->end();
+  add_source(/*with_extents=*/!current_ || excerpt.skipped);
+  current_ = true;
+  for (const ExtentRecord& extent : excerpt.extents) add(extent);
+  for (const WholeCommit& commit : std::span(excerpt.commits).subspan(start - excerpt.after)) {
+    check(commit.number == *through_ + 1, "an archive's file has consecutive commits");
+    const std::uint64_t epoch = id_of(commit.number).epoch;
+    if (std::exchange(epoch_, epoch) != epoch) add(EpochMark{epoch});
+    add(commit);
+    through_ = commit.number;
+  }
+  if (file_->end() != before) file_->force();
+  if (file_->end().offset >= file_bytes_ && last > file_after_) begin_file(last);
+  require_in_place();
+
+  if (!excerpt.commits.empty()) {
+    end_.time = excerpt.commits.back().time;
+  } else if (!excerpt.more) {
+    end_.time = read_at;
+  }
+  note_end();
+}
+
+void ArchiveWriter::begin_file(CommitNumber after) {
+  ArchiveHeader header{id_of(after)};
+  check(!file_ || after > file_after_, "no file of the archive is begun twice");
+  if (file_) {
+    file_->seal();
+    require_in_place();
+    if (after == through_) header.previous = {file_after_, file_->end().offset};
+  }
+  const std::string name = archive_file_name(after);
+  if (std::exchange(blank_file_, std::nullopt) == after) {
+    file_.emplace(folder_, name, archive_kind, RecordPoint{});
+  } else {
+    file_.emplace(folder_, name, archive_kind);
+  }
+  through_ = earliest_file_ = file_after_ = after;
+  epoch_ = header.after.epoch;
+  credentials_.reset();
+  add(header);
+  add_source(/*with_extents=*/true);
+  file_->force();
+  appendable_ = current_ = true;
+}
+
+void ArchiveWriter::add(ArchiveRecord record) {
+  file_->add(StoredRecord{source_.history, std::move(record)});
+}
+
+// All the extents stand in for any grants that were skipped, or written to another copy.
+void ArchiveWriter::add_source(bool with_extents) {
+  if (with_extents && !source_.extents.empty()) add(source_.extents);
+  if (source_.credentials && credentials_ != source_.credentials) {
+    add(*source_.credentials);
+    credentials_ = source_.credentials;
+  }
+}
+
+// What has been forced counts only if a restore from the archive's path would read it.
+void ArchiveWriter::require_in_place() const {
+  const auto found = Directory::find(folder_.path());
+  if (found && file_->file().is_at(*found) && end_file_.file().is_at(*found) &&
+      file_->file().size() == file_->end().offset) {
+    return;
+  }
+  throw DiskError(
+      fmt::format("{} was removed, moved or changed while in use", file_->file().path().string()));
+}
+
+void ArchiveWriter::note_end() {
+  // While it writes again what was lost, a restore must still be told of the rest.
+  if (*through_ < end_.through.number) return;
+  end_ = {file_after_, file_->end().offset, id_of(*through_), end_.time};
+  end_file_.write(encode(end_));
+}
+
+}  // namespace strake

@@ -1,0 +1,71 @@
+#pragma once
+#include "folder/archive.hpp"
+#include "folder/slot_file.hpp"
+#include "store/store.hpp"
+
+namespace strake {
+
+// What an archive needs to know of its database, besides the log.
+struct ArchiveSource {
+  std::uint64_t history = 0;
+  std::vector<Epoch> epochs;    // The last is the running one.
+  std::vector<Extent> extents;  // With every grant up to the end of the excerpt being appended.
+  std::optional<protocol::Credentials> credentials;
+  // No file begins before this one did, so files that are put back never interleave with new ones.
+  CommitNumber newest_file = 0;
+};
+
+// Adds to one history's folder. Throws Error, after which it must be made anew.
+class ArchiveWriter {
+ public:
+  // Carries on after the last whole record that is there. Refuses the log of another copy.
+  ArchiveWriter(Directory folder, const ArchiveSource& source, std::uint64_t file_bytes);
+
+  // Durably adds what it lacks. If commits are missing before the excerpt, it leaves a gap.
+  // `read_at` is the time of day just before the excerpt was read.
+  void append(const LogExcerpt& excerpt, std::chrono::system_clock::time_point read_at);
+  // Makes the record of its end durable too.
+  void force_end() { end_file_.force(); }
+
+  [[nodiscard]] const Directory& folder() const { return folder_; }
+  // The newest commit that it has, unless it is empty.
+  [[nodiscard]] std::optional<CommitNumber> through() const { return through_; }
+  // The commit before the file being written, once the log has reached what the archive had.
+  [[nodiscard]] std::optional<CommitNumber> current_file() const {
+    return current_ ? std::optional(file_after_) : std::nullopt;
+  }
+
+ private:
+  [[nodiscard]] bool resume(CommitNumber after);
+  void save_damaged(CommitNumber after, const Damage& damage) const;
+  void write_again(CommitNumber after, std::uint64_t size) const;
+  [[nodiscard]] CommitId id_of(CommitNumber commit) const;
+  void require_ours(CommitId commit) const;
+  [[noreturn]] void refuse(CommitNumber commit) const;
+  void begin_file(CommitNumber after);
+  void add(ArchiveRecord record);
+  void add_source(bool with_extents);
+  void require_in_place() const;
+  void note_end();
+
+  Directory folder_;
+  const ArchiveSource& source_;
+  std::uint64_t file_bytes_;
+  SlotFile end_file_;
+  ArchiveEnd end_;
+
+  std::optional<CommitNumber> through_;
+  // In format 1, whose commits name no epoch: the checksum of the last.
+  std::optional<std::uint64_t> through_checksum_;
+  CommitNumber earliest_file_;
+  std::optional<CommitNumber> blank_file_;  // One with nothing in it, which may be written over.
+
+  std::optional<RecordWriter> file_;
+  CommitNumber file_after_ = 0;
+  bool appendable_ = false;
+  bool current_ = false;
+  std::optional<std::uint64_t> epoch_;  // Both are the last that the file was given.
+  std::optional<protocol::Credentials> credentials_;
+};
+
+}  // namespace strake

@@ -1,0 +1,19 @@
+#include "folder/kinds.hpp"
+
+#include <fmt/core.h>
+
+#include "folder/archive.hpp"
+
+namespace strake {
+
+std::string page_file_name(std::size_t number) { return fmt::format("pages-{:06}", number); }
+
+bool holds_backup(const Directory& folder) {
+  return folder.contains(manifest_name) || folder.contains(page_file_name(0));
+}
+
+bool holds_archive(const Directory& folder) {
+  return !archived_histories(folder).empty() || !archived_files(folder).empty();
+}
+
+}  // namespace strake

@@ -1,0 +1,15 @@
+#pragma once
+#include "store/directory.hpp"
+
+// Tells the folders of backups and archives from others. Calls throw DiskError.
+namespace strake {
+
+// A backup's files.
+inline constexpr const char* manifest_name = "manifest";
+[[nodiscard]] std::string page_file_name(std::size_t number);
+
+[[nodiscard]] bool holds_backup(const Directory& folder);
+// Either an archive's folder, or that of one of its histories.
+[[nodiscard]] bool holds_archive(const Directory& folder);
+
+}  // namespace strake

@@ -1,0 +1,69 @@
+#include "folder/slot_file.hpp"
+
+#include <fmt/core.h>
+#include <strake/text.hpp>
+
+namespace strake {
+namespace {
+
+constexpr std::uint64_t slot_seed = 3;  // The format, so that no other is misread.
+
+}  // namespace
+
+SlotFile::SlotFile(const Directory& folder, const std::string& name, const Buffer& initial)
+    : file_(open(folder, name, initial)) {
+  if (!file_.try_lock()) {
+    throw FolderInUse(fmt::format("another server is writing {}", file_.path().string()));
+  }
+  file_.force();
+  const auto slot = newest_slot(file_);
+  if (!slot) report_damage(file_.path());
+  forced_ = slot->sequence;
+}
+
+PrivateFile SlotFile::open(const Directory& folder, const std::string& name,
+                           const Buffer& initial) {
+  if (!folder.contains(name) || !newest_slot(PrivateFile(folder, name, O_RDONLY))) {
+    replace_file(folder, name, block_of({0, initial}) + block_of({1, initial}));
+  }
+  return {folder, name, O_RDWR};
+}
+
+void SlotFile::write(const Buffer& value) {
+  const Slot slot{forced_ + 1, value};
+  file_.write(block_of(slot), slot.sequence % 2 * block_size);
+  written_ = true;
+}
+
+void SlotFile::force() {
+  if (!written_) return;
+  file_.force();
+  written_ = false;
+  ++forced_;
+}
+
+std::string SlotFile::block_of(const Slot& slot) {
+  storage::Blocks memory;
+  return std::string(text_of(storage::seal(memory, slot, slot_seed)));
+}
+
+std::optional<SlotFile::Slot> SlotFile::newest_slot(const PrivateFile& file) {
+  std::optional<Slot> newest;
+  for (const std::uint64_t offset : {std::size_t{0}, block_size}) {
+    std::array<std::byte, block_size> block{};
+    std::ignore = file.read(block, offset);
+    const auto payload = storage::unseal(block, slot_seed);
+    if (!payload) continue;
+    auto slot = decode<Slot>(*payload);
+    if (!newest || slot.sequence > newest->sequence) newest = std::move(slot);
+  }
+  return newest;
+}
+
+void SlotFile::report_damage(const std::filesystem::path& path) {
+  throw Corrupt(fmt::format(
+      "{} is damaged at byte 0: both of its blocks are unreadable. It holds no data, so remove it",
+      path.string()));
+}
+
+}  // namespace strake

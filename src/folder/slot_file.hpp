@@ -1,0 +1,49 @@
+#pragma once
+#include "folder/private_file.hpp"
+#include "store/frame.hpp"
+
+namespace strake {
+
+// One small value that is rewritten in place, which works on a full disk. The file has two blocks,
+// and a write never goes to the one that was forced last, so a crash or a reader finds a whole
+// value. Calls throw DiskError.
+class SlotFile {
+ public:
+  // Nothing if there is no such file. Throws Corrupt if neither block is whole.
+  template <class T>
+  [[nodiscard]] static std::optional<T> read(const Directory& folder, const std::string& name) {
+    if (!folder.contains(name)) return std::nullopt;
+    const auto slot = newest_slot(PrivateFile(folder, name, O_RDONLY));
+    try {
+      if (slot) return decode<T>(slot->value.bytes());
+    } catch (const Malformed&) {  // NOLINT(bugprone-empty-catch): reported below.
+    }
+    report_damage(folder.path() / name);
+  }
+
+  // Makes it, with `initial`, if it is missing or damaged. Throws FolderInUse if it has a writer.
+  SlotFile(const Directory& folder, const std::string& name, const Buffer& initial);
+
+  // Readers see it at once, and a crash may undo it until force().
+  void write(const Buffer& value);
+  void force();
+  [[nodiscard]] const PrivateFile& file() const { return file_; }
+
+ private:
+  struct Slot {
+    std::uint64_t sequence = 0;  // Even in the first block, and odd in the second.
+    Buffer value;
+  };
+
+  [[nodiscard]] static std::optional<Slot> newest_slot(const PrivateFile& file);
+  [[nodiscard]] static std::string block_of(const Slot& slot);
+  [[nodiscard]] static PrivateFile open(const Directory& folder, const std::string& name,
+                                        const Buffer& initial);
+  [[noreturn]] static void report_damage(const std::filesystem::path& path);
+
+  PrivateFile file_;
+  std::uint64_t forced_ = 0;  // The sequence of the block that must be left alone.
+  bool written_ = false;
+};
+
+}  // namespace strake

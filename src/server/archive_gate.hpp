@@ -1,0 +1,60 @@
+#pragma once
+#include <condition_variable>
+#include <mutex>
+
+#include "core/premises.hpp"
+
+namespace strake::server {
+
+// Where the archiver meets the rest of the server. It keeps one rule: at every moment either the
+// archive has every commit that was let through, or a problem is reported. Thread-safe.
+class ArchiveGate {
+ public:
+  // The most that a commit waits, its wait behind the commit before it included.
+  static constexpr std::chrono::milliseconds longest_wait{800};
+
+  // Returns once the archive has `commit`, or is reported to be behind. With no archive, at once.
+  void let_through(CommitNumber commit);
+  // Gives the archiver a moment to take note, so that health is true when the backup returns.
+  void on_backup(CommitNumber commit);
+  void add_to(core::HostReport& report);
+
+  // There is an archive. It is given a moment to catch up with the `recovered` commits.
+  void open(CommitNumber recovered);
+  void close();
+
+  // The rest is for the archiver. This waits for `rest` to pass, a backup, close() or, if it is
+  // `eager`, a commit. Says whether to go on.
+  [[nodiscard]] bool wait_for_work(Duration rest, bool eager);
+  // The commit of the newest backup that it has not taken note of.
+  [[nodiscard]] std::optional<CommitNumber> backup();
+  void on_backup_noted(CommitNumber commit);
+  // The archive has all the log up to `through`. `quick` says that it could keep pace with commits.
+  void on_archived(CommitNumber through, bool quick);
+  void on_failure(const std::string& reason);
+  // Why a restore would not reach the present, if it would not. A `new_gap` is counted.
+  void on_survey(std::optional<std::string> problem, bool new_gap);
+
+ private:
+  void wait(std::unique_lock<std::mutex>& lock, CommitNumber commit, Time deadline);
+
+  std::mutex mutex_;  // Guards all of the rest.
+  std::condition_variable changed_;
+  bool open_ = false;
+  bool closed_ = false;
+  bool holding_ = true;  // Whether commits wait.
+  CommitNumber wanted_ = 0;
+  CommitNumber let_through_ = 0;
+  std::optional<CommitNumber> archived_;  // Nothing while it is in doubt.
+  Time wait_began_;
+  Time wait_ended_;
+  Time heard_ = never;
+  std::optional<CommitNumber> backup_;
+
+  core::HostReport::Archive status_;
+  std::optional<std::string> stuck_;
+  std::optional<std::string> behind_;
+  std::optional<std::string> gap_;
+};
+
+}  // namespace strake::server

@@ -1,0 +1,109 @@
+// Carries on with an archive that an earlier version wrote. See README.md.
+#include "net/url.hpp"
+#include "operations/fixture.hpp"
+
+namespace strake::test {
+namespace {
+
+class OldArchive : public testing::Test {
+ public:
+  void SetUp() override {
+    const fs::path packed = fs::path(STRAKE_FIXTURES) / "format-1-archive.tar.xz";
+    ASSERT_THAT(
+        run({STRAKE_CMAKE, "-E", "chdir", copy.path(), STRAKE_CMAKE, "-E", "tar", "xf", packed}),
+        succeeds());
+    net::Url handed_out = net::Url::parse(read_file(copy.path() / "url"));
+    handed_out.address.port = server.port().number();
+    url = handed_out.to_string();
+    server.stop();
+    server.set_flags({"--archive", archive});
+  }
+
+  void serve(const std::string& folder) {
+    fs::remove_all(server.folder());
+    fs::rename(copy.path() / folder, server.folder());
+    server.start();
+  }
+
+  [[nodiscard]] Ran restore(const Command& more = {}) const {
+    fs::remove_all(copy.path() / "restored");
+    Command command{"restore", copy.path() / "backup", copy.path() / "restored", "--archive",
+                    archive};
+    command.insert(command.end(), more.begin(), more.end());
+    return run_strake(command);
+  }
+
+  void put(const std::string& name) const {
+    ASSERT_THAT(run_at(url, {"put", name}, name), succeeds());
+  }
+
+  [[nodiscard]] Contents contents() const {
+    Database db = Database::connect(url);
+    return contents_of(db);
+  }
+
+  [[nodiscard]] bool refused() const {
+    return eventually([&] { return server.log().find("old disk") != std::string::npos; });
+  }
+
+  TempFolder copy;
+  const fs::path archive = copy.path() / "archive";
+  ServerProcess server;
+  std::string url;
+};
+
+TEST_F(OldArchive, RestoresWhole) {
+  EXPECT_THAT(run_strake({"verify", archive}), prints(HasSubstr("from commit 0 to commit 4")));
+  EXPECT_THAT(restore({"--until", "2020-01-01T00:00Z"}), fails(misuse, "older backup"));
+  EXPECT_THAT(restore({"--until", "2199-01-01T00:00Z"}), fails(misuse, "ends at commit 4"));
+  EXPECT_THAT(restore(), prints(HasSubstr("commit 4 ")));
+  serve("restored");
+  for (const char* name : {"first", "second", "archived"}) {
+    EXPECT_THAT(run_at(url, {"get", name}), prints(name));
+  }
+  EXPECT_THAT(run_at(url, {"get", "large"}), prints(testing::EndsWith("\n99999\n100000\n")));
+}
+
+TEST_F(OldArchive, CatchesUpAndCarriesOnAcrossTheUpgrade) {
+  serve("database");
+  put("upgraded");
+  server.restart();
+  put("restarted");
+  const Contents before = contents();
+  ASSERT_TRUE(before.contains("name behind"));
+  EXPECT_TRUE(
+      eventually([&] { return run_at(url, {"status"}).out.find("PROBLEM") == std::string::npos; }));
+  server.stop();
+  for (const char* name : {"keys.json", "accounts.json"}) {
+    EXPECT_THAT(read_file(server.folder() / name), HasSubstr("checksum"));
+  }
+  EXPECT_THAT(run_strake({"verify", archive}), succeeds());
+  ASSERT_THAT(restore(), succeeds());
+  serve("restored");
+  EXPECT_EQ(contents(), before);
+}
+
+// W15a, where the archive has only its commits to compare.
+TEST_F(OldArchive, RefusesAnOlderCopyThatHasPassedItsEnd) {
+  serve("older");
+  for (int i = 0; i < 5; ++i) put("astray " + std::to_string(i));
+  server.restart();
+  EXPECT_TRUE(refused());
+  EXPECT_THAT(restore(), prints(HasSubstr("commit 4 ")));
+}
+
+TEST_F(OldArchive, CarriesNoBackupOfAnotherCopy) {
+  serve("database");
+  put("upgraded");
+  put("later");
+  server.stop();
+  serve("older");
+  for (int i = 0; i < 4; ++i) put("astray " + std::to_string(i));
+  fs::remove_all(copy.path() / "backup");
+  ASSERT_THAT(run_at(url, {"backup", copy.path() / "backup"}), succeeds());
+  EXPECT_TRUE(refused());
+  EXPECT_THAT(restore(), fails(corrupt, "another copy of the database"));
+}
+
+}  // namespace
+}  // namespace strake::test

@@ -1,0 +1,176 @@
+// While health is ok, a restore reaches every confirmed commit.
+#include "operations/archive_fixture.hpp"
+
+namespace strake::test {
+namespace {
+
+void copy_folder(const fs::path& from, const fs::path& to) {
+  fs::copy(from, to, fs::copy_options::recursive);
+}
+
+TEST_F(Archive, E51HasEveryCommitThatWasConfirmedWhileItWasHealthy) {
+  const fs::path folder = history_folder();
+  for (int i = 0; i < 10; ++i) {
+    ASSERT_TRUE(healthy());
+    const std::size_t logged = server.log().size();
+    const std::string mark = "confirmed " + noise(16);
+    set(db, parts[0], mark);
+    if (read_file(newest_file_in(folder)).find(mark) != std::string::npos) continue;
+    ASSERT_TRUE(
+        eventually([&] { return server.log().find("behind", logged) != std::string::npos; }));
+  }
+}
+
+TEST_F(FaultyArchive, E46ThatStallsIsReportedBeforeACommitGoesWithoutIt) {
+  faults.turn_on("stall");
+  write("alone");
+  EXPECT_THAT(get("/health"), HasSubstr("the archive is behind"));
+  const CommitNumber last = write("also alone");
+  faults.turn_off("stall");
+  ASSERT_TRUE(healthy());
+  server.kill();
+  EXPECT_THAT(restore(), reaches(last));
+}
+
+TEST_F(FaultyArchive, E4ABadSectorIsNotTheEndAndCutsNothing) {
+  const CommitNumber last = write("past the sector");
+  const fs::path file = newest_file_in(history_folder());
+  server.stop();
+  const std::string whole = read_file(file);
+  faults.turn_on("bad-sector");
+  const auto names_the_place = fails(disk_error, "byte 1048576 of " + file.string());
+  EXPECT_THAT(restore({}, faults.wrapper()), names_the_place);
+  Command verify = faults.wrapper();
+  verify.insert(verify.end(), {strake_command({}).front(), "verify", archive});
+  EXPECT_THAT(run(verify), names_the_place);
+
+  server.start();
+  EXPECT_TRUE(reports("byte 1048576"));
+  EXPECT_TRUE(read_file(file) == whole);
+  faults.turn_off("bad-sector");
+  EXPECT_TRUE(healthy());
+  EXPECT_THAT(restore(), reaches(last));
+}
+
+TEST_F(FaultyArchive, E57APassingErrorCutsNothing) {
+  outrun_the_log();
+  const CommitNumber last = write("last");
+  server.stop();
+  faults.turn_on("vanish");
+  server.start();
+  ASSERT_TRUE(eventually([&] { return !faults.is_on("vanish"); }));
+  ASSERT_TRUE(caught_up());
+  EXPECT_THAT(restore(), reaches(last));
+}
+
+TEST_F(FaultyArchive, W15WritesAgainWhatAFailedForceCovered) {
+  ASSERT_TRUE(caught_up());
+  const auto forced = static_cast<std::int64_t>(fs::file_size(newest_file_in(history_folder())));
+  faults.turn_on("failed-force");
+  faults.turn_on("unwritten", forced);
+  const CommitNumber last = write("in doubt");
+  ASSERT_TRUE(caught_up());
+  EXPECT_FALSE(faults.is_on("unwritten"));
+  EXPECT_THAT(restore(), reaches(last));
+}
+
+TEST_F(Archive, W15RefusesAnOlderCopyForGood) {
+  const fs::path older = scratch.path() / "older";
+  server.stop();
+  copy_folder(server.folder(), older);
+  server.start();
+  write("real");
+  const CommitNumber last = write("also real");
+  server.stop();
+  std::ignore = Database(std::move(db));  // What it has seen would stop the copy.
+
+  fs::remove_all(server.folder());
+  fs::rename(older, server.folder());
+  std::ignore = run_strake({"adopt", server.folder(), "--current"});
+  server.start();
+  db = connect();
+  for (int i = 0; i < 5; ++i) write("astray " + std::to_string(i));
+  server.restart();
+  EXPECT_TRUE(reports("old disk"));
+  EXPECT_THAT(restore(), reaches(last));
+}
+
+TEST_F(Archive, W15ThatHasLostItsEndNeitherVerifiesNorRestores) {
+  const CommitNumber good = write("good");
+  ASSERT_TRUE(caught_up());
+  const fs::path file = newest_file_in(history_folder());
+  const std::uintmax_t size = fs::file_size(file);
+  write("lost");
+  server.stop();
+  fs::resize_file(file, size);
+  EXPECT_THAT(run_strake({"verify", archive}), fails(corrupt, file));
+  EXPECT_THAT(restore(), fails(corrupt, "--until " + std::to_string(good)));
+  EXPECT_THAT(restore_until(std::to_string(good)), reaches(good));
+}
+
+TEST_F(Archive, E5FollowsACopyThatTakesItsPlace) {
+  ASSERT_TRUE(caught_up());
+  const fs::path copy = scratch.path() / "copy";
+  server.freeze();
+  copy_folder(archive, copy);
+  fs::rename(archive, scratch.path() / "former");
+  fs::rename(copy, archive);
+  server.thaw();
+  const CommitNumber last = write("after the move");
+  ASSERT_TRUE(caught_up());
+  ASSERT_TRUE(healthy());
+  EXPECT_THAT(restore(), reaches(last));
+}
+
+class EmptiedArchive : public Archive {
+ public:
+  EmptiedArchive() {
+    outrun_the_log();
+    server.stop();
+    fs::rename(archive, away);
+    fs::create_directory(archive);
+  }
+
+  const fs::path away = scratch.path() / "away";
+};
+
+TEST_F(EmptiedArchive, W9IsLeftAloneUntilItsFilesAreBack) {
+  server.start();
+  write("kept");
+  server.restart();
+  const CommitNumber last = write("kept too");
+  EXPECT_TRUE(reports("is its disk mounted?"));
+  ASSERT_TRUE(fs::is_empty(archive));
+  fs::rename(away, archive);
+  EXPECT_TRUE(healthy());
+  EXPECT_THAT(restore(), reaches(last));
+}
+
+TEST_F(EmptiedArchive, W9IsBegunAfreshByABackup) {
+  server.start();
+  EXPECT_TRUE(reports("take a new backup"));
+  back_up_again();
+  const CommitNumber last = write("afresh");
+  EXPECT_TRUE(healthy());
+  EXPECT_THAT(restore(), reaches(last));
+}
+
+TEST_F(EmptiedArchive, E5OnANewDiskRestoresWithTheOldOnesFiles) {
+  const fs::path new_disk = scratch.path() / "new-disk";
+  server.set_flags({"--archive", new_disk});
+  server.start();
+  const CommitNumber last = write("on the new disk");
+  EXPECT_TRUE(reports("gap"));
+  const fs::path folder = history_folder().filename();
+  const fs::path old_file = newest_file_in(away / folder);
+  fs::copy(old_file, new_disk / folder / old_file.filename());
+  EXPECT_TRUE(healthy());
+
+  fs::remove(archive);
+  fs::create_directory_symlink(new_disk, archive);
+  EXPECT_THAT(run_strake({"verify", archive}), succeeds());
+  EXPECT_THAT(restore(), reaches(last));
+}
+
+}  // namespace
+}  // namespace strake::test

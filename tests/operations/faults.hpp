@@ -1,0 +1,35 @@
+#pragma once
+#include <cstdlib>
+
+#include "support/process.hpp"
+
+namespace strake::test {
+
+// Switches for the programs that run under wrapper():
+//
+//   bad-sector     The byte at 1 MiB of an archive's file cannot be read.
+//   stall          Its forces wait.
+//   failed-force   Its next force fails. Turns itself off.
+//   unwritten      Turns itself off when, after that, the file is written at or before this offset.
+//   vanish         The next lookup of it finds nothing. Turns itself off.
+//   clock          The time of day is ahead by this many seconds.
+class Faults {
+ public:
+  [[nodiscard]] Command wrapper() const {
+    const char* asan = std::getenv("ASAN_OPTIONS");  // NOLINT(concurrency-mt-unsafe)
+    return {"env", std::string("LD_PRELOAD=") + STRAKE_FAULTS,
+            "STRAKE_TEST_FAULTS=" + folder_.path().string(),
+            std::string("ASAN_OPTIONS=verify_asan_link_order=0:") + (asan != nullptr ? asan : "")};
+  }
+
+  void turn_on(const char* fault, std::int64_t value = 1) const {
+    std::filesystem::create_symlink(std::to_string(value), folder_.path() / fault);
+  }
+  void turn_off(const char* fault) const { std::filesystem::remove(folder_.path() / fault); }
+  [[nodiscard]] bool is_on(const char* fault) const { return is_symlink(folder_.path() / fault); }
+
+ private:
+  TempFolder folder_;
+};
+
+}  // namespace strake::test

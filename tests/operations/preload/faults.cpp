@@ -1,0 +1,91 @@
+// Preloaded into `strake`, it fails the archive's files and shifts the clock. See ../faults.hpp.
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdlib>
+#include <ctime>
+#include <string>
+
+namespace {
+
+constexpr off_t bad_sector = 1 << 20;
+
+std::string link_text(const std::string& path) {
+  std::array<char, 4096> text{};
+  return readlink(path.c_str(), text.data(), text.size() - 1) > 0 ? text.data() : "";
+}
+
+std::string switch_of(const char* fault) {
+  const char* folder = std::getenv("STRAKE_TEST_FAULTS");  // NOLINT(concurrency-mt-unsafe)
+  return std::string(folder != nullptr ? folder : "/") + '/' + fault;
+}
+
+bool is_on(const char* fault) { return !link_text(switch_of(fault)).empty(); }
+bool happens_once(const char* fault) { return unlink(switch_of(fault).c_str()) == 0; }
+
+bool is_archived(int file) {
+  return link_text("/proc/self/fd/" + std::to_string(file)).ends_with(".log");
+}
+
+long refuse(int error) {
+  errno = error;
+  return -1;
+}
+
+}  // namespace
+
+#pragma GCC visibility push(default)
+
+// Each has the symbol of the call that it replaces.
+long read_at(int file, void* into, std::size_t size, off_t offset) asm("pread");
+long write_at(int file, const void* from, std::size_t size, off_t offset) asm("pwrite");
+long force(int file) asm("fsync");
+long examine_at(int folder, const char* name, void* status, int flags) asm("fstatat");
+long examine(const char* name, void* status) asm("stat");
+long read_clock(clockid_t clock, timespec* time) asm("clock_gettime");
+
+// As Linux does, it gives the bytes before the bad one, and an error only if there are none.
+long read_at(int file, void* into, std::size_t size, off_t offset) {
+  if (offset <= bad_sector && offset + static_cast<off_t>(size) > bad_sector &&
+      is_on("bad-sector") && is_archived(file)) {
+    if (offset == bad_sector) return refuse(EIO);
+    size = bad_sector - offset;
+  }
+  return syscall(SYS_pread64, file, into, size, offset);
+}
+
+long write_at(int file, const void* from, std::size_t size, off_t offset) {
+  const std::string unwritten = link_text(switch_of("unwritten"));
+  if (!unwritten.empty() && size > 0 && is_archived(file) && offset <= std::stol(unwritten) &&
+      !is_on("failed-force")) {
+    happens_once("unwritten");
+  }
+  return syscall(SYS_pwrite64, file, from, size, offset);
+}
+
+long force(int file) {
+  if (is_archived(file)) {
+    while (is_on("stall")) usleep(1000);
+    if (happens_once("failed-force")) return refuse(EIO);
+  }
+  return syscall(SYS_fsync, file);
+}
+
+long examine_at(int folder, const char* name, void* status, int flags) {
+  if (std::string_view(name).ends_with(".log") && happens_once("vanish")) return refuse(ENOENT);
+  return syscall(SYS_newfstatat, folder, name, status, flags);
+}
+
+long examine(const char* name, void* status) { return examine_at(AT_FDCWD, name, status, 0); }
+
+long read_clock(clockid_t clock, timespec* time) {
+  const std::string shift = clock == CLOCK_REALTIME ? link_text(switch_of("clock")) : "";
+  const long result = syscall(SYS_clock_gettime, clock, time);
+  if (!shift.empty()) time->tv_sec += std::stol(shift);
+  return result;
+}
+
+#pragma GCC visibility pop
