@@ -2,7 +2,7 @@
 """Weighs a vessel and finds the parts that clash, in parallel, on one state.
 
 Engineers may go on saving meanwhile. The blocks are those that assembly-editor makes, and the
-server is named by STRAKE_URL. Exits with 1 if any parts clash.
+server is named by STRAKE_URL. Exits with 1 if any parts clash, and 2 if it could not tell.
 """
 
 import argparse
@@ -11,7 +11,7 @@ import multiprocessing
 import os
 import struct
 import sys
-from concurrent.futures import ProcessPoolExecutor, as_completed
+from concurrent.futures import BrokenExecutor, ProcessPoolExecutor, as_completed
 from typing import NamedTuple
 
 import strake
@@ -26,8 +26,10 @@ class Part(NamedTuple):
     number: str
 
     @staticmethod
-    def decode(data):
-        number, weight, x, y, z, dx, dy, dz = LAYOUT.unpack(data)
+    def decode(entry):
+        if len(entry.bytes) != LAYOUT.size:
+            raise ValueError(f"object {entry.id} is not a part: check only the editor's blocks")
+        number, weight, x, y, z, dx, dy, dz = LAYOUT.unpack(entry.bytes)
         return Part((x, y, z), (x + dx, y + dy, z + dz), weight, number.rstrip(b"\0").decode())
 
     def overlaps(self, other):
@@ -53,7 +55,7 @@ def check_block(token, file):
     """Runs in a worker. Returns the block's weight, and the clashes within it."""
 
     def read(view):
-        return [Part.decode(entry.bytes) for entry in view.scan(file)]
+        return [Part.decode(entry) for entry in view.scan(file)]
 
     parts = database().view(read, token=token)
     return sum(part.weight for part in parts), list(find_clashes(parts))
@@ -88,7 +90,7 @@ def main():
         parser.error("set STRAKE_URL to what `strake url` prints")
     try:
         blocks = check_vessel(arguments.prefix, arguments.workers)
-    except strake.Error as error:
+    except (strake.Error, ValueError, BrokenExecutor) as error:
         parser.exit(2, f"{error}\n")
     for name, (_, clashes) in blocks.items():
         for one, other in clashes:

@@ -38,6 +38,8 @@ void Editor::undo() {
   const Edit& last = history_.back();
   const bool undone = db_.update([&](Transaction& tx) {
     if (find<Part>(tx, last.id) != last.after) return false;
+    // An erased part's number may have gone to another.
+    if (!last.after && last.before && tx.lookup(block_.numbers, last.before->name())) return false;
     apply(tx, {last.id, last.after, last.before});
     return true;
   });

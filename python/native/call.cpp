@@ -29,7 +29,7 @@ class PythonLink final : public client::Link {
   void send(Buffer frame) override {
     if (born_ == forks()) link_->send(std::move(frame));
   }
-  bool interrupted() override { return Call::current().interrupted() || born_ != forks(); }
+  bool interrupted() override { return Call::current().is_giving_up() || born_ != forks(); }
 
   void wait(std::unique_lock<std::mutex>& lock, Time deadline) override {
     Call& call = Call::current();
@@ -45,6 +45,13 @@ class PythonLink final : public client::Link {
   unsigned born_ = forks();
 };
 
+// Holds a list for the interruptions within the script's function that is running. Each thread and
+// each greenlet has its own.
+PyObject* interruptions() {
+  static PyObject* const variable = PyContextVar_New("strake interruptions", nullptr);
+  return variable;
+}
+
 }  // namespace
 
 unsigned forks() { return fork_count; }
@@ -54,10 +61,18 @@ py::object steal(PyObject* result) {
   return py::reinterpret_steal<py::object>(result);
 }
 
+void run_signal_handlers() {
+  if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+}
+
+bool ends_the_program(py::handle type) {
+  return PyErr_GivenExceptionMatches(type.ptr(), PyExc_KeyboardInterrupt) != 0 ||
+         PyErr_GivenExceptionMatches(type.ptr(), PyExc_SystemExit) != 0;
+}
+
 void Call::leave() {
   if (saved_ != nullptr) return;
   saved_ = PyEval_SaveThread();
-  if (!signals_due_) signals_due_ = LeaseClock::now() + signal_interval;
 }
 
 void Call::rejoin() {
@@ -66,15 +81,46 @@ void Call::rejoin() {
 }
 
 void Call::mind_signals() {
-  if (interrupted() || LeaseClock::now() < signals_due_) return;
+  // It spans calls: inside list(scan), Python runs no handlers between the many short waits.
+  static thread_local Time due{};
+  if (interrupted() || LeaseClock::now() < due) return;
   rejoin();
-  if (PyErr_CheckSignals() != 0) interrupt(take_exception());
-  signals_due_.reset();
+  handle_signals();
+  due = LeaseClock::now() + signal_interval;
   leave();
 }
 
+void Call::handle_signals() {
+  if (interrupted()) return;
+  current_ = nullptr;
+  const bool raised = PyErr_CheckSignals() != 0;
+  current_ = this;
+  if (raised) interrupt(take_exception());
+}
+
+void Call::hurry() { give_up_at_ = LeaseClock::now() + signal_interval; }
+
+bool Call::is_giving_up() const {
+  return interrupted() || haste() || (give_up_at_ && LeaseClock::now() >= *give_up_at_);
+}
+
 void Call::interrupt(const py::object& exception) {
-  for (Call* call = this; call != nullptr; call = call->outer_) call->interruption_ = exception;
+  end_with(exception);
+  PyObject* around = nullptr;
+  if (PyContextVar_Get(interruptions(), nullptr, &around) != 0) PyErr_Clear();
+  if (around != nullptr) py::reinterpret_steal<py::list>(around).append(exception);
+}
+
+PyObject* Call::run_script(py::handle function, py::handle argument) {
+  const py::list within;
+  const py::object token = steal(PyContextVar_Set(interruptions(), within.ptr()));
+  current_ = nullptr;
+  PyObject* result = or_hang([&] { return PyObject_CallOneArg(function.ptr(), argument.ptr()); });
+  current_ = this;
+  const py::error_scope kept;
+  if (PyContextVar_Reset(interruptions(), token.ptr()) != 0) PyErr_Clear();
+  if (!within.empty()) interrupt(within[0]);
+  return result;
 }
 
 void Call::raise(const std::exception_ptr& error) {
@@ -82,6 +128,9 @@ void Call::raise(const std::exception_ptr& error) {
   // So that whoever interrupts a commit can still ask how it ended.
   try {
     if (error) std::rethrow_exception(error);
+    if (committed_) {
+      throw OutcomeUnknown("the commit was interrupted; ask for its outcome", *committed_);
+    }
   } catch (const OutcomeUnknown& doubt) {
     PyException_SetCause(interruption_.ptr(), to_exception(doubt).release().ptr());
   } catch (const std::exception&) {

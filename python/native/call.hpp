@@ -2,9 +2,12 @@
 #include <pybind11/pybind11.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <exception>
 #include <optional>
 #include <variant>
+
+#include <strake/ids.hpp>
 
 #include "client/link.hpp"
 
@@ -33,6 +36,20 @@ auto or_hang(F f) {
 // Takes a new reference from the C API, or throws its error.
 [[nodiscard]] py::object steal(PyObject* result);
 
+// Throws what a handler raises. Python would run them as soon as a call returned, and drop its
+// result, so a call whose result cannot be had again does this last.
+void run_signal_handlers();
+
+// Whether an exception of this class is meant to end the program, as Ctrl-C's is.
+[[nodiscard]] bool ends_the_program(py::handle type);
+
+// This thread's own flag, which another sets to make its waits give up.
+using Haste = std::atomic<bool>;
+[[nodiscard]] inline Haste& haste() {
+  static thread_local Haste flag = false;
+  return flag;
+}
+
 template <class... Arguments>
 py::object invoke(py::handle function, Arguments&&... arguments) {
   const py::tuple tuple = py::make_tuple(std::forward<Arguments>(arguments)...);
@@ -45,6 +62,8 @@ py::object invoke(py::handle function, Arguments&&... arguments) {
 // 1. No thread asks for the interpreter's lock while it holds a client's mutex.
 // 2. Once a signal handler has raised, this call and those around it give up as they would at a
 //    timeout, which the library handles at every wait. Then they raise what the handler did.
+// 3. While a script's code runs, nothing points into the stack beneath it: a greenlet may switch
+//    that stack for another.
 class Call {
  public:
   Call() : outer_(std::exchange(current_, this)) {}
@@ -58,26 +77,39 @@ class Call {
   void leave();
   void rejoin();
 
+  // Calls a script's function, with the interpreter's lock. Returns null if it has raised. A call
+  // that is interrupted within it interrupts this one too.
+  [[nodiscard]] PyObject* run_script(py::handle function, py::handle argument);
   // Runs signal handlers now and then. It has left, before and after.
   void mind_signals();
   [[nodiscard]] bool interrupted() const { return static_cast<bool>(interruption_); }
-  void interrupt(const py::object& exception);
+  // Makes this call, and no other, give up and raise the exception.
+  void end_with(const py::object& exception) { interruption_ = exception; }
+  // Gives its waits a moment more, which is enough for a server that is well.
+  void hurry();
+  [[nodiscard]] bool is_giving_up() const;
+  // The call has committed this transaction, which an interruption must not hide.
+  void note_commit(const TransactionId& id) { committed_ = id; }
 
   // Rejoins, and throws the interruption or else `error`, if there is either.
   void finish(const std::exception_ptr& error) {
     if (saved_ != nullptr) rejoin();
+    if (committed_) handle_signals();
     if (interruption_ || error) [[unlikely]] {
       raise(error);
     }
   }
 
  private:
+  void handle_signals();
+  void interrupt(const py::object& exception);
   [[noreturn]] void raise(const std::exception_ptr& error);
 
   static inline thread_local Call* current_ = nullptr;  // NOLINT(readability-identifier-naming)
   Call* outer_;
   PyThreadState* saved_ = nullptr;
-  std::optional<Time> signals_due_;
+  std::optional<Time> give_up_at_;
+  std::optional<TransactionId> committed_;
   py::object interruption_;
 };
 

@@ -6,7 +6,22 @@
 
 namespace strake::python {
 
-py::object value_class(const char* name) { return py::module_::import("strake.values").attr(name); }
+py::handle package_names() {
+  static py::handle names;  // Guarded by the interpreter's lock, and never freed.
+  if (!names) names = py::module_::import("strake").attr("__dict__").attr("copy")().release();
+  return names;
+}
+
+py::object value_class(const char* name) { return package_names()[name]; }
+
+void check_kind(py::handle id, const char* wanted) {
+  for (const char* kind : {id_class<FileId>, id_class<IndexId>}) {
+    if (!py::isinstance(id, value_class(kind))) continue;
+    if (wanted != nullptr && std::string_view(kind) == wanted) return;
+    throw py::type_error(
+        fmt::format("expected {}, not {}", wanted != nullptr ? wanted : "another id", kind));
+  }
+}
 
 std::uint64_t to_number(py::handle value, std::uint64_t most, const char* noun) {
   if (PyIndex_Check(value.ptr()) == 0) {
@@ -53,10 +68,9 @@ py::object to_pair(py::handle type, py::object first, py::object second) {
   if (!PyType_Check(type.ptr()) || PyType_IsSubtype(tuple_type, &PyTuple_Type) == 0) {
     throw py::type_error("a class of strake.values has been replaced");
   }
-  py::object pair = steal(tuple_type->tp_alloc(tuple_type, 2));
-  PyTuple_SET_ITEM(pair.ptr(), 0, first.release().ptr());
-  PyTuple_SET_ITEM(pair.ptr(), 1, second.release().ptr());
-  return pair;
+  // Only tuple's own constructor knows all that a tuple holds, such as its cached hash.
+  const py::tuple arguments = py::make_tuple(py::make_tuple(std::move(first), std::move(second)));
+  return steal(PyTuple_Type.tp_new(tuple_type, arguments.ptr(), nullptr));
 }
 
 }  // namespace strake::python

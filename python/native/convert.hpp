@@ -10,7 +10,10 @@
 // can reach a transaction's memory. A wrong argument raises TypeError or ValueError.
 namespace strake::python {
 
-// A class of strake.values.
+// A copy of what `strake` defines. It is taken at the first call, and serves even while the
+// interpreter shuts down, when nothing can be imported.
+[[nodiscard]] py::handle package_names();
+// One of its classes.
 [[nodiscard]] py::object value_class(const char* name);
 
 [[nodiscard]] std::uint64_t to_number(py::handle value, std::uint64_t most, const char* noun);
@@ -21,15 +24,30 @@ namespace strake::python {
 // A str as UTF-8, or bytes as they are.
 [[nodiscard]] std::string to_text(py::handle value);
 
+// The class that marks each kind of id. Those of objects and savepoints are plain.
+template <class Id>
+inline constexpr const char* id_class = nullptr;
+template <>
+inline constexpr const char* id_class<FileId> = "FileId";
+template <>
+inline constexpr const char* id_class<IndexId> = "IndexId";
+
+// Raises TypeError if the id is marked with another class. A plain int may be any kind.
+void check_kind(py::handle id, const char* wanted);
+
 template <class Id>
 [[nodiscard]] Id to_id(py::handle value) {
+  if (!PyLong_CheckExact(value.ptr())) check_kind(value, id_class<Id>);
   return static_cast<Id>(
       to_number(value, std::numeric_limits<std::underlying_type_t<Id>>::max(), "an id"));
 }
 
 template <class Id>
 [[nodiscard]] std::vector<Id> to_ids(py::handle one_or_many) {
-  if (PyLong_Check(one_or_many.ptr())) return {to_id<Id>(one_or_many)};
+  // NumPy's arrays pass for numbers too.
+  if (PyIndex_Check(one_or_many.ptr()) != 0 && PySequence_Check(one_or_many.ptr()) == 0) {
+    return {to_id<Id>(one_or_many)};
+  }
   const py::tuple items = steal(or_hang([&] { return PySequence_Tuple(one_or_many.ptr()); }));
   std::vector<Id> ids;
   ids.reserve(items.size());
@@ -71,7 +89,7 @@ template <class Fill>
 }
 // By default, bytes that are not UTF-8 survive the way back through to_text().
 [[nodiscard]] py::object to_str(std::string_view text, const char* errors = "surrogateescape");
-// An instance of a named tuple of two fields, made without running its constructor.
+// An instance of a named tuple of two fields, made without running Python code.
 [[nodiscard]] py::object to_pair(py::handle type, py::object first, py::object second);
 
 // A name, key, label or token.
@@ -93,8 +111,8 @@ struct IdCaster {
   }
   static handle cast(Id id, return_value_policy /*policy*/, handle /*parent*/) {
     int_ number(static_cast<std::uint64_t>(id));
-    if constexpr (std::is_same_v<Id, strake::IndexId>) {
-      return strake::python::invoke(strake::python::value_class("IndexId"), number).release();
+    if constexpr (constexpr const char* name = strake::python::id_class<Id>; name != nullptr) {
+      return strake::python::invoke(strake::python::value_class(name), number).release();
     }
     return number.release();
   }

@@ -1,18 +1,18 @@
 #include "native/database.hpp"
 
 #include "api/connect/connect.hpp"
-#include "native/errors.hpp"
+#include "model/address.hpp"
+#include "native/plain_method.hpp"
 #include "native/transactions.hpp"
+#include "native/watch.hpp"
 
 namespace strake::python {
 namespace {
 
 using namespace py::literals;
-using namespace std::chrono_literals;
 
 using PyDatabase = Handle<Database>;
 using PyClaim = Handle<Claim>;
-using PyWatch = Handle<Watch>;
 
 template <class T>
 std::shared_ptr<Handle<T>> handle(T value, const char* noun) {
@@ -29,7 +29,10 @@ class Body {
   template <class Loop>
   py::object run(Loop loop) {
     try {
-      database_.share([&](Database& database) { loop(database, *this); });
+      database_.share([&](Database& database) {
+        loop(database, *this);
+        if (id_) Call::current().note_commit(*id_);
+      });
     } catch (const Raised&) {
       throw_exception(outcome_);
     }
@@ -39,40 +42,50 @@ class Body {
   void operator()(Lent& lent) {
     Call& call = Call::current();
     call.rejoin();
-    const auto wrapper = std::make_shared<Wrapper>(std::shared_ptr<Lent>(&lent, [](Lent*) {}));
+    if (call.interrupted()) throw Raised();  // As it paused between runs, or reconnected.
+    const auto wrapper = std::make_shared<Wrapper>(std::make_shared<Lent>(std::move(lent)));
+    if constexpr (updating) id_ = wrapper->id;
     const py::object argument = py::cast(wrapper);
-    PyObject* result =
-        or_hang([&] { return PyObject_CallOneArg(function_.ptr(), argument.ptr()); });
+    PyObject* result = call.run_script(function_, argument);
     outcome_ = result != nullptr ? steal(result) : take_exception();
-    const bool abandoned = wrapper->closed();
-    wrapper->close(true);  // No other thread may be using it when the library goes on.
     // No rerun may swallow an exception that is meant to end the program.
     if (result == nullptr && PyErr_GivenExceptionMatches(outcome_.ptr(), PyExc_Exception) == 0) {
-      call.interrupt(outcome_);
+      call.end_with(outcome_);
+    }
+    const bool abandoned = wrapper->closed();
+    try {
+      // No other thread may be using it when the library goes on.
+      wrapper->close(call.interrupted());
+    } catch (const py::error_already_set& interruption) {
+      call.end_with(interruption.value());
     }
     if (result == nullptr || call.interrupted()) throw Raised();
-    if (PyCoro_CheckExact(result) || PyGen_Check(result)) {
+    if (PyCoro_CheckExact(result) || PyGen_Check(result) || PyAsyncGen_CheckExact(result)) {
       throw Misuse(
           "a generator or coroutine would run after its transaction: pass a plain function");
     }
-    if (abandoned && std::is_same_v<Lent, Transaction>) {
+    if (abandoned && updating) {
       throw Misuse("the function closed its transaction: to abort an update, raise an exception");
     }
-    if (born_ != forks()) database_.check();
+    if (updating || born_ != forks()) database_.check();
   }
 
  private:
+  static constexpr bool updating = std::is_same_v<Lent, Transaction>;
+
   // Stands for `outcome_` where the interpreter's lock may not be held.
   struct Raised : std::exception {};
 
   PyDatabase& database_;
   py::handle function_;
   py::object outcome_;
+  std::optional<TransactionId> id_;  // Of an update's latest attempt.
   unsigned born_ = forks();
 };
 
 std::shared_ptr<PyDatabase> connect(py::handle url, py::handle cache_bytes, py::handle timeout,
                                     const Text& label) {
+  std::ignore = package_names();
   Options options{.label = label.text};
   if (!cache_bytes.is_none()) options.cache_bytes = to_number(cache_bytes, SIZE_MAX, "cache_bytes");
   if (!timeout.is_none()) options.timeout = to_duration(timeout);
@@ -82,30 +95,43 @@ std::shared_ptr<PyDatabase> connect(py::handle url, py::handle cache_bytes, py::
 }
 
 std::shared_ptr<PyView> begin_view(PyDatabase& self, const std::optional<Text>& token) {
-  return self.share([&](Database& database) {
+  return self.adopt(self.share([&](Database& database) {
     return std::make_shared<PyView>(
         std::make_shared<View>(token ? database.begin_view(token->text) : database.begin_view()));
+  }));
+}
+
+PyObject* view(PyObject* object, PyObject* arguments, PyObject* keywords) {
+  return plainly<PyDatabase>(object, [&](PyDatabase& self) {
+    py::handle function = Py_None;
+    py::handle given = Py_None;
+    parse_arguments<3>(arguments, keywords, "|O$O:view", {"function", "token"}, function, given);
+    const auto token = given.cast<std::optional<Text>>();
+    if (function.is_none()) return py::cast(begin_view(self, token));
+    return Body<PyView, View>(self, function).run([&](Database& database, auto& body) {
+      return token ? database.view(body, token->text) : database.view(body);
+    });
   });
 }
 
-py::object view(PyDatabase& self, py::handle function, const std::optional<Text>& token) {
-  if (function.is_none()) return py::cast(begin_view(self, token));
-  return Body<PyView, View>(self, function).run([&](Database& database, auto& body) {
-    return token ? database.view(body, token->text) : database.view(body);
-  });
-}
-
-py::object update(PyDatabase& self, py::handle function, std::optional<TransactionId> id,
-                  const Text& label) {
-  return Body<PyTransaction, Transaction>(self, function).run([&](Database& database, auto& body) {
-    database.update(body, {.id = id, .label = label.text});
+PyObject* update(PyObject* object, PyObject* arguments, PyObject* keywords) {
+  return plainly<PyDatabase>(object, [&](PyDatabase& self) {
+    py::handle function;
+    py::handle id = Py_None;
+    py::handle label;
+    parse_arguments<4>(arguments, keywords, "O|$OO:update", {"function", "id", "label"}, function,
+                       id, label);
+    const UpdateOptions options{.id = id.cast<std::optional<TransactionId>>(),
+                                .label = label ? to_text(label) : ""};
+    return Body<PyTransaction, Transaction>(self, function)
+        .run([&](Database& database, auto& body) { database.update(body, options); });
   });
 }
 
 std::shared_ptr<PyTransaction> begin(PyDatabase& self) {
-  return self.share([](Database& database) {
+  return self.adopt(self.share([](Database& database) {
     return std::make_shared<PyTransaction>(std::make_shared<Transaction>(database.begin()));
-  });
+  }));
 }
 
 py::object outcome(PyDatabase& self, TransactionId id) {
@@ -116,15 +142,21 @@ py::object outcome(PyDatabase& self, TransactionId id) {
 
 std::shared_ptr<PyClaim> claim(PyDatabase& self, py::handle objects, const Text& label) {
   const auto ids = to_ids<ObjectId>(objects);
-  return self.share(
-      [&](Database& database) { return handle(database.claim(ids, label.text), "claim"); });
+  return self.adopt(self.share(
+      [&](Database& database) { return handle(database.claim(ids, label.text), "claim"); }));
 }
 
 std::shared_ptr<PyWatch> watch(PyDatabase& self, py::handle objects, py::handle files) {
   const auto object_ids = to_ids<ObjectId>(objects);
   const auto file_ids = to_ids<FileId>(files);
-  return self.share(
-      [&](Database& database) { return handle(database.watch(object_ids, file_ids), "watch"); });
+  // Objects need not exist yet, so nothing else would notice a file's number among them.
+  if (std::ranges::any_of(object_ids,
+                          [](ObjectId id) { return id != ObjectId{} && page_of(id) == 0; })) {
+    throw py::value_error("that cannot be an object's id: to watch a file, pass it as `files`");
+  }
+  return self.adopt(self.share([&](Database& database) {
+    return std::make_shared<PyWatch>(database.watch(object_ids, file_ids));
+  }));
 }
 
 py::object counters(PyDatabase& self) {
@@ -134,40 +166,11 @@ py::object counters(PyDatabase& self) {
                 now.cached_bytes, now.restores);
 }
 
-// It waits in short turns, so that another thread can close the watch.
-py::object next_news(PyWatch& self, std::chrono::milliseconds wait) {
-  const auto until = std::chrono::steady_clock::now() + wait;
-  News news;
-  do {
-    news = self.use([&](Watch& watch) { return watch.next(std::min(wait, 100ms)); });
-    wait = std::chrono::ceil<std::chrono::milliseconds>(until - std::chrono::steady_clock::now());
-    if (!news && PyErr_CheckSignals() != 0) throw py::error_already_set();
-  } while (!news && wait > 0ms && !self.closed());
-  const py::object type = value_class("Change");
-  py::list changes;
-  for (const auto [commit, object] : news.changes) {
-    changes.append(to_pair(type, py::int_(commit), py::cast(object)));
-  }
-  return invoke(value_class("News"), news.reread, changes);
-}
-
 void define_holdings(py::module_& module) {
   closable<PyClaim>(module, "Claim")
       .def("held",
            [](PyClaim& self) { return !self.closed() && self.use(std::mem_fn(&Claim::held)); })
       .def("release", [](PyClaim& self) { self.close(); });
-
-  closable<PyWatch>(module, "Watch")
-      .def(
-          "next", [](PyWatch& self, py::handle wait) { return next_news(self, to_duration(wait)); },
-          "wait"_a = 0.0)
-      .def("__iter__", [](py::object self) { return self; })
-      .def("__next__", [](PyWatch& self) {
-        while (!self.closed()) {
-          if (py::object news = next_news(self, 1h); py::bool_(news)) return news;
-        }
-        throw py::stop_iteration();
-      });
 
   closable<PyUpload>(module, "Upload")
       .def(
@@ -184,10 +187,11 @@ void define_holdings(py::module_& module) {
 
 void define_database(py::module_& module) {
   define_holdings(module);
-  closable<PyDatabase>(module, "Database")
-      .def("view", view, "function"_a = py::none(), py::kw_only(), "token"_a = py::none())
-      .def("update", update, "function"_a, py::kw_only(), "id"_a = py::none(), "label"_a = "")
-      .def("begin_view", begin_view, "token"_a = py::none())
+  define_watch(module);
+  auto type = closable<PyDatabase>(module, "Database");
+  define_plainly<view>(type, "view", METH_VARARGS | METH_KEYWORDS);
+  define_plainly<update>(type, "update", METH_VARARGS | METH_KEYWORDS);
+  type.def("begin_view", begin_view, "token"_a = py::none())
       .def("begin", begin)
       .def("new_transaction_id",
            [](PyDatabase& self) { return self.share(std::mem_fn(&Database::new_transaction_id)); })
@@ -196,8 +200,8 @@ void define_database(py::module_& module) {
       .def("watch", watch, "objects"_a = py::tuple(), "files"_a = py::tuple())
       .def("upload",
            [](PyDatabase& self) {
-             return self.share(
-                 [](Database& database) { return handle(database.upload(), "upload"); });
+             return self.adopt(self.share(
+                 [](Database& database) { return handle(database.upload(), "upload"); }));
            })
       .def("counters", counters)
       .def("status_json",

@@ -15,9 +15,8 @@ void set_exception(const py::object& exception) {
 
 py::object to_exception(const Error& error) {
   const std::string name = boost::core::demangle(typeid(error).name());
-  const py::object errors = py::module_::import("strake.errors");
   const py::object type =
-      py::getattr(errors, name.substr(name.rfind(':') + 1).c_str(), errors.attr("Error"));
+      package_names().attr("get")(name.substr(name.rfind(':') + 1), value_class("Error"));
   const py::object exception = invoke(type, to_str(error.what(), "replace"));
   if (const auto* conflict = dynamic_cast<const Conflict*>(&error)) {
     exception.attr("object") = conflict->object();
@@ -41,7 +40,9 @@ py::object take_exception() {
 }
 
 void throw_exception(const py::object& exception) {
-  set_exception(exception);
+  // It has been raised before, so it keeps the context that it has.
+  PyErr_Restore(py::type::of(exception).release().ptr(), exception.inc_ref().ptr(),
+                PyException_GetTraceback(exception.ptr()));
   throw py::error_already_set();
 }
 

@@ -1,46 +1,66 @@
 #include "native/handle.hpp"
 
+#include <functional>
+
 #include <fmt/format.h>
 #include <strake/errors.hpp>
 
 namespace strake::python {
 
-void Turn::lock(bool patient) {
-  if (owner_ == std::this_thread::get_id()) {
-    throw Misuse("a signal handler or finalizer used what its thread was already using");
-  }
-  if (!mutex_.try_lock()) {
-    Call scope;
-    scope.leave();
-    while (!scope.interrupted() && !mutex_.try_lock_for(std::chrono::milliseconds(20))) {
-      if (!patient) scope.mind_signals();
-    }
-    scope.finish(nullptr);
-  }
-  owner_ = std::this_thread::get_id();
-}
-
-void Owner::close(bool patient) {
+void Owner::close(bool hurry) {
   closed_ = true;
   if (born_ != forks()) return;
-  turn_.lock(patient);
-  const std::unique_lock turn(turn_, std::adopt_lock);
-  call([value = std::move(value_)]() mutable { value.reset(); });
+  std::exception_ptr interruption;
+  for (const auto& known : std::exchange(dependents_, {})) {
+    try {
+      if (const auto dependent = known.lock()) dependent->close(hurry || interruption);
+    } catch (const py::error_already_set&) {
+      interruption = std::current_exception();
+    }
+  }
+  if (!turn_.is_stuck()) {
+    call([&, value = std::move(value_)]() mutable {
+      if (hurry || interruption) Call::current().hurry();
+      turn_.seize();
+      const std::unique_lock turn(turn_, std::adopt_lock);
+      value.reset();
+    });
+  }
+  if (interruption) std::rethrow_exception(interruption);
 }
 
-// NOLINTNEXTLINE(bugprone-exception-escape): a destructor has nobody to tell of other failures.
-Owner::~Owner() {
+void Owner::add_dependent(const std::shared_ptr<Owner>& dependent) {
+  if (closed_) {
+    dependent->close();
+    refuse();
+  }
+  if (dependents_.size() == dependents_.capacity()) {
+    std::erase_if(dependents_, std::mem_fn(&std::weak_ptr<Owner>::expired));
+    dependents_.reserve(2 * dependents_.size());
+  }
+  dependents_.push_back(dependent);
+}
+
+void Owner::end_turn() noexcept {
+  if (closed_) discard();
+  turn_.unlock();
+}
+
+// NOLINTNEXTLINE(bugprone-exception-escape): it has nobody to tell of other failures.
+void Owner::discard() noexcept {
   if (born_ != forks()) {
     // Ending it would speak on the parent's connection.
     std::ignore = std::make_unique<std::shared_ptr<void>>(std::move(value_)).release();
     return;
   }
   try {
-    call([&] { value_.reset(); });
+    call([value = std::move(value_)]() mutable { value.reset(); });
   } catch (py::error_already_set& interruption) {
     interruption.discard_as_unraisable(noun_);
   }
 }
+
+Owner::~Owner() { discard(); }
 
 void Owner::refuse() const {
   if (born_ == forks()) throw Misuse(fmt::format("this {} has ended: begin another", noun_));

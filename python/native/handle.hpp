@@ -1,28 +1,10 @@
 #pragma once
 #include <memory>
-#include <mutex>
-#include <thread>
+#include <vector>
 
-#include "native/call.hpp"
+#include "native/turn.hpp"
 
 namespace strake::python {
-
-// The right to use something that is for one thread at a time. The interpreter's lock is not
-// enough, since a call lets go of that to wait.
-class Turn {
- public:
-  // Waits for other threads. Throws Misuse if this one has the turn already, and unless it is
-  // `patient`, what a signal handler raises.
-  void lock(bool patient = false);
-  void unlock() {
-    owner_ = {};
-    mutex_.unlock();
-  }
-
- private:
-  std::timed_mutex mutex_;
-  std::thread::id owner_;  // Guarded by the interpreter's lock.
-};
 
 // Owns one of the library's objects for a Python object, which a script may use from any thread,
 // after closing it, or after a fork.
@@ -33,8 +15,15 @@ class Owner {
   virtual ~Owner();
 
   [[nodiscard]] bool closed() const { return closed_; }
-  // Lets a call that is under way finish first. See Turn::lock for `patient`.
-  void close(bool patient = false);
+  // Lets another thread's call finish first, unless it is in a `hurry` or is interrupted. A call
+  // that a signal handler has broken into finishes the closing as it returns.
+  void close(bool hurry = false);
+  // Returns `made`, which will be closed with this.
+  template <class T>
+  std::shared_ptr<T> adopt(std::shared_ptr<T> made) {
+    add_dependent(made);
+    return made;
+  }
   // Throws Misuse after close() or a fork.
   void check() const {
     if (closed_ || born_ != forks()) [[unlikely]] {
@@ -43,23 +32,31 @@ class Owner {
   }
 
  protected:
+  struct EndTurn {
+    void operator()(Owner* owner) const { owner->end_turn(); }
+  };
+  using HeldTurn = std::unique_ptr<Owner, EndTurn>;
+
   Owner(std::shared_ptr<void> value, const char* noun) : value_(std::move(value)), noun_(noun) {}
 
-  // check(), and the turn.
-  [[nodiscard]] std::unique_lock<Turn> take_turn() {
+  // check(), and then the turn, by when it may have been closed.
+  [[nodiscard]] HeldTurn take_turn() {
     check();
-    std::unique_lock turn(turn_);
-    check();
-    return turn;
+    turn_.lock();
+    return HeldTurn(this);
   }
   [[nodiscard]] const std::shared_ptr<void>& value() const { return value_; }
 
  private:
+  void add_dependent(const std::shared_ptr<Owner>& dependent);
+  void end_turn() noexcept;
+  void discard() noexcept;
   [[noreturn]] void refuse() const;
 
   std::shared_ptr<void> value_;
   const char* noun_;
   Turn turn_;
+  std::vector<std::weak_ptr<Owner>> dependents_;
   bool closed_ = false;
   unsigned born_ = forks();
 };
@@ -68,14 +65,22 @@ template <class T>
 class Handle : public Owner {
  public:
   struct Held {
-    std::unique_lock<Turn> turn;
+    HeldTurn turn;
     T* value;
     T* operator->() const { return value; }
   };
 
   Handle(T value, const char* noun) : Owner(std::make_shared<T>(std::move(value)), noun) {}
 
-  [[nodiscard]] Held hold() { return {take_turn(), static_cast<T*>(value().get())}; }
+  // Its value is null if it was closed while this thread waited.
+  [[nodiscard]] Held try_hold() {
+    return {take_turn(), closed() ? nullptr : static_cast<T*>(value().get())};
+  }
+  [[nodiscard]] Held hold() {
+    Held held = try_hold();
+    check();
+    return held;
+  }
 
   // Calls `f(T&)`, whose result must not point into the T.
   template <class F>
@@ -102,7 +107,9 @@ py::class_<T, std::shared_ptr<T>> closable(py::module_& module, const char* name
   type.def("__enter__", [](T& self) {
     return self.check(), py::cast(self, py::return_value_policy::reference);
   });
-  type.def("__exit__", [](T& self, const py::args& /*exception*/) { self.close(); });
+  type.def("__exit__", [](T& self, py::handle exception_type, const py::args& /*rest*/) {
+    self.close(ends_the_program(exception_type));
+  });
   return type;
 }
 

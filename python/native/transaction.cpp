@@ -50,8 +50,9 @@ void with_key(PyTransaction& self, const py::args& arguments, std::size_t others
 
 template <bool replace>
 void bind(PyTransaction& self, const py::args& arguments) {
-  const auto id =
-      arguments.size() < 2 ? ObjectId{} : to_id<ObjectId>(arguments[arguments.size() - 1]);
+  // A key may stand for any number, whatever it names.
+  const ObjectId id{
+      arguments.size() < 2 ? 0 : to_number(arguments[arguments.size() - 1], UINT64_MAX, "an id")};
   with_key(self, arguments, 1, [&](Transaction& tx, const auto&... key) {
     replace ? tx.rebind(key..., id) : tx.bind(key..., id);
   });
@@ -62,22 +63,33 @@ auto by_name(PyTransaction& self, const Text& name) {
   return writing(self, [&](Transaction& tx) { return (tx.*member)(name.text); });
 }
 
-template <auto member>
-auto decide(PyTransaction& self) {
+CommitNumber commit(PyTransaction& self) {
   self.decided = true;
-  return writing(self, std::mem_fn(member));
+  return writing(self, [&](Transaction& tx) {
+    const CommitNumber number = tx.commit();
+    Call::current().note_commit(self.id);
+    return number;
+  });
+}
+
+void abort(PyTransaction& self) {
+  self.decided = true;
+  writing(self, std::mem_fn(&Transaction::abort));
 }
 
 void leave_block(PyTransaction& self, py::handle exception_type, const py::args& /*rest*/) {
   try {
-    if (exception_type.is_none() && !self.decided && !self.closed()) {
-      decide<&Transaction::commit>(self);
+    if (exception_type.is_none() && !self.decided) {
+      if (self.closed())
+        throw Misuse(
+            "the block's transaction was closed, and saved nothing: to mean that, call abort()");
+      commit(self);
     }
   } catch (const std::exception&) {
     self.close();
     throw;
   }
-  self.close();
+  self.close(ends_the_program(exception_type));
 }
 
 }  // namespace
@@ -152,8 +164,8 @@ void define_transaction(py::module_& module) {
         writing(self, [&](Transaction& tx) { tx.roll_back(savepoint); });
       },
       "savepoint"_a);
-  type.def("commit", decide<&Transaction::commit>);
-  type.def("abort", decide<&Transaction::abort>);
+  type.def("commit", commit);
+  type.def("abort", abort);
   type.def("__exit__", leave_block);
 }
 

@@ -11,7 +11,7 @@ struct Reading {
     std::shared_ptr<void> scan;
   };
 
-  std::shared_ptr<View> view;  // It owns nothing inside Database.view and update.
+  std::shared_ptr<View> view;
   std::vector<Cursor> cursors{};
 };
 

@@ -1,4 +1,6 @@
-#include "native/errors.hpp"
+#include <fmt/format.h>
+
+#include "native/plain_method.hpp"
 #include "native/transactions.hpp"
 
 namespace strake::python {
@@ -34,19 +36,6 @@ py::object find(PyView& self, ObjectId id) {
   return bytes ? copy_out(*open->view, *bytes) : py::none();
 }
 
-// pybind11's dispatch takes longer than a cached read, so those are methods of the plainest kind.
-// Python has checked the type of `self`.
-template <class Self, class Body>
-PyObject* plainly(PyObject* self, Body body) {
-  try {
-    auto* instance = reinterpret_cast<py::detail::instance*>(self);
-    return body(*instance->get_value_and_holder().value_ptr<Self>()).release().ptr();
-  } catch (const std::exception&) {
-    set_error(std::current_exception());
-    return nullptr;
-  }
-}
-
 template <auto function>
 PyObject* directly(PyObject* self, PyObject* id) {
   return plainly<PyView>(self, [&](PyView& view) { return function(view, to_id<ObjectId>(id)); });
@@ -57,12 +46,6 @@ void make_iterator(PyHeapTypeObject* type) {
   type->ht_type.tp_iternext = [](PyObject* self) {
     return plainly<PyScan>(self, [](PyScan& scan) { return scan.next(); });
   };
-}
-
-template <auto function>
-void define_directly(py::handle type, const char* name) {
-  static PyMethodDef method{name, directly<function>, METH_O, nullptr};
-  type.attr(name) = steal(PyDescr_NewMethod(reinterpret_cast<PyTypeObject*>(type.ptr()), &method));
 }
 
 template <auto get>
@@ -124,9 +107,30 @@ KeyRange to_range(const std::optional<Text>& start, const std::optional<Text>& b
   return range;
 }
 
+// Files and indexes are numbered apart, so a plain number may be either or both.
+bool is_number_of_index(View& view, std::uint32_t number) {
+  auto indexes = view.indexes();
+  const auto has_it = [&](const Binding<IndexId>& index) { return index.id == IndexId{number}; };
+  if (std::ranges::none_of(indexes, has_it)) return false;
+  try {
+    std::ignore = view.scan(FileId{number});
+  } catch (const NotFound&) {
+    return true;
+  }
+  throw Misuse(fmt::format(
+      "{0} is both a file and an index: scan strake.FileId({0}) or strake.IndexId({0})", number));
+}
+
+bool is_index(PyView& self, py::handle source) {
+  if (py::isinstance(source, value_class("IndexId"))) return true;
+  if (py::isinstance(source, value_class("FileId"))) return false;
+  const auto number = static_cast<std::uint32_t>(to_id<FileId>(source));
+  return reading(self, [&](View& view) { return is_number_of_index(view, number); });
+}
+
 std::shared_ptr<PyScan> scan(PyView& self, py::handle what, const std::optional<Text>& start,
                              const std::optional<Text>& before, const std::optional<Text>& prefix) {
-  if (start || before || prefix || py::isinstance(what, value_class("IndexId"))) {
+  if (start || before || prefix || is_index(self, what)) {
     const auto index = to_id<IndexId>(what);
     return iterate(
         self, "Binding",
@@ -170,8 +174,8 @@ void define_view(py::module_& module) {
                                                           py::custom_type_setup(make_iterator));
 
   auto view = closable<PyView>(module, "View");
-  define_directly<read>(view, "read");
-  define_directly<find>(view, "find");
+  define_plainly<directly<read>>(view, "read", METH_O);
+  define_plainly<directly<find>>(view, "find", METH_O);
   view.def("read_many", many<&View::read>, "ids"_a)
       .def("find_many", many<&View::find>, "ids"_a)
       .def(

@@ -7,13 +7,18 @@ from typing import NamedTuple, TypeAlias
 from strake import _native
 
 ObjectId: TypeAlias = int  # Never reused. Zero is no object.
-FileId: TypeAlias = int
 CommitNumber: TypeAlias = int  # Later commits have higher numbers.
 Savepoint: TypeAlias = int
 
 
+class FileId(int):
+    """Names a file. Its type keeps it from being taken for an index or an object."""
+
+    __slots__ = ()
+
+
 class IndexId(int):
-    """Names an index. It has a type of its own so that scan() can tell it from a file."""
+    """Names an index. Its type keeps it from being taken for a file or an object."""
 
     __slots__ = ()
 

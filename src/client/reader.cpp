@@ -100,8 +100,9 @@ const Page* Reader::view_page(PageId page, Serial wanted) {
 }
 
 bool Reader::retain(PageId page, Footprint::Hold& hold) {
-  if (hold.retained_in == client_.cache_.generation()) return true;
-  const Page* image = client_.current_->session.retained(page, client_.now());
+  Session& session = client_.current_->session;
+  if (hold.retained_in == client_.cache_.generation()) return session.use_lease(client_.now());
+  const Page* image = session.retained(page, client_.now());
   if (image == nullptr) return false;
   if (!hold.image) ++client_.counters_.page_hits;
   replace_image(hold, *image);
@@ -111,11 +112,8 @@ bool Reader::retain(PageId page, Footprint::Hold& hold) {
 
 std::optional<Object> Reader::read_retained(ObjectId id, Footprint::Hold& hold) {
   const Serial serial = serial_of(id);
-  const std::optional<Object> object = find_in_page(*hold.image, serial);
-  // Neighbours that are both read make one range, whatever absent serials lie between them.
-  const Serial before = object && index_ > 0 ? hold.image->serial(index_ - 1) : serial;
-  note_read(page_of(id), hold, {hold.undisclosed.contains(before) ? before : serial, serial});
-  return object;
+  note_read(page_of(id), hold, {serial, serial});
+  return find_in_page(*hold.image, serial);
 }
 
 void Reader::note_read(PageId page, Footprint::Hold& hold, ObjectSet::Range range) {

@@ -83,11 +83,11 @@ Calls Session::commits_under_way() const {
 
 const Page* Session::retained(PageId page, Time now) {
   PageCache::Copy* copy = cache_.find(page);
-  if (copy == nullptr || copy->standing != Standing::retained || now >= retained_until_ ||
-      committing_.contains(page)) {
+  if (copy == nullptr || copy->standing != Standing::retained || committing_.contains(page) ||
+      !use_lease(now)) {
     return nullptr;
   }
-  copy->referenced = used_lease_ = true;
+  copy->referenced = true;
   return &copy->image;
 }
 

@@ -89,6 +89,22 @@ class Examples(ServerTest):
         self.assertEqual(done.stdout, "block 1: PMP-1 clashes with VLV-7\n123.5 kg in 1 blocks\n")
         self.assertEqual(done.returncode, 1)
 
+    def test_e49_undo_goes_past_a_number_that_was_reused(self):
+        ana, ben = self.editor(), self.editor()
+        for command in ("add VLV-7 3 0 0 0 1 1 1", "add PMP-1 120 5 0 0 2 2 2", "erase PMP-1"):
+            self.assertEqual(ana.ask(command), "ok")
+        self.assertEqual(ben.ask("add PMP-1 90 5 0 0 2 2 2"), "ok")
+        for _ in range(2):
+            self.assertIn("someone has changed", ana.ask("undo"))
+        self.assertEqual(ana.ask("undo"), "ok")
+        self.assertEqual(self.check().stdout, "90.0 kg in 1 blocks\n")
+
+    def test_e49_the_check_names_an_object_that_is_not_a_part(self):
+        stray = self.db.update(lambda tx: tx.create(tx.create_file("block 12"), b"steel"))
+        done = self.check()
+        self.assertEqual(done.returncode, 2)
+        self.assertIn(f"object {stray} is not a part", done.stderr)
+
     def test_the_check_sees_one_state_while_weight_moves_between_blocks(self):
         def part(place, weight):
             return struct.pack("<16s7d", b"P%d" % place, weight, place, 0, 0, 1, 1, 1)

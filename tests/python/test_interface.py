@@ -192,4 +192,5 @@ class Stubs(unittest.TestCase):
         closable = classes.pop("_Closable")
         for name, methods in classes.items():
             real = {key for key, value in vars(getattr(strake, name)).items() if callable(value)}
-            self.assertEqual(real - closable - {"__init__"}, methods, name)
+            hidden = {"__init__", "_pybind11_conduit_v1_"}
+            self.assertEqual(real - closable - hidden, methods, name)

@@ -34,7 +34,11 @@ class Lifetimes(ServerTest):
         def generator(tx):
             yield tx.erase(self.bolt)
 
-        self.assertRaises(strake.Misuse, self.db.update, generator)
+        async def async_generator(tx):  # E12
+            yield tx.erase(self.bolt)
+
+        for function in (generator, async_generator):
+            self.assertRaises(strake.Misuse, self.db.update, function)
 
     def test_a_closed_transaction_does_not_commit(self):
         def edit(tx):
@@ -42,7 +46,7 @@ class Lifetimes(ServerTest):
             tx.close()
 
         self.assertRaises(strake.Misuse, self.db.update, edit)
-        with self.db.begin() as tx:
+        with self.assertRaises(strake.Misuse), self.db.begin() as tx:  # E52
             edit(tx)
         self.assertEqual(self.read(self.bolt), b"bolt")
 
@@ -162,7 +166,7 @@ class Signals(ServerTest):
 
     def test_a_handler_cannot_reenter(self):
         view = self.connect().view()
-        self.interrupt(lambda: view.read(self.bolt), lambda *_: view.close(), strake.Misuse)
+        self.interrupt(lambda: view.read(self.bolt), lambda *_: view.release(), strake.Misuse)
 
 
 class Forks(ServerTest):

@@ -72,6 +72,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("rules", nargs="*", default=RULES, help="such as S3 C7; by default, all")
     parser.add_argument("--seeds", type=int, help="also say whether this many seeds notice")
+    parser.add_argument("--check", action="store_true", help="only see that each still applies")
     options = parser.parse_args()
     removals = tomllib.loads((HERE / "removals.toml").read_text())["removal"]
     removals = [removal for removal in removals if removal["rule"] in options.rules]
@@ -79,6 +80,8 @@ def main():
         sys.exit(f"no removal for {', '.join(sorted(uncovered))}")
     for removal in removals:
         without(removal, (HERE.parents[1] / removal["file"]).read_text())
+    if options.check:
+        return 0
 
     unnoticed = 0
     with tempfile.TemporaryDirectory() as folder:

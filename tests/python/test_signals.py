@@ -1,0 +1,179 @@
+"""A signal takes nothing from the script, and a handler can end what the script waits for."""
+
+import contextlib
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import strake
+from server import HANG_TIME, ServerTest, signal_at_first_wait, wait_until
+
+
+class LateSignals(ServerTest):
+    """The answer arrives while the handler runs."""
+
+    def test_w18_news_is_kept(self):
+        def give_up(*_):
+            self.db.update(lambda tx: tx.write(self.bolt, b"new"))
+            self.assertTrue(witness.next(HANG_TIME))
+            raise TimeoutError
+
+        db = self.connect()
+        watch, witness = db.watch(self.bolt), db.watch(self.bolt)
+        for wait in [lambda: watch.next(HANG_TIME), lambda: next(watch)] * 3:
+            with self.assertRaises(TimeoutError), signal_at_first_wait(give_up):
+                wait()
+            self.assertEqual([change.object for change in watch.next(10).changes], [self.bolt])
+
+    def test_w18_each_way_to_commit_gives_its_id(self):
+        def give_up(*_):
+            self.server.thaw()
+            db.status_json()  # By now the server has the commit.
+            self.assertEqual(db.outcome(ids[-1]).outcome, strake.Outcome.committed)
+            raise TimeoutError
+
+        def edit(tx):
+            tx.write(self.bolt, tx.id().encode())
+            ids.append(tx.id())
+            self.server.freeze()
+            stack.enter_context(signal_at_first_wait(give_up))
+
+        def by_hand():
+            tx = db.begin()
+            edit(tx)
+            tx.commit()
+
+        def by_block():
+            with db.begin() as tx:
+                edit(tx)
+
+        db, ids = self.db, []
+        for way in (by_hand, by_block, lambda: db.update(edit)):
+            with self.assertRaises(TimeoutError) as raised, contextlib.ExitStack() as stack:
+                way()
+            self.assertIsInstance(raised.exception.__cause__, strake.OutcomeUnknown)
+            self.assertEqual(raised.exception.__cause__.id, ids[-1])
+            self.assertEqual(self.read(self.bolt), ids[-1].encode())
+
+
+class ShortWaits(ServerTest):
+    def test_b2_a_signal_between_runs_starts_no_other(self):
+        def give_up(*_):
+            self.server.start()
+            db.status_json()  # So the wait for a session ends well.
+            raise TimeoutError
+
+        def lose(tx):
+            runs.append(tx.id())
+            if len(runs) == 1:
+                self.server.kill()
+                self.assertRaises(strake.Unavailable, tx.read, self.bolt)
+                stack.enter_context(signal_at_first_wait(give_up))
+
+        db, runs = self.connect(), []
+        with self.assertRaises(TimeoutError), contextlib.ExitStack() as stack:
+            db.update(lose)
+        self.assertEqual(len(runs), 1)
+
+    def test_b5_a_loop_in_c_over_many_short_waits_is_interrupted(self):
+        db, done = self.connect(), []
+        with self.assertRaises(KeyboardInterrupt), signal_at_first_wait(signal.default_int_handler):
+            done.extend(map(db.outcome, [db.new_transaction_id()] * 10_000))
+        self.assertLess(len(done), 10_000)
+
+
+class Closing(ServerTest):
+    def test_e36_a_handler_ends_a_watch(self):
+        for what in ("watch", "connection"):
+            db = self.connect()
+            watch = db.watch(self.bolt)
+            target = watch if what == "watch" else db
+            with signal_at_first_wait(lambda *_, target=target: target.close()):
+                self.assertEqual(list(watch), [])
+
+    def test_e36_every_follower_of_a_watch_ends(self):
+        watch = self.db.watch(self.bolt)
+        with ThreadPoolExecutor(4) as pool:
+            followers = [pool.submit(list, watch) for _ in range(4)]
+            wait_until(lambda: all(follower.running() for follower in followers))
+            for _ in range(5):  # Each poll gets its turn among them.
+                self.assertFalse(watch.next())
+            watch.close()
+            self.assertEqual([follower.result(HANG_TIME) for follower in followers], [[]] * 4)
+
+    def test_e36_ctrl_c_does_not_wait_to_leave_a_block(self):
+        db = self.connect(timeout=1e9)
+        self.addCleanup(self.server.thaw)
+        with self.assertRaises(KeyboardInterrupt), db.upload() as upload, db.claim(self.bolt):
+            upload.append(bytes(5 << 20))
+            self.server.freeze()
+            raise KeyboardInterrupt
+
+    def test_e36_ctrl_c_does_not_wait_for_a_thread_that_shares_the_view(self):
+        def share(view):
+            self.server.freeze()
+            reads.append(pool.submit(view.read, self.bolt))
+            wait_until(lambda: db.counters().page_misses > 0)
+            raise KeyboardInterrupt
+
+        db, reads = self.connect(timeout=1e9), []
+        with ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as stack:
+            stack.callback(self.server.thaw)
+            self.assertRaises(KeyboardInterrupt, db.view, share)
+            error = reads[0].exception(HANG_TIME)
+        self.assertIsInstance(error, strake.Unavailable)
+        db.status_json()
+        self.assertEqual(db.counters().sessions, 1)  # The wait did not outlast the lease.
+
+    def test_e45_a_connection_takes_what_it_made(self):
+        with strake.connect(self.server.url) as db:
+            claim, watch, upload, tx = (
+                db.claim(self.bolt),
+                db.watch(self.bolt),
+                db.upload(),
+                db.begin(),
+            )
+            tx.write(self.bolt, b"late")
+        self.assertFalse(claim.held())
+        for use in (watch.next, upload.size, tx.commit):
+            self.assertRaises(strake.Misuse, use)
+        self.db.update(lambda tx: tx.write(self.bolt, b"free"))
+
+    def test_e45_an_update_does_not_commit_after_its_connection_has_closed(self):
+        def edit(tx):
+            tx.erase(self.bolt)
+            db.close()
+
+        db = self.connect()
+        self.assertRaises(strake.Misuse, db.update, edit)
+        self.assertEqual(self.read(self.bolt), b"bolt")
+
+
+class AtExit(ServerTest):
+    def test_e36_a_finalizer_closes_a_watch_that_a_daemon_follows(self):
+        output = self.script("""
+            import sys, threading
+            class Follower:
+                def __init__(self):
+                    self.watch = db.watch(db.view(lambda view: view.lookup("bolt")))
+                    sys.setswitchinterval(60)  # So that start() returns once the thread waits.
+                    threading.Thread(target=list, args=[self.watch], daemon=True).start()
+                def __del__(self, write=os.write):
+                    self.watch.close()
+                    write(1, b"closed")
+            follower = Follower()
+        """)
+        self.assertEqual(output, "closed")
+
+    def test_e36_a_finalizer_uses_an_index_and_gets_its_errors(self):
+        self.script("""
+            class Saver:
+                def __del__(self, db=db, missing=strake.NotFound):
+                    with db.begin() as tx:
+                        tx.bind(tx.create_index("saved"), tx.id(), tx.lookup("bolt"))
+                        try:
+                            tx.unbind("nut")
+                        except missing:
+                            tx.write(tx.lookup("bolt"), b"%d" % len(list(tx.indexes())))
+            saver = Saver()
+        """)
+        self.assertEqual(self.read(self.bolt), b"1")
