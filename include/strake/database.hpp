@@ -34,6 +34,8 @@ struct UpdateOptions {
 // Ownership  Move-only. The connection closes once the Database, its transactions, claims and
 //            watches are all gone, in any order.
 // Threads    Any number may call it at once, but not while it is moved or destroyed.
+// Forks      In a child, using it or anything made from it is Misuse, and destroying them is
+//            harmless. The child can connect by itself.
 // Failures   A call that needs the server throws Unavailable after the timeout. A call after a
 //            move throws Misuse.
 class Database {

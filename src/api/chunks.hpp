@@ -9,6 +9,7 @@ namespace strake::api {
 //
 // 1. Every chunk but the last is full, so an offset tells which one to read.
 // 2. Whoever changes a chunk changes the stub too, so a lock or claim on the stub covers them all.
+//    An update has locked the stub before it reads a chunk, and so it locks none of those.
 class Chunks {
  public:
   static constexpr std::size_t chunk_size = limits::stored_object;

@@ -13,6 +13,7 @@ Database::Database(std::shared_ptr<client::Client> client) : client_(std::move(c
 
 const std::shared_ptr<client::Client>& Database::client() const {
   if (!client_) api::moved_from("Database");
+  client_->check_process();
   return client_;
 }
 

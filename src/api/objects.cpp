@@ -18,6 +18,7 @@ Bytes Objects::assemble(ObjectId id, Bytes stub) {
   if (const auto known = current_.find(id); known != current_.end()) return known->second;
   Bytes bytes;
   if (const auto chunks = Chunks::listed_in(stub); chunks.size() == 1) {
+    work_->cover(std::array{page_of(chunks.front())});
     if (const auto only = work_->find(chunks.front())) bytes = only->bytes;
   }
   if (bytes.size() != Chunks::size_of(stub)) {
@@ -46,11 +47,16 @@ void Objects::prefetch(std::span<const ObjectId> ids) const {
   if (!work_->prefetch(ids)) return;
   std::vector<ObjectId> chunks;
   for (const ObjectId id : ids) {
-    if (const auto stored = work_->peek(id); stored && stored->kind == Kind::stub) {
+    if (const auto hint = work_->peek(id); !hint || hint->kind != Kind::stub) continue;
+    if (const auto stored = work_->find(id); stored && stored->kind == Kind::stub) {
       std::ranges::copy(Chunks::listed_in(stored->bytes), std::back_inserter(chunks));
     }
   }
-  if (!chunks.empty()) work_->prefetch(chunks);
+  if (chunks.empty()) return;
+  std::vector<PageId> pages(chunks.size());
+  std::ranges::transform(chunks, pages.begin(), page_of);
+  work_->cover(pages);
+  work_->prefetch(chunks);
 }
 
 void Objects::release() {

@@ -87,14 +87,21 @@ void run(Client& client, Reruns reruns, const Body& body, Begin begin, Finish fi
   for (;;) {
     const Time began = client.now();
     std::shared_ptr<Attempt> attempt;
+    bool in_body = false;
     try {
       attempt = begin(reruns.lineage());
+      in_body = true;
       run_body(body, attempt);
+      in_body = false;
       finish(*attempt);
       return;
     } catch (...) {
       if (attempt) {
+        // Whatever its type, it is the body's own or another transaction's.
+        const bool foreign =
+            in_body && !(attempt->is_open() && attempt->open().work.participant().has_lost());
         attempt->end();
+        if (foreign) throw;
         if (const auto object = attempt->lost_write()) reruns.contest(*object);
       }
       reruns.pause_or_throw(began, attempt.get());

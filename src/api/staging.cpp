@@ -103,6 +103,11 @@ void Staging::flush() {
     not_sent();
   } catch (const SnapshotExpired&) {
     not_sent();
+  } catch (const Misuse&) {
+    client_->check_process();
+    throw LimitExceeded(
+        "an update that has locked every index, or the database, cannot send an upload; read in a "
+        "view, or finish the upload first");
   }
   staged_ += tail_.size();
   tail_.clear();
@@ -146,6 +151,8 @@ void Staging::publish(Attempt::Open& open, ObjectId id, const std::optional<Obje
   if (open.client != client_) throw Misuse("an upload belongs to the Database that made it");
   offered_ = true;
   open.uploads.push_back(shared_from_this());
+  // Sending the tail first takes a commit, so the transaction carries as many as it may.
+  if (tail_.size() > Objects::largest_plain && !open.work.exempt(tail_.size())) flush();
   if (staged_ == 0) {
     open.objects.put(id, old, tail_);
     return;

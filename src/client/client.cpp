@@ -52,6 +52,11 @@ Client::Client(std::unique_ptr<Link> link, Settings settings)
 }
 
 Client::~Client() {
+  if (disowned_) {
+    // Its socket is the parent's, and its locks may be held by threads that did not come along.
+    std::ignore = link_.release();
+    return;
+  }
   {
     const Lock lock(mutex_);
     tell(protocol::Goodbye{});
@@ -60,6 +65,25 @@ Client::~Client() {
     next_step_ = never;
   }
   link_->stop();
+}
+
+void Client::disown() noexcept {
+  disowned_ = true;
+  contain([&] {
+    trouble_ = {Cause::misuse,
+                "this connection belongs to the process that forked this one: connect again here"};
+    if (current_) current_->session.fail_all(trouble_);
+  });
+  current_.reset();
+  broken_ = false;
+}
+
+void Client::check_process() const {
+  if (disowned_) trouble_.raise();
+}
+
+void Client::raise_if_barred() const {
+  if (disowned_ || trouble_.cause == Cause::denied) trouble_.raise();
 }
 
 TransactionId Client::new_transaction_id() {
@@ -269,7 +293,7 @@ void Client::wait(Lock& lock, Time deadline) {
 
 Client::Current& Client::await_session(Lock& lock, Time deadline) {
   for (drop_if_broken(); !connected(); wait(lock, deadline)) {
-    if (trouble_.cause == Cause::denied) trouble_.raise();
+    raise_if_barred();
     if (over(deadline)) {
       timed_out_ = true;
       throw Unavailable(

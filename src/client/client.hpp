@@ -7,6 +7,7 @@
 
 #include "client/claimed_objects.hpp"
 #include "client/feeds.hpp"
+#include "client/fork_guard.hpp"
 #include "client/id_pool.hpp"
 #include "client/link.hpp"
 #include "client/open_uploads.hpp"
@@ -28,12 +29,16 @@ struct Settings {
 //
 // Both ends number messages by counting them. So if one cannot be sent or taken in whole, as when
 // memory runs out, the connection is broken: nothing more passes over it, and the session ends.
+//
+// In a forked child it has no session and never uses its link, which is the parent's.
 class Client final : private Link::Listener {
  public:
   // Waits for the first session. Throws Denied or Unavailable.
   Client(std::unique_ptr<Link> link, Settings settings);
   ~Client() override;
 
+  // Throws Misuse in a forked child.
+  void check_process() const;
   // Valid while the present session lasts.
   [[nodiscard]] TransactionId new_transaction_id();
   [[nodiscard]] Verdict outcome(const TransactionId& id);
@@ -95,6 +100,9 @@ class Client final : private Link::Listener {
   void connect();
   void drop(const protocol::Failure& why);
 
+  void disown() noexcept;
+  // Throws if no session can ever be had.
+  void raise_if_barred() const;
   // Ends the session if the connection is broken.
   void drop_if_broken() noexcept;
   // Runs `f`. If that throws, the connection is broken.
@@ -139,10 +147,11 @@ class Client final : private Link::Listener {
   // Learns how the unanswered commits to claimed objects ended.
   void settle_claimed(Lock& lock);
 
-  const std::unique_ptr<Link> link_;
+  std::unique_ptr<Link> link_;
   const Settings settings_;
-  OpenUploads uploads_;
-  std::mutex mutex_;  // Guards all that follows.
+  bool disowned_ = false;  // Set only where there is one thread.
+  std::mutex mutex_;       // Guards all that follows.
+  OpenUploads uploads_{mutex_};
   PageCache cache_;
   Pace pace_;
   std::optional<Current> current_;
@@ -161,6 +170,7 @@ class Client final : private Link::Listener {
   Time next_tick_ = Time::min();
   Time greeted_;
   Time next_step_;  // When to give up the present attempt, or to make the next.
+  ForkGuard fork_guard_{mutex_, [this] { disown(); }};
 };
 
 // The reply, if it is a `Wanted`. Otherwise throws the failure that it is.

@@ -16,6 +16,7 @@ struct Footprint {
     ObjectSet locked;           // By the server, or under the page's retained lock.
     ObjectSet undisclosed;      // Those that the server is yet to hear of.
     protocol::MessageNumber disclosed_in = 0;
+    bool covered = false;  // A lock on another object keeps it from changing, so it takes none.
     std::uint64_t retained_in = 0;  // The cache's generation when it last retained `image`.
   };
 

@@ -10,6 +10,9 @@ namespace strake::client {
 // can be there twice, from two histories.
 class OpenUploads {
  public:
+  // Each call takes `mutex`.
+  explicit OpenUploads(std::mutex& mutex) : mutex_(mutex) {}
+
   void add(ObjectId record) {
     const std::scoped_lock lock(mutex_);
     records_.insert(record);
@@ -24,7 +27,7 @@ class OpenUploads {
   }
 
  private:
-  std::mutex mutex_;  // Guards `records_`.
+  std::mutex& mutex_;
   std::multiset<ObjectId> records_;
 };
 

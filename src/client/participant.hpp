@@ -23,6 +23,8 @@ class Participant {
   [[nodiscard]] bool timed_out() const { return timed_out_; }
   // Throws if the transaction has failed.
   void verify();
+  // Whether it has failed, or been overruled.
+  [[nodiscard]] bool has_lost();
   // Whether a call has thrown the transaction's failure.
   [[nodiscard]] bool failure_raised() const { return failure_raised_; }
   // Tells the server of the updates whose functions this thread is in, which this one must not

@@ -117,6 +117,10 @@ std::optional<Object> Reader::read_retained(ObjectId id, Footprint::Hold& hold) 
 }
 
 void Reader::note_read(PageId page, Footprint::Hold& hold, ObjectSet::Range range) {
+  if (hold.covered) {
+    hold.locked = ObjectSet::all();
+    return;
+  }
   if (hold.undisclosed.empty()) footprint_.undisclosed_pages.push_back(page);
   hold.undisclosed.add(range);
   hold.locked.add(range);
@@ -241,7 +245,7 @@ void Reader::fetch_round(Lock& lock, std::span<const Wanted> wanted, const Fetch
     for (const auto& [page, objects] :
          wanted.subspan(first, std::min(pages_per_request, wanted.size() - first))) {
       request.pages.push_back({page});
-      if (!locking) continue;
+      if (!locking || footprint_.holds[page].covered) continue;
       request.pages.back().objects = objects;
       request.pages.back().again = !footprint_.holds[page].locked.empty();
     }
@@ -278,7 +282,7 @@ std::optional<std::vector<Page>> Reader::fetch(Lock& lock, std::span<const Wante
       fetched_bytes_ += page.content.size();
       if (locking) {
         Footprint::Hold& hold = footprint_.holds.at(page.page);
-        hold.locked.add(wanted[images.size()].objects);
+        hold.locked.add(hold.covered ? ObjectSet::all() : wanted[images.size()].objects);
         if (hold.image) replace_image(hold, page.content);
       }
       images.push_back(std::move(page.content));
@@ -305,6 +309,13 @@ bool Reader::would_flush_cache() const {
   const PageCache& cache = client_.cache_;
   return !footprint_.locking && fetched_bytes_ > cache.capacity() / 4 &&
          cache.bytes() > cache.capacity() / 8 * 7;
+}
+
+void Reader::cover(std::span<const PageId> pages) {
+  if (is_view_) return;
+  const Lock lock(client_.mutex_);
+  if (!footprint_.locking) return;
+  for (const PageId page : pages) footprint_.holds[page].covered = true;
 }
 
 void Reader::release() {

@@ -26,6 +26,8 @@ class Reader {
   bool prefetch(std::span<const ObjectId> ids);
   // Whole pages, in one round trip. It keeps nothing of them.
   [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk);
+  // Only a transaction that also writes an object which this one has locked can change these pages.
+  void cover(std::span<const PageId> pages);
   void release();
   // The page that a scan is at, under its file's lock. Reading from it needs no request.
   void scanning(PageId id, const Page& page) { scanned_ = {id, page}; }

@@ -55,9 +55,13 @@ Session::Session(PageCache& cache, const Welcome& welcome, Time greeted)
       retained_until_(greeted) {}
 
 void Session::end(const Failure& why) {
+  fail_all(why);
+  cache_.untrack_all(horizon_);
+}
+
+void Session::fail_all(const Failure& why) {
   for (const auto& [number, call] : calls_) call->lost = true;
   for (Footprint* footprint : open_) footprint->fail(why);
-  cache_.untrack_all(horizon_);
 }
 
 void Session::detach(Footprint& footprint, bool ended) {

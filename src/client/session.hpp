@@ -40,6 +40,8 @@ class Session {
   Session(PageCache& cache, const protocol::Welcome& welcome, Time greeted);
   // Fails every open transaction and call (C12).
   void end(const protocol::Failure& why);
+  // The same, leaving the cache as it is.
+  void fail_all(const protocol::Failure& why);
 
   void attach(Footprint& footprint) { open_.push_back(&footprint); }
   // `ended` is false if the server has forgotten it already.

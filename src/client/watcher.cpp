@@ -39,7 +39,7 @@ News Watcher::next(Duration wait) {
 
 News Watcher::poll() {
   if (!client_->current_) {
-    if (client_->trouble_.cause == protocol::Cause::denied) client_->trouble_.raise();
+    client_->raise_if_barred();
     return {};
   }
   Feeds& feeds = client_->current_->feeds;

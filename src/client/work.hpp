@@ -41,6 +41,7 @@ class Work {
   // their bytes alive. A `bulk` read leaves the caches as they are.
   [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk);
   [[nodiscard]] Page read_page(PageId page) { return read_pages({&page, 1}, false).front(); }
+  void cover(std::span<const PageId> pages) { reader_.cover(pages); }  // As in Reader.
   [[nodiscard]] std::size_t cache_capacity() const { return client_.cache_.capacity(); }
   // Of a view. Only an administrator may have the credentials.
   [[nodiscard]] protocol::Inventory inventory(bool credentials);
@@ -55,6 +56,8 @@ class Work {
   void erase(ObjectId id);
   // Erases whatever a damaged page has lost, so that the commit leaves it whole.
   void erase_lost(PageId page);
+  // The next `bytes` that it writes do not count against its limit. False if too many have not.
+  [[nodiscard]] bool exempt(std::size_t bytes) { return writes_.exempt(bytes); }
   // About how large the page is with this transaction's changes. Locks nothing.
   [[nodiscard]] std::size_t page_size(PageId page);
 

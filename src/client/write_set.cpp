@@ -59,7 +59,7 @@ bool WriteSet::set(PageId page, Write write, const std::optional<Object>& commit
   if (earlier == &absent) earlier = nullptr;
   const std::size_t total = redo_bytes_ + write.bytes.size() +
                             (earlier != nullptr ? -earlier->bytes.size() : record_overhead);
-  if (total > limits::transaction_redo) {
+  if (total > limits::transaction_redo + exempt_) {
     throw LimitExceeded(fmt::format("a transaction may write {} MiB; split it up",
                                     limits::transaction_redo / limits::mib));
   }
@@ -77,6 +77,12 @@ bool WriteSet::set(PageId page, Write write, const std::optional<Object>& commit
     writes.insert(place, std::move(write));
   }
   return earlier == nullptr;
+}
+
+bool WriteSet::exempt(std::size_t bytes) {
+  if (exempt_ + bytes > limits::upload_tails) return false;
+  exempt_ += bytes;
+  return true;
 }
 
 void WriteSet::tell_baselines(ObjectId id, const Write* replaced) {

@@ -35,6 +35,8 @@ class WriteSet {
   // `committed` is the object that it replaces, if known. Says whether it is the object's first
   // write. Throws LimitExceeded, changing nothing.
   bool set(PageId page, Write write, const std::optional<Object>& committed);
+  // Raises the limit by `bytes`, unless that takes it past what the server allows for uploads.
+  [[nodiscard]] bool exempt(std::size_t bytes);
   // The commit will erase all of the page that has not been written. It is undone with the last
   // write, which must be a whole one to this page. Reads do not show it.
   void clear_beneath(PageId page) { pages_.at(page).cleared = true; }
@@ -78,6 +80,7 @@ class WriteSet {
   const Baseline* reading_at_ = nullptr;  // What find() and overlay() answer for, if not now.
   std::vector<Undo> undo_;
   std::size_t redo_bytes_ = 0;  // At most.
+  std::size_t exempt_ = 0;
   bool has_private_ = false;
 };
 

@@ -62,7 +62,7 @@ std::optional<Failure> Committer::refusal(const Transaction& transaction, const 
   if (part.size() > 0 && sessions_.find(transaction.session)->peer.role == Role::read_only) {
     return read_only_account();
   }
-  if (transaction.redo_bytes + part.size() > limits::transaction_redo) {
+  if (transaction.redo_bytes + part.size() > limits::transaction_redo + limits::upload_tails) {
     return Failure{Cause::limit_exceeded, fmt::format("a transaction may write {} MiB; split it up",
                                                       limits::transaction_redo / limits::mib)};
   }

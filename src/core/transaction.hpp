@@ -43,6 +43,7 @@ struct Transaction : Locker {
   Phase phase = Phase::running;
   std::list<Step> steps;
   std::size_t locked_ranges = 0;
+  std::size_t late_tree_reads = 0;  // Since it has had enough locks to take whole files.
   bool runnable = false;
   bool search_for_deadlock = false;
   Time waiting_since;

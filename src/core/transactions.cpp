@@ -155,6 +155,11 @@ void Transactions::escalate(Transaction& transaction, Granule page) {
   const auto parents = above(page);
   const Granule wider =
       transaction.lock_count() < settings_.locks_before_database ? parents.back() : parents.front();
+  // Every name and index is in this file, so a few lookups must not lock it.
+  if (wider == Granule::of(tree_file) &&
+      ++transaction.late_tree_reads < settings_.locks_before_files) {
+    return;
+  }
   const bool asked = std::ranges::any_of(transaction.steps, [&](const Transaction::Step& step) {
     return step.wanted.size() == 1 && step.wanted[0].granule == wider;
   });

@@ -138,16 +138,6 @@ TEST_F(Reruns, DoNotFollowTheFunctionsOwnException) {
   EXPECT_EQ(text(db, counter), "0");
 }
 
-TEST_F(Reruns, StopAtTheTimeout) {
-  Database hasty = connect_hastily();
-  const auto body = [&](Transaction&) {
-    ++runs;
-    throw Conflict("always", counter);
-  };
-  EXPECT_THROW(hasty.update(body), Conflict);
-  EXPECT_GT(runs, 1);
-}
-
 TEST_F(Reruns, FollowARestart) {
   db.update([&](Transaction& tx) {
     count(tx);

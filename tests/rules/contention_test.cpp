@@ -42,7 +42,8 @@ TEST_F(Deadlocks, DoNotCostARetryItsAge) {
     b.db.update([&](Transaction& txn) {
       if (++runs == 1) {
         pass(50ms);
-        throw Conflict("as if it had lost", p);
+        set(txn, r, "loser");
+        return c.write({r}, "1");
       }
       txn.read_for_update(q);
       pass(200ms);
@@ -50,9 +51,9 @@ TEST_F(Deadlocks, DoNotCostARetryItsAge) {
     });
   });
   Transaction newcomer = a.db.begin();
+  ASSERT_TRUE(scheduler.wait_until([&] { return runs == 2; }, 5s));
   newcomer.read_for_update(p);
-  pass(150ms);
-  ASSERT_EQ(runs, 2);
+  pass(100ms);
   EXPECT_THROW(newcomer.read_for_update(q), Conflict);
   veteran.get();
   EXPECT_EQ(runs, 2);

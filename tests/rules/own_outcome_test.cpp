@@ -83,6 +83,44 @@ TEST_F(OwnOutcome, E11ACommitInDoubtStaysSoInANewHistory) {
   EXPECT_THROW(write.get(), OutcomeUnknown);
 }
 
+TEST_F(OwnOutcome, E54AnInterruptedCallFailsItsTransactionEvenIfTheReplyCame) {
+  Transaction txn = a.db.begin();
+  a.hold(to_client);
+  auto erase = a.start([&] { txn.erase(p); });
+  a.station.interrupted = true;
+  a.rejoin();
+  EXPECT_THROW(erase.get(), Unavailable);
+  a.station.interrupted = false;
+  EXPECT_THROW(txn.commit(), Unavailable);
+  EXPECT_EQ(truth(p), "0");
+}
+
+TEST_F(OwnOutcome, RerunsStopAtTheTimeout) {
+  Database hasty =
+      world.connect(world.add_workstation("hasty"), {.cache_bytes = limits::mib, .timeout = 5s});
+  int runs = 0;
+  const auto body = [&](Transaction& txn) {
+    ++runs;
+    set(txn, p, "loser");
+    b.increment(p);
+  };
+  const Duration spent = timed([&] { EXPECT_THROW(hasty.update(body), Conflict); });
+  EXPECT_GT(runs, 1);
+  EXPECT_THAT(spent, testing::AllOf(testing::Gt(5s), testing::Lt(7s)));
+}
+
+TEST_F(OwnOutcome, B6AnotherTransactionsErrorPassesThroughWithNoRerun) {
+  const std::string token = b.db.begin_view().share();
+  pass(moment);
+  int runs = 0;
+  const auto body = [&](Transaction&) {
+    ++runs;
+    a.db.view([](View&) {}, token);
+  };
+  EXPECT_THROW(a.db.update(body), SnapshotExpired);
+  EXPECT_EQ(runs, 1);
+}
+
 class Nested : public Stage {
  protected:
   using Step = std::function<void(Transaction&)>;

@@ -18,6 +18,7 @@ struct Workstation {
   Duration wake_latency{};  // The most that a woken thread takes to run.
   // A dead process's threads are left to time out, unheard and unrecorded, so that they unwind.
   bool dead = false;
+  bool interrupted = false;  // Its threads are to give up their waits, as after Ctrl-C.
 };
 
 class Link final : public client::Link {
@@ -39,6 +40,7 @@ class Link final : public client::Link {
   [[nodiscard]] std::uint64_t random() override { return scheduler_.dice().next(); }
   void wait(std::unique_lock<std::mutex>& lock, Time deadline) override;
   void wake() override { woken_.notify(station_.wake_latency); }
+  [[nodiscard]] bool interrupted() override { return station_.interrupted; }
   [[nodiscard]] const void* thread() override { return scheduler_.current_task(); }
 
  private:

@@ -1,0 +1,104 @@
+// Updates that read or publish many large objects.
+#include "rules/stage.hpp"
+
+namespace strake::sim {
+namespace {
+
+class LargeUpdate : public Stage {
+ protected:
+  static constexpr std::size_t most_locks = 64;
+
+  LargeUpdate() : Stage(escalating_early()) {}
+
+  std::vector<ObjectId> make(std::size_t count, std::size_t size) {
+    return b.db.update([&](Transaction& txn) {
+      std::vector<ObjectId> made(count);
+      for (ObjectId& id : made) id = txn.create(file, bytes_of(std::string(size, 'x')));
+      return made;
+    });
+  }
+  // Commits `body` in its first run.
+  void update_once(const std::function<void(Transaction&)>& body) {
+    int runs = 0;
+    a.db.update([&](Transaction& txn) {
+      if (++runs > 1) throw std::logic_error("it lost");
+      body(txn);
+    });
+  }
+
+ private:
+  static ServerOptions escalating_early() {
+    ServerOptions options;
+    options.core.locks_before_files = most_locks;
+    options.core.locks_before_database = 16 * most_locks;
+    return options;
+  }
+};
+
+TEST_F(LargeUpdate, E32DoesNotLoseToItsOwnUpload) {
+  make(1500, 3000);
+  update_once([&](Transaction& txn) {
+    Upload archive = a.db.upload();
+    for (const auto& [id, bytes] : txn.scan(file)) archive.append(bytes);
+    txn.write(q, archive);
+  });
+  EXPECT_EQ(truth(q).size(), (1500 * 3000) + 2);
+}
+
+TEST_F(LargeUpdate, E32NorDoesALookupAfterManyReadsLockEveryIndex) {
+  const std::vector<ObjectId> ids = make(8 * most_locks, 2000);
+  update_once([&](Transaction& txn) {
+    for (const ObjectId id : ids) txn.read(id);
+    std::ignore = txn.lookup("archive");
+    a.exchange();
+    Upload archive = a.db.upload();
+    archive.append(bytes_of(std::string(3 * limits::mib, 'x')));
+    txn.write(q, archive);
+  });
+}
+
+TEST_F(LargeUpdate, E32LocksALargeObjectByItsId) {
+  const std::vector<ObjectId> ids = make(4 * most_locks, 3000);
+  const auto outcome = [&](ObjectId changed) {
+    Transaction txn = a.db.begin();
+    txn.prefetch(ids);
+    for (const ObjectId id : std::span(ids).first(3 * most_locks)) txn.read(id);
+    set(txn, q, "1");
+    b.db.update([&](Transaction& rival) { rival.patch(changed, 2999, bytes_of("y")); });
+    return a.start_commit(txn);
+  };
+  b.write({r}, std::string(3000, 'x'));
+  EXPECT_FALSE(outcome(r).conflicts());
+  EXPECT_TRUE(outcome(ids[2 * most_locks]).conflicts());
+}
+
+TEST_F(LargeUpdate, B4ReadsWhatItHasPrefetchedWithNoMessage) {
+  const std::vector<ObjectId> ids = make(4, 100'000);
+  for (int round = 0; round < 3; ++round) {
+    b.db.update([&](Transaction& txn) {
+      for (const ObjectId id : ids) set(txn, id, std::string(100'000, 'y'));
+    });
+    for (const ObjectId id : ids) c.read(id);
+  }
+  Transaction txn = a.db.begin();
+  txn.prefetch(ids);
+  const std::uint64_t sent = a.db.counters().messages_sent;
+  for (const ObjectId id : ids) EXPECT_EQ(txn.read(id).size(), 100'000U);
+  EXPECT_EQ(a.db.counters().messages_sent, sent);
+}
+
+TEST_F(LargeUpdate, APrefetchedLargeObjectIsNotReadStale) {
+  for (const std::size_t size : {3000, 100'000}) {
+    b.write({p}, std::string(size, 'x'));
+    pass(15s);
+    a.retain({p});
+    Transaction txn = a.db.begin();
+    txn.prefetch(std::array{p});
+    b.write({p, q}, std::string(size, 'y'));
+    EXPECT_EQ(get(txn, q).front() == 'y', get(txn, p).front() == 'y');
+    b.write({q}, "0");
+  }
+}
+
+}  // namespace
+}  // namespace strake::sim
