@@ -13,6 +13,8 @@ namespace {
 using Phase = Transaction::Phase;
 
 constexpr Duration admission_retry = 1ms;
+// A try looks at every page, so a wide commit waits longer between tries.
+constexpr Duration retry_per_page = 4us;
 
 Failure overloaded() { return {Cause::unavailable, "the server is overloaded; try again shortly"}; }
 
@@ -30,6 +32,11 @@ Failure failure_for(Admission admission) {
             "`strake status`"};
   }
   return overloaded();
+}
+
+// For a transaction whose newest part has yet to be added.
+bool is_one_part(const Transaction& transaction) {
+  return transaction.phase != Phase::running && transaction.parts.empty();
 }
 
 Admission admit(Store& store, std::span<const Redo> parts) {
@@ -78,20 +85,54 @@ std::optional<Failure> Committer::refusal(const Transaction& transaction, const 
     if (auto claimed = claims_.obstacle(transaction.session, redo.page, redo.objects))
       return claimed;
   }
-  const bool backlog =
-      !throttled_.empty() && now - throttled_.front().since > settings_.longest_throttle;
-  if (backlog || transactions_.redo_bytes() + part.size() > settings_.waiting_redo_bytes) {
+  const Queue& queue = is_one_part(transaction) ? small_ : large_;
+  if (!queue.empty() && now - queue.front().since > settings_.longest_throttle) {
     probe<"commit refused under load">();
     return overloaded();
   }
   return std::nullopt;
 }
 
+// S6. Room is taken back from uploads that have stalled, and from a session that has more than a
+// quarter of it. Others keep theirs, or large commits would keep aborting each other.
+bool Committer::make_room(const Transaction& transaction, std::size_t bytes, Time now) {
+  const std::size_t room = settings_.waiting_redo_bytes;
+  const std::size_t limit = is_one_part(transaction) ? room + room / 16 : room;
+  const auto fits = [&] { return transactions_.redo_bytes() + bytes <= limit; };
+  if (fits()) return true;
+  std::vector<Transaction*> uploads;
+  HashMap<SessionId, std::size_t> uploaded{{transaction.session, bytes}};
+  for (const auto& [id, other] : transactions_.all()) {
+    if (other->phase != Phase::running || other->parts.empty()) continue;
+    uploaded[other->session] += other->redo_bytes;
+    if (other.get() != &transaction) uploads.push_back(other.get());
+  }
+  std::ranges::sort(uploads, std::greater(), &Transaction::redo_bytes);
+  const std::size_t share = std::max(room / 4, uploaded.at(transaction.session));
+  for (Transaction* upload : uploads) {
+    std::size_t& total = uploaded.at(upload->session);
+    if (now <= upload->next_part_due && total <= share) continue;
+    total -= upload->redo_bytes;
+    transactions_.abort(*upload, {Cause::unavailable,
+                                  "the server needed the room of this commit, which was slow to "
+                                  "arrive or one of many large ones; try again"});
+    if (fits()) return true;
+  }
+  return false;
+}
+
 bool Committer::upload(Transaction& transaction, Redo part, Time now) {
-  if (const auto failure = refusal(transaction, part, now)) {
+  std::optional<Failure> failure = refusal(transaction, part, now);
+  if (!failure && !make_room(transaction, part.size(), now)) failure = overloaded();
+  if (failure) {
     transactions_.abort(transaction, *failure);
     return false;
   }
+  const Duration earned = settings_.upload_pace *
+                          static_cast<std::int64_t>(std::min(part.size(), limits::redo_part)) /
+                          static_cast<std::int64_t>(limits::redo_part);
+  transaction.next_part_due =
+      std::min(std::max(transaction.next_part_due, now) + earned, now + settings_.upload_pace);
   std::ignore = store_.vouch_for(part);  // So that any read is under way by its turn.
   if (part.size() > 0) transactions_.add_part(transaction, std::move(part));
   return true;
@@ -125,11 +166,18 @@ void Committer::certify(Transaction& transaction, Time now) {
         [&](const PageRedo& redo) { callbacks_.start(redo.page, transaction.session, now); });
   }
   if (!ready(transaction, now) || transaction.throttled) return;
-  if (throttled_.empty() && enter_log(transaction, now)) return;
+  const bool large = transaction.parts.size() > 1;
+  Queue& queue = large ? large_ : small_;
+  if (queue.empty() && (large || small_may_pass(now)) && enter_log(transaction, now)) return;
   probe<"commit throttled">();
-  if (throttled_.empty()) next_admission_ = now + admission_retry;
+  if (next_timer() == never) next_admission_ = now + admission_retry;
   transaction.throttled = true;
-  throttled_.push_back({transaction.id(), now});
+  queue.push_back({transaction.id(), now});
+}
+
+bool Committer::small_may_pass(Time now) const {
+  return large_.empty() || deferred_.any_partly_logged() ||
+         now - std::max(large_.front().since, large_logged_) < settings_.longest_throttle / 2;
 }
 
 bool Committer::ready(Transaction& transaction, Time now) {
@@ -166,32 +214,45 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
   transactions_.locks().certify(transaction);
   transaction.phase = Phase::logged;
   session.logged.add(sequence);
-  append(transaction, 0, appended_ + 1);
+  append(transaction, 0);
   return true;
 }
 
 void Committer::admit_throttled(Time now) {
   next_admission_ = now + admission_retry;
-  for (; !throttled_.empty(); throttled_.pop_front()) {
-    const std::uint64_t id = throttled_.front().transaction;
+  if (now >= next_large_admission_) admit_from(large_, now);
+  if (small_may_pass(now)) admit_from(small_, now);
+}
+
+void Committer::admit_from(Queue& queue, Time now) {
+  for (; !queue.empty(); queue.pop_front()) {
+    const std::uint64_t id = queue.front().transaction;
     Transaction* transaction = transactions_.find(id);
-    if (transaction != nullptr && ready(*transaction, now) && !enter_log(*transaction, now)) return;
+    if (transaction != nullptr && ready(*transaction, now) && !enter_log(*transaction, now)) {
+      const auto pages = static_cast<std::int64_t>(transaction->lock_count());
+      if (&queue == &large_) next_large_admission_ = now + retry_per_page * pages;
+      return;
+    }
     // A late answer may have given it a reader to outwait. If so, it queues again afterwards.
     if (Transaction* survivor = transactions_.find(id)) survivor->throttled = false;
   }
 }
 
-void Committer::append(Transaction& transaction, std::size_t index, LogPosition first) {
+void Committer::append(Transaction& transaction, std::size_t index) {
   const Redo& part = transaction.parts[index];
   const bool last = index + 1 == transaction.parts.size();
+  const LogPosition position =
+      last ? store_.append_commit(transaction.commit_id, ++last_commit_, part)
+           : store_.append_part(transaction.commit_id, part);
+  deferred_.on_appended(position);
   if (last) {
-    appended_ = store_.append_commit(transaction.commit_id, ++last_commit_, part);
     transactions_.locks().release_reads(transaction);
-  } else {
+    if (index > 0) deferred_.on_last_part(transaction);
+  } else if (index == 0) {
     probe<"commit logged in parts">();
-    appended_ = store_.append_part(transaction.commit_id, part);
+    deferred_.on_first_part(transaction);
   }
-  unforced_.push_back({appended_, first, &transaction, index, last ? last_commit_ : 0});
+  unforced_.push_back({position, &transaction, index, last ? last_commit_ : 0});
   host_.flush();
 }
 
@@ -201,42 +262,28 @@ std::optional<Failure> Committer::refusal_to_log() {
 }
 
 void Committer::log_extent(ExtentIndex index) {
-  appended_ = store_.append_extent(index, space_[index]);
+  deferred_.on_appended(store_.append_extent(index, space_[index]));
   host_.flush();
 }
 
-void Committer::reply_when_forced(Asker asker, protocol::Reply reply, Outgoing rest) {
-  deferred_.push_back({asker, std::move(reply), std::move(rest), appended_});
-  send_deferred();
-}
-
-void Committer::send_deferred() {
-  if (deferred_.empty()) return;
-  LogPosition settled = forced_;
-  for (const Part& part : unforced_) settled = std::min(settled, part.first - 1);
-  for (; !deferred_.empty() && deferred_.front().after <= settled; deferred_.pop_front()) {
-    Deferred& deferred = deferred_.front();
-    sessions_.reply(deferred.asker, std::move(deferred.reply), std::move(deferred.rest));
-  }
-}
-
 void Committer::on_forced(Forced forced, Time now) {
-  forced_ = forced.through;
-  const auto group = unforced_ | std::views::take_while(
-                                     [&](const Part& part) { return part.position <= forced_; });
+  const auto group = unforced_ | std::views::take_while([&](const Part& part) {
+                       return part.position <= forced.through;
+                     });
   for (const Part& part : group) warm_one(*part.transaction);
   for (const Part& part : group) warm_all(part.transaction->parts[part.index].pages());
-  while (!unforced_.empty() && unforced_.front().position <= forced_) {
+  while (!unforced_.empty() && unforced_.front().position <= forced.through) {
     const Part part = unforced_.front();
     unforced_.pop_front();
     if (part.commit != 0) {
       publish(*part.transaction, part.commit, now);
     } else {
-      append(*part.transaction, part.index + 1, part.first);
+      large_logged_ = now;
+      append(*part.transaction, part.index + 1);
     }
   }
   caches_.set_visible(std::move(forced.state));
-  send_deferred();
+  deferred_.on_forced(forced.through);
   admit_throttled(now);
 }
 

@@ -2,6 +2,7 @@
 #include <deque>
 
 #include "core/claim_table.hpp"
+#include "core/deferred_replies.hpp"
 #include "core/transactions.hpp"
 #include "core/watch_table.hpp"
 
@@ -13,6 +14,9 @@ namespace strake::core {
 // 2. It certifies: it calls back retained locks and outwaits readers.
 // 3. Its redo enters the log, a part with each flush, and with the last its S locks go.
 // 4. Once that is forced it becomes visible, its C locks go and it is acknowledged.
+//
+// Commits that the store cannot take yet wait in two queues. Those of one part pass the large ones,
+// until a large one has had its turn for a while and still finds no room.
 class Committer {
  public:
   Committer(const Settings& settings, Store& store, Host& host, Sessions& sessions,
@@ -30,41 +34,44 @@ class Committer {
   // Whether no client can still trust a page or a claim from an earlier epoch.
   [[nodiscard]] bool is_open(Time now) const { return now >= opens_at_; }
   void log_extent(ExtentIndex index);
-  // Sends the reply once all that has begun to enter the log is forced and visible (S1).
-  void reply_when_forced(Asker asker, protocol::Reply reply, Outgoing rest = {});
+  // Sends the reply once all that is in the log is forced and visible (S1), but for large commits
+  // that are only partly in it and do not concern the reply.
+  void reply_when_forced(Asker asker, protocol::Reply reply, Outgoing rest = {},
+                         const DeferredReplies::Concerns& concerns = {}) {
+    deferred_.add(asker, std::move(reply), std::move(rest), concerns);
+  }
 
   void on_forced(Forced forced, Time now);
   void on_timer(Time now);
-  [[nodiscard]] Time next_timer() const { return throttled_.empty() ? never : next_admission_; }
+  [[nodiscard]] Time next_timer() const {
+    return small_.empty() && large_.empty() ? never : next_admission_;
+  }
   [[nodiscard]] std::uint64_t commits() const { return commits_; }
 
  private:
   struct Part {
     LogPosition position;
-    LogPosition first;  // Of the transaction's first part.
     Transaction* transaction;
     std::size_t index;
     CommitNumber commit;  // Zero for a leading part.
-  };
-  struct Deferred {
-    Asker asker;
-    protocol::Reply reply;
-    Outgoing rest;
-    LogPosition after;
   };
   struct Throttled {
     std::uint64_t transaction;
     Time since;
   };
+  using Queue = std::deque<Throttled>;
 
   [[nodiscard]] std::optional<Failure> refusal(const Transaction& transaction, const Redo& part,
                                                Time now) const;
+  // Says whether `bytes` more of its redo may wait for the log. It may abort others' uploads.
+  [[nodiscard]] bool make_room(const Transaction& transaction, std::size_t bytes, Time now);
+  [[nodiscard]] bool small_may_pass(Time now) const;
   [[nodiscard]] bool ready(Transaction& transaction, Time now);
   // Says whether the transaction has stopped waiting for the store.
   bool enter_log(Transaction& transaction, Time now);
   void admit_throttled(Time now);
-  void append(Transaction& transaction, std::size_t index, LogPosition first);
-  void send_deferred();
+  void admit_from(Queue& queue, Time now);
+  void append(Transaction& transaction, std::size_t index);
   void publish(Transaction& transaction, CommitNumber commit, Time now);
 
   const Settings& settings_;
@@ -80,12 +87,13 @@ class Committer {
 
   Time opens_at_;  // By then, every read lease of an earlier epoch has ended.
   CommitNumber last_commit_;
-  LogPosition appended_ = 0;
-  LogPosition forced_ = 0;
   std::deque<Part> unforced_;
-  std::deque<Deferred> deferred_;
-  std::deque<Throttled> throttled_;
+  DeferredReplies deferred_{sessions_};
+  Queue small_;
+  Queue large_;
+  Time large_logged_;  // When a part of a large commit was last forced.
   Time next_admission_;
+  Time next_large_admission_;
   std::uint64_t commits_ = 0;
 };
 

@@ -119,7 +119,9 @@ class Dispatcher : private Exchange {
     if (id.epoch == epochs.back().id) {
       if (const auto failure = fence(id)) return reply(*failure);
     }
-    core.committer.reply_when_forced(asker, Verdict{}, {.verdict_of = id});
+    core.committer.reply_when_forced(
+        asker, Verdict{}, {.verdict_of = id},
+        [&](const Transaction& writer) { return writer.commit_id == id; });
   }
 
   void operator()(TakeClaim& take) {
@@ -132,7 +134,13 @@ class Dispatcher : private Exchange {
         {session.id, take.key}, {describe(session, take.label), now, std::move(take.objects)});
     if (failure) return reply(*failure);
     // Writers that are already in the log finish first.
-    core.committer.reply_when_forced(asker, Done{});
+    const auto& claimed = core.claims.all().at({session.id, take.key}).objects;
+    core.committer.reply_when_forced(asker, Done{}, {}, [&](const Transaction& writer) {
+      return std::ranges::any_of(claimed, [&](const PageObjects& part) {
+        const Lock* lock = writer.lock_on(Granule::of(part.page));
+        return lock != nullptr && lock->write.objects.overlap(part.objects);
+      });
+    });
   }
 
   void operator()(Identify identify) {

@@ -50,6 +50,7 @@ struct Transaction : Locker {
 
   std::vector<Redo> parts;
   std::size_t redo_bytes = 0;
+  Time next_part_due;  // After this, its upload has stalled.
   TransactionId commit_id;
   MessageNumber commit_request = 0;
   bool throttled = false;

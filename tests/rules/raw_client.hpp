@@ -36,4 +36,9 @@ class RawClient final : private client::Link::Listener {
   bool closed_ = false;
 };
 
+inline std::optional<protocol::Cause> cause_of(const protocol::Reply& reply) {
+  const auto* failure = std::get_if<protocol::Failure>(&reply);
+  return failure != nullptr ? std::optional(failure->cause) : std::nullopt;
+}
+
 }  // namespace strake::sim

@@ -14,11 +14,6 @@ bool forces_log(const SimDisk::Operation& operation) {
   return operation.kind == SimDisk::Operation::Kind::force && operation.name.starts_with("log/");
 }
 
-std::optional<Cause> cause_of(const protocol::Reply& reply) {
-  const auto* failure = std::get_if<Failure>(&reply);
-  return failure != nullptr ? std::optional(failure->cause) : std::nullopt;
-}
-
 Redo put(ObjectId id, std::string_view text) {
   RedoBuilder builder;
   builder.put(id, Kind::plain, bytes_of(text));

@@ -4,6 +4,16 @@
 #include "base/codec.hpp"
 
 namespace strake::sim {
+namespace {
+
+// A client is an administrator, unless its name says otherwise.
+core::Peer peer_of(const protocol::Hello& hello, const std::string& address) {
+  if (hello.label.starts_with("guest")) return {"guest", Role::read_only, address};
+  if (hello.label.starts_with("editor")) return {"yard", Role::read_write, address};
+  return {hello.account, Role::administrator, address};
+}
+
+}  // namespace
 
 ServerProcess::ServerProcess(Scheduler& scheduler, Machine& machine, ServerOptions options,
                              OnExit on_exit)
@@ -162,15 +172,14 @@ void ServerProcess::receive(core::ConnectionId id, const Packet& packet) {
   if (socket.greeted) core_->on_close(id, machine_.now());
 }
 
-// Every simulated client is an administrator, and sends only well-formed frames.
+// A simulated client sends only well-formed frames.
 void ServerProcess::take_frame(core::ConnectionId id, Socket& socket, Bytes frame) {
   check(frame.size() <= limits::client_frame, "a client's frame is within its limit");
   if (std::exchange(socket.greeted, true)) {
     return core_->on_message(id, decode<protocol::ClientMessage>(frame), machine_.now());
   }
   const auto hello = decode<protocol::Hello>(frame);
-  core_->on_open(id, {hello.account, Role::administrator, socket.connection->route().name()}, hello,
-                 machine_.now());
+  core_->on_open(id, peer_of(hello, socket.connection->route().name()), hello, machine_.now());
 }
 
 void ServerProcess::send(core::ConnectionId id, core::Outgoing&& outgoing) {

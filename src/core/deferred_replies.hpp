@@ -1,0 +1,46 @@
+#pragma once
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "core/sessions.hpp"
+#include "core/transaction.hpp"
+
+namespace strake::core {
+
+// Holds each reply until the log that it speaks of is forced and visible (S1). That is all that has
+// been appended, and the remaining parts of those large commits that concern it.
+class DeferredReplies {
+ public:
+  using Concerns = std::function<bool(const Transaction&)>;
+
+  explicit DeferredReplies(Sessions& sessions) : sessions_(sessions) {}
+
+  void add(Asker asker, protocol::Reply reply, Outgoing rest, const Concerns& concerns);
+  void on_appended(LogPosition position) { appended_ = position; }
+  // Of a large commit, once that part has been appended.
+  void on_first_part(const Transaction& transaction) { partly_logged_.push_back(&transaction); }
+  void on_last_part(const Transaction& transaction);
+  void on_forced(LogPosition through);
+  [[nodiscard]] bool any_partly_logged() const { return !partly_logged_.empty(); }
+
+ private:
+  struct Deferred {
+    Asker asker;
+    protocol::Reply reply;
+    Outgoing rest;
+    std::vector<const Transaction*> awaited;
+    LogPosition after = 0;
+  };
+
+  void queue(Deferred deferred);
+
+  Sessions& sessions_;
+  LogPosition appended_ = 0;
+  LogPosition forced_ = 0;
+  std::vector<const Transaction*> partly_logged_;
+  std::vector<Deferred> awaiting_parts_;
+  std::deque<Deferred> awaiting_force_;
+};
+
+}  // namespace strake::core

@@ -1,0 +1,118 @@
+// A large commit holds up nobody whom it does not concern, whether it is arriving or being logged.
+#include <deque>
+
+#include "rules/raw_client.hpp"
+#include "rules/stage.hpp"
+
+namespace strake::sim {
+namespace {
+
+using protocol::Cause;
+
+std::vector<ObjectId> create_chunks(Transaction& txn, FileId file, std::size_t bytes) {
+  std::vector<ObjectId> ids(bytes / limits::stored_object);
+  for (ObjectId& id : ids) id = txn.create(file, bytes_of(std::string(limits::stored_object, 'x')));
+  return ids;
+}
+
+class Uploads : public Stage {
+ protected:
+  static constexpr std::size_t room = 4 * limits::mib;
+
+  Uploads() : Stage({.core = {.waiting_redo_bytes = room}, .store = {}}) {}
+
+  // Begins a commit that takes a quarter of the room.
+  void park(RawClient& client, protocol::Key key) {
+    RedoBuilder redo;
+    const std::string text(room / 4 / objects.many.size() / 2 - 16, 'x');
+    for (const ObjectId id : objects.many) {
+      redo.put(id, Kind::plain, bytes_of(text));
+      redo.put(ObjectId{fmt::underlying(id) + 1}, Kind::plain, bytes_of(text));
+    }
+    ASSERT_EQ(cause_of(client.ask(protocol::Upload{key, redo.finish()}, {.begun = {{key}}})),
+              std::nullopt);
+  }
+  // In one attempt.
+  void save(std::size_t bytes) {
+    Transaction txn = a.db.begin();
+    set(txn, p, std::string(1000, 'x'));
+    create_chunks(txn, file, bytes);
+    txn.commit();
+  }
+};
+
+TEST_F(Uploads, U1OfOneSessionCannotTakeAllTheRoom) {
+  RawClient greedy(world, "greedy");
+  for (protocol::Key key = 1; key <= 4; ++key) park(greedy, key);
+  EXPECT_NO_THROW(save(0));
+  EXPECT_NO_THROW(save(room / 8));
+  EXPECT_FALSE(greedy.closed());
+}
+
+TEST_F(Uploads, U1KeepTheirRoomOnlyUntilTheyStall) {
+  std::deque<RawClient> clients;
+  for (int i = 0; i < 4; ++i) park(clients.emplace_back(world, std::to_string(i)), 1);
+  EXPECT_NO_THROW(save(0));
+  EXPECT_THROW(save(room / 8), Unavailable);
+  pass(2s);
+  EXPECT_NO_THROW(save(room / 8));
+}
+
+class LargeCommits : public Stage {
+ protected:
+  static constexpr std::size_t size = 24 * limits::mib;
+
+  LargeCommits() : Stage({.store = {.min_tail_bytes = 2 * size, .max_tail_bytes = 2 * size}}) {}
+
+  // The disk then takes 20 ms for each part.
+  void slow_down() {
+    server.before_disk = [this](const SimDisk::Operation& operation) {
+      if (operation.kind == SimDisk::Operation::Kind::force && operation.name.starts_with("log"))
+        pass(20ms);
+      return false;
+    };
+  }
+};
+
+TEST_F(LargeCommits, U2ThatWaitArePassedByASmallOne) {
+  std::deque<Actor> importers;
+  std::deque<Transaction> imports;
+  for (int i = 0; i < 4; ++i) {
+    imports.push_back(importers.emplace_back(world, std::to_string(i)).db.begin());
+    create_chunks(imports.back(), file, size);
+  }
+  slow_down();
+  std::vector<Pending<CommitNumber>> commits;
+  for (int i = 0; i < 4; ++i) commits.push_back(importers[i].start_commit(imports[i]));
+  pass(1500ms);
+  Transaction small = a.db.begin();
+  set(small, p, "1");
+  EXPECT_NO_THROW(small.commit());
+  EXPECT_TRUE(std::ranges::none_of(commits, &Pending<CommitNumber>::done));
+  for (auto& commit : commits) commit.get();
+}
+
+TEST_F(LargeCommits, A1HoldUpOnlyTheRepliesThatTheyConcern) {
+  const TransactionId earlier = b.db.new_transaction_id();
+  Transaction large = a.db.begin();
+  const TransactionId id = large.id();
+  set(large, p, "1");
+  create_chunks(large, file, size);
+  slow_down();
+  auto commit = a.start_commit(large);
+  pass(500ms);
+  auto claim = c.start([&] { return c.db.claim(p); });
+  auto verdict = c.start([&] { return c.db.outcome(id); });
+
+  b.db.update([](Transaction& txn) { txn.create_file("new"); });
+  EXPECT_TRUE(b.db.claim(q).held());
+  EXPECT_EQ(b.db.outcome(earlier).outcome, Outcome::aborted);
+  EXPECT_FALSE(commit.done() || claim.done() || verdict.done());
+  EXPECT_EQ(verdict.get().outcome, Outcome::committed);
+  EXPECT_TRUE(claim.get().held());
+  EXPECT_EQ(c.read(p), "1");
+  commit.get();
+}
+
+}  // namespace
+}  // namespace strake::sim
