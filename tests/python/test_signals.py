@@ -1,6 +1,7 @@
 """A signal takes nothing from the script, and a handler can end what the script waits for."""
 
 import contextlib
+import itertools
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -77,7 +78,7 @@ class ShortWaits(ServerTest):
     def test_b5_a_loop_in_c_over_many_short_waits_is_interrupted(self):
         db, done = self.connect(), []
         with self.assertRaises(KeyboardInterrupt), signal_at_first_wait(signal.default_int_handler):
-            done.extend(map(db.outcome, [db.new_transaction_id()] * 10_000))
+            done.extend(itertools.starmap(db.status_json, [()] * 10_000))
         self.assertLess(len(done), 10_000)
 
 
