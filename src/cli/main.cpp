@@ -7,6 +7,7 @@
 #include "cli/config_file.hpp"
 #include "cli/exit_codes.hpp"
 #include "cli/folder_commands.hpp"
+#include "cli/literal_arguments.hpp"
 #include "cli/streams.hpp"
 #include "cli/watch_commands.hpp"
 #include "folder/accounts.hpp"
@@ -85,7 +86,8 @@ void add_size_option(CLI::App& command, const std::string& name, std::size_t& si
   };
   command.add_option_function<std::size_t>(name, set, help)
       ->option_text(fmt::format("SIZE={}GiB", size >> 30))
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true))
+      ->transform(in_decimal());
 }
 
 void add_port_option(CLI::App& command, const char* name, net::Address& address, const char* help) {
@@ -101,8 +103,7 @@ void add_serve_command(CLI::App& app, Arguments& args) {
   add_size_option(serving, "--memory", options.store.memory_bytes, "Memory for the whole server");
   add_port_option(serving, "--metrics", options.metrics, "Where to answer /metrics and /health");
   serving.add_option("--archive", args.archive, "Copy the log here, to carry backups forward")
-      ->option_text("FOLDER")
-      ->check([](const std::string& given) { return given.empty() ? "it names no folder" : ""; });
+      ->option_text("FOLDER");
   add_size_option(serving, "--archive-limit", args.archive_limit,
                   "The most log to keep for an archive that is stuck");
   serving.add_option("--config", args.config, "A TOML file of these settings; flags override it")
@@ -191,12 +192,18 @@ void add_watch_commands(CLI::App& app, Arguments& args) {
   following.add_option("--interval", args.interval_seconds, "The time between updates")
       ->option_text("SECONDS=1")
       ->check(CLI::Range(0.1, 3600.0));
-  following.add_option("--count", args.count, "Stop after this many updates")->option_text("N");
+  following.add_option("--count", args.count, "Stop after this many updates")
+      ->option_text("N")
+      ->transform(in_decimal());
   following.callback([&] { top(args.target, args.interval_seconds, args.count); });
 
   auto& ending = client_command(app, "end", "End a session, or one of its snapshots", args);
-  ending.add_option("SESSION", args.session, "Its number, from `strake status`")->required();
-  ending.add_option("--snapshot", args.snapshot, "End only this snapshot")->option_text("NUMBER");
+  ending.add_option("SESSION", args.session, "Its number, from `strake status`")
+      ->required()
+      ->transform(in_decimal());
+  ending.add_option("--snapshot", args.snapshot, "End only this snapshot")
+      ->option_text("NUMBER")
+      ->transform(in_decimal());
   ending.callback([&] { end(args.target, args.session, args.snapshot); });
 }
 
@@ -246,7 +253,7 @@ void run(int argc, char** argv) {
   add_backup_commands(app, args);
   app.footer(describe_exit_codes());
   try {
-    app.parse(argc, argv);
+    parse_literally(app, argc, argv);
     if (app.get_subcommands().empty()) throw CLI::RequiredError("A command");
   } catch (const CLI::Success& help_or_version) {
     app.exit(help_or_version);

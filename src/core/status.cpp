@@ -58,13 +58,17 @@ void Report::add_session(const Session& session, Time now) {
 }
 
 void Report::add_waits(const Transactions& transactions, const Sessions& sessions, Time now) {
-  for (const auto& [id, waiter] : transactions.all()) {
+  std::vector<const Transaction*> waiters;
+  for (const auto& [id, transaction] : transactions.all()) waiters.push_back(&*transaction);
+  std::ranges::sort(waiters, {}, &Transaction::waiting_since);
+  for (const Transaction* waiter : waiters) {
     for (const Blocker& blocker : LockTable::holders_blocking(*waiter)) {
-      if (waits.size() == most_waits) return;
       const auto& holder = static_cast<const Transaction&>(*blocker.locker);
       waits.push_back({waiter->session, name(sessions, waiter->session, waiter->label),
                        now - waiter->waiting_since, blocker.object, holder.session,
                        name(sessions, holder.session, holder.label)});
+      // Every waiter is listed, but a crowd that waits for a crowd names one holder each.
+      if (waits.size() >= most_waits) break;
     }
   }
 }

@@ -14,6 +14,9 @@ using Json = nlohmann::ordered_json;
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
+// Many readers of JSON round a number above 2^53.
+std::string in_quotes(ObjectId id) { return fmt::to_string(fmt::underlying(id)); }
+
 Json describe(const Report::Client& client) {
   return {{"session", client.session},
           {"account", client.peer.account},
@@ -28,7 +31,7 @@ Json describe(const Report::Wait& wait) {
   return {{"session", wait.session},
           {"waiter", wait.waiter},
           {"seconds", seconds(wait.waited)},
-          {"object", wait.object},
+          {"object", in_quotes(wait.object)},
           {"holder_session", wait.holder_session},
           {"holder", wait.holder}};
 }
@@ -59,7 +62,7 @@ Json describe(const Report::Reader& reader) {
 Json describe(const Report::Claim& claim) {
   return {{"session", claim.session},
           {"holder", claim.holder},
-          {"first_object", claim.first},
+          {"first_object", in_quotes(claim.first)},
           {"objects", claim.objects},
           {"seconds", seconds(claim.age)}};
 }

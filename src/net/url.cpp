@@ -60,6 +60,9 @@ std::uint16_t parse_port(std::string_view text) {
 bool is_account_name(std::string_view name) { return is_word(name, longest_account, "._-"); }
 
 Address Address::parse(std::string_view text) {
+  if (!text.empty() && text.find_first_not_of("0123456789") == std::string_view::npos) {
+    throw Misuse(fmt::format("an address is HOST:PORT, such as 127.0.0.1:{}", text));
+  }
   Address address;
   if (const auto colon = text.rfind(':'); colon != std::string_view::npos && text.back() != ']') {
     address.port = parse_port(text.substr(colon + 1));

@@ -43,6 +43,15 @@ TEST_F(Watching, AdministratorEndsASnapshot) {
   EXPECT_EQ(text(db, parts[0]), "part 0");
 }
 
+TEST_F(Watching, E16AnEmptyNumberEndsNothing) {
+  const Claim claim = db.claim(parts[0]);
+  const std::string session = status().at("claims").at(0).at("session").dump();
+  EXPECT_THAT(ask({"end", session, "--snapshot", ""}), fails(misuse, "--snapshot"));
+  EXPECT_THAT(ask({"end", "--snapshot=", session}), fails(misuse, "--snapshot"));
+  EXPECT_THAT(ask({"end", ""}), fails(misuse, "SESSION"));
+  EXPECT_TRUE(claim.held());
+}
+
 TEST_F(Watching, AdministratorEndsASessionAndItsClaims) {
   const Claim claim = db.claim(parts[0]);
   Transaction open = db.begin();
