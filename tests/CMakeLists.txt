@@ -26,6 +26,28 @@ function(strake_fuzzers library)
   endif()
 endfunction()
 
+# Declares each function test_NAME of the Python files as the test SUITE.FILE.NAME, under
+# known/run.py. Only those of the suite Known may fail.
+function(strake_harness_tests suite)
+  find_package(Python REQUIRED COMPONENTS Interpreter)
+  set(environment
+    PYTHONPATH=${PROJECT_BINARY_DIR}/python:${PROJECT_SOURCE_DIR}/tests/python:${CMAKE_CURRENT_SOURCE_DIR}
+    PYTHONDONTWRITEBYTECODE=1 STRAKE_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY} STRAKE_SUITE=${suite})
+  string(TOLOWER ${suite} label)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${ARGN})
+  foreach(file ${ARGN})
+    cmake_path(GET file STEM module)
+    file(STRINGS ${file} cases REGEX "^def test_")
+    list(TRANSFORM cases REPLACE "^def test_([a-z0-9_]+).*" "\\1")
+    foreach(case ${cases})
+      add_test(NAME ${suite}.${module}.${case}
+        COMMAND ${Python_EXECUTABLE} ${PROJECT_SOURCE_DIR}/tests/known/run.py ${module} ${case})
+      set_tests_properties(${suite}.${module}.${case} PROPERTIES
+        LABELS ${label} SKIP_RETURN_CODE 77 PROCESSORS 2 ENVIRONMENT "${environment}")
+    endforeach()
+  endforeach()
+endfunction()
+
 file(GLOB suites CONFIGURE_DEPENDS */CMakeLists.txt)
 if(STRAKE_SANITIZE MATCHES thread)
   # These run on one thread. The simulator's fibers also make this sanitizer grow without bound.

@@ -219,6 +219,11 @@ void Client::on_closed(Link::Attempt attempt, const Failure& why) {
   if (attempt == attempt_) contain([&] { drop(why); });
 }
 
+void Client::on_heard(Link::Attempt attempt, Time when) {
+  const Lock lock(mutex_);
+  if (attempt == attempt_ && current_) current_->session.hear(when);
+}
+
 void Client::on_tick() {
   const Lock lock(mutex_);
   drop_if_broken();

@@ -94,6 +94,7 @@ class Client final : private Link::Listener {
   void on_connected(Link::Attempt attempt) override;
   void on_frame(Link::Attempt attempt, Bytes frame) override;
   void on_closed(Link::Attempt attempt, const protocol::Failure& why) override;
+  void on_heard(Link::Attempt attempt, Time when) override;
   void on_tick() override;
   void take(protocol::ServerFrame frame);
   void plan_ticks();

@@ -71,13 +71,18 @@ bool Client::holds(protocol::Key claim) {
   Lock lock(mutex_);
   const Time until = deadline();
   // An answer that outlasts the lease that it brings may be old news, so it is asked for again. A
-  // second such shows a slow link, on which no fresher one can be had.
-  for (int answers = 0; has_claim(claim); ++answers) {
+  // second such shows a slow link, on which no fresher one can be had. One that took most of the
+  // session's lease proves nothing.
+  for (int answers = 0; has_claim(claim);) {
     if (current_->session.use_lease(now()) || answers == 2) {
       contain([&] { plan_ticks(); });
       return true;
     }
-    if (ping(lock, until)) continue;
+    const Time stale = now() + current_->session.lease() * 5 / 8;
+    if (ping(lock, until)) {
+      answers = now() < stale ? answers + 1 : 0;
+      continue;
+    }
     if (link_->interrupted()) return false;  // The caller raises, and so tells nobody.
     give_up(claim);
   }

@@ -21,6 +21,8 @@ class Link {
     virtual void on_frame(Attempt attempt, Bytes frame) = 0;
     // The cause is `denied` if the server is not the one that the URL names, else `unavailable`.
     virtual void on_closed(Attempt attempt, const protocol::Failure& why) = 0;
+    // When bytes last came from the server, whether or not they made a frame.
+    virtual void on_heard(Attempt /*attempt*/, Time /*when*/) {}
     // About every 50 ms.
     virtual void on_tick() = 0;
   };

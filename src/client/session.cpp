@@ -141,7 +141,7 @@ Time Session::next_tick() const {
   return open_.empty() ? std::min(next_ping(), heard_ + patience()) : Time::min();
 }
 
-// P4: a heartbeat may still arrive after a one-way cut, so its period adds to the lease.
+// Pings give both ends something to hear.
 Time Session::next_ping() const {
   const Time heartbeat = asked_ + session_lease_ / 8;
   return used_lease_ ? std::min(heartbeat, renewal_asked_ + read_lease_ * 2 / 3) : heartbeat;

@@ -80,10 +80,12 @@ class Session {
   // Says whether a callback needs an answer. Throws Malformed.
   [[nodiscard]] bool receive(protocol::ServerMessage message, Time now);
 
-  // On a slow link an answer may be far behind other messages, so any message counts.
+  // An answer may be slow to come, or wait for the server's disk, so any byte counts.
+  void hear(Time when) { heard_ = std::max(heard_, when); }
   [[nodiscard]] bool silent(Time now) const { return now - heard_ >= patience(); }
   [[nodiscard]] const protocol::Witness& witness() const { return witness_; }
   [[nodiscard]] std::uint64_t id() const { return id_; }
+  [[nodiscard]] Duration lease() const { return session_lease_; }
 
  private:
   // Each takes at most 16 bytes, so a disclosure fills at most a quarter of a frame.

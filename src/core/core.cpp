@@ -190,6 +190,13 @@ void Core::anticipate(ConnectionId connection, const protocol::ClientMessage& me
   if (!message.disclosure.progress.empty()) warm_all(message.disclosure.progress.front().read);
 }
 
+void Core::on_heartbeat(ConnectionId connection, Time heard) {
+  Session* session = state_->sessions.on(connection);
+  if (session == nullptr) return;
+  session->beating = true;
+  session->heard = std::max(session->heard, heard);
+}
+
 void Core::on_close(ConnectionId connection, Time now) {
   Session* session = state_->sessions.on(connection);
   if (session == nullptr || state_->halted) return;

@@ -21,6 +21,9 @@ class Core {
   void on_message(ConnectionId connection, protocol::ClientMessage message, Time now);
   // Starts bringing a message that will soon come, and its session, into the processor's cache.
   void anticipate(ConnectionId connection, const protocol::ClientMessage& message) const;
+  // P4: the client was alive, and heard from the server, at `heard`. From the first call on,
+  // nothing else renews its lease: a message may have been on its way for any time.
+  void on_heartbeat(ConnectionId connection, Time heard);
   void on_close(ConnectionId connection, Time now);
   void on_forced(Forced forced, Time now);
   // Ends the account's sessions.

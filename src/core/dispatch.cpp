@@ -284,7 +284,7 @@ class Dispatcher : private Exchange {
 void dispatch(Parts& core, Session& session, ClientMessage message, Time now) {
   ++core.messages_received;
   ++session.received;
-  session.heard = now;
+  if (!session.beating) session.heard = now;
   require(message.seen <= session.sent && message.horizon <= core.caches.visible().commit(),
           "it answers a message that was never sent");
   if (!std::holds_alternative<std::monostate>(message.request)) {

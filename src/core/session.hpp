@@ -63,7 +63,8 @@ struct Session {
   std::optional<std::uint64_t> identity;  // Its client's secret.
   bool open = true;
 
-  Time heard;
+  Time heard;            // Its lease runs from then.
+  bool beating = false;  // Only its heartbeats renew that. Version 2 has none.
   Time read_lease_end;
   std::optional<Time> renewed;  // On the client's clock.
 

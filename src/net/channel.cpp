@@ -21,6 +21,8 @@ constexpr std::size_t sealing_overhead = 256;
 // Enough for all but bulk frames.
 constexpr std::size_t first_room = std::size_t{320} << 10;
 constexpr std::size_t room_growth = 8;
+constexpr int length_bits = 30;
+static_assert(limits::server_frame < 1U << length_bits);
 
 void append(std::vector<std::byte>& to, Bytes bytes) {
   to.insert(to.end(), bytes.begin(), bytes.end());
@@ -38,6 +40,7 @@ struct Channel::Transport {
     BIO_clear_retry_flags(bio);
     if (!std::exchange(channel.has_read_, true)) {
       const ssize_t size = recv(channel.descriptor_, to, room, MSG_DONTWAIT);
+      channel.bytes_read_ += std::max<ssize_t>(size, 0);
       if (size > 0) return static_cast<int>(size);
       if (size == 0 || errno != EAGAIN) channel.read_error_ = size == 0 ? 0 : errno;
     }
@@ -104,8 +107,18 @@ bool Channel::handshake() {
 }
 
 std::optional<Buffer> Channel::receive(std::size_t limit) {
+  auto frame = receive_frame(limit);
+  if (!frame) return std::nullopt;
+  if (frame->kind != protocol::Frame::Kind::message) throw Malformed("it is not a whole message");
+  return std::move(frame->bytes);
+}
+
+std::optional<protocol::Frame> Channel::receive_frame(std::size_t limit) {
   if (body_ == nullptr && !fill(header_)) return std::nullopt;
-  const std::size_t size = load<std::uint32_t>(header_.data());
+  const auto header = load<std::uint32_t>(header_.data());
+  const auto kind = static_cast<protocol::Frame::Kind>(header >> length_bits);
+  const std::size_t size = header & ((1U << length_bits) - 1);
+  if (kind > protocol::Frame::Kind::heartbeat) throw Malformed("it is of an unknown kind");
   if (size > limit) {
     throw Malformed(fmt::format("it has {} bytes, and the limit is {}", size, limit));
   }
@@ -115,7 +128,7 @@ std::optional<Buffer> Channel::receive(std::size_t limit) {
   } while (filled_ < size);
   filled_ = 0;
   const Bytes body(body_.get(), size);
-  return Buffer(std::exchange(body_, nullptr), body);
+  return protocol::Frame{{std::exchange(body_, nullptr), body}, kind};
 }
 
 // Memory follows the bytes that have come, not the size that the other end claims.
@@ -151,9 +164,9 @@ void Channel::end_turn() {
   has_read_ = false;
 }
 
-void Channel::queue(Buffer frame) {
+void Channel::queue(protocol::Frame frame) {
   if (!can_send_) return;
-  backlog_ += frame.size();
+  backlog_ += frame.bytes.size();
   queued_.push_back(std::move(frame));
 }
 
@@ -180,11 +193,12 @@ void Channel::seal() {
   plain.reserve(std::min(backlog_, slice) + header_.size());
   auto frame = queued_.begin();
   while (frame != queued_.end() && plain.size() < slice) {
-    const Bytes rest = frame->bytes().subspan(taken_);
+    const Bytes rest = frame->bytes.bytes().subspan(taken_);
     const Bytes piece = rest.first(std::min(rest.size(), slice - plain.size()));
     if (taken_ == 0) {
-      const auto length = static_cast<std::uint32_t>(rest.size());
-      append(plain, std::as_bytes(std::span(&length, 1)));
+      const auto header = static_cast<std::uint32_t>(
+          static_cast<std::size_t>(frame->kind) << length_bits | rest.size());
+      append(plain, std::as_bytes(std::span(&header, 1)));
     }
     append(plain, piece);
     backlog_ -= piece.size();

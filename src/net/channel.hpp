@@ -11,6 +11,7 @@
 #include "base/buffer.hpp"
 #include "base/containers.hpp"
 #include "net/tls.hpp"
+#include "protocol/heartbeat.hpp"
 
 namespace strake::net {
 
@@ -23,7 +24,7 @@ class Disconnected : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// Frames, each a 32-bit length and that many bytes, over TLS. Both ends use it.
+// Frames over TLS, each two bits of kind, 30 bits of length, and the bytes. Both ends use it.
 //
 // No call blocks, and each does a bounded amount of work: one read or one write of a `slice`, so
 // that a thread can serve many channels in turn. One thread at a time may use it.
@@ -50,9 +51,14 @@ class Channel {
 
   // The next frame. If there is none, call again when it is readable; never wait before that.
   // Throws Disconnected, or Malformed if the frame is longer than `limit`.
+  [[nodiscard]] std::optional<protocol::Frame> receive_frame(std::size_t limit);
+  // Likewise, where only a whole message may come.
   [[nodiscard]] std::optional<Buffer> receive(std::size_t limit);
+  // All that has been read from the socket, whether or not it has made a frame yet.
+  [[nodiscard]] std::uint64_t bytes_read() const { return bytes_read_; }
 
-  void queue(Buffer frame);
+  void queue(protocol::Frame frame);
+  void queue(Buffer message) { queue(protocol::Frame{std::move(message)}); }
   // If the connection has failed, the frames are dropped and receive() reports it.
   Flow flush();
   // Bytes queued and not yet encrypted.
@@ -98,6 +104,7 @@ class Channel {
   bool withdrawn_ = false;
   OpenSslPointer<SSL> tls_;
 
+  std::uint64_t bytes_read_ = 0;
   bool has_read_ = false;          // This turn's one read of the socket is spent.
   std::optional<int> read_error_;  // Zero for the end of the stream.
   std::array<std::byte, sizeof(std::uint32_t)> header_{};
@@ -105,7 +112,7 @@ class Channel {
   std::size_t room_ = 0;               // Of `body_`.
   std::size_t filled_ = 0;             // Of the header or the body.
 
-  SmallVector<Buffer, 2> queued_;
+  SmallVector<protocol::Frame, 2> queued_;
   std::size_t taken_ = 0;  // Of the first queued frame.
   std::size_t backlog_ = 0;
   std::vector<char> sealed_;

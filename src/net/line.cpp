@@ -8,6 +8,7 @@
 
 #include "base/codec.hpp"
 #include "model/limits.hpp"
+#include "net/uplink.hpp"
 
 namespace strake::net {
 namespace {
@@ -33,6 +34,7 @@ struct Line::Call {
   Time deadline = never;
 
   std::optional<Channel> channel;
+  Uplink uplink;
   int descriptor = -1;   // Once it is open.
   bool open = false;     // The server has proved itself.
   bool reading = false;  // Some thread is.
@@ -85,10 +87,17 @@ void Line::connect(client::Link::Attempt attempt) {
 void Line::send(Buffer frame) {
   const std::scoped_lock lock(mutex_);
   if (!call_ || !call_->open) return;
-  call_->channel->queue(std::move(frame));
-  if (call_->writing || call_->channel->flush() == Channel::Flow::idle) return;
-  call_->writing = true;
-  asio::post(reactor_.context, during(call_, &Line::write));
+  call_->uplink.add(std::move(frame));
+  send_due(call_);
+}
+
+void Line::send_due(const CallPointer& call) {
+  for (const Time now = LeaseClock::now(); auto frame = call->uplink.next(now);) {
+    call->channel->queue(std::move(*frame));
+  }
+  if (call->writing || call->channel->flush() == Channel::Flow::idle) return;
+  call->writing = true;
+  asio::post(reactor_.context, during(call, &Line::write));
 }
 
 void Line::disconnect() { replace_call(nullptr); }
@@ -117,15 +126,20 @@ Line::CallPointer Line::current() {
 }
 
 bool Line::tick() {
-  if (const auto call = current(); call && call->deadline <= LeaseClock::now()) {
-    lose(call, "it does not answer");
-  }
-  bool heard = false;
+  const CallPointer call = current();
+  if (call && call->deadline <= LeaseClock::now()) lose(call, "it does not answer");
+  std::unique_lock lock(mutex_);
+  const Time heard = call ? call->uplink.heard() : Time{};
+  lock.unlock();
+  bool listened = false;
   tell([&](Listener& listener) {
+    if (call) listener.on_heard(call->attempt, heard);
     listener.on_tick();
-    heard = true;
+    listened = true;
   });
-  return heard;
+  lock.lock();
+  if (call_ && call_->open) send_due(call_);
+  return listened;
 }
 
 void Line::resolve(const CallPointer& call) {
@@ -253,13 +267,28 @@ bool Line::read(const CallPointer& call) {
     try {
       const std::scoped_lock lock(mutex_);
       if (call_ != call) return true;
-      frame = call->channel->receive(limits::server_frame);
+      frame = receive(call);
     } catch (const std::runtime_error& error) {
       lose(call, error.what());
       return true;
     }
     if (!frame) return any;
     tell([&](Listener& listener) { listener.on_frame(call->attempt, frame->bytes()); });
+  }
+}
+
+std::optional<Buffer> Line::receive(const CallPointer& call) {
+  Channel& channel = *call->channel;
+  while (true) {
+    const std::uint64_t before = channel.bytes_read();
+    auto frame = channel.receive_frame(limits::server_frame);
+    if (channel.bytes_read() != before) call->uplink.hear(LeaseClock::now());
+    if (!frame) {
+      send_due(call);
+      return std::nullopt;
+    }
+    if (frame->kind == protocol::Frame::Kind::message) return std::move(frame->bytes);
+    call->uplink.take(decode<protocol::Receipt>(frame->bytes.bytes()), LeaseClock::now());
   }
 }
 

@@ -44,6 +44,10 @@ class Line : public std::enable_shared_from_this<Line> {
   [[nodiscard]] CallPointer start_reading();
   void stop_reading(const CallPointer& call);
   bool read(const CallPointer& call);
+  // The next message that has come whole. Needs `mutex_`.
+  [[nodiscard]] std::optional<Buffer> receive(const CallPointer& call);
+  // Sends what the uplink has ready. Needs `mutex_`.
+  void send_due(const CallPointer& call);
   void write(const CallPointer& call);
   // Tells the sentry what the reactor is to do next. Needs `mutex_`.
   void post_sentry(const Call& call);

@@ -59,24 +59,38 @@ void Connection::take(Close /*unused*/) {
   linger_.async_wait(in_turn(&Connection::finish));
 }
 
-bool Connection::may_read() const {
+bool Connection::may_take_in() const {
   return !closing_ && !paused_ && waiting_weight_ < most_waiting_weight;
 }
 
+bool Connection::may_read() const {
+  return !watching_ && (may_take_in() || (!closing_ && !hung_up_ && intake_.has_room()));
+}
+
 void Connection::read_soon() {
-  if (reading_ || !may_read()) return;
+  if (reading_ || !(may_read() || (may_take_in() && intake_.waiting()))) return;
   reading_ = true;
-  asio::post(strand_, [self = shared_from_this()] { self->read(); });
+  asio::post(strand_, [self = shared_from_this()] {
+    self->reading_ = false;
+    self->read();
+  });
+}
+
+void Connection::read_again() {
+  watching_ = false;
+  read();
 }
 
 void Connection::read() {
-  reading_ = false;
   std::vector<Event> events;
   try {
     receive(events);
   } catch (const net::Disconnected&) {
-    events.emplace_back(Closed{id_});
-    finish();
+    hung_up_ = true;
+    if (!intake_.waiting()) {
+      events.emplace_back(Closed{id_});
+      finish();
+    }
   } catch (const Malformed& error) {
     const auto reason = fmt::format("the server cannot accept a message: {}", error.what());
     complain(guest_.address, reason);
@@ -86,17 +100,25 @@ void Connection::read() {
     write();
   }
   if (!events.empty()) services_.core.submit(events);
-  if (!finished_) std::ignore = weigh();
+  if (!finished_ && weigh() && queue_receipt(false)) write();
 }
 
 void Connection::receive(std::vector<Event>& events) {
-  while (may_read()) {
-    const auto frame = guest_.channel->receive(limits::client_frame);
-    if (!frame) {
-      reading_ = true;
-      guest_.channel->when_readable(in_turn(&Connection::read));
-      return;
+  for (take_in(events); may_read(); take_in(events)) {
+    if (auto frame = guest_.channel->receive_frame(limits::client_frame)) {
+      intake_.add(std::move(*frame), LeaseClock::now());
+      if (const auto heard = intake_.take_heard()) events.emplace_back(Alive{id_, *heard});
+    } else {
+      watching_ = true;
+      guest_.channel->when_readable(in_turn(&Connection::read_again));
     }
+  }
+}
+
+void Connection::take_in(std::vector<Event>& events) {
+  while (may_take_in()) {
+    const auto frame = intake_.next();
+    if (!frame) return;
     const Decoder decoder(*frame, frame->size() / 4 * 3);
     events.emplace_back(Received{id_, decode<protocol::ClientMessage>(decoder)});
     quota_used_ += std::max(frame->size(), least_message_cost);
@@ -111,6 +133,7 @@ void Connection::receive(std::vector<Event>& events) {
 // Sends one slice, and then lets other connections have their turn.
 void Connection::write() {
   if (finished_) return;
+  queue_receipt(false);
   build_frames();
   read_soon();
   const auto flow = writing_ ? net::Channel::Flow::blocked : guest_.channel->flush();
@@ -149,6 +172,7 @@ void Connection::build_frames() {
   net::Channel& channel = *guest_.channel;
   while (true) {
     if (!building_.empty() && building_.front() && channel.backlog() < net::Channel::slice) {
+      queue_receipt(true);
       channel.queue(std::move(*building_.front()));
       building_.pop_front();
       ++frames_passed_;
@@ -160,6 +184,13 @@ void Connection::build_frames() {
       return;
     }
   }
+}
+
+bool Connection::queue_receipt(bool with_message) {
+  if (closing_ || guest_.channel->backlog() >= net::Channel::slice) return false;
+  auto receipt = intake_.receipt(LeaseClock::now(), with_message);
+  if (receipt) guest_.channel->queue(std::move(*receipt));
+  return receipt.has_value();
 }
 
 void Connection::start_building(core::Outgoing outgoing) {
@@ -185,6 +216,7 @@ void Connection::take_built(std::uint64_t number, Buffer frame) {
 
 bool Connection::weigh() {
   std::size_t kept = guest_.channel->arriving() + guest_.channel->backlog() + waiting_weight_;
+  kept += intake_.memory();
   for (const std::optional<Buffer>& frame : building_) kept += frame ? frame->size() : 0;
   if (services_.pool.cover(drawn_, kept)) return true;
   complain(guest_.address, "the server has no room for more messages on their way");

@@ -8,6 +8,7 @@
 
 #include "base/memory_pool.hpp"
 #include "net/channel.hpp"
+#include "net/intake.hpp"
 #include "server/core_runner.hpp"
 #include "server/network_threads.hpp"
 #include "server/readers.hpp"
@@ -17,13 +18,14 @@ namespace strake::server {
 // One admitted client, served by one network thread at a time. Its limits, none of which a healthy
 // client meets:
 //
-// 1. It has a bounded quota of messages waiting for the core. Past that, it is not read until the
-//    core has caught up, so a flood takes a fair share of each batch and no more.
+// 1. It has a bounded quota of messages waiting for the core. Past that, no more are taken in until
+//    the core has caught up, so a flood takes a fair share of each batch and no more.
 // 2. The core's frames wait here unbuilt, and are built a few at a time as the socket drains. If
-//    they pile up it is not read, so a client that never reads loses its lease.
+//    they pile up, no more messages are taken in. A client that never reads loses its lease.
 // 3. Frames on their way in or out draw on a pool that all connections share. It ends if it needs
 //    more when that is empty.
 //
+// Heartbeats and their receipts wait for none of that, nor for the disk.
 // Scans take turns to send a slice, and other connections go between any two of them.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
@@ -59,15 +61,20 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void take(Resume /*unused*/);
   void take(Close /*unused*/);
   void read();
+  void read_again();
   void receive(std::vector<Event>& events);
   void read_soon();
+  [[nodiscard]] bool may_take_in() const;
   [[nodiscard]] bool may_read() const;
+  void take_in(std::vector<Event>& events);
   // Sends what it can, and reads whenever it may.
   void write();
   void write_after_delivery();
   void write_again();
   void write_later(net::Channel::Flow flow);
   void build_frames();
+  // Says whether there was one to queue.
+  bool queue_receipt(bool with_message);
   void start_building(core::Outgoing outgoing);
   void take_built(std::uint64_t number, Buffer frame);
   // Says whether the connection may go on.
@@ -84,8 +91,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::size_t taken_ = 0;                    // Of those that had others behind them.
   std::size_t drawn_ = 0;
 
-  bool reading_ = false;  // A call of read() is on its way.
-  bool paused_ = false;   // For the core to catch up.
+  net::Intake intake_;
+  bool reading_ = false;   // A call of read() is on its way.
+  bool watching_ = false;  // Another will come once the socket is readable.
+  bool hung_up_ = false;   // Only what waits in `intake_` is left.
+  bool paused_ = false;    // For the core to catch up.
   std::size_t quota_used_ = 0;
 
   std::deque<Waiting> waiting_;

@@ -169,6 +169,9 @@ void CoreRunner::apply(Received& event, Time now) {
   if (!draining_) core_.on_message(event.connection, std::move(event.message), now);
 }
 
+void CoreRunner::apply(Alive& event, Time /*now*/) {
+  core_.on_heartbeat(event.connection, event.heard);
+}
 void CoreRunner::apply(Paused& event, Time /*now*/) { deliver(event.connection, Resume{}); }
 void CoreRunner::apply(Closed& event, Time now) {
   core_.on_close(event.connection, now);

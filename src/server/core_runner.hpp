@@ -62,6 +62,7 @@ class CoreRunner final : private core::Host {
   void anticipate() const;
   void apply(Opened& event, Time now);
   void apply(Received& event, Time now);
+  void apply(Alive& event, Time now);
   void apply(Paused& event, Time now);
   void apply(Closed& event, Time now);
   void apply(Revoked& event, Time now);

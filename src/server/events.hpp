@@ -34,6 +34,11 @@ struct Received {
   protocol::ClientMessage message;
 };
 
+struct Alive {
+  ConnectionId connection = 0;
+  Time heard;  // When the client last heard from the server.
+};
+
 // Comes back as a Resume once the core has taken all that the connection passed before it.
 struct Paused {
   ConnectionId connection = 0;
@@ -54,7 +59,7 @@ struct Inspection {
   std::promise<std::shared_ptr<const core::Report>> report;
 };
 
-using Event = std::variant<Opened, Received, Paused, Closed, Revoked, Draining, Inspection>;
+using Event = std::variant<Opened, Received, Alive, Paused, Closed, Revoked, Draining, Inspection>;
 
 struct Resume {};
 struct Close {};

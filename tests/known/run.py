@@ -2,6 +2,7 @@
 
 The test gets a process group, a folder and, where the system allows, mounts of its own. All are
 gone when this ends. It prints the verdict, and exits with 0 if the test passed, or else SKIPPED.
+If $STRAKE_SUITE names another suite than Known, a failure exits with 1.
 """
 
 import contextlib
@@ -20,6 +21,8 @@ SKIPPED = 77
 MOST_SECONDS = 120
 MOST_RESIDENT = 4 << 30
 PASSED = "passed"
+SUITE = os.environ.get("STRAKE_SUITE", "Known")
+FAILURE = "expected failure" if SUITE == "Known" else "failure"
 
 
 def run_case(module, case, verdict_file):
@@ -31,7 +34,7 @@ def run_case(module, case, verdict_file):
         verdict = f"could not run: {reason}"
     except BaseException as error:
         traceback.print_exc()
-        verdict = f"expected failure: {type(error).__name__}: {error}"
+        verdict = f"{FAILURE}: {type(error).__name__}: {error}"
     Path(verdict_file).write_text(" ".join(verdict.split())[:400])
     os._exit(0)  # Threads of the test may be stuck.
 
@@ -96,7 +99,7 @@ def supervise(module, case):
         print(output.read_text(errors="replace")[-8000:])
         if verdict.exists():
             return verdict.read_text()
-        return f"expected failure: {broken or f'its process ended with {test.returncode}'}"
+        return f"{FAILURE}: {broken or f'its process ended with {test.returncode}'}"
 
 
 def main(module, case):
@@ -105,7 +108,9 @@ def main(module, case):
         verdict = supervise(module, case)
     except Exception as error:
         verdict = f"could not run: {error!r}"
-    print(f"Known.{module}.{case}: {verdict}")
+    print(f"{SUITE}.{module}.{case}: {verdict}")
+    if verdict.startswith("failure"):
+        return 1
     return 0 if verdict == PASSED else SKIPPED
 
 

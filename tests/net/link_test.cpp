@@ -8,6 +8,7 @@
 #include "net/channel.hpp"
 #include "net/crypto.hpp"
 #include "net/dial.hpp"
+#include "net/intake.hpp"
 #include "net/url.hpp"
 #include "support/server_process.hpp"
 
@@ -34,22 +35,27 @@ class EchoServer {
  private:
   void accept() {
     acceptor_.async_accept(context_.get_executor(), [this](auto /*error*/, Socket socket) {
-      serve(std::make_shared<Channel>(tls_, std::move(socket)), false);
+      serve(std::make_shared<Channel>(tls_, std::move(socket)), std::make_shared<Intake>(), false);
       accept();
     });
   }
 
-  static void serve(const std::shared_ptr<Channel>& channel, bool shaken) {
+  static void serve(const std::shared_ptr<Channel>& channel, const std::shared_ptr<Intake>& intake,
+                    bool shaken) {
     try {
       shaken = shaken || channel->handshake();
-      while (auto frame = shaken ? channel->receive(limits::client_frame) : std::nullopt) {
-        if (frame->size() == 0) return;
-        channel->queue(std::move(*frame));
+      while (auto frame = shaken ? channel->receive_frame(limits::client_frame) : std::nullopt) {
+        intake->add(std::move(*frame), LeaseClock::now());
+        if (auto message = intake->next()) {
+          if (message->size() == 0) return;
+          channel->queue(std::move(*message));
+        }
+        if (auto receipt = intake->receipt(LeaseClock::now(), false)) channel->queue(*receipt);
       }
     } catch (const Disconnected&) {
       return;
     }
-    const auto again = [channel, shaken] { serve(channel, shaken); };
+    const auto again = [channel, intake, shaken] { serve(channel, intake, shaken); };
     if (channel->flush() == Channel::Flow::idle) {
       channel->when_readable(again);
     } else {

@@ -1,0 +1,57 @@
+#pragma once
+#include <deque>
+
+#include "protocol/heartbeat.hpp"
+
+namespace strake::net {
+
+// Decides what a client sends next on one connection. It has no I/O or clock of its own.
+//
+// A heartbeat that is late renews nothing, since its client may have died meanwhile. So messages
+// wait here, not in the network: a window keeps only a moment's worth on the way, and heartbeats
+// go between their pieces.
+class Uplink {
+ public:
+  // The first is the Hello, which goes whole.
+  void add(Buffer message) { messages_.push_back(std::move(message)); }
+  // Call it until it gives nothing: after each of the other calls, and about once a second.
+  [[nodiscard]] std::optional<protocol::Frame> next(Time now);
+
+  // Some bytes have come from the server.
+  void hear(Time now) { heard_ = now; }
+  [[nodiscard]] Time heard() const { return heard_; }
+  // Throws Malformed.
+  void take(const protocol::Receipt& receipt, Time now);
+
+ private:
+  // The window's use at a moment, whose receipt will show how long the link took.
+  struct Mark {
+    std::uint64_t sent = 0;
+    Time time;
+  };
+
+  [[nodiscard]] protocol::Frame heartbeat(Time now, bool answer);
+  [[nodiscard]] protocol::Frame cut_piece(Time now);
+  void resize_window(std::size_t taken, Duration delay);
+
+  static constexpr std::size_t first_window = 16 * limits::kib;
+
+  std::deque<Buffer> messages_;
+  bool greeted_ = false;
+
+  Time heard_;
+  std::optional<Time> last_beat_;
+  Time reported_;                        // `heard_`, as of that heartbeat.
+  std::optional<Duration> clock_ahead_;  // The server's is at least this far ahead of ours.
+  Time last_receipt_;
+
+  std::size_t window_ = first_window;
+  std::uint64_t sent_ = 0;  // These three count as Receipt::taken does.
+  std::uint64_t taken_ = 0;
+  std::uint64_t answer_due_ = 0;  // A receipt for this much will come unasked.
+  std::deque<Mark> marks_;
+  Time last_measured_;
+  Duration least_delay_ = Duration::max();
+};
+
+}  // namespace strake::net

@@ -1,0 +1,7 @@
+# The real programs on a machine or network that is slow, stalled or at a limit. They use the
+# harness of tests/known, but must pass. Each function test_NAME of a file is Machine.FILE.NAME.
+if(STRAKE_SANITIZE OR NOT STRAKE_PYTHON)
+  return()
+endif()
+file(GLOB modules CONFIGURE_DEPENDS *.py)
+strake_harness_tests(Machine ${modules})

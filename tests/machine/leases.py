@@ -1,0 +1,89 @@
+"""A client that is alive and hears keeps its session, and any other loses it within 10 s."""
+
+import os
+import time
+
+import strake
+from harness import HANG_TIME, Fault, Server, background, make_objects, read, within, write
+from relay import Relay
+
+
+def test_e25_read_waits_9_seconds_for_the_disk():
+    stall = Fault("stall", "/db/pages/")
+    server = Server(memory="16MiB", launcher=stall.launcher)
+    parts = make_objects(server.connect(), 20_000, bytes(1800))
+    server.stop()
+    server.start()
+    db = server.connect(timeout=HANG_TIME)
+    claim = db.claim(parts[0])
+    stall.begin()
+    found = []
+    reader = background(lambda: found.extend(read(db, part) for part in parts[::1000]))
+    time.sleep(9)
+    assert reader.is_alive(), "no read needed the disk"
+    stall.end()
+    reader.join()
+    assert found == [bytes(1800)] * 20
+    assert claim.held()
+    assert db.counters().sessions == 1
+
+
+def slowed(way, rate):
+    """A server, a drawing, and a client whose link was fast when it last carried one."""
+    server = Server()
+    old, drawing = make_objects(server.connect(), 2, os.urandom(300_000))
+    relay = Relay(server)
+    db = strake.connect(relay.url, timeout=HANG_TIME)
+    write(db, old, read(db, old) * 10)
+    time.sleep(1.5)
+    relay.rate[way] = rate
+    return server, drawing, db
+
+
+def test_e26_read_at_200_kbit():
+    server, drawing, db = slowed("down", 25_000)
+    assert read(db, drawing) == read(server.connect(), drawing)
+    assert db.counters().sessions == 1
+
+
+def test_e26_save_at_200_kbit():
+    server, drawing, db = slowed("up", 25_000)
+    data = os.urandom(300_000)
+    write(db, drawing, data)
+    assert read(server.connect(), drawing) == data
+    assert db.counters().sessions == 1
+
+
+def test_e27_one_way_cut_that_spreads():
+    server = Server()
+    relay = Relay(server)
+    parts = make_objects(server.connect())
+    other = server.connect()
+    claim = strake.connect(relay.url).claim(parts)
+    relay.cut.add("down")
+    time.sleep(6)
+    relay.cut.add("up")
+    time.sleep(4)
+    assert other.claim(parts).held()
+    assert not claim.held()
+
+
+SAVES_A_LOT = """
+db = strake.connect(sys.argv[1])
+claim = db.claim(int(sys.argv[2]))
+db.update(lambda tx: tx.write(int(sys.argv[2]), bytes(8_000_000)))
+"""
+
+
+def test_e27_killed_while_a_relay_holds_its_save():
+    server = Server()
+    relay = Relay(server)
+    relay.rate["up"] = 50_000
+    [part] = make_objects(server.connect())
+    other = server.connect()
+    client = server.python(SAVES_A_LOT, relay.url, part)
+    assert within(HANG_TIME, lambda: server.status()["claims"])
+    time.sleep(2)
+    client.kill()
+    time.sleep(10)
+    assert other.claim(part).held()
