@@ -33,12 +33,6 @@ tree::Tree tree_for(Attempt::Open& open, PageId root, Key key) {
 
 }  // namespace
 
-PageId root_of(IndexId index) {
-  const auto root = static_cast<PageId>(index);
-  if (root < system_pages) tree::no_such_tree(root);
-  return root;
-}
-
 std::string key_of(std::uint64_t number) {
   return std::string(text_of(std::as_bytes(std::span(&number, 1))));
 }

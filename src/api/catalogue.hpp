@@ -7,16 +7,14 @@
 namespace strake::api {
 
 namespace roots {
-inline constexpr PageId names = 2;     // Name to object.
-inline constexpr PageId files = 4;     // Name to file.
-inline constexpr PageId file_ids = 6;  // The files that exist.
-inline constexpr PageId indexes = 8;   // Name to root.
-inline constexpr PageId uploads = 10;  // The record of an upload to its session.
-static_assert(uploads + 1 < system_pages);
+inline constexpr PageId names = 2;       // Name to object.
+inline constexpr PageId files = 4;       // Name to file.
+inline constexpr PageId file_ids = 6;    // The files that exist.
+inline constexpr PageId indexes = 8;     // Name to index.
+inline constexpr PageId uploads = 10;    // The record of an upload to its session.
+inline constexpr PageId index_ids = 12;  // A drawn id of an index to its root.
+static_assert(index_ids + 1 < system_pages);
 }  // namespace roots
-
-// Throws NotFound for an id that cannot be an index's.
-[[nodiscard]] PageId root_of(IndexId index);
 
 // A number as a key.
 [[nodiscard]] std::string key_of(std::uint64_t number);

@@ -6,6 +6,7 @@
 
 #include "api/arguments.hpp"
 #include "api/catalogue.hpp"
+#include "api/index_ids.hpp"
 #include "api/staging.hpp"
 #include "client/page_scan.hpp"
 
@@ -175,31 +176,34 @@ void Transaction::unbind(std::string_view name) & {
 IndexId Transaction::create_index(std::string_view name) {
   return attempt().change([&](Open& open) {
     api::require_free(open, roots::indexes, name, "index");
-    const PageId value = open.editor.create(open.work).root();
-    api::assign_key(open, roots::indexes, name, value);
-    return IndexId{value};
+    const IndexId index = api::make_index(open);
+    api::assign_key(open, roots::indexes, name, static_cast<tree::Value>(index));
+    return index;
   });
 }
 
 void Transaction::drop_index(std::string_view name) {
   attempt().change([&](Open& open) {
-    const auto root = static_cast<PageId>(api::remove_key(open, roots::indexes, name, "index"));
-    tree::Tree(open.work, root).destroy();
+    api::destroy_index(open,
+                       static_cast<IndexId>(api::remove_key(open, roots::indexes, name, "index")));
   });
 }
 
 void Transaction::bind(IndexId index, std::string_view key, ObjectId id) & {
-  attempt().change(
-      [&](Open& open) { api::insert_key(open, api::root_of(index), key, value_of(id), "key"); });
+  attempt().change([&](Open& open) {
+    api::insert_key(open, api::root_of(open.work, index), key, value_of(id), "key");
+  });
 }
 
 void Transaction::rebind(IndexId index, std::string_view key, ObjectId id) & {
-  attempt().change(
-      [&](Open& open) { api::assign_key(open, api::root_of(index), key, value_of(id)); });
+  attempt().change([&](Open& open) {
+    api::assign_key(open, api::root_of(open.work, index), key, value_of(id));
+  });
 }
 
 void Transaction::unbind(IndexId index, std::string_view key) & {
-  attempt().change([&](Open& open) { api::remove_key(open, api::root_of(index), key, "key"); });
+  attempt().change(
+      [&](Open& open) { api::remove_key(open, api::root_of(open.work, index), key, "key"); });
 }
 
 Savepoint Transaction::savepoint() { return Savepoint{attempt().savepoint()}; }

@@ -3,6 +3,7 @@
 #include "api/arguments.hpp"
 #include "api/catalogue.hpp"
 #include "api/file_cursor.hpp"
+#include "api/index_ids.hpp"
 #include "api/token.hpp"
 #include "tree/cursor.hpp"
 
@@ -140,11 +141,11 @@ std::optional<IndexId> View::index(std::string_view name) {
 }
 
 std::optional<ObjectId> View::lookup(IndexId index, std::string_view key) {
-  return find_id<ObjectId>(attempt(), api::root_of(index), key);
+  return find_id<ObjectId>(attempt(), api::root_of(attempt().open().work, index), key);
 }
 
 Scan<Binding<ObjectId>> View::scan(IndexId index, KeyRange range) & {
-  const tree::Tree tree(attempt().open().work, api::root_of(index));
+  const tree::Tree tree(attempt().open().work, api::root_of(attempt().open().work, index));
   return scan_keys<ObjectId>(attempt_, tree, std::move(range));
 }
 

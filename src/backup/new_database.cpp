@@ -93,6 +93,7 @@ void NewDatabase::stop() {
 void NewDatabase::finish(const protocol::Credentials& credentials) {
   stop();
   flush();
+  store_.draw_ids();
   store_.close();
   for (const std::string& name : Folder::completing_files()) folder_.note(name);
   Folder::complete(disk_.directory(), credentials);

@@ -4,12 +4,17 @@
 
 namespace strake::client {
 
-std::optional<PageId> IdPool::take_page(FileId file) {
-  std::vector<PageRun>& fresh = files_[file].fresh;
+std::optional<OpenPage> IdPool::take_page(FileId file) {
+  std::vector<protocol::FreshPages>& fresh = files_[file].fresh;
   if (fresh.empty()) return std::nullopt;
-  const PageId page = fresh.front().first++;
-  if (--fresh.front().count == 0) fresh.erase(fresh.begin());
+  const OpenPage page{fresh.front().run.first++, fresh.front().first_serial};
+  if (--fresh.front().run.count == 0) fresh.erase(fresh.begin());
   return page;
+}
+
+void IdPool::add_pages(const protocol::FreshPages& pages) {
+  files_[pages.file].fresh.push_back(pages);
+  id_origin_ = pages.id_origin;
 }
 
 std::uint32_t IdPool::appetite(FileId file) {

@@ -18,10 +18,12 @@ struct OpenPage {
 // seldom needs a message. Whatever is taken from here is never put back unused.
 class IdPool {
  public:
-  [[nodiscard]] std::optional<PageId> take_page(FileId file);
+  [[nodiscard]] std::optional<OpenPage> take_page(FileId file);
   // How many pages to ask for: twice as many each time.
   [[nodiscard]] std::uint32_t appetite(FileId file);
-  void add_pages(FileId file, PageRun run) { files_[file].fresh.push_back(run); }
+  void add_pages(const protocol::FreshPages& pages);
+  // Known once any pages have been added.
+  [[nodiscard]] Serial id_origin() const { return id_origin_; }
 
   // One transaction at a time fills an open page, so that what it creates stays together.
   [[nodiscard]] std::optional<OpenPage> borrow(FileId file);
@@ -44,7 +46,7 @@ class IdPool {
 
  private:
   struct File {
-    std::vector<PageRun> fresh;
+    std::vector<protocol::FreshPages> fresh;
     std::vector<OpenPage> open;
     std::uint32_t appetite = 1;
   };
@@ -54,6 +56,7 @@ class IdPool {
     HashMap<PageId, std::uint32_t> used;
   };
 
+  Serial id_origin_ = 0;
   HashMap<FileId, File> files_;
   HashMap<ExtentIndex, Block> blocks_;
   HashMap<PageId, ObjectSet> adopted_;

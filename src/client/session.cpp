@@ -30,7 +30,7 @@ std::optional<ObjectId> exposed_read(const Footprint& footprint, PageId page, Me
 struct Answer {
   Reply operator()(const Fetch& /*request*/) const { return Pages{}; }
   Reply operator()(const ListPages& /*request*/) const { return PageList{}; }
-  Reply operator()(const TakePages& /*request*/) const { return PageList{}; }
+  Reply operator()(const TakeFreshPages& /*request*/) const { return FreshPages{}; }
   Reply operator()(const TakeSerials& /*request*/) const { return Serials{}; }
   Reply operator()(const Commit& /*request*/) const { return Committed{}; }
   Reply operator()(const AskOutcome& /*request*/) const { return Verdict{}; }

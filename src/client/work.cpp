@@ -216,8 +216,8 @@ ObjectId Work::next_in(FileId file, std::size_t size) {
     if (const auto borrowed = writable().borrow(file)) open = &(open_pages_[file] = *borrowed);
   }
   if (open == nullptr || open->size + footprint > load_limit) {
-    const PageId page = fresh_page(file);
-    open = &(open_pages_[file] = {page});
+    const OpenPage page = open_page(file);
+    open = &(open_pages_[file] = page);
   }
   open->size += footprint;
   return object_id(open->page, open->next_serial++);
@@ -228,7 +228,7 @@ ObjectId Work::next_near(ObjectId neighbour, std::size_t size) {
   const bool fits = page_size(page) + Page::footprint(size) <= near_limit;
   for (auto& [file, open] : open_pages_) {
     if (open.page != page) continue;
-    if (!fits || open.next_serial == first_shared_serial) return next_in(FileId{file}, size);
+    if (!fits || open.next_serial % fresh_serials == 0) return next_in(FileId{file}, size);
     open.size += Page::footprint(size);
     return object_id(page, open.next_serial++);
   }
@@ -255,30 +255,33 @@ void Work::take_serials(Lock& lock, PageId page) {
   writable().add_serials(extent_of(page), serials);
 }
 
-PageRun Work::take_pages(Lock& lock, protocol::TakePages request) {
-  const auto call = client_.ask(request);
-  return expect<protocol::PageList>(participant_.await(lock, *call)).runs.at(0);
+FileId Work::take_pages(Lock& lock, protocol::TakePages request) {
+  const auto call = client_.ask(protocol::TakeFreshPages{request});
+  const auto& pages = expect<protocol::FreshPages>(participant_.await(lock, *call));
+  writable().add_pages(pages);
+  return pages.file;
 }
 
-PageId Work::fresh_page(FileId file) {
+OpenPage Work::open_page(FileId file) {
   for (Lock lock = participant_.lock();;) {
     if (const auto page = writable().take_page(file)) {
       // An id on a user's page may reach another transaction before this one ends.
-      if (file == tree_file || file == chunk_file) writes_.add_private(*page);
+      if (is_system(file)) writes_.add_private(page->page);
       return *page;
     }
-    const PageRun run = take_pages(lock, {file, writable().appetite(file)});
-    writable().add_pages(file, run);
+    take_pages(lock, {file, writable().appetite(file)});
   }
 }
 
 FileId Work::new_file() {
   Lock lock = participant_.lock();
   std::ignore = writable();
-  const PageRun run = take_pages(lock, {.count = 1});
-  const FileId file{extent_of(run.first)};
-  writable().add_pages(file, run);
-  return file;
+  return take_pages(lock, {.count = 1});
+}
+
+Serial Work::id_origin() {
+  const Lock lock = participant_.lock();
+  return writable().id_origin();
 }
 
 std::optional<ObjectId> Work::lost_write() {

@@ -74,7 +74,9 @@ class Work {
   // Call before put() under an id that the user chose, and that find() has found absent (S7).
   void adopt(ObjectId id);
   // An empty page that nobody else will be given.
-  [[nodiscard]] PageId fresh_page(FileId file);
+  [[nodiscard]] PageId fresh_page(FileId file) { return open_page(file).page; }
+  // The history's, once a fresh page has been taken.
+  [[nodiscard]] Serial id_origin();
   [[nodiscard]] FileId new_file();
   // Throws NotFound if no file has the page's extent.
   [[nodiscard]] FileId file_of(PageId page);
@@ -102,7 +104,9 @@ class Work {
   void write(PageId page, WriteSet::Write write);
   // The session's ids. Throws unless the transaction may still write.
   [[nodiscard]] IdPool& writable();
-  [[nodiscard]] PageRun take_pages(Lock& lock, protocol::TakePages request);
+  // Adds them to the session's, and gives their file.
+  FileId take_pages(Lock& lock, protocol::TakePages request);
+  [[nodiscard]] OpenPage open_page(FileId file);
   [[nodiscard]] ObjectId next_in(FileId file, std::size_t size);
   [[nodiscard]] ObjectId next_near(ObjectId neighbour, std::size_t size);
   // The first id from `next()` that this transaction has not adopted.

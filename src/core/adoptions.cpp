@@ -19,7 +19,8 @@ bool Adoptions::adopt(Transaction& adopter, std::span<const PageObjects> adopted
   for (const PageObjects& part : adopted) {
     if (part.objects.empty()) continue;
     const ObjectId last = object_id(part.page, part.objects.ranges().back().last);
-    if (!issued(space_.all(), last)) {
+    const ObjectId first = object_id(part.page, part.objects.ranges().front().first);
+    if (!issued(space_.all(), last) || is_foreign(space_.all(), first)) {
       transactions_.abort(
           adopter,
           {Cause::misuse,

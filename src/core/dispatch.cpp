@@ -64,14 +64,25 @@ class Dispatcher : private Exchange {
   }
 
   void operator()(const TakePages& take) {
+    if (is_drawn(id_origin(core.space.all()))) {
+      return reply(Failure{Cause::misuse,
+                           "this client library is too old to create anything in a database that "
+                           "was restored: upgrade it"});
+    }
+    take_pages(take, [](const FreshPages& fresh) { return PageList{{fresh.run}}; });
+  }
+
+  void operator()(const TakeFreshPages& take) { take_pages(take.pages, std::identity()); }
+
+  void take_pages(const TakePages& take, auto reply_of) {
     if (take.file && !core.space.exists(*take.file)) return reply(no_such(*take.file));
     if (!may_allocate()) return;
-    const auto run = core.space.take_pages(take.file, take.count);
-    if (!run)
+    const auto fresh = core.space.take_pages(take.file, take.count);
+    if (!fresh)
       return reply(Failure{Cause::limit_exceeded, "the database has used all its page numbers"});
-    core.adoptions.note_grant(extent_of(run->first), session.id);
-    core.committer.log_extent(extent_of(run->first));
-    core.committer.reply_when_forced(asker, PageList{{*run}});
+    core.adoptions.note_grant(extent_of(fresh->run.first), session.id);
+    core.committer.log_extent(extent_of(fresh->run.first));
+    core.committer.reply_when_forced(asker, reply_of(*fresh));
   }
 
   void operator()(TakeSerials take) {

@@ -9,6 +9,10 @@ namespace {
 constexpr std::uint32_t serials_per_grant = 256;
 constexpr std::size_t most_extents = std::numeric_limits<PageId>::max() / extent_pages;
 
+Serial serials_left(const Extent& extent) {
+  return std::numeric_limits<Serial>::max() - extent.next_serial;
+}
+
 }  // namespace
 
 SpaceMap::SpaceMap(std::vector<Extent> extents) : extents_(std::move(extents)) {
@@ -31,26 +35,49 @@ bool SpaceMap::issued(const PageRedo& redo) const {
   return strake::issued(extents_, object_id(redo.page, redo.objects.ranges().back().last));
 }
 
-std::optional<PageRun> SpaceMap::take_pages(std::optional<FileId> file, std::uint32_t count) {
-  if (!file || extents_[files_.at(*file).back()].pages == extent_pages) {
+FileId SpaceMap::add_extent(std::optional<FileId> file) {
+  const auto index = static_cast<ExtentIndex>(extents_.size());
+  const Serial origin = id_origin(extents_);
+  if (!file) {
+    std::uint32_t number = is_drawn(origin) ? origin + index : index;
+    while (exists(FileId{number})) ++number;  // An earlier history drew it.
+    file = FileId{number};
+  }
+  extents_.push_back({*file, 0, is_drawn(origin) ? origin : first_shared_serial});
+  files_[*file].push_back(index);
+  return *file;
+}
+
+std::optional<protocol::FreshPages> SpaceMap::take_pages(std::optional<FileId> file,
+                                                         std::uint32_t count) {
+  const Serial origin = id_origin(extents_);
+  // A discarded history may have had these pages, with the serials from zero on.
+  const bool takes_serials = is_drawn(origin) && !(file && is_system(*file));
+  const auto is_spent = [&](const Extent& extent) {
+    return extent.pages == extent_pages ||
+           (takes_serials && serials_left(extent) < 2 * fresh_serials);
+  };
+  if (!file || is_spent(extents_[files_.at(*file).back()])) {
     if (extents_.size() == most_extents) return std::nullopt;
-    const auto fresh = static_cast<ExtentIndex>(extents_.size());
-    file = file.value_or(FileId{fresh});
-    extents_.push_back({.file = *file});
-    files_[*file].push_back(fresh);
+    file = add_extent(file);
   }
   const ExtentIndex index = files_.at(*file).back();
   Extent& extent = extents_[index];
   const PageRun run{index * extent_pages + extent.pages,
                     std::clamp(count, 1U, extent_pages - extent.pages)};
   extent.pages += run.count;
-  return run;
+  Serial first = 0;
+  if (takes_serials) {
+    first = (extent.next_serial + fresh_serials - 1) / fresh_serials * fresh_serials;
+    extent.next_serial = first + fresh_serials;
+  }
+  return protocol::FreshPages{*file, run, first, origin};
 }
 
 protocol::Serials SpaceMap::take_serials(ExtentIndex index) {
   Extent& extent = extents_[index];
   const Serial first = extent.next_serial;
-  const auto count = std::min(serials_per_grant, std::numeric_limits<Serial>::max() - first);
+  const auto count = is_system(extent.file) ? 0 : std::min(serials_per_grant, serials_left(extent));
   extent.next_serial += count;
   return {extent.file, first, count};
 }

@@ -22,11 +22,14 @@ class SpaceMap {
   [[nodiscard]] bool issued(const PageRedo& redo) const;
 
   // From 1 to `count` pages of an existing file, or of a new one. Nothing if numbers have run out.
-  [[nodiscard]] std::optional<PageRun> take_pages(std::optional<FileId> file, std::uint32_t count);
+  [[nodiscard]] std::optional<protocol::FreshPages> take_pages(std::optional<FileId> file,
+                                                               std::uint32_t count);
   // None, once the extent's have run out.
   [[nodiscard]] protocol::Serials take_serials(ExtentIndex index);
 
  private:
+  FileId add_extent(std::optional<FileId> file);
+
   std::vector<Extent> extents_;
   HashMap<FileId, SmallVector<ExtentIndex, 1>> files_;
 };

@@ -1,6 +1,7 @@
 #include "dump/dump.hpp"
 
 #include "api/catalogue.hpp"
+#include "api/index_ids.hpp"
 #include "client/page_scan.hpp"
 #include "dump/lines.hpp"
 #include "tree/cursor.hpp"
@@ -23,7 +24,7 @@ class Dumper {
     const protocol::Inventory inventory = view_.inventory(/*credentials=*/false);
     for (ExtentIndex index = 0; const Extent& extent : inventory.extents) {
       add(ExtentLine{index++, extent.file, extent.pages, extent.next_serial});
-      if (extent.file != tree_file && extent.file != chunk_file) pages_ += extent.pages;
+      if (!is_system(extent.file)) pages_ += extent.pages;
     }
     for_each_item(api::roots::files, [&](const tree::Item& item) {
       add_file({static_cast<FileId>(item.value), item.key});
@@ -75,7 +76,7 @@ class Dumper {
 
   void add_index(const IndexLine& index) {
     add(index);
-    for_each_item(api::root_of(index.index), [&](const tree::Item& item) {
+    for_each_item(api::root_of(view_, index.index), [&](const tree::Item& item) {
       add(KeyLine{index.index, item.key, ObjectId{item.value}});
     });
   }

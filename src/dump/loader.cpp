@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "api/catalogue.hpp"
+#include "api/index_ids.hpp"
 #include "base/codec.hpp"
 #include "dump/local_client.hpp"
 #include "folder/folder.hpp"
@@ -73,10 +74,12 @@ void Loader::add(const ExtentLine& line) {
   extents_.push_back(extent);
   seen_.emplace_back();
   const bool system = line.index < system_files;
-  const ExtentIndex first = underlying(line.file);
-  require(
-      first <= line.index && extents_[first].file == line.file && (!system || first == line.index),
-      "a file's number must be that of its first extent");
+  const std::uint32_t number = underlying(line.file);
+  const bool drawn = !system && number >= least_drawn_origin;
+  require(drawn || (number <= line.index && extents_[number].file == line.file &&
+                    (!system || number == line.index)),
+          "a file's number must be that of its first extent, or at least {}", least_drawn_origin);
+  if (!is_system(line.file)) files_with_extents_.insert(line.file);
   const std::uint32_t least = system ? system_pages : 0;
   require(line.pages >= least && line.pages <= extent_pages, "\"pages\" must be from {} to {}",
           least, extent_pages);
@@ -87,8 +90,7 @@ void Loader::add(const ExtentLine& line) {
 
 void Loader::add(const FileLine& line) {
   const std::uint32_t number = underlying(line.file);
-  require(number >= system_files && number < extents_.size() && extents_[number].file == line.file,
-          "no extent begins a file {}", number);
+  require(files_with_extents_.contains(line.file), "no extent begins a file {}", number);
   require(files_.insert(line.file).second, "file {} comes twice", number);
   api::Attempt::Open& into = open(line.name.size());
   api::insert_key(into, api::roots::files, line.name, number, "file");
@@ -124,18 +126,19 @@ void Loader::add(const NameLine& line) { bind(api::roots::names, line.name, line
 
 void Loader::add(const IndexLine& line) {
   const auto root = static_cast<PageId>(line.index);
-  require(root >= system_pages && issued(extents_, object_id(root, 0)) &&
-              extents_[extent_of(root)].file == tree_file,
+  require(root >= api::least_drawn_index ||
+              (root >= system_pages && issued(extents_, object_id(root, 0)) &&
+               extents_[extent_of(root)].file == tree_file),
           "index {} lies in no extent of file 0", root);
   require(indexes_.insert(line.index).second, "index {} comes twice", root);
   api::Attempt::Open& into = open(line.name.size());
   api::insert_key(into, api::roots::indexes, line.name, underlying(line.index), "index");
-  std::ignore = into.editor.create(into.work, root);
+  api::make_index_at(into, line.index);
 }
 
 void Loader::add(const KeyLine& line) {
   require(indexes_.contains(line.index), "no earlier line names index {}", underlying(line.index));
-  bind(api::root_of(line.index), line.key, line.id, "key");
+  bind(api::root_of(open(0).work, line.index), line.key, line.id, "key");
 }
 
 void Loader::bind(PageId root, std::string_view key, ObjectId id, const char* noun) {

@@ -47,6 +47,7 @@ class Loader {
   std::vector<Extent> extents_;
   std::vector<std::vector<ObjectSet>> seen_;  // By extent and page.
   HashSet<FileId> files_;
+  HashSet<FileId> files_with_extents_;
   HashSet<IndexId> indexes_;
 };
 

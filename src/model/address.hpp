@@ -23,13 +23,17 @@ struct PageRun {
   std::uint32_t count = 0;
 };
 
-// Page numbers are dealt to files by the extent. A file's id is the index of its first extent.
+// Page numbers are dealt to files by the extent. A file's id is the index of its first extent, plus
+// the id origin if that is drawn.
 using ExtentIndex = std::uint32_t;
 inline constexpr std::uint32_t extent_pages = 256;
 constexpr ExtentIndex extent_of(PageId page) { return page / extent_pages; }
 
-// Serials below this belong to the session that was given the page when it was fresh.
-inline constexpr Serial first_shared_serial = 1024;
+// A fresh page comes with this many serials, from a multiple of it on, for the session that gets
+// it.
+inline constexpr Serial fresh_serials = 1024;
+// In a history that began empty those start at zero, and the rest are shared out.
+inline constexpr Serial first_shared_serial = fresh_serials;
 
 // What has been handed out of an extent. Both counts only grow, so no id is given twice.
 struct Extent {
@@ -47,6 +51,32 @@ inline constexpr FileId chunk_file{1};
 inline constexpr Serial chunk_serial = 2;
 inline constexpr std::uint32_t system_files = 2;
 inline constexpr std::uint32_t system_pages = 16;
+
+constexpr bool is_system(FileId file) { return file == tree_file || file == chunk_file; }
+
+// A history that starts from old data draws an id origin at random. Its new extents start their
+// serials there, and it is added to the ids of new files and indexes. The system files share out no
+// serials, so `next_serial` holds the origin in one extent. In the other it holds
+// first_shared_serial plus the number of extents that the history started with.
+inline constexpr ExtentIndex origin_extent = 0;
+inline constexpr ExtentIndex inherited_count_extent = 1;
+inline constexpr Serial least_drawn_origin = 1U << 24;
+inline constexpr Serial most_drawn_origin = (1U << 31) - 1;
+constexpr Serial id_origin(std::span<const Extent> extents) {
+  return extents[origin_extent].next_serial;
+}
+// It is odd. Format 1 shared out that extent's serials too, which left an even number.
+constexpr bool is_drawn(Serial origin) {
+  return origin >= least_drawn_origin && origin <= most_drawn_origin && origin % 2 == 1;
+}
+
+// Whether only a discarded history can have handed the id out. There, its extent may have been
+// another file's.
+constexpr bool is_foreign(std::span<const Extent> extents, ObjectId id) {
+  return is_drawn(id_origin(extents)) && serial_of(id) < id_origin(extents) &&
+         extent_of(page_of(id)) >=
+             extents[inherited_count_extent].next_serial - first_shared_serial;
+}
 
 // Whether the id has been handed out, by the extents in order of index.
 constexpr bool issued(std::span<const Extent> extents, ObjectId id) {

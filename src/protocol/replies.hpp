@@ -30,6 +30,13 @@ struct PageList {
   std::vector<PageRun> runs;
 };
 
+struct FreshPages {
+  FileId file{};
+  PageRun run;
+  Serial first_serial = 0;  // Of the fresh_serials that come with each page.
+  Serial id_origin = 0;
+};
+
 struct Serials {
   FileId file{};  // The extent's.
   Serial first = 0;
@@ -68,7 +75,7 @@ struct BackupDate {
 struct Done {};
 
 using Reply = std::variant<Done, Failure, Pages, PageList, Serials, Committed, Verdict, Status,
-                           Inventory, BackupDate>;
+                           Inventory, BackupDate, FreshPages>;
 
 struct Anchor {
   Key key = 0;

@@ -80,6 +80,11 @@ struct TakePages {
   std::uint32_t count = 0;
 };
 
+// The same, in any history. Answered by FreshPages.
+struct TakeFreshPages {
+  TakePages pages;
+};
+
 // Serials that only this session may use, on any page of an extent. Answered by Serials.
 struct TakeSerials {
   ExtentIndex extent = 0;
@@ -168,9 +173,10 @@ struct Ping {};       // Answered by Done.
 struct Goodbye {};    // The client no longer trusts its cache. Not answered.
 
 // No request at all just delivers the disclosure, and is not answered.
-using Request = std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, Upload,
-                             Commit, AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch,
-                             JoinSnapshot, AskInventory, End, Identify, Enclose, NoteBackup>;
+using Request =
+    std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, Upload, Commit,
+                 AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch, JoinSnapshot,
+                 AskInventory, End, Identify, Enclose, NoteBackup, TakeFreshPages>;
 
 struct ClientMessage {
   MessageNumber seen = 0;     // Answers the callbacks in the server's messages up to this one.

@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "base/probe.hpp"
+#include "store/id_draw.hpp"
 #include "store/log/reader.hpp"
 #include "store/maintenance.hpp"
 #include "store/ownership.hpp"
@@ -71,13 +72,17 @@ struct Store::State {
         maintenance(disk, options, contents, segments, log, checkpoints, space, tail, tail_memory),
         log_begin(log.forced()) {}
 
-  void begin_epoch(std::uint64_t epoch) {
-    while (log.forced() + LogWriter::room_for(0) > segments.writable_end()) {
+  // Logs and indexes records that have no redo, while no other thread writes.
+  void write_alone(std::vector<LogRecord> records) {
+    while (log.forced() + LogWriter::room_for(encoded_size(records)) > segments.writable_end()) {
       if (!segments.extend(false)) report_no_room(disk, Segments::folder);
     }
-    const EpochRecord record{contents.ledger.epochs().size(), {epoch, contents.last_commit()}};
-    log.reserve(LogWriter::room_for(0));
-    contents.apply(log.write({record}, disk.now()), true);
+    log.reserve(records.size() * LogWriter::room_for(0));
+    contents.apply(log.write(std::move(records), disk.now()), true);
+  }
+
+  void begin_epoch(std::uint64_t epoch) {
+    write_alone({EpochRecord{contents.ledger.epochs().size(), {epoch, contents.last_commit()}}});
     epochs = contents.ledger.epochs();
     space.survey(checkpoints.root());
   }
@@ -181,6 +186,7 @@ void Store::create(Disk& disk, std::uint64_t history, const StoreOptions& option
 Store::Store(Disk& disk, const StoreOptions& options, std::uint64_t epoch)
     : state_(std::make_unique<State>(disk, options, read_root(disk), epoch)) {
   state_->begin_epoch(epoch);
+  if (state_->checkpoints.root().must_draw_ids) draw_ids();
 }
 
 Store::~Store() = default;
@@ -200,6 +206,7 @@ void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
   if (new_history) {
     // The marks come last, so that a crash leaves a copy that is still not served.
     root.identity.history = *new_history;
+    root.must_draw_ids = true;
     const auto file = open_existing(disk, root_name);
     repair_root(*file, read_root(disk));
     write_root(*file, root);
@@ -312,6 +319,21 @@ void Store::cap_log() {
     return;
   state.unless_failed([&] { state.force({}); });
   state.capped = state.forced;
+}
+
+void Store::draw_ids() {
+  constexpr std::size_t records_per_group = 4096;
+  State& state = *state_;
+  const auto records = storage::draw_ids(recovered_extents(), state.disk.random());
+  for (std::span rest(records); !rest.empty();) {
+    const auto some = rest.first(std::min(rest.size(), records_per_group));
+    state.write_alone({some.begin(), some.end()});
+    rest = rest.subspan(some.size());
+  }
+  Root root = state.checkpoints.root();
+  root.must_draw_ids = false;
+  root.log_end = state.log.forced();
+  state.checkpoints.publish(root);
 }
 
 void Store::close() {

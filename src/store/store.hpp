@@ -131,6 +131,9 @@ class Store {
   // For the forcing thread, when it has been idle for `cap_after` and before it stops.
   void cap_log();
   static constexpr std::chrono::milliseconds cap_after{100};
+  // For a history that starts from old data: durably moves the ids that it will hand out away from
+  // those of any other that has the same data. Only while no other thread writes.
+  void draw_ids();
   // Caps the log and records where it ends. For a clean stop, once no other thread writes.
   void close();
   // Does one bounded step of cleaning, compaction or checkpointing, and says whether it found

@@ -162,7 +162,7 @@ TEST_F(W5Index, ALostLeafCostsOnlyItsKeys) {
 }
 
 TEST_F(W5Index, ALostBranchCostsNoKey) {
-  damage(api::root_of(index));
+  damage(static_cast<PageId>(index));
   EXPECT_THROW(keys_found(), Corrupt);
   EXPECT_THAT(losses(true), ElementsAre(HasSubstr("no key")));
   EXPECT_EQ(keys_found(), keys);

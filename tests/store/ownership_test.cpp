@@ -67,6 +67,7 @@ TEST_F(StoreCopy, W7ANewHistorySurvivesAPowerCutAtAnyStep) {
       Store::adopt(*copy, 99);
       cut = false;
     } catch (const DiskError&) {
+      cut = true;
     }
     copy->before = nullptr;
     copy->crash();
@@ -79,6 +80,7 @@ TEST_F(StoreCopy, W7ANewHistorySurvivesAPowerCutAtAnyStep) {
     const Store store(*copy, rig.options, 2);
     EXPECT_EQ(store.history(), 99);
     EXPECT_EQ(store.newest().commit(), 30);
+    EXPECT_TRUE(is_drawn(id_origin(store.recovered_extents())));
   }
   EXPECT_GT(steps, 10);
 }

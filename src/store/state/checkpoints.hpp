@@ -24,6 +24,8 @@ class Checkpoints {
   void confirm(std::uint64_t log_end, bool parts_marked);
   // Notes in the root how far the log is forced. It needs no room.
   void record_log_end(std::uint64_t log_end);
+  // Durably replaces the root.
+  void publish(const Root& next);
   // The pages must already be clean up to `replay`. Fails if the disk has no room.
   [[nodiscard]] bool write(const ReplayPoint& replay, const LogWriter& log,
                            std::size_t receipts_per_file);
@@ -32,7 +34,6 @@ class Checkpoints {
 
  private:
   void load_pages(Bytes runs);
-  void publish(const Root& next);
   void gather_changes();
   // Both advance `root`, and fail if the disk has no room.
   [[nodiscard]] bool write_whole(Root& root);

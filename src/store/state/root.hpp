@@ -20,6 +20,7 @@ struct Root {
   std::uint64_t log_end = 0;
   bool log_has_parity = false;  // From `log_end` on.
   bool parts_marked = false;    // Whether each folder has its owner's mark. See ownership.hpp.
+  bool must_draw_ids = false;   // The history is new, and has yet to draw its own ids.
 };
 
 // Throws NotFound if the disk holds no database, and Corrupt or DiskError if neither copy of the

@@ -1,0 +1,63 @@
+#include "api/index_ids.hpp"
+
+#include "api/catalogue.hpp"
+
+namespace strake::api {
+namespace {
+
+constexpr Serial note_serial = 4;
+static_assert(note_serial > tree::branch_serial && note_serial < tree::first_bucket_serial);
+
+void record_drawn_id(Attempt::Open& open, std::uint32_t id, PageId root) {
+  assign_key(open, roots::index_ids, key_of(id), root);
+  open.work.put(object_id(root, note_serial), Kind::internal, {});
+}
+
+// The note is made with the root, so any copy of the page that has the root settles it.
+bool has_drawn_id(client::Work& work, PageId root) {
+  const ObjectId note = object_id(root, note_serial);
+  return (work.peek(object_id(root, tree::branch_serial)) ? work.peek(note) : work.find(note))
+      .has_value();
+}
+
+}  // namespace
+
+PageId root_of(client::Work& work, IndexId index) {
+  const auto id = static_cast<std::uint32_t>(index);
+  if (id >= least_drawn_index) {
+    if (const auto root = tree::Tree(work, roots::index_ids).find(key_of(id))) {
+      return static_cast<PageId>(*root);
+    }
+  }
+  if (id < system_pages || has_drawn_id(work, id)) tree::no_such_tree(id);
+  return id;
+}
+
+IndexId make_index(Attempt::Open& open) {
+  const PageId root = open.editor.create(open.work).root();
+  const Serial origin = open.work.id_origin();
+  if (!is_drawn(origin)) return IndexId{root};
+  // No page is handed out twice, but an inherited index may have drawn the same.
+  std::uint32_t id = (origin + root) | least_drawn_index;
+  while (find_key(open, roots::index_ids, key_of(id))) id = (id + 1) | least_drawn_index;
+  record_drawn_id(open, id, root);
+  return IndexId{id};
+}
+
+void make_index_at(Attempt::Open& open, IndexId index) {
+  const auto id = static_cast<std::uint32_t>(index);
+  if (id < least_drawn_index) {
+    std::ignore = open.editor.create(open.work, id);
+  } else {
+    record_drawn_id(open, id, open.editor.create(open.work).root());
+  }
+}
+
+// A drawn id keeps its entry, which now leads to no tree, so that it is never drawn again.
+void destroy_index(Attempt::Open& open, IndexId index) {
+  const PageId root = root_of(open.work, index);
+  tree::Tree(open.work, root).destroy();
+  if (root != static_cast<PageId>(index)) open.work.erase(object_id(root, note_serial));
+}
+
+}  // namespace strake::api

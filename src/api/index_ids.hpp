@@ -1,0 +1,23 @@
+#pragma once
+#include <strake/index.hpp>
+
+#include "api/attempt.hpp"
+
+// An index's id is the page of its root, unless it was made in a history that started from old
+// data. That page may have been another index's in a discarded history. So the id is drawn, the
+// tree roots::index_ids maps it to the page, and the page holds a note that it is no id itself.
+namespace strake::api {
+
+// Ids from here on are drawn.
+inline constexpr std::uint32_t least_drawn_index = 1U << 31;
+
+// Throws NotFound for an id that cannot be an index's.
+[[nodiscard]] PageId root_of(client::Work& work, IndexId index);
+
+// Makes an empty tree, with an id that no index has had.
+[[nodiscard]] IndexId make_index(Attempt::Open& open);
+// Makes an empty tree with an id from a dump.
+void make_index_at(Attempt::Open& open, IndexId index);
+void destroy_index(Attempt::Open& open, IndexId index);
+
+}  // namespace strake::api
