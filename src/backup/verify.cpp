@@ -39,7 +39,7 @@ std::string verify_database(const fs::path& path, const OnProgress& progress) {
                     path.string()));
   }
   std::ignore = folder.accounts();
-  PosixDisk disk(folder.directory());
+  PosixDisk disk(folder.directory(), PosixDisk::Access::read);
   return fmt::format("ok: a database at commit {}\n", Store::verify(disk, progress));
 }
 

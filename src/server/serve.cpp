@@ -22,15 +22,30 @@ namespace {
 
 namespace asio = net::asio;
 
-// Raises the limit on open files, and says how many connections it allows. The rest are kept for
-// the store, which clients must not be able to starve.
-std::size_t claim_connections() {
+// Gives the new limit.
+std::size_t raise_file_limit() {
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &files);
   getrlimit(RLIMIT_NOFILE, &files);
-  return files.rlim_cur - std::min<rlim_t>(files.rlim_cur / 2, 4096);
+  return files.rlim_cur;
+}
+
+// How many connections the limit allows, once all else has started. The rest are kept for the
+// store, which clients must not be able to starve.
+std::size_t connections_within(std::size_t file_limit) {
+  // What the store, the archive and the monitor may open at once as they work.
+  constexpr std::size_t working_files = 64;
+  constexpr std::size_t fewest_connections = 32;  // The door keeps half of these for strangers.
+  const auto open_files = Directory::find("/proc/self/fd");
+  const std::size_t own = (open_files ? open_files->list().size() : working_files) + working_files;
+  if (file_limit < own + fewest_connections) {
+    throw Misuse(fmt::format(
+        "the limit on open files is {}, and the server needs at least {}; raise it (`ulimit -Hn`)",
+        file_limit, own + fewest_connections));
+  }
+  return file_limit - std::max(own, std::min<std::size_t>(file_limit / 2, 4096));
 }
 
 // What a connection's frames may take, before they draw on the pool.
@@ -107,7 +122,7 @@ void mark_if_behind(const Folder& folder, const Alarm& alarm) {
 }  // namespace
 
 void serve(const ServeOptions& options) {
-  const std::size_t capacity = claim_connections();
+  const std::size_t file_limit = raise_file_limit();
   const Folder folder(options.folder);
   if (const auto address = folder.announced()) {
     throw FolderInUse(fmt::format("another server is using {}, at {}; stop it first",
@@ -140,6 +155,7 @@ void serve(const ServeOptions& options) {
                           [&] { return status_json(engine.core(), store, vitals); });
     vitals.on_monitor(monitor.address().to_string());
     spdlog::info("metrics on http://{}/metrics", monitor.address().to_string());
+    const std::size_t capacity = connections_within(file_limit);
     Door door(context, std::move(acceptor), folder, capacity, engine.core(), vitals);
     // Once these are gone, a second signal ends the process at once, which is just as safe.
     asio::signal_set signals(context, SIGTERM, SIGINT);

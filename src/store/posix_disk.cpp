@@ -27,7 +27,8 @@ void lock(const Directory& folder) {
 }  // namespace
 
 // A descriptor of its own, since the lock lasts as long as that does.
-PosixDisk::PosixDisk(const Directory& folder) : root_(folder.reopened()) {
+PosixDisk::PosixDisk(const Directory& folder, Access access)
+    : root_(folder.reopened()), open_flags_(access == Access::write ? O_RDWR : O_RDONLY) {
   lock(root_);
   for (const char* name : store_folders) {
     if (const auto found = root_.find_child(name)) hold(name, *found);
@@ -71,7 +72,7 @@ std::vector<std::string> PosixDisk::list(const std::string& folder) {
 
 std::unique_ptr<File> PosixDisk::open(const std::string& name) {
   if (find(name) == nullptr) return nullptr;
-  Descriptor file = held(name).try_open(file_of(name), O_RDWR);
+  Descriptor file = held(name).try_open(file_of(name), open_flags_);
   if (file) return posix_file(std::move(file), path(name));
   if (const int error = errno; error != ENOENT) throw_disk_error("open", path(name), error);
   return nullptr;

@@ -9,8 +9,10 @@ namespace strake {
 // the subfolders log, pages and state; any of them may be a mount or a symbolic link.
 class PosixDisk : public Disk {
  public:
+  enum class Access : std::uint8_t { write, read };
+
   // Holds and locks the folder and its subfolders for this object's lifetime. Throws FolderInUse.
-  explicit PosixDisk(const Directory& folder);
+  explicit PosixDisk(const Directory& folder, Access access = Access::write);
   explicit PosixDisk(const std::filesystem::path& folder) : PosixDisk(Directory(folder)) {}
   PosixDisk(const PosixDisk&) = delete;
   PosixDisk& operator=(const PosixDisk&) = delete;
@@ -39,6 +41,7 @@ class PosixDisk : public Disk {
   [[nodiscard]] const Directory& held(const std::string& name) const;
 
   Directory root_;
+  const int open_flags_;
   std::map<std::string, Directory> folders_;
 };
 

@@ -46,7 +46,7 @@ LogPoint recover(Disk& disk, const Root& root, Segments& segments, Checkpoints& 
   require_original(disk, root.parts_marked);
   LogReader reader(segments, root.identity, root.replay.resume);
   const LogPoint end = replay(root, segments, reader, checkpoints, contents);
-  reader.write_repairs();
+  reader.make_durable();
   // A database of format 1 opens even on a disk that has no room for marks yet.
   const bool marked = root.parts_marked || mark_parts(disk);
   checkpoints.confirm(end.address, marked);

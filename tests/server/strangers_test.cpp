@@ -123,6 +123,17 @@ TEST_F(FewFiles, AFullServerSaysSoAndRecovers) {
   EXPECT_EQ(run_strake({"status", "--url", server.url()}).code, 0);
 }
 
+TEST(Door, Q4ALimitOnFilesThatClientsCouldUseUpRefusesTheStart) {
+  const TempFolder folder;
+  ASSERT_EQ(run_strake({"init", folder.path()}).code, 0);
+  Command command =
+      strake_command({"serve", folder.path(), "--listen", "127.0.0.1:0", "--memory", "64MiB"});
+  command.insert(command.begin(), {"prlimit", "--nofile=100"});
+  const Ran ran = run(command);
+  EXPECT_EQ(ran.code, 2);
+  EXPECT_THAT(ran.err, HasSubstr("limit on open files is 100"));
+}
+
 // Something other than clients has used the files up, so accepting fails.
 TEST(Door, SurvivesRunningOutOfFiles) {
   const ServerProcess server;

@@ -20,6 +20,7 @@ struct SystemCalls {
   bool refuse_direct_io = false;
   bool refuse_allocation = false;
   bool refuse_asynchronous_io = false;
+  bool read_only = false;
   bool no_room_for_names = false;
 };
 

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "backup/verify.hpp"
 #include "folder/errors.hpp"
 #include "folder/folder.hpp"
 #include "store/frame.hpp"
@@ -106,6 +107,12 @@ TEST_F(FileSystem, E17InitForcesEveryNameOnTheWay) {
   Folder::create(home / "linked");
   EXPECT_THAT(paths, testing::IsSupersetOf({home, home / "a", home / "a/b", home / "made",
                                             home / "other", home / "other/disk"}));
+}
+
+TEST_F(FileSystem, C5ADatabaseVerifiesOnAReadOnlyMount) {
+  Folder::create(home);
+  calls.read_only = true;
+  EXPECT_THAT(backup::verify(home, [](auto, auto) {}), HasSubstr("ok: a database"));
 }
 
 TEST_F(FileSystem, E55AnOldDiskIsMarkedThoughItIsFull) {

@@ -149,14 +149,14 @@ LogPoint LogReader::finish(const Root& root) {
   if (unreadable_.contains(point_.address)) {
     require_readable(point_.address + (root.log_has_parity ? block_size : 0), segments_.end());
   }
+  return point_;
+}
+
+void LogReader::make_durable() const {
   for (auto address = round_down(last_group_, segments_.size()); address < point_.address;
        address += segments_.size()) {
     segments_.open(address)->force();
   }
-  return point_;
-}
-
-void LogReader::write_repairs() const {
   Blocks memory;
   for (const auto& [address, block] : repairs_) {
     const auto aligned = memory.get(block_size);

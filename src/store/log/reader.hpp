@@ -21,11 +21,11 @@ class LogReader {
   // The next whole group, or nothing at the end or at a torn tail. In a log that is not in use,
   // one wrong block of the last group is rebuilt.
   [[nodiscard]] std::optional<Group> next();
-  // After the last group: throws if the log may once have gone further, and otherwise forces what
-  // was found and returns its end.
+  // After the last group: throws if the log may once have gone further, and otherwise returns its
+  // end.
   [[nodiscard]] LogPoint finish(const Root& root);
-  // Durably puts the rebuilt blocks in place of the wrong ones.
-  void write_repairs() const;
+  // Then forces what was found, and puts the rebuilt blocks in place of the wrong ones.
+  void make_durable() const;
 
  private:
   struct Header : GroupHeader {
