@@ -53,6 +53,7 @@ std::string verify(const fs::path& path, const OnProgress& progress) {
     if (holds_backup(folder)) found += verify_backup(path, progress);
     const auto has = [&](const char* part) { return folder.contains(part); };
     if (std::ranges::any_of(std::array{"state", "pages", "keys.json"}, has)) {
+      Folder::require_keys(folder);
       found += verify_database(path, progress);
     }
     for (const std::uint64_t history : archived_histories(folder)) {

@@ -40,6 +40,7 @@ net::Address address_for(const Folder& folder, const std::optional<std::string>&
 }  // namespace
 
 void init(const std::string& folder) {
+  std::ignore = std::signal(SIGXFSZ, SIG_IGN);  // A limit on file size is then a lack of room.
   Folder::create(folder);
   fmt::print(stderr, "Made an empty database. Start it with `strake serve {}`.\n",
              printable(folder));

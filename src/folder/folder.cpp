@@ -37,6 +37,10 @@ auto parse_file(const fs::path& path, std::string_view text, Parse parse) {
   }
 }
 
+[[noreturn]] void report_missing(const fs::path& path) {
+  throw Corrupt(fmt::format("{} is missing; put back a good copy of the file", path.string()));
+}
+
 // Nothing if it holds no database.
 std::optional<Directory> find_database(const fs::path& path) {
   try {
@@ -62,6 +66,22 @@ auto find_account(Accounts& accounts, const std::string& name) {
         fmt::format("there is no account named {}; `strake user list DIR` shows them", name), {});
   }
   return found;
+}
+
+// So that the next try finds the folder as this one did. The store's folders were empty, and have
+// been locked since.
+void undo_creation(PosixDisk& disk) {
+  try {
+    for (const std::string& name : Folder::completing_files()) {
+      disk.directory().remove(name);
+    }
+    for (const char* part : store_folders) {
+      for (const std::string& name : disk.list(part)) {
+        if (!name.ends_with("/lost+found")) disk.remove(name);
+      }
+    }
+  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the first error says more.
+  }
 }
 
 }  // namespace
@@ -94,10 +114,13 @@ void Folder::create(const fs::path& path) {
   PosixDisk disk(folder);
   try {
     Store::create(disk, net::random_number());
+    complete(folder, new_credentials());
   } catch (const AlreadyExists& error) {
     throw WrongFolder(error.what());
+  } catch (const Error&) {
+    undo_creation(disk);
+    throw;
   }
-  complete(folder, new_credentials());
 }
 
 void Folder::complete(const Directory& folder, const protocol::Credentials& credentials) {
@@ -114,11 +137,18 @@ std::vector<std::string> Folder::completing_files() {
   return names;
 }
 
+void Folder::require_keys(const Directory& folder) {
+  if (folder.contains(accounts_file) && !folder.contains(keys_file)) {
+    report_missing(folder.path() / keys_file);
+  }
+}
+
 Folder::Folder(const fs::path& path)
     : directory_(open_database(path)),
       keys_(parse_file(path / keys_file, read(keys_file), parse_keys)) {}
 
 std::string Folder::read(const char* file) const {
+  if (!directory_.contains(file)) report_missing(path() / file);
   return PrivateFile(directory_, file, O_RDONLY).read();
 }
 

@@ -26,6 +26,8 @@ class Folder {
   static void complete(const Directory& folder, const protocol::Credentials& credentials);
   // All that complete() may leave there.
   [[nodiscard]] static std::vector<std::string> completing_files();
+  // Throws Corrupt if the folder has a database's accounts but not its keys.
+  static void require_keys(const Directory& folder);
   // Throws WrongFolder if there is no database.
   explicit Folder(const std::filesystem::path& path);
 

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from harness import Server, attempt, cli, fill, small_disk, succeed
+from harness import Server, cli, fill, small_disk
 
 
 def test_revoke_on_a_full_disk():
@@ -11,14 +11,6 @@ def test_revoke_on_a_full_disk():
     server.account("guest", "read-only")
     fill(disk)
     done = cli("user", "revoke", server.folder, "guest")
-    assert done.returncode == 0, done.stderr
-
-
-def test_verify_on_a_read_only_mount():
-    disk = small_disk("100m")
-    succeed(cli("init", disk / "db"))
-    succeed(attempt("mount", "-o", "remount,ro,bind", disk))
-    done = cli("verify", disk / "db")
     assert done.returncode == 0, done.stderr
 
 

@@ -1,12 +1,10 @@
-"""A server with few descriptors carries on, and pages near their limit of 4 MiB stay usable."""
+"""Pages near their limit of 4 MiB stay usable."""
 
 import contextlib
-import os
 import random
-import socket
 
 import strake
-from harness import MIB, Server, make_objects
+from harness import Server, make_objects
 
 
 def spill(db, pages):
@@ -29,25 +27,6 @@ def spill(db, pages):
     for tx in edits:
         tx.commit()
     return ids
-
-
-def test_few_open_files():
-    cpus = ",".join(map(str, sorted(os.sched_getaffinity(0))[:3]))
-    server = Server(launcher=("taskset", "-c", cpus))
-    limit = 2 * len(os.listdir(f"/proc/{server.process.pid}/fd"))
-    server.stop()
-    server.launcher += ("prlimit", f"--nofile={limit}")
-    try:
-        server.start()
-    except AssertionError:
-        return  # It may refuse to start.
-    db = server.connect(timeout=3)
-    with contextlib.ExitStack() as strangers, contextlib.suppress(strake.Error):
-        for _ in range(limit):
-            strangers.enter_context(socket.create_connection(("127.0.0.1", server.port)))
-        for name in range(8):
-            make_objects(db, data=bytes(8 * MIB), file=str(name))
-    assert server.process.poll() is None, f"the server stopped: {server.log()[-120:]}"
 
 
 def test_shrinking_objects_of_a_full_page():

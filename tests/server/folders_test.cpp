@@ -5,6 +5,7 @@
 #include <strake/strake.hpp>
 
 #include "server/commands.hpp"
+#include "store/posix_disk.hpp"
 
 namespace strake::test {
 namespace {
@@ -130,6 +131,27 @@ TEST_F(Folders, W7RenamesAndNewPermissionsNeedNoAdoption) {
   expect_served("steel");
   link_log();
   expect_served("steel");
+}
+
+TEST_F(Folders, E49AFailedInitDoesNotBlockTheNext) {
+  EXPECT_EQ(run({"prlimit", "--fsize=65536", strake_command({}).front(), "init", other}).code,
+            storage_full);
+  EXPECT_THAT(run_strake({"init", other}), succeeds());
+}
+
+TEST_F(Folders, E49AServerThatHasYetToAnnounceItselfKeepsOthersOut) {
+  server.stop();
+  const PosixDisk starting(db);
+  EXPECT_THAT(run_serve(db), fails(folder_in_use, "another server"));
+}
+
+TEST_F(Folders, E49VerifyNamesMissingKeysOrAccounts) {
+  server.stop();
+  for (const char* name : {"keys.json", "accounts.json"}) {
+    fs::rename(db / name, aside);
+    EXPECT_THAT(run_strake({"verify", db}), fails(corrupt, db / name));
+    fs::rename(aside, db / name);
+  }
 }
 
 TEST_F(Folders, M3WhatRootMakesGoesToTheFoldersOwner) {
