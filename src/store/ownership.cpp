@@ -123,6 +123,8 @@ bool mark_parts(Disk& disk) {
 void advance_marks(Disk& disk) {
   std::optional<std::uint64_t> count;
   for (const char* part : store_folders) {
+    // The last start may have died before forcing its rename, which this one must not overtake.
+    disk.force_folder(part);
     for (const Mark& mark : marks_in(disk, part)) {
       if (!count) count = mark.count + 1;
       if (!rename_mark(disk, mark.name(), {part, disk.fingerprint(""), mark.self, *count})) return;

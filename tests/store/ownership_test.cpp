@@ -85,6 +85,32 @@ TEST_F(StoreCopy, W7ANewHistorySurvivesAPowerCutAtAnyStep) {
   EXPECT_GT(steps, 10);
 }
 
+TEST_F(StoreCopy, W7TheOriginalIsNoCopyAfterKilledStartsAndAPowerCut) {
+  struct Killed {};
+  // Just before the nth force of a folder, when a name has changed in memory only.
+  const auto kill_start = [&](SimDisk& disk, int n) {
+    disk.before = [&n](const SimDisk::Operation& operation) {
+      if (operation.kind == Call::force_folder && n-- == 0) throw Killed();
+      return false;
+    };
+    try {
+      const Store store(disk, rig.options, 1);
+    } catch (const Killed&) {
+      EXPECT_LT(n, 0);
+    }
+    disk.before = nullptr;
+  };
+  constexpr int steps = 7;
+  for (int round = 0; round < 4 * steps * steps; ++round) {
+    std::ignore = rig.disk.random();  // So that each clone loses other names.
+    const auto disk = rig.disk.clone();
+    kill_start(*disk, round % steps);
+    kill_start(*disk, round / steps % steps);
+    disk->crash();
+    ASSERT_NO_THROW(Store(*disk, rig.options, 2)) << round;
+  }
+}
+
 TEST_F(StoreCopy, E2ThatSharesAPartIsRefusedAdoptedOrNot) {
   for (const std::string part : store_folders) {
     const auto copy = rig.disk.copy({part});

@@ -67,7 +67,8 @@ long set_up_io(int depth, void* context) {
 }
 
 long open_at(int folder, const char* name, int flags, int mode) {
-  if ((flags & O_CREAT) != 0 && wanted(&SystemCalls::no_room_for_names)) return refuse(ENOSPC);
+  if ((flags & O_CREAT) != 0 && wanted(&SystemCalls::no_room_for_name) && calls->no_room_for_name())
+    return refuse(ENOSPC);
   if ((flags & O_ACCMODE) != O_RDONLY && wanted(&SystemCalls::read_only)) return refuse(EROFS);
   return syscall(SYS_openat, folder, name, flags, mode);
 }

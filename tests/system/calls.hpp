@@ -21,7 +21,7 @@ struct SystemCalls {
   bool refuse_allocation = false;
   bool refuse_asynchronous_io = false;
   bool read_only = false;
-  bool no_room_for_names = false;
+  std::function<bool()> no_room_for_name;
 };
 
 }  // namespace strake::test

@@ -109,6 +109,21 @@ TEST_F(FileSystem, E17InitForcesEveryNameOnTheWay) {
                                             home / "other", home / "other/disk"}));
 }
 
+TEST_F(FileSystem, E49AnInitThatRunsOutOfRoomAtAnyFileDoesNotBlockTheNext) {
+  for (int files = 0;; ++files) {
+    const fs::path path = home / std::to_string(files);
+    calls.no_room_for_name = [left = files]() mutable { return left-- <= 0; };
+    try {
+      Folder::create(path);
+      EXPECT_GT(files, 8);
+      return;
+    } catch (const Error&) {
+      calls.no_room_for_name = nullptr;
+    }
+    ASSERT_NO_THROW(Folder::create(path)) << files;
+  }
+}
+
 TEST_F(FileSystem, C5ADatabaseVerifiesOnAReadOnlyMount) {
   Folder::create(home);
   calls.read_only = true;
@@ -118,9 +133,9 @@ TEST_F(FileSystem, C5ADatabaseVerifiesOnAReadOnlyMount) {
 TEST_F(FileSystem, E55AnOldDiskIsMarkedThoughItIsFull) {
   Folder::create(home);
   const Folder database(home);
-  calls.no_room_for_names = true;
+  calls.no_room_for_name = [] { return true; };
   database.mark_behind("a client says so");
-  calls.no_room_for_names = false;
+  calls.no_room_for_name = nullptr;
   EXPECT_THROW(database.require_current(), Halted);
   database.adopt(false);
   EXPECT_NO_THROW(database.require_current());
