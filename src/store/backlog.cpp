@@ -5,9 +5,11 @@ namespace strake::storage {
 void Backlog::add(const Entry& entry) {
   const std::lock_guard lock(mutex_);
   changes_.insert(changes_.end(), entry.changes.begin(), entry.changes.end());
-  marks_.push_back({entry.after, front_ + changes_.size(), entry.weight, entry.growth});
+  marks_.push_back(
+      {entry.after, front_ + changes_.size(), entry.weight, entry.growth, entry.large_weight});
   weight_ += entry.weight;
   growth_ += entry.growth;
+  large_weight_ += entry.large_weight;
   total_weight_ += entry.weight;
   advance();
 }
@@ -28,6 +30,14 @@ void Backlog::hand_back(const Batch& batch, bool cleaned) {
   advance();
 }
 
+Backlog::Batch Backlog::peek(std::uint64_t from, std::size_t limit) const {
+  const std::lock_guard lock(mutex_);
+  from = std::max(from, front_);
+  const auto begin = changes_.begin() + static_cast<std::ptrdiff_t>(from - front_);
+  return {from,
+          {begin, begin + std::min(changes_.end() - begin, static_cast<std::ptrdiff_t>(limit))}};
+}
+
 void Backlog::advance() {
   const std::uint64_t done = batches_out_.empty() ? next_ : std::min(next_, *batches_out_.begin());
   changes_.erase(changes_.begin(), changes_.begin() + static_cast<std::ptrdiff_t>(done - front_));
@@ -36,6 +46,7 @@ void Backlog::advance() {
     cleaned_ = marks_.front().after;
     weight_ -= marks_.front().weight;
     growth_ -= marks_.front().growth;
+    large_weight_ -= marks_.front().large_weight;
   }
 }
 

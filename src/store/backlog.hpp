@@ -26,8 +26,9 @@ class Backlog {
   struct Entry {
     ReplayPoint after;
     std::vector<Change> changes;
-    std::uint64_t weight = 0;  // The memory that it takes: its log, and the index to that.
-    std::uint64_t growth = 0;  // The most that it adds to the live pages.
+    std::uint64_t weight = 0;        // The memory that it takes: its log, and the index to that.
+    std::uint64_t growth = 0;        // The most that it adds to the live pages.
+    std::uint64_t large_weight = 0;  // The part of `weight` that is commits of several parts.
   };
   struct Batch {
     std::uint64_t first = 0;
@@ -40,10 +41,13 @@ class Backlog {
   // Several batches may be out at once. Each must be handed back, cleaned or not.
   [[nodiscard]] std::optional<Batch> take(std::size_t limit);
   void hand_back(const Batch& batch, bool cleaned);
+  // Up to `limit` changes that are not yet cleaned, from a position on. They are not taken.
+  [[nodiscard]] Batch peek(std::uint64_t from, std::size_t limit) const;
 
   [[nodiscard]] ReplayPoint cleaned() const;
   [[nodiscard]] std::uint64_t weight() const { return weight_; }
   [[nodiscard]] std::uint64_t growth() const { return growth_; }
+  [[nodiscard]] std::uint64_t large_weight() const { return large_weight_; }
   // Of all that was ever added.
   [[nodiscard]] std::uint64_t total_weight() const { return total_weight_; }
 
@@ -53,6 +57,7 @@ class Backlog {
     std::uint64_t end = 0;  // Positions count the changes ever added.
     std::uint64_t weight = 0;
     std::uint64_t growth = 0;
+    std::uint64_t large_weight = 0;
   };
 
   void advance();
@@ -66,6 +71,7 @@ class Backlog {
   ReplayPoint cleaned_;
   std::atomic<std::uint64_t> weight_ = 0;
   std::atomic<std::uint64_t> growth_ = 0;
+  std::atomic<std::uint64_t> large_weight_ = 0;
   std::atomic<std::uint64_t> total_weight_ = 0;
 };
 

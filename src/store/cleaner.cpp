@@ -24,18 +24,12 @@ CommitNumber Cleaner::horizon(CommitNumber oldest_unfolded) const {
   return contents_.snapshots->oldest_from(recent).value_or(newest);
 }
 
-Progress Cleaner::fold(std::uint64_t bytes) {
-  auto batch =
-      contents_.backlog.take(std::min(bytes / bytes_per_change_ + 1, most_changes_per_fold));
-  if (!batch) return Progress::none;
-  Output output = begin_output();
-  const CommitNumber as_of = horizon(batch->changes.back().commit);
-
+std::vector<Recipe> Cleaner::recipes_for(const Backlog::Batch& batch, CommitNumber as_of) {
   std::vector<PageId> pages;
-  for (const auto [page, commit] : batch->changes) pages.push_back(page);
+  for (const auto [page, commit] : batch.changes) pages.push_back(page);
   contents_.index.warm(pages);
   pages.clear();
-  for (const auto [page, commit] : batch->changes) {
+  for (const auto [page, commit] : batch.changes) {
     if (contents_.index.base_commit(page) < commit) pages.push_back(page);
   }
   sort_unique(pages);
@@ -44,13 +38,39 @@ Progress Cleaner::fold(std::uint64_t bytes) {
     auto recipe = contents_.index.recipe(page, as_of, Use::no);
     if (recipe && !recipe->stored) recipes.push_back(std::move(*recipe));
   }
+  return recipes;
+}
 
+Progress Cleaner::fold(std::uint64_t bytes) {
+  auto batch =
+      contents_.backlog.take(std::min(bytes / bytes_per_change_ + 1, most_changes_per_fold));
+  if (!batch) return Progress::none;
+  Output output = begin_output();
+  auto recipes = recipes_for(*batch, horizon(batch->changes.back().commit));
   prunes_earned_ += prunes_per_folded_page * recipes.size();
   const bool written = build_and_write(std::move(recipes), output);
   contents_.backlog.hand_back(*batch, written && output.all_placed);
   if (!written) return Progress::no_room;
   bytes_per_change_ = (3 * bytes_per_change_ + output.bytes / batch->changes.size()) / 4 + 1;
   bytes_folded_ += output.bytes;
+  return Progress::some;
+}
+
+// What these pages give up may be the very room that the oldest redo is waiting for.
+Progress Cleaner::fold_without_growing() {
+  const auto batch =
+      contents_.backlog.peek(folded_out_of_turn_, options_.batch_bytes / limits::page + 1);
+  if (batch.changes.empty()) return Progress::none;
+  Output output = begin_output();
+  output.may_grow = false;
+  output.spare = Slabs::reserve / 2;
+  const bool written = build_and_write(recipes_for(batch, contents_.newest().commit()), output);
+  const Slabs& slabs = contents_.file.slabs();
+  // With its reserve whole, only an image of many slabs can fail, and that must not block the rest.
+  if (!written && slabs.usage().free < Slabs::reserve * slabs.slab_bytes()) {
+    return output.bytes > 0 ? Progress::some : Progress::no_room;
+  }
+  folded_out_of_turn_ = batch.first + batch.changes.size();
   return Progress::some;
 }
 
@@ -63,7 +83,11 @@ bool Cleaner::build_and_write(std::vector<Recipe> recipes, Output& output) {
       size += next->changes.empty() ? 0 : next->changes.front().place.size;
       some.push_back(std::move(*next));
     }
-    const auto images = contents_.builder.build(std::move(some));
+    auto images = contents_.builder.build(std::move(some));
+    std::erase_if(images, [&](const Image& image) {
+      return !output.may_grow &&
+             PageFile::stored_size(image) > contents_.index.base_location(image.id).size();
+    });
     if (!write(Stream::cleaned, images, 2 * options_.batch_bytes, output)) return false;
   }
   return true;
@@ -81,46 +105,55 @@ bool Cleaner::write(Stream stream, std::span<const Image> images, std::uint64_t 
     for (std::uint64_t size = 0; count < images.size() && size < bytes_per_write;) {
       size += images[count++].page.size();
     }
-    if (!contents_.file.write(stream, images.first(count), place)) return false;
+    if (!contents_.file.write(stream, images.first(count), output.spare, place)) return false;
     images = images.subspan(count);
   }
   return true;
 }
 
 Progress Cleaner::compact(bool eager, std::uint64_t bytes_per_write) {
-  Slabs& slabs = contents_.file.slabs();
-  const auto victim = slabs.pick_victim(eager);
-  if (!victim) return Progress::none;
+  const auto victim = contents_.file.slabs().pick_victim(eager);
+  return victim ? empty_slab(*victim, eager, bytes_per_write) : Progress::none;
+}
+
+Progress Cleaner::compact_any(std::uint64_t least_loss) {
+  const auto victim = contents_.file.slabs().pick_any_victim(least_loss);
+  return victim ? empty_slab(*victim, true, options_.batch_bytes) : Progress::none;
+}
+
+Progress Cleaner::empty_slab(Slabs::Index slab, bool eager, std::uint64_t bytes_per_write) {
   Output output = begin_output();
+  // It gives back all that it takes, so long as no page grows on the way.
+  if (eager) output.spare = 0;
 
   // An image that has redo waiting would soon be written again, so it is folded, not copied.
   std::vector<Image> copies;
-  std::vector<Recipe> successors;
-  for (Image& image : images_in(*victim, std::max(usual_scan_read, bytes_per_write))) {
-    if (auto recipe = successor(image)) {
-      successors.push_back(std::move(*recipe));
+  std::vector<Image> folded;
+  for (Image& image : images_in(slab, std::max(usual_scan_read, bytes_per_write))) {
+    auto later = successor(image);
+    if (later && (!eager || later->page.size() <= image.page.size())) {
+      folded.push_back(std::move(*later));
     } else {
       copies.push_back(std::move(image));
     }
   }
-  const auto folded = contents_.builder.build(std::move(successors));
   if (!write(Stream::cleaned, folded, bytes_per_write, output) ||
       !write(Stream::compacted, copies, bytes_per_write, output)) {
     return Progress::no_room;
   }
-  if (output.all_placed) slabs.finish_compacting();
+  if (output.all_placed) contents_.file.slabs().finish_compacting();
   probe<"slab compacted">();
   return Progress::some;
 }
 
-std::optional<Recipe> Cleaner::successor(const Image& image) {
+std::optional<Image> Cleaner::successor(const Image& image) {
   const auto as_of = contents_.snapshots->oldest_from(image.commit);
   auto recipe = as_of ? contents_.index.recipe(image.id, *as_of, Use::no) : std::nullopt;
   if (!recipe || recipe->stored) return std::nullopt;
   if (!recipe->start && recipe->source.commit == image.commit) recipe->start = image.page;
   if (!recipe->in_memory()) return std::nullopt;
   probe<"image folded by compaction">();
-  return recipe;
+  return PageBuilder::cook(*recipe);
 }
 
 // From the cache, where that has nearly all of them.

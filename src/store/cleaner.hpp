@@ -17,6 +17,10 @@ class Cleaner {
   [[nodiscard]] std::uint64_t bytes_folded() const { return bytes_folded_; }
   // Moves the images out of one slab that is largely dead. Where writes are large, so are reads.
   Progress compact(bool eager, std::uint64_t bytes_per_write);
+  // For a page file that cannot grow. The first folds, out of turn, some of the pages that have not
+  // grown. The second moves the images out of the slab that has lost most, however little.
+  Progress fold_without_growing();
+  Progress compact_any(std::uint64_t least_loss);
   // Drops the old versions that ended snapshots kept, and holds the rest within their limits.
   Progress tend_old_versions(bool folding, bool disk_short);
   // Tries the next damaged page again, and stores it anew if it is whole.
@@ -26,11 +30,15 @@ class Cleaner {
 
  private:
   [[nodiscard]] CommitNumber horizon(CommitNumber oldest_unfolded) const;
+  [[nodiscard]] std::vector<Recipe> recipes_for(const Backlog::Batch& batch, CommitNumber as_of);
+  [[nodiscard]] Progress empty_slab(Slabs::Index slab, bool eager, std::uint64_t bytes_per_write);
   // One job's writing.
   struct Output {
     std::uint64_t mends = 0;  // The damage's count when the job began.
     std::uint64_t bytes = 0;
     bool all_placed = true;
+    bool may_grow = true;  // Whether an image may be larger than the one that it replaces.
+    Slabs::Index spare = Slabs::reserve;  // As in PageFile::write().
   };
   [[nodiscard]] Output begin_output() const { return {contents_.index.damage().mends()}; }
   // Both fail if the disk has no room.
@@ -38,7 +46,7 @@ class Cleaner {
   [[nodiscard]] bool write(Stream stream, std::span<const Image> images,
                            std::uint64_t bytes_per_write, Output& output);
   // A later version that would serve every snapshot that needs this image.
-  [[nodiscard]] std::optional<Recipe> successor(const Image& image);
+  [[nodiscard]] std::optional<Image> successor(const Image& image);
   [[nodiscard]] std::vector<Image> images_in(Slabs::Index slab, std::uint64_t bytes_per_read);
   [[nodiscard]] std::vector<Image> scan(Slabs::Index slab, std::uint64_t bytes_per_read);
 
@@ -47,7 +55,8 @@ class Cleaner {
   std::atomic<std::uint64_t> bytes_per_change_ = limits::page;  // A moving average.
   std::atomic<std::uint64_t> bytes_folded_ = 0;
   std::atomic<std::size_t> prunes_earned_ = 0;
-  PageId last_tried_ = 0;  // Of the damaged pages.
+  std::uint64_t folded_out_of_turn_ = 0;  // A position in the backlog.
+  PageId last_tried_ = 0;                 // Of the damaged pages.
   std::optional<Slabs::Index> next_to_warm_ = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "store/contents.hpp"
 
 #include "base/containers.hpp"
+#include "store/log/writer.hpp"
 
 namespace strake::storage {
 namespace {
@@ -32,10 +33,12 @@ void Contents::apply(Group group, bool serving) {
   });
 
   entry.after = {last_commit_, reassembler_.resume(group.end)};
-  entry.weight += group.bytes.size();
+  const std::uint64_t unfinished = reassembler_.unfinished_bytes();
+  entry.weight += group.bytes.size() + unfinished_bytes_ - unfinished;
   // The cleaner may fold whatever is in the backlog, so a snapshot must never be taken before it.
   if (serving) publish();
   backlog.add(entry);
+  unfinished_bytes_ = unfinished;
 }
 
 void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serving) {
@@ -60,7 +63,9 @@ void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serv
       entry.growth += page.growth;
     }
     if (serving) page_limit.indexed(part);
-    entry.weight += (part.pages().size() + 1) * index_overhead;
+    const std::uint64_t overhead = (part.pages().size() + 1) * index_overhead;
+    entry.weight += overhead;
+    if (parts.size() > 1) entry.large_weight += LogWriter::room_for(part.size()) + overhead;
   }
   ledger.add(Receipt{{id.epoch, id.session}, id.sequence, number});
 }

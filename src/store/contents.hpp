@@ -20,6 +20,8 @@ class Contents {
   // Lets readers see all that has been applied.
   Snapshot publish();
   [[nodiscard]] Snapshot newest() const;
+  // The leading parts of transactions that have yet to commit. They then join the backlog.
+  [[nodiscard]] std::uint64_t unfinished_bytes() const { return unfinished_bytes_; }
   // What snapshots keep, in memory and on disk.
   [[nodiscard]] std::uint64_t old_version_bytes() const;
 
@@ -37,6 +39,7 @@ class Contents {
 
   Reassembler reassembler_;
   CommitNumber last_commit_;
+  std::atomic<std::uint64_t> unfinished_bytes_ = 0;
   mutable std::mutex mutex_;
   std::optional<Snapshot> newest_;
 };

@@ -6,6 +6,8 @@ namespace {
 // A store forgets the peak of its live bytes over a minute or two of idle steps, or once quiet.
 constexpr std::uint64_t quiet_spells_per_peak = 40;
 constexpr auto log_end_period = std::chrono::seconds(1);
+constexpr auto refusal_period = std::chrono::seconds(2);
+constexpr auto retirement_period = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -54,16 +56,26 @@ struct Maintenance::Tally {
   }
 };
 
+// While space is short, one thread works at a time. Only then can a step that gets nothing done
+// conclude that nothing can be.
 bool Maintenance::step() {
-  const std::uint64_t old = contents_.snapshots->can_release() ? contents_.old_version_bytes() : 0;
-  space_.survey(checkpoints_.root(), excess(old, options_.old_version_bytes_when_short()));
-  share_memory();
   const bool eager = space_.scarce;
+  const bool alone = ++stepping_ == 1;
+  const bool progressed = (alone || !eager) && do_jobs(eager);
+  --stepping_;
+  return progressed;
+}
+
+bool Maintenance::do_jobs(bool eager) {
+  const std::uint64_t old = contents_.snapshots->can_release() ? contents_.old_version_bytes() : 0;
+  space_.survey(excess(old, options_.old_version_bytes_when_short()));
+  share_memory();
 
   Tally tally{.progressed = contents_.builder.refresh_postponed()};
   checkpointing_.take([&] { return record_log_end(); });
   resize_files(eager, tally);
   const bool folded = write_pages(eager, tally);
+  if (eager && !folded) make_room(tally);
   const bool drained = pacer_.quiet() && !tally.progressed;
   tally.note(checkpointing_.take([&] { return checkpoint(eager || drained); }));
   // The room that a snapshot gives up comes back only as its slabs are compacted.
@@ -75,7 +87,7 @@ bool Maintenance::step() {
 
   const auto [progressed, out_of_room] = tally;
   if (!progressed) note_idle_step();
-  space_.stuck = out_of_room && !progressed && eager;
+  if (eager) space_.stuck = out_of_room && !progressed;
   if (out_of_room) space_.scarce = true;
   // Under load there is always progress to make.
   const bool relieved = !progressed || space_.has_room_for(backlog_limit_);
@@ -88,8 +100,10 @@ void Maintenance::resize_files(bool eager, Tally& tally) {
   const bool giving_back = eager || ++steps_ % options_.steps_per_giving_back == 0;
   tally.note(changing_segments_.take([&] {
     const Progress extended = extend_log();
-    return extended == Progress::none && giving_back ? remove_spare(eager) : extended;
+    return extended != Progress::some && giving_back && remove_spare(eager) ? Progress::some
+                                                                            : extended;
   }));
+  tally.note(checkpointing_.take([&] { return reserve_state(); }));
   tally.progressed |= giving_back && contents_.file.shrink();
 }
 
@@ -105,6 +119,29 @@ bool Maintenance::write_pages(bool eager, Tally& tally) {
       tally.note(compacting_.take([&] { return cleaner_.compact(eager, 2 * write); }));
   if (overgrown && (compacted || compacting_.taken())) return false;
   return (due || eager) && tally.note(cleaner_.fold(eager ? options_.batch_bytes : write));
+}
+
+// For when the usual jobs find no room, or free too little of it.
+void Maintenance::make_room(Tally& tally) {
+  const Slabs& slabs = contents_.file.slabs();
+  const bool blocked = contents_.backlog.weight() > 0 && tally.out_of_room;
+  if (blocked && tally.note(cleaner_.fold_without_growing())) return;
+  if (slabs.usage().dead > 0 || tally.progressed || !(blocked || space_.pages_short())) return;
+  const std::uint64_t least_loss = blocked ? 0 : slabs.slab_bytes() / 32;
+  tally.note(compacting_.take([&] { return cleaner_.compact_any(least_loss); }));
+}
+
+Progress Maintenance::reserve_state() {
+  if (const Time now = disk_.steady_now(); now - refusals_aged_ >= refusal_period) {
+    space_.age_refusals();
+    refusals_aged_ = now;
+  }
+  const std::uint64_t before = checkpoints_.room();
+  const std::uint64_t wanted = space_.wanted_state_room();
+  space_.state_full = before < wanted && !checkpoints_.reserve(wanted);
+  // On a disk that it shares, the log or the pages may have room to give.
+  if (space_.state_full && space_.state_short()) space_.scarce = true;
+  return checkpoints_.room() > before ? Progress::some : Progress::none;
 }
 
 void Maintenance::note_idle_step() {
@@ -131,6 +168,7 @@ Progress Maintenance::extend_log() {
     return Progress::some;
   }
   if (segments_.end() >= wanted) return retired.empty() ? Progress::none : Progress::some;
+  if (checkpoint_failed_) return Progress::no_room;  // More log would only lengthen a restart.
   if (!space_.log_may_grow()) {
     if (space_.log_nearly_full()) space_.scarce = true;
     return Progress::none;
@@ -139,10 +177,18 @@ Progress Maintenance::extend_log() {
   return segments_.extend(worth_filling) ? Progress::some : Progress::no_room;
 }
 
-Progress Maintenance::remove_spare(bool eager) {
+bool Maintenance::remove_spare(bool eager) {
   // Spares come in bursts, as checkpoints and snapshots end, and are soon wanted again.
   const bool in_demand = !eager && contents_.backlog.weight() > 0;
-  return segments_.remove_spare(in_demand ? backlog_limit() : 0) ? Progress::some : Progress::none;
+  if (segments_.remove_spare(in_demand ? backlog_limit() : 0)) return true;
+  // The log may have been lengthened for a commit that never came.
+  {
+    const std::lock_guard lock(space_.admitting);
+    if (in_demand || segments_.end() < space_.wanted_log_end() + 3 * segments_.size()) return false;
+    segments_.shorten();
+  }
+  segments_.remove_past_end();
+  return true;
 }
 
 // So that a log which has lost its end is not taken for whole.
@@ -167,8 +213,14 @@ Progress Maintenance::checkpoint(bool eager) {
       std::max(advanced, cleaned.resume.address - cleaned_at_checkpoint_) >= distance ||
       dead >= 2 * distance || contents_.index.damage().changed();
   const bool frees_space = dead > 0 || (advanced > 0 && freed >= segments_.size());
-  if (!due && !(eager && frees_space)) return Progress::none;
-  if (!checkpoints_.write(replay, log_, options_.receipts_per_file)) return Progress::no_room;
+  // Old receipts go at a checkpoint, and may be what fills the journal's disk.
+  const Time now = disk_.steady_now();
+  const bool may_free_state = space_.state_full && now - checkpointed_ >= retirement_period;
+  if (!due && !(eager && frees_space) && !may_free_state && !checkpoint_failed_)
+    return Progress::none;
+  checkpointed_ = now;
+  checkpoint_failed_ = !checkpoints_.write(replay, log_, options_.receipts_per_file);
+  if (checkpoint_failed_) return Progress::no_room;
   cleaned_at_checkpoint_ = cleaned.resume.address;
   return Progress::some;
 }

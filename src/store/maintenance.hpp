@@ -39,14 +39,17 @@ class Maintenance {
 
   struct Tally;
 
+  bool do_jobs(bool eager);
   void share_memory();
   void resize_files(bool eager, Tally& tally);
   // Says whether it folded.
   bool write_pages(bool eager, Tally& tally);
+  void make_room(Tally& tally);
+  Progress reserve_state();
   void note_idle_step();
   Progress mend();
   Progress extend_log();
-  Progress remove_spare(bool eager);
+  bool remove_spare(bool eager);
   Progress checkpoint(bool eager);
   Progress record_log_end();
 
@@ -63,6 +66,10 @@ class Maintenance {
   Pacer pacer_;
   std::uint64_t cleaned_at_checkpoint_;
   Time log_end_recorded_ = disk_.steady_now();
+  Time refusals_aged_ = disk_.steady_now();
+  Time checkpointed_ = disk_.steady_now();
+  std::atomic<bool> checkpoint_failed_ = false;
+  std::atomic<unsigned> stepping_ = 0;  // How many threads are in step().
   std::uint64_t steps_since_mending_ = 0;
   std::atomic<std::uint64_t> steps_ = 0;
   std::atomic<std::uint64_t> backlog_limit_ = 0;

@@ -26,6 +26,10 @@ struct StoreOptions {
   // and of memory within these bounds.
   std::uint64_t min_tail_bytes = 32 << 20;
   std::uint64_t max_tail_bytes = std::uint64_t{3} << 30;
+  // The most log that is kept ready for erasing on a full disk: enough for the largest drop_file.
+  std::uint64_t erase_log_bytes = 72 << 20;
+  // What checkpoints may grow by, at least, once their disk is full.
+  std::uint64_t state_room_bytes = 2 << 20;
   // The most log that is cleaned between two checkpoints.
   std::uint64_t checkpoint_bytes = 128 << 20;
   // The most for one write of the log, unless a single record is larger.
@@ -54,6 +58,8 @@ struct StoreOptions {
             .slab_bytes = 32 << 10,
             .min_tail_bytes = 32 << 10,
             .max_tail_bytes = 96 << 10,
+            .erase_log_bytes = 16 << 10,
+            .state_room_bytes = 24 << 10,
             .checkpoint_bytes = 16 << 10,
             .group_bytes = 16 << 10,
             .batch_bytes = 16 << 10,

@@ -9,21 +9,33 @@ constexpr std::uint64_t most_spare_segments = 32;
 
 }  // namespace
 
-Space::Space(Disk& disk, const Identity& identity, const Contents& contents,
-             const Segments& segments, const LogWriter& log)
+Space::Space(Disk& disk, const StoreOptions& options, const Contents& contents,
+             const Segments& segments, const LogWriter& log, const Checkpoints& checkpoints)
     : disk_(disk),
       contents_(contents),
       segments_(segments),
       log_(log),
-      restart_reserve_(identity.segment_bytes / 2) {}
+      checkpoints_(checkpoints),
+      most_erase_reserve_(options.erase_log_bytes),
+      state_reserve_(options.state_room_bytes),
+      restart_reserve_(segments.size() / 2),
+      margin_((Slabs::reserve + 2) * contents.file.slabs().slab_bytes()) {}
 
-Admission Space::check(std::uint64_t log_bytes, std::uint64_t growth) {
-  const Admission pages = check_pages(growth);
-  const Admission admission =
-      pages == Admission::granted ? check_log(log_bytes + LogWriter::room_for(0)) : pages;
+std::uint64_t Space::state_bytes(const Demand& demand) {
+  constexpr std::uint64_t per_commit = 128;  // A receipt, and a verdict of a new session.
+  return per_commit + demand.new_extents * Checkpoints::extent_bytes * 65 / 64;
+}
+
+Admission Space::check(const Demand& demand) {
+  const bool grows = demand.pages > 0;
+  Admission admission = check_pages(demand.pages);
+  if (admission == Admission::granted) admission = check_state(state_bytes(demand), grows);
+  if (admission == Admission::granted) {
+    admission = check_log(demand.log + LogWriter::room_for(0), grows);
+  }
   if (admission == Admission::disk_full) {
     room_wanted_ = free_for_log_ + free_for_pages_ + margin_;
-  } else if (admission == Admission::granted && growth > 0 && room_wanted_ != 0) {
+  } else if (admission == Admission::granted && grows && room_wanted_ != 0) {
     room_wanted_ = 0;
   }
   return admission;
@@ -32,65 +44,105 @@ Admission Space::check(std::uint64_t log_bytes, std::uint64_t growth) {
 Admission Space::check_small_record() {
   const std::uint64_t room = LogWriter::room_for(0);
   const bool fits = log_.promised() + room + restart_reserve_ / 2 <= segments_.writable_end();
-  return fits ? Admission::granted : check_log(room);
+  return fits ? Admission::granted : check_log(room, false);
 }
 
 Admission Space::check_pages(std::uint64_t growth) {
-  // Erasing needs no room, and is how a user makes some.
+  // Erasing takes no more than it gives back, and is how a user makes room.
   if (growth == 0) return Admission::granted;
   const std::uint64_t promised =
       contents_.page_limit.admitted_growth() + contents_.backlog.growth();
   const std::uint64_t room = free_for_pages_;
   if (promised + growth + margin_ <= room) return Admission::granted;
+  growth_refused_.note(growth);
   scarce = true;
   const bool hopeless = stuck || growth + margin_ > room + reclaimable_;
   return hopeless ? Admission::disk_full : Admission::later;
 }
 
-Admission Space::check_log(std::uint64_t bytes) {
-  const std::uint64_t room = log_room();
-  if (bytes <= room) {
-    if (bytes >= largest_refused_) largest_refused_ = 0;
-    return Admission::granted;
-  }
-  const bool can_grow =
-      log_can_grow_by(round_up(bytes - room, segments_.size()) - segments_.size());
-  largest_refused_ = can_grow ? std::max(largest_refused_.load(), bytes) : 0;
+Admission Space::check_state(std::uint64_t bytes, bool grows) {
+  const std::uint64_t room = checkpoints_.room();
+  // A database that came to a full disk before it had this room must still be able to erase.
+  if (state_needed(grows) + bytes <= room || (!grows && room == 0)) return Admission::granted;
+  const bool tried = state_refused_.largest() >= bytes;
+  state_refused_.note(bytes);
+  return tried && state_full ? Admission::disk_full : Admission::later;
+}
+
+Admission Space::check_log(std::uint64_t bytes, bool grows) {
+  if (bytes <= log_room(grows)) return Admission::granted;
+  const std::uint64_t end =
+      log_.promised() + bytes + restart_reserve_ + (grows ? erase_reserve_.load() : 0);
+  const std::uint64_t lacking = round_up(excess(end, segments_.writable_end()), segments_.size());
+  const bool can_grow = log_can_grow_by(excess(lacking, segments_.size()), 0);
+  if (can_grow) log_refused_.note(bytes);
   if (!can_grow) scarce = true;
-  const bool can_recycle = log_.promised() >= segments_.begin() + segments_.size();
+  const bool can_recycle =
+      log_.promised() >= segments_.begin() + segments_.size() || lacking <= segments_.spare_bytes();
   return !stuck && (can_grow || can_recycle) ? Admission::later : Admission::disk_full;
 }
 
 bool Space::full() const {
   return stuck || free_for_pages_ + reclaimable_ < margin_ + limits::page ||
-         free_for_log_ + free_for_pages_ < room_wanted_;
+         free_for_log_ + free_for_pages_ < room_wanted_ || (state_full && state_short());
 }
 
-void Space::survey(const Root& root, std::uint64_t expendable) {
-  margin_ = 8 * root.identity.slab_bytes + 2 * root.journal_bytes;
+void Space::survey(std::uint64_t expendable) {
   free_for_log_ = disk_.free_bytes(Segments::folder) + segments_.spare_bytes();
   const std::uint64_t free = disk_.free_bytes(PageFile::folder);
   const Slabs::Usage slabs = contents_.file.slabs().usage();
+  free_slab_bytes_ = slabs.free;
   free_for_pages_ = free + slabs.free;
   reclaimable_ = slabs.dead + expendable;
+  // Erasing logs 8 bytes for an object, which takes 16 or more unless it is empty. It logs twice
+  // that for a chunk, which takes over 2 KB.
+  erase_reserve_ = std::max(std::min(slabs.live / 2, most_erase_reserve_),
+                            std::min(slabs.live / 128, 2 * most_erase_reserve_));
+  const std::uint64_t admitted = state_admitted_;
+  state_offset_ = checkpoints_.whole_size() - admitted;
+}
+
+void Space::age_refusals() {
+  for (RecentDemand* demand : {&log_refused_, &state_refused_, &growth_refused_}) demand->age();
 }
 
 bool Space::has_room_for(std::uint64_t backlog) const {
-  return log_can_grow_by(backlog) && free_for_pages_ >= 2 * backlog + margin_;
+  return log_can_grow_by(backlog, 0) && free_for_pages_ >= 2 * backlog + margin_;
 }
 
 bool Space::short_after(std::uint64_t bytes) const {
   const std::uint64_t needed = contents_.backlog.growth() + bytes;
-  return !log_can_grow_by(needed) || free_for_pages_ < needed + margin_;
+  return !log_can_grow_by(bytes, contents_.backlog.growth()) || free_for_pages_ < needed + margin_;
 }
 
-// By a segment, with `bytes` to spare.
-bool Space::log_can_grow_by(std::uint64_t bytes) const {
-  return free_for_log_ >= segments_.size() + bytes + margin_;
+bool Space::pages_short() const {
+  return free_for_pages_ + reclaimable_ < margin_ + growth_refused_.largest();
 }
 
-std::uint64_t Space::log_room() const {
-  return excess(segments_.writable_end(), log_.promised() + restart_reserve_);
+bool Space::log_can_grow_by(std::uint64_t log_bytes, std::uint64_t page_bytes) const {
+  const std::uint64_t bytes = segments_.size() + log_bytes;
+  return free_for_log_ >= bytes + excess(page_bytes + margin_, free_slab_bytes_);
+}
+
+std::uint64_t Space::log_room(bool grows) const {
+  return excess(segments_.writable_end(),
+                log_.promised() + restart_reserve_ + (grows ? erase_reserve_.load() : 0));
+}
+
+// A quarter of the reserve is for what was on its way at the last survey, and for restarts.
+std::uint64_t Space::state_needed(bool grows) const {
+  const std::uint64_t offset = state_offset_;
+  return offset + state_admitted_ + (grows ? state_reserve_ : state_reserve_ / 4);
+}
+
+std::uint64_t Space::wanted_state_room() const {
+  const std::uint64_t needed = state_needed(true) + state_refused_.largest();
+  const bool ample = checkpoints_.room() >= needed + needed / 16 + state_reserve_ / 4;
+  return ample ? checkpoints_.room() : round_up(needed + needed / 8 + state_reserve_ / 2);
+}
+
+bool Space::state_short() const {
+  return checkpoints_.room() < state_needed(true) + state_refused_.largest();
 }
 
 // A busier log is longer, and keeps more in hand.
@@ -100,9 +152,12 @@ std::uint64_t Space::wanted_spare() const {
 }
 
 std::uint64_t Space::wanted_log_end() const {
-  return log_.promised() + largest_refused_ + wanted_spare() + restart_reserve_ + segments_.size();
+  return log_.promised() + log_refused_.largest() + wanted_spare() + restart_reserve_ +
+         erase_reserve_ + segments_.size();
 }
 
-bool Space::log_nearly_full() const { return log_room() < largest_refused_ + wanted_spare() / 2; }
+bool Space::log_nearly_full() const {
+  return log_room(true) < log_refused_.largest() + wanted_spare() / 2;
+}
 
 }  // namespace strake::storage

@@ -1,29 +1,61 @@
 #pragma once
 #include "store/contents.hpp"
-#include "store/log/writer.hpp"
+#include "store/state/checkpoints.hpp"
 
 namespace strake::storage {
 
+// The largest amount that has been asked for lately. Whoever waits for it keeps asking.
+class RecentDemand {
+ public:
+  void note(std::uint64_t amount) { newer_ = std::max(newer_.load(), amount); }
+  // Forgets what has not been asked for since the call before this one.
+  void age() { older_ = newer_.exchange(0); }
+  [[nodiscard]] std::uint64_t largest() const { return std::max(older_.load(), newer_.load()); }
+
+ private:
+  std::atomic<std::uint64_t> older_ = 0;
+  std::atomic<std::uint64_t> newer_ = 0;
+};
+
 // Reserves disk space before a transaction enters the log: room in the log's files for its
-// records, and room for the cleaner to write what it adds to the pages. Thread-safe.
+// records, in the journal's for the checkpoint that will hold it, and for the cleaner to write what
+// it adds to the pages. Thread-safe.
+//
+// One that adds bytes must also leave room in each for erasing. That room lies in files, so no
+// other program can take it.
 class Space {
  public:
-  Space(Disk& disk, const Identity& identity, const Contents& contents, const Segments& segments,
-        const LogWriter& log);
+  Space(Disk& disk, const StoreOptions& options, const Contents& contents, const Segments& segments,
+        const LogWriter& log, const Checkpoints& checkpoints);
 
+  // What a transaction takes, at most.
+  struct Demand {
+    std::uint64_t log = 0;
+    std::uint64_t pages = 0;
+    std::uint64_t new_extents = 0;  // That the page table has no rows for.
+  };
   // `later` if maintenance can still make the room. Never waits for the disk.
-  [[nodiscard]] Admission check(std::uint64_t log_bytes, std::uint64_t growth);
+  [[nodiscard]] Admission check(const Demand& demand);
+  void admit(const Demand& demand) { state_admitted_ += state_bytes(demand); }
 
   // For a record with no redo, whose sender cannot wait. It may use some of the restart reserve.
   [[nodiscard]] Admission check_small_record();
 
   // The rest is for maintenance. This asks the disk what is free. `expendable` is what
   // expiring snapshots would add.
-  void survey(const Root& root, std::uint64_t expendable = 0);
+  void survey(std::uint64_t expendable = 0);
+  // Call it now and then, so that no room is kept for a commit that has given up.
+  void age_refusals();
   // How far the log's files should reach, and how much of that is to be in hand.
   [[nodiscard]] std::uint64_t wanted_spare() const;
   [[nodiscard]] std::uint64_t wanted_log_end() const;
-  [[nodiscard]] bool log_may_grow() const { return log_can_grow_by(contents_.backlog.growth()); }
+  [[nodiscard]] bool log_may_grow() const { return log_can_grow_by(0, contents_.backlog.growth()); }
+  // How large the journal's files should be.
+  [[nodiscard]] std::uint64_t wanted_state_room() const;
+  // Whether commits wait for them to grow.
+  [[nodiscard]] bool state_short() const;
+  // Whether commits that add bytes are refused for want of room for pages.
+  [[nodiscard]] bool pages_short() const;
   // Whether a backlog of this size would fit, in the log and then in the pages.
   [[nodiscard]] bool has_room_for(std::uint64_t backlog) const;
   // Whether commits would wait for room once `bytes` more were taken.
@@ -33,30 +65,49 @@ class Space {
   // Whether there is no room for a page, or was none for the last commit and is little more now.
   [[nodiscard]] bool full() const;
 
+  // Held from a check until its room is reserved, and by whoever shortens the log.
+  std::mutex admitting;
   // Set when space is short, until there is room or all that can be reclaimed has been.
   std::atomic<bool> scarce = false;
   // Whether maintenance itself has run out of room.
   std::atomic<bool> stuck = false;
+  // Whether the last attempt to grow the journal's files failed.
+  std::atomic<bool> state_full = false;
 
  private:
-  [[nodiscard]] Admission check_log(std::uint64_t bytes);
+  [[nodiscard]] static std::uint64_t state_bytes(const Demand& demand);
+  // Each leaves the room for erasing, if the transaction `grows`.
+  [[nodiscard]] Admission check_log(std::uint64_t bytes, bool grows);
+  [[nodiscard]] Admission check_state(std::uint64_t bytes, bool grows);
   [[nodiscard]] Admission check_pages(std::uint64_t growth);
-  [[nodiscard]] bool log_can_grow_by(std::uint64_t bytes) const;
-  [[nodiscard]] std::uint64_t log_room() const;
+  // By a segment and `log_bytes`, with room left for `page_bytes` if they share its disk.
+  [[nodiscard]] bool log_can_grow_by(std::uint64_t log_bytes, std::uint64_t page_bytes) const;
+  [[nodiscard]] std::uint64_t log_room(bool grows) const;
+  [[nodiscard]] std::uint64_t state_needed(bool grows) const;
 
   Disk& disk_;
   const Contents& contents_;
   const Segments& segments_;
   const LogWriter& log_;
+  const Checkpoints& checkpoints_;
+  const std::uint64_t most_erase_reserve_;
+  const std::uint64_t state_reserve_;
   // The end of the log is kept for restarts, which take a block each even if the disk is full.
   const std::uint64_t restart_reserve_;
-  // Lets the cleaner and a checkpoint write before they have freed anything.
-  std::atomic<std::uint64_t> margin_ = 0;
+  // The page file's reserve of slabs, and a little for those that are open.
+  const std::uint64_t margin_;
+  std::atomic<std::uint64_t> erase_reserve_ = 0;  // Of the log.
+  // The size of a whole checkpoint is the sum of these, which wraps around.
+  std::atomic<std::uint64_t> state_admitted_ = 0;
+  std::atomic<std::uint64_t> state_offset_ = 0;
+  std::atomic<std::uint64_t> free_slab_bytes_ = 0;
   std::atomic<std::uint64_t> free_for_log_ = 0;
   std::atomic<std::uint64_t> free_for_pages_ = 0;
   std::atomic<std::uint64_t> reclaimable_ = 0;
   std::atomic<std::uint64_t> room_wanted_ = 0;
-  std::atomic<std::uint64_t> largest_refused_ = 0;
+  RecentDemand log_refused_;
+  RecentDemand state_refused_;
+  RecentDemand growth_refused_;
 };
 
 }  // namespace strake::storage

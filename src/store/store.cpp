@@ -67,24 +67,40 @@ struct Store::State {
         checkpoints(disk, root, contents.index, contents.file, contents.ledger),
         log(segments, root.identity, epoch, recover(disk, root, segments, checkpoints, contents),
             tail_memory),
-        space(disk, root.identity, contents, segments, log),
+        space(disk, options, contents, segments, log, checkpoints),
         tail(disk, segments, log, root, options.kept_log_bytes),
         maintenance(disk, options, contents, segments, log, checkpoints, space, tail, tail_memory),
         log_begin(log.forced()) {}
 
-  // Logs and indexes records that have no redo, while no other thread writes.
-  void write_alone(std::vector<LogRecord> records) {
+  // Logs and indexes records that have no redo, while no other thread writes. Fails for no room.
+  [[nodiscard]] bool try_write_alone(std::vector<LogRecord> records) {
     while (log.forced() + LogWriter::room_for(encoded_size(records)) > segments.writable_end()) {
-      if (!segments.extend(false)) report_no_room(disk, Segments::folder);
+      if (!segments.reuse_spares(segments.end() + 1) && !segments.extend(false)) return false;
     }
     log.reserve(records.size() * LogWriter::room_for(0));
     contents.apply(log.write(std::move(records), disk.now()), true);
+    return true;
+  }
+
+  void write_alone(std::vector<LogRecord> records) {
+    if (!try_write_alone(std::move(records))) report_no_room(disk, Segments::folder);
   }
 
   void begin_epoch(std::uint64_t epoch) {
-    write_alone({EpochRecord{contents.ledger.epochs().size(), {epoch, contents.last_commit()}}});
+    const EpochRecord record{contents.ledger.epochs().size(), {epoch, contents.last_commit()}};
+    if (!try_write_alone({record})) {
+      // Only restarts fill the log, so it ends with an epoch, and no transaction is unfinished.
+      probe<"epoch begun by a checkpoint">();
+      contents.ledger.add(record);
+      if (!checkpoints.write(checkpoints.root().replay, log, options.receipts_per_file)) {
+        report_no_room(disk, state_folder);
+      }
+      contents.publish();
+    }
     epochs = contents.ledger.epochs();
-    space.survey(checkpoints.root());
+    space.survey();
+    checkpoints.reserve(space.wanted_state_room());
+    space.survey();
   }
 
   void force(std::vector<LogRecord> records) {
@@ -99,11 +115,17 @@ struct Store::State {
   }
 
   // Holds commits back while the log's disk or the cleaner is behind. A large transaction takes
-  // a while to log, so those under way count against another, but not against a small one.
-  [[nodiscard]] Admission throttle(bool large) const {
-    const std::uint64_t backlog = contents.backlog.weight() + (large ? log.reserved() : 0);
-    if (backlog < maintenance.backlog_limit() &&
-        log.queued_bytes() < most_groups_queued * options.group_bytes) {
+  // a while to log and to fold, so it counts against another, but hardly against a small one. If
+  // the cleaner is out of room, only erasing can help it, so that may go further.
+  [[nodiscard]] Admission throttle(bool large, bool grows) const {
+    const std::uint64_t limit =
+        maintenance.backlog_limit() + (space.stuck && !grows ? options.erase_log_bytes : 0);
+    const std::uint64_t coming = log.reserved() + contents.unfinished_bytes();
+    const std::uint64_t backlog = contents.backlog.weight();
+    const bool fits =
+        large ? backlog + coming < limit
+              : backlog < limit || excess(backlog, contents.backlog.large_weight()) < limit / 8;
+    if (fits && log.queued_bytes() < most_groups_queued * options.group_bytes) {
       return Admission::granted;
     }
     probe<"commit waits for the store">();
@@ -245,21 +267,28 @@ Snapshot Store::newest() const { return state_->contents.newest(); }
 Admission Store::admit(std::span<const Redo> parts) {
   State& state = *state_;
   if (parts.empty()) return state.space.check_small_record();
-  std::uint64_t log_bytes = 0;
-  std::uint64_t growth = 0;
+  Space::Demand demand;
+  std::optional<ExtentIndex> extent;
   Admission admission = Admission::granted;
   for (const Redo& part : parts) {
-    if (part.size() > 0) log_bytes += LogWriter::room_for(part.size());
+    if (part.size() > 0) demand.log += LogWriter::room_for(part.size());
     for (const PageRedo& redo : part.pages()) {
-      growth += redo.growth;
+      demand.pages += redo.growth;
+      if (std::exchange(extent, extent_of(redo.page)) != extent_of(redo.page)) {
+        demand.new_extents += state.contents.index.has_rows(*extent) ? 0 : 1;
+      }
       admission = std::max(admission, state.contents.page_limit.check(redo));
     }
   }
-  if (admission == Admission::granted) admission = state.space.check(log_bytes, growth);
-  if (admission == Admission::granted) admission = state.throttle(parts.size() > 1);
+  const std::lock_guard lock(state.space.admitting);
+  if (admission == Admission::granted) admission = state.space.check(demand);
+  if (admission == Admission::granted) {
+    admission = state.throttle(parts.size() > 1, demand.pages > 0);
+  }
   if (admission != Admission::granted) return admission;
 
-  state.log.reserve(log_bytes);
+  state.space.admit(demand);
+  state.log.reserve(demand.log);
   for (const Redo& part : parts) state.contents.page_limit.admit(part);
   return Admission::granted;
 }

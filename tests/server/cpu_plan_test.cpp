@@ -27,7 +27,7 @@ TEST(CpuPlans, GiveEachCpuToOneKindOfThread) {
 }
 
 TEST(CpuPlans, LetThreadsShareAFewCpus) {
-  for (const net::Cpus& usable : {net::Cpus{5}, {0, 1}, {9, 2, 4}}) {
+  for (const net::Cpus& usable : {net::Cpus{}, {5}, {0, 1}, {9, 2, 4}}) {
     const server::CpuPlan plan(usable);
     EXPECT_EQ(plan.network.size(), usable.size() == 1 ? 1U : 2U);
     EXPECT_THAT(plan.network, Each(IsEmpty()));

@@ -48,8 +48,6 @@ void ServerProcess::thread(Action body) {
       if (!ended_) body();
     } catch (const DiskError& error) {
       end(Exit::disk_error, error.what());
-    } catch (const StorageFull& error) {  // Small segments keep room for only a few restarts.
-      end(core_ ? Exit::halted : Exit::disk_error, error.what());
     } catch (const Error& error) {
       end(core_ ? Exit::halted : Exit::refused_to_start, error.what());
     } catch (const Killed&) {

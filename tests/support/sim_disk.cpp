@@ -36,7 +36,7 @@ class SimDisk::SimFile final : public File {
 
   bool reserve(std::uint64_t size) override {
     const auto lock = begin(Kind::resize);
-    if (size > node_->bytes.size() + disk_.unused()) return false;
+    if (size > node_->bytes.size() + disk_.unused(name_)) return false;
     if (size > node_->bytes.size()) node_->bytes.resize(size);
     return true;
   }
@@ -154,7 +154,7 @@ std::unique_ptr<SimDisk> SimDisk::clone() const {
   copy->names_ = names_;
   copy->forced_names_ = forced_names_;
   copy->unforced_names_ = unforced_names_;
-  copy->capacity_ = capacity_;
+  copy->capacities_ = capacities_;
   copy->now_ = now_;
   copy->steady_now_ = steady_now_;
   copy->fingerprints_ = fingerprints_;
@@ -190,20 +190,29 @@ void SimDisk::make_unreadable(const std::string& name, std::uint64_t offset) {
   names_.at(name)->unreadable.insert(offset / block_size * block_size);
 }
 
-void SimDisk::set_capacity(std::uint64_t bytes) {
+void SimDisk::set_capacity(std::uint64_t bytes, const std::string& folder) {
   const std::lock_guard lock(mutex_);
-  capacity_ = bytes;
+  capacities_[folder] = bytes;
 }
 
-std::uint64_t SimDisk::used_bytes() const {
+std::uint64_t SimDisk::used_bytes(const std::string& folder) const {
   const std::lock_guard lock(mutex_);
-  return used();
+  return used(folder);
 }
 
-std::uint64_t SimDisk::used() const {
+std::uint64_t SimDisk::used(const std::string& folder) const {
   std::uint64_t sum = 0;
-  for (const auto& [name, node] : names_) sum += node->bytes.size();
+  for (const auto& [name, node] : names_) sum += name.starts_with(folder) ? node->bytes.size() : 0;
   return sum;
+}
+
+std::uint64_t SimDisk::unused(const std::string& name) const {
+  std::uint64_t least = std::uint64_t{1} << 50;
+  for (const auto& [folder, capacity] : capacities_) {
+    if (!name.starts_with(folder)) continue;
+    least = std::min(least, capacity - std::min(capacity, used(folder)));
+  }
+  return least;
 }
 
 void SimDisk::set_now(std::chrono::system_clock::time_point now) {
@@ -264,6 +273,10 @@ std::unique_ptr<File> SimDisk::create(const std::string& name) {
 bool SimDisk::rename(const std::string& from, const std::string& to) {
   const auto lock = begin(Kind::rename, from);
   if (!names_.contains(from)) report_failure(from);
+  const auto beside = [&](const auto& file) {
+    return file.first.starts_with(to.substr(0, to.find('/')));
+  };
+  if (std::cmp_greater_equal(std::ranges::count_if(names_, beside), most_names_)) return false;
   change_name({from, to, names_[from]});
   return true;
 }
@@ -285,7 +298,7 @@ void SimDisk::force_folder(const std::string& folder) {
 
 std::uint64_t SimDisk::free_bytes(const std::string& folder) {
   const auto lock = begin(Kind::examine, folder);
-  return unused();
+  return unused(folder);
 }
 
 std::uint64_t SimDisk::fingerprint(const std::string& name) {

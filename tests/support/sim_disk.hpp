@@ -41,8 +41,11 @@ class SimDisk final : public Disk {
   [[nodiscard]] std::unique_ptr<SimDisk> clone() const;
   // What `cp -a` makes of it. The folders that are `linked` stay the very same ones.
   [[nodiscard]] std::unique_ptr<SimDisk> copy(const std::set<std::string>& linked = {}) const;
-  void set_capacity(std::uint64_t bytes);
-  [[nodiscard]] std::uint64_t used_bytes() const;
+  // Of the whole disk, or of one folder, as if that had a disk of its own too.
+  void set_capacity(std::uint64_t bytes, const std::string& folder = "");
+  [[nodiscard]] std::uint64_t used_bytes(const std::string& folder = "") const;
+  // A rename finds no room in a folder that has this many names.
+  void set_most_names(std::size_t count) { most_names_ = count; }
   // Lets time pass until the time of day is `now`.
   void set_now(std::chrono::system_clock::time_point now);
   // Changes the time of day, though no time passes.
@@ -90,8 +93,9 @@ class SimDisk final : public Disk {
   // Throws if the hook says so.
   [[nodiscard]] std::unique_lock<std::mutex> begin(Operation::Kind kind, const std::string& name);
   void change_name(NameChange change);
-  [[nodiscard]] std::uint64_t used() const;
-  [[nodiscard]] std::uint64_t unused() const { return capacity_ - std::min(capacity_, used()); }
+  [[nodiscard]] std::uint64_t used(const std::string& folder) const;
+  // For a file or a folder.
+  [[nodiscard]] std::uint64_t unused(const std::string& name) const;
   // Settles the unforced blocks between two offsets, as forced or as after a power loss.
   void settle(Node& node, std::uint64_t from, std::uint64_t to, bool forced);
 
@@ -100,7 +104,8 @@ class SimDisk final : public Disk {
   Names names_;
   Names forced_names_;
   std::vector<NameChange> unforced_names_;
-  std::uint64_t capacity_ = std::uint64_t{1} << 50;
+  std::map<std::string, std::uint64_t> capacities_;
+  std::size_t most_names_ = ~std::size_t{0};
   std::uint64_t fingerprints_ = 0;  // How many have been given out.
   std::map<std::string, std::uint64_t> folder_fingerprints_;
   std::set<std::string> linked_;

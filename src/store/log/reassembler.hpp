@@ -52,6 +52,14 @@ class Reassembler {
     }
   }
 
+  [[nodiscard]] std::uint64_t unfinished_bytes() const {
+    std::uint64_t bytes = 0;
+    for (const auto& [id, transaction] : unfinished_) {
+      for (const auto& part : transaction.parts) bytes += part.redo.size();
+    }
+    return bytes;
+  }
+
   // Where a reader that has come to `end` would have to begin again.
   [[nodiscard]] LogPoint resume(LogPoint end) const {
     for (const auto& [id, transaction] : unfinished_) {

@@ -1,5 +1,7 @@
 #include "store/log/segments.hpp"
 
+#include <charconv>
+
 #include <fmt/format.h>
 
 #include "base/probe.hpp"
@@ -30,7 +32,14 @@ Segments::Segments(Disk& disk, const Identity& identity, std::uint64_t address)
 
 void Segments::remove_strays() {
   for (const std::string& file : disk_.list(folder)) {
-    if (file.starts_with(segment_prefix) && (file < name(begin()) || file >= name(end()))) {
+    if (!file.starts_with(segment_prefix) || (file >= name(begin()) && file < name(end())))
+      continue;
+    Index index = 0;
+    std::from_chars(file.data() + segment_prefix.size(), file.data() + file.size(), index, 16);
+    if (index < first_ && file == name(index * size_) &&
+        open_existing(disk_, file)->size() == size_) {
+      add_spares({index});
+    } else {
       disk_.remove(file);
     }
   }
@@ -106,6 +115,11 @@ bool Segments::reuse_spares(std::uint64_t wanted_end) {
   disk_.force_folder(folder);
   end_ = new_end / size_;
   return true;
+}
+
+void Segments::remove_past_end() {
+  disk_.remove(name(end()));
+  disk_.force_folder(folder);
 }
 
 bool Segments::remove_spare(std::uint64_t allowed) {

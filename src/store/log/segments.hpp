@@ -21,7 +21,7 @@ class Segments {
 
   // Finds the files from the one that holds `address` up to the first that is missing.
   Segments(Disk& disk, const Identity& identity, std::uint64_t address);
-  // Removes what a crash left outside of those.
+  // Takes the whole files before those as spares, and removes what else a crash left.
   void remove_strays();
 
   [[nodiscard]] std::uint64_t size() const { return size_; }
@@ -50,6 +50,9 @@ class Segments {
   bool reuse_spares(std::uint64_t wanted_end);
   // Removes one, if the spares take more than `allowed` bytes.
   bool remove_spare(std::uint64_t allowed);
+  // Ends the log one segment sooner, and then removes that file. It must be far from any promise.
+  void shorten() { --end_; }
+  void remove_past_end();
 
  private:
   [[nodiscard]] std::string take_spare();

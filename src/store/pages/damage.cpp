@@ -5,6 +5,8 @@
 
 #include <fmt/format.h>
 
+#include "base/codec.hpp"
+
 namespace strake::storage {
 
 void Damage::add(DamagedImage image) {
@@ -12,6 +14,7 @@ void Damage::add(DamagedImage image) {
   auto& known = pages_[image.page];
   if (std::ranges::count(known, image.location, &DamagedImage::location) > 0) return;
   slabs_.retain(Location(image.location));
+  encoded_bytes_ += encoded_size(image);
   known.push_back(std::move(image));
   any_ = changed_ = true;
 }
@@ -20,6 +23,7 @@ void Damage::restore(const std::vector<DamagedImage>& images) {
   const std::lock_guard lock(mutex_);
   pages_.clear();
   for (const DamagedImage& image : images) pages_[image.page].push_back(image);
+  encoded_bytes_ = encoded_size(images);
   any_ = !pages_.empty();
 }
 
@@ -59,7 +63,8 @@ std::string Damage::summary() const {
 
 void Damage::begin_checkpoint() {
   const std::lock_guard lock(mutex_);
-  mended_.clear();
+  for (const DamagedImage& image : std::exchange(mended_, {}))
+    encoded_bytes_ -= encoded_size(image);
   changed_ = false;
 }
 

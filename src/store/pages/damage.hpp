@@ -27,6 +27,8 @@ class Damage {
   void mend(PageId page);
 
   [[nodiscard]] bool has(PageId page) const;
+  // The most that its list takes in a checkpoint.
+  [[nodiscard]] std::uint64_t encoded_bytes() const { return encoded_bytes_; }
   // Counts the pages that have been mended.
   [[nodiscard]] std::uint64_t mends() const { return mends_; }
   // The first damaged page after this one, going round.
@@ -48,6 +50,7 @@ class Damage {
   std::vector<DamagedImage> mended_;  // Since the last checkpoint began.
   std::atomic<bool> any_ = false;
   std::atomic<bool> changed_ = false;
+  std::atomic<std::uint64_t> encoded_bytes_ = 0;
   std::atomic<std::uint64_t> mends_ = 0;
 };
 

@@ -9,12 +9,6 @@
 namespace strake::storage {
 namespace {
 
-Image cook(const Recipe& recipe) {
-  boost::container::small_vector<Bytes, Chain::milestone_interval> changes;
-  for (const Change& change : recipe.changes) changes.push_back(change.redo.bytes());
-  return {recipe.id, recipe.commit, apply_redo(*recipe.start, {changes.data(), changes.size()})};
-}
-
 [[noreturn]] void report_expiry() {
   throw SnapshotExpired(
       "the server gave this snapshot up to keep old versions within their limit. Run the view "
@@ -22,6 +16,12 @@ Image cook(const Recipe& recipe) {
 }
 
 }  // namespace
+
+Image PageBuilder::cook(const Recipe& recipe) {
+  boost::container::small_vector<Bytes, Chain::milestone_interval> changes;
+  for (const Change& change : recipe.changes) changes.push_back(change.redo.bytes());
+  return {recipe.id, recipe.commit, apply_redo(*recipe.start, {changes.data(), changes.size()})};
+}
 
 std::vector<Page> PageBuilder::read(std::span<const PageId> ids, const Snapshot& state, bool bulk) {
   std::vector<Recipe> recipes;

@@ -13,6 +13,8 @@ class PageBuilder {
   PageBuilder(PageIndex& index, PageFile& file, const KeptLog& log, FileOf file_of)
       : index_(index), file_(file), log_(log), file_of_(std::move(file_of)) {}
 
+  // For a recipe that is all in memory.
+  [[nodiscard]] static Image cook(const Recipe& recipe);
   // As in Store.
   [[nodiscard]] std::vector<Page> read(std::span<const PageId> ids, const Snapshot& state,
                                        bool bulk);

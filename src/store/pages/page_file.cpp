@@ -13,11 +13,6 @@ namespace {
 constexpr std::size_t image_header = sizeof(PageId) + sizeof(CommitNumber);
 constexpr std::uint64_t most_slabs_per_growth = 16;
 
-std::uint64_t stored_size(const Image& image) {
-  if (image.page.size() == 0) return 0;
-  return round_up(frame_header + image_header + image.page.size(), Location::unit);
-}
-
 void encode_image(std::span<std::byte> frame, const Image& image, std::uint64_t salt) {
   std::byte* payload = frame.data() + frame_header;
   store(payload, image.id);
@@ -127,14 +122,20 @@ std::vector<Image> PageFile::scan(Slabs::Index slab, std::uint64_t bytes_per_rea
   return images;
 }
 
-bool PageFile::write(Stream stream, std::span<const Image> images, const Written& written) {
+std::uint64_t PageFile::stored_size(const Image& image) {
+  if (image.page.size() == 0) return 0;
+  return round_up(frame_header + image_header + image.page.size(), Location::unit);
+}
+
+bool PageFile::write(Stream stream, std::span<const Image> images, Slabs::Index spare,
+                     const Written& written) {
   while (!images.empty()) {
     if (stored_size(images.front()) == 0) {
       written(images.front(), {});
       images = images.subspan(1);
       continue;
     }
-    auto room = find_room(stream, stored_size(images.front()));
+    auto room = find_room(stream, stored_size(images.front()), spare);
     if (!room) return false;
     images = images.subspan(append(*room, images, written));
     slabs_.give_back(stream, *room);
@@ -142,10 +143,11 @@ bool PageFile::write(Stream stream, std::span<const Image> images, const Written
   return true;
 }
 
-std::optional<Slabs::Room> PageFile::find_room(Stream stream, std::uint64_t size) {
+std::optional<Slabs::Room> PageFile::find_room(Stream stream, std::uint64_t size,
+                                               Slabs::Index spare) {
   for (;;) {
-    if (const auto room = slabs_.borrow(stream, size)) return room;
-    if (!grow(size)) return std::nullopt;
+    if (const auto room = slabs_.borrow(stream, size, Slabs::reserve)) return room;
+    if (!grow(size)) return slabs_.borrow(stream, size, spare);
   }
 }
 
@@ -174,8 +176,11 @@ bool PageFile::grow(std::uint64_t size) {
   const std::uint64_t before = slabs_.usage().file;
   const std::uint64_t ahead = std::min(round_down(before / 32, slab), most_slabs_per_growth * slab);
   const std::uint64_t needed = before + round_up(size, slab);
+  // A reservation that fails may keep what it got, so none is tried that clearly cannot succeed.
+  const std::uint64_t most = file_->size() + disk_.free_bytes(folder);
+  const auto reserve = [&](std::uint64_t end) { return end <= most && file_->reserve(end); };
   std::uint64_t after = needed + ahead;
-  if (!file_->reserve(after)) after = file_->reserve(needed) ? needed : before;
+  if (after + 4 * ahead > most || !reserve(after)) after = reserve(needed) ? needed : before;
   if (after > before) force_size();
   slabs_.end_growing(after);
   return after > before;

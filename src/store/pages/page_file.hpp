@@ -45,14 +45,19 @@ class PageFile {
   [[nodiscard]] std::vector<Image> scan(Slabs::Index slab, std::uint64_t bytes_per_read,
                                         const std::function<bool(const ImageAddress&)>& wanted);
 
-  // Calls `written` for each image once it can be read. Stops, returning false, if out of room.
-  [[nodiscard]] bool write(Stream stream, std::span<const Image> images, const Written& written);
+  [[nodiscard]] static std::uint64_t stored_size(const Image& image);
+  // Calls `written` for each image once it can be read. Stops, returning false, if out of room. If
+  // the file cannot grow, it takes from the reserve of slabs until `spare` are left.
+  [[nodiscard]] bool write(Stream stream, std::span<const Image> images, Slabs::Index spare,
+                           const Written& written);
+
   // Gives some surplus space at the end of the file back, and says whether there was any.
   bool shrink();
   [[nodiscard]] std::uint64_t bytes_written() const { return bytes_written_; }
 
  private:
-  [[nodiscard]] std::optional<Slabs::Room> find_room(Stream stream, std::uint64_t size);
+  [[nodiscard]] std::optional<Slabs::Room> find_room(Stream stream, std::uint64_t size,
+                                                     Slabs::Index spare);
   // Leaves zeros for each read that fails.
   void read_or_zero(std::span<const File::Read> reads);
   void force_size();

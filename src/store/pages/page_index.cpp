@@ -105,6 +105,8 @@ CommitNumber PageIndex::base_commit(PageId id) {
   return Access(*this, id).chain().base().commit;
 }
 
+Location PageIndex::base_location(PageId id) { return Access(*this, id).chain().base().location; }
+
 std::optional<std::uint64_t> PageIndex::measured_size(PageId id) {
   const Access access(*this, id);
   return access.chain().measured() ? std::optional(access.chain().size_bound()) : std::nullopt;

@@ -36,6 +36,7 @@ class PageIndex {
   [[nodiscard]] PageTable::Head head(PageId id) const { return table_.head(id); }
   [[nodiscard]] CommitNumber version(PageId id, CommitNumber as_of);
   [[nodiscard]] CommitNumber base_commit(PageId id);
+  [[nodiscard]] Location base_location(PageId id);
   // The newest image's size, if no redo has come since that was last built.
   [[nodiscard]] std::optional<std::uint64_t> measured_size(PageId id);
   // Nothing if no version that old is kept.
@@ -76,6 +77,8 @@ class PageIndex {
 
   [[nodiscard]] Footprint footprint() const { return {old_memory_, old_disk_}; }
   [[nodiscard]] std::uint64_t table_bytes() const { return table_.memory_bytes(); }
+  [[nodiscard]] std::uint64_t table_extents() const { return table_.extents(); }
+  [[nodiscard]] bool has_rows(ExtentIndex extent) const { return table_.has(extent); }
   [[nodiscard]] const MemoryBudget& budget() const { return budget_; }
   // The memory that is left for cached images.
   [[nodiscard]] std::uint64_t cache_allowance() const;

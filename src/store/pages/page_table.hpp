@@ -51,6 +51,7 @@ class PageTable {
     std::memcpy(rows_of(page).locations[page % extent_pages].data(), &bits, Location::bytes);
   }
 
+  [[nodiscard]] bool has(ExtentIndex extent) const { return find(extent) != nullptr; }
   [[nodiscard]] std::uint64_t extents() const { return extents_; }
   [[nodiscard]] std::uint64_t memory_bytes() const { return extents_ * sizeof(Rows); }
 

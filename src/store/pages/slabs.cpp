@@ -40,7 +40,7 @@ void Slabs::restore(Location location) {
 void Slabs::finish_restoring() {
   for (Index index = 0; index < slabs_.size(); ++index) {
     Slab& slab = slabs_[index];
-    slab.filled = slab_bytes_;
+    slab.filled = std::max<std::uint64_t>(slab_bytes_, slab.live);
     if (slab.live == 0) free_.insert(free_.end(), index);
     if (slab.live != 0 && slab.state == State::free) slab.state = State::closed;
   }
@@ -57,8 +57,9 @@ double Slabs::in_use(std::uint64_t ignored_slabs) const {
   return excess(slabs_.size() - free_.size(), ignored_slabs) * slab_bytes_;
 }
 
-std::optional<Slabs::Room> Slabs::borrow(Stream stream, std::uint64_t size) {
+std::optional<Slabs::Room> Slabs::borrow(Stream stream, std::uint64_t size, Index spare) {
   const std::lock_guard lock(mutex_);
+  if (free_.size() < spare) return std::nullopt;
   auto& open = open_[static_cast<std::size_t>(stream)];
   while (size <= slab_bytes_ && !open.empty()) {
     const Room room = open.back();
@@ -68,7 +69,7 @@ std::optional<Slabs::Room> Slabs::borrow(Stream stream, std::uint64_t size) {
   }
   const auto count = static_cast<Index>(round_up(size, slab_bytes_) / slab_bytes_);
   const auto first = free_run(count);
-  if (!first) return std::nullopt;
+  if (!first || free_.size() < count + spare) return std::nullopt;
   for (Index slab = *first; slab < *first + count; ++slab) {
     free_.erase(slab);
     slabs_[slab] = {.state = State::open};
@@ -127,6 +128,7 @@ void Slabs::retain(Location location) {
   for_each_share(location, [&](Index slab, std::uint64_t bytes) {
     check(slabs_[slab].live >= bytes, "only an image that is in use is retained");
     slabs_[slab].live += bytes;
+    slabs_[slab].filled += bytes;
     live_bytes_ += bytes;
   });
 }
@@ -239,6 +241,19 @@ std::optional<Slabs::Index> Slabs::pick_victim(bool eager) {
     if (!victims_.empty()) return compacting_ = victims_.back();
   }
   return compacting_ = pick_from_end();
+}
+
+std::optional<Slabs::Index> Slabs::pick_any_victim(std::uint64_t least_loss) {
+  const std::lock_guard lock(mutex_);
+  compacting_.reset();
+  for (Index index = 0; const Slab& slab : slabs_) {
+    if (slab.state == State::closed && slab.filled - slab.live > least_loss) {
+      least_loss = slab.filled - slab.live;
+      compacting_ = index;
+    }
+    ++index;
+  }
+  return compacting_;
 }
 
 // Images at the end of a file that is largely free keep it from shrinking.

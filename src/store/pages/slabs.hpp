@@ -41,14 +41,17 @@ class Slabs {
     std::uint64_t file = 0;
   };
 
+  // Free slabs that folding leaves alone, so that room can be made though the file cannot grow.
+  static constexpr Index reserve = 6;
+
   // For up to `most_listed` slabs it remembers which pages were written there.
   Slabs(std::uint64_t slab_bytes, std::uint64_t file_bytes, std::size_t most_listed);
   // During recovery: counts each image of the checkpoint, then sorts the slabs.
   void restore(Location location);
   void finish_restoring();
 
-  // Room for at least `size` bytes, or nothing if the file must grow first.
-  [[nodiscard]] std::optional<Room> borrow(Stream stream, std::uint64_t size);
+  // Room for at least `size` bytes, or nothing if that would not leave `spare` slabs free.
+  [[nodiscard]] std::optional<Room> borrow(Stream stream, std::uint64_t size, Index spare = 0);
   // Counts `live` more bytes, of these pages, in a borrowed room.
   void fill(const Room& room, std::uint64_t live, std::span<const PageId> pages);
   void give_back(Stream stream, const Room& room);
@@ -72,6 +75,8 @@ class Slabs {
   void forget_peak(double share);
   // A closed slab whose images are worth moving, if there is one. `eager` lowers the bar.
   [[nodiscard]] std::optional<Index> pick_victim(bool eager);
+  // The closed slab that has lost most, if that is more than `least_loss` bytes.
+  [[nodiscard]] std::optional<Index> pick_any_victim(std::uint64_t least_loss);
   // The pages that were written to a slab, if that is remembered.
   [[nodiscard]] std::optional<std::vector<PageId>> pages_in(Index slab) const;
   // After the victim's images have moved. If one was unreadable, it is not picked again.

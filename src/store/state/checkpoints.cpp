@@ -88,7 +88,7 @@ void Checkpoints::confirm(std::uint64_t log_end, bool parts_marked) {
   // The copies may differ, or one be unforced, and the files that the older needs are about to go.
   repair_root(*open_existing(disk_, root_name), root_);
   file_.force();  // The last run may have died between growing it and forcing it.
-  remove_other_journals(disk_, root_);
+  retire_other_journals(disk_, root_);
   ledger_.receipts().remove_strays();
 }
 
@@ -112,8 +112,11 @@ bool Checkpoints::write(const ReplayPoint& replay, const LogWriter& log,
 
   Root next = root();
   const bool overgrown = next.journal_bytes > whole_bytes_ * 3 / 2 + whole_journal_slack;
-  const bool whole = overgrown && write_whole(next);
-  if (!whole && !write_changes(next)) return false;
+  bool whole = overgrown && write_whole(next);
+  if (!whole && !write_changes(next)) {
+    whole = !overgrown && write_whole(next);
+    if (!whole) return false;
+  }
   file_.force();  // After the rows are copied, so that it covers every image that they name.
   ++next.checkpoints;
   next.replay = replay;
@@ -123,9 +126,34 @@ bool Checkpoints::write(const ReplayPoint& replay, const LogWriter& log,
   changed_pages_.clear();
   changed_extents_.clear();
   file_.slabs().free(std::exchange(dead_slabs_, {}));
-  if (whole) remove_other_journals(disk_, next);
+  if (whole) retire_other_journals(disk_, next);
   ledger_.receipts().remove_strays();
   return true;
+}
+
+bool Checkpoints::reserve(std::uint64_t bytes) {
+  const auto journal = open_existing(disk_, journal_name(root().journal));
+  auto spare = disk_.open(spare_journal);
+  if (!spare) {
+    spare = disk_.create(spare_journal);
+    disk_.force_folder(state_folder);
+  }
+  if (!spare) return false;
+  // A reservation that fails may keep what it got, so none is tried that clearly cannot succeed.
+  if (excess(bytes, journal->size()) + excess(bytes, spare->size()) <=
+      disk_.free_bytes(state_folder)) {
+    for (File* file : {journal.get(), spare.get()}) {
+      if (file->size() < bytes && file->reserve(bytes)) file->force();
+    }
+  }
+  room_ = std::min(journal->size(), spare->size());
+  return room_ >= bytes;
+}
+
+std::uint64_t Checkpoints::whole_size() const {
+  const std::uint64_t entries = index_.table_extents() * extent_bytes + ledger_.encoded_bytes() +
+                                index_.damage().encoded_bytes();
+  return round_up(entries + entries / 128) + block_size;  // With the frames' headers and padding.
 }
 
 void Checkpoints::gather_changes() {
@@ -146,7 +174,9 @@ bool Checkpoints::write_whole(Root& root) {
   Root fresh = root;
   ++fresh.journal;
   fresh.journal_bytes = 0;
-  const auto file = disk_.create(journal_name(fresh.journal));
+  const std::string name = journal_name(fresh.journal);
+  const bool reused = disk_.open(spare_journal) && disk_.rename(spare_journal, name);
+  const auto file = reused ? disk_.open(name) : disk_.create(name);
   if (!file) return false;
   JournalWriter journal(*file, fresh);
 
@@ -165,7 +195,7 @@ bool Checkpoints::write_whole(Root& root) {
     journal.add(std::exchange(some, std::move(more)));
   }
   if (!finish(journal, fresh, 0, 0)) {
-    disk_.remove(journal_name(fresh.journal));
+    retire_other_journals(disk_, root);
     return false;
   }
   disk_.force_folder(state_folder);

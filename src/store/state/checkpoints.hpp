@@ -11,7 +11,10 @@ namespace strake::storage {
 // 2. a row says which commits its image holds, so replay applies each change once;
 // 3. a slab is freed only by a checkpoint that began after its last image was released.
 //
-// One thread at a time may write; any may ask for root().
+// The journal and a spare file each keep room for a whole checkpoint. So on a full disk the two
+// take turns, and there is always room for the checkpoint that frees log and slabs.
+//
+// One thread at a time may write or reserve; any may call the const functions.
 class Checkpoints {
  public:
   Checkpoints(Disk& disk, const Root& root, PageIndex& index, PageFile& file, Ledger& ledger);
@@ -30,7 +33,16 @@ class Checkpoints {
   [[nodiscard]] bool write(const ReplayPoint& replay, const LogWriter& log,
                            std::size_t receipts_per_file);
 
+  // Grows both files to `bytes`, or says that there is no room.
+  bool reserve(std::uint64_t bytes);
+
   [[nodiscard]] Root root() const;
+  // The size of the smaller file, once reserve() has been called.
+  [[nodiscard]] std::uint64_t room() const { return room_; }
+  // The most that a whole checkpoint would take now.
+  [[nodiscard]] std::uint64_t whole_size() const;
+  // What a page of an extent that has no rows yet adds to that.
+  static constexpr std::uint64_t extent_bytes = sizeof(PageRun) + extent_pages * sizeof(PageRow);
 
  private:
   void load_pages(Bytes runs);
@@ -56,6 +68,7 @@ class Checkpoints {
   CommitNumber receipts_through_ = 0;
   std::size_t epochs_ = 0;
 
+  std::atomic<std::uint64_t> room_ = 0;
   std::uint64_t whole_bytes_ = 0;  // About the size of the journal's first checkpoint.
 };
 

@@ -22,9 +22,14 @@ std::string journal_name(std::uint64_t number) {
   return fmt::format("{}{:016x}", journal_prefix, number);
 }
 
-void remove_other_journals(Disk& disk, const Root& root) {
-  for (const std::string& name : disk.list(state_folder)) {
-    if (name.starts_with(journal_prefix) && name != journal_name(root.journal)) disk.remove(name);
+void retire_other_journals(Disk& disk, const Root& root) {
+  const auto names = disk.list(state_folder);
+  bool has_spare = std::ranges::count(names, spare_journal) > 0;
+  for (const std::string& name : names) {
+    if (!name.starts_with(journal_prefix) || name == journal_name(root.journal)) continue;
+    if (has_spare || !disk.rename(name, spare_journal)) disk.remove(name);
+    has_spare = true;
+    disk.force_folder(state_folder);
   }
 }
 

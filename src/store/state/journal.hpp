@@ -23,7 +23,10 @@ using JournalEntry = std::variant<PageRuns, std::vector<ExtentRecord>, std::vect
                                   std::vector<DamagedImage>>;
 
 [[nodiscard]] std::string journal_name(std::uint64_t number);
-void remove_other_journals(Disk& disk, const Root& root);
+// Keeps room for the next journal. What it holds is of no account.
+inline constexpr const char* spare_journal = "state/spare";
+// One of them becomes the spare, if there is none. The rest are removed.
+void retire_other_journals(Disk& disk, const Root& root);
 // Hands each entry that `root` covers to `load`, which may throw Malformed. Throws Corrupt.
 void read_journal(Disk& disk, const Root& root, const std::function<void(JournalEntry)>& load);
 

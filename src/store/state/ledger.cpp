@@ -1,5 +1,7 @@
 #include "store/state/ledger.hpp"
 
+#include "base/codec.hpp"
+
 namespace strake::storage {
 
 void SessionVerdicts::add(std::uint64_t sequence, CommitNumber commit) {
@@ -26,7 +28,10 @@ Ledger::Ledger(Disk& disk, std::uint64_t salt)
 
 void Ledger::add(const Receipt& receipt) {
   const std::lock_guard lock(mutex_);
-  sessions_[receipt.session].add(receipt.sequence, receipt.commit);
+  SessionVerdicts& verdicts = sessions_[receipt.session];
+  ranges_ -= verdicts.ranges.size();
+  verdicts.add(receipt.sequence, receipt.commit);
+  ranges_ += verdicts.ranges.size();
   receipts_.add(receipt);
 }
 
@@ -46,6 +51,7 @@ void Ledger::add(const EpochRecord& record) {
 
 void Ledger::restore(SessionRecord record) {
   const std::lock_guard lock(mutex_);
+  ranges_ += record.verdicts.ranges.size() - sessions_[record.key].ranges.size();
   sessions_[record.key] = std::move(record.verdicts);
 }
 
@@ -82,6 +88,16 @@ std::optional<FileId> Ledger::file_of(PageId page) const {
   const ExtentIndex index = extent_of(page);
   if (index >= extents_.size() || page % extent_pages >= extents_[index].pages) return std::nullopt;
   return extents_[index].file;
+}
+
+std::uint64_t Ledger::encoded_bytes() const {
+  const std::uint64_t filed = receipts_.filed_through();
+  const std::uint64_t receipts = (receipts_.newest() - filed) * sizeof(Receipt) +
+                                 receipts_.files().size() * sizeof(ReceiptFile);
+  const std::lock_guard lock(mutex_);
+  return receipts + epochs_.size() * sizeof(EpochRecord) + extents_.size() * sizeof(ExtentRecord) +
+         sessions_.size() * encoded_size(SessionRecord{}) +
+         ranges_ * sizeof(SessionVerdicts::Range);
 }
 
 std::map<ExtentIndex, Extent> Ledger::take_changed_extents() {

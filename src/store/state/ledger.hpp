@@ -43,6 +43,8 @@ class Ledger {
   [[nodiscard]] std::optional<FileId> file_of(PageId page) const;
   [[nodiscard]] Receipts& receipts() { return receipts_; }
 
+  // What it takes in a whole checkpoint, but for the headers of lists.
+  [[nodiscard]] std::uint64_t encoded_bytes() const;
   // For checkpoints. The extents that have changed since the last call:
   [[nodiscard]] std::map<ExtentIndex, Extent> take_changed_extents();
   // Some of the sessions after `key`, in order, or of all if there is no key:
@@ -54,6 +56,7 @@ class Ledger {
   std::vector<Extent> extents_;
   std::map<ExtentIndex, Extent> changed_extents_;
   std::map<SessionKey, SessionVerdicts> sessions_;
+  std::uint64_t ranges_ = 0;  // Of all sessions.
   Receipts receipts_;
 };
 

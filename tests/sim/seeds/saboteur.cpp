@@ -116,18 +116,27 @@ void Saboteur::crash_server() {
 
 void Saboteur::fill_disk() {
   SimDisk& disk = world_.server().disk();
-  world_.scheduler().trace("the disk fills");
-  disk.set_capacity(disk.used_bytes() +
-                    (dice_.percent(50) ? 0 : dice_.scale(1, 256 * limits::kib)));
-  for_a_while([&] {
-    world_.scheduler().trace("the disk has room");
-    disk.set_capacity(std::uint64_t{1} << 40);
+  constexpr std::array folders{"", "", "", "log", "pages", "state"};
+  const std::string folder = folders.at(dice_.below(folders.size()));
+  world_.scheduler().trace("the disk of /{} fills", folder);
+  disk.set_capacity(
+      disk.used_bytes(folder) + (dice_.percent(50) ? 0 : dice_.scale(1, 256 * limits::kib)),
+      folder);
+  for_a_while([&, folder] {
+    world_.scheduler().trace("the disk of /{} has room", folder);
+    disk.set_capacity(std::uint64_t{1} << 40, folder);
   });
 }
 
 bool Saboteur::before_disk(const SimDisk::Operation& operation) {
   Scheduler& scheduler = world_.scheduler();
   if (disk_stalled_until_ > scheduler.now()) scheduler.sleep(disk_stalled_until_ - scheduler.now());
+  if (operation.kind == SimDisk::Operation::Kind::resize && operation.name == "pages/images" &&
+      std::exchange(stall_resize_, false)) {
+    ++unmended_;
+    scheduler.sleep(dice_.scale(200ms, 3s));
+    --unmended_;
+  }
   if (strikes(crash_in_)) world_.server().crash(any_crash(dice_));
   if (read_faults_ > 0 && operation.kind == SimDisk::Operation::Kind::read &&
       operation.name == "pages/images") {
@@ -142,6 +151,12 @@ void Saboteur::restart_if_down() {
   // The power may also fail after the process has.
   server.stop(dice_.percent(30) ? Crash::power_loss : Crash::kill);
   world_.scheduler().sleep(dice_.scale(100us, 1s));
+  if (dice_.percent(20)) {  // As if much had just been erased, so that the page file shrinks.
+    const auto pages = server.disk().open("pages/images");
+    std::ignore =
+        pages->reserve(pages->size() + dice_.between(8, 24) * server.options.store.slab_bytes);
+    stall_resize_ = true;
+  }
   if (dice_.percent(25)) crash_in_ = dice_.scale(1, 60);
   server.start();
 }

@@ -32,7 +32,8 @@ class Saboteur {
   Dice& dice_;
   unsigned unmended_ = 0;
   bool server_frozen_ = false;
-  unsigned read_faults_ = 0;  // In force.
+  unsigned read_faults_ = 0;   // In force.
+  bool stall_resize_ = false;  // The next of the page file, as on a disk that discards slowly.
   bool failed_page_reads_ = false;
   Duration disk_stalled_until_{};
   // Each counts disk operations down, and strikes at 1.

@@ -33,13 +33,10 @@ TEST(Seeds, ReplayExactly) {
   }
 }
 
-// These need more work, or more luck, than a short run has.
-constexpr std::array<std::string_view, 1> out_of_reach{"page file wanted while it shrinks"};
-
 std::vector<std::string_view> unreached() {
   std::vector<std::string_view> names;
   for (const auto& [name, runs] : probes()) {
-    if (runs == 0 && std::ranges::count(out_of_reach, name) == 0) names.push_back(name);
+    if (runs == 0) names.push_back(name);
   }
   return names;
 }

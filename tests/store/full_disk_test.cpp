@@ -1,0 +1,223 @@
+// A disk that fills must not stay full: erases and restarts go on, and commits resume.
+#include <numeric>
+
+#include <gmock/gmock.h>
+
+#include "store/rig.hpp"
+
+namespace strake::test {
+namespace {
+
+constexpr Serial objects_per_page = 4;
+constexpr PageId first_page = 1000;
+
+ObjectId nth_object(std::size_t n) {
+  return object_id(first_page + n / objects_per_page, n % objects_per_page);
+}
+
+// As a user would, who tries again in a moment.
+Admission commit_soon(Rig& rig, const Rig::Transaction& transaction) {
+  if (rig.commit(transaction) == Admission::granted) return Admission::granted;
+  rig.idle();
+  return rig.commit(transaction);
+}
+
+Rig::Transaction creation(std::size_t n) { return Rig::put(nth_object(n), std::string(1900, 'x')); }
+
+// Stops when it is refused, and says how many objects there are then.
+std::size_t fill(Rig& rig, std::size_t most) {
+  std::size_t count = 0;
+  for (; count < most && rig.commit(creation(count)) == Admission::granted; ++count) {
+    rig.store->maintain();
+  }
+  return count;
+}
+
+// The parameter is the folder whose disk is small, or none if all share one.
+class StoreSmallDisk : public testing::TestWithParam<std::string> {
+ protected:
+  // Another program takes all that is free.
+  static void take_the_rest(Rig& rig) {
+    rig.disk.set_capacity(rig.disk.used_bytes(GetParam()), GetParam());
+  }
+
+  // Edits that add no bytes still make the cleaner write whole pages.
+  static void edit_every_page(Rig& rig, std::size_t count) {
+    for (std::size_t n = 0; n < count; n += objects_per_page) {
+      RedoBuilder redo;
+      redo.patch(nth_object(n), 0, std::as_bytes(std::span("y", 1)));
+      rig.commit({{redo.finish()}, {{nth_object(n), "y" + std::string(1899, 'x')}}});
+      rig.store->maintain();
+    }
+  }
+
+  // Nine in ten, in no order, with a restart now and then.
+  static void erase_most(Rig& rig, std::size_t count) {
+    std::vector<std::size_t> order(count);
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::shuffle(order, std::mt19937_64(rig.draw(1000)));
+    for (const std::size_t n : std::span(order).first(count * 9 / 10)) {
+      ASSERT_EQ(commit_soon(rig, Rig::erase(nth_object(n))), Admission::granted);
+      if (rig.draw(2) == 0) rig.store->maintain();
+      if (rig.draw(400) == 0) rig.restart();
+    }
+  }
+
+  static void expect_room_for(Rig& rig, std::size_t from, std::size_t count) {
+    for (std::size_t n = from; n < from + count; ++n) {
+      ASSERT_EQ(commit_soon(rig, creation(n)), Admission::granted) << n - from;
+    }
+    rig.restart();
+  }
+};
+
+TEST_P(StoreSmallDisk, E22ErasingEndsAFullDiskHoweverItFilled) {
+  for (std::uint64_t seed = 0; seed < 12 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    StoreOptions options = StoreOptions::tiny();
+    options.old_version_bytes = 1 << 30;
+    options.state_room_bytes = 64 << 10;  // A commit takes about 40 bytes of it.
+    options.checkpoint_bytes = options.max_tail_bytes <<= seed % 2 * 3;
+    options.memory_bytes <<= seed % 2 * 4;
+    Rig rig(seed, options);
+    const bool by_another = seed % 3 == 0 || GetParam() == "log" || GetParam() == "state";
+    if (!by_another) rig.disk.set_capacity(2'000'000 + rig.draw(500'000), GetParam());
+    const std::size_t count = fill(rig, by_another ? 600 + rig.draw(100) : 10'000);
+    ASSERT_GT(count, 400);
+    if (by_another) take_the_rest(rig);
+    {
+      const Snapshot view = seed % 4 < 2 ? rig.store->newest() : Snapshot();
+      if (seed >= 4) edit_every_page(rig, count);
+    }
+    ASSERT_NO_FATAL_FAILURE(erase_most(rig, count));
+    if (GetParam() == "state") rig.disk.set_capacity(1 << 30, "state");  // Erasing frees none.
+    expect_room_for(rig, count, count / 4);
+  }
+}
+
+TEST_P(StoreSmallDisk, E22TheLogStaysBounded) {
+  Rig rig(1);
+  fill(rig, 50);
+  take_the_rest(rig);
+  for (int i = 0; i < 3000; ++i) {
+    rig.commit(i % 2 == 0 ? creation(i % 50) : Rig::erase(nth_object(i % 50)));
+    rig.store->maintain();
+    ASSERT_LT(rig.store->status().log_bytes, 4 * rig.options.max_tail_bytes);
+  }
+  rig.disk.set_capacity(1 << 30, GetParam());
+  expect_room_for(rig, 50, 50);
+}
+
+TEST_P(StoreSmallDisk, E38RestartsNeverRunOutOfRoom) {
+  Rig rig(1);
+  const std::size_t count = fill(rig, 100);
+  take_the_rest(rig);
+  fill(rig, 1000);
+  for (int i = 0; i < 200 && !HasFailure(); ++i) {
+    take_the_rest(rig);
+    rig.restart(i % 2 == 0);
+  }
+  EXPECT_EQ(rig.store->epochs().size(), 201);
+  EXPECT_EQ(commit_soon(rig, Rig::erase(nth_object(count - 1))), Admission::granted);
+  rig.restart();
+}
+
+INSTANTIATE_TEST_SUITE_P(Store, StoreSmallDisk, testing::Values("", "log", "pages", "state"),
+                         [](const auto& folder) {
+                           return folder.param.empty() ? "all" : folder.param;
+                         });
+
+TEST(StoreFullDisk, E22WhatFilledTheDiskCanBeErasedInOneCommit) {
+  constexpr Serial serials = 300;
+  StoreOptions options = StoreOptions::tiny();
+  options.erase_log_bytes = 1 << 20;
+  Rig rig(1, options);
+  rig.disk.set_capacity(2'500'000);
+  Rig::Transaction drop;
+  RedoBuilder erases;
+  for (PageId page = first_page;; ++page) {
+    RedoBuilder puts;
+    for (Serial serial = 0; serial < serials; ++serial) {
+      puts.put(object_id(page, serial), Kind::plain, std::as_bytes(std::span("sixteen letters")));
+    }
+    if (commit_soon(rig, {{puts.finish()}}) != Admission::granted) break;
+    for (Serial serial = 0; serial < serials; ++serial) erases.erase(object_id(page, serial));
+    if (page % 8 == 0) drop.parts.push_back(erases.finish());
+  }
+  if (erases.size() > 0) drop.parts.push_back(erases.finish());
+  rig.disk.set_capacity(0);
+  ASSERT_EQ(commit_soon(rig, drop), Admission::granted);
+  rig.idle();
+  EXPECT_EQ(rig.store->status().live_bytes, 0);
+}
+
+TEST(StoreFullDisk, E22ARenameThatFindsNoRoomStopsNothing) {
+  StoreOptions options = StoreOptions::tiny();
+  options.memory_bytes = 16 << 20;
+  options.min_tail_bytes = options.max_tail_bytes = 1 << 20;
+  Rig rig(1, options);
+  fill(rig, 300);
+  rig.disk.set_most_names(rig.disk.list("log").size());
+  for (int i = 0; i < 300; ++i) ASSERT_EQ(commit_soon(rig, creation(i)), Admission::granted);
+  rig.restart();
+}
+
+TEST(StoreFullDisk, M5ACleanerThatFindsEveryJobTakenChangesNoVerdict) {
+  StoreOptions options = StoreOptions::tiny();
+  options.erase_log_bytes = 0;
+  Rig rig(1, options);
+  rig.idle();
+  rig.commit(Rig::put(nth_object(0), std::string(60'000, 'x')));
+  rig.disk.set_capacity(0, "pages");
+  rig.idle();
+  const auto erase = Rig::erase(nth_object(9));
+  ASSERT_EQ(rig.store->admit(erase.parts), Admission::disk_full);
+
+  int overtaken = 0;
+  rig.disk.before = [&](const SimDisk::Operation& operation) {
+    if (operation.name != "pages/images" || overtaken++ > 0) return false;
+    rig.store->maintain();
+    EXPECT_EQ(rig.store->admit(erase.parts), Admission::disk_full);
+    return false;
+  };
+  rig.store->maintain();
+  EXPECT_GT(overtaken, 0);
+}
+
+TEST(StoreFullDisk, Q5NoLogIsKeptForACommitThatHasGivenUp) {
+  Rig rig(1);
+  rig.idle();
+  const std::uint64_t before = rig.disk.used_bytes("log");
+  Rig::Transaction large;
+  for (std::size_t n = 0; n < 2000; n += objects_per_page)
+    large.parts.push_back(creation(n).parts[0]);
+  ASSERT_EQ(rig.store->admit(large.parts), Admission::later);
+  rig.settle();
+  ASSERT_GT(rig.disk.used_bytes("log"), 5 * before);
+  for (int i = 0; i < 2; ++i) {
+    rig.disk.set_now(rig.disk.now() + std::chrono::seconds(2));
+    rig.idle();
+  }
+  EXPECT_LE(rig.disk.used_bytes("log"), 3 * before);
+}
+
+TEST(StoreBacklog, Q5LeadingPartsCountUntilTheirCommitIsFolded) {
+  Rig rig(1);
+  std::vector<Redo> parts;
+  for (PageId page = 0; page < 20; ++page) {
+    parts.push_back(Rig::put(object_id(first_page + page, 0), std::string(20'000, 'x')).parts[0]);
+  }
+  while (rig.store->admit(parts) != Admission::granted) rig.store->maintain();
+  const TransactionId id{Rig::history, rig.store->epochs().back().id, 1, 1};
+  for (const Redo& part : std::span(parts).first(19)) {
+    rig.store->append_part(id, part);
+    rig.flush_all();
+  }
+  rig.store->append_commit(id, 1, parts.back());
+  rig.flush_all();
+  EXPECT_GT(rig.store->status().backlog_bytes, 400'000);
+  EXPECT_EQ(rig.store->admit(creation(0).parts), Admission::granted) << "a small one passes";
+}
+
+}  // namespace
+}  // namespace strake::test
