@@ -89,7 +89,8 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
                                   path_of(files[i - 1]), previous_size));
       }
       if (!read_file(*reader, reached, visit)) return;
-    } catch (const Damage&) {
+    } catch (const Damage& damage) {
+      if (end_ && end_->is_torn_write(files[i], damage.frame().offset)) continue;
       if (tolerate == Tolerate::nothing || i + 1 == files.size() ||
           !stands_alone(files[i + 1], reached.number)) {
         throw;
@@ -123,16 +124,17 @@ void ArchiveReader::check_end(const ArchiveFileReader* last, CommitId reached) c
     return Corrupt(
         fmt::format("the archive's newest file, {}, is missing. Put it back", path_of(file)));
   };
-  if (end_ && (last == nullptr || files_.back() < end_->file_after))
-    throw missing(end_->file_after);
+  if (end_ && (files_.empty() || files_.back() < end_->file_after)) throw missing(end_->file_after);
   // A file is sealed just before the next is begun.
   const bool noted_as_newest = end_ && end_->file_after == files_.back();
-  if (last->records().sealed() && !noted_as_newest) throw missing(last->through().number);
+  if (last != nullptr && last->records().sealed() && !noted_as_newest)
+    throw missing(last->through().number);
   if (!end_) return;
   if (reached.number < end_->through.number) {
     throw Corrupt(fmt::format(
         "{} is damaged at byte {}: it ends too soon, and lacks commits {} to {}. Use another copy",
-        path_of(files_.back()), last->records().size(), reached.number + 1, end_->through.number));
+        path_of(files_.back()), last != nullptr ? last->records().size() : 0, reached.number + 1,
+        end_->through.number));
   }
   require_one_timeline(end_->through, reached, folder_.path() / archive_end_name);
 }

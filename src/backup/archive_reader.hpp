@@ -35,6 +35,7 @@ class ArchiveReader {
   [[nodiscard]] bool read_file(ArchiveFileReader& reader, CommitId& reached,
                                const Visit& visit) const;
   [[nodiscard]] bool stands_alone(CommitNumber file, CommitNumber reached) const;
+  // `last` has read the newest file, unless that was torn before its first record.
   void check_end(const ArchiveFileReader* last, CommitId reached) const;
   [[nodiscard]] std::string path_of(CommitNumber file) const;
 

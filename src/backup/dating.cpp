@@ -58,6 +58,10 @@ CommitNumber commit_at(WallTime time, const BackupReader& backup, const ArchiveR
     crossing.note(last, last, end->time);
   }
 
+  // The archive vouches for the very moment at which it ends.
+  if (!crossing.passed() && crossing.latest() == time)
+    crossing.note(last, last, time + WallTime::duration(1));
+
   if (!crossing.passed()) {
     const auto latest = crossing.latest();
     throw Misuse(fmt::format(
@@ -83,8 +87,8 @@ CommitNumber commit_at(WallTime time, const BackupReader& backup, const ArchiveR
 
 std::string to_string(WallTime time) {
   const auto second = std::chrono::floor<std::chrono::seconds>(time);
-  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(std::chrono::system_clock::to_time_t(second)),
-                     (time - second) / std::chrono::milliseconds(1));
+  return fmt::format("{:%FT%T}.{:09}Z", fmt::gmtime(std::chrono::system_clock::to_time_t(second)),
+                     (time - second) / std::chrono::nanoseconds(1));
 }
 
 }  // namespace strake::backup

@@ -9,7 +9,7 @@ namespace strake::backup {
 [[nodiscard]] CommitNumber commit_at(WallTime time, const BackupReader& backup,
                                      const ArchiveReader& archive);
 
-// As 2031-05-17T09:30:00.250Z.
+// As 2031-05-17T09:30:00.250000000Z: in full, so that it names the same state when it is read back.
 [[nodiscard]] std::string to_string(WallTime time);
 
 }  // namespace strake::backup

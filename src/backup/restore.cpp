@@ -113,6 +113,7 @@ class Restorer {
 
   void take(const ArchiveHeader& /*header*/) {}
   void take(const EpochMark& /*mark*/) {}
+  void take(const Padding& /*padding*/) {}
 
   std::optional<CommitNumber> until_;
   const protocol::Inventory& backup_;
@@ -135,7 +136,7 @@ CommitNumber last_commit(const Until& until, const BackupReader& backup,
                          const std::optional<ArchiveReader>& archive) {
   const Manifest& manifest = backup.manifest();
   const CommitNumber first = manifest.inventory.commit;
-  if (until == Until(first)) return first;
+  if (until == Until(first) || (until == Until(manifest.taken) && !archive)) return first;
   const auto* time = std::get_if<WallTime>(&until);
   const bool too_early = time == nullptr
                              ? until < Until(first)

@@ -38,6 +38,12 @@ std::vector<CommitNumber> archived_files(const Directory& folder) {
   return files;
 }
 
+bool ArchiveEnd::is_torn_write(CommitNumber file, std::uint64_t offset) const {
+  if (file_size == 0) return false;  // Nothing has been noted.
+  if (file == file_after) return offset >= file_size;
+  return file > file_after && file == through.number;  // It was just being begun.
+}
+
 bool merge_grant(std::vector<Extent>& extents, const ExtentRecord& record) {
   const bool fresh = record.index >= extents.size();
   if (fresh) extents.resize(std::size_t{record.index} + 1);
@@ -66,6 +72,7 @@ ArchiveFileReader::ArchiveFileReader(const Directory& folder, std::uint64_t hist
 
 std::optional<ArchiveRecord> ArchiveFileReader::next() {
   while (auto record = next_stored()) {
+    if (std::holds_alternative<Padding>(*record)) continue;
     if (const auto* mark = std::get_if<EpochMark>(&*record)) {
       epoch_ = mark->epoch;
       continue;

@@ -35,10 +35,15 @@ struct EpochMark {
   std::uint64_t epoch = 0;
 };
 
+// Fills a block before a force, so that no later write can tear what has been forced.
+struct Padding {
+  Buffer zeros;
+};
+
 // Format 1 has only the first two. In later files, all the extents and the credentials come before
 // the first commit, so that a file needs none before it.
 using ArchiveRecord = std::variant<ExtentRecord, WholeCommit, ArchiveHeader, EpochMark,
-                                   std::vector<Extent>, protocol::Credentials>;
+                                   std::vector<Extent>, protocol::Credentials, Padding>;
 
 // What a file stores. Each record says whose it is, so no file can pass for another history's.
 struct StoredRecord {
@@ -46,12 +51,16 @@ struct StoredRecord {
   ArchiveRecord record;
 };
 
-// What the files cannot say of themselves: how far they had been forced. They may go further.
+// What the files cannot say of themselves: how far they had been forced. It is forced after
+// them and before the log is let go, so what they hold beyond it is also in the log.
 struct ArchiveEnd {
   CommitNumber file_after = 0;  // Of the newest file.
   std::uint64_t file_size = 0;
   CommitId through;
   std::chrono::system_clock::time_point time;  // No other commit had been confirmed by then.
+
+  // Whether damage to a file lies in a write that was never known to be forced.
+  [[nodiscard]] bool is_torn_write(CommitNumber file, std::uint64_t offset) const;
 };
 
 inline constexpr FileKind archive_kind = {'S', 'T', 'R', 'A', 'K', 'L', 'O', 'G'};
@@ -75,7 +84,7 @@ class ArchiveFileReader {
   ArchiveFileReader(const Directory& folder, std::uint64_t history, CommitNumber after);
 
   [[nodiscard]] const std::optional<ArchiveHeader>& header() const { return header_; }
-  // Gives no header and no mark.
+  // Gives no header, mark or padding.
   [[nodiscard]] std::optional<ArchiveRecord> next();
   // The last commit that it has given, or else the one before the file.
   [[nodiscard]] CommitId through() const { return through_; }

@@ -14,13 +14,14 @@ std::uint64_t checksum_of(const WholeCommit& commit) {
   return storage::checksum(encode(commit).bytes(), 0);
 }
 
-void copy_range(const PrivateFile& from, const PrivateFile& to, std::uint64_t begin,
-                std::uint64_t end) {
+// From `begin` up to `end` of one file, to the offset `at` of another.
+void copy_range(const PrivateFile& from, std::uint64_t begin, std::uint64_t end,
+                const PrivateFile& to, std::uint64_t at) {
   std::vector<std::byte> memory(1 << 20);
   for (std::uint64_t offset = begin; offset < end; offset += memory.size()) {
     const auto piece = std::span(memory).first(std::min(memory.size(), end - offset));
     from.read_exactly(piece, offset);
-    to.write(text_of(piece), offset);
+    to.write(text_of(piece), at + offset - begin);
   }
 }
 
@@ -52,26 +53,41 @@ bool ArchiveWriter::resume(CommitNumber after) {
   try {
     ArchiveFileReader reader(folder_, source_.history, after);
     headed = reader.header().has_value();
-    for (std::optional<ArchiveRecord> record;;) {
-      whole = reader.records().end();
+    through = reader.through();
+    while (const auto record = reader.next()) {
       through = reader.through();
-      const auto* commit = record ? std::get_if<WholeCommit>(&*record) : nullptr;
+      const auto* commit = std::get_if<WholeCommit>(&*record);
       if (commit != nullptr && !headed) through_checksum_ = checksum_of(*commit);
-      if (record = reader.next(); !record) break;
     }
+    whole = reader.records().end();
   } catch (const Damage& found) {  // Bytes that were read and are wrong. No other error cuts.
     damage = found;
+    whole = found.frame();
   }
   const bool blank = !headed && through.number == after;
   if (!blank) require_ours(through);
-  if (damage) save_damaged(after, *damage);
+  if (damage && !end_.is_torn_write(after, whole.offset)) {
+    save_damaged(after, blank ? 0 : whole.offset, *damage);
+  }
+  const PrivateFile file(folder_, archive_file_name(after), O_RDWR);
   if (blank) {
-    if (damage) PrivateFile(folder_, archive_file_name(after), O_WRONLY).truncate(0);
+    if (damage) file.truncate(0);
     return false;
   }
 
-  write_again(after, whole.offset);
-  file_.emplace(folder_, archive_file_name(after), archive_kind, whole).force();
+  // After a failed force the kernel still gives the bytes back, and no later force writes them. A
+  // file that the end has not reached is in doubt only until it has a commit.
+  if (after == end_.file_after && end_.file_size > 0) {
+    copy_range(file, end_.file_size, whole.offset, file, end_.file_size);
+  } else if (after >= end_.file_after && through.number == after) {
+    copy_range(file, 0, whole.offset, file, 0);
+  }
+  file_.emplace(folder_, archive_file_name(after), archive_kind, whole);
+  if (headed) {
+    force_file();
+  } else {
+    file_->force();
+  }
   file_after_ = after;
   through_ = through.number;
   appendable_ = headed && after == earliest_file_;
@@ -79,8 +95,9 @@ bool ArchiveWriter::resume(CommitNumber after) {
   return true;
 }
 
-// A power loss tears only what the store still has. Anything worse will show as a gap.
-void ArchiveWriter::save_damaged(CommitNumber after, const Damage& damage) const {
+// Keeps the bytes that are about to be cut off. What the log no longer has will show as a gap.
+void ArchiveWriter::save_damaged(CommitNumber after, std::uint64_t from,
+                                 const Damage& damage) const {
   const std::string name = archive_file_name(after);
   const std::string stem = std::filesystem::path(name).replace_extension("damaged");
   std::string saved = stem;
@@ -88,19 +105,17 @@ void ArchiveWriter::save_damaged(CommitNumber after, const Damage& damage) const
 
   const std::string draft = draft_of(stem);
   const PrivateFile file(folder_, name, O_RDONLY);
-  const PrivateFile copy(folder_, draft, O_WRONLY | O_CREAT | O_TRUNC);
-  copy_range(file, copy, 0, file.size());
-  copy.force();
-  folder_.rename(draft, saved);
+  try {
+    const PrivateFile copy(folder_, draft, O_WRONLY | O_CREAT | O_TRUNC);
+    copy_range(file, from, file.size(), copy, 0);
+    copy.force();
+    folder_.rename(draft, saved);
+  } catch (const DiskError&) {
+    folder_.remove(draft);
+    throw;
+  }
   folder_.force();
-  spdlog::warn("cutting an archive's file back, with a copy in {}, since {}", saved, damage.what());
-}
-
-// After a failed force the kernel still gives the bytes back, and no later force writes them.
-void ArchiveWriter::write_again(CommitNumber after, std::uint64_t size) const {
-  if (after < end_.file_after) return;
-  const PrivateFile file(folder_, archive_file_name(after), O_RDWR);
-  copy_range(file, file, after == end_.file_after ? end_.file_size : 0, size);
+  spdlog::warn("moving all from byte {} on to {}, since {}", from, saved, damage.what());
 }
 
 CommitId ArchiveWriter::id_of(CommitNumber commit) const {
@@ -146,9 +161,8 @@ void ArchiveWriter::append(const LogExcerpt& excerpt,
     add(commit);
     through_ = commit.number;
   }
-  if (file_->end() != before) file_->force();
-  if (file_->end().offset >= file_bytes_ && last > file_after_) begin_file(last);
-  require_in_place();
+  const bool added = file_->end() != before;
+  if (added) force_file();
 
   if (!excerpt.commits.empty()) {
     end_.time = excerpt.commits.back().time;
@@ -156,13 +170,17 @@ void ArchiveWriter::append(const LogExcerpt& excerpt,
     end_.time = read_at;
   }
   note_end();
+  if (added) end_file_.force();
+  if (file_->end().offset >= file_bytes_ && last > file_after_) begin_file(last);
+  require_in_place();
 }
 
 void ArchiveWriter::begin_file(CommitNumber after) {
   ArchiveHeader header{id_of(after)};
   check(!file_ || after > file_after_, "no file of the archive is begun twice");
   if (file_) {
-    file_->seal();
+    // One of format 1 ends within a block, which a seal could tear.
+    if (file_->end().offset % block_size == 0) file_->seal();
     require_in_place();
     if (after == through_) header.previous = {file_after_, file_->end().offset};
   }
@@ -177,7 +195,9 @@ void ArchiveWriter::begin_file(CommitNumber after) {
   credentials_.reset();
   add(header);
   add_source(/*with_extents=*/true);
-  file_->force();
+  force_file();
+  note_end();
+  end_file_.force();
   appendable_ = current_ = true;
 }
 
@@ -194,6 +214,15 @@ void ArchiveWriter::add_source(bool with_extents) {
   }
 }
 
+void ArchiveWriter::force_file() {
+  if (file_->end().offset % block_size != 0) {
+    const std::uint64_t least = file_->size_with(StoredRecord{0, Padding{}});
+    add(Padding{Buffer::copy(std::vector<std::byte>(storage::round_up(least) - least))});
+  }
+  check(file_->end().offset % block_size == 0, "no write shares a block with forced records");
+  file_->force();
+}
+
 // What has been forced counts only if a restore from the archive's path would read it.
 void ArchiveWriter::require_in_place() const {
   const auto found = Directory::find(folder_.path());
@@ -206,9 +235,10 @@ void ArchiveWriter::require_in_place() const {
 }
 
 void ArchiveWriter::note_end() {
+  end_.file_after = file_after_;
+  end_.file_size = file_->end().offset;
   // While it writes again what was lost, a restore must still be told of the rest.
-  if (*through_ < end_.through.number) return;
-  end_ = {file_after_, file_->end().offset, id_of(*through_), end_.time};
+  if (*through_ >= end_.through.number) end_.through = id_of(*through_);
   end_file_.write(encode(end_));
 }
 

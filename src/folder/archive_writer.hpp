@@ -24,7 +24,7 @@ class ArchiveWriter {
   // Durably adds what it lacks. If commits are missing before the excerpt, it leaves a gap.
   // `read_at` is the time of day just before the excerpt was read.
   void append(const LogExcerpt& excerpt, std::chrono::system_clock::time_point read_at);
-  // Makes the record of its end durable too.
+  // Makes it durable that there was nothing to add, up to the time of the last append().
   void force_end() { end_file_.force(); }
 
   [[nodiscard]] const Directory& folder() const { return folder_; }
@@ -37,14 +37,14 @@ class ArchiveWriter {
 
  private:
   [[nodiscard]] bool resume(CommitNumber after);
-  void save_damaged(CommitNumber after, const Damage& damage) const;
-  void write_again(CommitNumber after, std::uint64_t size) const;
+  void save_damaged(CommitNumber after, std::uint64_t from, const Damage& damage) const;
   [[nodiscard]] CommitId id_of(CommitNumber commit) const;
   void require_ours(CommitId commit) const;
   [[noreturn]] void refuse(CommitNumber commit) const;
   void begin_file(CommitNumber after);
   void add(ArchiveRecord record);
   void add_source(bool with_extents);
+  void force_file();
   void require_in_place() const;
   void note_end();
 

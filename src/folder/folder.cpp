@@ -41,6 +41,12 @@ auto parse_file(const fs::path& path, std::string_view text, Parse parse) {
   throw Corrupt(fmt::format("{} is missing; put back a good copy of the file", path.string()));
 }
 
+// So that an account can be revoked on a full disk.
+void write_accounts(const Directory& folder, std::string_view text) {
+  replace_file(folder, accounts_file, text);
+  keep_room_for(folder, accounts_file, text.size());
+}
+
 // Nothing if it holds no database.
 std::optional<Directory> find_database(const fs::path& path) {
   try {
@@ -124,13 +130,13 @@ void Folder::create(const fs::path& path) {
 }
 
 void Folder::complete(const Directory& folder, const protocol::Credentials& credentials) {
-  replace_file(folder, accounts_file, credentials.accounts);
+  write_accounts(folder, credentials.accounts);
   replace_file(folder, address_file, "\n");
   replace_file(folder, keys_file, credentials.keys);
 }
 
 std::vector<std::string> Folder::completing_files() {
-  std::vector<std::string> names;
+  std::vector names{room_of(accounts_file)};
   for (const std::string name : {accounts_file, address_file, keys_file}) {
     names.insert(names.end(), {name, draft_of(name)});
   }
@@ -178,7 +184,7 @@ void Folder::change_accounts(Change change, const std::optional<Keys>& keys) con
   Accounts changed = accounts();
   change(changed);
   ++changed.revision;
-  replace_file(directory_, accounts_file, to_text(changed));
+  write_accounts(directory_, to_text(changed));
   if (keys) replace_file(directory_, keys_file, to_text(*keys));
 }
 

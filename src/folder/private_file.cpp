@@ -139,14 +139,32 @@ FileVersion version_of(const Directory& folder, const std::string& name) {
 }
 
 void replace_file(const Directory& folder, const std::string& name, std::string_view text) {
-  const std::string draft = draft_of(name);
-  folder.remove(draft);  // A crash may have left one.
-  const PrivateFile file(folder, draft, O_WRONLY | O_CREAT | O_EXCL);
-  file.copy_access(folder, name);
-  file.write(text);
-  file.force();
-  folder.rename(draft, name);
+  const auto replace_with = [&](const std::string& draft, int flags) {
+    const PrivateFile file(folder, draft, O_WRONLY | flags);
+    file.copy_access(folder, name);
+    file.write(text);
+    file.truncate(text.size());
+    file.force();
+    folder.rename(draft, name);
+  };
+  folder.remove(draft_of(name));  // A crash may have left one.
+  try {
+    replace_with(draft_of(name), O_CREAT | O_EXCL);
+  } catch (const DiskError&) {
+    folder.remove(draft_of(name));
+    if (!folder.contains(room_of(name))) throw;
+    replace_with(room_of(name), O_NOFOLLOW);
+  }
   folder.force();
+}
+
+void keep_room_for(const Directory& folder, const std::string& name, std::size_t size) {
+  try {
+    const PrivateFile room(folder, room_of(name), O_WRONLY | O_CREAT | O_NOFOLLOW);
+    room.copy_access(folder, name);
+    if (room.size() < size) room.write(std::string(size, ' '));
+  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the next change tries again.
+  }
 }
 
 }  // namespace strake

@@ -63,4 +63,9 @@ using FileVersion = std::array<std::int64_t, 4>;
 // Whoever could read the old file can read the new one, or else nothing is changed.
 void replace_file(const Directory& folder, const std::string& name, std::string_view text);
 
+// Sets room aside, if there is any, so that replace_file() can give the file a text of `size` bytes
+// on a full disk.
+void keep_room_for(const Directory& folder, const std::string& name, std::size_t size);
+[[nodiscard]] inline std::string room_of(const std::string& name) { return name + ".room"; }
+
 }  // namespace strake

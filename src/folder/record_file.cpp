@@ -18,6 +18,8 @@ struct FrameHeader {
   std::uint32_t complement = 0;
 };
 
+static_assert(sizeof(FrameHeader) == record_header);
+
 struct Stamp {
   std::uint64_t kind = 0;
   std::uint32_t version = record_format;
@@ -95,22 +97,22 @@ RecordReader::RecordReader(const Directory& folder, const std::string& name, Fil
 }
 
 std::optional<Bytes> RecordReader::next_frame() {
-  frame_ = end_.offset;
-  const auto front = bytes_at(frame_, sizeof(FrameHeader));
+  frame_ = end_;
+  const auto front = bytes_at(frame_.offset, sizeof(FrameHeader));
   if (!front) return std::nullopt;
   const auto header = load<FrameHeader>(front->data());
   if (header.size != ~header.complement) report_damage("a record's length is unreadable");
-  const auto payload = bytes_at(frame_ + sizeof header, header.size);
+  const auto payload = bytes_at(frame_.offset + sizeof header, header.size);
   if (!payload) return std::nullopt;
   if (storage::checksum(*payload, end_.chain) != header.checksum) {
     report_damage("a record fails its checksum");
   }
   if (header.size == 0) {
-    if (frame_ + sizeof header != size_) report_damage("it goes on after its end");
+    if (frame_.offset + sizeof header != size_) report_damage("it goes on after its end");
     sealed_ = true;
     return std::nullopt;
   }
-  end_ = {frame_ + sizeof header + header.size, header.checksum};
+  end_ = {frame_.offset + sizeof header + header.size, header.checksum};
   return payload;
 }
 
@@ -126,8 +128,9 @@ std::optional<Bytes> RecordReader::bytes_at(std::uint64_t offset, std::size_t si
 }
 
 void RecordReader::report_damage(std::string_view what) const {
-  throw Damage(
-      fmt::format("{} is damaged at byte {}: {}. Use another copy", path().string(), frame_, what));
+  throw Damage(fmt::format("{} is damaged at byte {}: {}. Use another copy", path().string(),
+                           frame_.offset, what),
+               frame_);
 }
 
 }  // namespace strake

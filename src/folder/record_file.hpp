@@ -19,18 +19,24 @@ using FileKind = std::array<char, 8>;
 // Files of the first format are read, and only the present one is written.
 inline constexpr std::uint32_t first_record_format = 1;
 inline constexpr std::uint32_t record_format = 3;
-
-// A file was read, and its bytes are wrong.
-class Damage : public Corrupt {
- public:
-  using Corrupt::Corrupt;
-};
+inline constexpr std::size_t record_header = 16;
 
 // A boundary between frames.
 struct RecordPoint {
   std::uint64_t offset = 0;
   std::uint64_t chain = 0;
   bool operator==(const RecordPoint&) const = default;
+};
+
+// A file was read, and its bytes are wrong.
+class Damage : public Corrupt {
+ public:
+  Damage(const std::string& message, RecordPoint frame) : Corrupt(message), frame_(frame) {}
+  // Where the bad frame begins.
+  [[nodiscard]] RecordPoint frame() const { return frame_; }
+
+ private:
+  RecordPoint frame_;
 };
 
 // Throws DiskError.
@@ -46,6 +52,11 @@ class RecordWriter {
     const std::size_t size = encoded_size(record);
     encode_into(begin_frame(size), record);
     end_frame(size);
+  }
+  // What adding `record` would make of end().offset.
+  template <class T>
+  [[nodiscard]] std::uint64_t size_with(const T& record) const {
+    return end_.offset + record_header + encoded_size(record);
   }
   // Makes the file and its name durable.
   void force();
@@ -105,7 +116,7 @@ class RecordReader {
   bool sealed_ = false;
   std::uint32_t format_ = record_format;
   RecordPoint end_;
-  std::uint64_t frame_ = 0;
+  RecordPoint frame_;
   std::vector<std::byte> buffer_;
 };
 

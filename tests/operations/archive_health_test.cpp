@@ -108,6 +108,46 @@ TEST_F(Archive, W15ThatHasLostItsEndNeitherVerifiesNorRestores) {
   EXPECT_THAT(restore_until(std::to_string(good)), reaches(good));
 }
 
+// The power fails during a force, and garbles every block that was being written.
+TEST_F(FaultyArchive, C1APowerCutTearsNothingThatWasForcedAndC3IsItsEnd) {
+  const CommitNumber last = write("forced");
+  ASSERT_TRUE(caught_up());
+  const fs::path file = newest_file_in(history_folder());
+  const std::uintmax_t forced = fs::file_size(file);
+  faults.turn_on("stall");
+  write("torn");
+  ASSERT_TRUE(eventually([&] { return fs::file_size(file) > forced; }));
+  server.kill();
+  faults.turn_off("stall");
+  std::string bytes = read_file(file);
+  const std::size_t torn = forced / block_size * block_size;
+  write_file(file, bytes.replace(torn, bytes.size(), noise(bytes.size() - torn)));
+
+  EXPECT_THAT(run_strake({"verify", archive}), succeeds());
+  EXPECT_THAT(restore(), reaches(last));
+  flip_byte(file, torn - 1);
+  EXPECT_THAT(restore(), fails(corrupt, file)) << "rot in what was forced is no tear";
+  flip_byte(file, torn - 1);
+  faults.turn_on("unwritten", static_cast<std::int64_t>(torn) - 1);
+  server.start();
+  EXPECT_TRUE(healthy());
+  EXPECT_TRUE(faults.is_on("unwritten")) << "nor does a start write to a forced block";
+  EXPECT_THAT(restore(), reaches(last + 1));
+}
+
+TEST_F(Archive, C5KeepsOnlyTheBytesThatItCutsOff) {
+  ASSERT_TRUE(caught_up());
+  fs::path file = newest_file_in(history_folder());
+  const std::uintmax_t sound = fs::file_size(file);
+  write("rotten");
+  server.stop();
+  flip_byte(file, sound + 20);
+  const std::string cut = read_file(file).substr(sound);
+  server.start();
+  ASSERT_TRUE(caught_up());
+  EXPECT_TRUE(read_file(file.replace_extension("damaged")) == cut);
+}
+
 TEST_F(Archive, E5FollowsACopyThatTakesItsPlace) {
   ASSERT_TRUE(caught_up());
   const fs::path copy = scratch.path() / "copy";

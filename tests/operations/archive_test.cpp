@@ -114,7 +114,7 @@ class ArchiveFiles : public testing::Test {
 
   // As a server would that has just started.
   void append(CommitNumber after, CommitNumber through) const {
-    ArchiveWriter writer(directory(), source, /*file_bytes=*/300);
+    ArchiveWriter writer(directory(), source, /*file_bytes=*/5 * block_size);
     for (; after < through; ++after) writer.append({after, {}, {{after + 1, {}, {Redo()}}}}, {});
   }
   [[nodiscard]] Ran verify() const { return run_strake({"verify", folder.path()}); }
@@ -138,6 +138,7 @@ TEST_F(ArchiveFiles, CarryOnFromWhereverACrashCutTheLastOne) {
   const fs::path last = files().back();
   const std::string whole = read_file(last);
   for (std::size_t size = 0; size < whole.size(); size += 5) {
+    if (size % block_size > 150 && size % 500 != 0) continue;  // The rest is padding.
     for (const std::string& garbage : {std::string(), std::string(64, '\0')}) {
       write_file(last, whole.substr(0, size) + garbage);
       append(3, 11);

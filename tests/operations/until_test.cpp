@@ -1,4 +1,6 @@
 // Restores to a time of day.
+#include <regex>
+
 #include <fmt/chrono.h>
 
 #include "operations/archive_fixture.hpp"
@@ -69,11 +71,27 @@ TEST_F(Until, W16ALocalTimeThatCameTwiceOrNeverIsRefused) {
   ASSERT_TRUE(caught_up());
   const Command zone{"env", "TZ=CET-1CEST,M3.5.0,M10.5.0/3"};
   EXPECT_THAT(restore({"--until", "2100-10-31 02:30"}, zone),
-              fails(misuse, fmt::format("2100-10-31T00:30:00.000Z (commit {}) or "
-                                        "2100-10-31T01:30:00.000Z (commit {})",
+              fails(misuse, fmt::format("2100-10-31T00:30:00.000000000Z (commit {}) or "
+                                        "2100-10-31T01:30:00.000000000Z (commit {})",
                                         in_summer, in_winter)));
   EXPECT_THAT(restore({"--until", "2100-03-28 02:30"}, zone), fails(misuse, "--until takes"));
   EXPECT_THAT(restore({"--until", "2100-10-31 03:30"}, zone), reaches(in_winter));
+}
+
+TEST_F(Until, C4APrintedTimeNamesTheStateThatItWasPrintedFor) {
+  const auto time_in = [](const Ran& ran) {
+    std::smatch found;
+    std::regex_search(ran.out, found, std::regex(R"(\S+T\S+Z)"));
+    return found.str();
+  };
+  const CommitNumber last = write("last");
+  ASSERT_TRUE(caught_up());
+  server.kill();
+  EXPECT_THAT(restore_until(time_in(restore())), reaches(last));
+  const std::string taken = time_in(run_strake({"verify", backup}));
+  EXPECT_THAT(restore_until(taken), reaches(last - 1));
+  fs::remove_all(target);
+  EXPECT_THAT(run_strake({"restore", backup, target, "--until", taken}), reaches(last - 1));
 }
 
 TEST_F(Until, StopsAtATime) {

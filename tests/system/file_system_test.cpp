@@ -130,6 +130,15 @@ TEST_F(FileSystem, C5ADatabaseVerifiesOnAReadOnlyMount) {
   EXPECT_THAT(backup::verify(home, [](auto, auto) {}), HasSubstr("ok: a database"));
 }
 
+TEST_F(FileSystem, C5AnAccountIsRevokedThoughTheDiskIsFull) {
+  Folder::create(home);
+  const Folder database(home);
+  database.add_account("leaver", Role::read_write);
+  calls.no_room_for_names = true;
+  database.revoke_account("leaver");
+  EXPECT_FALSE(database.accounts().by_name.contains("leaver"));
+}
+
 TEST_F(FileSystem, E55AnOldDiskIsMarkedThoughItIsFull) {
   Folder::create(home);
   const Folder database(home);
