@@ -125,9 +125,15 @@ void ArchiveGate::on_failure(const std::string& reason) {
   changed_.notify_all();
 }
 
-void ArchiveGate::on_survey(std::optional<std::string> problem, bool new_gap) {
+void ArchiveGate::on_gap(CommitNumber end) {
   const std::scoped_lock lock(mutex_);
-  if (new_gap) ++status_.gaps;
+  if (std::exchange(counted_gap_, end) == end) return;
+  ++status_.gaps;
+  spdlog::warn("no restore can cross the archive's gap that ends at commit {}", end);
+}
+
+void ArchiveGate::on_survey(std::optional<std::string> problem) {
+  const std::scoped_lock lock(mutex_);
   if (problem) {
     set_problem(gap_, *std::move(problem));
   } else {

@@ -32,8 +32,10 @@ class ArchiveGate {
   // The archive has all the log up to `through`. `quick` says that it could keep pace with commits.
   void on_archived(CommitNumber through, bool quick);
   void on_failure(const std::string& reason);
-  // Why a restore would not reach the present, if it would not. A `new_gap` is counted.
-  void on_survey(std::optional<std::string> problem, bool new_gap);
+  // Why a restore would not reach the present, if it would not.
+  void on_survey(std::optional<std::string> problem);
+  // Counts and logs a gap, once, even if the newest backup is past it.
+  void on_gap(CommitNumber end);
 
  private:
   void wait(std::unique_lock<std::mutex>& lock, CommitNumber commit, Time deadline);
@@ -52,6 +54,7 @@ class ArchiveGate {
   std::optional<CommitNumber> backup_;
 
   core::HostReport::Archive status_;
+  std::optional<CommitNumber> counted_gap_;
   std::optional<std::string> stuck_;
   std::optional<std::string> behind_;
   std::optional<std::string> gap_;

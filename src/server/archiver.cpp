@@ -131,6 +131,9 @@ void Archiver::read_credentials(bool surely) {
 
 void Archiver::write(const Reading& reading) {
   const auto file_before = writer_->current_file();
+  if (const auto had = writer_->through(); had && *had < reading.excerpt.after) {
+    gate_.on_gap(reading.excerpt.after);
+  }
   writer_->append(reading.excerpt, reading.time);
   const auto file = writer_->current_file();
   if (file == file_before) return;
@@ -143,20 +146,21 @@ void Archiver::write(const Reading& reading) {
 void Archiver::survey() {
   survey_due_ = LeaseClock::now() + survey_interval;
   std::optional<std::string> problem = try_to_save();
-  const std::optional<CommitNumber> gap_before = gap_;
   try {
-    gap_ = survey_->last_gap(state_->needed_from.value(), writer_->current_file().value());
-    if (gap_) {
+    const auto gap =
+        survey_->last_gap(state_->needed_from.value(), writer_->current_file().value());
+    if (gap) {
+      gate_.on_gap(*gap);
       problem = fmt::format(
           "the archive has a gap that ends at commit {}, so it cannot carry earlier backups past "
           "it; put back any files that were moved, or take a new backup",
-          *gap_);
+          *gap);
     }
   } catch (const Error& error) {
     problem = fmt::format("the archive may have a gap, as {}; mend that, or take a new backup",
                           error.what());
   }
-  gate_.on_survey(std::move(problem), gap_ && gap_ != gap_before);
+  gate_.on_survey(std::move(problem));
 }
 
 // Returns the problem, if there is one. It must not stop the archive, as the database's disk may

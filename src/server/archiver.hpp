@@ -52,7 +52,6 @@ class Archiver {
   std::optional<ArchiveWriter> writer_;
   std::optional<ArchiveSurvey> survey_;
   std::optional<Reading> unwritten_;
-  std::optional<CommitNumber> gap_;
   Time survey_due_;
   std::jthread thread_;
 };

@@ -68,6 +68,7 @@ TEST_F(StuckArchive, LeavesAGapRatherThanFillTheDisk) {
   EXPECT_TRUE(eventually([&] { return status().at("store").at("log_bytes") < 64 << 20; }));
   free();
   EXPECT_THAT(get("/health"), HasSubstr("take a new backup\n503"));
+  EXPECT_EQ(status().at("archive").at("gaps"), 1);
   EXPECT_THAT(run_strake({"verify", archive}), fails(corrupt, "lacks commits"));
   EXPECT_THAT(run_strake({"restore", backup, target, "--archive", archive}),
               fails(corrupt, "--until"));
