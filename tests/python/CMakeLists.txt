@@ -8,7 +8,7 @@ set(environment
   STRAKE_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 if(STRAKE_SANITIZE MATCHES address)
   # The interpreter is not sanitized, so the runtime has to be loaded ahead of it.
-  list(APPEND environment PYTHONMALLOC=malloc ASAN_OPTIONS=detect_leaks=0
+  list(APPEND environment PYTHONMALLOC=malloc ASAN_OPTIONS=detect_leaks=0:detect_stack_use_after_return=1
     "LD_PRELOAD=libasan.so.8 libstdc++.so.6")
 endif()
 
