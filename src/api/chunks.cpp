@@ -93,7 +93,7 @@ void Chunks::read(std::uint64_t offset, std::span<std::byte> into) const {
     std::size_t index = offset / chunk_size;
     const auto batch = std::span(pages_).subspan(index, std::min(end - index, chunks_per_fetch));
     work_->cover(batch);
-    for (const Page& page : work_->read_pages(batch, bulk)) {
+    for (const Page& page : work_->read_pages(batch, bulk, limits::stored_object)) {
       const auto chunk = page.find(chunk_serial);
       if (!chunk || chunk->bytes.size() != length(index++)) damaged();
       const Bytes rest = chunk->bytes.subspan(offset % chunk_size);

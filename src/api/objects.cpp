@@ -56,7 +56,7 @@ void Objects::prefetch(std::span<const ObjectId> ids) const {
   std::vector<PageId> pages(chunks.size());
   std::ranges::transform(chunks, pages.begin(), page_of);
   work_->cover(pages);
-  work_->prefetch(chunks);
+  work_->prefetch(chunks, limits::stored_object);
 }
 
 void Objects::release() {

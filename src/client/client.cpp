@@ -353,10 +353,16 @@ std::shared_ptr<Call> Client::ask(protocol::Request request, Footprint* asker) {
 void Client::ask(protocol::Request request, const std::shared_ptr<Call>& call, Footprint* asker) {
   call->lost = !connected();
   if (call->lost) return;
+  const std::size_t size = encoded_size(request);
+  if (auto refusal = current_->session.refusal(request, size)) {
+    call->reply = std::move(*refusal);
+    return;
+  }
   if (const auto* fetch = std::get_if<protocol::Fetch>(&request)) {
     counters_.page_misses += fetch->pages.size();
   }
   try {
+    if (size > Session::large_request) send(current_->session.tell({}, now()));
     send(current_->session.ask(std::move(request), call, asker, now()));
   } catch (const std::exception&) {
     broken_ = call->lost = true;

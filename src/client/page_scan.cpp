@@ -32,6 +32,11 @@ std::shared_ptr<Call> ask_for(Participant& participant, PageRun pages) {
   return participant.ask(std::move(request));
 }
 
+bool may_ask_ahead(Participant& participant) {
+  const Participant::Lock lock = participant.lock();
+  return participant.may_ask_ahead();
+}
+
 // Says whether the request was cut short by an overruling, and so must be made again. Pages that
 // came before one were still locked, so they belong to its snapshot.
 bool await_overruled(Participant& participant, Call& call) {
@@ -71,6 +76,7 @@ std::optional<PageScan::Step> PageScan::next() {
 
 void PageScan::read_ahead() {
   while (asked_.size() < batches_in_flight && !unasked_.empty()) {
+    if (!asked_.empty() && !may_ask_ahead(work_.participant_)) return;
     PageRun& run = unasked_.front();
     const PageRun pages{run.first, std::min(run.count, batch_pages_)};
     asked_.push_back({pages, ask_for(work_.participant_, pages)});
@@ -83,7 +89,11 @@ void PageScan::adapt(Duration latency) {
   best_latency_ = std::min(best_latency_, latency);
   const std::uint32_t wanted =
       latency - best_latency_ < queueing_allowed ? batch_pages_ * 2 : batch_pages_ / 2;
-  batch_pages_ = std::clamp<std::uint32_t>(wanted, 1, limits::pages_per_fetch / 2);
+  std::size_t bytes = 0;
+  for (const protocol::PageReply& page : arrived_) bytes += page.content.size();
+  const std::size_t fitting = limits::reply_bytes / std::max(bytes / arrived_.size(), limits::page);
+  static_assert(limits::reply_bytes / limits::page <= limits::pages_per_fetch);
+  batch_pages_ = std::max<std::uint32_t>(std::min<std::size_t>(wanted, fitting), 1);
 }
 
 }  // namespace strake::client

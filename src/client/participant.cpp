@@ -139,6 +139,7 @@ protocol::Reply& Participant::await(Lock& lock, Call& call) {
     if (fails_transaction(failure->cause)) footprint_.fail(*failure);
   }
   raise_failure();
+  fetch_withheld(lock, call);
   return *call.reply;
 }
 

@@ -52,7 +52,15 @@ class Participant {
   void start_afresh();
   void finish(bool server_knows) noexcept;
 
+  // Needs the mutex. See Session::may_ask_ahead().
+  [[nodiscard]] bool may_ask_ahead() {
+    const Client::Current* now = current();
+    return now != nullptr && now->session.may_ask_ahead();
+  }
+
  private:
+  void fetch_withheld(Lock& lock, Call& call);
+
   Client& client_;
   const bool is_view_;
   std::uint64_t session_ = 0;

@@ -10,9 +10,13 @@
 namespace strake::client {
 namespace {
 
-// Few enough that replies keep coming, and show that the server is there, if the link slows down.
-constexpr std::size_t pages_per_request = 32;
-static_assert(pages_per_request <= limits::pages_per_fetch);
+// Little enough that each reply comes within the timeout, even if the link slows down.
+constexpr std::size_t bytes_per_request = limits::reply_bytes / 2;
+static_assert(bytes_per_request / limits::page <= limits::pages_per_fetch);
+// The objects that one request names for one page. More are asked for in turn.
+constexpr std::size_t most_ranges = 8192;
+static_assert(bytes_per_request / limits::page * most_ranges * sizeof(ObjectSet::Range) <
+              Session::large_request);
 
 // More objects would push the first out of the processor's cache before they were read.
 constexpr std::ptrdiff_t most_warmed = 1024;
@@ -69,8 +73,11 @@ void Reader::fetch_object(Lock& lock, ObjectId id, bool for_update) {
   const PageRun ahead = read_ahead_.after(page_of(id));
   for (std::uint32_t i = 0; i < ahead.count; ++i) wanted.push_back({ahead.first + i});
   if (ahead.count == 0) add_neighbours(wanted);
+  const std::size_t page_bytes =
+      last_page_bytes_ > 2 * limits::page ? limits::stored_object : limits::page;
   try {
-    fetch_and_keep(lock, {wanted.data(), wanted.size()}, {.for_update = for_update});
+    fetch_and_keep(lock, {wanted.data(), wanted.size()},
+                   {.page_bytes = page_bytes, .for_update = for_update});
   } catch (const Corrupt&) {
     if (wanted.size() == 1) throw;
     // The damage may be a neighbour's.
@@ -151,7 +158,7 @@ std::optional<Object> Reader::peek(ObjectId id) {
   return find(id);
 }
 
-bool Reader::prefetch(std::span<const ObjectId> ids) {
+bool Reader::prefetch(std::span<const ObjectId> ids, std::size_t page_bytes) {
   Lock lock(client_.mutex_);
   participant_.raise_failure();
   // Memory is a round trip too. Asking for it early lets the misses overlap.
@@ -167,11 +174,15 @@ bool Reader::prefetch(std::span<const ObjectId> ids) {
   std::vector<Wanted> wanted;
   for (auto& [page, objects] : by_page(std::move(missing))) {
     const Footprint::Hold* hold = footprint_.locking ? &footprint_.holds.at(page) : nullptr;
-    if (hold == nullptr || !hold->image || !hold->locked.contains(objects)) {
-      wanted.push_back({page, std::move(objects)});
+    if (hold != nullptr && hold->image && hold->locked.contains(objects)) continue;
+    wanted.push_back({page});
+    if (hold == nullptr) continue;  // A view locks nothing.
+    for (const ObjectSet::Range range : objects.ranges()) {
+      if (wanted.back().objects.ranges().size() == most_ranges) wanted.push_back({page});
+      wanted.back().objects.add(range);
     }
   }
-  if (!wanted.empty()) fetch_and_keep(lock, wanted, {.prefetch = true});
+  if (!wanted.empty()) fetch_and_keep(lock, wanted, {.page_bytes = page_bytes, .prefetch = true});
 
   bool stubs = false;
   for_each_run(ids, [&](PageId page, auto run) {
@@ -195,7 +206,8 @@ const Page* Reader::image_of(PageId page) const {
   return seen != nullptr && *seen ? &**seen : nullptr;
 }
 
-std::vector<Page> Reader::read_pages(std::span<const PageId> pages, bool bulk) {
+std::vector<Page> Reader::read_pages(std::span<const PageId> pages, bool bulk,
+                                     std::size_t page_bytes) {
   for (Lock lock(client_.mutex_);;) {
     participant_.raise_failure();
     std::vector<Page> images(pages.size());
@@ -209,7 +221,7 @@ std::vector<Page> Reader::read_pages(std::span<const PageId> pages, bool bulk) {
         gaps.push_back(&images[i]);
       }
     }
-    auto fetched = fetch(lock, wanted, {.page_bytes = limits::stored_object, .bulk = bulk});
+    auto fetched = fetch(lock, wanted, {.page_bytes = page_bytes, .bulk = bulk});
     if (!fetched) continue;
     for (std::size_t i = 0; i < gaps.size(); ++i) *gaps[i] = std::move((*fetched)[i]);
     return images;
@@ -235,11 +247,17 @@ std::optional<Page> Reader::whole_page(PageId page) {
   return *image;
 }
 
-void Reader::fetch_round(Lock& lock, std::span<const Wanted> wanted, const FetchOptions& options,
-                         bool locking, std::vector<std::shared_ptr<Call>>& calls) {
+std::size_t Reader::fetch_round(Lock& lock, std::span<const Wanted> wanted,
+                                const FetchOptions& options, bool locking,
+                                std::vector<std::shared_ptr<Call>>& calls) {
   const std::size_t earlier = calls.size();
   const std::uint64_t received = client_.counters_.bytes_received;
+  const std::size_t pages_per_request = bytes_per_request / options.page_bytes;
   for (std::size_t first = 0; first < wanted.size(); first += pages_per_request) {
+    if (first > 0 && !participant_.may_ask_ahead()) {
+      wanted = wanted.first(first);
+      break;
+    }
     protocol::Fetch request{
         .key = footprint_.key, .bulk = options.bulk, .for_update = options.for_update};
     for (const auto& [page, objects] :
@@ -258,6 +276,7 @@ void Reader::fetch_round(Lock& lock, std::span<const Wanted> wanted, const Fetch
   client_.pace_.note(wanted.size() * options.page_bytes,
                      client_.counters_.bytes_received - received,
                      calls.back()->answered - calls[earlier]->sent);
+  return wanted.size();
 }
 
 std::optional<std::vector<Page>> Reader::fetch(Lock& lock, std::span<const Wanted> wanted,
@@ -268,8 +287,7 @@ std::optional<std::vector<Page>> Reader::fetch(Lock& lock, std::span<const Wante
     const Pace& pace = client_.pace_;
     const std::size_t bytes = options.prefetch ? pace.prefetch_bytes() : pace.bytes();
     const std::size_t count = std::min(rest.size(), bytes / options.page_bytes);
-    fetch_round(lock, rest.first(count), options, locking, calls);
-    rest = rest.subspan(count);
+    rest = rest.subspan(fetch_round(lock, rest.first(count), options, locking, calls));
   }
   if (footprint_.locking != locking) {
     probe<"read on after being overruled">();
@@ -279,7 +297,8 @@ std::optional<std::vector<Page>> Reader::fetch(Lock& lock, std::span<const Wante
   images.reserve(wanted.size());
   for (const auto& call : calls) {
     for (protocol::PageReply& page : expect<protocol::Pages>(*call->reply).pages) {
-      fetched_bytes_ += page.content.size();
+      last_page_bytes_ = page.content.size();
+      fetched_bytes_ += last_page_bytes_;
       if (locking) {
         Footprint::Hold& hold = footprint_.holds.at(page.page);
         hold.locked.add(hold.covered ? ObjectSet::all() : wanted[images.size()].objects);

@@ -22,10 +22,11 @@ class Reader {
   [[nodiscard]] std::optional<Object> find_for_update(ObjectId id) { return find_slowly(id, true); }
   // In an update, takes no lock and may give an old version.
   [[nodiscard]] std::optional<Object> peek(ObjectId id);
-  // Says whether any of the objects may be a stub.
-  bool prefetch(std::span<const ObjectId> ids);
+  // Says whether any of the objects may be a stub. Their pages are likely to hold `page_bytes`.
+  bool prefetch(std::span<const ObjectId> ids, std::size_t page_bytes);
   // Whole pages, in one round trip. It keeps nothing of them.
-  [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk);
+  [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk,
+                                             std::size_t page_bytes);
   // Only a transaction that also writes an object which this one has locked can change these pages.
   void cover(std::span<const PageId> pages);
   void release();
@@ -75,9 +76,11 @@ class Reader {
   // The pages, or nothing if the transaction was overruled meanwhile.
   [[nodiscard]] std::optional<std::vector<Page>> fetch(Lock& lock, std::span<const Wanted> wanted,
                                                        const FetchOptions& options);
-  // Asks for all of `wanted` at once, and adds the calls, answered, to `calls`.
-  void fetch_round(Lock& lock, std::span<const Wanted> wanted, const FetchOptions& options,
-                   bool locking, std::vector<std::shared_ptr<Call>>& calls);
+  // Asks for as many of `wanted` at once as the session has room for, and says how many. It adds
+  // the calls, answered, to `calls`.
+  [[nodiscard]] std::size_t fetch_round(Lock& lock, std::span<const Wanted> wanted,
+                                        const FetchOptions& options, bool locking,
+                                        std::vector<std::shared_ptr<Call>>& calls);
   void fetch_object(Lock& lock, ObjectId id, bool for_update);
   void add_neighbours(SmallVector<Wanted, 1>& wanted);
   void fetch_and_keep(Lock& lock, std::span<const Wanted> wanted, FetchOptions options);
@@ -90,6 +93,7 @@ class Reader {
   const bool is_view_;
   std::vector<Page> retired_;  // Images that bytes have been lent from.
   std::size_t fetched_bytes_ = 0;
+  std::size_t last_page_bytes_ = 0;  // Of the last page fetched. Its successors may be like it.
   ReadAhead read_ahead_;
 
   PageId viewed_id_ = 0;

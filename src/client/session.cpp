@@ -103,6 +103,26 @@ const Page* Session::for_view(const Footprint& view, PageId page, Time now) {
   return &copy->image;
 }
 
+std::optional<Failure> Session::refusal(const Request& request, std::size_t size) const {
+  // Only one page's redo cannot be split. The margin is for the rest of a message with no news.
+  if (size > limits::client_frame - limits::kib) {
+    return Failure{Cause::limit_exceeded,
+                   "the changes to one page are too large; create objects near fewer others"};
+  }
+  // The server answers these at once, so they need only one place among them all.
+  if (std::holds_alternative<Ping>(request) || std::holds_alternative<Enclose>(request)) {
+    return std::nullopt;
+  }
+  if (calls_.size() + 1 >= limits::waiting_requests ||
+      (std::holds_alternative<Commit>(request) &&
+       commits_ >= limits::unfinished_transactions - limits::open_transactions)) {
+    return Failure{
+        Cause::unavailable,
+        "the server has yet to answer too many of this connection's requests; try again"};
+  }
+  return std::nullopt;
+}
+
 ClientMessage Session::ask(Request request, std::shared_ptr<Call> call, Footprint* asker,
                            Time now) {
   if (auto* fetch = std::get_if<Fetch>(&request)) prepare(*fetch, *asker, *call);
@@ -110,6 +130,7 @@ ClientMessage Session::ask(Request request, std::shared_ptr<Call> call, Footprin
     for (const PageRedo& redo : part.pages()) ++committing_[redo.page];
     cache_.advance_generation();
   }
+  if (!call->parts.empty()) ++commits_;
   call->sent = asked_ = now;
   call->expected = std::visit(Answer{}, request).index();
   ClientMessage message = compose(std::move(request), asker, now);
@@ -156,6 +177,8 @@ ClientMessage Session::compose(Request request, Footprint* asker, Time now) {
   }
   message.disclosure.ended = std::exchange(ended_, {});
   message.disclosure.evicted = cache_.take_evicted();
+  // It does no harm if the server thinks that the rest are still cached.
+  if (message.disclosure.evicted.size() > most_news) message.disclosure.evicted.resize(most_news);
   return message;
 }
 
@@ -182,6 +205,7 @@ void Session::disclose(Footprint& footprint, Disclosure& disclosure, Time now) c
 }
 
 void Session::prepare(Fetch& fetch, const Footprint& reader, Call& call) {
+  call.bulk = fetch.bulk;
   call.bases.reserve(fetch.pages.size());
   for (PageRequest& request : fetch.pages) {
     cache_.pin(request.page);
@@ -253,6 +277,7 @@ void Session::finish(Call& call, Reply reply) {
       if (--committing_.at(redo.page) == 0) committing_.erase(redo.page);
     }
   }
+  if (!call.parts.empty()) --commits_;
   cache_.trim();
   call.reply = std::move(reply);
 }
@@ -263,6 +288,10 @@ void Session::take_pages(Pages& reply, const Call& call) {
   }
   for (std::size_t i = 0; i < reply.pages.size(); ++i) {
     PageReply& page = reply.pages[i];
+    if (page.standing == Standing::withheld) {
+      if (i == 0) throw Malformed("it withholds every page");
+      continue;
+    }
     const Page& base = call.bases[i].second;
     if (!page.replaces.is_all()) {
       page.content = page.replaces.empty() ? base : base.replace(page.replaces, page.content);

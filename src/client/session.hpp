@@ -18,6 +18,7 @@ struct Call {
 
   std::vector<std::pair<PageId, Page>> bases;  // A Fetch's pages, as the cache had them.
   std::vector<protocol::Copy> confirming;
+  bool bulk = false;
 
   std::vector<Redo> parts;  // A Commit's.
   // Cached pages before and after those, if they were built while the commit was on its way.
@@ -66,6 +67,14 @@ class Session {
   [[nodiscard]] const Page* retained(PageId page, Time now);
   // The page as the view must see it, if the cache can tell (C4).
   [[nodiscard]] const Page* for_view(const Footprint& view, PageId page, Time now);
+
+  // Whether a request that nobody needs yet may be sent. It leaves room for those that are needed.
+  [[nodiscard]] bool may_ask_ahead() const { return calls_.size() < limits::waiting_requests / 4; }
+  // Why the server would not take the request, whose encoding has `size` bytes.
+  [[nodiscard]] std::optional<protocol::Failure> refusal(const protocol::Request& request,
+                                                         std::size_t size) const;
+  // A request that is larger than this needs a message with no other news.
+  static constexpr std::size_t large_request = limits::client_frame / 2;
 
   // Each gives the next message to send. `call` gets its reply, and `asker` is made known.
   [[nodiscard]] protocol::ClientMessage ask(protocol::Request request, std::shared_ptr<Call> call,
@@ -119,6 +128,7 @@ class Session {
   protocol::MessageNumber sent_ = 0;
   protocol::MessageNumber received_ = 0;
   HashMap<protocol::MessageNumber, std::shared_ptr<Call>> calls_;
+  std::size_t commits_ = 0;  // Among those.
   std::vector<Footprint*> open_;
   std::size_t news_ = 0;  // Since the last message.
   std::vector<protocol::Key> ended_;

@@ -82,22 +82,23 @@ std::optional<Object> Work::lend(const WriteSet::Write& write) {
   return write.object();
 }
 
-bool Work::prefetch(std::span<const ObjectId> ids) {
+bool Work::prefetch(std::span<const ObjectId> ids, std::size_t page_bytes) {
   // Sharing a contested object first would bring back the deadlock that made it so.
   for (const ObjectId id : std::vector(contested_)) {
     if (std::ranges::find(ids, id) != ids.end()) std::ignore = find(id);
   }
-  if (!writes_.has_private()) return reader_.prefetch(ids);
+  if (!writes_.has_private()) return reader_.prefetch(ids, page_bytes);
   SmallVector<ObjectId, 2> shared;
   std::ranges::remove_copy_if(ids, std::back_inserter(shared),
                               [&](ObjectId id) { return writes_.is_private(page_of(id)); });
-  return !shared.empty() && reader_.prefetch({shared.data(), shared.size()});
+  return !shared.empty() && reader_.prefetch({shared.data(), shared.size()}, page_bytes);
 }
 
-std::vector<Page> Work::read_pages(std::span<const PageId> pages, bool bulk) {
+std::vector<Page> Work::read_pages(std::span<const PageId> pages, bool bulk,
+                                   std::size_t page_bytes) {
   std::vector<PageId> shared(pages.begin(), pages.end());
   std::erase_if(shared, [&](PageId page) { return writes_.is_private(page); });
-  std::vector<Page> committed = reader_.read_pages(shared, bulk);
+  std::vector<Page> committed = reader_.read_pages(shared, bulk, page_bytes);
   std::vector<Page> images;
   images.reserve(pages.size());
   for (auto next = committed.begin(); const PageId page : pages) {

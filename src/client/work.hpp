@@ -36,10 +36,11 @@ class Work {
   // For hints: in an update it takes no lock, and may give an old version.
   [[nodiscard]] std::optional<Object> peek(ObjectId id);
   // Says whether any of the objects may be a stub.
-  bool prefetch(std::span<const ObjectId> ids);
+  bool prefetch(std::span<const ObjectId> ids, std::size_t page_bytes = limits::page);
   // Whole pages with this transaction's changes, absences locked too. The caller's copies keep
   // their bytes alive. A `bulk` read leaves the caches as they are.
-  [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk);
+  [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk,
+                                             std::size_t page_bytes = limits::page);
   [[nodiscard]] Page read_page(PageId page) { return read_pages({&page, 1}, false).front(); }
   void cover(std::span<const PageId> pages) { reader_.cover(pages); }  // As in Reader.
   [[nodiscard]] std::size_t cache_capacity() const { return client_.cache_.capacity(); }

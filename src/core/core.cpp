@@ -149,7 +149,8 @@ void Core::on_open(ConnectionId connection, Peer peer, const protocol::Hello& he
   State& core = *state_;
   if (core.halted) return core.host.close(connection);
   if (auto failure = core.refusal(hello)) return core.refuse(connection, std::move(*failure));
-  const Session& session = core.sessions.open(connection, std::move(peer), hello.label, now);
+  Session& session = core.sessions.open(connection, std::move(peer), hello.label, now);
+  session.refetches = hello.protocol != protocol::oldest_version;
   core.host.send(connection, {.frame = protocol::Welcome{core.sessions.witness(), session.id,
                                                          core.settings.read_lease,
                                                          core.settings.session_lease}});

@@ -32,8 +32,7 @@ struct Exchange {
   void require_new(Key key) const {
     require(!session.readers.contains(key) && !session.transactions.contains(key),
             "a key is in use");
-    // Commits that a client has stopped waiting for count here too, so allow for them.
-    require(session.readers.size() + session.transactions.size() < 4 * limits::open_transactions,
+    require(session.readers.size() + session.transactions.size() < limits::unfinished_transactions,
             "too many transactions are open");
   }
 

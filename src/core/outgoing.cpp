@@ -25,18 +25,25 @@ auto unfilled(Outgoing& outgoing) {
          std::views::filter([](const protocol::PageReply& page) { return !page.replaces.empty(); });
 }
 
-void fill(protocol::PageReply& page, Page image) {
+void fill(protocol::PageReply& page, Page image, std::size_t& room) {
+  if (room == 0) {
+    page = {.page = page.page, .standing = protocol::Standing::withheld};
+    return;
+  }
   if (!image.whole()) page.replaces = ObjectSet::all();
   page.content = page.replaces.is_all() ? std::move(image) : image.select(page.replaces);
+  room -= std::min(room, page.content.size());
 }
 
 bool fill_from_memory(Outgoing& outgoing, Store& store) {
   const auto& all = std::get<protocol::Pages>(reply_in(outgoing.frame)).pages;
   for (protocol::PageReply& page : unfilled(outgoing)) {
     outgoing.pages_filled = &page - all.data();
-    std::optional<Page> image = store.try_read(page.page, *outgoing.pages_from, outgoing.bulk);
+    std::optional<Page> image =
+        outgoing.room == 0 ? Page()
+                           : store.try_read(page.page, *outgoing.pages_from, outgoing.bulk);
     if (!image) return false;
-    fill(page, std::move(*image));
+    fill(page, std::move(*image), outgoing.room);
   }
   return true;
 }
@@ -46,7 +53,7 @@ void fill_from_disk(Outgoing& outgoing, Store& store) {
   for (const protocol::PageReply& page : unfilled(outgoing)) ids.push_back(page.page);
   auto images = store.read(ids, *outgoing.pages_from, outgoing.bulk);
   for (auto image = images.begin(); protocol::PageReply & page : unfilled(outgoing)) {
-    fill(page, std::move(*image++));
+    fill(page, std::move(*image++), outgoing.room);
   }
 }
 

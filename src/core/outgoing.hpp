@@ -1,5 +1,6 @@
 #pragma once
 #include <functional>
+#include <limits>
 #include <optional>
 
 #include "core/premises.hpp"
@@ -15,6 +16,7 @@ struct Outgoing {
   std::optional<Snapshot> pages_from;
   bool bulk = false;  // Other connections' frames may go first.
   std::size_t pages_filled = 0;
+  std::size_t room = std::numeric_limits<std::size_t>::max();  // For further bytes of pages.
   std::optional<TransactionId> verdict_of;
   std::function<std::string(const StoreStatus&, const HostReport&)> status;
   bool with_credentials = false;

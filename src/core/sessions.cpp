@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "model/limits.hpp"
+
 namespace strake::core {
 
 std::string describe(const Session& session, const std::string& label) {
@@ -75,6 +77,7 @@ void Sessions::send(Session& session, MessageNumber reply_to, protocol::Reply re
   if (session.has_news) collect_(session);
   ++session.sent;
   ++messages_sent_;
+  if (session.refetches) rest.room = limits::reply_bytes;
   rest.frame = protocol::ServerMessage{.seen = session.received,
                                        .visible = visible_,
                                        .witness = witness_,

@@ -30,8 +30,8 @@ struct Settings {
   // A transaction with this many locks goes on to lock whole files, and then the database.
   std::size_t locks_before_files = 8192;
   std::size_t locks_before_database = 65536;
-  std::size_t locked_ranges = std::size_t{4} << 20;  // For each session.
-  std::size_t waiting_requests = 8192;               // Likewise.
+  std::size_t locked_ranges = std::size_t{4} << 20;         // For each session.
+  std::size_t waiting_requests = limits::waiting_requests;  // Likewise.
 
   // Watchers hear of a commit within an interval, in which all together get about `watch_notes`.
   Duration watch_interval = 192ms;

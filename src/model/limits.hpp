@@ -21,10 +21,15 @@ inline constexpr std::size_t upload_tails = 8 * mib;
 
 inline constexpr std::size_t client_frame = 8 * mib;
 inline constexpr std::size_t pages_per_fetch = 128;
+// Once a reply has this many bytes of pages, it withholds the rest.
+inline constexpr std::size_t reply_bytes = 512 * kib;
 inline constexpr std::size_t server_frame = (pages_per_fetch + 4) * spilled_page;
 inline constexpr std::size_t confirmations_per_fetch = 1024;
 inline constexpr std::size_t enclosing_updates = 128;
-inline constexpr std::size_t open_transactions = 1024;   // Per session.
+inline constexpr std::size_t open_transactions = 1024;  // Per session.
+// Per session: those, and the commits that its client has stopped waiting for.
+inline constexpr std::size_t unfinished_transactions = 4 * open_transactions;
+inline constexpr std::size_t waiting_requests = 8192;    // Per session.
 inline constexpr std::size_t claimed_objects = 200'000;  // Per session; neighbours count once.
 inline constexpr std::size_t watches = 1024;             // Per session.
 inline constexpr std::size_t watched = 200'000;          // Objects and files, per session.

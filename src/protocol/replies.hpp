@@ -10,6 +10,7 @@ enum class Standing : std::uint8_t {
   untracked,   // Nothing: it is private to the transaction that asked.
   unretained,  // It is the newest version, and the next message after a change will say so.
   retained,    // Also, it will not change within the read lease without a callback.
+  withheld,    // The reply had no room for the page, which must be fetched again.
 };
 
 struct PageReply {

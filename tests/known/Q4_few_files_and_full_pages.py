@@ -52,10 +52,3 @@ def test_binding_into_a_full_leaf():
         with contextlib.suppress(strake.LimitExceeded):
             tx.commit()
     db.update(bind)
-
-
-def test_prefetch_of_full_pages():
-    server = Server(memory="1GiB")
-    pages = spill(server.connect(), 100)
-    with server.connect().view() as view:
-        view.prefetch([parts[0] for parts in pages])
