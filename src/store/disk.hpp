@@ -77,8 +77,8 @@ class Disk {
   // A number for a file, a folder or, as "", the database's folder. Renames, remounts and reboots
   // keep it, and a copy has another.
   [[nodiscard]] virtual std::uint64_t fingerprint(const std::string& name) = 0;
-  // Whether the folder is neither a link nor a mount, so that it is no other database folder's.
-  [[nodiscard]] virtual bool lies_inside(const std::string& folder) = 0;
+  // Whether a folder or file is no link of any kind and no mount, and so no other database's.
+  [[nodiscard]] virtual bool lies_inside(const std::string& name) = 0;
   // How to name a file or folder to an operator.
   [[nodiscard]] virtual std::string path(const std::string& name) const = 0;
   // The time of day, which may step either way. It only dates the log's groups.

@@ -17,7 +17,7 @@ namespace {
 
 struct statx examine(int at, const char* name, int flags, const std::filesystem::path& path) {
   struct statx status{};
-  if (statx(at, name, flags, STATX_TYPE | STATX_INO | STATX_BTIME, &status) != 0) {
+  if (statx(at, name, flags, STATX_TYPE | STATX_NLINK | STATX_INO | STATX_BTIME, &status) != 0) {
     throw_disk_error("examine", path);
   }
   return status;
@@ -50,10 +50,11 @@ std::uint64_t fingerprint(int file, const std::filesystem::path& path) {
   return storage::checksum(std::as_bytes(std::span(facts)), 0);
 }
 
-bool is_plain_directory(const Directory& parent, const std::string& name) {
+bool is_only_name(const Directory& parent, const std::string& name) {
   const auto above = examine(parent.descriptor(), "", AT_EMPTY_PATH, parent.path());
   const auto it =
       examine(parent.descriptor(), name.c_str(), AT_SYMLINK_NOFOLLOW, parent.path() / name);
+  if (S_ISREG(it.stx_mode)) return it.stx_nlink <= 1;
   return S_ISDIR(it.stx_mode) && (it.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 &&
          it.stx_dev_major == above.stx_dev_major && it.stx_dev_minor == above.stx_dev_minor;
 }

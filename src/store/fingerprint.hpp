@@ -7,7 +7,7 @@ namespace strake {
 // Of an open file or directory: the same across renames, remounts and reboots, but not for a copy.
 // `path` is for messages.
 [[nodiscard]] std::uint64_t fingerprint(int file, const std::filesystem::path& path);
-// Whether the name is a directory that is neither a link nor a mount.
-[[nodiscard]] bool is_plain_directory(const Directory& parent, const std::string& name);
+// Whether the name is no symbolic link, no mount, and not one of a file's several hard links.
+[[nodiscard]] bool is_only_name(const Directory& parent, const std::string& name);
 
 }  // namespace strake

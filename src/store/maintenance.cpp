@@ -1,5 +1,7 @@
 #include "store/maintenance.hpp"
 
+#include "store/ownership.hpp"
+
 namespace strake::storage {
 namespace {
 
@@ -11,7 +13,7 @@ constexpr auto retirement_period = std::chrono::minutes(1);
 
 }  // namespace
 
-Maintenance::Maintenance(const Disk& disk, const StoreOptions& options, Contents& contents,
+Maintenance::Maintenance(Disk& disk, const StoreOptions& options, Contents& contents,
                          Segments& segments, const LogWriter& log, Checkpoints& checkpoints,
                          Space& space, LogTail& tail, TailMemory& tail_memory)
     : disk_(disk),
@@ -191,11 +193,14 @@ bool Maintenance::remove_spare(bool eager) {
   return true;
 }
 
-// So that a log which has lost its end is not taken for whole.
+// So that a log which has lost its end is not taken for whole, nor an older copy for this folder.
 Progress Maintenance::record_log_end() {
   const Time now = disk_.steady_now();
   if (now - log_end_recorded_ >= log_end_period) {
-    checkpoints_.record_log_end(log_.forced());
+    const std::uint64_t end = log_.forced();
+    checkpoints_.record_log_end(end);
+    if (std::exchange(log_end_marked_, end) != end && checkpoints_.root().parts_marked)
+      advance_first_mark(disk_);
     log_end_recorded_ = now;
   }
   return Progress::none;

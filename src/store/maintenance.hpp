@@ -10,7 +10,7 @@ namespace strake::storage {
 // Chooses the next step of background work. Thread-safe, and no caller ever waits for another.
 class Maintenance {
  public:
-  Maintenance(const Disk& disk, const StoreOptions& options, Contents& contents, Segments& segments,
+  Maintenance(Disk& disk, const StoreOptions& options, Contents& contents, Segments& segments,
               const LogWriter& log, Checkpoints& checkpoints, Space& space, LogTail& tail,
               TailMemory& tail_memory);
 
@@ -53,7 +53,7 @@ class Maintenance {
   Progress checkpoint(bool eager);
   Progress record_log_end();
 
-  const Disk& disk_;
+  Disk& disk_;
   const StoreOptions options_;
   Contents& contents_;
   Segments& segments_;
@@ -71,6 +71,7 @@ class Maintenance {
   std::atomic<bool> checkpoint_failed_ = false;
   std::atomic<unsigned> stepping_ = 0;  // How many threads are in step().
   std::uint64_t steps_since_mending_ = 0;
+  std::uint64_t log_end_marked_ = log_.forced();
   std::atomic<std::uint64_t> steps_ = 0;
   std::atomic<std::uint64_t> backlog_limit_ = 0;
   Turn changing_segments_;

@@ -74,8 +74,6 @@ bool make_mark(Disk& disk, Mark mark) {
   return rename_mark(disk, draft, mark);
 }
 
-}  // namespace
-
 void require_unshared(Disk& disk) {
   for (const char* part : store_folders) {
     for (const Mark& mark : marks_in(disk, part)) {
@@ -87,6 +85,21 @@ void require_unshared(Disk& disk) {
           "copy of its own, as `cp -aL` does. Only if the other is gone for good, remove {} and "
           "run `strake adopt`",
           disk.path(part), disk.path(mark.name())));
+    }
+  }
+}
+
+}  // namespace
+
+void require_adoptable(Disk& disk) {
+  require_unshared(disk);
+  for (const char* part : store_folders) {
+    for (const std::string& name : disk.list(part)) {
+      if (disk.lies_inside(name)) continue;
+      throw CopiedFolder(
+          fmt::format("{} is a link, so it may also be another database folder's. Adopt a copy "
+                      "that has files of its own, as `cp -aL` makes",
+                      disk.path(name)));
     }
   }
 }
@@ -129,6 +142,12 @@ void advance_marks(Disk& disk) {
       if (!count) count = mark.count + 1;
       if (!rename_mark(disk, mark.name(), {part, disk.fingerprint(""), mark.self, *count})) return;
     }
+  }
+}
+
+void advance_first_mark(Disk& disk) {
+  for (const Mark& mark : marks_in(disk, first_part)) {
+    rename_mark(disk, mark.name(), {mark.part, mark.owner, mark.self, mark.count + 1});
   }
 }
 

@@ -6,7 +6,8 @@
 //
 // 1. the fingerprint of the database folder, so that another that links to the part is noticed;
 // 2. the fingerprints of the part and of the mark itself, which no copy has;
-// 3. a count that grows at each start and stop, so that an older copy which is written over the
+// 3. a count that grows at each start and stop and as the log grows, so that an older copy which is
+// written over the
 //    folder brings a second mark.
 namespace strake {
 
@@ -20,12 +21,14 @@ namespace storage {
 
 // Throws CopiedFolder, changing nothing. Marks may be missing unless the root says `marked`.
 void require_original(Disk& disk, bool marked);
-// Throws CopiedFolder if a part belongs to another database folder.
-void require_unshared(Disk& disk);
+// Throws CopiedFolder if a part, or any file of one, may also be another database folder's.
+void require_adoptable(Disk& disk);
 // Gives each part a true mark and no other, or says that there is no room.
 [[nodiscard]] bool mark_parts(Disk& disk);
 // Advances the count of true marks, as far as there is room.
 void advance_marks(Disk& disk);
+// Likewise for one part, which is enough while a server runs. advance_marks() has come first.
+void advance_first_mark(Disk& disk);
 
 }  // namespace storage
 }  // namespace strake

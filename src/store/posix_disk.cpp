@@ -104,7 +104,10 @@ std::uint64_t PosixDisk::fingerprint(const std::string& name) {
   return strake::fingerprint(held(name).open(file_of(name), O_RDONLY).get(), path(name));
 }
 
-bool PosixDisk::lies_inside(const std::string& folder) { return is_plain_directory(root_, folder); }
+bool PosixDisk::lies_inside(const std::string& name) {
+  return name == folder_of(name) ? is_only_name(root_, name)
+                                 : is_only_name(held(name), file_of(name));
+}
 
 std::string PosixDisk::path(const std::string& name) const { return root_.path() / name; }
 

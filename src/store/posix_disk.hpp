@@ -29,7 +29,7 @@ class PosixDisk : public Disk {
   void force_folder(const std::string& folder) override;
   std::uint64_t free_bytes(const std::string& folder) override;
   std::uint64_t fingerprint(const std::string& name) override;
-  bool lies_inside(const std::string& folder) override;
+  bool lies_inside(const std::string& name) override;
   [[nodiscard]] std::string path(const std::string& name) const override;
   [[nodiscard]] std::chrono::system_clock::time_point now() const override;
   std::uint64_t random() override;

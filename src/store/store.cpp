@@ -214,7 +214,7 @@ Store::Store(Disk& disk, const StoreOptions& options, std::uint64_t epoch)
 Store::~Store() = default;
 
 void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
-  require_unshared(disk);
+  require_adoptable(disk);
   Root root = read_root(disk);
   // Whatever copied the files may have left them in memory.
   for (const char* folder : store_folders) {

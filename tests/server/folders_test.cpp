@@ -85,6 +85,18 @@ TEST_F(Folders, E2AFolderThatMovedToAnotherDiskCanKeepItsLinkedLog) {
   expect_served("steel");
 }
 
+TEST_F(Folders, D1ACopyWhoseFilesAreLinksIsNotAdopted) {
+  put("steel");
+  server.stop();
+  for (const char* links : {"-al", "-as"}) {
+    ASSERT_THAT(run({"cp", links, db, other}), succeeds());
+    EXPECT_THAT(adopt(other, "--new-history"), fails(copied_folder, "is a link"));
+    expect_served("steel");
+    server.stop();
+    fs::remove_all(other);
+  }
+}
+
 TEST_F(Folders, W7AnOlderCopyIsNotServedHoweverItIsPutBack) {
   put("wood");
   server.stop();

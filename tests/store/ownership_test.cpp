@@ -29,6 +29,18 @@ class StoreCopy : public testing::Test {
     disk.before = nullptr;
   }
 
+  // After a crash, and into the same files.
+  void put_back(SimDisk& old) {
+    rig.store.reset();
+    rig.disk.crash();
+    for (const char* folder : store_folders) {
+      for (const std::string& name : old.list(folder)) {
+        if (!rig.disk.open(name)) std::ignore = rig.disk.create(name);
+        rig.disk.contents(name) = old.contents(name);
+      }
+    }
+  }
+
   Rig rig{1};
 };
 
@@ -46,13 +58,17 @@ TEST_F(StoreCopy, W7IsNoticedWhenWrittenOverTheOriginalsFiles) {
   const auto old = rig.disk.copy();
   rig.restart();
   rig.churn(5);
-  rig.store.reset();
-  for (const char* folder : store_folders) {
-    for (const std::string& name : old->list(folder)) {
-      if (!rig.disk.open(name)) std::ignore = rig.disk.create(name);
-      rig.disk.contents(name) = old->contents(name);
-    }
-  }
+  put_back(*old);
+  expect_refusal(rig.disk, "is a copy");
+}
+
+TEST_F(StoreCopy, D2FromTheRunThatCrashedIsNoticedToo) {
+  rig.restart();
+  const auto old = rig.disk.copy();
+  rig.churn(5);
+  rig.disk.set_now(rig.disk.now() + std::chrono::seconds(1));
+  rig.store->maintain();
+  put_back(*old);
   expect_refusal(rig.disk, "is a copy");
 }
 

@@ -64,7 +64,7 @@ class SimDisk final : public Disk {
   void force_folder(const std::string& folder) override;
   std::uint64_t free_bytes(const std::string& folder) override;
   std::uint64_t fingerprint(const std::string& name) override;
-  bool lies_inside(const std::string& folder) override { return !linked_.contains(folder); }
+  bool lies_inside(const std::string& name) override { return !linked_.contains(name); }
   [[nodiscard]] std::string path(const std::string& name) const override { return "sim/" + name; }
   [[nodiscard]] std::chrono::system_clock::time_point now() const override;
   [[nodiscard]] Time steady_now() const override;
