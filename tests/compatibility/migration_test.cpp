@@ -21,7 +21,7 @@ class Migration : public testing::Test {
     for (const char* part : store_folders) {
       for (const auto& entry :
            std::filesystem::directory_iterator(folder.path() / "database" / part)) {
-        const std::string name = part + ("/" + entry.path().filename().string());
+        const std::string name = part / entry.path().filename();
         const std::string text = read_file(entry);
         const auto file = old.create(name);
         ASSERT_TRUE(file->reserve(text.size()));

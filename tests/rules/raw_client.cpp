@@ -4,8 +4,6 @@
 
 namespace strake::sim {
 
-using namespace protocol;
-
 RawClient::RawClient(World& world, std::string name)
     : station(world.add_workstation(std::move(name))),
       scheduler_(world.scheduler()),
@@ -15,42 +13,44 @@ RawClient::RawClient(World& world, std::string name)
   scheduler_.wait_until([this] { return welcomed_ || closed_; }, 1s);
 }
 
-void RawClient::send(Request request, Disclosure disclosure) {
+void RawClient::send(protocol::Request request, protocol::Disclosure disclosure) {
   ++sent_;
-  link_.send(encode(ClientMessage{.horizon = horizon_,
-                                  .renew = link_.now(),
-                                  .disclosure = std::move(disclosure),
-                                  .request = std::move(request)}));
+  link_.send(encode(protocol::ClientMessage{.horizon = horizon_,
+                                            .renew = link_.now(),
+                                            .disclosure = std::move(disclosure),
+                                            .request = std::move(request)}));
 }
 
-Reply RawClient::ask(Request request, Disclosure disclosure) {
+protocol::Reply RawClient::ask(protocol::Request request, protocol::Disclosure disclosure) {
   send(std::move(request), std::move(disclosure));
-  const MessageNumber number = sent_;
+  const protocol::MessageNumber number = sent_;
   scheduler_.wait_until([&] { return replies_.contains(number) || closed_; }, 60s);
-  return replies_.contains(number) ? replies_[number] : Failure{Cause::unavailable, "no reply"};
+  return replies_.contains(number) ? replies_[number]
+                                   : protocol::Failure{protocol::Cause::unavailable, "no reply"};
 }
 
-Standing RawClient::fetch(PageId page) {
-  const Key key = ++last_view_;
-  const Reply reply = ask(Fetch{.key = key, .pages = {{.page = page}}}, {.anchored = {key}});
+protocol::Standing RawClient::fetch(PageId page) {
+  const protocol::Key key = ++last_view_;
+  const protocol::Reply reply =
+      ask(protocol::Fetch{.key = key, .pages = {{.page = page}}}, {.anchored = {key}});
   send({}, {.ended = {key}});
-  return std::get<Pages>(reply).pages.at(0).standing;
+  return std::get<protocol::Pages>(reply).pages.at(0).standing;
 }
 
 void RawClient::on_connected(client::Link::Attempt /*attempt*/) {
-  link_.send(encode(Hello{.account = "engineer", .label = station.machine.name()}));
+  link_.send(encode(protocol::Hello{.account = "engineer", .label = station.machine.name()}));
 }
 
 void RawClient::on_frame(client::Link::Attempt /*attempt*/, Bytes bytes) {
-  auto frame = decode<ServerFrame>(bytes);
-  welcomed_ = welcomed_ || std::holds_alternative<Welcome>(frame);
-  if (auto* message = std::get_if<ServerMessage>(&frame)) {
+  auto frame = decode<protocol::ServerFrame>(bytes);
+  welcomed_ = welcomed_ || std::holds_alternative<protocol::Welcome>(frame);
+  if (auto* message = std::get_if<protocol::ServerMessage>(&frame)) {
     horizon_ = message->visible;
     replies_[message->reply_to] = std::move(message->reply);
   }
 }
 
-void RawClient::on_closed(client::Link::Attempt /*attempt*/, const Failure& /*why*/) {
+void RawClient::on_closed(client::Link::Attempt /*attempt*/, const protocol::Failure& /*why*/) {
   closed_ = true;
 }
 
