@@ -121,6 +121,10 @@ CommitNumber Work::commit() {
     if (id_given_ && failure->cause != Cause::settled && client_.issued_now(id_)) {
       client_.current_->unused.insert(id_.sequence);
     }
+    if (footprint.overruled && !footprint.failure) {  // It has written nothing, as above.
+      lock.unlock();
+      return commit();
+    }
     // A Loss, which comes first, says more than the reply to a commit that crossed it.
     footprint.fail(footprint.overruled.value_or(*failure));
     participant_.raise_failure();

@@ -1,26 +1,32 @@
 #include "core/callbacks.hpp"
 
 #include "base/probe.hpp"
+#include "core/steps.hpp"
 
 namespace strake::core {
 
 void Callbacks::start(PageId page, SessionId writer, Time now) {
   Contested& contested = pages_[page];
+  ++steps_taken;
   ++contested.certifiers;
   std::size_t called = 0;
   copies_.recall(page, writer, [&](SessionId id) {
+    ++steps_taken;
     Session& holder = *sessions_.find(id);
     // C1: whether or not it is waited for, the holder hears of this before its next renewal.
     if (holder.open) holder.notices.recalled.push_back(page);
     if (holder.read_lease_end <= now) return probe<"lock broken after its lease">();
 
     // C13: a later renewal does not move the deadline.
+    if (holder.callbacks.empty() || holder.callbacks.back().deadline != holder.read_lease_end) {
+      deadlines_.emplace(holder.read_lease_end, id);
+    }
     holder.callbacks.push_back({page, holder.sent + 1, holder.read_lease_end, now});
-    deadlines_.emplace(holder.read_lease_end, id);
-    holder.notices.answer = true;
+    const bool has_turn = std::exchange(holder.notices.answer, true);
     ++contested.unanswered;
     ++sent_;
     if (++called <= settings_.callback_burst) return sessions_.hurry(holder);
+    if (has_turn) return;
     probe<"callback paced">();
     if (paced_.empty()) next_burst_ = now + settings_.callback_interval;
     paced_.push_back(id);
@@ -34,6 +40,7 @@ void Callbacks::finish(PageId page) {
 }
 
 bool Callbacks::settled(PageId page, std::uint64_t transaction) {
+  ++steps_taken;
   Contested& contested = pages_.at(page);
   if (contested.unanswered == 0) return true;
   auto& waiters = contested.waiters;

@@ -26,6 +26,11 @@ class Callbacks {
   // If not, take_woken() gives `transaction` when it is.
   [[nodiscard]] bool settled(PageId page, std::uint64_t transaction);
   [[nodiscard]] std::vector<std::uint64_t> take_woken() { return std::exchange(woken_, {}); }
+  // Whether the page has been called back, and nobody may still have reads of it to disclose.
+  [[nodiscard]] bool all_answered(PageId page) const {
+    const Contested* contested = find_in(pages_, page);
+    return contested != nullptr && contested->unanswered == 0;
+  }
   // C3.
   [[nodiscard]] bool may_retain(PageId page) const { return !pages_.contains(page); }
 

@@ -2,19 +2,40 @@
 
 #include <fmt/format.h>
 
+#include "core/steps.hpp"
 #include "model/limits.hpp"
 
 namespace strake::core {
 namespace {
 
 std::size_t weight(const ClaimTable::Claim& claim) {
-  std::size_t ranges = 1;
+  std::size_t ranges = 0;
   for (const auto& part : claim.objects)
     ranges += std::max<std::size_t>(part.objects.ranges().size(), 1);
-  return ranges;
+  return std::max<std::size_t>(ranges, 1);
+}
+
+auto interval_of(ObjectSet::Range range) {
+  return boost::icl::interval<std::uint64_t>::right_open(range.first,
+                                                         std::uint64_t{range.last} + 1);
 }
 
 }  // namespace
+
+void ClaimTable::Share::count(const ObjectSet& objects, std::int64_t change) {
+  steps_taken += objects.ranges().size();
+  for (const auto range : objects.ranges()) claims_by_serial.add({interval_of(range), change});
+}
+
+std::optional<Serial> ClaimTable::Share::overlap(const ObjectSet& objects) const {
+  for (const auto range : objects.ranges()) {
+    ++steps_taken;
+    const auto [first, last] = claims_by_serial.equal_range(interval_of(range));
+    if (first != last)
+      return std::max(range.first, static_cast<Serial>(boost::icl::first(first->first)));
+  }
+  return std::nullopt;
+}
 
 std::optional<Failure> ClaimTable::take(Owner owner, Claim claim) {
   const SessionId session = owner.first;
@@ -29,7 +50,11 @@ std::optional<Failure> ClaimTable::take(Owner owner, Claim claim) {
   }
   ranges_[session] += weight(claim);
   const Claim& taken = claims_[owner] = std::move(claim);
-  for (const auto& [page, objects] : taken.objects) pages_[page].push_back({owner, &objects});
+  for (const auto& [page, objects] : taken.objects) {
+    Share& share = pages_[page][session];
+    share.parts[owner.second] = &objects;
+    share.count(objects, 1);
+  }
   return std::nullopt;
 }
 
@@ -37,9 +62,12 @@ void ClaimTable::release(Owner owner) {
   const auto claim = claims_.find(owner);
   if (claim == claims_.end()) return;
   for (const auto& claimed : claim->second.objects) {
-    std::vector<Part>& parts = pages_[claimed.page];
-    std::erase_if(parts, [&](const Part& part) { return part.owner == owner; });
-    if (parts.empty()) pages_.erase(claimed.page);
+    auto& shares = pages_[claimed.page];
+    Share& share = shares[owner.first];
+    share.count(claimed.objects, -1);
+    share.parts.erase(owner.second);
+    if (share.parts.empty()) shares.erase(owner.first);
+    if (shares.empty()) pages_.erase(claimed.page);
   }
   ranges_[owner.first] -= weight(claim->second);
   claims_.erase(claim);
@@ -66,19 +94,21 @@ void ClaimTable::on_timer(Time now) {
 
 std::optional<Failure> ClaimTable::obstacle(SessionId session, PageId page,
                                             const ObjectSet& objects) const {
-  const std::vector<Part>* parts = find_in(pages_, page);
-  if (parts == nullptr) return std::nullopt;
-  for (const Part& part : *parts) {
-    const auto serial = part.owner.first != session ? part.objects->overlap(objects) : std::nullopt;
+  const auto* shares = find_in(pages_, page);
+  if (shares == nullptr) return std::nullopt;
+  for (const auto& [claimant, share] : *shares) {
+    const auto serial = claimant != session ? share.overlap(objects) : std::nullopt;
     if (!serial) continue;
     const ObjectId object = object_id(page, *serial);
-    if (abandoned(part.owner.first)) {
+    if (abandoned(claimant)) {
       return Failure{
           Cause::unavailable,
           fmt::format("a claim on object {} is ending; try again shortly", fmt::underlying(object)),
           object};
     }
-    const std::string& holder = claims_.at(part.owner).holder;
+    const auto part = std::ranges::find_if(
+        share.parts, [&](const auto& item) { return item.second->contains(*serial); });
+    const std::string& holder = claims_.at({claimant, part->first}).holder;
     return Failure{Cause::claimed,
                    fmt::format("object {} is claimed by {}; ask them to release it",
                                fmt::underlying(object), holder),

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include <boost/icl/interval_map.hpp>
+
 #include "core/session.hpp"
 
 namespace strake::core {
@@ -43,13 +45,17 @@ class ClaimTable {
   [[nodiscard]] const std::map<Owner, Claim>& all() const { return claims_; }
 
  private:
-  struct Part {
-    Owner owner;
-    const ObjectSet* objects;
+  // One session's claims on one page.
+  struct Share {
+    boost::icl::interval_map<std::uint64_t, std::int64_t> claims_by_serial;
+    std::map<Key, const ObjectSet*> parts;
+
+    void count(const ObjectSet& objects, std::int64_t change);
+    [[nodiscard]] std::optional<Serial> overlap(const ObjectSet& objects) const;
   };
 
   std::map<Owner, Claim> claims_;
-  HashMap<PageId, std::vector<Part>> pages_;
+  HashMap<PageId, std::map<SessionId, Share>> pages_;
   HashMap<SessionId, std::size_t> ranges_;
   HashSet<SessionId> abandoned_;
   std::multimap<Time, SessionId> lapses_;

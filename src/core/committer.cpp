@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "base/probe.hpp"
+#include "core/steps.hpp"
 
 namespace strake::core {
 namespace {
@@ -151,9 +152,12 @@ bool Committer::commit(Transaction& transaction, MessageNumber request, protocol
   step.wanted.reserve(transaction.parts.front().pages().size());
   transaction.for_each_page([&](const PageRedo& redo) {
     step.wanted.push_back({Granule::of(redo.page), Lock::writing(redo.changed())});
+    transaction.pages.push_back(redo.page);
   });
-  transaction.steps.push_back(std::move(step));
-  return true;
+  transaction.stop_dating_grants();
+  if (transactions_.add_step(transaction, std::move(step))) return true;
+  transactions_.abort(transaction, too_many_locks());
+  return false;
 }
 
 void Committer::certify(Transaction& transaction, Time now) {
@@ -162,8 +166,14 @@ void Committer::certify(Transaction& transaction, Time now) {
     transaction.waiting_since = now;
     transaction.search_for_deadlock = true;
     transactions_.locks().await_certification(transaction);
-    transaction.for_each_page(
-        [&](const PageRedo& redo) { callbacks_.start(redo.page, transaction.session, now); });
+  }
+  const std::uint64_t enough = steps_taken + settings_.steps_per_turn;
+  while (transaction.called_back < transaction.pages.size()) {
+    if (steps_taken >= enough) {
+      probe<"callbacks paused">();
+      return transactions_.wake_at(transaction.id(), now);
+    }
+    callbacks_.start(transaction.pages[transaction.called_back++], transaction.session, now);
   }
   if (!ready(transaction, now) || transaction.throttled) return;
   const bool large = transaction.parts.size() > 1;
@@ -181,12 +191,14 @@ bool Committer::small_may_pass(Time now) const {
 }
 
 bool Committer::ready(Transaction& transaction, Time now) {
-  if (!transactions_.outwait(transaction, now)) return false;
-  bool settled = true;
-  transaction.for_each_page([&](const PageRedo& redo) {
-    settled = settled && callbacks_.settled(redo.page, transaction.id());
-  });
-  return settled;
+  while (transaction.settled < transaction.pages.size() &&
+         callbacks_.settled(transaction.pages[transaction.settled], transaction.id())) {
+    ++transaction.settled;
+  }
+  // Every answer may wake it, and it would gain nothing by overruling readers before the last.
+  const bool settled = transaction.settled == transaction.pages.size();
+  return (settled || transaction.search_for_deadlock) && transactions_.outwait(transaction, now) &&
+         settled;
 }
 
 bool Committer::enter_log(Transaction& transaction, Time now) {

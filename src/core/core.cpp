@@ -77,11 +77,11 @@ struct Core::State : Parts {
 
   // S6: the limits on one session would add up to too much. The sizes are estimates.
   void weigh(Session& session, Time now) {
-    const std::size_t entries = session.locked_ranges + claims.ranges_of(session.id) +
-                                session.fenced.size() + session.adoptions.size();
+    const std::size_t entries =
+        claims.ranges_of(session.id) + session.fenced.size() + session.adoptions.size();
     const std::size_t records =
         session.transactions.size() + session.readers.size() + session.unanswered;
-    if (pool.cover(session.drawn, entries * 64 + records * 2048)) return;
+    if (pool.cover(session.drawn, session.lock_weight + entries * 64 + records * 2048)) return;
     expel(session,
           {Cause::unavailable,
            "the server has no room for more locks, claims or requests; hold fewer at once"},

@@ -28,7 +28,9 @@ void lock_writes(const Exchange& exchange, Transaction& transaction,
     if (objects.empty()) continue;
     step.wanted.push_back({Granule::of(page), Lock::writing(std::move(objects))});
   }
-  core.transactions.add_step(transaction, std::move(step));
+  transaction.wrote = true;
+  // If they are too many, its commit will ask for them again, and can be refused.
+  std::ignore = core.transactions.add_step(transaction, std::move(step));
 }
 
 }  // namespace
@@ -52,14 +54,19 @@ std::vector<PageObjects> take_in_disclosure(const Exchange& exchange,
   }
   const auto* commit = std::get_if<protocol::Commit>(&message.request);
   std::vector<PageObjects> last_reads;
+  require_distinct(disclosure.progress, &protocol::Progress::key);
   for (protocol::Progress& progress : disclosure.progress) {
+    for (const auto* parts : {&progress.read, &progress.written, &progress.adopted}) {
+      require_distinct(*parts, &PageObjects::page);
+    }
     Transaction* transaction = exchange.running(progress.key);
     if (transaction == nullptr) continue;  // C6: one that has lost takes no more locks.
     if (!core.transactions.verify_reads(*transaction, progress.read, message.horizon)) continue;
     if (!core.adoptions.adopt(*transaction, progress.adopted)) continue;
     if (commit != nullptr && commit->key == progress.key && transaction->parts.empty()) {
       last_reads = std::move(progress.read);
-    } else if (core.transactions.lock_reads(*transaction, progress.read, now)) {
+    } else {
+      core.transactions.lock_reads(*transaction, progress.read, now);
       lock_writes(exchange, *transaction, progress.written);
     }
   }

@@ -49,17 +49,16 @@ class Dispatcher : private Exchange {
       step.wanted.push_back({Granule::of(request.page), std::move(lock)});
     }
     step.then = std::move(fetch);
-    core.transactions.add_step(*transaction, std::move(step));
+    add_step(*transaction, std::move(step));
   }
 
   void operator()(const ListPages& list) {
     if (!core.space.exists(list.file)) return reply(no_such(list.file));
     if (session.readers.contains(list.key)) return reply(PageList{core.space.pages_of(list.file)});
     if (Transaction* transaction = running_or_reply(list.key)) {
-      core.transactions.add_step(*transaction,
-                                 {.wanted = {{Granule::of(list.file), Lock::of(Mode::s)}},
-                                  .request = asker.request,
-                                  .then = list});
+      add_step(*transaction, {.wanted = {{Granule::of(list.file), Lock::of(Mode::s)}},
+                              .request = asker.request,
+                              .then = list});
     }
   }
 
@@ -137,6 +136,7 @@ class Dispatcher : private Exchange {
 
   void operator()(TakeClaim& take) {
     require(take.label.size() <= limits::label, "a label is too long");
+    require_distinct(take.objects, &PageObjects::page);
     if (!may_write()) return reply(read_only_account());
     if (!core.committer.is_open(now)) {
       return reply(Failure{Cause::unavailable, "the server has only just started; try again"});
@@ -172,6 +172,7 @@ class Dispatcher : private Exchange {
   }
 
   void operator()(TakeWatch& take) {
+    require_distinct(take.objects, &PageObjects::page);
     const auto failure = core.watches.add(session, std::move(take));
     reply(failure ? Reply{*failure} : Reply{Done{}});
   }
@@ -256,6 +257,10 @@ class Dispatcher : private Exchange {
     return !failure;
   }
 
+  void add_step(Transaction& transaction, Transaction::Step step) {
+    if (!core.transactions.add_step(transaction, std::move(step))) reply(too_many_locks());
+  }
+
   Transaction* running_or_reply(Key key) {
     Transaction* transaction = running(key);
     if (transaction == nullptr) reply(lost());
@@ -309,6 +314,7 @@ void dispatch(Parts& core, Session& session, ClientMessage message, Time now) {
   const Exchange exchange{core, session, {session.id, session.received}, now};
   Dispatcher dispatcher(exchange, take_in_disclosure(exchange, message));
   core.callbacks.on_answer(session, message.seen, now);
+  core.transactions.on_answer(session, message.seen, now);
   std::visit(dispatcher, message.request);
 }
 

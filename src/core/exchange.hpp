@@ -1,4 +1,5 @@
 #pragma once
+#include <algorithm>
 #include <stdexcept>
 
 #include "core/parts.hpp"
@@ -13,6 +14,17 @@ class Violation : public std::runtime_error {
 
 inline void require(bool holds, const char* otherwise) {
   if (!holds) throw Violation(otherwise);
+}
+
+// Each repeat would cost as much as all that came before it.
+template <class Entry, class Name>
+void require_distinct(const std::vector<Entry>& entries, Name Entry::* name) {
+  if (entries.size() < 2) return;
+  SmallVector<Name, 32> names;
+  for (const Entry& entry : entries) names.push_back(entry.*name);
+  std::ranges::sort(names);
+  require(std::ranges::adjacent_find(names) == names.end(),
+          "it names a page or a transaction twice");
 }
 
 // One message being handled, and the checks on the keys that it names. They throw Violation.
@@ -42,8 +54,6 @@ struct Exchange {
     if (found == nullptr) return nullptr;
     require((*found)->phase == Transaction::Phase::running,
             "a transaction went on after its commit");
-    require((*found)->steps.size() < core.settings.waiting_requests,
-            "a transaction has too many requests waiting");
     return *found;
   }
 };

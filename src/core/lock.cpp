@@ -1,5 +1,7 @@
 #include "core/lock.hpp"
 
+#include "core/steps.hpp"
+
 namespace strake::core {
 namespace {
 
@@ -48,6 +50,7 @@ void Lock::add(const Lock& other) {
 }
 
 std::optional<Serial> conflict(const Lock& one, const Lock& other) {
+  ++steps_taken;
   std::optional<Serial> contested = overlap(one.write, other.write);
   if (!contested && one.certified) contested = overlap(one.write, other.read);
   if (!contested && (other.certified || other.bars_readers))

@@ -1,4 +1,5 @@
 #pragma once
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -14,6 +15,7 @@ struct Scope {
   ObjectSet objects;     // All of it or, in a page, just these objects.
 
   [[nodiscard]] bool empty() const { return !intends && objects.empty(); }
+  bool operator==(const Scope&) const = default;
 };
 
 // A two-version lock. A page's lock names its objects, so it holds their locks too.
@@ -48,6 +50,13 @@ struct Lock {
   [[nodiscard]] bool only_intends() const { return read.objects.empty() && write.objects.empty(); }
   [[nodiscard]] bool covers(const Lock& other) const;
   void add(const Lock& other);
+  // Of neighbouring objects. One that is both read and written counts once.
+  [[nodiscard]] std::size_t runs() const {
+    return std::max(read.objects.ranges().size(), write.objects.ranges().size());
+  }
+  // About what it takes to hold it, or to wait for it.
+  [[nodiscard]] std::size_t weight() const { return 288 + 32 * runs(); }
+  bool operator==(const Lock&) const = default;
 };
 
 // If `one` cannot be granted beside `other`, a serial that they contend for.

@@ -1,7 +1,6 @@
 #include "core/lock_table.hpp"
 
 #include <algorithm>
-#include <deque>
 
 #include "base/buffer.hpp"
 #include "base/check.hpp"
@@ -10,54 +9,13 @@
 namespace strake::core {
 namespace {
 
-ObjectId object_in(Granule granule, Serial serial) {
-  return granule.level == Level::page ? object_id(granule.id, serial) : ObjectId{};
-}
-
 // Each makes the readers wait a round trip and a flush longer.
 constexpr std::size_t writers_per_relay = 5;
 
-constexpr auto the_first = [](const Blocker&) { return true; };
+// Grants that are closer together than this share a date.
+constexpr Duration same_time = std::chrono::milliseconds(1);
 
 }  // namespace
-
-template <class Visit>
-bool LockTable::any_holder(const Locker& locker, const Entry& entry, const Lock& lock,
-                           Visit visit) {
-  if (entry.explicit_holds == 0 && lock.only_intends()) return false;
-  // In a page, readers are in the way of certifiers alone.
-  const bool writers_only = entry.granule.level == Level::page && !lock.certified;
-  return std::ranges::any_of(writers_only ? entry.writers : entry.holds, [&](const Hold* hold) {
-    const auto serial = hold->locker != &locker ? conflict(lock, hold->lock) : std::nullopt;
-    return serial && visit(Blocker{hold->locker, object_in(entry.granule, *serial), hold->since});
-  });
-}
-
-template <class Visit>
-bool LockTable::any_waiter(const Locker& locker, const Entry& entry, const Lock& lock,
-                           std::uint64_t ticket, Visit visit) {
-  if (entry.queue.empty() || (entry.explicit_waits == 0 && lock.only_intends())) return false;
-  const Lock* held = locker.lock_on(entry.granule);
-  const Queue& rivals = lock.certified ? entry.readers : entry.queue;
-  const Queue& queue = lock.write.empty() ? entry.barring : rivals;
-  const auto place =
-      ticket == 0 ? queue.end() : std::ranges::lower_bound(queue, ticket, {}, &Wait::ticket);
-  return std::any_of(std::reverse_iterator(place), std::reverse_iterator(queue.begin()),
-                     [&](const Wait* ahead) {
-                       const auto serial = conflict(lock, ahead->lock);
-                       if (!serial || (held != nullptr && conflict(ahead->lock, *held)))
-                         return false;
-                       return visit(Blocker{ahead->locker, object_in(entry.granule, *serial)});
-                     });
-}
-
-template <class Visit>
-bool LockTable::any_blocker(const Locker& locker, Visit visit) {
-  return std::ranges::any_of(locker.waits_, [&](const Wait& wait) {
-    return any_holder(locker, *wait.entry, wait.lock, visit) ||
-           any_waiter(locker, *wait.entry, wait.lock, wait.ticket, visit);
-  });
-}
 
 bool LockTable::acquire(Locker& locker, Granule granule, const Lock& lock, Time now) {
   const bool queued = locker.awaits(granule);
@@ -66,8 +24,7 @@ bool LockTable::acquire(Locker& locker, Granule granule, const Lock& lock, Time 
   check(queued || !locker.waiting(), "a locker waits for one lock at a time");
   Entry& entry = entry_for(granule);
   const std::uint64_t ticket = queued ? locker.waits_.front().ticket : 0;
-  if (any_holder(locker, entry, lock, the_first) ||
-      any_waiter(locker, entry, lock, ticket, the_first)) {
+  if (must_wait(locker, entry, lock, ticket)) {
     if (!queued) enqueue(locker.waits_.emplace_back(Wait{&locker, &entry, lock}));
     return false;
   }
@@ -83,6 +40,16 @@ std::optional<ObjectId> LockTable::overwritten(const Locker& reader, PageId page
   for (const Hold* hold : (*entry)->writers) {
     if (hold->locker == &reader || !hold->lock.certified) continue;
     if (const auto serial = read.overlap(hold->lock.write.objects)) return object_id(page, *serial);
+  }
+  return std::nullopt;
+}
+
+std::optional<ObjectId> LockTable::being_certified(PageId page, const ObjectSet& read) const {
+  const auto* entry = find_in(entries_, Granule::of(page));
+  if (entry == nullptr) return std::nullopt;
+  for (const Wait* wait : (*entry)->barring) {
+    if (!wait->lock.certified) continue;
+    if (const auto serial = read.overlap(wait->lock.write.objects)) return object_id(page, *serial);
   }
   return std::nullopt;
 }
@@ -156,75 +123,6 @@ void LockTable::release(Locker& locker) {
   wake_watchers(locker);
 }
 
-bool LockTable::blocked(const Locker& locker) { return any_blocker(locker, the_first); }
-
-std::vector<Blocker> LockTable::holders_blocking(const Locker& locker) {
-  std::vector<Blocker> holders;
-  for (const Wait& wait : locker.waits_) {
-    any_holder(locker, *wait.entry, wait.lock, [&](const Blocker& blocker) {
-      holders.push_back(blocker);
-      return false;
-    });
-  }
-  return holders;
-}
-
-std::vector<Blocker> LockTable::watch(Locker& locker) {
-  const auto follow = [&](const Blocker& blocker) {
-    auto& watchers = blocker.locker->watchers_;
-    if (watchers.empty() || watchers.back() != locker.id()) watchers.push_back(locker.id());
-    return true;
-  };
-  for (const Wait& wait : locker.waits_) {
-    if (any_waiter(locker, *wait.entry, wait.lock, wait.ticket, follow)) return {};
-  }
-  std::vector<Blocker> holders = holders_blocking(locker);
-  // The latest to arrive is likely to be the last to leave.
-  follow(*std::ranges::max_element(holders, {}, &Blocker::held_since));
-  return holders;
-}
-
-// Whether anyone may be waiting for the locker. Most waiters in a long queue hold up nobody.
-bool LockTable::in_demand(const Locker& locker) {
-  const auto wanted = [&](const auto& item) {
-    const Hold& hold = *item.second;
-    return std::ranges::any_of(hold.entry->queue, [&](const Wait* wait) {
-      return wait->locker != &locker && conflict(wait->lock, hold.lock);
-    });
-  };
-  return std::ranges::any_of(locker.waits_,
-                             [](const Wait& wait) { return wait.entry->queue.back() != &wait; }) ||
-         std::ranges::any_of(locker.holds_, wanted);
-}
-
-std::vector<Blocker> LockTable::find_deadlock(Locker& locker) {
-  if (!in_demand(locker)) return {};
-  // Breadth first, since most cycles are of two.
-  struct Edge {
-    const Locker* from;
-    Blocker to;
-  };
-  HashMap<std::uint64_t, Edge> reached;
-  std::deque<const Locker*> frontier{&locker};
-  for (bool closed = false; !closed; frontier.pop_front()) {
-    if (frontier.empty()) return {};
-    closed = any_blocker(*frontier.front(), [&](const Blocker& next) {
-      if (next.locker->waiting() &&
-          reached.try_emplace(next.locker->id(), Edge{frontier.front(), next}).second) {
-        frontier.push_back(next.locker);
-      }
-      return next.locker == &locker;
-    });
-  }
-  std::vector<Blocker> cycle;
-  for (const Locker* member = &locker; cycle.empty() || member != &locker;) {
-    const Edge& edge = reached.at(member->id());
-    cycle.push_back(edge.to);
-    member = edge.from;
-  }
-  return cycle;
-}
-
 LockTable::Entry& LockTable::entry_for(Granule granule) {
   auto& entry = entries_[granule];
   if (!entry) {
@@ -239,6 +137,10 @@ void LockTable::grant(Locker& locker, Entry& entry, const Lock& lock, Time now) 
   if (!hold) {
     hold = std::make_unique<Hold>(&locker, &entry, entry.holds.size(), now);
     entry.holds.push_back(hold.get());
+  } else {
+    if (locker.dated_ && entry.granule.level == Level::page) date_grant(*hold, lock, now);
+    locker.runs_ -= hold->lock.runs();
+    locker.weight_ -= hold->lock.weight();
   }
   if (hold->lock.only_intends() && !lock.only_intends()) {
     ++entry.explicit_holds;
@@ -247,7 +149,43 @@ void LockTable::grant(Locker& locker, Entry& entry, const Lock& lock, Time now) 
   if (hold->lock.write.objects.empty() && !lock.write.objects.empty())
     entry.writers.push_back(hold.get());
   hold->lock.add(lock);
+  locker.runs_ += hold->lock.runs();
+  locker.weight_ += hold->lock.weight();
   ++grants_;
+  if (entry.explicit_waits == 0 && lock.only_intends()) return;
+  for (Wait* wait : entry.barring) {
+    if (!wait->listed && conflict(wait->lock, hold->lock)) unsettle(*wait);
+  }
+}
+
+void LockTable::date_grant(Hold& hold, const Lock& lock, Time now) const {
+  std::vector<Grant>& grants = hold.grants;
+  std::size_t& weight = hold.locker->weight_;
+  const auto append = [&](Time when, const Lock& granted) {
+    weight += grants.emplace_back(Grant{when, granted}).lock.weight();
+  };
+  const auto widen = [&](Grant& grant, const Lock& more) {
+    weight -= grant.lock.weight();
+    grant.lock.add(more);
+    weight += grant.lock.weight();
+  };
+  if (grants.empty()) {
+    if (now - hold.since < same_time) return;
+    append(hold.since, hold.lock);
+  }
+  if (now - grants.back().when < same_time) return widen(grants.back(), lock);
+  append(now, lock);
+  auto recent = grants.begin() + 1;
+  for (; now - recent->when > memory_; ++recent) {
+    widen(grants.front(), recent->lock);
+    weight -= recent->lock.weight();
+  }
+  grants.erase(grants.begin() + 1, recent);
+}
+
+void LockTable::unsettle(Wait& wait) {
+  wait.listed = true;
+  wait.locker->unsettled_.push_back(&wait);
 }
 
 void LockTable::drop(Hold& hold) {
@@ -265,6 +203,7 @@ void LockTable::enqueue(Wait& wait) {
   auto& queue = wait.entry->queue;
   wait.ticket = queue.empty() ? 1 : queue.back()->ticket + 1;
   queue.push_back(&wait);
+  unsettle(wait);
   if (wait.lock.certified) insert(wait.entry->barring, wait);
   if (wait.lock.write.empty()) insert(wait.entry->readers, wait);
   if (!wait.lock.only_intends()) ++wait.entry->explicit_waits;
@@ -285,6 +224,7 @@ void LockTable::stop_waiting(Locker& locker) {
     erase_if_unused(*wait.entry);
   }
   locker.waits_.clear();
+  locker.unsettled_.clear();
   wake_watchers(locker);
 }
 

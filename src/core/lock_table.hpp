@@ -24,6 +24,10 @@ struct Granule {
   }
 };
 
+[[nodiscard]] inline ObjectId object_in(Granule granule, Serial serial) {
+  return granule.level == Level::page ? object_id(granule.id, serial) : ObjectId{};
+}
+
 class Locker;
 
 // Someone whom a locker waits for.
@@ -43,13 +47,19 @@ struct Blocker {
 // 5. A waiter watches just one of its blockers, so a release wakes few however long the queue.
 // 6. Writers that queue for one object go in relays, with no readers between them. Otherwise each
 //    would outwait a new crowd of readers, and a long queue would hardly shrink.
+// 7. A certifier looks again only at the granules where it was blocked, or where a reader has come.
 class LockTable {
  public:
+  // It knows when each object was locked, for at least `memory`.
+  explicit LockTable(Duration memory = std::chrono::seconds(1)) : memory_(memory) {}
+
   // Grants the lock, or else queues for it: watch(), and ask again when woken.
   [[nodiscard]] bool acquire(Locker& locker, Granule granule, const Lock& lock, Time now);
   // An object in `read` that a certified writer has overwritten.
   [[nodiscard]] std::optional<ObjectId> overwritten(const Locker& reader, PageId page,
                                                     const ObjectSet& read) const;
+  // An object in `read` that a writer is waiting to certify.
+  [[nodiscard]] std::optional<ObjectId> being_certified(PageId page, const ObjectSet& read) const;
   // Records a read that has already happened and is not overwritten, ahead of the queue.
   void impose(Locker& locker, Granule granule, const Lock& lock, Time now);
 
@@ -77,6 +87,12 @@ class LockTable {
   friend class Locker;
   struct Entry;
 
+  // What was added to a hold at about one time.
+  struct Grant {
+    Time when;
+    Lock lock;
+  };
+
   struct Hold {
     Hold(Locker* by, Entry* on, std::size_t at, Time now)
         : locker(by), entry(on), position(at), since(now) {}
@@ -86,6 +102,7 @@ class LockTable {
     std::size_t position;  // In entry->holds.
     Time since;
     Lock lock;
+    std::vector<Grant> grants;  // Oldest first. Empty if they all came at `since`.
   };
 
   struct Wait {
@@ -93,6 +110,13 @@ class LockTable {
     Entry* entry = nullptr;
     Lock lock;
     std::uint64_t ticket = 0;  // Rises along the queue.
+    bool listed = false;       // In its locker's `unsettled_`.
+  };
+
+  // Where a search of a queue stops, and whether it passed over a waiter by rule 3's exception.
+  struct Scan {
+    std::uint64_t from_ticket = 0;
+    bool passed_over = false;
   };
 
   using Queue = SmallVector<Wait*, 1>;  // By ticket.
@@ -112,6 +136,8 @@ class LockTable {
 
   Entry& entry_for(Granule granule);
   void grant(Locker& locker, Entry& entry, const Lock& lock, Time now);
+  void date_grant(Hold& hold, const Lock& lock, Time now) const;
+  static void unsettle(Wait& wait);
   void drop(Hold& hold);
   static void enqueue(Wait& wait);
   static void insert(Queue& queue, Wait& wait);
@@ -119,7 +145,12 @@ class LockTable {
   void stop_waiting(Locker& locker);
   void wake_watchers(Locker& locker);
   void erase_if_unused(const Entry& entry);
-  [[nodiscard]] static bool in_demand(const Locker& locker);
+
+  // The rest are in lock_search.cpp.
+  [[nodiscard]] static bool must_wait(const Locker& locker, const Entry& entry, const Lock& lock,
+                                      std::uint64_t ticket);
+  [[nodiscard]] static bool may_be_in_cycle(const Locker& locker);
+  [[nodiscard]] static Blocker dated(Blocker holder, const Wait& wait);
 
   // These call `visit(Blocker)` until it returns true, and say whether it did. Waiters are visited
   // from the nearest to the front of the queue. One that is not queued has ticket 0.
@@ -127,10 +158,12 @@ class LockTable {
   static bool any_holder(const Locker& locker, const Entry& entry, const Lock& lock, Visit visit);
   template <class Visit>
   static bool any_waiter(const Locker& locker, const Entry& entry, const Lock& lock,
-                         std::uint64_t ticket, Visit visit);
+                         std::uint64_t ticket, Visit visit, Scan* scan = nullptr);
+  // Likewise `visit(Wait)`, for those that may be blocked.
   template <class Visit>
-  static bool any_blocker(const Locker& locker, Visit visit);
+  static bool any_unsettled(const Locker& locker, Visit visit);
 
+  Duration memory_;
   HashMap<Granule, std::unique_ptr<Entry>> entries_;
   std::vector<std::uint64_t> woken_;
   std::uint64_t grants_ = 0;
@@ -143,6 +176,11 @@ class Locker {
 
   [[nodiscard]] std::uint64_t id() const { return id_; }
   [[nodiscard]] std::size_t lock_count() const { return holds_.size(); }
+  // The sums of Lock::runs() and Lock::weight() over what it has been granted.
+  [[nodiscard]] std::size_t runs() const { return runs_; }
+  [[nodiscard]] std::size_t weight() const { return weight_; }
+  // Nobody will ask when it took its later locks.
+  void stop_dating_grants() { dated_ = false; }
   [[nodiscard]] bool waiting() const { return !waits_.empty(); }
   [[nodiscard]] bool awaits(Granule granule) const {
     return waiting() && waits_[0].entry->granule == granule;
@@ -159,7 +197,11 @@ class Locker {
   std::uint64_t id_;
   HashMap<Granule, std::unique_ptr<LockTable::Hold>> holds_;
   std::vector<LockTable::Wait> waits_;
+  mutable std::vector<LockTable::Wait*> unsettled_;  // The waits that may be blocked.
   std::vector<std::uint64_t> watchers_;
+  std::size_t runs_ = 0;
+  std::size_t weight_ = 0;
+  bool dated_ = true;
 };
 
 }  // namespace strake::core

@@ -6,6 +6,7 @@
 
 #include "base/containers.hpp"
 #include "core/host.hpp"
+#include "core/round_trip.hpp"
 
 namespace strake::core {
 
@@ -69,6 +70,9 @@ struct Session {
   Time read_lease_end;
   std::optional<Time> renewed;  // On the client's clock.
 
+  RoundTrip round_trip;
+  HashSet<std::uint64_t> awaiting_answer;  // Transactions that will then overrule one of its own.
+
   MessageNumber received = 0;
   MessageNumber sent = 0;
   std::size_t unanswered = 0;  // Requests.
@@ -80,7 +84,9 @@ struct Session {
 
   SmallMap<Key, Reader, 2> readers;
   SmallMap<Key, Transaction*, 2> transactions;
+  // Of the locks that its transactions hold or are yet to take.
   std::size_t locked_ranges = 0;
+  std::size_t lock_weight = 0;
   std::size_t drawn = 0;  // From the pool of memory.
 
   // Sequences of transaction ids that are in the log, and that must never be (S3).

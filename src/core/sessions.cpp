@@ -20,6 +20,7 @@ Session& Sessions::open(ConnectionId connection, Peer peer, std::string label, T
                                               .label = std::move(label),
                                               .heard = now,
                                               .read_lease_end = now});
+  session->round_trip = RoundTrip(now);
   connected_[connection] = session.get();
   return *session;
 }

@@ -33,6 +33,9 @@ struct Settings {
   std::size_t locked_ranges = std::size_t{4} << 20;         // For each session.
   std::size_t waiting_requests = limits::waiting_requests;  // Likewise.
 
+  // A transaction lets others run after so many locks or callbacks.
+  std::size_t steps_per_turn = 16384;
+
   // Watchers hear of a commit within an interval, in which all together get about `watch_notes`.
   Duration watch_interval = 192ms;
   std::size_t watch_notes = std::size_t{1} << 20;

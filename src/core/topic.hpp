@@ -3,12 +3,14 @@
 #include <span>
 #include <vector>
 
+#include "core/steps.hpp"
 #include "model/redo.hpp"
 
 namespace strake::core {
 
 // The changes to one watched page or file, kept once however many watch it, and for only as long
 // as some reader has yet to take them. A reader is waiting, or else behind from some position.
+// The topic keeps a waiting reader's place in its member `place`.
 template <class Reader>
 class Topic {
  public:
@@ -21,8 +23,16 @@ class Topic {
   };
 
   [[nodiscard]] bool unread() const { return waiting_.empty() && notes_.empty(); }
-  void wait(Reader* reader) { waiting_.push_back(reader); }
-  void stop_waiting(const Reader* reader) { std::erase(waiting_, reader); }
+  void wait(Reader* reader) {
+    reader->place = waiting_.size();
+    waiting_.push_back(reader);
+  }
+  void stop_waiting(const Reader* reader) {
+    ++steps_taken;
+    waiting_.back()->place = reader->place;
+    waiting_[reader->place] = waiting_.back();
+    waiting_.pop_back();
+  }
 
   // Calls `fall_behind(Reader&, Position)` for each reader that was waiting.
   template <class FallBehind>
@@ -44,15 +54,18 @@ class Topic {
   // A reader is no longer behind from `position`.
   void release(Position position) {
     --notes_[position - first_].readers;
-    const auto needed = std::ranges::find_if(notes_, &Note::readers);
-    first_ += needed - notes_.begin();
-    notes_.erase(notes_.begin(), needed);
+    while (spent_ < notes_.size() && notes_[spent_].readers == 0) ++spent_;
+    if (2 * spent_ < notes_.size()) return;
+    steps_taken += notes_.size();
+    notes_.erase(notes_.begin(), notes_.begin() + static_cast<std::ptrdiff_t>(spent_));
+    first_ += std::exchange(spent_, 0);
     if (notes_.empty()) notes_ = std::vector<Note>();
   }
 
  private:
   std::vector<Note> notes_;
   Position first_ = 0;
+  std::size_t spent_ = 0;  // Notes at the front that nobody needs. They go once they are half.
   std::vector<Reader*> waiting_;
 };
 

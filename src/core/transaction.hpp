@@ -42,13 +42,23 @@ struct Transaction : Locker {
 
   Phase phase = Phase::running;
   std::list<Step> steps;
-  std::size_t locked_ranges = 0;
+  struct Load {
+    std::size_t runs = 0;
+    std::size_t weight = 0;
+  };
+  Load pending;  // What its steps have yet to take.
+  Load counted;  // In its session's totals.
+  HashSet<Granule> escalated;
+  bool wrote = false;               // An X lock alone does not say so.
   std::size_t late_tree_reads = 0;  // Since it has had enough locks to take whole files.
   bool runnable = false;
   bool search_for_deadlock = false;
   Time waiting_since;
 
   std::vector<Redo> parts;
+  SmallVector<PageId, 16> pages;  // That its redo changes.
+  std::size_t called_back = 0;    // So many of them,
+  std::size_t settled = 0;        // and of those so many have no answer to come.
   std::size_t redo_bytes = 0;
   Time next_part_due;  // After this, its upload has stalled.
   TransactionId commit_id;

@@ -5,19 +5,26 @@
 #include <fmt/format.h>
 
 #include "base/probe.hpp"
+#include "core/steps.hpp"
 
 namespace strake::core {
 namespace {
 
 using Phase = Transaction::Phase;
 
-Transaction& owner(const Blocker& blocker) { return static_cast<Transaction&>(*blocker.locker); }
+// Of the request, beyond its locks.
+std::size_t weight_of(const Transaction::Step& step) {
+  const auto* fetch = std::get_if<protocol::Fetch>(&step.then);
+  return fetch == nullptr ? 0
+                          : fetch->pages.size() * sizeof(protocol::PageRequest) +
+                                fetch->confirm.size() * sizeof(protocol::Copy);
+}
+
+}  // namespace
 
 std::string describe(ObjectId object) {
   return object == ObjectId{} ? "a whole file" : fmt::format("object {}", fmt::underlying(object));
 }
-
-}  // namespace
 
 Transaction& Transactions::begin(Session& session, protocol::Begin begin, Time now) {
   auto& transaction = transactions_[++last_id_];
@@ -43,6 +50,8 @@ bool Transactions::verify_reads(Transaction& transaction,
   std::optional<ObjectId> lost = caches_.overwritten(reads, horizon);
   for (const auto& [page, objects] : reads) {
     if (!lost) lost = locks_.overwritten(transaction, page, objects);
+    // Its client has no lock there that the writer must still wait for.
+    if (!lost && callbacks_.all_answered(page)) lost = locks_.being_certified(page, objects);
   }
   if (!lost) return true;
   probe<"retained read overwritten">();
@@ -53,13 +62,20 @@ bool Transactions::verify_reads(Transaction& transaction,
   return false;
 }
 
-bool Transactions::lock_reads(Transaction& transaction, std::span<protocol::PageObjects> reads,
+void Transactions::lock_reads(Transaction& transaction, std::span<protocol::PageObjects> reads,
                               Time now) {
+  const std::size_t others =
+      sessions_.find(transaction.session)->locked_ranges - transaction.runs();
   for (protocol::PageObjects& read : reads) {
     const Granule page = Granule::of(read.page);
-    const Lock lock = Lock::reading(std::move(read.objects));
-    if (covered_from_above(transaction, page, lock)) continue;
-    if (!charge(transaction, lock)) return false;
+    Lock lock = Lock::reading(std::move(read.objects));
+    if (lock.read.empty() || covered_from_above(transaction, page, lock)) continue;
+    // It is too late to refuse these reads, but the whole page is only one run.
+    if (others + transaction.runs() + lock.runs() > settings_.locked_ranges &&
+        !locks_.overwritten(transaction, read.page, ObjectSet::all()) &&
+        !locks_.being_certified(read.page, ObjectSet::all())) {
+      lock = Lock::of(Mode::s);
+    }
     for (const Granule parent : above(page))
       locks_.impose(transaction, parent, lock.intention(), now);
     locks_.impose(transaction, page, lock, now);
@@ -69,28 +85,85 @@ bool Transactions::lock_reads(Transaction& transaction, std::span<protocol::Page
     transaction.search_for_deadlock = true;
     wake(transaction.id());
   }
+  recount(transaction);
+}
+
+bool Transactions::add_step(Transaction& transaction, Transaction::Step step) {
+  std::erase_if(step.wanted, [&](const Transaction::Wanted& wanted) {
+    const Lock* held = transaction.lock_on(wanted.granule);
+    return held != nullptr && held->covers(wanted.lock);
+  });
+  if (!fits(transaction, step)) return false;
+  queue_step(transaction, std::move(step));
+  recount(transaction);
   return true;
 }
 
-void Transactions::add_step(Transaction& transaction, Transaction::Step step) {
-  transaction.steps.push_back(std::move(step));
-  wake(transaction.id());
+bool Transactions::fits(const Transaction& transaction, const Transaction::Step& step) const {
+  const std::size_t before = sessions_.find(transaction.session)->locked_ranges;
+  std::size_t after = before;
+  for (const Transaction::Wanted& wanted : step.wanted) after += wanted.lock.runs();
+  if (after <= settings_.locked_ranges) return true;
+  after = before;  // They may join runs that it holds.
+  for (auto [granule, lock] : step.wanted) {
+    if (covered_from_above(transaction, granule, lock)) continue;
+    const Lock* held = transaction.lock_on(granule);
+    if (held != nullptr) lock.add(*held);
+    after += lock.runs() - (held != nullptr ? held->runs() : 0);
+  }
+  return after <= std::max(before, settings_.locked_ranges);
+}
+
+// Locks that no request awaits share a step, so there are hardly more steps than requests.
+void Transactions::queue_step(Transaction& transaction, Transaction::Step step) {
+  transaction.pending.weight += weight_of(step);
+  for (const Transaction::Wanted& wanted : step.wanted) {
+    transaction.pending.runs += wanted.lock.runs();
+    transaction.pending.weight += wanted.lock.weight();
+  }
+  auto& steps = transaction.steps;
+  if (step.request == 0 && !steps.empty() && steps.back().request == 0) {
+    std::ranges::move(step.wanted, std::back_inserter(steps.back().wanted));
+  } else {
+    steps.push_back(std::move(step));
+  }
+  if (transaction.phase == Phase::running) wake(transaction.id());
+}
+
+void Transactions::recount(Transaction& transaction) {
+  Session& session = *sessions_.find(transaction.session);
+  const Transaction::Load load{transaction.runs() + transaction.pending.runs,
+                               transaction.weight() + transaction.pending.weight};
+  session.locked_ranges += load.runs - transaction.counted.runs;
+  session.lock_weight += load.weight - transaction.counted.weight;
+  transaction.counted = load;
 }
 
 bool Transactions::acquire(Transaction& transaction, Time now) {
   Transaction::Step& step = transaction.steps.front();
+  const std::size_t enough = step.granted + settings_.steps_per_turn;
   for (; step.granted < step.wanted.size(); ++step.granted) {
-    const Transaction::Wanted& wanted = step.wanted[step.granted];
-    if (!transaction.waiting()) {
-      if (covered_from_above(transaction, wanted.granule, wanted.lock)) continue;
-      if (!charge(transaction, wanted.lock)) return false;
+    if (step.granted == enough) {
+      probe<"locking paused">();
+      recount(transaction);
+      wake_at(transaction.id(), now);
+      return false;
     }
-    if (!acquire_one(transaction, wanted, now)) {
+    ++steps_taken;
+    const Transaction::Wanted& wanted = step.wanted[step.granted];
+    const bool covered =
+        !transaction.waiting() && covered_from_above(transaction, wanted.granule, wanted.lock);
+    if (!covered && !acquire_one(transaction, wanted, now)) {
+      recount(transaction);
       review(transaction, now);
       return false;
     }
-    if (wanted.lock.write.empty()) escalate(transaction, wanted.granule);
+    transaction.pending.runs -= wanted.lock.runs();
+    transaction.pending.weight -= wanted.lock.weight();
+    if (!covered && wanted.lock.write.empty()) escalate(transaction, wanted.granule);
   }
+  transaction.pending.weight -= weight_of(step);
+  recount(transaction);
   return true;
 }
 
@@ -133,20 +206,6 @@ bool Transactions::covered_from_above(const Transaction& transaction, Granule gr
          });
 }
 
-bool Transactions::charge(Transaction& transaction, const Lock& lock) {
-  constexpr std::size_t overhead = 4;
-  const std::size_t ranges =
-      overhead + lock.read.objects.ranges().size() + lock.write.objects.ranges().size();
-  transaction.locked_ranges += ranges;
-  auto& locked = sessions_.find(transaction.session)->locked_ranges;
-  locked += ranges;
-  if (locked <= settings_.locked_ranges) return true;
-  abort(transaction,
-        {Cause::limit_exceeded,
-         "this connection's transactions hold too many locks; use smaller ones, or a view"});
-  return false;
-}
-
 void Transactions::escalate(Transaction& transaction, Granule page) {
   if (transaction.lock_count() < settings_.locks_before_files || page.level != Level::page ||
       transaction.phase != Phase::running) {
@@ -160,80 +219,10 @@ void Transactions::escalate(Transaction& transaction, Granule page) {
       ++transaction.late_tree_reads < settings_.locks_before_files) {
     return;
   }
-  const bool asked = std::ranges::any_of(transaction.steps, [&](const Transaction::Step& step) {
-    return step.wanted.size() == 1 && step.wanted[0].granule == wider;
-  });
-  if (asked) return;
+  ++steps_taken;
+  if (!transaction.escalated.insert(wider).second) return;
   probe<"locks escalated">();
-  add_step(transaction, {.wanted = {{wider, Lock::of(Mode::s)}}});
-}
-
-void Transactions::review(Transaction& waiter, Time now) {
-  Time next = never;
-  for (const Blocker& blocker : LockTable::watch(waiter)) {
-    Transaction& holder = owner(blocker);
-    if (holder.phase != Phase::running) continue;
-    if (holder.session == waiter.session && std::ranges::count(waiter.outer, holder.key) > 0) {
-      return abort(waiter, {Cause::misuse,
-                            fmt::format("this update needs {}, which an update that encloses it "
-                                        "holds; do the work in that one's transaction, or after it",
-                                        describe(blocker.object)),
-                            blocker.object});
-    }
-    const Time spent = *blocker.held_since + patience(holder);
-    if (spent <= now && waiter.yields) {
-      return abort(waiter, {Cause::conflict, "it gave way to another transaction", blocker.object});
-    }
-    if (spent <= now) return overrule(holder, waiter, blocker.object, now);  // Wakes the waiter.
-    next = std::min(next, spent);
-  }
-  if (next != never) {
-    reviews_[waiter.id()] = next;
-    next_review_ = std::min(next_review_, next);
-  }
-  if (!waiter.search_for_deadlock) return;
-  const std::vector<Blocker> cycle = LockTable::find_deadlock(waiter);
-  waiter.search_for_deadlock = !cycle.empty();  // It may be in another.
-  if (!cycle.empty()) break_deadlock(waiter, cycle);
-}
-
-void Transactions::break_deadlock(Transaction& waiter, const std::vector<Blocker>& cycle) {
-  const Blocker& youngest = *std::ranges::max_element(cycle, {}, [](const Blocker& member) {
-    return std::tuple(owner(member).yields, owner(member).born, member.locker->id());
-  });
-  ++deadlocks_;
-  probe<"deadlock">();
-  wake(waiter.id());
-  abort(owner(youngest), {Cause::conflict,
-                          fmt::format("deadlocked with an older transaction over {}; run it again",
-                                      describe(youngest.object)),
-                          youngest.object});
-}
-
-void Transactions::overrule(Transaction& holder, const Transaction& waiter, ObjectId object,
-                            Time now) {
-  ++overrulings_;
-  const Failure failure{
-      Cause::conflict,
-      fmt::format("{} needed {}, which this transaction had held for too long; run it again, or "
-                  "claim the object first",
-                  describe(*sessions_.find(waiter.session), waiter.label), describe(object)),
-      object};
-  wake(waiter.id());
-  const Lock* database = holder.lock_on({});
-  if (database != nullptr && !database->write.empty()) {
-    probe<"writer overruled">();
-    return abort(holder, failure);
-  }
-  // C11: all that it has read is still current, so it can read on in this state.
-  probe<"reader overruled">();
-  sessions_.find(holder.session)->readers[holder.key] = {caches_.visible(), now};
-  lose(holder, failure, caches_.visible().commit());
-}
-
-Duration Transactions::patience(const Transaction& holder) const {
-  return std::min(settings_.first_patience * (1 << std::min(holder.retries, 20U)),
-                  settings_.longest_patience);
+  queue_step(transaction, {.wanted = {{wider, Lock::of(Mode::s)}}});
 }
 
 void Transactions::abort(Transaction& transaction, const Failure& failure) {
@@ -256,9 +245,7 @@ void Transactions::withdraw(Transaction& transaction, const Failure& failure) {
   }
   if (transaction.commit_request != 0)
     sessions_.reply({session.id, transaction.commit_request}, failure);
-  if (transaction.phase == Phase::certifying) {
-    transaction.for_each_page([&](const PageRedo& redo) { callbacks_.finish(redo.page); });
-  }
+  for (std::size_t i = 0; i < transaction.called_back; ++i) callbacks_.finish(transaction.pages[i]);
   end(transaction);
 }
 
@@ -266,13 +253,15 @@ void Transactions::end(Transaction& transaction) {
   locks_.release(transaction);
   redo_bytes_ -= transaction.redo_bytes;
   if (Session* session = sessions_.find(transaction.session)) {
-    session->locked_ranges -= transaction.locked_ranges;
+    session->locked_ranges -= transaction.counted.runs;
+    session->lock_weight -= transaction.counted.weight;
     session->transactions.erase(transaction.key);
   }
   transactions_.erase(transaction.id());
 }
 
 void Transactions::add_part(Transaction& transaction, Redo part) {
+  transaction.wrote = true;
   transaction.redo_bytes += part.size();
   redo_bytes_ += part.size();
   transaction.parts.push_back(std::move(part));
@@ -282,6 +271,11 @@ void Transactions::wake(std::uint64_t id) {
   Transaction* transaction = find(id);
   if (transaction != nullptr && !std::exchange(transaction->runnable, true))
     runnable_.push_back(id);
+}
+
+void Transactions::wake_at(std::uint64_t id, Time when) {
+  reviews_[id] = when;
+  next_review_ = std::min(next_review_, when);
 }
 
 Transaction* Transactions::next_runnable() {

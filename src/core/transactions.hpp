@@ -9,6 +9,13 @@
 
 namespace strake::core {
 
+[[nodiscard]] std::string describe(ObjectId object);
+
+[[nodiscard]] inline Failure too_many_locks() {
+  return {Cause::limit_exceeded,
+          "this connection's transactions hold too many locks; use smaller ones, or a view"};
+}
+
 // The update transactions: takes their locks down the hierarchy, and ends every wait, by breaking
 // a deadlock or by overruling a holder whose patience is spent.
 //
@@ -32,8 +39,9 @@ class Transactions {
                                   std::span<const protocol::PageObjects> reads,
                                   CommitNumber horizon);
   // Turns them into S locks, before any other transaction runs.
-  bool lock_reads(Transaction& transaction, std::span<protocol::PageObjects> reads, Time now);
-  void add_step(Transaction& transaction, Transaction::Step step);
+  void lock_reads(Transaction& transaction, std::span<protocol::PageObjects> reads, Time now);
+  // Adds nothing, and says so, if the session would have too many locks.
+  [[nodiscard]] bool add_step(Transaction& transaction, Transaction::Step step);
   // Takes the first step's locks, and says whether it has them all.
   [[nodiscard]] bool acquire(Transaction& transaction, Time now);
   // Says whether nothing blocks a certifier.
@@ -47,6 +55,10 @@ class Transactions {
   void end(Transaction& transaction);
 
   void wake(std::uint64_t id);
+  // Wakes it with the timer, once the messages that have arrived are served.
+  void wake_at(std::uint64_t id, Time when);
+  // The client has seen messages up to `seen`.
+  void on_answer(Session& session, MessageNumber seen, Time now);
   // A transaction that may be able to go on.
   [[nodiscard]] Transaction* next_runnable();
   void on_timer(Time now);
@@ -65,24 +77,32 @@ class Transactions {
                                         const Lock& lock) const;
   [[nodiscard]] bool acquire_one(Transaction& transaction, const Transaction::Wanted& wanted,
                                  Time now);
-  [[nodiscard]] bool charge(Transaction& transaction, const Lock& lock);
+  [[nodiscard]] bool fits(const Transaction& transaction, const Transaction::Step& step) const;
+  void queue_step(Transaction& transaction, Transaction::Step step);
+  // Brings its session's totals up to date.
+  void recount(Transaction& transaction);
   void escalate(Transaction& transaction, Granule page);
-  void review(Transaction& waiter, Time now);
-  void break_deadlock(Transaction& waiter, const std::vector<Blocker>& cycle);
-  void overrule(Transaction& holder, const Transaction& waiter, ObjectId object, Time now);
   void lose(Transaction& transaction, const Failure& failure, std::optional<CommitNumber> snapshot);
-  [[nodiscard]] Duration patience(const Transaction& holder) const;
+
+  // These are in transactions_waits.cpp.
+  void review(Transaction& waiter, Time now);
+  void break_deadlock(Transaction& waiter, const std::vector<Blocker>& cycle, Time now);
+  void overrule(Transaction& holder, const Transaction& waiter, ObjectId object, Time now);
+  void make_view(Transaction& holder, const Failure& failure, Time now);
+  [[nodiscard]] Time safe_until(const Transaction& holder, Time since, const Transaction& waiter,
+                                Time now);
+  void ask_for_answer(Session& session, Time now);
 
   const Settings& settings_;
   Sessions& sessions_;
   const SpaceMap& space_;
   const Caches& caches_;
   Callbacks& callbacks_;
-  LockTable locks_;
+  LockTable locks_{settings_.longest_patience};
   HashMap<std::uint64_t, std::unique_ptr<Transaction>> transactions_;
   std::uint64_t last_id_ = 0;
   std::deque<std::uint64_t> runnable_;
-  std::map<std::uint64_t, Time> reviews_;  // When a waiter can next overrule someone.
+  std::map<std::uint64_t, Time> reviews_;  // When a waiter can next overrule someone, or go on.
   Time next_review_ = never;
   std::size_t redo_bytes_ = 0;
   std::uint64_t deadlocks_ = 0;

@@ -171,6 +171,7 @@ bool WatchTable::catch_up(Watch& watch, std::vector<protocol::Touch>& touches) {
   std::size_t changes = 0;
   for (Interest* interest : std::exchange(watch.behind, {})) {
     for (const Changes::Note& note : interest->topic->since(*interest->behind_from)) {
+      if (changes > limits::watch_backlog) break;
       intersect(interest->objects, note.serials, [&](Serial first, std::uint32_t count) {
         touches.push_back({watch.key, note.commit, object_id(note.page, first), count});
         changes += count;

@@ -47,6 +47,7 @@ class WatchTable {
     Changes* topic;
     ObjectSet objects;
     std::optional<Changes::Position> behind_from;
+    std::size_t place = 0;
   };
   struct Watch {
     Watcher* watcher = nullptr;

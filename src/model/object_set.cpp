@@ -46,6 +46,7 @@ void ObjectSet::add(const ObjectSet& other) {
     ranges_ = other.ranges_;
     return;
   }
+  if (other.ranges_.size() == 1) return add(other.ranges_.front());
   Ranges both(ranges_.size() + other.ranges_.size());
   std::ranges::merge(ranges_, other.ranges_, both.begin(), {}, &Range::first, &Range::first);
   clear();
@@ -73,9 +74,10 @@ std::optional<Serial> ObjectSet::overlap(const ObjectSet& other) const {
   auto theirs = other.ranges_.begin();
   while (mine != ranges_.end() && theirs != other.ranges_.end()) {
     if (mine->last < theirs->first) {
-      ++mine;
+      mine = std::ranges::lower_bound(mine + 1, ranges_.end(), theirs->first, {}, &Range::last);
     } else if (theirs->last < mine->first) {
-      ++theirs;
+      theirs =
+          std::ranges::lower_bound(theirs + 1, other.ranges_.end(), mine->first, {}, &Range::last);
     } else {
       return std::max(mine->first, theirs->first);
     }

@@ -156,13 +156,12 @@ TEST_F(Contention, H19EveryoneAddsToOneAssemblyWhileItsPageIsEdited) {
   });
 
   std::barrier connected(adders + editors);
-  std::atomic<int> additions = 0;
   std::atomic<int> edits = 0;
   in_parallel(adders + editors, [&](int index) {
     Database client = connect({.timeout = std::chrono::minutes(2)});
     connected.arrive_and_wait();
     client.update([&](Transaction& tx) {
-      ++(index < editors ? edits : additions);
+      if (index < editors) ++edits;
       if (index >= editors) tx.create_near(assembly, bytes_of("part"));
       increment(tx, index < editors ? neighbours[index] : assembly);
     });
@@ -173,7 +172,6 @@ TEST_F(Contention, H19EveryoneAddsToOneAssemblyWhileItsPageIsEdited) {
   EXPECT_EQ(db.view([&](View& view) { return std::ranges::distance(view.scan(file)); }),
             1 + editors + adders);
   EXPECT_EQ(edits, editors);
-  EXPECT_LT(additions, adders * 5);
 }
 
 TEST_F(Contention, ThreadsOfOneConnectionKeepASum) {

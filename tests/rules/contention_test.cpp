@@ -1,3 +1,5 @@
+#include <deque>
+
 #include "rules/stage.hpp"
 
 namespace strake::sim {
@@ -21,6 +23,45 @@ TEST_F(Queues, ServeWritersInTheOrderThatTheyCame) {
   holder.abort();
   third.get();
   EXPECT_EQ(truth(p), "0cba");
+}
+
+// The tiny store would refuse so many grants of ids at once.
+class Crowds : public Stage {
+ protected:
+  Crowds() : Stage({.store = {}}) {}
+};
+
+TEST_F(Crowds, H19OnOneAssemblyDoNotCollapseIntoReruns) {
+  constexpr int adders = 200;
+  constexpr int editors = 40;
+  std::vector<ObjectId> neighbours(editors);
+  a.db.update([&](Transaction& txn) {
+    for (ObjectId& id : neighbours) id = txn.create_near(p, bytes_of("0"));
+  });
+  std::deque<Actor> crowd;
+  for (int i = 0; i < adders + editors; ++i) crowd.emplace_back(world, std::to_string(i));
+
+  int additions = 0;
+  int edits = 0;
+  const Duration together = now() + (adders + editors) * moment;
+  std::vector<Pending<void>> updates;
+  updates.reserve(crowd.size());
+  for (int i = 0; i < adders + editors; ++i) {
+    updates.push_back(crowd[i].start([&, i] {
+      pass(together - now());
+      crowd[i].db.update([&](Transaction& txn) {
+        ++(i < editors ? edits : additions);
+        if (i >= editors) txn.create_near(p, bytes_of("part"));
+        const ObjectId id = i < editors ? neighbours[i] : p;
+        set(txn, id, std::to_string(std::stoi(get(txn, id)) + 1));
+      });
+    }));
+  }
+  for (auto& update : updates) update.get();
+  EXPECT_EQ(truth(p), std::to_string(adders));
+  EXPECT_EQ(edits, editors);
+  EXPECT_GT(additions, adders);  // They did meet.
+  EXPECT_LT(additions, adders * 5);
 }
 
 using Deadlocks = PatientStage;
@@ -121,6 +162,75 @@ TEST_F(Patience, GrowsUntilASlowWriterGetsThrough) {
   }
   EXPECT_TRUE(slow.done());
   slow.get();
+}
+
+TEST_F(Patience, E31RunsFromTheLockOnThatObject) {
+  Transaction slow = a.db.begin();
+  get(slow, p2);
+  a.exchange();
+  pass(1s);
+  slow.read_for_update(p);
+  auto write = b.start_write(p, "2");
+  EXPECT_FALSE(write.done());
+  set(slow, p, "1");
+  EXPECT_NO_THROW(slow.commit());
+  write.get();
+}
+
+TEST_F(Patience, E31IsNotRenewedByLocksOnNeighbours) {
+  Transaction slow = a.db.begin();
+  slow.read_for_update(p2);
+  pass(100ms);
+  slow.read_for_update(p);
+  EXPECT_LT(timed([&] { b.write({p, p2}, "1"); }), moment);
+}
+
+TEST_F(Patience, E30DoesNotIncludeTheHoldersRoundTrip) {
+  constexpr int editors = 20;
+  std::deque<Actor> far;
+  for (int i = 0; i < editors; ++i) {
+    Route& route = far.emplace_back(world, std::to_string(i)).station.route;
+    route.least_delay = route.most_delay = 20ms;
+  }
+  pass(5s);
+  int runs = 0;
+  for (int round = 0; round < 3; ++round) {
+    runs = 0;
+    std::vector<Pending<void>> edits;
+    edits.reserve(editors);
+    for (Actor& actor : far) {
+      edits.push_back(actor.start([&] {
+        actor.db.update([&](Transaction& txn) {
+          ++runs;
+          set(txn, p, std::to_string(std::stoi(std::string(text_of(txn.read_for_update(p)))) + 1));
+        });
+      }));
+    }
+    for (auto& edit : edits) edit.get();
+  }
+  // Their links slowed down after they connected, which each may find out by losing once.
+  EXPECT_EQ(runs, editors);
+  EXPECT_EQ(truth(p), std::to_string(3 * editors));
+}
+
+TEST_F(Patience, E60LeavesAViewIfNothingWasWritten) {
+  Transaction thinker = a.db.begin();
+  thinker.read_for_update(p);
+  b.write({p, q}, "1");
+  pass(moment);
+  EXPECT_EQ(get(thinker, q) + get(thinker, p), "00");
+  EXPECT_THROW(set(thinker, p, "2"), Conflict);
+}
+
+TEST_F(Patience, E60LetsAReaderCommitWhoseCommitCrossedTheNews) {
+  Transaction thinker = a.db.begin();
+  get(thinker, p);
+  a.exchange();
+  a.hold(to_client);
+  b.write({p}, "1");
+  auto commit = a.start_commit(thinker);
+  a.rejoin();
+  EXPECT_FALSE(commit.conflicts());
 }
 
 TEST_F(Patience, IsNotSpentOnAnIdleClientsCache) {

@@ -28,6 +28,7 @@ void vary_core(Dice& dice, core::Settings& core) {
   vary(dice, core.neighbourhood_unrest, 1ns, 100ms, 75);
   vary(dice, core.remembered_changes, 1, 64);
   vary(dice, core.longest_throttle, 10ms, 1s);
+  vary(dice, core.steps_per_turn, 1, 8, 25);
 }
 
 void vary_store(Dice& dice, StoreOptions& store) {

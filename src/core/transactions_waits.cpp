@@ -1,0 +1,125 @@
+// How Transactions ends a wait: by overruling a holder, or by breaking a deadlock.
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "base/probe.hpp"
+#include "core/transactions.hpp"
+
+namespace strake::core {
+namespace {
+
+using Phase = Transaction::Phase;
+
+Transaction& owner(const Blocker& blocker) { return static_cast<Transaction&>(*blocker.locker); }
+
+}  // namespace
+
+void Transactions::review(Transaction& waiter, Time now) {
+  Time next = never;
+  std::vector<std::pair<std::uint64_t, ObjectId>> overruled;
+  for (const Blocker& blocker : LockTable::watch(waiter)) {
+    const Transaction& holder = owner(blocker);
+    if (holder.phase != Phase::running) continue;
+    if (holder.session == waiter.session && std::ranges::count(waiter.outer, holder.key) > 0) {
+      return abort(waiter, {Cause::misuse,
+                            fmt::format("this update needs {}, which an update that encloses it "
+                                        "holds; do the work in that one's transaction, or after it",
+                                        describe(blocker.object)),
+                            blocker.object});
+    }
+    if (const Time safe = safe_until(holder, *blocker.held_since, waiter, now); now < safe) {
+      next = std::min(next, safe);
+    } else if (waiter.yields) {
+      return abort(waiter, {Cause::conflict, "it gave way to another transaction", blocker.object});
+    } else {
+      overruled.emplace_back(holder.id(), blocker.object);
+    }
+  }
+  for (const auto& [id, object] : overruled) {
+    if (Transaction* holder = find(id)) overrule(*holder, waiter, object, now);
+  }
+  if (!overruled.empty()) return wake(waiter.id());
+  if (next != never) wake_at(waiter.id(), next);
+  if (!waiter.search_for_deadlock) return;
+  const std::vector<Blocker> cycle = LockTable::find_deadlock(waiter);
+  waiter.search_for_deadlock = !cycle.empty();  // It may be in another.
+  if (!cycle.empty()) break_deadlock(waiter, cycle, now);
+}
+
+// Patience is time for the holder's own work. So once it is spent, the holder's client is asked for
+// an answer, and whatever it sent before that is in time.
+Time Transactions::safe_until(const Transaction& holder, Time since, const Transaction& waiter,
+                              Time now) {
+  const Time limit = since + settings_.longest_patience;
+  const Time spent =
+      std::min(since + settings_.first_patience * (1 << std::min(holder.retries, 20U)), limit);
+  Session& session = *sessions_.find(holder.session);
+  if (now < spent || session.round_trip.answered() >= spent) return spent;
+  const Time answered_by =
+      std::min(spent + std::min(2 * session.round_trip.bound(), settings_.read_lease), limit);
+  if (now < answered_by) {
+    ask_for_answer(session, now);
+    session.awaiting_answer.insert(waiter.id());
+  }
+  return answered_by;
+}
+
+void Transactions::ask_for_answer(Session& session, Time now) {
+  if (!session.round_trip.ask(session.sent + 1, now)) return;
+  session.notices.answer = true;
+  sessions_.hurry(session);
+}
+
+void Transactions::on_answer(Session& session, MessageNumber seen, Time now) {
+  if (!session.round_trip.on_message(seen, session.sent + 1, now)) return;
+  for (const std::uint64_t id : std::exchange(session.awaiting_answer, {})) wake_at(id, now);
+}
+
+// A client states its own age, so one that may not write is not let make a writer lose by it.
+void Transactions::break_deadlock(Transaction& waiter, const std::vector<Blocker>& cycle,
+                                  Time now) {
+  const auto only_reads = [&](const Transaction& member) {
+    return sessions_.find(member.session)->peer.role == Role::read_only;
+  };
+  const Blocker& youngest = *std::ranges::max_element(cycle, {}, [&](const Blocker& blocker) {
+    const Transaction& member = owner(blocker);
+    return std::tuple(only_reads(member), member.yields, member.born, member.id());
+  });
+  ++deadlocks_;
+  probe<"deadlock">();
+  wake(waiter.id());
+  const Failure failure{Cause::conflict,
+                        fmt::format("deadlocked with an older transaction over {}; run it again",
+                                    describe(youngest.object)),
+                        youngest.object};
+  Transaction& loser = owner(youngest);
+  if (only_reads(loser) && loser.phase == Phase::running) return make_view(loser, failure, now);
+  abort(loser, failure);
+}
+
+void Transactions::overrule(Transaction& holder, const Transaction& waiter, ObjectId object,
+                            Time now) {
+  ++overrulings_;
+  const Failure failure{
+      Cause::conflict,
+      fmt::format("{} needed {}, which this transaction had held for too long; run it again, or "
+                  "claim the object first",
+                  describe(*sessions_.find(waiter.session), waiter.label), describe(object)),
+      object};
+  ask_for_answer(*sessions_.find(holder.session), now);  // Its link may have slowed.
+  if (holder.wrote) {
+    probe<"writer overruled">();
+    return abort(holder, failure);
+  }
+  probe<"reader overruled">();
+  make_view(holder, failure, now);
+}
+
+// C11: all that it has read is still current, so it can read on in this state.
+void Transactions::make_view(Transaction& holder, const Failure& failure, Time now) {
+  sessions_.find(holder.session)->readers[holder.key] = {caches_.visible(), now};
+  lose(holder, failure, caches_.visible().commit());
+}
+
+}  // namespace strake::core
