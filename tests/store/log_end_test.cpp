@@ -109,6 +109,29 @@ TEST_F(StoreLogEnd, E4AnUnreadableGroupBeforeTheLastIsReportedAsSuch) {
   EXPECT_THAT([&] { rig.restart(); }, ThrowsMessage<DiskError>(HasSubstr(file_at(0))));
 }
 
+TEST_F(StoreLogEnd, E4AReadErrorThatPassesLeavesNoTrace) {
+  for (const std::size_t size : {10, 9000}) {
+    commit(size);
+    rig.store->cap_log();
+  }
+  for (int second = 1; second < 40; ++second) {
+    const auto disk = rig.disk.clone();
+    // The first failure has the file read again by the block.
+    disk->before = [second, reads = -1](const SimDisk::Operation& operation) mutable {
+      if (operation.kind != SimDisk::Operation::Kind::read || !operation.name.starts_with("log/"))
+        return false;
+      return ++reads == 0 || reads == second;
+    };
+    try {
+      EXPECT_EQ(Store(*disk, rig.options, 1).newest().commit(), 2) << second;
+    } catch (const DiskError& error) {
+      EXPECT_THAT(error.what(), HasSubstr(file_at(0)));
+    }
+    disk->before = nullptr;
+    EXPECT_EQ(Store(*disk, rig.options, 2).newest().commit(), 2) << second;
+  }
+}
+
 TEST_F(StoreLogEnd, E23EitherCopyOfTheRootMayBeUnreadable) {
   for (const std::uint64_t offset : {std::size_t{0}, block_size, std::size_t{0}}) {
     commit(10);

@@ -65,7 +65,8 @@ std::optional<LogReader::Header> LogReader::parse_header(Bytes block, std::uint6
     const auto header = decode<GroupHeader>(fields);
     // A reused segment still holds groups from lower addresses.
     if (header.begin.address != address) return std::nullopt;
-    if (payload->size() == fields.size()) return Header{header, has_parity};
+    if (payload->size() == fields.size())
+      return Header{header, has_parity, load<std::uint64_t>(block.data())};
     if (address == point_.address && header.begin.chain == point_.chain) {
       segments_.report_unreleased_format(address);
     }
@@ -124,7 +125,7 @@ std::optional<Group> LogReader::repair(const Header& header, bool header_lost) {
 }
 
 Group LogReader::take(const Header& header, Bytes bytes) {
-  Group group{point_, {point_.address + bytes.size(), load<std::uint64_t>(bytes.data())}};
+  Group group{point_, {point_.address + bytes.size(), header.end_chain}};
   group.time = header.time;
   group.bytes = Buffer::copy(bytes);
   try {

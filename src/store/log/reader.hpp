@@ -29,7 +29,8 @@ class LogReader {
 
  private:
   struct Header : GroupHeader {
-    bool has_parity = true;  // Groups of format 1 have none.
+    bool has_parity = true;       // Groups of format 1 have none.
+    std::uint64_t end_chain = 0;  // Kept, since its block may be unreadable when it is read again.
     [[nodiscard]] std::uint64_t group_size() const;
   };
 
