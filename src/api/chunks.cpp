@@ -125,15 +125,13 @@ void Chunks::write(std::uint64_t offset, Bytes bytes) {
 
 void Chunks::write_chunk(std::size_t index, std::size_t offset, Bytes bytes) {
   if (index == pages_.size()) pages_.push_back(work_->fresh_page(chunk_file));
-  std::vector<std::byte> merged;
-  if (offset != 0 || bytes.size() < length(index)) {
-    merged.resize(std::max(length(index), offset + bytes.size()));
-    Chunks(*work_, length(index), {pages_[index]}).read(0, std::span(merged).first(length(index)));
-    std::ranges::copy(bytes, &merged[offset]);
-    bytes = merged;
-  }
-  work_->put(object_id(pages_[index], chunk_serial), Kind::internal, bytes,
-             /*in_part=*/!merged.empty());
+  const ObjectId id = object_id(pages_[index], chunk_serial);
+  const std::size_t old_size = length(index);
+  if (offset == 0 && bytes.size() >= old_size) return work_->put(id, Kind::internal, bytes);
+  std::vector<std::byte> merged(std::max(old_size, offset + bytes.size()));
+  Chunks(*work_, old_size, {pages_[index]}).read(0, std::span(merged).first(old_size));
+  copy_bytes(bytes, &merged[offset]);
+  work_->patch(id, old_size, merged, offset, offset + bytes.size());
 }
 
 void Chunks::drop_from(std::size_t count) {

@@ -21,7 +21,7 @@ Bytes Objects::assemble(ObjectId id, Bytes stub) {
     work_->cover(std::array{page_of(chunks.front())});
     if (const auto only = work_->find(chunks.front())) bytes = only->bytes;
   }
-  if (bytes.size() != Chunks::size_of(stub)) {
+  if (bytes.size() != Chunks::size_of(stub)) {  // It has more chunks, or its one is patched.
     bytes = assembled_.emplace_back(Chunks(*work_, stub).read_all()).bytes();
   }
   return current_[id] = bytes;

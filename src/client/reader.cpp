@@ -356,6 +356,12 @@ std::optional<Object> Reader::locked(ObjectId id) const {
   return hold->image->is_lost(serial_of(id)) ? std::nullopt : hold->image->find(serial_of(id));
 }
 
+bool Reader::has_locked(ObjectId id) {
+  const Lock lock(client_.mutex_);
+  const Footprint::Hold* hold = find_in(footprint_.holds, page_of(id));
+  return hold != nullptr && hold->locked.contains(serial_of(id));
+}
+
 std::size_t Reader::known_size(PageId page) {
   const Footprint::Hold* hold = find_in(footprint_.holds, page);
   if (hold != nullptr && hold->image) return hold->image->size();

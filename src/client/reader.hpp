@@ -35,6 +35,7 @@ class Reader {
 
   // For the writing half: the object as the transaction has locked it.
   [[nodiscard]] std::optional<Object> locked(ObjectId id) const;
+  [[nodiscard]] bool has_locked(ObjectId id);
   // Needs the mutex.
   [[nodiscard]] std::size_t known_size(PageId page);
 

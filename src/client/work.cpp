@@ -128,9 +128,9 @@ void Work::release() {
   reader_.release();
 }
 
-void Work::put(ObjectId id, Kind kind, Bytes bytes, bool in_part) {
+void Work::put(ObjectId id, Kind kind, Bytes bytes) {
   check(bytes.size() <= limits::stored_object, "larger objects are stored in chunks");
-  write(page_of(id), {serial_of(id), kind, Buffer::copy(bytes), in_part});
+  write(page_of(id), {serial_of(id), kind, Buffer::copy(bytes)});
 }
 
 void Work::erase(ObjectId id) { write(page_of(id), {serial_of(id)}); }

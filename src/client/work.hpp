@@ -28,6 +28,7 @@ class Work {
   Work(Client& client, Lineage lineage);  // An update. Throws Unavailable if the id is dead.
   ~Work();                                // Aborts.
 
+  [[nodiscard]] Client& client() const { return client_; }
   [[nodiscard]] bool is_view() const { return participant_.is_view(); }
   [[nodiscard]] std::optional<Object> find(ObjectId id) {
     return writes_.empty() && contested_.empty() ? reader_.find(id) : find_in_update(id);
@@ -35,6 +36,10 @@ class Work {
   [[nodiscard]] std::optional<Object> find_for_update(ObjectId id);
   // For hints: in an update it takes no lock, and may give an old version.
   [[nodiscard]] std::optional<Object> peek(ObjectId id);
+  // Whether an update has read or written the object.
+  [[nodiscard]] bool has_locked(ObjectId id) {
+    return writes_.find(id) != nullptr || reader_.has_locked(id);
+  }
   // Says whether any of the objects may be a stub.
   bool prefetch(std::span<const ObjectId> ids, std::size_t page_bytes = limits::page);
   // Whole pages with this transaction's changes, absences locked too. The caller's copies keep
@@ -52,8 +57,12 @@ class Work {
   void release();
 
   // Copies the bytes. It does not read the object, so find() first unless the id is new.
-  // Only what the user has changed `in_part` may be logged as a patch, which needs the old image.
-  void put(ObjectId id, Kind kind, Bytes bytes, bool in_part = false);
+  void put(ObjectId id, Kind kind, Bytes bytes);
+  // Changes part of a chunk, as WriteSet::patched() says. Until it is put() again, find() may give
+  // only the bytes that have changed, and read_pages() gives all of them.
+  void patch(ObjectId id, std::size_t old_size, Bytes now, std::size_t from, std::size_t to) {
+    write(page_of(id), writes_.patched(id, old_size, now, from, to));
+  }
   void erase(ObjectId id);
   // Erases whatever a damaged page has lost, so that the commit leaves it whole.
   void erase_lost(PageId page);

@@ -97,8 +97,7 @@ bool Work::send_commit(Lock& lock, protocol::Commit request,
 }
 
 CommitNumber Work::commit() {
-  // Only this thread changes what locked() looks at.
-  std::vector<Redo> parts = writes_.redo([&](ObjectId id) { return reader_.locked(id); });
+  std::vector<Redo> parts = writes_.redo();
   Lock lock = participant_.lock();
   participant_.raise_failure();
   if (!client_.claimed_.empty()) check_lost_claims(lock, parts);

@@ -13,26 +13,14 @@ namespace strake::client {
 namespace {
 
 constexpr std::size_t record_overhead = 16;  // A record's header and, at worst, its page's.
-constexpr std::size_t least_saving = 16;
 const WriteSet::Write absent;
 
 std::ptrdiff_t footprint(const std::optional<Object>& object) {
   return object ? static_cast<std::ptrdiff_t>(Page::footprint(object->bytes.size())) : 0;
 }
 
-void add_record(RedoBuilder& builder, ObjectId id, const Object& now,
-                const std::optional<Object>& before) {
-  if (before && before->kind == now.kind && before->bytes.size() == now.bytes.size()) {
-    const auto first = std::ranges::mismatch(now.bytes, before->bytes).in1;
-    const auto end =
-        std::mismatch(now.bytes.rbegin(), std::reverse_iterator(first), before->bytes.rbegin())
-            .first.base();
-    const Bytes changed(first, end);
-    if (changed.size() + least_saving <= now.bytes.size()) {
-      return builder.patch(id, static_cast<std::uint32_t>(first - now.bytes.begin()), changed);
-    }
-  }
-  builder.put(id, now.kind, now.bytes);
+std::size_t logged_size(const WriteSet::Write& write) {
+  return record_overhead + (write.offset ? sizeof(*write.offset) : 0) + write.bytes.size();
 }
 
 }  // namespace
@@ -54,11 +42,39 @@ const WriteSet::Write* WriteSet::find(ObjectId id) const {
   return page->is_private ? &absent : nullptr;
 }
 
+WriteSet::Write WriteSet::patched(ObjectId id, std::size_t old_size, Bytes now, std::size_t from,
+                                  std::size_t to) const {
+  Write write{.serial = serial_of(id), .kind = Kind::internal, .extends = to > old_size};
+  const bool appends = from == old_size;
+  if (const Write* earlier = find(id)) {
+    const std::size_t begin = earlier->offset.value_or(0);
+    const std::size_t end = begin + earlier->bytes.size();
+    // Versions that savepoints keep share the room, so nothing in it is ever overwritten.
+    if (end == from && earlier->room && earlier->room->size() == earlier->bytes.size() &&
+        earlier->room->capacity() >= to - begin) {
+      write.room = earlier->room;
+    }
+    write.extends |= earlier->extends;
+    from = std::min(from, begin);
+    to = std::max(to, end);
+  }
+  const Bytes bytes = now.subspan(from, to - from);
+  if (bytes.size() < now.size()) write.offset = static_cast<std::uint32_t>(from);
+  if (!write.room) {
+    write.room = std::make_shared<std::vector<std::byte>>();
+    write.room->reserve(appends ? std::min(2 * bytes.size(), limits::stored_object) : bytes.size());
+  }
+  const Bytes added = bytes.subspan(write.room->size());
+  write.room->insert(write.room->end(), added.begin(), added.end());
+  write.bytes = {write.room, *write.room};
+  return write;
+}
+
 bool WriteSet::set(PageId page, Write write, const std::optional<Object>& committed) {
   const Write* earlier = find(object_id(page, write.serial));
   if (earlier == &absent) earlier = nullptr;
-  const std::size_t total = redo_bytes_ + write.bytes.size() +
-                            (earlier != nullptr ? -earlier->bytes.size() : record_overhead);
+  const std::size_t total =
+      redo_bytes_ + logged_size(write) - (earlier != nullptr ? logged_size(*earlier) : 0);
   if (total > limits::transaction_redo + exempt_) {
     throw LimitExceeded(fmt::format("a transaction may write {} MiB; split it up",
                                     limits::transaction_redo / limits::mib));
@@ -67,7 +83,6 @@ bool WriteSet::set(PageId page, Write write, const std::optional<Object>& commit
   auto& [writes, growth, is_private, cleared] = pages_[page];
   undo_.push_back(
       {object_id(page, write.serial), growth, std::exchange(redo_bytes_, total), cleared});
-  write.in_part &= earlier == nullptr || earlier->in_part;
   growth +=
       footprint(write.object()) - footprint(earlier != nullptr ? earlier->object() : committed);
   const auto place = std::ranges::lower_bound(writes, write.serial, {}, &Write::serial);
@@ -133,15 +148,24 @@ Page WriteSet::overlay(PageId page, Page committed) const {
   }
   ObjectSet written;
   std::vector<Object> objects;
+  RedoBuilder patches;
   for (const Write* write : writes) {
+    if (write->offset) {
+      patches.patch(object_id(page, write->serial), *write->offset, write->bytes.bytes(),
+                    write->extends);
+      continue;
+    }
     written.add(write->serial);
     if (const auto object = write->object()) objects.push_back(*object);
   }
-  return committed.replace(written, Page::build(objects));
+  if (patches.size() > 0) {
+    const Redo redo = patches.finish();
+    committed = apply_redo(committed, {&redo.pages().front().records, 1});
+  }
+  return written.empty() ? committed : committed.replace(written, Page::build(objects));
 }
 
-std::vector<Redo> WriteSet::redo(
-    const std::function<std::optional<Object>(ObjectId)>& locked) const {
+std::vector<Redo> WriteSet::redo() const {
   std::vector<Redo> parts;
   RedoBuilder builder;
   std::size_t left = redo_bytes_;
@@ -159,8 +183,10 @@ std::vector<Redo> WriteSet::redo(
     if (changes.cleared) builder.clear(page);
     for (const Write& write : changes.writes) {
       const ObjectId id = object_id(page, write.serial);
-      if (const auto object = write.object()) {
-        add_record(builder, id, *object, write.in_part ? locked(id) : std::nullopt);
+      if (write.offset) {
+        builder.patch(id, *write.offset, write.bytes.bytes(), write.extends);
+      } else if (write.kind) {
+        builder.put(id, *write.kind, write.bytes.bytes());
       } else if (!changes.is_private) {
         builder.erase(id);
       }

@@ -1,5 +1,4 @@
 #pragma once
-#include <functional>
 #include <optional>
 #include <vector>
 
@@ -17,10 +16,15 @@ class WriteSet {
     Serial serial = 0;
     std::optional<Kind> kind;  // Nothing if the object is erased.
     Buffer bytes;
-    bool in_part = false;  // It may be logged as a patch.
+    // Of a patch, whose bytes replace only part of the committed chunk, and may extend it.
+    std::optional<std::uint32_t> offset{};
+    bool extends = false;
+    // If it is set, `bytes` are its beginning. The rest is for appends, so that they copy nothing.
+    std::shared_ptr<std::vector<std::byte>> room{};
     // How many releases had come before the bytes were last lent to the user.
     mutable std::optional<std::uint32_t> lent_after{};
 
+    // Of a patch, only its own bytes.
     [[nodiscard]] std::optional<Object> object() const {
       return kind ? std::optional(Object{serial, *kind, bytes.bytes()}) : std::nullopt;
     }
@@ -32,6 +36,9 @@ class WriteSet {
   [[nodiscard]] bool has_private() const { return has_private_; }
 
   [[nodiscard]] const Write* find(ObjectId id) const;
+  // The write that makes a chunk of `old_size` bytes `now`, which differs only from `from` to `to`.
+  [[nodiscard]] Write patched(ObjectId id, std::size_t old_size, Bytes now, std::size_t from,
+                              std::size_t to) const;
   // `committed` is the object that it replaces, if known. Says whether it is the object's first
   // write. Throws LimitExceeded, changing nothing.
   bool set(PageId page, Write write, const std::optional<Object>& committed);
@@ -50,9 +57,8 @@ class WriteSet {
   // What the writes add to the page's size.
   [[nodiscard]] std::ptrdiff_t growth(PageId page) const;
   [[nodiscard]] Page overlay(PageId page, Page committed) const;
-  // At least one part. A write `in_part` of what `locked(id)` gives is a patch, if that is shorter.
-  [[nodiscard]] std::vector<Redo> redo(
-      const std::function<std::optional<Object>(ObjectId)>& locked) const;
+  // At least one part.
+  [[nodiscard]] std::vector<Redo> redo() const;
 
  private:
   friend class Baseline;

@@ -14,11 +14,16 @@ enum class Operation : std::uint8_t { put, patch, erase, clear };
 constexpr int operation_shift = 30;
 constexpr int kind_shift = 28;
 constexpr std::size_t section_header = 8;
+constexpr Kind extending{1};  // In a patch, which has no other use for the field.
 
 struct Record {
   Operation operation;
   std::uint32_t offset;
   Object object;
+
+  [[nodiscard]] bool extends() const {
+    return operation == Operation::patch && object.kind == extending;
+  }
 };
 
 std::uint32_t describe(Operation operation, Kind kind, std::size_t size) {
@@ -45,7 +50,8 @@ PageRedo next_section(Decoder& redo) {
   if (section.records.empty()) throw Malformed("redo names a page but does not change it");
   std::uint64_t least_serial = 0;
   for (Decoder records(section.records); !records.done();) {
-    const auto [operation, offset, object] = next_record(records);
+    const Record record = next_record(records);
+    const auto& [operation, offset, object] = record;
     const bool clears = operation == Operation::clear;
     if (clears ? !section.objects.empty() || object.serial != 0 : object.serial < least_serial) {
       throw Malformed("redo records are out of order");
@@ -53,7 +59,8 @@ PageRedo next_section(Decoder& redo) {
     if (!clears) least_serial = std::uint64_t{object.serial} + 1;
     section.clears |= clears;
     section.objects.add(object.serial);
-    if (operation == Operation::put) section.growth += Page::footprint(object.bytes.size());
+    if (operation == Operation::put || record.extends())
+      section.growth += Page::footprint(object.bytes.size());
     section.needs_image |=
         !section.clears && (operation == Operation::patch ||
                             (object.kind == Kind::internal && object.serial != chunk_serial));
@@ -86,11 +93,14 @@ class Draft {
 
  private:
   Object patched(Object object, const Record& patch) {
-    if (patch.offset + patch.object.bytes.size() > object.bytes.size()) return object;
+    const std::size_t end = patch.offset + patch.object.bytes.size();
+    const std::size_t reach = patch.extends() ? limits::stored_object : object.bytes.size();
+    if (patch.offset > object.bytes.size() || end > reach) return object;
     std::vector<std::byte>& copy = patched_[object.serial];
     if (copy.data() != object.bytes.data()) copy.assign(object.bytes.begin(), object.bytes.end());
+    copy.resize(std::max(object.bytes.size(), end));
     copy_bytes(patch.object.bytes, copy.data() + patch.offset);
-    return {object.serial, object.kind, Bytes(copy).first(object.bytes.size())};
+    return {object.serial, object.kind, copy};
   }
 
   std::vector<Object> objects_;
@@ -160,8 +170,10 @@ void RedoBuilder::put(ObjectId id, Kind kind, Bytes bytes) {
   add(id, std::array{serial_of(id), describe(Operation::put, kind, bytes.size())}, bytes);
 }
 
-void RedoBuilder::patch(ObjectId id, std::uint32_t offset, Bytes bytes) {
-  add(id, std::array{serial_of(id), describe(Operation::patch, {}, bytes.size()), offset}, bytes);
+void RedoBuilder::patch(ObjectId id, std::uint32_t offset, Bytes bytes, bool extends) {
+  const std::uint32_t header =
+      describe(Operation::patch, extends ? extending : Kind{}, bytes.size());
+  add(id, std::array{serial_of(id), header, offset}, bytes);
 }
 
 void RedoBuilder::erase(ObjectId id) {

@@ -26,7 +26,8 @@ struct PageRedo {
 //
 // The operations are put (0), patch (1), erase (2) and clear (3), which erases every object. A
 // clear names serial 0, and comes before the page's other records. Redo that parses applies to any
-// page: a patch that misses its object, like an erase of nothing, changes nothing.
+// page: a patch that misses its object, like an erase of nothing, changes nothing. A patch
+// of kind 1 may run past the object's end, which it then moves.
 class Redo {
  public:
   Redo() = default;
@@ -46,7 +47,7 @@ class Redo {
 class RedoBuilder {
  public:
   void put(ObjectId id, Kind kind, Bytes bytes);
-  void patch(ObjectId id, std::uint32_t offset, Bytes bytes);
+  void patch(ObjectId id, std::uint32_t offset, Bytes bytes, bool extends = false);
   void erase(ObjectId id);
   void clear(PageId page);
   void reserve(std::size_t size) { bytes_.reserve(size); }

@@ -74,6 +74,7 @@ bool Maintenance::do_jobs(bool eager) {
   share_memory();
 
   Tally tally{.progressed = contents_.builder.refresh_postponed()};
+  tally.progressed |= contents_.page_limit.run_trials();
   checkpointing_.take([&] { return record_log_end(); });
   resize_files(eager, tally);
   const bool folded = write_pages(eager, tally);

@@ -1,5 +1,7 @@
 #include "tree/cursor.hpp"
 
+#include "tree/upkeep.hpp"
+
 namespace strake::tree {
 namespace {
 
@@ -39,7 +41,7 @@ void Cursor::load() {
     ahead_ = tree_.read_leaves({from, before_ ? *before_ : Key()}, std::min(leaves_, most_ahead));
   }
   ++leaves_;
-  auto [leaf, page] = tree_.whole_leaf(from, &ahead_);
+  auto [leaf, page] = tree_.whole_leaf(from, tidy_leaf(tree_, from), &ahead_);
   contents_ = Contents(tree_.work(), leaf, std::move(page));
   pages_ = {leaf.page, leaf.donor != 0 ? leaf.donor : leaf.page};
 

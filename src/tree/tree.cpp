@@ -136,9 +136,9 @@ Tree::Spot Tree::locate(Key key, bool likely_absent) const {
   return spot;
 }
 
-Tree::WholeLeaf Tree::whole_leaf(Key key, Pages* read) const {
+Tree::WholeLeaf Tree::whole_leaf(Key key, std::optional<PageId> hint, Pages* read) const {
   WholeLeaf whole;
-  whole.leaf = leaf(key, descend(key, &Work::peek), [&](PageId page) {
+  whole.leaf = leaf(key, hint, [&](PageId page) {
     const Page* known = read != nullptr ? find_in(*read, page) : nullptr;
     whole.page = known != nullptr ? *known : work_->read_page(page);
     if (known != nullptr) read->erase(page);

@@ -55,7 +55,14 @@ class Tree {
   [[nodiscard]] Spot locate(Key key, bool likely_absent = false) const;
   [[nodiscard]] std::optional<Value> find(Key key) const { return locate(key).value; }
   // Takes its page out of `read`, if it is there.
-  [[nodiscard]] WholeLeaf whole_leaf(Key key, Pages* read = nullptr) const;
+  [[nodiscard]] WholeLeaf whole_leaf(Key key, Pages* read = nullptr) const {
+    return whole_leaf(key, likely_leaf(key), read);
+  }
+  [[nodiscard]] WholeLeaf whole_leaf(Key key, std::optional<PageId> hint, Pages* read) const;
+  // Locks nothing, and so may be out of date.
+  [[nodiscard]] std::optional<PageId> likely_leaf(Key key) const {
+    return descend(key, &client::Work::peek);
+  }
   // The first few leaves within `bounds`, in one round trip.
   [[nodiscard]] Pages read_leaves(const Bounds& bounds, std::size_t most) const;
   // The branches from the root down to a key, locked, the last one for update.

@@ -2,6 +2,7 @@
 
 #include <strake/errors.hpp>
 
+#include "model/limits.hpp"
 #include "tree/reshape.hpp"
 
 namespace strake::tree {
@@ -10,6 +11,8 @@ namespace {
 using client::Work;
 
 constexpr std::size_t chores_per_commit = 64;
+// Some 500 short keys.
+constexpr std::size_t widest_scanned = limits::page * 3 / 2;
 
 // A view reads the items, so that the update locks no more than it changes. Were it to lock a
 // whole leaf, it would deadlock with everyone who is adding to it.
@@ -22,6 +25,7 @@ class Round {
     const auto [leaf, page] = Tree(view_, chore.root).whole_leaf(chore.key);
     const Contents contents(view_, leaf, page);
     const std::vector<Key> cuts = choose_cuts(contents.items(), chore.key);
+    if (leaf.donor == 0) find_heirs(chore.root, leaf, page);
     if (leaf.donor == 0 && cuts.empty() && !contents.items().empty()) return;
     if (Leaf::parse(leaf.page, update_.find_for_update(leaf.header())) != leaf) return;
 
@@ -47,10 +51,31 @@ class Round {
   }
 
  private:
+  // Adds a chore for each leaf whose items are still on this one's page.
+  void find_heirs(PageId root, const Leaf& leaf, const Page& page) {
+    if (leaf.bounds.high.empty()) return;
+    std::vector<Item> strays;
+    collect(page, {leaf.bounds.high, {}}, strays);
+    std::ranges::sort(strays, {}, &Item::key);
+    for (auto next = strays.begin(); next != strays.end();) {
+      next_.push_back({root, std::string(next->key)});
+      const Tree::WholeLeaf heir = Tree(view_, root).whole_leaf(next->key);
+      next = std::partition_point(
+          next, strays.end(), [&](const Item& item) { return heir.leaf.bounds.covers(item.key); });
+    }
+  }
+
   Work view_;
   Work update_;
   std::vector<Chore> next_;
 };
+
+// Whether a scan of the leaf would lock too many keys.
+bool is_wide(client::Client& client, PageId id) {
+  const Page page = Work(client).read_page(id);
+  const auto leaf = Leaf::parse(id, page.find(header_serial));
+  return leaf && (leaf->donor != 0 || page.size() > widest_scanned);
+}
 
 // Returns the chores that follow from these.
 std::vector<Chore> perform(client::Client& client, std::span<const Chore> chores) {
@@ -75,6 +100,22 @@ void keep_up(client::Client& client, std::vector<Chore> chores) noexcept {
     }
   } catch (const std::exception&) {
     return;
+  }
+}
+
+std::optional<PageId> tidy_leaf(const Tree& tree, Key key) {
+  Work& work = tree.work();
+  const std::optional<PageId> hint = tree.likely_leaf(key);
+  if (!hint || work.is_view()) return hint;
+  const ObjectId header = object_id(*hint, header_serial);
+  if (work.has_locked(header)) return hint;  // A split would have to give way to this update.
+  try {
+    if (!is_wide(work.client(), *hint)) return hint;
+    keep_up(work.client(), {{tree.root(), std::string(key)}});
+    Work view(work.client());  // The update keeps the branches as it first saw them.
+    return Tree(view, tree.root()).likely_leaf(key);
+  } catch (const Error&) {
+    return hint;
   }
 }
 

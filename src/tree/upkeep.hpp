@@ -12,7 +12,12 @@ struct Chore {
 };
 
 // Reshapes leaves in short transactions that yield to all others. The tree is right whether or not
-// they commit, so failures are ignored: a later change to the leaf brings the chore back.
+// they commit, so failures are ignored: a later change to the leaf, or a scan, brings the chore
+// back.
 void keep_up(client::Client& client, std::vector<Chore> chores) noexcept;
+
+// The likely leaf for a key, for a transaction that is about to lock all of it. If an earlier split
+// has left it holding too many keys, an update has it split first.
+[[nodiscard]] std::optional<PageId> tidy_leaf(const Tree& tree, Key key);
 
 }  // namespace strake::tree

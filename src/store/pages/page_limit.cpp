@@ -1,5 +1,8 @@
 #include "store/pages/page_limit.hpp"
 
+#include <strake/text.hpp>
+
+#include "base/containers.hpp"
 #include "model/limits.hpp"
 
 namespace strake::storage {
@@ -17,12 +20,62 @@ Admission PageLimit::check(const PageRedo& redo) {
   if (index_.head(redo.page).size_bound() + growth <= limit) return Admission::granted;
 
   const auto size = index_.measured_size(redo.page);
-  if (size.value_or(0) + redo.growth > limit) return Admission::page_too_large;
+  if (size.value_or(0) + redo.growth > limit) return check_by_trial(redo);
   if (!size) builder_.postpone_refresh(redo.page);
   return size && *size + growth <= limit ? Admission::granted : Admission::later;
 }
 
+// The commit has locked its objects, so others that are admitted cannot alter what it adds.
+Admission PageLimit::check_by_trial(const PageRedo& redo) {
+  const std::uint64_t others = admitted(redo.page);
+  const CommitNumber newest = index_.head(redo.page).newest;
+  const TrialKey key{redo.page, std::hash<std::string_view>{}(text_of(redo.records))};
+  const std::scoped_lock lock(mutex_);
+  const Trial* trial = find_in(trials_, key);
+  if (trial == nullptr || trial->version != newest) {
+    if (!wanted_.contains(key)) wanted_[key] = Buffer::copy(redo.records);
+    has_trials_ = true;
+    return Admission::later;
+  }
+  if (trial->after <= trial->before) return Admission::granted;
+  if (trial->after <= limit) {
+    return trial->after + others <= limit ? Admission::granted : Admission::later;
+  }
+  trials_.erase(key);
+  return Admission::page_too_large;
+}
+
+bool PageLimit::run_trials() {
+  if (!has_trials_) return false;
+  std::unique_lock lock(mutex_);
+  if (wanted_.empty()) return false;
+  const auto [key, records] = *wanted_.begin();
+  lock.unlock();
+
+  const CommitNumber newest = index_.head(key.first).newest;
+  const auto recipe = index_.recipe(key.first, newest, Use::no);
+  const std::vector<Image> images = recipe ? builder_.build({*recipe}) : std::vector<Image>();
+  if (images.empty()) return true;  // A later version has replaced it.
+  const Page& before = images.front().page;
+  const std::size_t after = apply_redo(before, std::array{records.bytes()}).size();
+
+  lock.lock();
+  wanted_.erase(key);
+  trials_[key] = {newest, before.size(), after};
+  return true;
+}
+
+void PageLimit::forget_trials(const Redo& part) {
+  const std::scoped_lock lock(mutex_);
+  for (const PageRedo& redo : part.pages()) {
+    trials_.erase(trials_.lower_bound({redo.page, 0}),
+                  trials_.upper_bound({redo.page, ~std::size_t{0}}));
+  }
+  has_trials_ = !trials_.empty() || !wanted_.empty();
+}
+
 void PageLimit::admit(const Redo& part) {
+  if (has_trials_) forget_trials(part);
   std::uint64_t sum = 0;
   for (const PageRedo& redo : part.pages()) {
     admitted(redo.page) += redo.growth;

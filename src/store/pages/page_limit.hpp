@@ -1,10 +1,14 @@
 #pragma once
+#include <map>
+#include <mutex>
+
 #include "store/pages/page_builder.hpp"
 
 namespace strake::storage {
 
 // Keeps every page within limits::spilled_page without reading any on the commit path: it adds
 // up the most that redo can grow a page, and has the page measured if that comes near the limit.
+// Redo that might pass the limit is tried on the page, since it may replace or erase as much.
 class PageLimit {
  public:
   PageLimit(PageIndex& index, PageBuilder& builder) : index_(index), builder_(builder) {}
@@ -13,9 +17,21 @@ class PageLimit {
   // Growth counts here from when it is admitted until it has been indexed.
   void admit(const Redo& part);
   void indexed(const Redo& part);
+  // Makes the trials that check() waits for, which reads the disk. Says whether there were any.
+  bool run_trials();
   [[nodiscard]] std::uint64_t admitted_growth() const { return total_; }
 
  private:
+  // A page, and a hash of some records for it.
+  using TrialKey = std::pair<PageId, std::size_t>;
+  struct Trial {
+    CommitNumber version = 0;  // Of the page that they were tried on.
+    std::uint64_t before = 0;
+    std::uint64_t after = 0;
+  };
+
+  [[nodiscard]] Admission check_by_trial(const PageRedo& redo);
+  void forget_trials(const Redo& part);
   // Pages share counters, which can delay a commit but never refuses one.
   [[nodiscard]] std::atomic<std::uint64_t>& admitted(PageId page) {
     return admitted_[page % admitted_.size()];
@@ -25,6 +41,10 @@ class PageLimit {
   PageBuilder& builder_;
   std::array<std::atomic<std::uint64_t>, 4093> admitted_{};
   std::atomic<std::uint64_t> total_ = 0;
+  std::mutex mutex_;  // Guards the next two.
+  std::map<TrialKey, Buffer> wanted_;
+  std::map<TrialKey, Trial> trials_;  // Until the page's next commit is admitted.
+  std::atomic<bool> has_trials_ = false;
 };
 
 }  // namespace strake::storage

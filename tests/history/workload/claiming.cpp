@@ -6,7 +6,7 @@
 namespace strake::history {
 
 void Worker::work_under_claim() {
-  const Layout::Fixture fixture = steps_.any_fixture();
+  const Layout::Fixture fixture = dice_.percent(60) ? steps_.first_fixture() : steps_.any_fixture();
   // Another claim by this process would rightly end the protection that this one is checked for.
   const auto turn = grapevine_.edits.take({world_.process, fixture.id});
   if (!turn) return;
@@ -47,8 +47,8 @@ void Worker::work_under_claim() {
   if (dice_.percent(50)) {
     const std::string later = look();
     if (held() && is_anothers_edit(later)) complain("another wrote it while the claim was held");
-  } else if (dice_.percent(50)) {
-    held();
+  } else {
+    for (auto looks = dice_.below(8); looks > 0 && held(); --looks) steps_.think();
   }
 
   std::string replaced;

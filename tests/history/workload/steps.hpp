@@ -51,6 +51,7 @@ class Steps {
   void any(Recording& txn);
   void rewrite(Recording& txn, const Layout::Fixture& fixture);
   [[nodiscard]] const Layout::Fixture& any_fixture();
+  [[nodiscard]] const Layout::Fixture& first_fixture() const { return layout_.fixtures.front(); }
   void think();
   [[nodiscard]] std::vector<std::byte> fresh_bytes(FileId file);
   [[nodiscard]] std::vector<std::byte> fresh_bytes(FileId file, std::size_t size);

@@ -80,6 +80,19 @@ void strain_caches(Dice& dice, Plan& plan) {
   plan.transactions = 300;
 }
 
+// A claim changes hands wrongly only if its holder misses the end of its session while others ask.
+void strain_claims(Dice& dice, Plan& plan) {
+  const Duration lease = plan.server.core.read_lease;
+  plan.faults = {Fault::cut, Fault::cut, Fault::delay, Fault::freeze_client};
+  if (dice.percent(30)) plan.faults.push_back(Fault::crash_server);
+  plan.fault_interval = dice.scale(lease / 2, 3 * lease);
+  plan.longest_fault = 6 * lease;
+  plan.longest_rest = lease / 2;
+  plan.shape.claims = dice.between(40, 80);
+  plan.shape.longest_thought = dice.scale(lease, 4 * lease);
+  plan.transactions = 300;
+}
+
 }  // namespace
 
 Plan draw_plan(Dice& dice) {
@@ -110,6 +123,7 @@ Plan draw_plan(Dice& dice) {
     plan.server.longest_indexing = dice.scale(50ms, 500ms);
     plan.server.store.old_version_bytes = dice.below(4 * kib);
   }
+  if (dice.percent(10)) strain_claims(dice, plan);
   return plan;
 }
 

@@ -3,9 +3,9 @@
 namespace strake::test {
 namespace {
 
-using UploadLimit = DatabaseTest;
+using WriteLimit = DatabaseTest;
 
-TEST_F(UploadLimit, E42UploadsDoNotCountTowardsWhatATransactionWrites) {
+TEST_F(WriteLimit, E42UploadsDoNotCountTowardsWhatATransactionWrites) {
   const std::string batch(2 << 20, 'u');
   std::vector<Upload> uploads;
   for (std::size_t i = 0; i < 8; ++i) {
@@ -25,6 +25,18 @@ TEST_F(UploadLimit, E42UploadsDoNotCountTowardsWhatATransactionWrites) {
   for (std::size_t i = 0; i < ids.size(); ++i) {
     EXPECT_TRUE(text(other, ids[i]) == (i % 2 == 0 ? batch : batch + batch));
   }
+}
+
+TEST_F(WriteLimit, G5AnAppendCountsForWhatItAdds) {
+  const std::string start(60'000, 'x');
+  const std::array ids{create(start), create(start)};
+  const std::string half(((128 << 20) - 100'000) / 2, 'w');
+  db.update([&](Transaction& tx) {
+    const std::array fillers{tx.create(file, bytes_of(half)), tx.create(file, bytes_of(half))};
+    for (const ObjectId id : ids) tx.patch(id, start.size(), bytes_of("more"));
+    for (const ObjectId id : fillers) tx.erase(id);
+  });
+  EXPECT_TRUE(text(other, ids[1]) == start + "more");
 }
 
 }  // namespace
