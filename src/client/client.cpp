@@ -301,6 +301,7 @@ Client::Current& Client::await_session(Lock& lock, Time deadline) {
     raise_if_barred();
     if (over(deadline)) {
       timed_out_ = true;
+      if (trouble_.cause == Cause::limit_exceeded) throw Unavailable(trouble_.message);
       throw Unavailable(
           fmt::format("cannot reach the server: {}; check that it is running at the URL's address",
                       trouble_.message));

@@ -19,7 +19,8 @@ class Link {
     virtual ~Listener() = default;
     virtual void on_connected(Attempt attempt) = 0;
     virtual void on_frame(Attempt attempt, Bytes frame) = 0;
-    // The cause is `denied` if the server is not the one that the URL names, else `unavailable`.
+    // The cause is `denied` if the server is not the one that the URL names,
+    // `limit_exceeded` if this process lacks something, and else `unavailable`.
     virtual void on_closed(Attempt attempt, const protocol::Failure& why) = 0;
     // When bytes last came from the server, whether or not they made a frame.
     virtual void on_heard(Attempt /*attempt*/, Time /*when*/) {}

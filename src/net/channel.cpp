@@ -8,8 +8,8 @@
 #include <fmt/core.h>
 #include <openssl/ssl.h>
 
-#include "base/check.hpp"
 #include "base/codec.hpp"
+#include "net/openssl_use.hpp"
 
 namespace strake::net {
 namespace {
@@ -50,7 +50,11 @@ struct Channel::Transport {
 
   static int write(BIO* bio, const char* from, int size) {
     std::vector<char>& sealed = of(bio).sealed_;
-    sealed.insert(sealed.end(), from, from + size);
+    try {
+      sealed.insert(sealed.end(), from, from + size);
+    } catch (const std::bad_alloc&) {
+      return -1;
+    }
     return size;
   }
 
@@ -59,16 +63,17 @@ struct Channel::Transport {
   }
 
   static BIO* attach(Channel& channel) {
+    const OpenSslUse use;
     static const BIO_METHOD* const method = [] {
       BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "strake");
-      check(made != nullptr, "there is memory for TLS");
+      if (made == nullptr) throw std::bad_alloc();
       BIO_meth_set_read(made, read);
       BIO_meth_set_write(made, write);
       BIO_meth_set_ctrl(made, control);
       return made;
     }();
     BIO* bio = BIO_new(method);
-    check(bio != nullptr, "there is memory for TLS");
+    if (bio == nullptr) throw std::bad_alloc();
     BIO_set_data(bio, &channel);
     BIO_set_init(bio, 1);
     return bio;
@@ -76,7 +81,10 @@ struct Channel::Transport {
 };
 
 Channel::Channel(const TlsContext& tls, Socket socket)
-    : socket_(std::move(socket)), descriptor_(socket_.native_handle()), tls_(tls.new_connection()) {
+    : socket_(std::move(socket)),
+      descriptor_(socket_.native_handle()),
+      tls_(tls.new_connection()),
+      records_per_key_(tls.records_per_key) {
   // These fail only on a socket that has died, which the first read reports.
   const int on = 1;
   setsockopt(descriptor_, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
@@ -100,6 +108,7 @@ void Channel::probe_silence(bool wanted) const {
 }
 
 bool Channel::handshake() {
+  const OpenSslUse use;
   const bool done = SSL_do_handshake(tls_.get()) == 1;
   flush();  // A new socket has room for all of a handshake.
   if (!done) end_turn();
@@ -170,8 +179,12 @@ void Channel::queue(protocol::Frame frame) {
   queued_.push_back(std::move(frame));
 }
 
-Channel::Flow Channel::flush() {
-  if (sealed_.empty() && !queued_.empty()) seal();
+Channel::Flow Channel::flush() noexcept {
+  try {
+    if (sealed_.empty() && !queued_.empty()) seal();
+  } catch (const std::bad_alloc&) {
+    abandon_output();
+  }
   if (sealed_.empty() || !can_send_) return Flow::idle;
 
   const ssize_t size = send(descriptor_, sealed_.data() + sent_, sealed_.size() - sent_,
@@ -210,6 +223,11 @@ void Channel::seal() {
   }
   queued_.erase(queued_.begin(), frame);
   sealed_.reserve(plain.size() + sealing_overhead);
+  const std::size_t records = (plain.size() - 1) / SSL3_RT_MAX_PLAIN_LENGTH + 1;
+  if (records_ += records; records_ > records_per_key_) {
+    records_ = records;
+    if (SSL_key_update(tls_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return abandon_output();
+  }
   if (SSL_write(tls_.get(), plain.data(), static_cast<int>(plain.size())) <= 0) abandon_output();
 }
 
@@ -222,8 +240,10 @@ void Channel::abandon_output() {
 }
 
 void Channel::move_to(asio::io_context& context) {
+  std::ignore = withdraw();
   // Asio uses the family only to make addresses, which nobody asks a channel for.
-  socket_ = Socket(context, asio::ip::tcp::v6(), socket_.release());
+  socket_ = Socket(context, asio::ip::tcp::v6(), descriptor_);
+  withdrawn_ = false;
 }
 
 int Channel::withdraw() {

@@ -59,8 +59,9 @@ class Channel {
 
   void queue(protocol::Frame frame);
   void queue(Buffer message) { queue(protocol::Frame{std::move(message)}); }
-  // If the connection has failed, the frames are dropped and receive() reports it.
-  Flow flush();
+  // If the connection has failed, or memory has run out, the frames are dropped and receive()
+  // reports the end.
+  Flow flush() noexcept;
   // Bytes queued and not yet encrypted.
   [[nodiscard]] std::size_t backlog() const { return backlog_; }
   // The memory that a frame takes while it arrives.
@@ -76,7 +77,7 @@ class Channel {
     when(Socket::wait_write, std::move(then));
   }
 
-  // Hands the socket to the thread that runs `context`.
+  // Hands the socket to the thread that runs `context`. If that throws, it is withdrawn.
   void move_to(asio::io_context& context);
   // Takes the socket out of Asio's hands, and gives it. From then on the caller does the waiting.
   [[nodiscard]] int withdraw();
@@ -103,6 +104,8 @@ class Channel {
   const int descriptor_;
   bool withdrawn_ = false;
   OpenSslPointer<SSL> tls_;
+  const std::size_t records_per_key_;
+  std::size_t records_ = 0;  // Sent under the present key.
 
   std::uint64_t bytes_read_ = 0;
   bool has_read_ = false;          // This turn's one read of the socket is spent.

@@ -2,8 +2,12 @@
 
 #include <condition_variable>
 
+#include <strake/errors.hpp>
+
 #include "net/crypto.hpp"
+#include "net/dialer.hpp"
 #include "net/line.hpp"
+#include "net/openssl_use.hpp"
 
 namespace strake::net {
 namespace {
@@ -18,7 +22,6 @@ class TlsLink final : public client::Link {
       : line_(std::make_shared<Line>(next_reactor(), url.address, url.server_key)) {}
   TlsLink(const TlsLink&) = delete;
   TlsLink& operator=(const TlsLink&) = delete;
-  // NOLINTNEXTLINE(bugprone-exception-escape): a line that cannot be stopped must end the process.
   ~TlsLink() override { line_->stop(); }
 
   void start(Listener& listener) override { line_->start(listener); }
@@ -46,7 +49,14 @@ class TlsLink final : public client::Link {
 
 Dialed dial(std::string_view url) {
   const Url parsed = Url::parse(url);
-  return {parsed.account, parsed.secret, std::make_unique<TlsLink>(parsed)};
+  std::ignore = OpenSslUse();  // To fail now, and not after the timeout.
+  try {
+    return {parsed.account, parsed.secret, std::make_unique<TlsLink>(parsed)};
+  } catch (const Error&) {
+    throw;
+  } catch (const std::exception& error) {
+    throw Unavailable(failure_of(parsed.address, error).message);
+  }
 }
 
 }  // namespace strake::net

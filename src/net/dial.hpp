@@ -15,7 +15,7 @@ struct Dialed {
 };
 
 // Does no I/O: the link connects when it is told to. Throws Misuse if `url` is not a Strake URL,
-// with a message that never repeats the secret.
+// with a message that never repeats the secret, or Unavailable if the process is at a limit.
 [[nodiscard]] Dialed dial(std::string_view url);
 
 }  // namespace strake::net

@@ -2,12 +2,11 @@
 
 #include <poll.h>
 
-#include <fmt/core.h>
-#include <boost/asio/connect.hpp>
 #include <boost/asio/post.hpp>
 
 #include "base/codec.hpp"
 #include "model/limits.hpp"
+#include "net/dialer.hpp"
 #include "net/uplink.hpp"
 
 namespace strake::net {
@@ -16,24 +15,15 @@ namespace {
 using namespace std::chrono_literals;
 using asio::ip::tcp;
 using boost::system::error_code;
-using protocol::Cause;
-
-// Starting afresh finds a restarted server sooner than TCP's ever longer pauses would.
-constexpr auto time_to_reach = 3s;
-constexpr auto time_to_shake_hands = 20s;
 
 }  // namespace
 
 struct Line::Call {
-  Call(asio::io_context& context, client::Link::Attempt number)
-      : attempt(number), resolver(context), socket(context) {}
+  explicit Call(client::Link::Attempt number) : attempt(number) {}
 
   const client::Link::Attempt attempt;
-  tcp::resolver resolver;
-  Socket socket;  // Until the channel takes it.
-  Time deadline = never;
-
-  std::optional<Channel> channel;
+  std::shared_ptr<Dialer> dialer;  // Until it has given the channel.
+  std::unique_ptr<Channel> channel;
   Uplink uplink;
   int descriptor = -1;   // Once it is open.
   bool open = false;     // The server has proved itself.
@@ -42,10 +32,24 @@ struct Line::Call {
   bool blocked = false;  // It will once the socket has room.
 };
 
-template <class... Results, class Step>
+template <class Step>
+void Line::contain(const CallPointer& call, Step step) noexcept {
+  try {
+    try {
+      step();
+    } catch (const std::exception& error) {
+      fail(call, failure_of(address_, error));
+    }
+  } catch (const std::exception&) {
+    fail(call, {protocol::Cause::limit_exceeded, "out of memory"});  // Short enough to need none.
+  }
+}
+
+template <class Step>
 auto Line::during(const CallPointer& call, Step step) {
-  return [self = shared_from_this(), call, step](const Results&... results) {
-    if (self->current() == call) std::invoke(step, *self, call, results...);
+  return [self = shared_from_this(), call, step]<class... Results>(Results&&... results) {
+    if (self->current() != call) return;
+    self->contain(call, [&] { std::invoke(step, *self, call, std::forward<Results>(results)...); });
   };
 }
 
@@ -67,7 +71,7 @@ void Line::start(Listener& listener) {
   asio::post(reactor_.context, [&ticker = reactor_.ticker, ticks = ticks_] { ticker.add(ticks); });
 }
 
-void Line::stop() {
+void Line::stop() noexcept {
   {
     const std::scoped_lock lock(listening_, mutex_);
     listener_ = nullptr;
@@ -79,9 +83,9 @@ void Line::stop() {
 }
 
 void Line::connect(client::Link::Attempt attempt) {
-  const auto call = std::make_shared<Call>(reactor_.context, attempt);
+  const auto call = std::make_shared<Call>(attempt);
   replace_call(call);
-  asio::post(reactor_.context, during(call, &Line::resolve));
+  asio::post(reactor_.context, during(call, &Line::look_up));
 }
 
 void Line::send(Buffer frame) {
@@ -92,32 +96,43 @@ void Line::send(Buffer frame) {
 }
 
 void Line::send_due(const CallPointer& call) {
-  for (const Time now = LeaseClock::now(); auto frame = call->uplink.next(now);) {
-    call->channel->queue(std::move(*frame));
+  try {
+    for (const Time now = LeaseClock::now(); auto frame = call->uplink.next(now);) {
+      call->channel->queue(std::move(*frame));
+    }
+    if (call->writing || call->channel->flush() == Channel::Flow::idle) return;
+    call->writing = true;
+    asio::post(reactor_.context, during(call, &Line::write));
+  } catch (const std::exception&) {
+    call->channel->close();  // Nothing may follow a piece that is missing.
+    throw;
   }
-  if (call->writing || call->channel->flush() == Channel::Flow::idle) return;
-  call->writing = true;
-  asio::post(reactor_.context, during(call, &Line::write));
 }
 
 void Line::disconnect() { replace_call(nullptr); }
 
-void Line::replace_call(CallPointer call) {
+void Line::replace_call(CallPointer call) noexcept {
   {
     const std::scoped_lock lock(mutex_);
     call_.swap(call);
   }
-  if (call) hang_up(std::move(call));
+  if (call) hang_up(call);
 }
 
 // This also ends the wait of a thread in attend().
-void Line::hang_up(CallPointer call) {
-  asio::post(reactor_.context, [&sentry = reactor_.sentry, call = std::move(call)] {
-    sentry.remove(call->descriptor);
-    error_code ignored;
-    std::ignore = call->socket.close(ignored);
-    if (call->channel) call->channel->close();
-  });
+void Line::hang_up(const CallPointer& call) noexcept {
+  const auto close = [&sentry = reactor_.sentry](Call& ended) {
+    sentry.remove(ended.descriptor);
+    if (const auto dialer = std::exchange(ended.dialer, nullptr)) dialer->cancel();
+    if (ended.channel) ended.channel->close();
+  };
+  try {
+    asio::post(reactor_.context, [close, call] { close(*call); });
+  } catch (const std::exception&) {
+    // The server is told, at least. The sentry keeps the descriptor.
+    const std::scoped_lock lock(mutex_);
+    if (call->open) call->channel->close();
+  }
 }
 
 Line::CallPointer Line::current() {
@@ -125,10 +140,9 @@ Line::CallPointer Line::current() {
   return call_;
 }
 
-bool Line::tick() {
-  const CallPointer call = current();
-  if (call && call->deadline <= LeaseClock::now()) lose(call, "it does not answer");
+bool Line::tick() noexcept {
   std::unique_lock lock(mutex_);
+  const CallPointer call = call_ && call_->open ? call_ : nullptr;
   const Time heard = call ? call->uplink.heard() : Time{};
   lock.unlock();
   bool listened = false;
@@ -137,83 +151,46 @@ bool Line::tick() {
     listener.on_tick();
     listened = true;
   });
-  lock.lock();
-  if (call_ && call_->open) send_due(call_);
+  contain(call, [&] {
+    const std::scoped_lock again(mutex_);
+    if (call && call == call_) send_due(call);
+  });
   return listened;
 }
 
-void Line::resolve(const CallPointer& call) {
-  error_code not_numeric;
-  const auto numeric = asio::ip::make_address(address_.host, not_numeric);
-  if (!not_numeric) {  // It need not queue behind other lines' names.
-    reach(call, {{numeric, address_.port}});
-    return;
-  }
-  call->resolver.async_resolve(address_.host, std::to_string(address_.port),
-                               tcp::resolver::numeric_service,
-                               during<error_code, tcp::resolver::results_type>(
-                                   call, [](Line& line, const CallPointer& call, error_code error,
-                                            const tcp::resolver::results_type& found) {
-                                     if (error) {
-                                       line.lose(call, error.message());
-                                     } else {
-                                       line.reach(call, {found.begin(), found.end()});
-                                     }
-                                   }));
+void Line::look_up(const CallPointer& call) {
+  if (!late_answer_.empty()) return dial(call, std::exchange(late_answer_, {}));
+  reactor_.lookups.find(address_, [self = shared_from_this(), call](
+                                      error_code error, const Lookups::Endpoints& found) {
+    self->contain(call, [&] { self->take_answer(call, error, found); });
+  });
 }
 
-void Line::reach(const CallPointer& call, const std::vector<tcp::endpoint>& endpoints) {
-  call->deadline = LeaseClock::now() + time_to_reach;
-  asio::async_connect(call->socket, endpoints,
-                      during<error_code, tcp::endpoint>(
-                          call, [](Line& line, const CallPointer& call, error_code error,
-                                   const tcp::endpoint& /*reached*/) {
-                            if (error) {
-                              line.lose(call, error.message());
-                              return;
-                            }
-                            call->deadline = LeaseClock::now() + time_to_shake_hands;
-                            // Asio goes on watching for room to write until the socket is
-                            // registered afresh.
-                            call->channel.emplace(line.reactor_.tls, std::move(call->socket));
-                            call->channel->move_to(line.reactor_.context);
-                            // A recovering server leaves it waiting, with nothing to resend. If
-                            // that server loses power again, only a probe finds out.
-                            call->channel->probe_silence(true);
-                            line.shake_hands(call);
-                          }));
+void Line::take_answer(const CallPointer& call, error_code error, const Lookups::Endpoints& found) {
+  if (current() != call) {
+    late_answer_ = found;
+  } else if (error) {
+    // A lookup that lacks a descriptor says that there is no such host. This says why.
+    const Socket trial(reactor_.context, tcp::v4());
+    throw boost::system::system_error(error);
+  } else {
+    late_answer_.clear();
+    dial(call, found);
+  }
 }
 
-void Line::shake_hands(const CallPointer& call) {
-  try {
-    if (!call->channel->handshake()) {
-      call->channel->when_readable(during(call, &Line::shake_hands));
-      return;
-    }
-  } catch (const Disconnected& error) {
-    lose(call, fmt::format("the TLS handshake failed: {}", error.what()));
-    return;
-  }
-  if (call->channel->server_key() != server_key_) {
-    fail(call, Cause::denied,
-         fmt::format("the server at {} is not the one that the URL names: its key differs; check "
-                     "the address, or get a new URL from `strake url DIR`",
-                     address_.to_string()));
-    return;
-  }
-  open(call);
+void Line::dial(const CallPointer& call, const Lookups::Endpoints& endpoints) {
+  const auto dialer = call->dialer = std::make_shared<Dialer>(
+      reactor_, address_, server_key_,
+      Dialer::Outcomes{during(call, &Line::open), during(call, &Line::fail)});
+  dialer->start(endpoints);
 }
 
-void Line::open(const CallPointer& call) {
-  call->deadline = never;
-  call->channel->probe_silence(false);
+void Line::open(const CallPointer& call, std::unique_ptr<Channel> channel) {
+  call->dialer.reset();
+  call->channel = std::move(channel);
   call->descriptor = call->channel->withdraw();
-  try {
-    reactor_.sentry.add(call->descriptor, during(call, &Line::serve));
-  } catch (const std::system_error& error) {
-    lose(call, error.what());
-    return;
-  }
+  reactor_.sentry.add(call->descriptor, during(call, &Line::serve));
   {
     const std::scoped_lock lock(mutex_);
     call->open = call->reading = true;
@@ -235,7 +212,7 @@ void Line::serve(const CallPointer& call) {
 }
 
 bool Line::attend(std::unique_lock<std::mutex>& lock, Duration span) noexcept {
-  const CallPointer call = start_reading();
+  CallPointer call = start_reading();
   if (!call) return false;
   lock.unlock();
   pollfd socket{.fd = call->descriptor, .events = POLLIN};
@@ -244,6 +221,7 @@ bool Line::attend(std::unique_lock<std::mutex>& lock, Duration span) noexcept {
     if (ppoll(&socket, 1, &timeout, nullptr) <= 0 || read(call)) break;
   }
   stop_reading(call);
+  call.reset();  // Freeing a channel waits for a fork, which waits for the lock.
   lock.lock();
   return true;
 }
@@ -261,20 +239,19 @@ void Line::stop_reading(const CallPointer& call) {
   if (call_ == call) post_sentry(*call);
 }
 
-bool Line::read(const CallPointer& call) {
-  for (bool any = false;; any = true) {
-    std::optional<Buffer> frame;
-    try {
-      const std::scoped_lock lock(mutex_);
-      if (call_ != call) return true;
-      frame = receive(call);
-    } catch (const std::runtime_error& error) {
-      lose(call, error.what());
-      return true;
+bool Line::read(const CallPointer& call) noexcept {
+  bool any = false;
+  contain(call, [&] {
+    while (true) {
+      std::unique_lock lock(mutex_);
+      const auto frame = call_ == call ? receive(call) : std::nullopt;
+      lock.unlock();
+      if (!frame) return;
+      any = true;
+      tell([&](Listener& listener) { listener.on_frame(call->attempt, frame->bytes()); });
     }
-    if (!frame) return any;
-    tell([&](Listener& listener) { listener.on_frame(call->attempt, frame->bytes()); });
-  }
+  });
+  return any || current() != call;
 }
 
 std::optional<Buffer> Line::receive(const CallPointer& call) {
@@ -305,21 +282,14 @@ void Line::post_sentry(const Call& call) {
   reactor_.sentry.expect(call.descriptor, {.reading = !call.reading, .writing = call.blocked});
 }
 
-void Line::lose(const CallPointer& call, std::string_view reason) {
-  fail(call, Cause::unavailable,
-       fmt::format("no connection to the server at {} ({}); check that `strake serve` is running "
-                   "there",
-                   address_.to_string(), reason));
-}
-
-void Line::fail(const CallPointer& call, Cause cause, const std::string& message) {
+void Line::fail(const CallPointer& call, const protocol::Failure& why) noexcept {
   {
     const std::scoped_lock lock(mutex_);
     if (call_ != call) return;
     call_ = nullptr;
   }
   hang_up(call);
-  tell([&](Listener& listener) { listener.on_closed(call->attempt, {cause, message}); });
+  tell([&](Listener& listener) { listener.on_closed(call->attempt, why); });
 }
 
 }  // namespace strake::net

@@ -1,6 +1,6 @@
 #include "net/reactors.hpp"
 
-#include <unistd.h>
+#include <pthread.h>
 
 #include <algorithm>
 #include <deque>
@@ -15,29 +15,40 @@ namespace {
 
 constexpr std::size_t most_reactors = 8;
 
+// A line deals with its own failures. What comes here is a lack of memory to wait with.
+[[noreturn]] void run(Reactor& reactor) {
+  const auto for_ever = boost::asio::make_work_guard(reactor.context);
+  while (true) {
+    try {
+      reactor.sentry.resume();
+      reactor.ticker.resume();
+      reactor.context.run();
+    } catch (const std::exception&) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+  }
+}
+
 class Reactors {
  public:
   Reactor& next() {
     const std::scoped_lock lock(mutex_);
-    if (process_ != getpid()) {  // The parent's threads did not come along.
-      process_ = getpid();
-      first_ = reactors_.size();
-      turn_ = 0;
+    if (reactors_.size() < wanted_) {
+      try {
+        start_one();
+        return reactors_.back();
+      } catch (const std::exception&) {
+        if (reactors_.empty()) throw;  // Otherwise those that there are will do.
+      }
     }
-    const std::size_t index = first_ + turn_ % wanted_;
-    if (index == reactors_.size()) start_one();
-    ++turn_;
-    return reactors_[index];
+    return reactors_[turn_++ % reactors_.size()];
   }
 
  private:
   void start_one() {
-    auto& context = reactors_.emplace_back().context;
+    Reactor& reactor = reactors_.emplace_back();
     try {
-      start_thread("strake-link", [&context] {
-        const auto for_ever = boost::asio::make_work_guard(context);
-        context.run();
-      }).detach();
+      start_thread("strake-link", [&reactor] { run(reactor); }).detach();
     } catch (...) {
       reactors_.pop_back();
       throw;
@@ -45,17 +56,18 @@ class Reactors {
   }
 
   const std::size_t wanted_ = std::clamp<std::size_t>(usable_cpus().size() / 2, 1, most_reactors);
-  std::mutex mutex_;
+  std::mutex mutex_;  // Guards the rest.
   std::deque<Reactor> reactors_;
-  pid_t process_ = 0;
-  std::size_t first_ = 0;  // Of this process's reactors.
   std::size_t turn_ = 0;
 };
 
 }  // namespace
 
 Reactor& next_reactor() {
-  static auto* const reactors = new Reactors;
+  static auto* reactors = new Reactors;
+  // The parent's threads do not come along, and one of them may have held the mutex.
+  [[maybe_unused]] static const int afresh_in_a_child =
+      pthread_atfork(nullptr, nullptr, [] { reactors = new Reactors; });
   return reactors->next();
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 #include <boost/asio/io_context.hpp>
 
+#include "net/lookups.hpp"
 #include "net/sentry.hpp"
 #include "net/ticker.hpp"
 #include "net/tls.hpp"
@@ -12,11 +13,13 @@ struct Reactor {
   boost::asio::io_context context{1};
   Sentry sentry{context};
   Ticker ticker{context};
+  Lookups lookups{context};
   TlsContext tls = TlsContext::client();
 };
 
 // One of the process's few reactors, in turn. They start as they are needed and are never
 // destroyed, so that a link works during static destruction. A forked child gets its own.
+// Throws what the system does if not even one can start.
 [[nodiscard]] Reactor& next_reactor();
 
 }  // namespace strake::net

@@ -23,13 +23,11 @@ int or_throw(int result) {
 }  // namespace
 
 Sentry::Sentry(boost::asio::io_context& context)
-    : epoll_(context, or_throw(epoll_create1(EPOLL_CLOEXEC))) {
-  wait();
-}
+    : epoll_(context, or_throw(epoll_create1(EPOLL_CLOEXEC))) {}
 
 void Sentry::add(int socket, std::function<void()> on_ready) {
-  or_throw(control(epoll_.native_handle(), EPOLL_CTL_ADD, socket, {}));
   handlers_[socket] = std::move(on_ready);
+  or_throw(control(epoll_.native_handle(), EPOLL_CTL_ADD, socket, {}));
 }
 
 void Sentry::remove(int socket) {
@@ -40,18 +38,21 @@ void Sentry::expect(int socket, Interest interest) {
   control(epoll_.native_handle(), EPOLL_CTL_MOD, socket, interest);
 }
 
-void Sentry::wait() {
+void Sentry::resume() {
+  if (waiting_) return;
   epoll_.async_wait(boost::asio::posix::descriptor_base::wait_read,
                     [this](boost::system::error_code /*error*/) { report(); });
+  waiting_ = true;
 }
 
 void Sentry::report() {
+  waiting_ = false;
   std::array<epoll_event, 64> events{};
   const int count = epoll_wait(epoll_.native_handle(), events.data(), events.size(), 0);
   for (int i = 0; i < count; ++i) {
     if (const auto* handler = find_in(handlers_, events[i].data.fd)) (*handler)();
   }
-  wait();
+  resume();
 }
 
 }  // namespace strake::net

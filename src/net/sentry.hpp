@@ -19,6 +19,9 @@ class Sentry {
 
   explicit Sentry(boost::asio::io_context& context);
 
+  // Starts waiting, if it is not: at first, and after an exception has left the context.
+  void resume();
+
   // These two are for the context's thread. add() throws std::system_error.
   void add(int socket, std::function<void()> on_ready);
   void remove(int socket);
@@ -27,10 +30,10 @@ class Sentry {
   void expect(int socket, Interest interest);
 
  private:
-  void wait();
   void report();
 
   boost::asio::posix::stream_descriptor epoll_;
+  bool waiting_ = false;
   HashMap<int, std::function<void()>> handlers_;
 };
 

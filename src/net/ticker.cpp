@@ -9,17 +9,20 @@ constexpr auto tick_interval = std::chrono::milliseconds(50);
 
 void Ticker::add(std::shared_ptr<Subscriber> subscriber) {
   subscribers_.push_back(std::move(subscriber));
-  if (subscribers_.size() == 1) wait();
+  resume();
 }
 
-void Ticker::wait() {
+void Ticker::resume() {
+  if (waiting_ || subscribers_.empty()) return;
   timer_.expires_after(tick_interval);
   timer_.async_wait([this](boost::system::error_code /*error*/) {
+    waiting_ = false;
     std::erase_if(subscribers_, [now = LeaseClock::now()](const auto& subscriber) {
       return subscriber->resting_until.load() <= now && !subscriber->tick();
     });
-    if (!subscribers_.empty()) wait();
+    resume();
   });
+  waiting_ = true;
 }
 
 }  // namespace strake::net

@@ -15,17 +15,18 @@ class Ticker {
  public:
   struct Subscriber {
     std::atomic<Time> resting_until = Time::min();
-    std::function<bool()> tick;  // Says whether it wants more.
+    std::function<bool()> tick;  // Says whether it wants more. It must not throw.
   };
 
   explicit Ticker(boost::asio::io_context& context) : timer_(context) {}
 
   // For the context's thread.
   void add(std::shared_ptr<Subscriber> subscriber);
+  // Starts waiting, if it is not, as after an exception has left the context.
+  void resume();
 
  private:
-  void wait();
-
+  bool waiting_ = false;
   boost::asio::steady_timer timer_;
   std::vector<std::shared_ptr<Subscriber>> subscribers_;
 };

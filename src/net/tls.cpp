@@ -4,6 +4,7 @@
 #include <strake/errors.hpp>
 
 #include "net/crypto.hpp"
+#include "net/openssl_use.hpp"
 
 namespace strake::net {
 namespace {
@@ -15,12 +16,36 @@ void require(bool succeeded) {
   if (!succeeded) throw Error("cannot set up TLS: " + take_tls_error());
 }
 
+// Has OpenSSL's own algorithms, whichever the system's settings provide or prefer.
+OSSL_LIB_CTX* library() {
+  static OSSL_LIB_CTX* const own = OSSL_LIB_CTX_new();
+  require(own != nullptr);
+  return own;
+}
+
+// A new context has the system's settings. This replaces each that could prevent a connection.
+void replace_system_settings(SSL_CTX* context) {
+  SSL_CTX_clear_options(context, SSL_OP_NO_SSL_MASK);
+  SSL_CTX_set_security_level(context, 2);
+  SSL_CTX_set_verify(context, SSL_VERIFY_NONE, nullptr);
+  require(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+          SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) == 1 &&
+          SSL_CTX_set_ciphersuites(
+              context,
+              "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256") == 1 &&
+          SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1 &&
+          // As strong as the server's key. P-384 would keep a returning crowd waiting for seconds.
+          SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
+          SSL_CTX_set_num_tickets(context, 0) == 1);
+}
+
 OpenSslPointer<EVP_PKEY> load_key(std::string_view private_key) {
+  const OpenSslUse use;
   const std::string raw = from_hex(private_key);
-  OpenSslPointer<EVP_PKEY> key(
-      EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr,
+  OpenSslPointer<EVP_PKEY> key(EVP_PKEY_new_raw_private_key_ex(
+                                   library(), "ED25519", nullptr,
                                    reinterpret_cast<const unsigned char*>(raw.data()), raw.size()),
-      EVP_PKEY_free);
+                               EVP_PKEY_free);
   require(key != nullptr);
   return key;
 }
@@ -36,7 +61,7 @@ std::string public_part(const EVP_PKEY* key) {
 
 // TLS wants a certificate, but this one only carries the key.
 OpenSslPointer<X509> certify(EVP_PKEY& key) {
-  OpenSslPointer<X509> certificate(X509_new(), X509_free);
+  OpenSslPointer<X509> certificate(X509_new_ex(library(), nullptr), X509_free);
   require(certificate != nullptr);
   X509_NAME* name = X509_get_subject_name(certificate.get());
   require(X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC,
@@ -53,17 +78,11 @@ OpenSslPointer<X509> certify(EVP_PKEY& key) {
 }  // namespace
 
 TlsContext::TlsContext(const SSL_METHOD* method) : context_(nullptr, SSL_CTX_free) {
-  // A connection may outlive main(), so OpenSSL must not clean up at exit.
-  require(OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr) == 1);
-  context_.reset(SSL_CTX_new(method));
+  const OpenSslUse use;
+  context_.reset(SSL_CTX_new_ex(library(), nullptr, method));
   SSL_CTX* context = context_.get();
-  require(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
-          SSL_CTX_set_ciphersuites(
-              context,
-              "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256") == 1 &&
-          // As strong as the server's key. P-384 would keep a returning crowd waiting for seconds.
-          SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
-          SSL_CTX_set_num_tickets(context, 0) == 1);
+  require(context != nullptr);
+  replace_system_settings(context);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_read_ahead(context, 1);
   SSL_CTX_set_default_read_buffer_len(context, read_ahead);
@@ -88,7 +107,8 @@ TlsContext TlsContext::server(std::string_view private_key) {
 }
 
 OpenSslPointer<SSL> TlsContext::new_connection() const {
-  OpenSslPointer<SSL> connection(SSL_new(context_.get()), SSL_free);
+  const OpenSslUse use;
+  OpenSslPointer<SSL> connection(SSL_new(context_.get()), free_connection);
   require(connection != nullptr);
   if (SSL_CTX_get0_certificate(context_.get()) != nullptr) {
     SSL_set_accept_state(connection.get());
@@ -103,6 +123,7 @@ std::string public_key_of(std::string_view private_key) {
 }
 
 std::string server_key(const SSL& connection) {
+  const OpenSslUse use;
   const X509* certificate = SSL_get0_peer_certificate(&connection);
   return certificate == nullptr ? std::string() : public_part(X509_get0_pubkey(certificate));
 }

@@ -20,6 +20,9 @@ class TlsContext {
 
   [[nodiscard]] OpenSslPointer<SSL> new_connection() const;
 
+  // A sender then updates its key. RFC 8446, 5.5 allows AES-GCM about three times as many.
+  std::size_t records_per_key = std::size_t{1} << 23;
+
  private:
   explicit TlsContext(const SSL_METHOD* method);
 

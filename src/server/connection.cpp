@@ -91,6 +91,10 @@ void Connection::read() {
       events.emplace_back(Closed{id_});
       finish();
     }
+  } catch (const std::bad_alloc&) {
+    finish();
+    services_.core.submit(Closed{id_});
+    return;
   } catch (const Malformed& error) {
     const auto reason = fmt::format("the server cannot accept a message: {}", error.what());
     complain(guest_.address, reason);

@@ -86,7 +86,11 @@ void Door::accept() {
       accepting_ = false;
       return;
     }
-    greet(std::move(socket));
+    try {
+      greet(std::move(socket));
+    } catch (const std::exception& failure) {
+      complain("a new client", failure.what());
+    }
     accept();
   });
 }

@@ -1,5 +1,9 @@
 #include "server/network.hpp"
 
+#include <fmt/core.h>
+
+#include "server/complaints.hpp"
+
 namespace strake::server {
 
 // Dealing touches memory of every connection, which the core has no time for.
@@ -13,7 +17,7 @@ void Network::deal(std::span<Delivery> deliveries) {
     std::visit(
         [this, id = id]<class Item>(Item& item) {
           if constexpr (std::is_same_v<Item, Guest>) {
-            connections_[id] = std::make_shared<Connection>(id, std::move(item), services_);
+            adopt(id, std::move(item));
           } else if (const auto* connection = find_in(connections_, id)) {
             (*connection)->deliver(std::move(item));
             if (std::is_same_v<Item, Close>) connections_.erase(id);
@@ -22,6 +26,16 @@ void Network::deal(std::span<Delivery> deliveries) {
         delivered);
   }
   threads_.wake();
+}
+
+void Network::adopt(ConnectionId id, Guest guest) {
+  const std::string address = guest.address;
+  try {
+    connections_.emplace(id, std::make_shared<Connection>(id, std::move(guest), services_));
+  } catch (const std::exception& error) {
+    complain(address, fmt::format("the server cannot serve it: {}", error.what()));
+    services_.core.submit(Closed{id});
+  }
 }
 
 void Network::dismiss_all() {

@@ -20,6 +20,7 @@ class Network final : public Outlet {
 
  private:
   void deal(std::span<Delivery> deliveries);
+  void adopt(ConnectionId id, Guest guest);
 
   NetworkThreads threads_;
   net::asio::strand<NetworkThreads::Executor> dealer_{threads_.executor_for(0)};

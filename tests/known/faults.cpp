@@ -4,10 +4,13 @@
 #include <linux/aio_abi.h>
 #include <netdb.h>
 #include <pthread.h>
+#include <sys/epoll.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <cerrno>
 #include <chrono>
 #include <cstdlib>
 #include <filesystem>
@@ -94,6 +97,18 @@ int pthread_rwlock_wrlock(pthread_rwlock_t* lock) noexcept {
   const int result = acquire(lock);
   if (strikes("slow-locks")) std::this_thread::sleep_for(100us);
   return result;
+}
+
+// As at the limit of max_user_watches, for the threads that $FAULT_DETAIL names.
+int epoll_ctl(int epoll, int operation, int file, epoll_event* event) noexcept {
+  std::array<char, 16> thread{};
+  if (operation == EPOLL_CTL_ADD && strikes("no-watches") &&
+      pthread_getname_np(pthread_self(), thread.data(), thread.size()) == 0 &&
+      setting("FAULT_DETAIL") == thread.data()) {
+    errno = ENOSPC;
+    return -1;
+  }
+  return real(epoll_ctl, "epoll_ctl")(epoll, operation, file, event);
 }
 
 int io_submit(void* context, long count, iocb** requests) {

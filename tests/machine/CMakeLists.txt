@@ -5,3 +5,6 @@ if(STRAKE_SANITIZE OR NOT STRAKE_PYTHON)
 endif()
 file(GLOB modules CONFIGURE_DEPENDS *.py)
 strake_harness_tests(Machine ${modules})
+
+add_executable(connect_at_exit connect_at_exit.cpp)
+target_link_libraries(connect_at_exit PRIVATE Strake::client OpenSSL::SSL)

@@ -4,5 +4,5 @@ from harness import BIN, Server, attempt
 
 
 def test_from_a_static_destructor():
-    done = attempt(BIN / "L5_connect_at_exit", Server().url)
+    done = attempt(BIN / "connect_at_exit", Server().url)
     assert done.returncode == 0, f"the program ended with {done.returncode}"

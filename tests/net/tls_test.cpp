@@ -1,0 +1,63 @@
+#include <sys/socket.h>
+
+#include <thread>
+
+#include <gmock/gmock.h>
+
+#include "net/channel.hpp"
+#include "net/crypto.hpp"
+
+namespace strake::net {
+namespace {
+
+using asio::ip::tcp;
+
+void count_key_updates(int sent, int /*version*/, int type, const void* message,
+                       std::size_t /*size*/, SSL* /*connection*/, void* count) {
+  if (sent == 0 && type == SSL3_RT_HANDSHAKE &&
+      *static_cast<const unsigned char*>(message) == SSL3_MT_KEY_UPDATE) {
+    ++*static_cast<int*>(count);
+  }
+}
+
+// A channel sends frames to plain OpenSSL, which sends them all back with a new key each time.
+TEST(Tls, KeysAreUpdatedBeforeTheyWearOut) {
+  asio::io_context context;
+  tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
+  Socket socket(context);
+  socket.connect(acceptor.local_endpoint());
+  const int descriptor = socket.native_handle();
+  tcp::socket accepted = acceptor.accept();
+
+  int updates = 0;
+  std::jthread echo([&] {
+    const auto peer = TlsContext::server(random_hex(key_bytes)).new_connection();
+    SSL_set_fd(peer.get(), accepted.native_handle());
+    SSL_set_msg_callback(peer.get(), count_key_updates);
+    SSL_set_msg_callback_arg(peer.get(), &updates);
+    std::array<char, 16 << 10> record{};
+    for (int size = 0; (size = SSL_read(peer.get(), record.data(), record.size())) > 0;) {
+      SSL_key_update(peer.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+      SSL_write(peer.get(), record.data(), size);
+    }
+    SSL_set_quiet_shutdown(peer.get(), 1);
+  });
+
+  TlsContext tls = TlsContext::client();
+  tls.records_per_key = 10;
+  Channel channel(tls, std::move(socket));
+  while (!channel.handshake()) std::this_thread::yield();
+  for (int i = 0; i < 100; ++i) {
+    const std::string frame(i % 2 == 0 ? 10 : 40'000, static_cast<char>(i));  // 1 or 3 records.
+    channel.queue(Buffer::copy(std::as_bytes(std::span(frame))));
+    std::optional<Buffer> echoed;
+    while (!(echoed = channel.receive(frame.size()))) channel.flush();
+    EXPECT_TRUE(std::ranges::equal(echoed->bytes(), std::as_bytes(std::span(frame))));
+  }
+  shutdown(descriptor, SHUT_WR);
+  echo.join();
+  EXPECT_THAT(updates, testing::AllOf(testing::Ge(19), testing::Le(25)));
+}
+
+}  // namespace
+}  // namespace strake::net
