@@ -8,9 +8,9 @@ namespace {
 constexpr Serial note_serial = 4;
 static_assert(note_serial > tree::branch_serial && note_serial < tree::first_bucket_serial);
 
-void record_drawn_id(Attempt::Open& open, std::uint32_t id, PageId root) {
-  assign_key(open, roots::index_ids, key_of(id), root);
-  open.work.put(object_id(root, note_serial), Kind::internal, {});
+void record_drawn_id(Attempt::Open& open, std::uint32_t id, PageId page) {
+  assign_key(open, roots::index_ids, key_of(id), page);
+  open.work.put(object_id(page, note_serial), Kind::internal, {});
 }
 
 // The note is made with the root, so any copy of the page that has the root settles it.

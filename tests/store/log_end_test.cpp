@@ -120,7 +120,8 @@ TEST_F(StoreLogEnd, E4AReadErrorThatPassesLeavesNoTrace) {
     disk->before = [second, reads = -1](const SimDisk::Operation& operation) mutable {
       if (operation.kind != SimDisk::Operation::Kind::read || !operation.name.starts_with("log/"))
         return false;
-      return ++reads == 0 || reads == second;
+      ++reads;
+      return reads == 0 || reads == second;
     };
     try {
       EXPECT_EQ(Store(*disk, rig.options, 1).newest().commit(), 2) << second;
