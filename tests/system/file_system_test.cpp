@@ -134,7 +134,7 @@ TEST_F(FileSystem, C5AnAccountIsRevokedThoughTheDiskIsFull) {
   Folder::create(home);
   const Folder database(home);
   database.add_account("leaver", Role::read_write);
-  calls.no_room_for_names = true;
+  calls.no_room_for_name = [] { return true; };
   database.revoke_account("leaver");
   EXPECT_FALSE(database.accounts().by_name.contains("leaver"));
 }
