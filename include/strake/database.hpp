@@ -53,8 +53,10 @@ class Database {
   //
   // If the transaction fails with Conflict, Unavailable or SnapshotExpired, even if `f` swallows
   // the error, `f` is run again, until the timeout has passed since the first failure, or one wait
-  // for the server has taken all of it. Any other exception from `f` ends the transaction and
-  // passes through, unless a call within `f` has already thrown the transaction's failure.
+  // for the server has taken all of it. A run that outlasts the timeout and then loses its
+  // connection starts that time afresh, up to three times. Any other exception from `f` ends the
+  // transaction and passes through, unless a call within `f` has already thrown the transaction's
+  // failure.
   template <class F>
     requires OutlivesItsTransaction<api::Result<F, View>>
   auto view(F&& f) {

@@ -5,6 +5,9 @@ namespace {
 
 using client::Client;
 
+// Work that outlasts every session must fail in the end.
+constexpr unsigned most_breaks = 3;
+
 // Decides whether a failed attempt gets another, and remembers what the next should know.
 class Reruns {
  public:
@@ -26,6 +29,10 @@ class Reruns {
       // The attempt may have spent the whole timeout waiting for the server. And a caller's id
       // does not outlive its session or a verdict, which the next beginning finds out.
       const bool waited = attempt == nullptr || attempt->timed_out() || client_.timed_out();
+      // An attempt that ran well for a whole timeout has met a new break, not the last one again.
+      if (!waited && client_.now() - began > client_.timeout() && ++breaks_ <= most_breaks) {
+        deadline_ = never;
+      }
       if ((lineage_.id && attempt == nullptr) || is_late_since(waited ? began : client_.now()))
         throw;
     }
@@ -49,6 +56,7 @@ class Reruns {
   client::Lineage lineage_;
   bool one_state_;
   Time deadline_ = never;
+  unsigned breaks_ = 0;
 };
 
 // Once the body has met the attempt's failure, that is what it throws, whatever the body made of

@@ -71,9 +71,10 @@ void Session::detach(Footprint& footprint, bool ended) {
 
 std::vector<Key> Session::updates_run_by(const void* thread) const {
   std::vector<Key> keys;
-  for (auto open = open_.rbegin(); open != open_.rend(); ++open) {
-    if ((*open)->thread == thread) keys.push_back((*open)->key);
+  for (const Footprint* open : open_) {
+    if (open->thread == thread) keys.push_back(open->key);
   }
+  std::ranges::reverse(keys);
   return keys;
 }
 

@@ -82,7 +82,10 @@ class ShortOfMemory : public Stage, public testing::WithParamInterface<bool> {
   }
 
  private:
-  bool strike() { return --left_ == -1 || (left_ < 0 && GetParam()); }
+  bool strike() {
+    --left_;
+    return GetParam() ? left_ < 0 : left_ == -1;
+  }
 
   std::ptrdiff_t left_ = 0;
 };

@@ -109,6 +109,23 @@ TEST_F(OwnOutcome, RerunsStopAtTheTimeout) {
   EXPECT_THAT(spent, testing::AllOf(testing::Gt(5s), testing::Lt(7s)));
 }
 
+TEST_F(OwnOutcome, A2ALongViewIsRerunAfterEachOfAFewBreaks) {
+  Workstation& station = world.add_workstation("hasty");
+  Database hasty = world.connect(station, {.cache_bytes = limits::mib, .timeout = 3s});
+  const auto runs_with = [&](int breaks) {
+    int runs = 0;
+    hasty.view([&](View& view) {
+      view.read(p);
+      pass(6s);
+      if (++runs <= breaks) restart_server();
+      view.read(q);
+    });
+    return runs;
+  };
+  EXPECT_EQ(runs_with(3), 4);
+  EXPECT_THROW(runs_with(100), Unavailable);
+}
+
 TEST_F(OwnOutcome, B6AnotherTransactionsErrorPassesThroughWithNoRerun) {
   const std::string token = b.db.begin_view().share();
   pass(moment);
