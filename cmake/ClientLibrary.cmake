@@ -23,7 +23,7 @@ set_target_properties(strake_shared PROPERTIES
   SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/Strake)
-install(TARGETS strake_shared EXPORT Strake COMPONENT client)
+install(TARGETS strake_shared EXPORT Strake LIBRARY COMPONENT runtime NAMELINK_COMPONENT client)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/ TYPE INCLUDE COMPONENT client)
 install(EXPORT Strake NAMESPACE Strake:: FILE StrakeConfig.cmake
         DESTINATION ${package_folder} COMPONENT client)

@@ -7,12 +7,17 @@
 #include <spdlog/spdlog.h>
 #include <strake/errors.hpp>
 
+#include "cli/exit_codes.hpp"
+#include "cli/exit_deadline.hpp"
 #include "cli/streams.hpp"
 #include "folder/folder.hpp"
 #include "heap/ready_memory.hpp"
 
 namespace strake::cli {
 namespace {
+
+constexpr Duration time_to_stop = std::chrono::seconds(60);  // Less than systemd allows.
+constexpr Duration time_for_last_words = std::chrono::seconds(10);
 
 // Sends the log to standard error from a thread of its own, so that no other waits for a terminal.
 class ServerLog {
@@ -49,11 +54,25 @@ void init(const std::string& folder) {
 void serve(const server::ServeOptions& options) {
   // Neither a log that nobody reads nor a limit on file size may kill the server.
   for (const int ignored : {SIGPIPE, SIGXFSZ}) std::ignore = std::signal(ignored, SIG_IGN);
+  const ExitDeadline deadline;
   const ServerLog log;
   heap::keep_memory_ready(options.store.memory_bytes);
   server::ServeOptions measured = options;
   measured.store.measure_heap = heap::measure;
-  server::serve(measured);
+  // Killing the server loses nothing, so it waits only so long for a disk, or for its log's reader.
+  measured.on_stopping = [deadline,
+                          disk_failed = exit_code_of(DiskError(""))](const std::exception* error) {
+    deadline.set(time_to_stop, error != nullptr ? exit_code_of(*error) : disk_failed,
+                 "strake: gave up waiting to stop cleanly; check the disks. No acknowledged commit "
+                 "is lost\n");
+  };
+  try {
+    server::serve(measured);
+    deadline.set(time_for_last_words, 0);
+  } catch (const std::exception& error) {
+    deadline.set(time_for_last_words, exit_code_of(error));
+    throw;
+  }
 }
 
 void adopt(const std::string& folder, bool new_history) {

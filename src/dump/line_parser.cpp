@@ -1,5 +1,6 @@
 #include <charconv>
 #include <cmath>
+#include <regex>
 
 #include <fmt/format.h>
 #include <openssl/evp.h>
@@ -27,6 +28,32 @@ std::optional<std::uint64_t> whole_number(element value) {
     if (real >= 0 && real < 0x1p53 && std::floor(real) == real) return real;
   }
   return std::nullopt;
+}
+
+bool is_json_number(std::string_view word) {
+  std::string shape;  // Two digits of each run are enough to tell.
+  for (std::size_t digits = 0; const char letter : word) {
+    digits = letter >= '0' && letter <= '9' ? digits + 1 : 0;
+    if (digits <= 2) shape += letter;
+  }
+  static const std::regex number(R"(-?(0|[1-9]\d?)(\.\d+)?([eE][-+]?\d+)?)");
+  return shape.size() <= 10 && std::regex_match(shape, number);
+}
+
+// JSON sets no limit to a number, but the parser does. Each that is past it becomes -1, which no
+// known member accepts either.
+std::string without_huge_numbers(std::string_view json, simdjson::dom::parser& parser) {
+  std::string result;
+  for (bool quoted = false; !json.empty();) {
+    const std::size_t run = quoted ? 0 : json.find_first_not_of("+-.0123456789eE");
+    const std::string_view word = json.substr(0, run > 0 ? run : json[0] == '\\' ? 2 : 1);
+    if (word == "\"") quoted = !quoted;
+    const bool huge = run > 0 && is_json_number(word) &&
+                      parser.parse(word.data(), word.size()).error() != simdjson::SUCCESS;
+    result += huge ? "-1" : word;
+    json.remove_prefix(word.size());
+  }
+  return result;
 }
 
 // The members of one line. Those that it does not know of are ignored, and null is absent.
@@ -116,7 +143,12 @@ LineParser::~LineParser() = default;
 
 Line LineParser::parse(std::string_view json) {
   simdjson::dom::object object;
-  if (const auto error = state_->parser.parse(json.data(), json.size()).get(object)) {
+  auto error = state_->parser.parse(json.data(), json.size()).get(object);
+  if (error == simdjson::NUMBER_ERROR) {
+    const std::string tamed = without_huge_numbers(json, state_->parser);
+    error = state_->parser.parse(tamed.data(), tamed.size()).get(object);
+  }
+  if (error != simdjson::SUCCESS) {
     throw Malformed(error == simdjson::UTF8_ERROR
                         ? "it is not UTF-8; save the file as UTF-8"
                         : "it is not one whole JSON object; a dump has exactly one on each line");

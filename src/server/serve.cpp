@@ -4,7 +4,6 @@
 
 #include <spdlog/spdlog.h>
 #include <boost/asio/ip/host_name.hpp>
-#include <boost/asio/signal_set.hpp>
 
 #include "core/status.hpp"
 #include "folder/errors.hpp"
@@ -14,6 +13,7 @@
 #include "server/door.hpp"
 #include "server/monitor/monitor.hpp"
 #include "server/network.hpp"
+#include "server/stop_signals.hpp"
 #include "server/store_threads.hpp"
 #include "store/posix_disk.hpp"
 
@@ -129,7 +129,8 @@ void serve(const ServeOptions& options) {
                                   options.folder.string(), address->to_string()));
   }
   folder.require_current();
-  PosixDisk disk(folder.directory());
+  PosixDisk real_disk(folder.directory());
+  WatchedDisk disk(real_disk);
   folder.directory().force_path();  // It may just have been renamed.
 
   // The port is taken first: a mistake shows at once, and early clients wait out the recovery.
@@ -145,9 +146,13 @@ void serve(const ServeOptions& options) {
   } catch (const DiskError& error) {
     spdlog::warn("the keys and accounts stay without checksums for now: {}", error.what());
   }
-  Alarm alarm([&context] { context.stop(); });
+  const auto stop = [&] {
+    options.on_stopping(nullptr);
+    context.stop();
+  };
+  Alarm alarm(stop);
   {
-    Vitals vitals(folder);
+    Vitals vitals(folder, disk);
     std::optional<Archiver> archiver;
     if (options.archive) archiver.emplace(*options.archive, folder, store, vitals.archive());
     Engine engine(folder, store, pool_bytes(options.store), vitals, alarm);
@@ -155,15 +160,19 @@ void serve(const ServeOptions& options) {
                           [&] { return status_json(engine.core(), store, vitals); });
     vitals.on_monitor(monitor.address().to_string());
     spdlog::info("metrics on http://{}/metrics", monitor.address().to_string());
+    std::optional<StopSignals> signals(stop);
     const std::size_t capacity = connections_within(file_limit);
     Door door(context, std::move(acceptor), folder, capacity, engine.core(), vitals);
-    // Once these are gone, a second signal ends the process at once, which is just as safe.
-    asio::signal_set signals(context, SIGTERM, SIGINT);
-    signals.async_wait([&context](auto /*error*/, int /*signal*/) { context.stop(); });
     spdlog::info("ready on {} at commit {}, with room for {} connections",
                  net::Address{endpoint.address().to_string(), endpoint.port()}.to_string(),
                  store.newest().commit(), capacity);
     alarm.guard([&context] { context.run(); });
+    signals.reset();
+    try {
+      alarm.rethrow_if_sounded();
+    } catch (const std::exception& error) {
+      options.on_stopping(&error);
+    }
     mark_if_behind(folder, alarm);  // At once, since stopping may take long or be cut short.
     spdlog::info("stopping");
   }

@@ -1,5 +1,6 @@
 #pragma once
 #include <filesystem>
+#include <functional>
 #include <optional>
 
 #include "net/url.hpp"
@@ -13,6 +14,9 @@ struct ServeOptions {
   net::Address metrics;
   std::optional<std::filesystem::path> archive;
   StoreOptions store;
+  // Called on any thread, perhaps more than once, when the server begins to stop: with the error
+  // that forced it to, once that is known. Stopping may wait for a disk for ever.
+  std::function<void(const std::exception*)> on_stopping = [](const std::exception* /*error*/) {};
 };
 
 // Recovers the database and serves it until SIGTERM or SIGINT, logging through spdlog. Throws

@@ -45,10 +45,8 @@ void StoreThreads::force() {
     while (!alarm_.sounded()) {
       std::this_thread::sleep_for(pace.next_force() - LeaseClock::now());
       const Time began = LeaseClock::now();
-      vitals_.flush_begins();
-      const bool forced = store_.force();
-      vitals_.flush_ends(forced);
-      if (!forced) break;
+      if (!store_.force()) break;
+      vitals_.on_flush(LeaseClock::now() - began);
       pace.note(began, LeaseClock::now());
       store_.note_disk(pace.disk_state());
       // The disk should not stand idle for the indexing, nor a lone commit wait for a wake-up.
@@ -76,10 +74,7 @@ void StoreThreads::index() {
 }
 
 void StoreThreads::cap_log() {
-  if (alarm_.sounded()) return;
-  vitals_.flush_begins();
-  store_.cap_log();
-  vitals_.flush_ends(false);
+  if (!alarm_.sounded()) store_.cap_log();
 }
 
 void StoreThreads::maintain() {

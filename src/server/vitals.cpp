@@ -14,15 +14,9 @@ void Vitals::on_monitor(std::string address) {
   report_.metrics_address = std::move(address);
 }
 
-void Vitals::flush_begins() {
+void Vitals::on_flush(Duration took) {
   const std::scoped_lock lock(mutex_);
-  flushing_since_ = LeaseClock::now();
-}
-
-void Vitals::flush_ends(bool wrote) {
-  const std::scoped_lock lock(mutex_);
-  if (wrote) report_.flushes.add(LeaseClock::now() - flushing_since_);
-  flushing_since_ = never;
+  report_.flushes.add(took);
 }
 
 void Vitals::on_credentials(const std::optional<std::string>& failure) {
@@ -50,8 +44,11 @@ core::HostReport Vitals::report() {
   core::HostReport report = report_;
   for (const auto& [topic, problem] : problems_) report.problems.push_back(problem);
   archive_.add_to(report);
-  if (flushing_since_ < long_ago) {
-    report.problems.emplace_back("the log's disk has stopped answering, so commits are waiting");
+  for (const std::string& folder : disk_.busy_since(long_ago)) {
+    report.problems.push_back(
+        folder == "log"
+            ? "the log's disk has stopped answering, so commits are waiting"
+            : fmt::format("the disk of {}/ has stopped answering, so requests will wait", folder));
   }
   return report;
 }

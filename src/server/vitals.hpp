@@ -5,18 +5,18 @@
 #include "core/premises.hpp"
 #include "folder/folder.hpp"
 #include "server/archive_gate.hpp"
+#include "server/watched_disk.hpp"
 
 namespace strake::server {
 
 // What the server's own threads have to tell an operator. Thread-safe.
 class Vitals final : public core::Premises {
  public:
-  explicit Vitals(const Folder& folder) : folder_(folder) {}
+  Vitals(const Folder& folder, WatchedDisk& disk) : folder_(folder), disk_(disk) {}
 
   void on_monitor(std::string address);
 
-  void flush_begins();
-  void flush_ends(bool wrote);
+  void on_flush(Duration took);
 
   [[nodiscard]] ArchiveGate& archive() { return archive_; }
   // Why the keys or the accounts cannot be read, if they cannot.
@@ -35,11 +35,11 @@ class Vitals final : public core::Premises {
   void complain(Topic topic, std::string problem);
 
   const Folder& folder_;
+  WatchedDisk& disk_;
   ArchiveGate archive_;
   std::mutex mutex_;
   core::HostReport report_;
   std::map<Topic, std::string> problems_;
-  Time flushing_since_ = never;
 };
 
 }  // namespace strake::server

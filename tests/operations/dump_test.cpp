@@ -58,6 +58,7 @@ TEST_F(Dump, LoadsTheSameHoweverItIsSpelt) {
        {"\xEF\xBB\xBF" + sample("\n", "\r\n \r\n"), sample("\n", "\r"),
         sample("end\"}\n", "end\"}"), sample(R"("2199023255553")", "2199023255553"),
         sample(":16,", ": 16.0, \"note\": null, "), sample("ö", "\\u00f6"),
+        sample(":16,", R"(:16,"a\"":1e400,"b":[18446744073709551616,-1E+999,true,"1e400"],)"),
         sample(R"("bytes_base64":"ZnJhbWUgNw==")", R"("bytes":"frame 7")")}) {
     EXPECT_EQ(load(variant), expected) << variant;
   }
@@ -105,6 +106,8 @@ TEST(Load, NamesABadLineAndLeavesNothing) {
       {R"("pages":1,)", R"("pages":257,)", "line 4: \"pages\" must"},
       {R"("file":2,"name")", R"("file":4294967298,"name")", "line 5: \"file\" must"},
       {R"("parts"})", R"("parts")", "line 5: it is not one whole JSON object"},
+      {R"("pages":1,)", R"("pages":1e400,)", "line 4: \"pages\" must"},
+      {R"("pages":1,)", R"("pages":1,"a":01e400,)", "line 4: it is not one whole JSON object"},
       {"Nw==", "N=w=", "line 6: \"bytes_base64\" is not"},
       {R"("2199023255553","bytes)", R"("9","bytes)", "line 6: id 9 lies in no extent"},
       {R"({"type":"name")", object + "\n{\"type\":\"name\"",

@@ -1,7 +1,10 @@
 #include "server/monitor/monitor.hpp"
 
+#include <deque>
+
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
+#include <boost/asio/redirect_error.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
@@ -23,7 +26,7 @@ using asio::use_awaitable;
 using asio::ip::tcp;
 using Request = http::request<http::empty_body>;
 
-constexpr int most_connections = 16;
+constexpr std::size_t most_connections = 16;
 constexpr auto time_for_a_request = 5s;
 
 std::pair<http::status, std::string> answer(const Request& request, const Monitor::Source& source) {
@@ -42,7 +45,9 @@ std::pair<http::status, std::string> answer(const Request& request, const Monito
   return {http::status::service_unavailable, problems};
 }
 
-asio::awaitable<void> converse(boost::beast::tcp_stream stream, const Monitor::Source& source) {
+asio::awaitable<void> converse(std::shared_ptr<boost::beast::tcp_stream> owner,
+                               const Monitor::Source& source) {
+  boost::beast::tcp_stream& stream = *owner;
   boost::beast::flat_buffer buffer;
   Request request;
   stream.expires_after(time_for_a_request);
@@ -58,16 +63,25 @@ asio::awaitable<void> converse(boost::beast::tcp_stream stream, const Monitor::S
   co_await http::async_write(stream, response, use_awaitable);
 }
 
-// Takes one connection at a time.
+// Whoever has dawdled longest makes room, so silent connections cannot block the others.
 asio::awaitable<void> attend(tcp::acceptor& acceptor, const Monitor::Source& source) {
+  std::deque<std::weak_ptr<boost::beast::tcp_stream>> streams;
   for (asio::steady_timer pause(acceptor.get_executor());;) {
-    try {
-      tcp::socket socket = co_await acceptor.async_accept(use_awaitable);
-      co_await converse(boost::beast::tcp_stream(std::move(socket)), source);
-      continue;
-    } catch (const std::exception&) {
-      pause.expires_after(100ms);  // A bad request, or no more files.
+    const auto stream = std::make_shared<boost::beast::tcp_stream>(acceptor.get_executor());
+    boost::system::error_code error;
+    co_await acceptor.async_accept(stream->socket(), asio::redirect_error(use_awaitable, error));
+    std::erase_if(streams, [](const auto& known) { return known.expired(); });
+    if (!error) {
+      streams.push_back(stream);
+      asio::co_spawn(acceptor.get_executor(), converse(stream, source), asio::detached);
     }
+    if (streams.size() > most_connections) {
+      streams.front().lock()->close();
+      streams.pop_front();
+    }
+    // A burst of good requests is answered meanwhile. An error is a lack of files.
+    if (!error && streams.size() < most_connections) continue;
+    pause.expires_after(error ? 100ms : 5ms);
     co_await pause.async_wait(use_awaitable);
   }
 }
@@ -79,9 +93,7 @@ Monitor::Monitor(const net::Address& address, Source source)
       acceptor_(listen_on(context_, address, "--metrics")),
       address_{acceptor_.local_endpoint().address().to_string(),
                acceptor_.local_endpoint().port()} {
-  for (int i = 0; i < most_connections; ++i) {
-    asio::co_spawn(context_, attend(acceptor_, source_), asio::detached);
-  }
+  asio::co_spawn(context_, attend(acceptor_, source_), asio::detached);
   thread_ = net::start_thread("strake-monitor", [this] { context_.run(); });
 }
 

@@ -1,0 +1,45 @@
+"""/health says what is so."""
+
+import socket
+
+from harness import HANG_TIME, Fault, Server, make_objects, repeat, within, write
+
+
+def stalls(folder, complaint):
+    stall = Fault("stall", f"/db/{folder}/")
+    server = Server(memory="16MiB", launcher=stall.launcher)
+    db = server.connect()
+    [part] = make_objects(db)
+    stall.begin()
+    repeat(write, db, part, bytes(500_000), pause=0.05)
+    assert within(HANG_TIME, lambda: complaint in server.health()), server.health()
+    stall.end()
+    assert within(HANG_TIME, lambda: server.health() == "ok"), server.health()
+
+
+def test_stalled_disk_of_pages():
+    stalls("pages", "the disk of pages/ has stopped answering")
+
+
+def test_stalled_disk_of_state():
+    stalls("state", "the disk of state/ has stopped answering")
+
+
+def test_stalled_disk_of_the_log():
+    stalls("log", "the log's disk has stopped answering")
+
+
+def test_idle_sockets():
+    server = Server()
+    idle = [socket.create_connection(("127.0.0.1", server.metrics_port())) for _ in range(100)]
+    assert server.health() == "ok", f"with {len(idle)} idle sockets"
+
+
+def test_accounts_that_are_put_right():
+    server = Server()
+    accounts = server.folder / "accounts.json"
+    sound = accounts.read_bytes()
+    accounts.write_text("{")
+    assert within(HANG_TIME, lambda: "accounts.json" in server.health())
+    accounts.write_bytes(sound)
+    assert within(HANG_TIME, lambda: server.health() == "ok"), server.health()
