@@ -13,6 +13,8 @@ with 22 until `strake adopt` says what it is.
 
 **What cannot be noticed.** A disk that is rolled back beneath the file system is, to its last bit, a state in which
 the server could have lost power. One server has nothing else to consult, so only a client's witness shows it.
+On a file system that renumbers its files and has no times of birth, such as most that use FUSE, a separate copy is
+not noticed either: anything else to go by would change at a remount.
 
 **Tests.** `StoreCopy.W7*` and `Folders.W7AnOlderCopyIsNotServedHoweverItIsPutBack`, which takes the first case's
 steps on the real programs, failed without the check. `Folders.W7RenamesAndNewPermissionsNeedNoAdoption` and

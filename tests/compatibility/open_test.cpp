@@ -93,7 +93,7 @@ TEST_P(Compatibility, ABackupRestoresWhole) {
   expect_to_carry_on("backup");
 }
 
-INSTANTIATE_TEST_SUITE_P(Formats, Compatibility, testing::Values("format-1"));
+INSTANTIATE_TEST_SUITE_P(Formats, Compatibility, testing::Values("format-1", "format-3"));
 
 }  // namespace
 }  // namespace strake::test
