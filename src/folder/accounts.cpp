@@ -129,6 +129,13 @@ std::string to_text(const Accounts& accounts) {
   return with_version({{"accounts", list}, {"revision", accounts.revision}});
 }
 
+std::string to_first_format(const Accounts& accounts) {
+  Json fields = Json::parse(to_text(accounts));
+  fields.erase("checksum");
+  fields["format"] = first_accounts_format;
+  return fields.dump(2) + '\n';
+}
+
 Keys parse_keys(std::string_view text) {
   return parse_with(text, [](const Json& fields) {
     return Keys{hex_field(fields, "tls", net::key_bytes),

@@ -58,6 +58,7 @@ inline constexpr std::array<std::string_view, 3> role_names = {"read-only", "rea
 // The files' formats. The parsers throw Malformed, and never repeat the text.
 [[nodiscard]] std::string to_text(const Keys& keys);
 [[nodiscard]] std::string to_text(const Accounts& accounts);
+[[nodiscard]] std::string to_first_format(const Accounts& accounts);
 [[nodiscard]] Keys parse_keys(std::string_view text);
 [[nodiscard]] Accounts parse_accounts(std::string_view text);
 // The first format has no checksum, and was exported with every key.

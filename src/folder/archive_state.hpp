@@ -10,7 +10,7 @@ namespace strake {
 struct ArchiveState {
   std::uint64_t history = 0;
   std::optional<std::uint64_t> place;  // Of the folder that has been given files.
-  // The commit of the newest backup or, until one finishes, where this server found the archive.
+  // The commit of the newest backup or, until one finishes, the one before the first file.
   std::optional<CommitNumber> needed_from;
   CommitNumber newest_file = 0;  // The commit before it.
 

@@ -12,11 +12,11 @@ class ArchiveSurvey {
       : folder_(std::move(folder)), history_(history) {}
 
   // The commit that ends the last gap between commit `from` and the file that follows `newest`.
-  // Throws Corrupt or DiskError.
+  // Throws Error if it cannot tell.
   [[nodiscard]] std::optional<CommitNumber> last_gap(CommitNumber from, CommitNumber newest);
 
  private:
-  [[nodiscard]] bool joins(CommitNumber earlier, CommitNumber later);
+  [[nodiscard]] bool joins(CommitNumber earlier, CommitNumber later, std::uint64_t& unlinked_bytes);
 
   Directory folder_;
   std::uint64_t history_;

@@ -184,7 +184,10 @@ void Folder::change_accounts(Change change, const std::optional<Keys>& keys) con
   Accounts changed = accounts();
   change(changed);
   ++changed.revision;
-  write_accounts(directory_, to_text(changed));
+  // Until a server of this release has started, an earlier one may be reading the file.
+  const bool unmigrated =
+      !keys && parse_file(path() / keys_file, read(keys_file), has_first_format);
+  write_accounts(directory_, unmigrated ? to_first_format(changed) : to_text(changed));
   if (keys) replace_file(directory_, keys_file, to_text(*keys));
 }
 

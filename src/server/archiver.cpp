@@ -102,7 +102,9 @@ void Archiver::open() {
   const Directory folder = Directory(archive_).make_child(name);
   writer_.emplace(folder, source_, file_bytes);
   survey_.emplace(folder, source_.history);
-  if (!state_->needed_from) state_->needed_from = writer_->through();
+  if (const auto files = archived_files(folder); !state_->needed_from && !files.empty()) {
+    state_->needed_from = files.front();
+  }
   survey_due_ = {};
 }
 
@@ -157,8 +159,7 @@ void Archiver::survey() {
           *gap);
     }
   } catch (const Error& error) {
-    problem = fmt::format("the archive may have a gap, as {}; mend that, or take a new backup",
-                          error.what());
+    problem = fmt::format("the archive may have a gap, as {}; take a new backup", error.what());
   }
   gate_.on_survey(std::move(problem));
 }

@@ -83,6 +83,16 @@ TEST_F(OldArchive, CatchesUpAndCarriesOnAcrossTheUpgrade) {
   EXPECT_EQ(contents(), before);
 }
 
+// A server of the earlier release may still be running, and reads only its own format.
+TEST_F(OldArchive, D3AccountsKeepTheirFormatUntilANewServerStarts) {
+  const fs::path folder = copy.path() / "database";
+  ASSERT_THAT(run_strake({"user", "add", folder, "ann"}), succeeds());
+  ASSERT_THAT(run_strake({"user", "revoke", folder, "admin"}), succeeds());
+  EXPECT_EQ(nlohmann::json::parse(read_file(folder / "accounts.json")).at("format"), 1);
+  serve("database");
+  EXPECT_THAT(run_at(url, {"status"}), fails(denied, "revoked"));
+}
+
 // W15a, where the archive has only its commits to compare.
 TEST_F(OldArchive, RefusesAnOlderCopyThatHasPassedItsEnd) {
   serve("older");

@@ -73,8 +73,11 @@ TEST_F(StuckArchive, LeavesAGapRatherThanFillTheDisk) {
   EXPECT_THAT(run_strake({"restore", backup, target, "--archive", archive}),
               fails(corrupt, "--until"));
 
-  // W15d. Neither a restart nor a backup that fails ends the alarm.
-  server.restart();
+  // W15d. Neither a restart nor a backup that fails ends the alarm. Nor does an upgrade, after
+  // which the database remembers nothing of its archive (D4).
+  server.kill();
+  ASSERT_TRUE(fs::remove(server.folder() / "archive-state"));
+  server.start();
   Command cramped = strake_command({"backup", target, "--url", server.url()});
   cramped.insert(cramped.begin(), {"prlimit", "--fsize=4096"});
   ASSERT_NE(run(cramped).code, 0);
