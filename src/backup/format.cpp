@@ -40,10 +40,14 @@ void BackupReader::read_pages(const std::function<void(const PageRecord&)>& each
   std::uint64_t total = 0;
   for (const RecordPoint& end : manifest_.page_files) total += end.offset;
   std::uint64_t done = 0;
-  for (std::size_t number = 0; const RecordPoint& end : manifest_.page_files) {
-    RecordReader file(folder_, page_file_name(number++), pages_kind);
+  std::vector<bool> seen(manifest_.inventory.extents.size() * extent_pages);
+  for (std::size_t number = manifest_.page_files.size(); number-- > 0;) {
+    const RecordPoint end = manifest_.page_files[number];
+    RecordReader file(folder_, page_file_name(number), pages_kind);
     while (const auto record = file.next<PageRecord>()) {
-      each(*record);
+      if (record->page >= seen.size()) file.report_damage("it has a page that was never given out");
+      if (!seen[record->page] && record->image.count() > 0) each(*record);
+      seen[record->page] = true;
       progress(done + file.end().offset, total);
     }
     if (file.end() != end) file.report_damage("it is not the file that the manifest lists");

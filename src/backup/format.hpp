@@ -37,7 +37,7 @@ class BackupReader {
   [[nodiscard]] CommitId commit() const { return {manifest_.inventory.commit, epoch_.value_or(0)}; }
   // In format 1 the time is that of the machine that took the backup.
   [[nodiscard]] bool dated_by_server() const { return epoch_.has_value(); }
-  // Gives each page that is not empty, in ascending order.
+  // Gives each page that is not empty, once. A later file's copy replaces an earlier one's.
   void read_pages(const std::function<void(const PageRecord&)>& each,
                   const OnProgress& progress) const;
 

@@ -30,7 +30,9 @@ class Restorer {
       database_.commit(std::array{redo.finish()});
       redo.reserve(2 * commit_bytes);
     };
+    PageId previous = 0;
     const auto copy = [&](const PageRecord& record) {
+      if (std::exchange(previous, record.page) > record.page) commit();  // Redo's pages ascend.
       for (std::size_t i = 0; i < record.image.count(); ++i) {
         const Object object = record.image[i];
         redo.put(object_id(record.page, object.serial), object.kind, object.bytes);

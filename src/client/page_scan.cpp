@@ -23,9 +23,10 @@ std::vector<PageRun> list_pages(Participant& participant, FileId file) {
   }
 }
 
-std::shared_ptr<Call> ask_for(Participant& participant, PageRun pages) {
+std::shared_ptr<Call> ask_for(Participant& participant, PageRun pages,
+                              std::optional<CommitNumber> since) {
   protocol::Fetch request{.bulk = true};
-  for (std::uint32_t i = 0; i < pages.count; ++i) request.pages.push_back({pages.first + i});
+  for (std::uint32_t i = 0; i < pages.count; ++i) request.pages.push_back({pages.first + i, since});
   const Participant::Lock lock = participant.lock();
   participant.raise_failure();
   request.key = participant.footprint().key;
@@ -49,7 +50,8 @@ bool await_overruled(Participant& participant, Call& call) {
 
 PageScan::PageScan(Work& work, FileId file) : PageScan(work, list_pages(work.participant_, file)) {}
 
-PageScan::PageScan(Work& view, std::span<const PageRun> runs) : work_(view) {
+PageScan::PageScan(Work& view, std::span<const PageRun> runs, std::optional<CommitNumber> since)
+    : work_(view), since_(since) {
   std::ranges::copy_if(runs, std::back_inserter(unasked_),
                        [](PageRun run) { return run.count > 0; });
 }
@@ -60,7 +62,7 @@ std::optional<PageScan::Step> PageScan::next() {
     if (asked_.empty()) return std::nullopt;
     auto [pages, call] = asked_.front();
     if (await_overruled(work_.participant_, *call)) {
-      call = ask_for(work_.participant_, pages);
+      call = ask_for(work_.participant_, pages, since_);
       await_overruled(work_.participant_, *call);  // A transaction is overruled only once.
     }
     arrived_ = std::move(expect<protocol::Pages>(*call->reply).pages);
@@ -70,6 +72,7 @@ std::optional<PageScan::Step> PageScan::next() {
     read_ahead();
   }
   protocol::PageReply& reply = arrived_[next_++];
+  if (since_ && reply.replaces.empty()) return Step{reply.page, Page(), /*changed=*/false};
   work_.reader_.scanning(reply.page, reply.content);
   return Step{reply.page, work_.writes_.overlay(reply.page, std::move(reply.content))};
 }
@@ -79,7 +82,7 @@ void PageScan::read_ahead() {
     if (!asked_.empty() && !may_ask_ahead(work_.participant_)) return;
     PageRun& run = unasked_.front();
     const PageRun pages{run.first, std::min(run.count, batch_pages_)};
-    asked_.push_back({pages, ask_for(work_.participant_, pages)});
+    asked_.push_back({pages, ask_for(work_.participant_, pages, since_)});
     run = {run.first + pages.count, run.count - pages.count};
     if (run.count == 0) unasked_.pop_front();
   }

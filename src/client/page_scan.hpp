@@ -12,10 +12,12 @@ class PageScan {
   struct Step {
     PageId id;
     Page page;
+    bool changed = true;  // Otherwise `page` is left out.
   };
 
   PageScan(Work& work, FileId file);  // Throws NotFound for an id that no file ever had.
-  PageScan(Work& view, std::span<const PageRun> runs);
+  // With `since`, the server sends only the pages that have changed after that commit.
+  PageScan(Work& view, std::span<const PageRun> runs, std::optional<CommitNumber> since = {});
   [[nodiscard]] std::optional<Step> next();
 
  private:
@@ -28,6 +30,7 @@ class PageScan {
   void adapt(Duration latency);
 
   Work& work_;
+  std::optional<CommitNumber> since_;
   std::deque<PageRun> unasked_;
   std::deque<Batch> asked_;
   std::vector<protocol::PageReply> arrived_;

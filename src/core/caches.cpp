@@ -45,7 +45,9 @@ protocol::PageReply Caches::page_reply(SessionId session, const protocol::PageRe
       state.commit() == visible_.commit() || reply.version == store_.version(page, visible_);
   const bool unchanged = request.current_at && reply.version <= *request.current_at;
   if (!unchanged) {
-    auto changed = request.current_at ? history_.since(page, *request.current_at) : std::nullopt;
+    // A bulk reader has not kept its copy at hand.
+    auto changed =
+        request.current_at && !bulk ? history_.since(page, *request.current_at) : std::nullopt;
     if (changed) probe<"copy refreshed by its changes">();
     reply.replaces = changed ? std::move(*changed) : ObjectSet::all();
     ++pages_sent_;

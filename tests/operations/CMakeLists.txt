@@ -1,4 +1,4 @@
-strake_test(operations_test strake_api strake_folder strake_test_support)
+strake_test(operations_test strake_api strake_backup strake_test_support)
 add_library(operations_faults MODULE preload/faults.cpp)
 # Its definitions must not meet the library's inline forms of the same calls, nor a sanitizer's.
 target_compile_options(operations_faults PRIVATE -U_FORTIFY_SOURCE -fno-lto -fno-sanitize=all)

@@ -1,5 +1,7 @@
 #include <fstream>
 
+#include "api/connect/connect.hpp"
+#include "backup/take.hpp"
 #include "operations/archive_fixture.hpp"
 
 namespace strake::test {
@@ -34,6 +36,63 @@ TEST_F(Backup, HoldsOneStateWhileOthersCommit) {
   replace_database({"restore", backup});
   db.view(
       [&](View& view) { EXPECT_EQ(text(view, parts.front()), text(view, *view.lookup("empty"))); });
+}
+
+class InterruptedBackup : public Operations {
+ public:
+  // More than a scan asks for ahead.
+  InterruptedBackup() {
+    db.update([&](Transaction& tx) {
+      for (int i = 0; i < 4000; ++i) bulk.push_back(tx.create(file, bytes_of(noise(1900))));
+    });
+  }
+
+  // Calls `interrupt` whenever a view has given that many pages.
+  void take(std::uint64_t pages, const std::function<void()>& interrupt) const {
+    backup::take(*api::connect(server.url(), {}), backup, [&](std::uint64_t done, auto /*total*/) {
+      if (done == pages) interrupt();
+    });
+  }
+
+  void end_its_snapshot() const {
+    const auto now = status();
+    for (const auto& view : now.at("snapshots")) {
+      std::ignore =
+          ask({"end", view.at("session").dump(), "--snapshot", view.at("snapshot").dump()});
+    }
+  }
+
+  std::vector<ObjectId> bulk;
+};
+
+TEST_F(InterruptedBackup, Q3CarriesOnAndEndsAsOneState) {
+  std::size_t round = 0;
+  take(150, [&] {
+    if (++round > 4) return;
+    // It changes, empties and adds pages, on both sides of where the backup has come to.
+    db.update([&](Transaction& tx) {
+      tx.write(parts[round], bytes_of(noise(10)));
+      for (std::size_t i = round * 10; i < bulk.size(); i += 200) {
+        for (std::size_t j = 0; j < 10; ++j) tx.erase(bulk[i + j]);
+      }
+      tx.create(tx.create_file(std::to_string(round)), bytes_of(noise(5000)));
+    });
+    if (round % 2 == 0) {
+      end_its_snapshot();
+    } else {
+      server.restart();
+    }
+  });
+  ASSERT_GT(round, 4);
+  const Contents before = contents_of(db);
+  EXPECT_THAT(run_strake({"verify", backup}), succeeds());
+  replace_database({"restore", backup});
+  EXPECT_TRUE(contents_of(db) == before);
+}
+
+TEST_F(InterruptedBackup, GivesUpIfNoViewLastsAndLeavesNothing) {
+  EXPECT_THROW(take(150, [&] { end_its_snapshot(); }), SnapshotExpired);
+  EXPECT_FALSE(fs::exists(backup));
 }
 
 class Returning : public Backup, public testing::WithParamInterface<int> {};
