@@ -17,3 +17,8 @@ on the real programs, and failed with the earlier program.
 
 **Limit.** At a history's first start with this release there is nothing to remember yet, so an empty folder is
 taken for a new archive. Once the disk is mounted, any gap is reported.
+
+**A second cause.** The first test failed once under ThreadSanitizer, with a gap. After a restart, log that had been
+archived but not yet checkpointed counted against `archive-limit`, so an archive that could not be opened was left
+behind at once. The root now records how far the archive had come.
+`LogTail.WhatAFollowerHadBeforeARestartDoesNotCountAgainstItsLimit` failed before that.

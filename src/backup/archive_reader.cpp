@@ -17,6 +17,19 @@ void require_one_timeline(CommitId found, CommitId reached, const std::filesyste
                   where.string(), found.number));
 }
 
+// Says whether to go on.
+bool read_file(ArchiveFileReader& reader, CommitId& reached, const ArchiveReader::Visit& visit) {
+  for (;;) {
+    require_one_timeline(reader.through(), reached, reader.records().path());
+    const auto record = reader.next();
+    if (!record) return true;
+    const auto* commit = std::get_if<WholeCommit>(&*record);
+    if (commit != nullptr && commit->number <= reached.number) continue;
+    if (!visit(*record)) return false;
+    if (commit != nullptr) reached = reader.through();
+  }
+}
+
 }  // namespace
 
 ArchiveReader::ArchiveReader(Directory folder, std::uint64_t history)
@@ -98,20 +111,6 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
     }
   }
   check_end(reader ? &*reader : nullptr, reached);
-}
-
-// Says whether to go on.
-bool ArchiveReader::read_file(ArchiveFileReader& reader, CommitId& reached,
-                              const Visit& visit) const {
-  for (;;) {
-    require_one_timeline(reader.through(), reached, reader.records().path());
-    const auto record = reader.next();
-    if (!record) return true;
-    const auto* commit = std::get_if<WholeCommit>(&*record);
-    if (commit != nullptr && commit->number <= reached.number) continue;
-    if (!visit(*record)) return false;
-    if (commit != nullptr) reached = reader.through();
-  }
 }
 
 // Whether the file has all that follows commit `reached`, grants of ids included.

@@ -32,8 +32,6 @@ class ArchiveReader {
   [[nodiscard]] std::span<const CommitNumber> files_from(CommitNumber commit) const;
   void walk(std::span<const CommitNumber> files, CommitId& reached, Tolerate tolerate,
             const Visit& visit, const OnProgress& progress) const;
-  [[nodiscard]] bool read_file(ArchiveFileReader& reader, CommitId& reached,
-                               const Visit& visit) const;
   [[nodiscard]] bool stands_alone(CommitNumber file, CommitNumber reached) const;
   // `last` has read the newest file, unless that was torn before its first record.
   void check_end(const ArchiveFileReader* last, CommitId reached) const;

@@ -18,6 +18,7 @@ LogTail::LogTail(const Disk& disk, const Segments& segments, const LogWriter& lo
       log_(log),
       identity_(root.identity),
       limit_(limit),
+      followed_before_(root.followed),
       next_(root.replay.resume),
       commit_(root.replay.commit),
       held_(root.replay) {}
@@ -85,11 +86,17 @@ ReplayPoint LogTail::releasable(const ReplayPoint& cleaned, bool scarce) {
   const bool holds_a_file =
       held_.resume.address < round_down(cleaned.resume.address, identity_.segment_bytes);
   if (scarce && holds_a_file && !pressure_) pressure_ = {now, cleaned.resume.address};
-  if (held > limit_ || (scarce && pressure_ && now - pressure_->since > longest_stall)) {
+  const bool over_limit = std::min(held, excess(cleaned.resume.address, followed_before_)) > limit_;
+  if (over_limit || (scarce && pressure_ && now - pressure_->since > longest_stall)) {
     held_ = cleaned;
     left_behind_ = true;
   }
   return {std::min(held_.commit, cleaned.commit), held_.resume};
+}
+
+std::uint64_t LogTail::followed() const {
+  const std::lock_guard lock(mutex_);
+  return limit_ == 0 ? followed_before_ : std::max(followed_before_, held_.resume.address);
 }
 
 std::uint64_t LogTail::held_bytes() const {

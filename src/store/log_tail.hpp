@@ -20,6 +20,9 @@ class LogTail {
   // For maintenance: how much of what is `cleaned` a checkpoint may let go.
   [[nodiscard]] ReplayPoint releasable(const ReplayPoint& cleaned, bool scarce);
   [[nodiscard]] std::uint64_t held_bytes() const;
+  // How far the follower has ever come, as a log address. Only what follows counts against the
+  // limit, though a restart gives it earlier log again.
+  [[nodiscard]] std::uint64_t followed() const;
 
  private:
   // The disk has needed the log before `address` back. Lesser progress does not end that.
@@ -38,6 +41,7 @@ class LogTail {
   const LogWriter& log_;
   const Identity identity_;
   const std::uint64_t limit_;
+  const std::uint64_t followed_before_;
 
   // The follower's.
   LogPoint next_;

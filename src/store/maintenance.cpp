@@ -199,7 +199,7 @@ Progress Maintenance::record_log_end() {
   const Time now = disk_.steady_now();
   if (now - log_end_recorded_ >= log_end_period) {
     const std::uint64_t end = log_.forced();
-    checkpoints_.record_log_end(end);
+    checkpoints_.record_log_end(end, tail_.followed());
     if (std::exchange(log_end_marked_, end) != end && checkpoints_.root().parts_marked)
       advance_first_mark(disk_);
     log_end_recorded_ = now;

@@ -369,7 +369,7 @@ void Store::close() {
   cap_log();
   State& state = *state_;
   state.unless_failed([&] {
-    state.checkpoints.record_log_end(state.log.forced());
+    state.checkpoints.record_log_end(state.log.forced(), state.tail.followed());
     if (state.checkpoints.root().parts_marked) advance_marks(state.disk);
   });
 }

@@ -8,7 +8,7 @@ from relay import Relay
 
 
 def test_edits_outrun_the_link():
-    server = Server("--memory", "16MiB")
+    server = Server(memory="16MiB")
     db = server.connect()
     parts = make_objects(db, 6000, os.urandom(1800))
 

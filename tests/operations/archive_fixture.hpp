@@ -21,7 +21,10 @@ class Archive : public Operations {
   void outrun_the_log() {
     const CommitNumber now = status().at("commit");
     const std::string large = noise(4 << 20);
-    while (status().at("store").at("checkpoint") <= now) write(noise(8) + large);
+    while (status().at("store").at("checkpoint") <= now) {
+      write(noise(8) + large);
+      ASSERT_TRUE(caught_up());  // However slow its disk, it stays within its limit.
+    }
   }
 
   // Into a folder that nothing else uses.

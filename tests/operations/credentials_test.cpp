@@ -26,8 +26,8 @@ TEST_F(Credentials, W17ARestoreKeepsARevocation) {
 }
 
 TEST_F(Credentials, W17TheNewerAccountsWinWhenNoCommitLiesBetween) {
-  const std::string first = server.add_user("first", "read-write");
-  const std::string second = server.add_user("second", "read-write");
+  std::ignore = server.add_user("first", "read-write");
+  std::ignore = server.add_user("second", "read-write");
   write("both are archived");
   ASSERT_TRUE(caught_up());
   const fs::path stale = scratch.path() / "stale";

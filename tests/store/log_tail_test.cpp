@@ -67,6 +67,28 @@ TEST(LogTail, LeavesAFollowerBehindAtItsLimit) {
   EXPECT_EQ(follower.through, rig.acknowledged());
 }
 
+// W9. A restart gives the follower again whatever no checkpoint has passed.
+TEST(LogTail, WhatAFollowerHadBeforeARestartDoesNotCountAgainstItsLimit) {
+  constexpr std::uint64_t limit = 64 << 10;
+  StoreOptions options = keeping(limit);
+  options.min_tail_bytes = options.max_tail_bytes = 4 * limit;
+  options.memory_bytes = 16 << 20;
+  Rig rig(1, options);
+  const auto rewrite = Rig::put(object_id(1, 1), "x");
+  Follower follower;
+  while (rig.store->status().log_bytes <= limit) {
+    ASSERT_EQ(rig.commit(rewrite), Admission::granted);
+    follower.follow(*rig.store);
+    follower.follow(*rig.store);
+  }
+  rig.store->close();
+  rig.restart();
+  ASSERT_EQ(rig.commit(rewrite), Admission::granted);
+  rig.idle();
+  follower.follow(*rig.store);
+  EXPECT_EQ(follower.gaps, 0);
+}
+
 TEST(LogTail, StalledFollowerDoesNotKeepADiskFull) {
   Rig rig(1, keeping(1 << 30));
   rig.disk.set_capacity(2 << 20);

@@ -92,9 +92,12 @@ void Checkpoints::confirm(std::uint64_t log_end, bool parts_marked) {
   ledger_.receipts().remove_strays();
 }
 
-void Checkpoints::record_log_end(std::uint64_t log_end) {
+void Checkpoints::record_log_end(std::uint64_t log_end, std::uint64_t followed) {
   Root next = root();
-  if (std::exchange(next.log_end, log_end) != log_end) publish(next);
+  if (next.log_end == log_end && next.followed == followed) return;
+  next.log_end = log_end;
+  next.followed = followed;
+  publish(next);
 }
 
 void Checkpoints::publish(const Root& next) {

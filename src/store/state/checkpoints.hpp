@@ -26,7 +26,7 @@ class Checkpoints {
   // left outside of it.
   void confirm(std::uint64_t log_end, bool parts_marked);
   // Notes in the root how far the log is forced. It needs no room.
-  void record_log_end(std::uint64_t log_end);
+  void record_log_end(std::uint64_t log_end, std::uint64_t followed);
   // Durably replaces the root.
   void publish(const Root& next);
   // The pages must already be clean up to `replay`. Fails if the disk has no room.

@@ -21,6 +21,7 @@ struct Root {
   bool log_has_parity = false;  // From `log_end` on.
   bool parts_marked = false;    // Whether each folder has its owner's mark. See ownership.hpp.
   bool must_draw_ids = false;   // The history is new, and has yet to draw its own ids.
+  std::uint64_t followed = 0;   // The archive had made the log safe up to here.
 };
 
 // Throws NotFound if the disk holds no database, and Corrupt or DiskError if neither copy of the

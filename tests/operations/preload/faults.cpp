@@ -40,6 +40,7 @@ long refuse(int error) {
 #pragma GCC visibility push(default)
 
 // Each has the symbol of the call that it replaces.
+// NOLINTBEGIN(misc-use-internal-linkage)
 long read_at(int file, void* into, std::size_t size, off_t offset) asm("pread");
 long write_at(int file, const void* from, std::size_t size, off_t offset) asm("pwrite");
 long force(int file) asm("fsync");
@@ -88,4 +89,5 @@ long read_clock(clockid_t clock, timespec* time) {
   return result;
 }
 
+// NOLINTEND(misc-use-internal-linkage)
 #pragma GCC visibility pop
