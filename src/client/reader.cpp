@@ -183,7 +183,10 @@ bool Reader::prefetch(std::span<const ObjectId> ids, std::size_t page_bytes) {
     }
   }
   if (!wanted.empty()) fetch_and_keep(lock, wanted, {.page_bytes = page_bytes, .prefetch = true});
+  return warm_objects(ids);
+}
 
+bool Reader::warm_objects(std::span<const ObjectId> ids) {
   bool stubs = false;
   for_each_run(ids, [&](PageId page, auto run) {
     const Page* image = image_of(page);

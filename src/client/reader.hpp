@@ -85,6 +85,8 @@ class Reader {
   void fetch_object(Lock& lock, ObjectId id, bool for_update);
   void add_neighbours(SmallVector<Wanted, 1>& wanted);
   void fetch_and_keep(Lock& lock, std::span<const Wanted> wanted, FetchOptions options);
+  // Starts bringing the objects into the processor's cache. Says whether any may be a stub.
+  bool warm_objects(std::span<const ObjectId> ids);
   [[nodiscard]] bool would_flush_cache() const;
 
   Client& client_;

@@ -117,8 +117,8 @@ TEST_F(OwnOutcome, A2ALongViewIsRerunAfterEachOfAFewBreaks) {
     hasty.view([&](View& view) {
       view.read(p);
       pass(6s);
-      if (++runs <= breaks) restart_server();
-      view.read(q);
+      if (++runs <= breaks) restart_server(Crash::kill);
+      pass(1s);
     });
     return runs;
   };
