@@ -11,6 +11,8 @@ namespace {
 
 // These threads mostly wait, so there are enough to fill a disk's queue.
 constexpr unsigned urgent_threads = 32;
+constexpr unsigned old_view_threads = 16;
+constexpr Duration between_samples = std::chrono::seconds(1);
 constexpr unsigned fewest_bulk_threads = 4;
 
 }  // namespace
@@ -20,6 +22,7 @@ Readers::Readers(Store& store, core::Premises& premises, Alarm& alarm)
       premises_(premises),
       alarm_(alarm),
       urgent_("strake-read", urgent_threads),
+      old_("strake-view", old_view_threads),
       bulk_("strake-scan", std::max<unsigned>(fewest_bulk_threads, net::usable_cpus().size() / 2)) {
 }
 
@@ -29,17 +32,53 @@ std::optional<Buffer> Readers::try_build(core::Outgoing& outgoing) {
 }
 
 void Readers::build(core::Outgoing outgoing, std::function<void(Buffer)> done) {
-  Pool& pool = outgoing.bulk ? bulk_ : urgent_;
-  pool.post([this, outgoing = std::move(outgoing), done = std::move(done)]() mutable {
+  if (outgoing.backup)
+    backing_up_ = outgoing.backup->finished ? no_backup : outgoing.backup->commit;
+  const bool for_view = outgoing.pages_from && (is_old(*outgoing.pages_from) || outgoing.bulk);
+  Pool& pool = outgoing.bulk ? bulk_ : for_view ? old_ : urgent_;
+  pool.post([this, for_view, outgoing = std::move(outgoing), done = std::move(done)]() mutable {
     alarm_.guard([&] {
-      outgoing.complete(store_, &premises_);
+      for_view ? complete_for_view(outgoing) : complete_urgently(outgoing);
       done(encode(outgoing.frame));
     });
   });
 }
 
+bool Readers::is_old(const Snapshot& state) {
+  const Time now = LeaseClock::now();
+  const std::lock_guard lock(sampling_);
+  if (now - sampled_ >= between_samples) {
+    newest_before_ = std::exchange(newest_then_, store_.newest().commit());
+    sampled_ = now;
+  }
+  return state.commit() < newest_before_;
+}
+
+void Readers::complete_urgently(core::Outgoing& outgoing) {
+  const bool reads_pages = outgoing.pages_from.has_value();
+  const Time began = LeaseClock::now();
+  outgoing.complete(store_, &premises_);
+  if (reads_pages) pace_.note_urgent_read(LeaseClock::now() - began);
+}
+
+void Readers::complete_for_view(core::Outgoing& outgoing) {
+  // A backup is the only check of a running server's disk.
+  std::vector<PageId> to_check;
+  if (outgoing.bulk && outgoing.pages_from->commit() == backing_up_) {
+    const auto& reply = std::get<protocol::ServerMessage>(outgoing.frame).reply;
+    for (const auto& page : std::get<protocol::Pages>(reply).pages) to_check.push_back(page.page);
+  }
+  if (to_check.empty() && outgoing.try_complete(store_)) return;
+  pace_.take_turn([&] {
+    store_.check_images(to_check);
+    outgoing.complete(store_, &premises_);
+  });
+}
+
 void Readers::stop() {
+  pace_.stop();
   urgent_.stop();
+  old_.stop();
   bulk_.stop();
 }
 

@@ -7,12 +7,13 @@
 
 #include "base/alarm.hpp"
 #include "core/outgoing.hpp"
+#include "server/view_pace.hpp"
 
 namespace strake::server {
 
 // Builds the frames that would hold up a network thread: those that need the disk, and bulk ones.
-// Each kind has threads of its own, so that scans never keep an edit's page waiting. The queues
-// are bounded by the few frames that each connection builds at a time.
+// Each kind has threads of its own, so that scans and long views never keep an edit's page waiting.
+// The queues are bounded by the few frames that each connection builds at a time.
 class Readers {
  public:
   Readers(Store& store, core::Premises& premises, Alarm& alarm);
@@ -25,6 +26,8 @@ class Readers {
   void stop();
 
  private:
+  static constexpr CommitNumber no_backup = ~CommitNumber{0};
+
   class Pool {
    public:
     Pool(const char* name, unsigned threads);
@@ -40,10 +43,22 @@ class Readers {
     std::vector<std::jthread> threads_;
   };
 
+  // Whether the state has been out of date for seconds, so that its reader is a long view.
+  [[nodiscard]] bool is_old(const Snapshot& state);
+  void complete_urgently(core::Outgoing& outgoing);
+  void complete_for_view(core::Outgoing& outgoing);
+
   Store& store_;
   core::Premises& premises_;
   Alarm& alarm_;
+  ViewPace pace_{[this] { return store_.cleaner_behind(); }};
+  std::atomic<CommitNumber> backing_up_ = no_backup;  // The state that a backup is reading.
+  std::mutex sampling_;                               // Guards the next three.
+  Time sampled_;
+  CommitNumber newest_then_ = 0;
+  CommitNumber newest_before_ = 0;  // At the sample before that.
   Pool urgent_;
+  Pool old_;
   Pool bulk_;
 };
 

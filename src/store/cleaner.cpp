@@ -24,6 +24,20 @@ CommitNumber Cleaner::horizon(CommitNumber oldest_unfolded) const {
   return contents_.snapshots->oldest_from(recent).value_or(newest);
 }
 
+void Cleaner::add_recipes(PageId page, CommitNumber as_of, std::vector<Recipe>& recipes) {
+  const auto unfolded = [&](CommitNumber commit) {
+    auto recipe = contents_.index.recipe(page, commit, Use::no);
+    return recipe && !recipe->stored ? std::move(recipe) : std::nullopt;
+  };
+  auto last = unfolded(as_of);
+  if (!last) return;
+  for (const CommitNumber commit : contents_.index.to_store_before(page, last->commit)) {
+    probe<"version stored for a snapshot">();
+    if (auto recipe = unfolded(commit)) recipes.push_back(std::move(*recipe));
+  }
+  recipes.push_back(std::move(*last));
+}
+
 std::vector<Recipe> Cleaner::recipes_for(const Backlog::Batch& batch, CommitNumber as_of) {
   std::vector<PageId> pages;
   for (const auto [page, commit] : batch.changes) pages.push_back(page);
@@ -34,10 +48,7 @@ std::vector<Recipe> Cleaner::recipes_for(const Backlog::Batch& batch, CommitNumb
   }
   sort_unique(pages);
   std::vector<Recipe> recipes;
-  for (const PageId page : pages) {
-    auto recipe = contents_.index.recipe(page, as_of, Use::no);
-    if (recipe && !recipe->stored) recipes.push_back(std::move(*recipe));
-  }
+  for (const PageId page : pages) add_recipes(page, as_of, recipes);
   return recipes;
 }
 
@@ -86,7 +97,7 @@ bool Cleaner::build_and_write(std::vector<Recipe> recipes, Output& output) {
     auto images = contents_.builder.build(std::move(some));
     std::erase_if(images, [&](const Image& image) {
       return !output.may_grow &&
-             PageFile::stored_size(image) > contents_.index.base_location(image.id).size();
+             PageFile::stored_size(image) > contents_.index.base_address(image.id).location.size();
     });
     if (!write(Stream::cleaned, images, 2 * options_.batch_bytes, output)) return false;
   }

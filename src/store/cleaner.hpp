@@ -30,6 +30,8 @@ class Cleaner {
 
  private:
   [[nodiscard]] CommitNumber horizon(CommitNumber oldest_unfolded) const;
+  // For the page as of a commit, and first for any earlier version that snapshots need stored.
+  void add_recipes(PageId page, CommitNumber as_of, std::vector<Recipe>& recipes);
   [[nodiscard]] std::vector<Recipe> recipes_for(const Backlog::Batch& batch, CommitNumber as_of);
   [[nodiscard]] Progress empty_slab(Slabs::Index slab, bool eager, std::uint64_t bytes_per_write);
   // One job's writing.

@@ -155,6 +155,7 @@ void Maintenance::note_idle_step() {
 
 // A read of a bad sector is slow, and wears the disk.
 Progress Maintenance::mend() {
+  if (contents_.index.damage().empty()) steps_since_mending_ = 0;
   if (++steps_since_mending_ < options_.quiet_steps) return Progress::none;
   const Progress progress = cleaner_.mend();
   if (progress != Progress::some) steps_since_mending_ = 0;

@@ -392,6 +392,16 @@ std::optional<Page> Store::try_read(PageId page, const Snapshot& state, bool bul
   return state_->contents.builder.try_read(page, state, bulk);
 }
 
+void Store::check_images(std::span<const PageId> pages) {
+  state_->contents.builder.check_images(pages);
+}
+
+bool Store::cleaner_behind() const {
+  const State& state = *state_;
+  const std::uint64_t limit = state.maintenance.backlog_limit();
+  return !state.space.stuck && state.contents.backlog.weight() >= limit - limit / 16;
+}
+
 Verdict Store::outcome(const TransactionId& id) {
   if (id.history != state_->history) return {Outcome::aborted};
   return state_->contents.ledger.verdict(id);

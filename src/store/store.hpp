@@ -154,6 +154,11 @@ class Store {
     return read({&page, 1}, state, bulk).front();
   }
   [[nodiscard]] std::optional<Page> try_read(PageId page, const Snapshot& state, bool bulk);
+  // Reads the stored images of those pages that a read would find in memory. One that is damaged is
+  // reported, and then written anew.
+  void check_images(std::span<const PageId> pages);
+  // Whether commits are about to wait for the cleaner, so that it should have the disk.
+  [[nodiscard]] bool cleaner_behind() const;
   // Whether `id` is among the forced commits. From any thread; may wait for the disk.
   [[nodiscard]] Verdict outcome(const TransactionId& id);
   // The next stretch of the forced log, for one follower, which thereby says that it has made the

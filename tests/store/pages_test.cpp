@@ -665,5 +665,35 @@ TEST(StorePages, SpaceGoesBackALittleAtATime) {
   EXPECT_LT(rig.disk.list("log").size(), segments_before / 2);
 }
 
+TEST_F(StoreKeptLog, E24AHotPageAtASnapshotTakesFewReads) {
+  const auto count = [&](int times) {
+    for (int i = 0; i < times; ++i) {
+      rig.append(Rig::put(object_id(pages, i % 32), std::to_string(i)));
+      if (i % 50 == 0) rig.flush_all();
+    }
+    rig.flush_all();
+  };
+  edit(300);
+  std::vector<Snapshot> held{rig.store->newest()};
+  edit(300);  // Takes the memory that there is for old redo.
+  for (const int times : {500, 3, 5, 5, 400}) {
+    count(times);
+    held.push_back(rig.store->newest());
+  }
+  count(600);
+  edit(2000);
+  rig.idle();
+  for (const Snapshot& state : held) {
+    int reads = 0;
+    rig.disk.before = [&](const SimDisk::Operation& operation) {
+      reads += operation.kind == Call::read ? 1 : 0;
+      return false;
+    };
+    rig.verify_page(pages, state);
+    rig.disk.before = nullptr;
+    EXPECT_LT(reads, 20);
+  }
+}
+
 }  // namespace
 }  // namespace strake::test

@@ -125,6 +125,18 @@ TEST_F(StoreBadImage, E23NothingIsLostIfTheErrorPasses) {
   rig.verify_page(page, rig.store->newest());
 }
 
+TEST_F(StoreBadImage, C2RotUnderACachedPageIsReportedAndWrittenOver) {
+  set_bad(false);
+  ASSERT_TRUE(read().whole());
+  set_bad(true);
+  rig.store->check_images({&page, 1});
+  EXPECT_THAT(rig.store->status().damage, HasSubstr("page 2000"));
+  rig.idle();
+  EXPECT_EQ(rig.store->status().damage, "");
+  reopen();
+  rig.verify_page(page, rig.store->newest());
+}
+
 TEST(StoreBadImages, E23SpellsOfReadErrorsLoseNothing) {
   for (std::uint64_t seed = 0; seed < 40 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);

@@ -60,6 +60,17 @@ Recipe Chain::recipe(PageId id, const Version& version, Use use) const {
   return recipe;
 }
 
+std::vector<CommitNumber> Chain::to_store_before(CommitNumber commit, const Snapshots& snapshots) {
+  std::vector<CommitNumber> commits;
+  for (std::size_t stored = base_; stored + longest_replay + 1 < versions_.size();) {
+    const auto snapshot = snapshots.oldest_from(versions_[stored + longest_replay + 1].commit);
+    if (!snapshot || *snapshot >= commit) break;
+    stored = index_of(*as_of(*snapshot));
+    commits.push_back(versions_[stored].commit);
+  }
+  return commits;
+}
+
 bool Chain::append(CommitNumber commit, Change change, std::size_t growth) {
   if (base().cached) base().cached->touch();  // The cleaner will want it.
   versions_.push_back({.commit = commit, .change = std::move(change)});

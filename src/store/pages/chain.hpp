@@ -64,6 +64,9 @@ class Chain {
  public:
   // Every so many unfolded versions, one is worth keeping built.
   static constexpr std::size_t milestone_interval = 32;
+  // A snapshot's version is stored rather than left further than this from a stored one. Each
+  // change in between may take a read of the log.
+  static constexpr std::size_t longest_replay = 8;
 
   Chain(CommitNumber commit, Location location);
 
@@ -98,6 +101,9 @@ class Chain {
   [[nodiscard]] Version* exactly(CommitNumber commit);
   [[nodiscard]] ImageCache::Tier tier_of(const Version& version) const;
   [[nodiscard]] Recipe recipe(PageId id, const Version& version, Use use) const;
+  // The versions that snapshots would be too far from, if the one at `commit` became the base.
+  [[nodiscard]] std::vector<CommitNumber> to_store_before(CommitNumber commit,
+                                                          const Snapshots& snapshots);
 
   // Says whether the new version should be built at once, as a milestone or to measure it.
   bool append(CommitNumber commit, Change change, std::size_t growth);

@@ -26,6 +26,7 @@ class Damage {
   // Once the page's row names a whole image.
   void mend(PageId page);
 
+  [[nodiscard]] bool empty() const { return !any_; }
   [[nodiscard]] bool has(PageId page) const;
   // The most that its list takes in a checkpoint.
   [[nodiscard]] std::uint64_t encoded_bytes() const { return encoded_bytes_; }

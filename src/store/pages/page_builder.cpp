@@ -32,7 +32,7 @@ std::vector<Page> PageBuilder::read(std::span<const PageId> ids, const Snapshot&
   std::vector<Page> pages;
   pages.reserve(ids.size());
   for (Recipe& recipe : recipes) {
-    if (!fetch(recipe)) report_expiry();
+    if (!fetch(recipe, /*from_log=*/true)) report_expiry();
     if (!bulk && recipe.source.commit != 0) {
       index_.remember({recipe.id, recipe.source.commit, *recipe.start});
     }
@@ -74,9 +74,11 @@ void PageBuilder::fetch_starts(std::span<Recipe> recipes) {
   }
 }
 
-bool PageBuilder::fetch(Recipe& recipe) {
+bool PageBuilder::fetch(Recipe& recipe, bool from_log) {
   // What it reads may move, and its place be reused, meanwhile. What stays put is damaged.
-  for (int misses_here = 0; !fetch_changes(recipe);) {
+  for (int misses_here = 0;;) {
+    if (!from_log && std::ranges::any_of(recipe.changes, &Change::only_in_log)) return false;
+    if (fetch_changes(recipe)) return true;
     auto again = index_.recipe(recipe.id, recipe.commit, Use::no);
     if (!again || again->commit != recipe.commit) return false;
     const bool same = again->source.location == recipe.source.location &&
@@ -92,7 +94,6 @@ bool PageBuilder::fetch(Recipe& recipe) {
     recipe = std::move(*again);
     fetch_starts({&recipe, 1});
   }
-  return true;
 }
 
 bool PageBuilder::fetch_changes(Recipe& recipe) {
@@ -136,9 +137,23 @@ std::vector<Image> PageBuilder::build(std::vector<Recipe> recipes) {
   std::vector<Image> images;
   images.reserve(recipes.size());
   for (Recipe& recipe : recipes) {
-    if (fetch(recipe)) images.push_back(cook(recipe));
+    if (fetch(recipe, /*from_log=*/false)) images.push_back(cook(recipe));
   }
   return images;
+}
+
+void PageBuilder::check_images(std::span<const PageId> ids) {
+  std::vector<ImageAddress> addresses;
+  for (const PageId id : ids) {
+    const ImageAddress base = index_.base_address(id);
+    if (base.location.size() > 0 && index_.in_memory(id)) addresses.push_back(base);
+  }
+  if (addresses.empty()) return;
+  const auto pages = file_.read(addresses);
+  for (auto page = pages.begin(); const ImageAddress& base : addresses) {
+    // One that has moved meanwhile is not noted.
+    if (!*page++) std::ignore = remnant_for({.id = base.id, .commit = base.commit, .source = base});
+  }
 }
 
 std::optional<Recipe> PageBuilder::newest_recipe(PageId id) {

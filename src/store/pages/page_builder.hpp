@@ -19,9 +19,10 @@ class PageBuilder {
   [[nodiscard]] std::vector<Page> read(std::span<const PageId> ids, const Snapshot& state,
                                        bool bulk);
   [[nodiscard]] std::optional<Page> try_read(PageId id, const Snapshot& state, bool bulk);
-  // Leaves out the versions that have been dropped meanwhile. Throws if it needs old redo, and
-  // cannot read that from the log.
+  // Leaves out the versions that have been dropped meanwhile, or folded past and left in the log.
   [[nodiscard]] std::vector<Image> build(std::vector<Recipe> recipes);
+  // As in Store.
+  void check_images(std::span<const PageId> ids);
 
   // Builds a page's newest version, so that the index learns its size and readers find it ready.
   // Never waits for the disk: what needs that is left for refresh_postponed().
@@ -39,8 +40,9 @@ class PageBuilder {
   [[nodiscard]] Page serve(Recipe recipe);
   // Tries, in one batch, to read the starts that the recipes lack.
   void fetch_starts(std::span<Recipe> recipes);
-  // Reads what a recipe lacks after that. Fails if the version has been dropped.
-  [[nodiscard]] bool fetch(Recipe& recipe);
+  // Reads what a recipe lacks after that. Fails if the version has been dropped, or needs old redo
+  // that is not to be read `from_log`.
+  [[nodiscard]] bool fetch(Recipe& recipe, bool from_log);
   // Says whether the recipe is then all in memory.
   [[nodiscard]] bool fetch_changes(Recipe& recipe);
   // To stand in for its source. Nothing if that has moved.

@@ -105,7 +105,10 @@ CommitNumber PageIndex::base_commit(PageId id) {
   return Access(*this, id).chain().base().commit;
 }
 
-Location PageIndex::base_location(PageId id) { return Access(*this, id).chain().base().location; }
+ImageAddress PageIndex::base_address(PageId id) {
+  const Access access(*this, id);
+  return {id, access.chain().base().commit, access.chain().base().location};
+}
 
 std::optional<std::uint64_t> PageIndex::measured_size(PageId id) {
   const Access access(*this, id);
@@ -124,6 +127,10 @@ std::optional<Recipe> PageIndex::recipe(PageId id, CommitNumber as_of, Use use) 
   }
   Chain idle(head(id).newest, table_.location(id));
   return from(idle);
+}
+
+std::vector<CommitNumber> PageIndex::to_store_before(PageId id, CommitNumber commit) {
+  return Access(*this, id).chain().to_store_before(commit, snapshots_);
 }
 
 std::vector<Recipe> PageIndex::recipes_in(Slabs::Index slab, std::span<const PageId> ids) {

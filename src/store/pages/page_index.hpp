@@ -36,11 +36,13 @@ class PageIndex {
   [[nodiscard]] PageTable::Head head(PageId id) const { return table_.head(id); }
   [[nodiscard]] CommitNumber version(PageId id, CommitNumber as_of);
   [[nodiscard]] CommitNumber base_commit(PageId id);
-  [[nodiscard]] Location base_location(PageId id);
+  [[nodiscard]] ImageAddress base_address(PageId id);
   // The newest image's size, if no redo has come since that was last built.
   [[nodiscard]] std::optional<std::uint64_t> measured_size(PageId id);
   // Nothing if no version that old is kept.
   [[nodiscard]] std::optional<Recipe> recipe(PageId id, CommitNumber as_of, Use use);
+  // As in Chain.
+  [[nodiscard]] std::vector<CommitNumber> to_store_before(PageId id, CommitNumber commit);
   // For the versions of these pages that are stored in a slab.
   [[nodiscard]] std::vector<Recipe> recipes_in(Slabs::Index slab, std::span<const PageId> ids);
   // Whether a version is stored at this address.

@@ -1,0 +1,64 @@
+#include "server/view_pace.hpp"
+
+#include <atomic>
+#include <future>
+
+#include <gtest/gtest.h>
+
+namespace strake::test {
+namespace {
+
+// One read is under way, and a second has asked whether the cleaner is behind a few times since.
+class ViewPaces : public testing::Test {
+ protected:
+  ViewPaces() {
+    std::promise<void> begun;
+    first = std::async(std::launch::async, [&] {
+      pace.take_turn([&] {
+        begun.set_value();
+        first_may_end.get_future().wait();
+      });
+    });
+    begun.get_future().wait();
+    second = std::async(std::launch::async, [&] { pace.take_turn([&] { second_ran = true; }); });
+    while (looks < 4 && !second_ran) std::this_thread::yield();
+  }
+
+  std::atomic<bool> behind = true;
+  std::atomic<int> looks = 0;
+  std::atomic<bool> second_ran = false;
+  server::ViewPace pace{[this] {
+    ++looks;
+    return behind.load();
+  }};
+  std::promise<void> first_may_end;
+  std::future<void> first;
+  std::future<void> second;
+};
+
+TEST_F(ViewPaces, E33ReadsTakeTurnsWhileTheCleanerIsBehind) {
+  EXPECT_FALSE(second_ran);
+  first_may_end.set_value();
+  second.get();
+  EXPECT_TRUE(second_ran);
+}
+
+TEST_F(ViewPaces, E33ReadsTakeTurnsAfterAnEditorsHasQueued) {
+  pace.note_urgent_read(std::chrono::seconds(1));
+  const Time noted = LeaseClock::now();
+  behind = false;
+  for (const int seen = looks; looks < seen + 3 && !second_ran;) std::this_thread::yield();
+  // They give way for ten seconds, which only a stalled machine lets pass.
+  EXPECT_TRUE(!second_ran || LeaseClock::now() - noted > std::chrono::seconds(5));
+  first_may_end.set_value();
+}
+
+TEST_F(ViewPaces, E33ReadsGoSideBySideOnceItHasCaughtUp) {
+  EXPECT_FALSE(second_ran);
+  behind = false;
+  second.get();
+  first_may_end.set_value();
+}
+
+}  // namespace
+}  // namespace strake::test
