@@ -32,7 +32,6 @@ void Cleaner::add_recipes(PageId page, CommitNumber as_of, std::vector<Recipe>& 
   auto last = unfolded(as_of);
   if (!last) return;
   for (const CommitNumber commit : contents_.index.to_store_before(page, last->commit)) {
-    probe<"version stored for a snapshot">();
     if (auto recipe = unfolded(commit)) recipes.push_back(std::move(*recipe));
   }
   recipes.push_back(std::move(*last));

@@ -126,6 +126,14 @@ void Saboteur::fill_disk() {
     world_.scheduler().trace("the disk of /{} has room", folder);
     disk.set_capacity(std::uint64_t{1} << 40, folder);
   });
+  if (server_frozen_ || dice_.percent(95)) return;
+  // Restarts follow each other so closely that the cleaner frees no log between them.
+  Server& server = world_.server();
+  for (int restarts = 0; restarts < 20; ++restarts) {
+    server.stop(Crash::kill);
+    server.start();
+    world_.scheduler().wait_until([&] { return server.serving() || !server.running(); }, 1h);
+  }
 }
 
 bool Saboteur::before_disk(const SimDisk::Operation& operation) {
