@@ -93,12 +93,24 @@ std::optional<ObjectId> Caches::overwritten(std::span<const protocol::PageObject
 }
 
 Standing Caches::track(PageId page, SessionId session, Use use, Time now) {
+  // The last of the table is kept for those who write.
+  if (copies_.nearly_full() && sessions_.find(session)->peer.role == Role::read_only) {
+    return copies_.standing(page, session);
+  }
   return copies_.track(page, session,
                        callbacks_.may_retain(page) && worth_retaining(page, session, use, now));
 }
 
 // Retaining saves the holder an exchange at each use, and costs the next writer a callback.
 bool Caches::worth_retaining(PageId page, SessionId session, Use use, Time now) const {
+  // S6: a holder that is slow to answer would hold up each write.
+  if (const auto& slow = sessions_.find(session)->slow_callback;
+      slow.recent(now) && slow.delay >= settings_.slow_answer) {
+    const auto [writer, when] = copies_.last_writer(page);
+    if (page == slow.page ||
+        (writer != 0 && writer != session && now - when < Session::SlowCallback::memory))
+      return false;
+  }
   if (use == Use::piecemeal) return true;
   if (use == Use::first) {
     const auto [writer, when] = copies_.last_writer(page);

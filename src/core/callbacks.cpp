@@ -1,7 +1,7 @@
 #include "core/callbacks.hpp"
 
 #include "base/probe.hpp"
-#include "core/steps.hpp"
+#include "base/steps.hpp"
 
 namespace strake::core {
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "core/steps.hpp"
+#include "base/steps.hpp"
 #include "model/limits.hpp"
 
 namespace strake::core {

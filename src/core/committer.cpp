@@ -6,7 +6,7 @@
 #include <fmt/format.h>
 
 #include "base/probe.hpp"
-#include "core/steps.hpp"
+#include "base/steps.hpp"
 
 namespace strake::core {
 namespace {

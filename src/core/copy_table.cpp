@@ -20,7 +20,7 @@ Standing CopyTable::track(PageId page, SessionId session, bool retain) {
   if (!run.has(position, session)) {
     // No session may take more than an eighth of the table.
     HashSet<RunIndex>& own = runs_of_[session];
-    if (size_ >= capacity_ || own.size() > capacity_ / 8) {
+    if (load() >= capacity_ || own.size() > capacity_ / 8) {
       probe<"copy table full">();
       if (run.holders.empty()) runs_.erase(run_of(page));
       return Standing::untracked;

@@ -59,6 +59,7 @@ class CopyTable {
 
   [[nodiscard]] Writer last_writer(PageId page) const;
   [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] bool nearly_full() const { return load() >= capacity_ - capacity_ / 4; }
 
  private:
   using RunIndex = std::uint32_t;
@@ -84,6 +85,8 @@ class CopyTable {
 
   static constexpr RunIndex run_of(PageId page) { return page / 64; }
   static constexpr std::uint64_t bit(PageId page) { return std::uint64_t{1} << page % 64; }
+  // A run takes about three times the memory of one of its holders.
+  [[nodiscard]] std::size_t load() const { return size_ + 3 * runs_.size(); }
   void remove(RunIndex index, SessionId session);
 
   HashMap<RunIndex, Run> runs_;

@@ -6,10 +6,10 @@
 
 #include <fmt/format.h>
 
-#include "base/memory_pool.hpp"
 #include "base/probe.hpp"
 #include "core/dispatch.hpp"
 #include "core/runner.hpp"
+#include "core/shares.hpp"
 #include "core/status.hpp"
 
 namespace strake::core {
@@ -18,8 +18,18 @@ namespace {
 // Sessions that have left are forgotten in steps this small and this close together.
 constexpr std::size_t runs_per_sweep = 512;
 constexpr Duration sweep_interval = 1ms;
+constexpr Duration census_interval = 1s;
+
+// After a long report, requests for the status wait for one that they share.
+constexpr std::size_t report_bytes_per_millisecond = 32 * limits::kib;
 
 }  // namespace
+
+Failure server_full(bool of_files) {
+  return {Cause::unavailable, of_files ? "the server has as many clients as its limit on open "
+                                         "files allows; try again later, or raise that limit"
+                                       : "the server has all the connections it can take"};
+}
 
 // The lives of sessions, from their Hello until they are forgotten.
 struct Core::State : Parts {
@@ -34,9 +44,6 @@ struct Core::State : Parts {
       return Failure{Cause::limit_exceeded,
                      fmt::format("a label may be {} bytes long", limits::label)};
     }
-    if (sessions.connected().size() >= settings.sessions) {
-      return Failure{Cause::unavailable, "the server has all the connections it can take"};
-    }
     if (!hello.witness) return std::nullopt;
     const Notary::Finding finding = notary.judge(*hello.witness, caches.visible().commit());
     if (finding == Notary::Finding::consistent) return std::nullopt;
@@ -49,6 +56,20 @@ struct Core::State : Parts {
         "old disk. Serve the current one, or restore a backup to start a new history",
         hello.witness->commit, hello.witness->epoch));
     return Failure{Cause::unavailable, "the server is on an old disk and has stopped"};
+  }
+
+  // Says whether there is a seat for the newcomer, which a greedier account may have to give up.
+  bool make_seat(const Peer& peer, std::size_t seats, Time now) {
+    if (sessions.connected().size() < std::min(seats, settings.sessions)) return true;
+    const auto ousted =
+        who_gives_way(sessions, {&peer, 1, 1, 1, [](const Session&) { return std::size_t{1}; }});
+    for (Session* session : ousted) {
+      expel(*session,
+            {Cause::unavailable,
+             "the server is full, and this account has more than its share of the connections"},
+            now);
+    }
+    return !ousted.empty();
   }
 
   void refuse(ConnectionId connection, Failure failure) {
@@ -65,7 +86,11 @@ struct Core::State : Parts {
   // commits.
   void end(Session& session, Time now) {
     sessions.close(session);
-    pool.cover(session.drawn, 0);
+    set_weight(session, 0);
+    for (const auto& [account, count] : session.others_fences) fences.at(account) -= count;
+    session.fenced = {};
+    Adoptions::on_answer(session, std::numeric_limits<MessageNumber>::max());
+    session.notices.adopted = std::vector<protocol::PageObjects>();
     for (const auto& [key, transaction] : std::exchange(session.transactions, {})) {
       if (transaction->phase != Transaction::Phase::logged) transactions.withdraw(*transaction, {});
     }
@@ -75,17 +100,53 @@ struct Core::State : Parts {
     departed.push_back(session.id);
   }
 
+  void set_weight(Session& session, std::size_t bytes) {
+    const std::size_t beyond = bytes - std::min(bytes, settings.session_share);
+    weight += bytes - std::exchange(session.weight, bytes);
+    drawn += beyond - std::exchange(session.drawn, beyond);
+  }
+
   // S6: the limits on one session would add up to too much. The sizes are estimates.
   void weigh(Session& session, Time now) {
     const std::size_t entries =
-        claims.ranges_of(session.id) + session.fenced.size() + session.adoptions.size();
+        claims.ranges_of(session.id) + session.own_fences + session.logged.iterative_size();
     const std::size_t records =
         session.transactions.size() + session.readers.size() + session.unanswered;
-    if (pool.cover(session.drawn, session.lock_weight + entries * 64 + records * 2048)) return;
-    expel(session,
-          {Cause::unavailable,
-           "the server has no room for more locks, claims or requests; hold fewer at once"},
-          now);
+    set_weight(session, session.lock_weight + entries * 64 + records * 2048);
+    keep_within(session, drawn, settings.session_pool, &Session::drawn, now);
+    // Nor may the shares add up to more than a second pool.
+    keep_within(session, weight, 2 * settings.session_pool, &Session::weight, now);
+  }
+
+  void keep_within(Session& asker, std::size_t total, std::size_t limit, std::size_t Session::* use,
+                   Time now) {
+    if (total <= limit || !asker.open) return;
+    auto ousted = who_gives_way(sessions, {&asker.peer, asker.*use, 0, total - limit, use});
+    if (ousted.empty()) ousted.push_back(&asker);
+    for (Session* session : ousted) {
+      expel(*session,
+            {Cause::unavailable,
+             "the server has no room for more locks, claims or requests; hold fewer at once"},
+            now);
+    }
+  }
+
+  // So that one account's many views do not have another's expire.
+  void tell_store_of_views(Time now) {
+    if (now < next_census) return;
+    next_census = now + census_interval;
+    caches.visible().note_viewers(states_by_sole_viewer(sessions));
+  }
+
+  void answer_status(Time now) {
+    if (status_askers.empty() || now < next_report) return;
+    const auto report = std::make_shared<const Report>(*this, now);
+    const std::size_t bytes = report->weight();
+    next_report = now + 1ms * static_cast<std::int64_t>(bytes / report_bytes_per_millisecond);
+    for (const Asker asker : std::exchange(status_askers, {})) {
+      sessions.reply(asker, protocol::Status{},
+                     {.status = std::bind_front(&Report::to_json, report), .status_bytes = bytes});
+    }
   }
 
   // C12: the client has stopped trusting its cache, so nobody need wait for it.
@@ -130,10 +191,14 @@ struct Core::State : Parts {
 
   void settle(Time now) {
     run_transactions(*this, now);
+    answer_status(now);
     sessions.send_urgent();
   }
 
-  MemoryPool pool{settings.session_share, settings.session_pool};
+  std::size_t weight = 0;  // The sums over the open sessions.
+  std::size_t drawn = 0;
+  Time next_report;
+  Time next_census;
   bool halted = false;
   std::deque<SessionId> departed;
   Time next_expiry;
@@ -145,15 +210,20 @@ Core::Core(Settings settings, Store& store, Host& host, Time now)
 
 Core::~Core() = default;
 
-void Core::on_open(ConnectionId connection, Peer peer, const protocol::Hello& hello, Time now) {
+void Core::on_open(ConnectionId connection, Peer peer, const protocol::Hello& hello, Time now,
+                   std::size_t seats) {
   State& core = *state_;
   if (core.halted) return core.host.close(connection);
   if (auto failure = core.refusal(hello)) return core.refuse(connection, std::move(*failure));
+  if (!core.make_seat(peer, seats, now)) {
+    return core.refuse(connection, server_full(seats < core.settings.sessions));
+  }
   Session& session = core.sessions.open(connection, std::move(peer), hello.label, now);
   session.refetches = hello.protocol != protocol::oldest_version;
   core.host.send(connection, {.frame = protocol::Welcome{core.sessions.witness(), session.id,
                                                          core.settings.read_lease,
                                                          core.settings.session_lease}});
+  core.settle(now);
 }
 
 void Core::on_message(ConnectionId connection, protocol::ClientMessage message, Time now) {
@@ -210,6 +280,7 @@ void Core::on_forced(Forced forced, Time now) {
   if (core.halted) return;
   core.sessions.set_witness(core.notary.attest(forced.state.commit()));
   core.committer.on_forced(std::move(forced), now);
+  core.tell_store_of_views(now);
   core.settle(now);
 }
 
@@ -243,7 +314,8 @@ Time Core::next_timer() const {
   if (core.halted) return never;
   return std::min({core.callbacks.next_timer(), core.transactions.next_timer(),
                    core.committer.next_timer(), core.watches.next_timer(), core.claims.next_timer(),
-                   core.next_expiry, core.departed.empty() ? never : core.next_sweep});
+                   core.status_askers.empty() ? never : core.next_report, core.next_expiry,
+                   core.departed.empty() ? never : core.next_sweep});
 }
 
 }  // namespace strake::core

@@ -1,4 +1,5 @@
 #pragma once
+#include <limits>
 #include <memory>
 #include <string_view>
 
@@ -9,6 +10,8 @@ namespace strake::core {
 
 struct Report;
 
+[[nodiscard]] protocol::Failure server_full(bool of_files);
+
 // The server's protocol logic: events in, effects out through the Host. It has no I/O, clock or
 // thread of its own, and is called from one thread at a time.
 class Core {
@@ -16,8 +19,9 @@ class Core {
   Core(Settings settings, Store& store, Host& host, Time now);
   ~Core();
 
-  // The host has checked the Hello's version and account.
-  void on_open(ConnectionId connection, Peer peer, const protocol::Hello& hello, Time now);
+  // The host has checked the Hello's version and account, and has `seats` for connections in all.
+  void on_open(ConnectionId connection, Peer peer, const protocol::Hello& hello, Time now,
+               std::size_t seats = std::numeric_limits<std::size_t>::max());
   void on_message(ConnectionId connection, protocol::ClientMessage message, Time now);
   // Starts bringing a message that will soon come, and its session, into the processor's cache.
   void anticipate(ConnectionId connection, const protocol::ClientMessage& message) const;

@@ -5,13 +5,14 @@ namespace {
 
 using protocol::PageObjects;
 
-void end(Parts& core, Session& session, Key key) {
+void end(const Exchange& exchange, Key key, MessageNumber seen) {
+  const auto& [core, session, asker, now] = exchange;
   session.readers.erase(key);
   core.claims.release({session.id, key});
   core.watches.remove(session.id, key);
   Transaction* const* found = find_in(session.transactions, key);
   if (found != nullptr && (*found)->phase == Transaction::Phase::running) {
-    core.transactions.withdraw(**found, Exchange::lost());
+    core.transactions.abandon(**found, Exchange::lost(), seen, now);
   }
 }
 
@@ -40,8 +41,8 @@ std::vector<PageObjects> take_in_disclosure(const Exchange& exchange,
   const auto& [core, session, asker, now] = exchange;
   protocol::Disclosure disclosure = std::move(message.disclosure);
   Adoptions::on_answer(session, message.seen);
-  require(session.adoptions.size() <= core.settings.locked_ranges, "it does not read its notices");
-  for (const Key key : disclosure.ended) end(core, session, key);
+  require(!core.adoptions.holds_up_others(session, now), "it does not read its notices");
+  for (const Key key : disclosure.ended) end(exchange, key, message.seen);
   for (const Key key : disclosure.anchored) {
     exchange.require_new(key);
     session.readers[key] = {core.caches.visible(), now};
@@ -62,7 +63,7 @@ std::vector<PageObjects> take_in_disclosure(const Exchange& exchange,
     Transaction* transaction = exchange.running(progress.key);
     if (transaction == nullptr) continue;  // C6: one that has lost takes no more locks.
     if (!core.transactions.verify_reads(*transaction, progress.read, message.horizon)) continue;
-    if (!core.adoptions.adopt(*transaction, progress.adopted)) continue;
+    if (!core.adoptions.adopt(*transaction, progress.adopted, now)) continue;
     if (commit != nullptr && commit->key == progress.key && transaction->parts.empty()) {
       last_reads = std::move(progress.read);
     } else {

@@ -8,15 +8,12 @@
 #include "base/probe.hpp"
 #include "core/disclosure.hpp"
 #include "core/runner.hpp"
-#include "core/status.hpp"
 
 namespace strake::core {
 namespace {
 
 using namespace protocol;  // NOLINT(google-build-using-namespace): every request is named here.
 using Phase = Transaction::Phase;
-
-constexpr std::size_t most_fences = 1 << 20;
 
 // Carries out a message's request.
 class Dispatcher : private Exchange {
@@ -199,10 +196,7 @@ class Dispatcher : private Exchange {
     reply(Done{});
   }
 
-  void operator()(AskStatus /*ask*/) {
-    core.sessions.reply(asker, Status{},
-                        {.status = std::bind_front(&Report::to_json, Report(core, now))});
-  }
+  void operator()(AskStatus /*ask*/) { core.status_askers.push_back(asker); }
 
   void operator()(AskInventory ask) {
     if (ask.credentials && !is_administrator()) return reply(only_administrators());
@@ -267,6 +261,19 @@ class Dispatcher : private Exchange {
     return transaction;
   }
 
+  // To whoever asks. Another session's fence may outlast it, and so counts against its account.
+  bool charge_for_fence(Session& owner) {
+    if (&owner == &session) {
+      ++session.own_fences;
+      return true;
+    }
+    std::size_t& fences = core.fences[session.peer.account];
+    if (fences >= core.settings.fences) return false;
+    ++fences;
+    ++owner.others_fences[session.peer.account];
+    return true;
+  }
+
   // S3: makes sure that an id of this epoch never enters the log, unless it already has.
   std::optional<Failure> fence(const TransactionId& id) {
     if (!core.sessions.ever_opened(id.session)) {
@@ -276,10 +283,10 @@ class Dispatcher : private Exchange {
     Session* owner = core.sessions.find(id.session);
     if (owner == nullptr || !owner->open || boost::icl::contains(owner->logged, id.sequence))
       return std::nullopt;
-    if (owner->fenced.size() >= most_fences) {
-      return Failure{
-          Cause::unavailable,
-          "too many of that session's ids have been asked about; ask again when it has ended"};
+    if (!owner->fenced.contains(id.sequence) && !charge_for_fence(*owner)) {
+      return Failure{Cause::unavailable,
+                     "this account has asked about too many unused ids of open sessions; ask "
+                     "again when they have ended"};
     }
     probe<"transaction id fenced">();
     owner->fenced.insert(id.sequence);
@@ -316,6 +323,8 @@ void dispatch(Parts& core, Session& session, ClientMessage message, Time now) {
   core.callbacks.on_answer(session, message.seen, now);
   core.transactions.on_answer(session, message.seen, now);
   std::visit(dispatcher, message.request);
+  // Otherwise they would pile up for as long as it asks for nothing.
+  if (session.notices.anchors.size() > limits::open_transactions) core.sessions.notify(session);
 }
 
 }  // namespace strake::core

@@ -1,6 +1,6 @@
 #include "core/lock.hpp"
 
-#include "core/steps.hpp"
+#include "base/steps.hpp"
 
 namespace strake::core {
 namespace {

@@ -2,8 +2,8 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/steps.hpp"
 #include "core/lock_table.hpp"
-#include "core/steps.hpp"
 
 namespace strake::core {
 namespace {

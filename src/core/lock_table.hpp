@@ -55,6 +55,8 @@ class LockTable {
 
   // Grants the lock, or else queues for it: watch(), and ask again when woken.
   [[nodiscard]] bool acquire(Locker& locker, Granule granule, const Lock& lock, Time now);
+  // Leaves the queues.
+  void stop_waiting(Locker& locker);
   // An object in `read` that a certified writer has overwritten.
   [[nodiscard]] std::optional<ObjectId> overwritten(const Locker& reader, PageId page,
                                                     const ObjectSet& read) const;
@@ -142,7 +144,6 @@ class LockTable {
   static void enqueue(Wait& wait);
   static void insert(Queue& queue, Wait& wait);
   static void begin_relay(const Hold& hold);
-  void stop_waiting(Locker& locker);
   void wake_watchers(Locker& locker);
   void erase_if_unused(const Entry& entry);
 

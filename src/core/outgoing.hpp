@@ -19,6 +19,7 @@ struct Outgoing {
   std::size_t room = std::numeric_limits<std::size_t>::max();  // For further bytes of pages.
   std::optional<TransactionId> verdict_of;
   std::function<std::string(const StoreStatus&, const HostReport&)> status;
+  std::size_t status_bytes = 0;  // That `status` keeps in memory.
   bool with_credentials = false;
   struct Backup {
     CommitNumber commit;

@@ -26,13 +26,15 @@ struct Parts {
   Callbacks callbacks{settings, sessions, copies};
   Caches caches{settings, store, sessions, copies, callbacks};
   Transactions transactions{settings, sessions, space, caches, callbacks};
-  Adoptions adoptions{sessions, space, transactions};
+  Adoptions adoptions{settings, sessions, space, transactions};
   Committer committer;
   struct Dismissal {
     Session* session;
     const char* why;
   };
   std::optional<Dismissal> dismissal;  // By the message that is being dispatched.
+  std::vector<Asker> status_askers;
+  HashMap<std::string, std::size_t> fences;  // On other sessions' ids, by the account that asked.
   std::uint64_t messages_received = 0;
 };
 

@@ -38,18 +38,20 @@ struct Session {
   // The longest that it has lately kept writers waiting, if that was long enough to matter.
   struct SlowCallback {
     static constexpr Duration shortest = std::chrono::milliseconds(20);
+    static constexpr Duration memory = std::chrono::minutes(1);
     PageId page = 0;
     Duration delay{};
     Time ended;
-    [[nodiscard]] bool recent(Time now) const {
-      return delay >= shortest && now - ended < std::chrono::minutes(1);
-    }
+    [[nodiscard]] bool recent(Time now) const { return delay >= shortest && now - ended < memory; }
   };
 
   struct Adoption {
     protocol::PageObjects ids;
     std::uint64_t adopter = 0;
     MessageNumber sent_in = 0;
+    Time when;
+    std::shared_ptr<const bool> aborted;
+    std::size_t* weights = nullptr;  // Of all that the adopter's account has caused.
   };
 
   struct Reader {
@@ -87,11 +89,14 @@ struct Session {
   // Of the locks that its transactions hold or are yet to take.
   std::size_t locked_ranges = 0;
   std::size_t lock_weight = 0;
-  std::size_t drawn = 0;  // From the pool of memory.
+  std::size_t weight = 0;  // Of all that the server keeps for it,
+  std::size_t drawn = 0;   // and the part that is beyond its own share.
 
   // Sequences of transaction ids that are in the log, and that must never be (S3).
   boost::icl::interval_set<std::uint64_t> logged;
   HashSet<std::uint64_t> fenced;
+  std::size_t own_fences = 0;
+  HashMap<std::string, std::size_t> others_fences;  // By the account that asked.
 };
 
 // Who a session is, for other users' error messages.

@@ -22,12 +22,16 @@ Session& Sessions::open(ConnectionId connection, Peer peer, std::string label, T
                                               .read_lease_end = now});
   session->round_trip = RoundTrip(now);
   connected_[connection] = session.get();
+  by_account_[{session->peer.role, session->peer.account}].insert(session.get());
   return *session;
 }
 
 void Sessions::close(Session& session) {
   session.open = false;
   connected_.erase(session.connection);
+  const auto account = by_account_.find({session.peer.role, session.peer.account});
+  account->second.erase(&session);
+  if (account->second.empty()) by_account_.erase(account);
 }
 
 Session* Sessions::identify(Session& session, std::uint64_t secret) {

@@ -26,6 +26,11 @@ class Sessions {
   [[nodiscard]] bool ever_opened(SessionId id) const { return id != 0 && id <= last_id_; }
   [[nodiscard]] const HashMap<ConnectionId, Session*>& connected() const { return connected_; }
 
+  using Account = std::pair<Role, std::string>;
+  [[nodiscard]] const std::map<Account, HashSet<Session*>>& by_account() const {
+    return by_account_;
+  }
+
   // What messages say from now on. Note a commit's changes before making it visible.
   void set_visible(CommitNumber commit) { visible_ = commit; }
   void set_witness(const protocol::Witness& witness) { witness_ = witness; }
@@ -51,6 +56,7 @@ class Sessions {
   HashMap<SessionId, std::unique_ptr<Session>> sessions_;
   HashMap<ConnectionId, Session*> connected_;
   std::map<std::pair<std::uint64_t, std::string>, Session*> identified_;  // By secret and account.
+  std::map<Account, HashSet<Session*>> by_account_;                       // The open ones.
   SessionId last_id_ = 0;
   std::vector<SessionId> urgent_;
   CommitNumber visible_ = 0;

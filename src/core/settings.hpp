@@ -22,6 +22,9 @@ struct Settings {
   // How long another session's write counts against retaining its page, and the page's neighbours.
   Duration page_unrest = 2s;
   Duration neighbourhood_unrest = 10s;
+  // For a session that has taken this long to answer a callback, any such write counts for a
+  // minute.
+  Duration slow_answer = 50ms;
 
   // Callbacks for a page in more than `callback_burst` caches go out in bursts of that size.
   std::size_t callback_burst = 24;
@@ -45,6 +48,7 @@ struct Settings {
   // For locks, claims, transactions and waiting requests: each session's own, and a common pool.
   std::size_t session_share = 256 * limits::kib;
   std::size_t session_pool = 2048 * limits::mib;
+  std::size_t fences = std::size_t{4} << 20;         // That one account puts on others' ids.
   std::size_t tracked_runs = std::size_t{16} << 20;  // Of 64 pages, in all caches together.
   std::size_t remembered_changes = std::size_t{32} << 10;
   std::size_t waiting_redo_bytes = 512 * limits::mib;

@@ -40,6 +40,16 @@ Report::Report(const Parts& core, Time now)
   }
 }
 
+std::size_t Report::weight() const {
+  std::size_t bytes = sizeof(Report) + laggards.size() * sizeof(Laggard);
+  for (const Client& row : clients)
+    bytes += sizeof(row) + row.label.size() + row.peer.address.size();
+  for (const Wait& row : waits) bytes += sizeof(row) + row.waiter.size() + row.holder.size();
+  for (const Reader& row : snapshots) bytes += sizeof(row) + row.holder.size();
+  for (const Claim& row : claims) bytes += sizeof(row) + row.holder.size() + row.ranges;
+  return bytes;
+}
+
 void Report::add_session(const Session& session, Time now) {
   clients.push_back({session.id, session.peer, session.label, now - session.heard,
                      session.transactions.size(), session.callbacks.size()});
@@ -80,6 +90,7 @@ void Report::add_claims(const ClaimTable& table, Time now) {
     for (const auto& [page, objects] : claim.objects) {
       for (const auto [first, last] : objects.ranges()) {
         if (shown.objects == 0) shown.first = object_id(page, first);
+        ++shown.ranges;
         shown.objects += std::uint64_t{last} - first + 1;
       }
     }

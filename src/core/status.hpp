@@ -48,11 +48,14 @@ struct Report {
     std::string holder;
     ObjectId first{};
     std::uint64_t objects = 0;
+    std::size_t ranges = 0;
     Duration age{};
   };
 
   Report(const Parts& core, Time now);
   [[nodiscard]] std::string to_json(const StoreStatus& store, const HostReport& host) const;
+  // About the bytes that it takes, or that were read to make it.
+  [[nodiscard]] std::size_t weight() const;
 
   protocol::Witness state;
   std::vector<Client> clients;

@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "core/steps.hpp"
+#include "base/steps.hpp"
 #include "model/redo.hpp"
 
 namespace strake::core {

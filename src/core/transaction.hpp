@@ -54,6 +54,12 @@ struct Transaction : Locker {
   bool runnable = false;
   bool search_for_deadlock = false;
   Time waiting_since;
+  Granule awaited;               // The last that it queued for,
+  MessageNumber granted_in = 0;  // and the first message that can tell of the grant.
+  Time granted_at;
+  Time overruled_at = never;  // Unless whoever waits for it goes away.
+  bool stood_aside = false;
+  std::shared_ptr<bool> aborted;  // For its adoptions, which outlive it.
 
   std::vector<Redo> parts;
   SmallVector<PageId, 16> pages;  // That its redo changes.

@@ -5,7 +5,7 @@
 #include <fmt/format.h>
 
 #include "base/probe.hpp"
-#include "core/steps.hpp"
+#include "base/steps.hpp"
 
 namespace strake::core {
 namespace {
@@ -170,10 +170,21 @@ bool Transactions::acquire(Transaction& transaction, Time now) {
 bool Transactions::acquire_one(Transaction& transaction, const Transaction::Wanted& wanted,
                                Time now) {
   const auto take = [&](Granule granule, const Lock& lock) {
+    if (transaction.awaits(granule) && is_doomed(transaction, granule, now)) {
+      transaction.stood_aside = true;
+      locks_.stop_waiting(transaction);
+    }
     const bool was_waiting = transaction.waiting();
-    if (locks_.acquire(transaction, granule, lock, now)) return true;
+    if (locks_.acquire(transaction, granule, lock, now)) {
+      if (was_waiting) {
+        transaction.granted_in = sessions_.find(transaction.session)->sent + 1;
+        transaction.granted_at = now;
+      }
+      return true;
+    }
     if (!was_waiting) {
       transaction.waiting_since = now;
+      transaction.awaited = granule;
       transaction.search_for_deadlock = true;
     }
     return false;
@@ -239,6 +250,7 @@ void Transactions::lose(Transaction& transaction, const Failure& failure,
 
 void Transactions::withdraw(Transaction& transaction, const Failure& failure) {
   check(transaction.phase != Phase::logged, "C11: a transaction in the log cannot lose");
+  if (transaction.aborted) *transaction.aborted = true;
   const Session& session = *sessions_.find(transaction.session);
   for (const Transaction::Step& step : transaction.steps) {
     if (step.request != 0) sessions_.reply({session.id, step.request}, failure);

@@ -1,4 +1,5 @@
 #pragma once
+#include <array>
 #include <deque>
 #include <map>
 #include <memory>
@@ -51,6 +52,8 @@ class Transactions {
   void abort(Transaction& transaction, const Failure& failure);
   // The same, for a transaction whose client knows already.
   void withdraw(Transaction& transaction, const Failure& failure);
+  // Its client has ended it, having seen messages up to `seen`.
+  void abandon(Transaction& transaction, const Failure& failure, MessageNumber seen, Time now);
   // Releases everything and destroys the transaction.
   void end(Transaction& transaction);
 
@@ -72,6 +75,16 @@ class Transactions {
   [[nodiscard]] std::uint64_t overrulings() const { return overrulings_; }
 
  private:
+  // What the wasted turns of a granule's queue have lately shown.
+  struct Lesson {
+    Granule granule;
+    Time known_until;
+    Duration timeout{};  // After which a client gave up, just as it was granted the lock.
+    Duration turn{};     // Twice as long as a holder had, who was overruled.
+  };
+
+  [[nodiscard]] Lesson& lesson_of(Granule granule, Time now);
+
   [[nodiscard]] SmallVector<Granule, 2> above(Granule granule) const;
   [[nodiscard]] bool covered_from_above(const Transaction& transaction, Granule granule,
                                         const Lock& lock) const;
@@ -89,8 +102,10 @@ class Transactions {
   void break_deadlock(Transaction& waiter, const std::vector<Blocker>& cycle, Time now);
   void overrule(Transaction& holder, const Transaction& waiter, ObjectId object, Time now);
   void make_view(Transaction& holder, const Failure& failure, Time now);
-  [[nodiscard]] Time safe_until(const Transaction& holder, Time since, const Transaction& waiter,
+  [[nodiscard]] Time safe_until(Transaction& holder, Time since, const Transaction& waiter,
                                 Time now);
+  [[nodiscard]] Duration round_trip_allowance(const Transaction& transaction) const;
+  [[nodiscard]] bool is_doomed(const Transaction& waiter, Granule granule, Time now) const;
   void ask_for_answer(Session& session, Time now);
 
   const Settings& settings_;
@@ -104,6 +119,7 @@ class Transactions {
   std::deque<std::uint64_t> runnable_;
   std::map<std::uint64_t, Time> reviews_;  // When a waiter can next overrule someone, or go on.
   Time next_review_ = never;
+  std::array<Lesson, 251> lessons_{};  // Granules share these, and the latest wins.
   std::size_t redo_bytes_ = 0;
   std::uint64_t deadlocks_ = 0;
   std::uint64_t overrulings_ = 0;

@@ -11,6 +11,8 @@ namespace {
 
 using Phase = Transaction::Phase;
 
+constexpr Duration lessons_last = 10s;
+
 Transaction& owner(const Blocker& blocker) { return static_cast<Transaction&>(*blocker.locker); }
 
 }  // namespace
@@ -19,7 +21,7 @@ void Transactions::review(Transaction& waiter, Time now) {
   Time next = never;
   std::vector<std::pair<std::uint64_t, ObjectId>> overruled;
   for (const Blocker& blocker : LockTable::watch(waiter)) {
-    const Transaction& holder = owner(blocker);
+    Transaction& holder = owner(blocker);
     if (holder.phase != Phase::running) continue;
     if (holder.session == waiter.session && std::ranges::count(waiter.outer, holder.key) > 0) {
       return abort(waiter, {Cause::misuse,
@@ -49,20 +51,53 @@ void Transactions::review(Transaction& waiter, Time now) {
 
 // Patience is time for the holder's own work. So once it is spent, the holder's client is asked for
 // an answer, and whatever it sent before that is in time.
-Time Transactions::safe_until(const Transaction& holder, Time since, const Transaction& waiter,
+Time Transactions::safe_until(Transaction& holder, Time since, const Transaction& waiter,
                               Time now) {
   const Time limit = since + settings_.longest_patience;
   const Time spent =
       std::min(since + settings_.first_patience * (1 << std::min(holder.retries, 20U)), limit);
   Session& session = *sessions_.find(holder.session);
+  const Time answered_by = std::min(spent + round_trip_allowance(holder), limit);
+  if (!waiter.yields) holder.overruled_at = std::min(holder.overruled_at, answered_by);
   if (now < spent || session.round_trip.answered() >= spent) return spent;
-  const Time answered_by =
-      std::min(spent + std::min(2 * session.round_trip.bound(), settings_.read_lease), limit);
   if (now < answered_by) {
     ask_for_answer(session, now);
     session.awaiting_answer.insert(waiter.id());
   }
   return answered_by;
+}
+
+Duration Transactions::round_trip_allowance(const Transaction& transaction) const {
+  return std::min(2 * sessions_.find(transaction.session)->round_trip.bound(),
+                  settings_.read_lease);
+}
+
+// The head of an overloaded queue is always about to time out, or to be overruled for another lock.
+// Granting it the lock would waste a turn, and so would each after it. So it goes to the back,
+// once.
+bool Transactions::is_doomed(const Transaction& waiter, Granule granule, Time now) const {
+  if (waiter.phase != Phase::running || waiter.stood_aside) return false;
+  Lesson lesson = lessons_.at(hash_value(granule) % lessons_.size());
+  if (lesson.granule != granule || now >= lesson.known_until) lesson = {};
+  const Duration needed = round_trip_allowance(waiter) + settings_.first_patience / 2;
+  const Duration waited = now - waiter.waiting_since;
+  if (now + std::min(std::max(needed, lesson.turn), waited) > waiter.overruled_at) return true;
+  return waited <= lesson.timeout && waited + std::min(needed, waited / 4) > lesson.timeout;
+}
+
+Transactions::Lesson& Transactions::lesson_of(Granule granule, Time now) {
+  Lesson& lesson = lessons_.at(hash_value(granule) % lessons_.size());
+  if (lesson.granule != granule || now >= lesson.known_until) lesson = {granule};
+  lesson.known_until = now + lessons_last;
+  return lesson;
+}
+
+void Transactions::abandon(Transaction& transaction, const Failure& failure, MessageNumber seen,
+                           Time now) {
+  if (seen < transaction.granted_in) {
+    lesson_of(transaction.awaited, now).timeout = now - transaction.waiting_since;
+  }
+  withdraw(transaction, failure);
 }
 
 void Transactions::ask_for_answer(Session& session, Time now) {
@@ -107,6 +142,10 @@ void Transactions::overrule(Transaction& holder, const Transaction& waiter, Obje
                   "claim the object first",
                   describe(*sessions_.find(waiter.session), waiter.label), describe(object)),
       object};
+  if (holder.granted_in != 0 && !holder.waiting()) {
+    Duration& turn = lesson_of(holder.awaited, now).turn;
+    turn = std::min(std::max(turn, 2 * (now - holder.granted_at)), settings_.longest_patience / 2);
+  }
   ask_for_answer(*sessions_.find(holder.session), now);  // Its link may have slowed.
   if (holder.wrote) {
     probe<"writer overruled">();

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "base/probe.hpp"
+#include "core/shares.hpp"
 
 namespace strake::core {
 namespace {
@@ -62,7 +63,7 @@ std::optional<Failure> WatchTable::add(Session& session, protocol::TakeWatch req
                    fmt::format("a connection may have {} watches on {} objects and files; end some",
                                limits::watches, limits::watched)};
   }
-  if (weight_ + weight > settings_.watched) {
+  if (!make_room(watcher, weight)) {
     return Failure{Cause::limit_exceeded,
                    "the server has no room to watch so many objects; watch whole files instead"};
   }
@@ -77,6 +78,29 @@ std::optional<Failure> WatchTable::add(Session& session, protocol::TakeWatch req
   for (const FileId file : request.files) follow(subject_of(file), ObjectSet::all());
   for (Interest& interest : watch.interests) interest.topic->wait(&interest);
   return std::nullopt;
+}
+
+bool WatchTable::make_room(const Watcher& asker, std::size_t weight) {
+  const auto fits = [&] { return weight_ + weight <= settings_.watched; };
+  if (fits()) return true;
+  const auto use = [&](const Session& session) {
+    const Watcher* watcher = find_in(watchers_, session.id);
+    return watcher != nullptr ? watcher->weight : 0;
+  };
+  for (Session* session :
+       who_gives_way(sessions_, {&asker.session->peer, asker.weight + weight, weight,
+                                 weight_ + weight - settings_.watched, use})) {
+    const auto& watches = watchers_.at(session->id).watches;
+    while (!watches.empty() && !fits()) lapse(*session, watches.rbegin()->first);
+    sessions_.notify(*session);
+  }
+  return fits();
+}
+
+void WatchTable::lapse(Session& session, Key key) {
+  ++lapses_;
+  session.notices.lapsed.push_back(key);
+  remove(session.id, key);
 }
 
 void WatchTable::remove(SessionId session, Key key) {
@@ -147,10 +171,8 @@ void WatchTable::collect(Session& session) {
     const std::size_t before = session.notices.touches.size();
     if (catch_up(*watch, session.notices.touches)) continue;
     probe<"watch lapsed at the server">();
-    ++lapses_;
     session.notices.touches.resize(before);
-    session.notices.lapsed.push_back(watch->key);
-    remove(session.id, watch->key);
+    lapse(session, watch->key);
   }
   if (!session.notices.touches.empty()) watcher.told = now_;
 }

@@ -67,6 +67,9 @@ class WatchTable {
     Time due = never;
   };
 
+  // Says whether there is room, for which greedier sessions' watches may lapse.
+  [[nodiscard]] bool make_room(const Watcher& asker, std::size_t weight);
+  void lapse(Session& session, Key key);
   void advance(Time now);
   void fall_behind(Interest& interest, Changes::Position position);
   // Puts the session's news into its notices.

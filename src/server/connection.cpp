@@ -43,7 +43,7 @@ auto Connection::in_turn(Step step) {
 void Connection::take(core::Outgoing&& outgoing) {
   if (closing_) return;
   scanning_ = outgoing.bulk;
-  const std::size_t weight = sizeof(Waiting) + encoded_size(outgoing.frame);
+  const std::size_t weight = sizeof(Waiting) + encoded_size(outgoing.frame) + outgoing.status_bytes;
   waiting_weight_ += weight;
   waiting_.push_back({std::move(outgoing), weight});
 }

@@ -162,7 +162,7 @@ void CoreRunner::anticipate() const {
 void CoreRunner::apply(Opened& event, Time now) {
   const ConnectionId connection = ++last_connection_;
   deliver(connection, std::move(event.guest));
-  core_.on_open(connection, std::move(event.peer), event.hello, now);
+  core_.on_open(connection, std::move(event.peer), event.hello, now, event.seats);
 }
 
 void CoreRunner::apply(Received& event, Time now) {

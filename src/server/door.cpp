@@ -139,14 +139,13 @@ void Door::admit(Guest& guest, Bytes first_frame) {
                   "the account is unknown or revoked, or its secret is wrong; ask the "
                   "administrator for a new URL");
   }
-  if (connections() - strangers_.size() + porch >= capacity_) {
-    throw Refusal(Cause::unavailable,
-                  "the server has as many clients as its limit on open files allows; try again "
-                  "later, or raise that limit");
+  // The core chooses who gets the last seats. Half of the porch is for those that it is judging.
+  if (connections() - strangers_.size() + porch / 2 >= capacity_) {
+    throw Refusal(Cause::unavailable, core::server_full(true).message);
   }
   hello.secret.clear();
   core::Peer peer{hello.account, *role, guest.address};
-  core_.submit(Opened{std::move(guest), std::move(peer), std::move(hello)});
+  core_.submit(Opened{std::move(guest), std::move(peer), std::move(hello), capacity_ - porch});
 }
 
 void Door::turn_away_oldest(std::string_view reason) {

@@ -27,6 +27,7 @@ struct Opened {
   Guest guest;
   core::Peer peer;
   protocol::Hello hello;
+  std::size_t seats = 0;  // For sessions, in all.
 };
 
 struct Received {

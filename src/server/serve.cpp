@@ -61,8 +61,10 @@ class Engine {
  public:
   Engine(const Folder& folder, Store& store, std::size_t pool, Vitals& vitals, Alarm& alarm)
       : frames_(frame_share, pool),
-        core_({.signing_key = folder.keys().signing, .session_pool = pool}, store, flush_wanted_,
-              alarm),
+        core_({.signing_key = folder.keys().signing,
+               .session_pool = pool,
+               .tracked_runs = std::min(core::Settings().tracked_runs, pool / 64)},
+              store, flush_wanted_, alarm),
         readers_(store, vitals, alarm) {
     const CpuPlan plan(net::usable_cpus());
     core_.start(network_.emplace(core_, readers_, frames_, alarm, plan.network), plan.core);

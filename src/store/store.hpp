@@ -27,6 +27,9 @@ class Snapshot {
   [[nodiscard]] bool expired() const;
   // The store's owner now regards this state as current. Only those before it may expire.
   void make_current() const;
+  // Gives the states that each of the store's users alone views, ascending. Those of the user who
+  // keeps the most old versions expire first.
+  void note_viewers(std::vector<std::vector<CommitNumber>> users) const;
 
  private:
   CommitNumber commit_ = 0;

@@ -98,6 +98,18 @@ TEST_F(S7, E7ACreateThatIsUndoneAndRedoneStillLoses) {
   EXPECT_EQ(truth(guess) + truth(id), "adoptedredone");
 }
 
+TEST_F(S7, E60AnAdoptionThatWasAbortedIsInNobodysWay) {
+  const ObjectId id = a.db.update([&](Transaction& tx) { return tx.reserve(file, 10); });
+  Transaction undone = a.db.begin();
+  undone.create_at(id, bytes_of("undone"));
+  pass(120ms);
+  undone.abort();
+  Transaction again = a.db.begin();
+  again.create_at(id, bytes_of("kept"));
+  EXPECT_NO_THROW(again.commit());
+  EXPECT_EQ(truth(id), "kept");
+}
+
 class S7AtFullSize : public S7 {
  protected:
   S7AtFullSize() : S7({.store = {}}) {}

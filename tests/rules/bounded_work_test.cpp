@@ -1,9 +1,9 @@
 // The work of the core grows no faster than what clients ask of it. It is counted in steps.
 #include <deque>
 
+#include "base/steps.hpp"
 #include "core/claim_table.hpp"
 #include "core/lock_table.hpp"
-#include "core/steps.hpp"
 #include "core/topic.hpp"
 #include "rules/raw_client.hpp"
 #include "rules/stage.hpp"
@@ -18,9 +18,9 @@ using core::LockTable;
 using protocol::Cause;
 
 std::uint64_t steps_of(const Action& action) {
-  const std::uint64_t before = core::steps_taken;
+  const std::uint64_t before = steps_taken;
   action();
-  return core::steps_taken - before;
+  return steps_taken - before;
 }
 
 // `steps(size)` gives the steps that a case of that size takes.

@@ -64,6 +64,60 @@ TEST_F(Crowds, H19OnOneAssemblyDoNotCollapseIntoReruns) {
   EXPECT_LT(additions, adders * 5);
 }
 
+TEST_F(Crowds, E30PastAnObjectsCapacityStillGetItsThroughput) {
+  constexpr Duration round_trip = 40ms;
+  Workstation& station = world.add_workstation("far");
+  station.route.least_delay = station.route.most_delay = round_trip / 2;
+  Database far = world.connect(station, {.timeout = 2s});
+  int saved = 0;
+  std::vector<Pending<void>> edits;
+  const Duration start = now();
+  for (; now() - start < 10s; pass(6ms)) {
+    edits.push_back(a.start([&] {
+      try {
+        Transaction txn = far.begin();
+        txn.read_for_update(p);
+        set(txn, p, "1");
+        txn.commit();
+        ++saved;
+      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): most are refused.
+      }
+    }));
+  }
+  EXPECT_GT(saved, 10s / round_trip * 3 / 4);
+  for (auto& edit : edits) edit.get();
+}
+
+TEST_F(Crowds, E28ThatAreOverruledForOneLockAsTheyQueueForAnotherStillSave) {
+  constexpr std::size_t teams = 200;
+  std::vector<ObjectId> own(teams);
+  a.db.update([&](Transaction& txn) {
+    for (ObjectId& id : own) id = txn.create(file, bytes_of(std::string(1000, '0')));
+  });
+  std::deque<Actor> crowd;
+  for (std::size_t i = 0; i < 2 * teams; ++i) crowd.emplace_back(world, std::to_string(i));
+  const Duration start = now() + 2 * teams * moment;
+  int saved = 0;
+  std::vector<Pending<void>> loops;
+  loops.reserve(crowd.size());
+  for (std::size_t i = 0; i < crowd.size(); ++i) {
+    loops.push_back(crowd[i].start([&, i] {
+      while (now() < start + 6s) {
+        crowd[i].db.update([&](Transaction& txn) {
+          if (now() >= start + 6s) return;
+          txn.read_for_update(own[i / 2]);
+          txn.read_for_update(p);
+          pass(40ms);
+          set(txn, p, "1");
+        });
+        saved += now() > start + 3s && now() < start + 6s ? 1 : 0;
+      }
+    }));
+  }
+  for (auto& loop : loops) loop.get();
+  EXPECT_GT(saved, 3s / 40ms / 2);
+}
+
 using Deadlocks = PatientStage;
 
 TEST_F(Deadlocks, AreBrokenAtOnceAtTheYoungersCost) {

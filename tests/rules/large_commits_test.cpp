@@ -83,6 +83,7 @@ TEST_F(LargeCommits, U2ThatWaitArePassedByASmallOne) {
   }
   slow_down();
   std::vector<Pending<CommitNumber>> commits;
+  commits.reserve(importers.size());
   for (int i = 0; i < 4; ++i) commits.push_back(importers[i].start_commit(imports[i]));
   pass(1500ms);
   Transaction small = a.db.begin();

@@ -46,6 +46,7 @@ void RawClient::on_frame(client::Link::Attempt /*attempt*/, Bytes bytes) {
   welcomed_ = welcomed_ || std::holds_alternative<protocol::Welcome>(frame);
   if (auto* message = std::get_if<protocol::ServerMessage>(&frame)) {
     horizon_ = message->visible;
+    anchors_ += message->notices.anchors.size();
     replies_[message->reply_to] = std::move(message->reply);
   }
 }

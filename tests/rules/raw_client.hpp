@@ -16,6 +16,8 @@ class RawClient final : private client::Link::Listener {
   protocol::Reply ask(protocol::Request request, protocol::Disclosure disclosure = {});
   // Has a view fetch the page, and says how the server then regards the copy.
   protocol::Standing fetch(PageId page);
+  // The views whose snapshots it has been told of.
+  [[nodiscard]] std::size_t anchors() const { return anchors_; }
   [[nodiscard]] bool closed() const { return closed_; }
 
   Workstation& station;
@@ -32,6 +34,7 @@ class RawClient final : private client::Link::Listener {
   protocol::Key last_view_ = 1000;
   CommitNumber horizon_ = 0;
   std::map<protocol::MessageNumber, protocol::Reply> replies_;
+  std::size_t anchors_ = 0;
   bool welcomed_ = false;
   bool closed_ = false;
 };

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/steps.hpp"
 #include "store/rig.hpp"
 #include "store/state/ledger.hpp"
 
@@ -24,6 +25,27 @@ TEST(StoreLedger, RangesMatchASetAndStayMerged) {
     }
   }
   EXPECT_EQ(verdicts.ranges.size(), 2);
+}
+
+TEST(StoreLedger, E20SequencesThatCountDownAreMergedManyAtOnce) {
+  SimDisk disk(1);
+  storage::Ledger ledger(disk, 1);
+  const storage::SessionKey key{1, 1};
+  constexpr std::uint64_t count = 10'000;
+  const std::uint64_t steps = steps_taken;
+  for (CommitNumber commit = 1; commit <= count; ++commit) {
+    ledger.add(
+        storage::Receipt{.session = key, .sequence = 2 * (count - commit), .commit = commit});
+  }
+  EXPECT_LT(steps_taken - steps, 100 * count);
+  const storage::SessionVerdicts saved = ledger.sessions_after({}).at(0).verdicts;
+  EXPECT_EQ(saved.ranges.size(), count);
+  EXPECT_EQ(saved.last_commit, count);
+  for (std::uint64_t sequence = 0; sequence < 2 * count; ++sequence) {
+    const bool committed = sequence % 2 == 0;
+    ASSERT_EQ(saved.contains(sequence), committed);
+    ASSERT_EQ(ledger.verdict({1, 1, 1, sequence}).outcome == Outcome::committed, committed);
+  }
 }
 
 TEST(StoreLedger, CommitNumbersLastADayAndVerdictsForEver) {

@@ -22,6 +22,11 @@ bool Snapshot::expired() const { return pin_ && pin_->expired; }
 
 void Snapshot::make_current() const { pin_->owner->current_ = commit_; }
 
+void Snapshot::note_viewers(std::vector<std::vector<CommitNumber>> users) const {
+  const std::lock_guard lock(pin_->owner->mutex_);
+  pin_->owner->users_.swap(users);
+}
+
 namespace storage {
 
 Snapshot Snapshots::pin(CommitNumber commit) {
@@ -76,8 +81,26 @@ bool Snapshots::expire_oldest() {
   const std::lock_guard lock(mutex_);
   if (!oldest_is_expendable()) return false;
   probe<"snapshot expired">();
-  live_.begin()->second.pin->expired = true;
-  release(live_.begin());
+  std::vector chosen{live_.begin()};
+  std::size_t most = live_.begin()->second.pages.size();
+  for (const std::vector<CommitNumber>& user : users_) {
+    decltype(chosen) states;
+    std::size_t kept = 0;
+    for (const CommitNumber commit : user) {
+      const auto state = live_.find(commit);
+      if (state == live_.end() || commit >= current_) continue;
+      states.push_back(state);
+      kept += state->second.pages.size();
+    }
+    if (kept <= most) continue;
+    most = kept;
+    chosen = std::move(states);
+  }
+  chosen.resize(1 + chosen.size() / 64);  // Or choosing would be quadratic.
+  for (const auto state : chosen) {
+    state->second.pin->expired = true;
+    release(state);
+  }
   return true;
 }
 

@@ -22,7 +22,8 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
   void keep(CommitNumber snapshot, PageId page);
   [[nodiscard]] std::vector<PageId> take_released(std::size_t limit);
 
-  // Ends the oldest snapshot, if the store's owner has made a later one current.
+  // Ends the oldest snapshot, or the oldest of a user whose snapshots keep more than that one. Only
+  // those before the one that the store's owner has made current can end.
   bool expire_oldest();
   // Whether either of the last two has anything to give.
   [[nodiscard]] bool can_release() const;
@@ -42,6 +43,7 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
   std::atomic<CommitNumber> current_ = 0;
   mutable std::mutex mutex_;
   std::map<CommitNumber, Live> live_;
+  std::vector<std::vector<CommitNumber>> users_;  // See Snapshot::note_viewers().
   std::deque<std::vector<PageId>> released_;
 };
 

@@ -1,6 +1,7 @@
 #include "store/state/ledger.hpp"
 
 #include "base/codec.hpp"
+#include "base/steps.hpp"
 
 namespace strake::storage {
 
@@ -10,12 +11,28 @@ void SessionVerdicts::add(std::uint64_t sequence, CommitNumber commit) {
 
   auto range = std::ranges::lower_bound(ranges, sequence, {}, &Range::last);
   if (range != ranges.end() && range->first <= sequence) return;
+  steps_taken += static_cast<std::uint64_t>(ranges.end() - range);
   const bool joins_next = range != ranges.end() && range->first - 1 == sequence;
   const bool joins_previous = range != ranges.begin() && std::prev(range)->last + 1 == sequence;
   if (joins_previous) std::prev(range)->last = joins_next ? range->last : sequence;
   if (joins_next) range->first = sequence;
   if (joins_previous && joins_next) ranges.erase(range);
   if (!joins_previous && !joins_next) ranges.insert(range, {sequence, sequence});
+}
+
+void SessionVerdicts::add_all(const std::set<std::uint64_t>& sequences) {
+  const auto earlier = std::ssize(ranges);
+  steps_taken += ranges.size();
+  for (const std::uint64_t sequence : sequences) ranges.push_back({sequence, sequence});
+  std::ranges::inplace_merge(ranges, ranges.begin() + earlier, {}, &Range::first);
+  for (const Range range : std::exchange(ranges, {})) {
+    if (ranges.empty() ||
+        (range.first > ranges.back().last && range.first - 1 > ranges.back().last)) {
+      ranges.push_back(range);
+    } else {
+      ranges.back().last = std::max(ranges.back().last, range.last);
+    }
+  }
 }
 
 bool SessionVerdicts::contains(std::uint64_t sequence) const {
@@ -30,7 +47,20 @@ void Ledger::add(const Receipt& receipt) {
   const std::lock_guard lock(mutex_);
   SessionVerdicts& verdicts = sessions_[receipt.session];
   ranges_ -= verdicts.ranges.size();
-  verdicts.add(receipt.sequence, receipt.commit);
+  constexpr std::size_t most_moved = 1024;
+  const auto& ranges = verdicts.ranges;
+  if (ranges.size() <= most_moved || receipt.sequence >= ranges[ranges.size() - most_moved].first) {
+    verdicts.add(receipt.sequence, receipt.commit);
+  } else {
+    verdicts.add(ranges.back().last, receipt.commit);  // Notes only the commit.
+    std::set<std::uint64_t>& late = late_[receipt.session];
+    ranges_ += late.insert(receipt.sequence).second ? 1 : 0;
+    if (late.size() > ranges.size() / 16) {
+      verdicts.add_all(late);
+      ranges_ -= late.size();
+      late_.erase(receipt.session);
+    }
+  }
   ranges_ += verdicts.ranges.size();
   receipts_.add(receipt);
 }
@@ -59,7 +89,10 @@ Verdict Ledger::verdict(const TransactionId& id) {
   const SessionKey key{id.epoch, id.session};
   std::unique_lock lock(mutex_);
   const auto found = sessions_.find(key);
-  if (found == sessions_.end() || !found->second.contains(id.sequence)) return {Outcome::aborted};
+  const auto late = late_.find(key);
+  const bool committed = (found != sessions_.end() && found->second.contains(id.sequence)) ||
+                         (late != late_.end() && late->second.contains(id.sequence));
+  if (!committed) return {Outcome::aborted};
   const CommitNumber first = found->second.first_commit;
   const CommitNumber last = found->second.last_commit;
   lock.unlock();
@@ -113,6 +146,8 @@ std::vector<SessionRecord> Ledger::sessions_after(std::optional<SessionKey> key)
   for (auto session = key ? sessions_.upper_bound(*key) : sessions_.begin();
        session != sessions_.end() && ranges < ranges_per_step; ++session) {
     records.push_back({session->first, session->second});
+    if (const auto late = late_.find(session->first); late != late_.end())
+      records.back().verdicts.add_all(late->second);
     ranges += session->second.ranges.size();
   }
   return records;

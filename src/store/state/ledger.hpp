@@ -18,6 +18,7 @@ struct SessionVerdicts {
   CommitNumber last_commit = 0;
 
   void add(std::uint64_t sequence, CommitNumber commit);
+  void add_all(const std::set<std::uint64_t>& sequences);
   [[nodiscard]] bool contains(std::uint64_t sequence) const;
 };
 
@@ -57,6 +58,8 @@ class Ledger {
   std::map<ExtentIndex, Extent> changed_extents_;
   std::map<SessionKey, SessionVerdicts> sessions_;
   std::uint64_t ranges_ = 0;  // Of all sessions.
+  // Sequences that came far out of order. They are merged many at once, since each moves the rest.
+  std::map<SessionKey, std::set<std::uint64_t>> late_;
   Receipts receipts_;
 };
 
