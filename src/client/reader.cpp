@@ -175,12 +175,8 @@ bool Reader::prefetch(std::span<const ObjectId> ids, std::size_t page_bytes) {
   for (auto& [page, objects] : by_page(std::move(missing))) {
     const Footprint::Hold* hold = footprint_.locking ? &footprint_.holds.at(page) : nullptr;
     if (hold != nullptr && hold->image && hold->locked.contains(objects)) continue;
-    wanted.push_back({page});
-    if (hold == nullptr) continue;  // A view locks nothing.
-    for (const ObjectSet::Range range : objects.ranges()) {
-      if (wanted.back().objects.ranges().size() == most_ranges) wanted.push_back({page});
-      wanted.back().objects.add(range);
-    }
+    if (hold == nullptr) objects = {};  // A view locks nothing.
+    add_wanted(wanted, page, objects);
   }
   if (!wanted.empty()) fetch_and_keep(lock, wanted, {.page_bytes = page_bytes, .prefetch = true});
   return warm_objects(ids);
@@ -198,6 +194,14 @@ bool Reader::warm_objects(std::span<const ObjectId> ids) {
     }
   });
   return stubs;
+}
+
+void Reader::add_wanted(std::vector<Wanted>& wanted, PageId page, const ObjectSet& objects) {
+  wanted.push_back({page});
+  for (const ObjectSet::Range range : objects.ranges()) {
+    if (wanted.back().objects.ranges().size() == most_ranges) wanted.push_back({page});
+    wanted.back().objects.add(range);
+  }
 }
 
 const Page* Reader::image_of(PageId page) const {

@@ -83,6 +83,8 @@ class Reader {
                                         const FetchOptions& options, bool locking,
                                         std::vector<std::shared_ptr<Call>>& calls);
   void fetch_object(Lock& lock, ObjectId id, bool for_update);
+  // Adds the page as often as it takes for each entry to fit in a request.
+  static void add_wanted(std::vector<Wanted>& wanted, PageId page, const ObjectSet& objects);
   void add_neighbours(SmallVector<Wanted, 1>& wanted);
   void fetch_and_keep(Lock& lock, std::span<const Wanted> wanted, FetchOptions options);
   // Starts bringing the objects into the processor's cache. Says whether any may be a stub.

@@ -1,6 +1,7 @@
 #include "net/line.hpp"
 
 #include <poll.h>
+#include <sys/socket.h>
 
 #include <boost/asio/post.hpp>
 
@@ -131,7 +132,7 @@ void Line::hang_up(const CallPointer& call) noexcept {
   } catch (const std::exception&) {
     // The server is told, at least. The sentry keeps the descriptor.
     const std::scoped_lock lock(mutex_);
-    if (call->open) call->channel->close();
+    if (call->open) shutdown(call->descriptor, SHUT_RDWR);
   }
 }
 

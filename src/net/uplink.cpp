@@ -37,7 +37,7 @@ std::optional<Frame> Uplink::next(Time now) {
   if (!greeted_) {
     if (messages_.empty()) return std::nullopt;
     greeted_ = true;
-    const Frame hello{std::move(messages_.front())};
+    Frame hello{std::move(messages_.front())};
     messages_.pop_front();
     return hello;
   }
@@ -68,12 +68,12 @@ Frame Uplink::cut_piece(Time now) {
   Buffer& rest = messages_.front();
   const std::size_t piece = window_ / 4;
   if (rest.size() <= std::max<std::size_t>(piece, window_ - (sent_ - taken_))) {
-    const Frame last{std::move(rest)};
+    Frame last{std::move(rest)};
     messages_.pop_front();
     sent_ += last.cost();
     return last;
   }
-  const Frame leading{rest.part(0, piece), Frame::Kind::piece};
+  Frame leading{rest.part(0, piece), Frame::Kind::piece};
   rest = rest.part(piece, rest.size() - piece);
   sent_ += leading.cost();
   marks_.push_back({answer_due_ = sent_, now});

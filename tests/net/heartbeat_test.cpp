@@ -25,7 +25,7 @@ class Heartbeats : public testing::Test {
     }
     std::optional<Frame> take(Time now) {
       if (frames.empty() || frames.front().first > now) return std::nullopt;
-      const Frame frame = frames.front().second;
+      Frame frame = frames.front().second;
       frames.pop_front();
       return frame;
     }

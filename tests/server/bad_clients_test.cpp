@@ -79,8 +79,28 @@ TEST(BadClients, ThatStopInMidFrameShareOnePoolOfMemory) {
     }));
   }
   EXPECT_FALSE(refused()) << "those that left did not give their memory back";
-  const auto clients = crowd_in(48);
-  EXPECT_TRUE(eventually(refused));
+
+  // A frame that stops costs its lease, so a slow test could not fill the pool with those. Pieces
+  // take all but the last 9 MiB, and leave room for heartbeats.
+  std::deque<RawClient> holders;
+  const auto keep_leases = [&] {
+    for (RawClient& holder : holders) {
+      holder.send_frame(Frame{encode(Heartbeat{never}), Frame::Kind::heartbeat});
+    }
+  };
+  const Buffer frame = filled(limits::client_frame);
+  while (holders.size() < 33) {
+    holders.emplace_back(server.url());
+    keep_leases();
+    holders.back().send_frame(Frame{frame, Frame::Kind::piece});
+  }
+  std::deque<RawClient> clients;
+  EXPECT_TRUE(eventually([&] {
+    keep_leases();
+    if (clients.size() == 15) clients.pop_front();
+    clients.emplace_back(server.url()).begin_frame(frame, frame.size() / 2);
+    return refused();
+  }));
 }
 
 // The account is read-only, so whatever the damage turns the message into, nothing may change.

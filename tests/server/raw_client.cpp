@@ -52,6 +52,10 @@ void RawClient::send_plain(std::string_view bytes) {
 }
 
 bool RawClient::send_frame(Buffer frame, std::chrono::milliseconds patience) {
+  return send_frame(protocol::Frame{std::move(frame)}, patience);
+}
+
+bool RawClient::send_frame(protocol::Frame frame, std::chrono::milliseconds patience) {
   wire_->channel->queue(std::move(frame));
   while (wire_->channel->flush() != net::Channel::Flow::idle) {
     if (wire_->poll_for(POLLOUT, patience) == 0) return false;

@@ -4,6 +4,7 @@
 
 #include "base/codec.hpp"
 #include "net/url.hpp"
+#include "protocol/heartbeat.hpp"
 #include "protocol/replies.hpp"
 
 namespace strake::test {
@@ -26,6 +27,8 @@ class RawClient {
   // Both return false if the server has hung up, or has read nothing for `patience`.
   bool send_frame(Buffer frame, std::chrono::milliseconds patience = std::chrono::seconds(60));
   bool send(const protocol::ClientMessage& message) { return send_frame(encode(message)); }
+  bool send_frame(protocol::Frame frame,
+                  std::chrono::milliseconds patience = std::chrono::seconds(60));
   // Sends only the beginning of a large frame: at least `bytes` of it.
   void begin_frame(Buffer frame, std::size_t bytes = 0);
 
