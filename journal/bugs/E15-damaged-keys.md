@@ -12,4 +12,5 @@ and reports damage until it is put right.
 **Tests.** `Credentials.E15DamageIsAProblemUntilItIsPutRight` failed with the earlier program.
 `CredentialFiles.E15EveryFlippedBitIsNoticed` tries every bit. The first case was rerun and passes.
 
-**Cost.** The files cannot be edited by hand. Damage from before the upgrade cannot be noticed.
+**Cost.** The files cannot be edited by hand. Damage from before the upgrade cannot be noticed. A `keys.json` that is a
+link is left without a checksum, with a warning, rather than copied in.

@@ -15,8 +15,9 @@ on the real programs, and failed with the earlier program.
 
 **Cost.** Emptying the archive to make room now needs a backup.
 
-**Limit.** At a history's first start with this release there is nothing to remember yet, so an empty folder is
-taken for a new archive. Once the disk is mounted, any gap is reported.
+**Limit.** At a new history's first start there is nothing to remember, so an empty folder is taken for a new archive.
+Once the disk is mounted, the missing files are reported. An upgraded database is assumed to have had its archive
+(`OldArchive.W9IsMissedIfItsDiskIsNotMountedAtTheUpgrade`), so one that had none needs a backup to begin it.
 
 **A second cause.** The first test failed once under ThreadSanitizer, with a gap. After a restart, log that had been
 archived but not yet checkpointed counted against `archive-limit`, so an archive that could not be opened was left

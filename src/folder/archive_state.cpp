@@ -22,6 +22,11 @@ void ArchiveState::write(const Directory& database) const {
   file.force();
 }
 
+void ArchiveState::inherit(const Directory& database, std::uint64_t history,
+                           const std::filesystem::path& archive) {
+  if (!database.contains(state_file)) ArchiveState{history, place_of(archive)}.write(database);
+}
+
 std::uint64_t ArchiveState::place_of(const std::filesystem::path& archive) {
   const std::string path = (std::filesystem::absolute(archive) / "").lexically_normal();
   return storage::checksum(bytes_of(path), 0);

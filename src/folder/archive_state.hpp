@@ -19,6 +19,9 @@ struct ArchiveState {
   // A blank one if the database has none for this history. Throws Corrupt.
   [[nodiscard]] static ArchiveState read(const Directory& database, std::uint64_t history);
   void write(const Directory& database) const;
+  // For a database of the earlier release, which kept no state: takes it that `archive` has files.
+  static void inherit(const Directory& database, std::uint64_t history,
+                      const std::filesystem::path& archive);
   // Follows no link, as a link to an empty disk is the same place.
   [[nodiscard]] static std::uint64_t place_of(const std::filesystem::path& archive);
 };

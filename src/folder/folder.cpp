@@ -181,21 +181,28 @@ void Folder::check_keys() const {
 template <class Change>
 void Folder::change_accounts(Change change, const std::optional<Keys>& keys) const {
   const PrivateFile guard = lock_file(directory_, keys_file);
+  if (keys && is_link(directory_, keys_file)) {
+    throw DiskError(fmt::format(
+        "{} is a link, which a new file would replace; put the file itself there for a while",
+        (path() / keys_file).string()));
+  }
   Accounts changed = accounts();
   change(changed);
   ++changed.revision;
   // Until a server of this release has started, an earlier one may be reading the file.
-  const bool unmigrated =
-      !keys && parse_file(path() / keys_file, read(keys_file), has_first_format);
-  write_accounts(directory_, unmigrated ? to_first_format(changed) : to_text(changed));
+  write_accounts(directory_,
+                 !keys && is_unmigrated() ? to_first_format(changed) : to_text(changed));
   if (keys) replace_file(directory_, keys_file, to_text(*keys));
 }
 
+bool Folder::lacks_checksum(const char* file) const {
+  return parse_file(path() / file, read(file), has_first_format);
+}
+
+bool Folder::is_unmigrated() const { return lacks_checksum(keys_file); }
+
 void Folder::add_checksums() const {
-  const auto lacks_one = [this](const char* file) {
-    return parse_file(path() / file, read(file), has_first_format);
-  };
-  if (lacks_one(keys_file) || lacks_one(accounts_file)) change_accounts([](Accounts&) {}, keys_);
+  if (is_unmigrated() || lacks_checksum(accounts_file)) change_accounts([](Accounts&) {}, keys_);
 }
 
 void Folder::replace_keys() {

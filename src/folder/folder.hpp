@@ -44,6 +44,8 @@ class Folder {
   [[nodiscard]] FileVersion accounts_version() const;
   // Reads the keys' file again, only to find damage.
   void check_keys() const;
+  // Whether the keys have the first format, as until a server of this release has started.
+  [[nodiscard]] bool is_unmigrated() const;
   // Rewrites keys and accounts that have the first format.
   void add_checksums() const;
   // Ends every URL. Throws FolderInUse.
@@ -69,6 +71,7 @@ class Folder {
   template <class Change>
   void change_accounts(Change change, const std::optional<Keys>& keys = std::nullopt) const;
   [[nodiscard]] bool noted_behind() const;
+  [[nodiscard]] bool lacks_checksum(const char* file) const;
   [[nodiscard]] std::string read(const char* file) const;
 
   Directory directory_;

@@ -8,9 +8,10 @@
 namespace strake {
 namespace {
 
-std::optional<struct stat> find_status(const Directory& folder, const std::string& name) {
+std::optional<struct stat> find_status(const Directory& folder, const std::string& name,
+                                       int flags = 0) {
   struct stat status{};
-  if (fstatat(folder.descriptor(), name.c_str(), &status, 0) == 0) return status;
+  if (fstatat(folder.descriptor(), name.c_str(), &status, flags) == 0) return status;
   if (errno != ENOENT) throw_disk_error("examine", folder.path() / name);
   return std::nullopt;
 }
@@ -129,6 +130,11 @@ PrivateFile lock_file(const Directory& folder, const std::string& name) {
     file.lock();
     if (file.is_at(folder)) return file;
   }
+}
+
+bool is_link(const Directory& folder, const std::string& name) {
+  const auto found = find_status(folder, name, AT_SYMLINK_NOFOLLOW);
+  return found && S_ISLNK(found->st_mode);
 }
 
 FileVersion version_of(const Directory& folder, const std::string& name) {

@@ -53,6 +53,8 @@ class PrivateFile {
 // Waits for the lock of whichever file has that name, as it may be replaced meanwhile.
 [[nodiscard]] PrivateFile lock_file(const Directory& folder, const std::string& name);
 
+[[nodiscard]] bool is_link(const Directory& folder, const std::string& name);
+
 // Differs once the file has been replaced or, in a later tick of the clock, written.
 using FileVersion = std::array<std::int64_t, 4>;
 [[nodiscard]] FileVersion version_of(const Directory& folder, const std::string& name);

@@ -144,6 +144,9 @@ void serve(const ServeOptions& options) {
   spdlog::info("recovering");
   Store store(disk, options.store, net::random_number());
   try {
+    if (options.archive && folder.is_unmigrated() && store.newest().commit() > 0) {
+      ArchiveState::inherit(folder.directory(), store.history(), *options.archive);
+    }
     folder.add_checksums();
   } catch (const DiskError& error) {
     spdlog::warn("the keys and accounts stay without checksums for now: {}", error.what());

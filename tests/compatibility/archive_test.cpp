@@ -93,6 +93,23 @@ TEST_F(OldArchive, D3AccountsKeepTheirFormatUntilANewServerStarts) {
   EXPECT_THAT(run_at(url, {"status"}), fails(denied, "revoked"));
 }
 
+TEST_F(OldArchive, W9IsMissedIfItsDiskIsNotMountedAtTheUpgrade) {
+  fs::rename(archive, copy.path() / "away");
+  fs::create_directory(archive);
+  serve("database");
+  EXPECT_TRUE(eventually([&] { return server.log().find("mounted?") != std::string::npos; }));
+  EXPECT_TRUE(fs::is_empty(archive));
+}
+
+TEST_F(OldArchive, KeysThatAreKeptElsewhereAreNotCopiedIn) {
+  const fs::path keys = copy.path() / "database/keys.json";
+  fs::rename(keys, copy.path() / "vault");
+  fs::create_symlink(copy.path() / "vault", keys);
+  serve("database");
+  put("upgraded");
+  EXPECT_TRUE(fs::is_symlink(server.folder() / "keys.json"));
+}
+
 // W15a, where the archive has only its commits to compare.
 TEST_F(OldArchive, RefusesAnOlderCopyThatHasPassedItsEnd) {
   serve("older");
