@@ -10,9 +10,10 @@ Attempt::Attempt(std::shared_ptr<client::Client> client, bool managed) : managed
   open_.emplace(std::move(client));
 }
 
-Attempt::Attempt(std::shared_ptr<client::Client> client, client::Lineage lineage, bool managed)
+Attempt::Attempt(std::shared_ptr<client::Client> client, const client::Lineage& lineage,
+                 bool managed)
     : managed_(managed) {
-  client::Work& work = open_.emplace(std::move(client), std::move(lineage)).work;
+  client::Work& work = open_.emplace(std::move(client), lineage).work;
   id_ = work.id();
   work.participant().enclose(managed);
 }

@@ -21,21 +21,23 @@ class Attempt {
     std::vector<std::shared_ptr<Staging>> uploads{};  // Not to be discarded while it needs them.
     client::Work work;
     Objects objects{work};
-    tree::Editor editor{};
+    tree::Editor editor;
     std::optional<FileId> known_file{};  // The last one that was found to exist.
     std::vector<ObjectId> erased{};      // One at a time, not with their file.
     std::list<std::shared_ptr<void>> cursors{};
 
     explicit Open(std::shared_ptr<client::Client> owner)
         : client(std::move(owner)), work(*client) {}
-    Open(std::shared_ptr<client::Client> owner, client::Lineage lineage)
-        : client(std::move(owner)), work(*client, std::move(lineage)) {}
+    // A load that has lost is rerun the quicker way, since it may have lost to another load.
+    Open(std::shared_ptr<client::Client> owner, const client::Lineage& lineage)
+        : client(std::move(owner)), work(*client, lineage), editor(lineage.retries == 0) {}
   };
 
   // A view, and an update. A `managed` one leaves its commit and its end to the loop that reruns
   // it.
   explicit Attempt(std::shared_ptr<client::Client> client, bool managed = false);
-  Attempt(std::shared_ptr<client::Client> client, client::Lineage lineage, bool managed = false);
+  Attempt(std::shared_ptr<client::Client> client, const client::Lineage& lineage,
+          bool managed = false);
 
   // Throws Misuse after the end.
   [[nodiscard]] Open& open() {

@@ -47,6 +47,8 @@ class Work {
   [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk,
                                              std::size_t page_bytes = limits::page);
   [[nodiscard]] Page read_page(PageId page) { return read_pages({&page, 1}, false).front(); }
+  // Only the objects that it has written there.
+  [[nodiscard]] Page own_page(PageId page) const { return writes_.overlay(page, {}); }
   void cover(std::span<const PageId> pages) { reader_.cover(pages); }  // As in Reader.
   [[nodiscard]] std::size_t cache_capacity() const { return client_.cache_.capacity(); }
   // Of a view. Only an administrator may have the credentials.

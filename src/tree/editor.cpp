@@ -25,6 +25,12 @@ bool looks_empty(client::Work& work, PageId page) {
   return header && size < Page::footprint(header->bytes.size()) + Item{}.footprint();
 }
 
+std::span<const Item> within(std::span<const Item> sorted, const Bounds& bounds) {
+  const auto first = std::ranges::lower_bound(sorted, bounds.low, {}, &Item::key);
+  return {first, std::partition_point(first, sorted.end(),
+                                      [&](const Item& item) { return bounds.covers(item.key); })};
+}
+
 }  // namespace
 
 Tree Editor::create(client::Work& work, std::optional<PageId> at) {
@@ -69,8 +75,14 @@ void Editor::add(const Tree& tree, const Tree::Spot& spot, Item item) {
   const PageId page = page_of(spot.bucket.id());
   const std::size_t size = tree.work().page_size(page);
   const bool full = size > limits::page + (limits::page / 16);
-  if (size > spilled_leaf || (full && unshared_.contains(page))) {
-    split_now(tree, item.key);
+  const bool heir = heirs_.contains(page);
+  if (heir && may_inherit_ > 0) --may_inherit_;
+  if (size > spilled_leaf || (full && (heir || unshared_.contains(page)))) {
+    // Only a whole split shrinks a leaf that others have filled.
+    const bool own =
+        may_inherit_ > 0 && !unshared_.contains(page) &&
+        (heir || (tree.work().own_page(page).size() > size / 2 && donors_.insert(page).second));
+    own ? split_own(tree, page, item.key) : split_now(tree, item.key);
   } else if ((full || spot.draining) && volunteers(serial_of(spot.bucket.id()), item, size)) {
     chores_[page] = {tree.root(), std::string(item.key)};
   }
@@ -81,17 +93,41 @@ void Editor::split_now(const Tree& tree, Key key) {
   const Contents contents(tree.work(), leaf, page);
   const std::vector<Item>& items = contents.items();
   if (leaf.donor != 0) drain(tree, leaf, items);
+  leaf.donor = 0;
 
-  auto first = items.begin();
   for (const Leaf& added : divide(tree, leaf, choose_cuts(items, key))) {
-    first = std::ranges::lower_bound(first, items.end(), added.bounds.low, {}, &Item::key);
-    const auto last = std::partition_point(
-        first, items.end(), [&](const Item& item) { return added.bounds.covers(item.key); });
-    drain(tree, added, {first, last});
+    drain(tree, added, within(items, added.bounds));
     unshared_.insert(added.page);
   }
   unshared_.insert(leaf.page);
   chores_.erase(leaf.page);
+}
+
+void Editor::split_own(const Tree& tree, PageId page, Key key) {
+  client::Work& work = tree.work();
+  const auto header = Leaf::parse(page, work.find(object_id(page, header_serial)));
+  if (!header) damaged();
+  Leaf leaf = *header;
+  if (leaf.donor != 0 && !heirs_.contains(page)) {
+    // A view that begins now is later than the division, and so lists all that is left.
+    const Page donor = client::Work(work.client()).read_page(leaf.donor);
+    const Page own = work.own_page(leaf.donor);
+    std::vector<Item> left;
+    for (const Page* part : {&donor, &own}) collect(*part, leaf.bounds, left);
+    drain(tree, leaf, left);
+    leaf.donor = 0;
+  }
+  const Page own = work.own_page(page);
+  std::vector<Item> items;
+  collect(own, leaf.bounds, items);
+  std::ranges::sort(items, {}, &Item::key);
+  // An heir's page has only this transaction's items, so the rest are all in its donor.
+  const PageId donor = leaf.donor != 0 ? leaf.donor : page;
+  for (const Leaf& added : divide(tree, leaf, choose_cuts(items, key))) {
+    drain(tree, added, within(items, added.bounds), donor);
+    heirs_.insert(added.page);
+    chores_[added.page] = {tree.root(), std::string(added.bounds.low)};
+  }
 }
 
 }  // namespace strake::tree

@@ -96,11 +96,11 @@ std::vector<Leaf> divide(const Tree& tree, const Leaf& leaf, std::span<const Key
   }
   graft(tree, std::move(children));
   for (const Leaf& added : leaves) added.save(tree.work());
-  Leaf{.page = leaf.page, .bounds = {leaf.bounds.low, cuts.front()}}.save(tree.work());
+  Leaf{leaf.page, leaf.donor, {leaf.bounds.low, cuts.front()}}.save(tree.work());
   return leaves;
 }
 
-void drain(const Tree& tree, Leaf leaf, std::span<const Item> items) {
+void drain(const Tree& tree, Leaf leaf, std::span<const Item> items, PageId next_donor) {
   client::Work& work = tree.work();
   std::vector<std::pair<Serial, Key>> moves;
   std::vector<ObjectId> buckets;
@@ -121,7 +121,7 @@ void drain(const Tree& tree, Leaf leaf, std::span<const Item> items) {
     Bucket(work, leaf.page, serial).save(work, key, value);
     from.save(work, key, std::nullopt);
   }
-  leaf.donor = 0;
+  leaf.donor = next_donor;
   leaf.save(work);
 }
 

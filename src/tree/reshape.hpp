@@ -10,12 +10,13 @@ namespace strake::tree {
 [[nodiscard]] std::vector<Key> choose_cuts(std::span<const Item> items, Key newest);
 
 // Gives the keys from each cut on to a new leaf, whose donor is this one. Moves no item, and so
-// locks none. The leaf has no donor of its own.
+// locks none. If the leaf has a donor of its own, the caller must hand that on with drain().
 std::vector<Leaf> divide(const Tree& tree, const Leaf& leaf, std::span<const Key> cuts);
 
 // Moves items from the leaf's donor, and forgets the donor. `items` has every key that is left
-// there: none can be added once the division has committed.
-void drain(const Tree& tree, Leaf leaf, std::span<const Item> items);
+// there: none can be added once the division has committed. Items that it leaves out must be in
+// `next_donor`, which becomes the donor.
+void drain(const Tree& tree, Leaf leaf, std::span<const Item> items, PageId next_donor = 0);
 
 // If the leaf is empty, and has a sibling before it, gives its keys to that sibling.
 void absorb(const Tree& tree, const Leaf& leaf);
