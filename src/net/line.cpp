@@ -129,7 +129,7 @@ void Line::hang_up(const CallPointer& call) noexcept {
   };
   try {
     asio::post(reactor_.context, [close, call] { close(*call); });
-  } catch (const std::exception&) {
+  } catch (...) {
     // The server is told, at least. The sentry keeps the descriptor.
     const std::scoped_lock lock(mutex_);
     if (call->open) shutdown(call->descriptor, SHUT_RDWR);
