@@ -15,13 +15,15 @@ class Feeds {
   void open(protocol::Key watch) { feeds_[watch]; }
   bool close(protocol::Key watch) { return feeds_.erase(watch) > 0; }
   // Null if the watch has lapsed.
-  [[nodiscard]] std::vector<Change>* find(protocol::Key watch) { return find_in(feeds_, watch); }
+  [[nodiscard]] std::vector<strake::Change>* find(protocol::Key watch) {
+    return find_in(feeds_, watch);
+  }
 
   // Returns the watches that lapse here by falling behind, which the server is yet to hear.
   [[nodiscard]] std::vector<protocol::Key> take(const protocol::Notices& notices);
 
  private:
-  HashMap<protocol::Key, std::vector<Change>> feeds_;
+  HashMap<protocol::Key, std::vector<strake::Change>> feeds_;
 };
 
 }  // namespace strake::client
