@@ -149,10 +149,10 @@ bool Committer::commit(Transaction& transaction, MessageNumber request, protocol
   if (transaction.parts.empty()) transaction.parts.emplace_back();
 
   Transaction::Step step;
-  step.wanted.reserve(transaction.parts.front().pages().size());
+  transaction.for_each_page([&](const PageRedo& redo) { transaction.pages.push_back(redo.page); });
+  step.wanted.reserve(transaction.pages.size());
   transaction.for_each_page([&](const PageRedo& redo) {
     step.wanted.push_back({Granule::of(redo.page), Lock::writing(redo.changed())});
-    transaction.pages.push_back(redo.page);
   });
   transaction.stop_dating_grants();
   if (transactions_.add_step(transaction, std::move(step))) return true;
