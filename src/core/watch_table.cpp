@@ -15,15 +15,18 @@ constexpr std::int64_t moments = 64;
 
 std::uint64_t subject_of(FileId file) { return std::uint64_t{1} << 32 | fmt::underlying(file); }
 
+bool is_in(const std::vector<FileId>& files, PageId page, const SpaceMap& space) {
+  const ExtentIndex extent = extent_of(page);
+  return space.exists(extent) && std::ranges::binary_search(files, space[extent].file);
+}
+
 // So that no change is told twice.
 void drop_repeats(protocol::TakeWatch& request, const SpaceMap& space) {
   std::vector<FileId>& files = request.files;
   std::ranges::sort(files);
   files.erase(std::ranges::unique(files).begin(), files.end());
-  std::erase_if(request.objects, [&](const protocol::PageObjects& part) {
-    const ExtentIndex extent = extent_of(part.page);
-    return space.exists(extent) && std::ranges::binary_search(files, space[extent].file);
-  });
+  std::erase_if(request.objects,
+                [&](const protocol::PageObjects& part) { return is_in(files, part.page, space); });
 }
 
 std::size_t weight_of(const protocol::TakeWatch& request) {
@@ -76,6 +79,7 @@ std::optional<Failure> WatchTable::add(Session& session, protocol::TakeWatch req
   };
   for (auto& [page, objects] : request.objects) follow(page, std::move(objects));
   for (const FileId file : request.files) follow(subject_of(file), ObjectSet::all());
+  watch.files = std::move(request.files);
   for (Interest& interest : watch.interests) interest.topic->wait(&interest);
   return std::nullopt;
 }
@@ -194,6 +198,8 @@ bool WatchTable::catch_up(Watch& watch, std::vector<protocol::Touch>& touches) {
   for (Interest* interest : std::exchange(watch.behind, {})) {
     for (const Changes::Note& note : interest->topic->since(*interest->behind_from)) {
       if (changes > limits::watch_backlog) break;
+      // The page may have joined one of the files since the watch began.
+      if (interest->subject == note.page && is_in(watch.files, note.page, space_)) break;
       intersect(interest->objects, note.serials, [&](Serial first, std::uint32_t count) {
         touches.push_back({watch.key, note.commit, object_id(note.page, first), count});
         changes += count;

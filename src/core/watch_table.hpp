@@ -54,6 +54,7 @@ class WatchTable {
     Key key = 0;
     std::size_t weight = 0;
     std::vector<Interest> interests;
+    std::vector<FileId> files;  // Ascending.
     SmallVector<Interest*, 4> behind;
     Time interval;  // In which it last took notes, and how many.
     std::size_t notes = 0;
