@@ -59,7 +59,8 @@ Claim Database::claim(std::span<const ObjectId> objects, std::string_view label)
       open.work.prefetch(objects);
       digests.clear();
       for (const ObjectId id : objects) {
-        digests.push_back(client::ClaimedObjects::digest_of(open.objects.get(id)));
+        digests.push_back(client::ClaimedObjects::digest_of(open.objects.get(id),
+                                                            open.work.participant().history()));
       }
     });
     return digests;

@@ -152,7 +152,14 @@ void Staging::publish(Attempt::Open& open, ObjectId id, const std::optional<Obje
   offered_ = true;
   open.uploads.push_back(shared_from_this());
   // Sending the tail first takes a commit, so the transaction carries as many as it may.
-  if (tail_.size() > Objects::largest_plain && !open.work.exempt(tail_.size())) flush();
+  // One that has carried it before, and rolled back, still holds the record that a batch would
+  // need.
+  const protocol::Key publisher = open.work.participant().footprint().key;
+  if (carrier_ != publisher && tail_.size() > Objects::largest_plain &&
+      !open.work.exempt(tail_.size())) {
+    flush();
+  }
+  carrier_ = publisher;
   if (staged_ == 0) {
     open.objects.put(id, old, tail_);
     return;

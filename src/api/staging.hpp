@@ -37,6 +37,7 @@ class Staging : public std::enable_shared_from_this<Staging> {
   std::optional<ObjectId> record_;
   std::uint64_t history_ = 0;  // The record's.
   std::optional<protocol::Key> claim_;
+  std::optional<protocol::Key> carrier_;  // The last transaction to publish it.
   std::uint64_t staged_ = 0;
   std::vector<std::byte> tail_;
   bool offered_ = false;

@@ -19,10 +19,13 @@ auto entries_of(auto& digests, ObjectId id) {
 
 }  // namespace
 
-ClaimedObjects::Digest ClaimedObjects::digest_of(const std::optional<Object>& object) {
+ClaimedObjects::Digest ClaimedObjects::digest_of(const std::optional<Object>& object,
+                                                 std::uint64_t history) {
   if (!object) return no_object;
-  const XXH128_hash_t hash = XXH3_128bits_withSeed(object->bytes.data(), object->bytes.size(),
-                                                   static_cast<std::uint64_t>(object->kind));
+  const std::uint64_t seed =
+      static_cast<std::uint64_t>(object->kind) + (object->kind == Kind::stub ? history : 0);
+  const XXH128_hash_t hash =
+      XXH3_128bits_withSeed(object->bytes.data(), object->bytes.size(), seed);
   return {hash.low64, hash.high64};
 }
 
@@ -73,7 +76,7 @@ void ClaimedObjects::note_commit(const TransactionId& id, std::shared_ptr<Call> 
                                  const Written& written) {
   OwnCommit commit{id, std::move(call)};
   for_each_changed(commit.call->parts, [&](const Entry& entry) {
-    commit.changes.emplace_back(entry, digest_of(written(entry.first)));
+    commit.changes.emplace_back(entry, digest_of(written(entry.first), id.history));
   });
   if (!commit.changes.empty()) unanswered_.push_back(std::move(commit));
 }

@@ -10,7 +10,8 @@ namespace strake::client {
 // held under the claim, or what this connection has committed since. That outlasts the session, so
 // that a save under a lost claim can be checked. The client's mutex guards it.
 //
-// A large object's stub changes with each of its chunks, so it stands for them.
+// A large object's stub changes with each of its chunks, so it stands for them within one
+// history. In another, the object counts as changed.
 class ClaimedObjects {
  public:
   using Digest = std::pair<std::uint64_t, std::uint64_t>;
@@ -19,7 +20,7 @@ class ClaimedObjects {
   // What a commit leaves under an id.
   using Written = std::function<std::optional<Object>(ObjectId)>;
 
-  [[nodiscard]] static Digest digest_of(const std::optional<Object>& object);
+  [[nodiscard]] static Digest digest_of(const std::optional<Object>& object, std::uint64_t history);
 
   [[nodiscard]] bool empty() const { return claims_.empty(); }
   // Call once the claim is granted. From then on it follows this connection's commits.

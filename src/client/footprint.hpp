@@ -7,6 +7,8 @@
 
 namespace strake::client {
 
+class WriteSet;
+
 // What an open transaction has used, and what the server knows of that. The client's mutex guards
 // it, except that a view's own thread may look into `seen` without: no other thread changes that.
 struct Footprint {
@@ -26,7 +28,8 @@ struct Footprint {
   bool locking = false;
   bool known = false;  // To the server, as an anchored view or a begun update.
   bool wrote = false;
-  const void* thread = nullptr;  // That runs its function, if Database::update began it.
+  const void* thread = nullptr;      // That runs its function, if Database::update began it.
+  const WriteSet* writes = nullptr;  // An update's, for that thread to look into.
   std::optional<protocol::Failure> failure;
   std::optional<protocol::Failure> overruled;
 

@@ -93,7 +93,10 @@ void Participant::enclose(bool encloses_others) {
   const Lock lock(client_.mutex_);
   if (footprint_.failure || !footprint_.locking) return;
   const void* const thread = client_.link_->thread();
-  std::vector<protocol::Key> outer = client_.current_->session.updates_run_by(thread);
+  std::vector<protocol::Key> outer;
+  for (const Footprint* update : client_.current_->session.updates_run_by(thread)) {
+    outer.push_back(update->key);
+  }
   if (encloses_others) footprint_.thread = thread;
   if (outer.empty() || std::exchange(outer_, outer) == outer) return;
   if (outer.size() > limits::enclosing_updates) outer.resize(limits::enclosing_updates);

@@ -69,13 +69,11 @@ void Session::detach(Footprint& footprint, bool ended) {
   if (footprint.known && ended) announce_end(footprint.key);
 }
 
-std::vector<Key> Session::updates_run_by(const void* thread) const {
-  std::vector<Key> keys;
-  for (const Footprint* open : open_) {
-    if (open->thread == thread) keys.push_back(open->key);
-  }
-  std::ranges::reverse(keys);
-  return keys;
+std::vector<const Footprint*> Session::updates_run_by(const void* thread) const {
+  std::vector<const Footprint*> updates;
+  std::copy_if(open_.rbegin(), open_.rend(), std::back_inserter(updates),
+               [&](const Footprint* open) { return open->thread == thread; });
+  return updates;
 }
 
 Calls Session::commits_under_way() const {

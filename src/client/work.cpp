@@ -43,6 +43,7 @@ Work::Work(Client& client, Lineage lineage)
     client.current_->ids.start_afresh();
   }
   pool_generation_ = client.current_->ids.generation();
+  participant_.footprint().writes = &writes_;
   id_ = lineage.id ? *lineage.id : client.next_id();
   if (id_given_) client.require_unused(lock, id_);
 }
@@ -188,9 +189,16 @@ ObjectId Work::place_near(ObjectId neighbour, std::size_t size) {
 
 void Work::adopt(ObjectId id) {
   // An id that it has erased itself was in use, or was taken here and is checked as such.
-  if (writes_.find(id) != nullptr || !adopted_.insert(id).second) return;
+  if (writes_.find(id) != nullptr || adopted_.contains(id)) return;
   const Lock lock = participant_.lock();
   std::ignore = writable();
+  // A new object has no lock, so the server cannot see that this would defeat its creator.
+  for (const Footprint* outer : client_.current_->session.updates_run_by(client_.link_->thread())) {
+    if (outer->writes->find(id) == nullptr) continue;
+    throw Misuse(fmt::format("an update that encloses this one has already used id {}",
+                             fmt::underlying(id)));
+  }
+  adopted_.insert(id);
   participant_.footprint().undisclosed_adoptions.push_back(id);
   participant_.note_news();
 }

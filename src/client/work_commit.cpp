@@ -67,7 +67,7 @@ void Work::check_lost_claims(Lock& lock, std::span<const Redo> parts) {
   if (!ids.empty()) client_.settle_claimed(lock);
   for (const ObjectId id : ids) {
     lock.unlock();
-    const ClaimedObjects::Digest found = ClaimedObjects::digest_of(reader_.find(id));
+    const ClaimedObjects::Digest found = ClaimedObjects::digest_of(reader_.find(id), id_.history);
     lock.lock();
     participant_.raise_failure();
     if (!client_.claimed_.changed(id, found)) continue;

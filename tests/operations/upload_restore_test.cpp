@@ -20,5 +20,21 @@ TEST_F(UploadAcrossRestore, W14IsRefusedWithNothingWritten) {
   EXPECT_EQ(text(db, parts[0]), "part 0");
 }
 
+using ClaimAcrossRestore = Operations;
+
+TEST_F(ClaimAcrossRestore, F1SeesAnEditThatLeavesALargeObjectsStubAsItWas) {
+  set(db, parts[0], noise(5000));
+  ASSERT_THAT(ask({"backup", backup}), succeeds());
+  const Claim claim = db.claim(parts[0]);
+  set(db, parts[0], noise(5000));
+  replace_database({"restore", backup});
+
+  Database colleague = connect();
+  const std::string theirs = noise(5000);
+  set(colleague, parts[0], theirs);
+  EXPECT_THROW(set(db, parts[0], noise(5000)), ClaimLost);
+  EXPECT_TRUE(text(colleague, parts[0]) == theirs);
+}
+
 }  // namespace
 }  // namespace strake::test

@@ -57,6 +57,31 @@ TEST_F(LargeUpdate, E32NorDoesALookupAfterManyReadsLockEveryIndex) {
   });
 }
 
+TEST_F(LargeUpdate, F2NorDoesPublishingAnUploadLockEveryLargeObject) {
+  const std::vector<ObjectId> ids = make(8 * most_locks, 2000);
+  update_once([&](Transaction& txn) {
+    for (const ObjectId id : ids) txn.read(id);
+    for (const ObjectId target : {q, r}) {
+      Upload archive = a.db.upload();
+      archive.append(bytes_of(std::string(3 * limits::mib, 'x')));
+      txn.write(target, archive);
+    }
+  });
+}
+
+TEST_F(LargeUpdate, F3MayPublishAnUploadAgainAfterRollingBack) {
+  Upload upload = a.db.upload();
+  upload.append(bytes_of(std::string(4 * limits::mib, 'x')));
+  Transaction txn = a.db.begin();
+  const Savepoint start = txn.savepoint();
+  for (int round = 0; round < 6; ++round) {
+    txn.roll_back(start);
+    txn.write(q, upload);
+  }
+  txn.commit();
+  EXPECT_EQ(truth(q).size(), upload.size());
+}
+
 TEST_F(LargeUpdate, E32LocksALargeObjectByItsId) {
   const std::vector<ObjectId> ids = make(4 * most_locks, 3000);
   const auto outcome = [&](ObjectId changed) {

@@ -186,6 +186,15 @@ TEST_F(Nested, W13AnUpdateThatWouldDefeatOneAroundItIsMisuse) {
   EXPECT_EQ(truth(p), "0");
 }
 
+TEST_F(Nested, F4SoIsOneThatWouldTakeTheIdOfItsNewObject) {
+  ObjectId made{};
+  EXPECT_TRUE(refused([&](Transaction& txn) { made = txn.create(file, bytes_of("outer")); },
+                      updating([&](Transaction& txn) { txn.create_at(made, {}); })));
+  EXPECT_EQ(truth(made), "outer");
+  EXPECT_FALSE(refused([&](Transaction& txn) { made = txn.reserve(file, 0); },
+                       updating([&](Transaction& txn) { txn.create_at(made, {}); })));
+}
+
 TEST_F(Nested, W13OtherUpdatesGoAhead) {
   EXPECT_FALSE(refused(read_p, [&] { a.increment(p2); }));
   EXPECT_FALSE(refused(write_p, updating(read_p)));
