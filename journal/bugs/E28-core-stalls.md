@@ -21,6 +21,7 @@ refused. No seed has more than a few clients.
 always about to lose its first lock. A fixed margin of 15 ms cured that in the simulator and not on a busy
 machine, so the margin now doubles with each wasted turn. With 8,000 clients on a machine at a load of 100, no
 session was lost, but only 17 saves finished in 30 s. The network threads were then the busiest, and the core
-was not.
+was not. At half that load 1,335 finished. Some passes over a commit's pages are linear but not sliced:
+dropping 900,000 pages held others for 1.3 s.
 
 **Cost.** A writer overrules readers only once its callbacks are answered.

@@ -135,12 +135,15 @@ bool LockTable::may_be_in_cycle(const Locker& locker) {
         return wait->locker == &locker || held_up.size() == most_held_up;
       });
     };
-    for (const Wait& wait : member.waits_) {
-      if (closes(*wait.entry, wait.lock, wait.ticket)) return true;
-    }
-    for (const auto& [granule, hold] : member.holds_) {
-      if (closes(*hold->entry, hold->lock, 0)) return true;
-    }
+    const auto behind_wait = [&](const Wait& wait) {
+      return closes(*wait.entry, wait.lock, wait.ticket);
+    };
+    const auto behind_hold = [&](const auto& item) {
+      return closes(*item.second->entry, item.second->lock, 0);
+    };
+    if (std::ranges::any_of(member.waits_, behind_wait) ||
+        std::ranges::any_of(member.holds_, behind_hold))
+      return true;
   }
   return false;
 }

@@ -227,7 +227,6 @@ void Transactions::escalate(Transaction& transaction, Granule page) {
       transaction.lock_count() < settings_.locks_before_database ? parents.back() : parents.front();
   // Every large object is in this file, and is locked by its own id.
   if (wider == Granule::of(chunk_file)) return;
-  if (wider == Granule::of(chunk_file)) return;  // Only the records of uploads are read there.
   // Every name and index is in this file, so a few lookups must not lock it.
   if (wider == Granule::of(tree_file) &&
       ++transaction.late_tree_reads < settings_.locks_before_files) {

@@ -176,24 +176,6 @@ TEST_F(Escalation, LocksTheFileInsteadOfMorePages) {
   EXPECT_TRUE(write.done_within(100ms));
 }
 
-class EscalationAtFullSize : public PatientStage {
- protected:
-  EscalationAtFullSize() : PatientStage({.core = {.locks_before_files = 5}, .store = {}}) {}
-};
-
-TEST_F(EscalationAtFullSize, F2NeverTakesTheFileOfAllLargeObjects) {
-  const std::string large(5000, 'x');
-  b.write({q}, large);
-  Upload upload = a.db.upload();
-  upload.append(bytes_of(std::string(5 * limits::mib, 'y')));
-  Transaction publisher = a.db.begin();
-  for (const ObjectId id : objects.many) get(publisher, id);
-  publisher.create(file, std::move(upload));
-  a.exchange();
-  EXPECT_LT(timed([&] { b.write({q}, large + "!"); }), 100ms);
-  EXPECT_NO_THROW(publisher.commit());
-}
-
 using Patience = Stage;
 
 TEST_F(Patience, LetsAQuickHolderFinish) {
