@@ -18,6 +18,7 @@ over only beyond the end, and one in the last group is rebuilt from parity.
 The simulator now fails all reads of pages for a while, and its audit then demands every object. Both scripts that
 showed the bug hold.
 
-**A wrong guess.** Eight layers of remnants seemed ample. While every read fails, each fold adds one.
+**Wrong guesses.** At first a disk that failed every read gave readers `Corrupt`. A load under power cuts showed
+that, and they get `Unavailable` again. Eight layers of remnants seemed ample. While every read fails, each fold adds one.
 
 **Cost.** A slab with a damaged image is not reused until the page is whole.

@@ -114,11 +114,13 @@ void verify(const std::string& path) {
 
 void list_losses(const Target& target, bool erase) {
   const auto client = open_client(target, "strake lost");
-  const auto losses = lost::find_losses(*client, erase, ProgressBar("Reading").listener());
-  if (losses.empty()) return write_output("No page is damaged\n");
-  for (const std::string& loss : losses) {
-    write_output(fmt::format("{}: {}\n", erase ? "Erased" : "Lost", printable(loss)));
-  }
+  bool any = false;
+  lost::find_losses(
+      *client, erase, ProgressBar("Reading").listener(), [&](const std::string& loss) {
+        any = true;
+        write_output(fmt::format("{}: {}\n", erase ? "Erased" : "Lost", printable(loss)));
+      });
+  if (!any) return write_output("No page is damaged\n");
   if (erase) return;
   throw Corrupt("pages are damaged. Restore a backup, or give up what is listed with --erase");
 }

@@ -66,7 +66,7 @@ void ClaimedObjects::for_each_changed(std::span<const Redo> parts, Each each) co
     for (const PageRedo& redo : part.pages()) {
       for (auto next = digests_.lower_bound({object_id(redo.page, 0), 0});
            next != digests_.end() && page_of(next->first.first) == redo.page; ++next) {
-        if (redo.objects.contains(serial_of(next->first.first))) each(next->first);
+        if (redo.clears || redo.objects.contains(serial_of(next->first.first))) each(next->first);
       }
     }
   }

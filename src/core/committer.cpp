@@ -83,7 +83,7 @@ std::optional<Failure> Committer::refusal(const Transaction& transaction, const 
                    "the redo is out of order, or names ids that were never handed out"};
   }
   for (const PageRedo& redo : part.pages()) {  // Before its locks can overrule the holder.
-    if (auto claimed = claims_.obstacle(transaction.session, redo.page, redo.objects))
+    if (auto claimed = claims_.obstacle(transaction.session, redo.page, redo.changed()))
       return claimed;
   }
   const Queue& queue = is_one_part(transaction) ? small_ : large_;
@@ -211,7 +211,7 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
     failure = settled_as_aborted();
   }
   transaction.for_each_page([&](const PageRedo& redo) {
-    if (!failure) failure = claims_.obstacle(session.id, redo.page, redo.objects);
+    if (!failure) failure = claims_.obstacle(session.id, redo.page, redo.changed());
   });
   if (!failure) {
     const Admission admission =

@@ -240,7 +240,9 @@ net::Url Folder::url(const std::string& account, const net::Address& address) co
 
 std::unique_ptr<PrivateFile> Folder::announce(const net::Address& address) const {
   auto file = std::make_unique<PrivateFile>(directory_, address_file, O_WRONLY | O_CREAT);
-  file->write(address.to_string() + '\n');
+  // On some file systems even overwriting fails when the disk is full.
+  const std::string line = address.to_string() + '\n';
+  if (!read(address_file).starts_with(line)) file->write(line);
   file->lock();
   return file;
 }

@@ -11,6 +11,10 @@
 namespace strake::lost {
 namespace {
 
+// Of users' pages. A short commit is not overruled by the editors of what is left of them.
+constexpr std::size_t pages_per_commit = 16;
+constexpr unsigned most_runs = 30;
+
 // What a view of the whole database shows.
 struct Survey {
   std::vector<Extent> extents;
@@ -64,31 +68,45 @@ Survey take_survey(client::Client& client, const Progress& progress) {
   return survey;
 }
 
-// Names each loss, and erases it in an update that need not commit.
+// Names the losses of some pages, and erases them in an update that need not commit. The pages are
+// either users', or all that are damaged of the library's.
 class Eraser {
  public:
-  Eraser(client::Work& update, const Survey& survey)
-      : update_(update), wreck_(update, survey.extents, survey.damaged) {
-    bool trees = false;
-    for (const PageId page : wreck_.damaged()) {
-      const FileId file = wreck_.file_of(page);
-      trees |= file == tree_file;
-      if (file != tree_file && file != chunk_file) name_page(page);
+  Eraser(client::Work& update, const Survey& survey, const std::set<PageId>& pages)
+      : update_(update), wreck_(update, survey.extents, with_trees(survey, pages)) {
+    std::vector<PageId> damaged;
+    std::ranges::set_intersection(pages, wreck_.damaged(), std::back_inserter(damaged));
+    if (damaged.empty()) return;
+    if (is_system(wreck_.file_of(damaged.front()))) {
+      erase_in_system(survey, damaged);
+    } else {
+      for (const PageId page : damaged) name_page(page);
     }
-    for (const ObjectId id : survey.broken) erase_if_broken(id);
-    if (trees) {
-      for (const auto& hole : TreeMender(wreck_, update_).mend()) name_hole(hole);
-    }
-    if (losses_.empty() && !wreck_.damaged().empty()) {
-      losses_.emplace_back("pages whose loss costs no object and no key");
-    }
-    for (const PageId page : wreck_.damaged()) update_.erase_lost(page);
+    for (const PageId page : damaged) update_.erase_lost(page);
   }
 
   [[nodiscard]] const std::vector<std::string>& losses() const { return losses_; }
 
  private:
   using Names = std::map<tree::Value, std::string>;
+
+  // Names are looked up in trees, which may be damaged too.
+  static std::set<PageId> with_trees(const Survey& survey, std::set<PageId> pages) {
+    for (const PageId page : survey.damaged) {
+      if (survey.extents.at(extent_of(page)).file == tree_file) pages.insert(page);
+    }
+    return pages;
+  }
+
+  void erase_in_system(const Survey& survey, std::span<const PageId> damaged) {
+    const bool trees = std::ranges::any_of(
+        damaged, [&](PageId page) { return wreck_.file_of(page) == tree_file; });
+    for (const ObjectId id : survey.broken) erase_if_broken(id);
+    if (trees) {
+      for (const auto& hole : TreeMender(wreck_, update_).mend()) name_hole(hole);
+    }
+    if (losses_.empty()) losses_.emplace_back("pages whose loss costs no object and no key");
+  }
 
   static std::string title(const char* noun, tree::Value id, const Names& names) {
     const auto named = names.find(id);
@@ -143,15 +161,35 @@ class Eraser {
   std::vector<std::string> losses_;
 };
 
+std::vector<std::string> settle(client::Client& client, const Survey& survey,
+                                const std::set<PageId>& pages, bool erase) {
+  for (client::Lineage lineage{.label = "strake lost", .born = client.now()};; ++lineage.retries) {
+    try {
+      client::Work update(client, lineage);
+      const Eraser eraser(update, survey, pages);
+      if (erase) update.commit();
+      return eraser.losses();
+    } catch (const Conflict&) {
+      if (lineage.retries == most_runs) throw;
+    }
+  }
+}
+
 }  // namespace
 
-std::vector<std::string> find_losses(client::Client& client, bool erase, const Progress& progress) {
+void find_losses(client::Client& client, bool erase, const Progress& progress,
+                 const std::function<void(const std::string&)>& found) {
   const Survey survey = take_survey(client, progress);
-  if (survey.damaged.empty()) return {};
-  client::Work update(client, {.label = "strake lost"});
-  const Eraser eraser(update, survey);
-  if (erase) update.commit();
-  return eraser.losses();
+  std::vector<std::set<PageId>> batches(2);  // The library's pages come first.
+  for (const PageId page : survey.damaged) {
+    if (batches.back().size() == pages_per_commit) batches.emplace_back();
+    (is_system(survey.extents.at(extent_of(page)).file) ? batches.front() : batches.back())
+        .insert(page);
+  }
+  for (const auto& pages : batches) {
+    if (pages.empty()) continue;
+    for (const std::string& loss : settle(client, survey, pages, erase)) found(loss);
+  }
 }
 
 }  // namespace strake::lost

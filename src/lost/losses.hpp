@@ -1,7 +1,6 @@
 #pragma once
 #include <functional>
 #include <string>
-#include <vector>
 
 #include "client/client.hpp"
 
@@ -9,9 +8,9 @@ namespace strake::lost {
 
 using Progress = std::function<void(std::uint64_t done, std::uint64_t total)>;
 
-// Reads every page of a running server, and gives a line for each thing that damage has cost. With
-// `erase` it also erases those, in one commit, after which every page is whole.
-[[nodiscard]] std::vector<std::string> find_losses(client::Client& client, bool erase,
-                                                   const Progress& progress);
+// Reads every page of a running server, and tells `found` of each thing that damage has cost. With
+// `erase` it erases each first, after which every page is whole.
+void find_losses(client::Client& client, bool erase, const Progress& progress,
+                 const std::function<void(const std::string&)>& found);
 
 }  // namespace strake::lost

@@ -55,7 +55,7 @@ class Reactors {
     }
   }
 
-  const std::size_t wanted_ = std::clamp<std::size_t>(usable_cpus().size() / 2, 1, most_reactors);
+  const std::size_t wanted_ = std::clamp<std::size_t>(cpu_share() / 2, 1, most_reactors);
   std::mutex mutex_;  // Guards the rest.
   std::deque<Reactor> reactors_;
   std::size_t turn_ = 0;

@@ -6,6 +6,9 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <optional>
 
 namespace strake::net {
 namespace {
@@ -37,7 +40,39 @@ class SignalsBlocked {
   sigset_t before_{};
 };
 
+// In whole CPUs, rounded up, for either version of control groups. Nothing if it has no quota.
+std::optional<std::size_t> quota_of(const std::filesystem::path& group) {
+  std::int64_t quota = 0;
+  std::int64_t period = 0;
+  if (!(std::ifstream(group / "cpu.max") >> quota >> period)) {
+    std::ifstream(group / "cpu.cfs_quota_us") >> quota;
+    std::ifstream(group / "cpu.cfs_period_us") >> period;
+  }
+  if (quota <= 0 || period <= 0) return std::nullopt;
+  return (quota + period - 1) / period;
+}
+
 }  // namespace
+
+std::size_t cpu_share() {
+  std::size_t share = usable_cpus().size();
+  std::ifstream groups("/proc/self/cgroup");
+  // Each line is "number:controllers:path". The second version names no controllers.
+  for (std::string line; std::getline(groups, line);) {
+    const std::size_t first = line.find(':');
+    const std::size_t second = line.find(':', first + 1);
+    if (second == std::string::npos) continue;
+    const std::string controllers = line.substr(first + 1, second - first - 1);
+    if (!controllers.empty() && ("," + controllers + ",").find(",cpu,") == std::string::npos)
+      continue;
+    std::filesystem::path group = controllers.empty() ? "/sys/fs/cgroup" : "/sys/fs/cgroup/cpu";
+    share = std::min(share, quota_of(group).value_or(share));
+    for (const auto& step : std::filesystem::path(line.substr(second + 1)).relative_path()) {
+      share = std::min(share, quota_of(group /= step).value_or(share));
+    }
+  }
+  return share;
+}
 
 Cpus usable_cpus() {
   CpuSet set{};

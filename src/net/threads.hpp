@@ -10,6 +10,8 @@ using Cpus = std::vector<unsigned>;
 // The CPUs that this thread may run on, beginning with the one that it is on. None if the
 // system will not say.
 [[nodiscard]] Cpus usable_cpus();
+// How many of those it can keep busy, which a control group's quota may make fewer.
+[[nodiscard]] std::size_t cpu_share();
 
 // Starts a thread that shows as `name`, of at most 15 bytes, and leaves signals to other threads.
 // It keeps to `cpus`, if there are any.

@@ -23,8 +23,7 @@ Readers::Readers(Store& store, core::Premises& premises, Alarm& alarm)
       alarm_(alarm),
       urgent_("strake-read", urgent_threads),
       old_("strake-view", old_view_threads),
-      bulk_("strake-scan", std::max<unsigned>(fewest_bulk_threads, net::usable_cpus().size() / 2)) {
-}
+      bulk_("strake-scan", std::max<unsigned>(fewest_bulk_threads, net::cpu_share() / 2)) {}
 
 std::optional<Buffer> Readers::try_build(core::Outgoing& outgoing) {
   if (outgoing.bulk || !outgoing.try_complete(store_)) return std::nullopt;

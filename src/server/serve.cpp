@@ -66,7 +66,7 @@ class Engine {
                .tracked_runs = std::min(core::Settings().tracked_runs, pool / 64)},
               store, flush_wanted_, alarm),
         readers_(store, vitals, alarm) {
-    const CpuPlan plan(net::usable_cpus());
+    const CpuPlan plan(net::usable_cpus(), net::cpu_share());
     core_.start(network_.emplace(core_, readers_, frames_, alarm, plan.network), plan.core);
     store_threads_.emplace(store, flush_wanted_, core_, vitals, alarm, plan.store);
   }

@@ -39,6 +39,7 @@ void Cleaner::add_recipes(PageId page, CommitNumber as_of, std::vector<Recipe>& 
 
 std::vector<Recipe> Cleaner::recipes_for(const Backlog::Batch& batch, CommitNumber as_of) {
   std::vector<PageId> pages;
+  pages.reserve(batch.changes.size());
   for (const auto [page, commit] : batch.changes) pages.push_back(page);
   contents_.index.warm(pages);
   pages.clear();

@@ -79,6 +79,11 @@ class Disk {
   [[nodiscard]] virtual std::uint64_t fingerprint(const std::string& name) = 0;
   // Whether a folder or file is no link of any kind and no mount, and so no other database's.
   [[nodiscard]] virtual bool lies_inside(const std::string& name) = 0;
+  // On some file systems even overwriting takes space, and some is held back for that. These say
+  // whether writes have begun to use it up, and take it back if there is room. The first never
+  // waits.
+  [[nodiscard]] virtual bool overwrites_lack_room() const { return false; }
+  virtual void restore_room_for_overwrites() {}
   // How to name a file or folder to an operator.
   [[nodiscard]] virtual std::string path(const std::string& name) const = 0;
   // The time of day, which may step either way. It only dates the log's groups.

@@ -76,6 +76,8 @@ bool Maintenance::do_jobs(bool eager) {
   Tally tally{.progressed = contents_.builder.refresh_postponed()};
   tally.progressed |= contents_.page_limit.run_trials();
   checkpointing_.take([&] { return record_log_end(); });
+  disk_.restore_room_for_overwrites();
+  if (disk_.overwrites_lack_room()) return tally.progressed;  // Any write would take more.
   resize_files(eager, tally);
   const bool folded = write_pages(eager, tally);
   if (eager && !folded) make_room(tally);

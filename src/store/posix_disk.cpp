@@ -1,7 +1,10 @@
 #include "store/posix_disk.hpp"
 
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <random>
@@ -24,6 +27,20 @@ void lock(const Directory& folder) {
       fmt::format("{} is in use by another server. Stop that one first", folder.path().string()));
 }
 
+dev_t device_of(const Directory& folder) {
+  struct stat status{};
+  if (fstat(folder.descriptor(), &status) != 0) throw_disk_error("examine", folder.path());
+  return status.st_dev;
+}
+
+// Asks btrfs to overwrite an empty file in place. Other file systems refuse.
+void avoid_copy_on_write(const Descriptor& file) {
+  int flags = 0;
+  if (ioctl(file.get(), FS_IOC_GETFLAGS, &flags) != 0) return;
+  flags |= FS_NOCOW_FL;
+  ioctl(file.get(), FS_IOC_SETFLAGS, &flags);
+}
+
 }  // namespace
 
 // A descriptor of its own, since the lock lasts as long as that does.
@@ -39,6 +56,13 @@ void PosixDisk::hold(const std::string& name, const Directory& folder) {
   const auto is_it = [&](const auto& held) { return held.second.same_as(folder); };
   if (!folder.same_as(root_) && std::ranges::none_of(folders_, is_it)) lock(folder);
   folders_.emplace(name, folder);
+  if (Ballast::needed_in(folder)) {
+    const auto beside = std::ranges::find_if(ballasts_, [&](const auto& other) {
+      return device_of(held(other.first)) == device_of(folder);
+    });
+    ballasts_[name] =
+        beside != ballasts_.end() ? beside->second : std::make_shared<Ballast>(folder);
+  }
   for (const std::string& file : folder.list()) {
     // One that cannot be opened is either not the store's, or reported when it is needed.
     if (const Descriptor found = folder.try_open(file, O_RDWR | O_NONBLOCK)) {
@@ -66,6 +90,7 @@ void PosixDisk::make_folder(const std::string& folder) {
 std::vector<std::string> PosixDisk::list(const std::string& folder) {
   if (find(folder) == nullptr) return {};
   std::vector<std::string> names = held(folder).list();
+  std::erase_if(names, [](const std::string& name) { return name.starts_with(Ballast::prefix); });
   for (std::string& name : names) name.insert(0, folder + "/");
   return names;
 }
@@ -73,7 +98,7 @@ std::vector<std::string> PosixDisk::list(const std::string& folder) {
 std::unique_ptr<File> PosixDisk::open(const std::string& name) {
   if (find(name) == nullptr) return nullptr;
   Descriptor file = held(name).try_open(file_of(name), open_flags_);
-  if (file) return posix_file(std::move(file), path(name));
+  if (file) return posix_file(std::move(file), path(name), ballast_for(name));
   if (const int error = errno; error != ENOENT) throw_disk_error("open", path(name), error);
   return nullptr;
 }
@@ -81,7 +106,8 @@ std::unique_ptr<File> PosixDisk::open(const std::string& name) {
 std::unique_ptr<File> PosixDisk::create(const std::string& name) {
   held(name).remove(file_of(name));  // What a crash left may be another user's.
   Descriptor file = held(name).try_open(file_of(name), O_RDWR | O_CREAT | O_EXCL);
-  if (file) return posix_file(std::move(file), path(name));
+  if (file && ballast_for(name)) avoid_copy_on_write(file);
+  if (file) return posix_file(std::move(file), path(name), ballast_for(name));
   if (const int error = errno; !is_no_room(error)) throw_disk_error("create", path(name), error);
   return nullptr;
 }
@@ -107,6 +133,19 @@ std::uint64_t PosixDisk::fingerprint(const std::string& name) {
 bool PosixDisk::lies_inside(const std::string& name) {
   return name == folder_of(name) ? is_only_name(root_, name)
                                  : is_only_name(held(name), file_of(name));
+}
+
+std::shared_ptr<Ballast> PosixDisk::ballast_for(const std::string& name) const {
+  const auto found = ballasts_.find(folder_of(name));
+  return found == ballasts_.end() ? nullptr : found->second;
+}
+
+bool PosixDisk::overwrites_lack_room() const {
+  return std::ranges::any_of(ballasts_, [](const auto& each) { return each.second->used(); });
+}
+
+void PosixDisk::restore_room_for_overwrites() {
+  for (const auto& [folder, ballast] : ballasts_) ballast->restore();
 }
 
 std::string PosixDisk::path(const std::string& name) const { return root_.path() / name; }

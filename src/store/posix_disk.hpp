@@ -1,7 +1,7 @@
 #pragma once
 #include <map>
 
-#include "store/directory.hpp"
+#include "store/ballast.hpp"
 
 namespace strake {
 
@@ -30,6 +30,8 @@ class PosixDisk : public Disk {
   std::uint64_t free_bytes(const std::string& folder) override;
   std::uint64_t fingerprint(const std::string& name) override;
   bool lies_inside(const std::string& name) override;
+  [[nodiscard]] bool overwrites_lack_room() const override;
+  void restore_room_for_overwrites() override;
   [[nodiscard]] std::string path(const std::string& name) const override;
   [[nodiscard]] std::chrono::system_clock::time_point now() const override;
   std::uint64_t random() override;
@@ -39,10 +41,14 @@ class PosixDisk : public Disk {
   // The subfolder that a name lies in or is. If there is none, one gives null and the other throws.
   [[nodiscard]] const Directory* find(const std::string& name) const;
   [[nodiscard]] const Directory& held(const std::string& name) const;
+  // Null if the file system needs none.
+  [[nodiscard]] std::shared_ptr<Ballast> ballast_for(const std::string& name) const;
 
   Directory root_;
   const int open_flags_;
   std::map<std::string, Directory> folders_;
+  // By subfolder. Those on one file system share theirs.
+  std::map<std::string, std::shared_ptr<Ballast>> ballasts_;
 };
 
 }  // namespace strake

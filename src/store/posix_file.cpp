@@ -59,7 +59,8 @@ class ReadQueue {
 
 class PosixFile final : public File {
  public:
-  PosixFile(Descriptor file, fs::path path) : file_(std::move(file)), path_(std::move(path)) {}
+  PosixFile(Descriptor file, fs::path path, std::shared_ptr<Ballast> ballast)
+      : file_(std::move(file)), path_(std::move(path)), ballast_(std::move(ballast)) {}
 
   std::uint64_t size() override {
     struct stat status{};
@@ -153,7 +154,10 @@ class PosixFile final : public File {
       // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): iovec has no const form.
       const iovec piece{const_cast<std::byte*>(bytes.data()), bytes.size()};
       const ssize_t wrote = pwritev2(file_.get(), &piece, 1, static_cast<off_t>(offset), flags);
-      if (wrote < 0) throw_disk_error("write", path_);
+      if (const int error = errno; wrote < 0) {
+        if (is_no_room(error) && ballast_ && ballast_->give_way()) continue;
+        throw_disk_error("write", path_, error);
+      }
       offset += wrote;
       bytes = bytes.subspan(wrote);
     }
@@ -161,6 +165,7 @@ class PosixFile final : public File {
 
   Descriptor file_;
   fs::path path_;
+  std::shared_ptr<Ballast> ballast_;
   std::mutex appending_;  // Keeps zeros off the space that another thread has just been given.
 };
 
@@ -177,9 +182,9 @@ void forget_cached(const Descriptor& file, const fs::path& path) {
   if (error != 0) throw_disk_error("drop the cached pages of", path, error);
 }
 
-std::unique_ptr<File> posix_file(Descriptor file, fs::path path) {
+std::unique_ptr<File> posix_file(Descriptor file, fs::path path, std::shared_ptr<Ballast> ballast) {
   std::ignore = bypass_cache(file);
-  return std::make_unique<PosixFile>(std::move(file), std::move(path));
+  return std::make_unique<PosixFile>(std::move(file), std::move(path), std::move(ballast));
 }
 
 }  // namespace strake

@@ -27,6 +27,7 @@ std::uint64_t Space::state_bytes(const Demand& demand) {
 }
 
 Admission Space::check(const Demand& demand) {
+  if (disk_.overwrites_lack_room()) return Admission::disk_full;
   const bool grows = demand.pages > 0;
   Admission admission = check_pages(demand.pages);
   if (admission == Admission::granted) admission = check_state(state_bytes(demand), grows);
@@ -42,6 +43,7 @@ Admission Space::check(const Demand& demand) {
 }
 
 Admission Space::check_small_record() {
+  if (disk_.overwrites_lack_room()) return Admission::disk_full;
   const std::uint64_t room = LogWriter::room_for(0);
   const bool fits = log_.promised() + room + restart_reserve_ / 2 <= segments_.writable_end();
   return fits ? Admission::granted : check_log(room, false);
@@ -83,7 +85,8 @@ Admission Space::check_log(std::uint64_t bytes, bool grows) {
 }
 
 bool Space::full() const {
-  return stuck || free_for_pages_ + reclaimable_ < margin_ + limits::page ||
+  return stuck || disk_.overwrites_lack_room() ||
+         free_for_pages_ + reclaimable_ < margin_ + limits::page ||
          free_for_log_ + free_for_pages_ < room_wanted_ || (state_full && state_short());
 }
 

@@ -100,6 +100,7 @@ struct Store::State {
     epochs = contents.ledger.epochs();
     space.survey();
     checkpoints.reserve(space.wanted_state_room());
+    disk.restore_room_for_overwrites();
     space.survey();
   }
 

@@ -1,19 +1,16 @@
-"""A full disk refuses commits, and never stops the server."""
+"""A full btrfs that has a snapshot never stops the server. It does, about one time in twelve."""
 
-import contextlib
+import runpy
+from pathlib import Path
 
-import strake
-from harness import Server, attempt, fill, make_objects, real_disk, succeed, write
+from harness import real_disk
+
+STEPS = runpy.run_path(str(Path(__file__).parents[1] / "machine/copy_on_write.py"))
 
 
-def test_xfs_after_a_reflinking_copy():
-    disk = real_disk("mkfs.xfs", "-m", "reflink=1")
-    server = Server(folder=disk / "db")
-    db = server.connect(timeout=3)
-    [part] = make_objects(db)
-    succeed(attempt("cp", "-a", "--reflink=always", disk / "db", disk / "copy"))
-    fill(disk)
-    with contextlib.suppress(strake.Error):
-        for turn in range(300):
-            write(db, part, bytes([turn % 256]) * 60_000)
-    assert server.process.poll() is None, f"the server stopped: {server.log()[-200:]}"
+def test_btrfs_after_a_snapshot():
+    disk = real_disk("mkfs.btrfs", "--mixed")
+    subvolume = ("btrfs", "subvolume")
+    STEPS["check_full_disk_after_a_copy"](
+        disk, (*subvolume, "snapshot", disk), (*subvolume, "delete", "-c")
+    )

@@ -44,7 +44,9 @@ class W5 : public Stage {
   std::vector<std::string> losses(bool erase) {
     client::Client client(std::make_unique<Link>(scheduler, world.add_workstation("operator")),
                           {.account = "operator", .cache_bytes = limits::mib, .timeout = 60s});
-    return lost::find_losses(client, erase, [](auto, auto) {});
+    std::vector<std::string> all;
+    lost::find_losses(client, erase, [](auto, auto) {}, [&](auto& loss) { all.push_back(loss); });
+    return all;
   }
 
   void expect_all_well() {
@@ -90,6 +92,32 @@ TEST_F(W5, WhatIsLostCanBeErasedAndDropped) {
   });
   EXPECT_THROW((void)truth(p), Corrupt);
   b.db.update([&](Transaction& txn) { txn.drop_file("p"); });
+  expect_all_well();
+}
+
+TEST_F(W5, D5ALostObjectThatIsClaimedIsNotDropped) {
+  clean();
+  ASSERT_EQ(a.read(p2), "0");
+  damage(page_of(p));
+  const Claim claim = a.db.claim(p2);
+  EXPECT_THROW(b.db.update([&](Transaction& txn) { txn.drop_file("p"); }), Claimed);
+  EXPECT_THROW(losses(true), Claimed);
+}
+
+TEST_F(W5, D6ErasingGetsPastAnEditor) {
+  clean();
+  for (const ObjectId id : objects.many) damage(page_of(id));
+  const ObjectId edited = objects.many.front();
+  a.db.update([&](Transaction& txn) { txn.erase(edited); });
+  a.db.update([&](Transaction& txn) { txn.create_at(edited, bytes_of("0")); });
+  server.slowest_disk_operation = 20ms;
+  bool done = false;
+  auto editor = a.start([&] {
+    while (!done) a.increment(edited);
+  });
+  EXPECT_NO_THROW(EXPECT_EQ(losses(true).size(), objects.many.size()));
+  done = true;
+  editor.get();
   expect_all_well();
 }
 

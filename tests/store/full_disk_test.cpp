@@ -204,6 +204,7 @@ TEST(StoreFullDisk, Q5NoLogIsKeptForACommitThatHasGivenUp) {
 TEST(StoreBacklog, Q5LeadingPartsCountUntilTheirCommitIsFolded) {
   Rig rig(1);
   std::vector<Redo> parts;
+  parts.reserve(20);
   for (PageId page = 0; page < 20; ++page) {
     parts.push_back(Rig::put(object_id(first_page + page, 0), std::string(20'000, 'x')).parts[0]);
   }

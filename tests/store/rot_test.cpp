@@ -125,6 +125,23 @@ TEST_F(StoreBadImage, E23NothingIsLostIfTheErrorPasses) {
   rig.verify_page(page, rig.store->newest());
 }
 
+TEST_F(StoreBadImage, E23OnlyABadSectorCountsAsDamageToAReader) {
+  set_bad(false);
+  rig.disk.before = [](const SimDisk::Operation& operation) {
+    return operation.kind == SimDisk::Operation::Kind::read;
+  };
+  EXPECT_THROW(std::ignore = read(), DiskError);
+  EXPECT_EQ(rig.store->status().damage, "");
+
+  rig.disk.before = nullptr;
+  const auto& images = rig.disk.contents("pages/images");
+  for (std::size_t at = 0; at + block_size < images.size(); at += block_size) {
+    rig.disk.make_unreadable("pages/images", at);
+  }
+  EXPECT_FALSE(read().whole());
+  EXPECT_THAT(rig.store->status().damage, HasSubstr("page 2000"));
+}
+
 TEST_F(StoreBadImage, C2RotUnderACachedPageIsReportedAndWrittenOver) {
   set_bad(false);
   ASSERT_TRUE(read().whole());

@@ -32,7 +32,7 @@ std::vector<Page> PageBuilder::read(std::span<const PageId> ids, const Snapshot&
   std::vector<Page> pages;
   pages.reserve(ids.size());
   for (Recipe& recipe : recipes) {
-    if (!fetch(recipe, /*from_log=*/true)) report_expiry();
+    if (!fetch(recipe, /*for_reader=*/true)) report_expiry();
     if (!bulk && recipe.source.commit != 0) {
       index_.remember({recipe.id, recipe.source.commit, *recipe.start});
     }
@@ -74,10 +74,10 @@ void PageBuilder::fetch_starts(std::span<Recipe> recipes) {
   }
 }
 
-bool PageBuilder::fetch(Recipe& recipe, bool from_log) {
+bool PageBuilder::fetch(Recipe& recipe, bool for_reader) {
   // What it reads may move, and its place be reused, meanwhile. What stays put is damaged.
   for (int misses_here = 0;;) {
-    if (!from_log && std::ranges::any_of(recipe.changes, &Change::only_in_log)) return false;
+    if (!for_reader && std::ranges::any_of(recipe.changes, &Change::only_in_log)) return false;
     if (fetch_changes(recipe)) return true;
     auto again = index_.recipe(recipe.id, recipe.commit, Use::no);
     if (!again || again->commit != recipe.commit) return false;
@@ -88,6 +88,7 @@ bool PageBuilder::fetch(Recipe& recipe, bool from_log) {
       if (recipe.start) {
         log_.report_damage(std::ranges::find_if(recipe.changes, &Change::only_in_log)->place);
       }
+      if (for_reader) file_.require_working_disk();
       again->start = remnant_for(recipe);
       misses_here = 0;
     }
@@ -137,7 +138,7 @@ std::vector<Image> PageBuilder::build(std::vector<Recipe> recipes) {
   std::vector<Image> images;
   images.reserve(recipes.size());
   for (Recipe& recipe : recipes) {
-    if (fetch(recipe, /*from_log=*/false)) images.push_back(cook(recipe));
+    if (fetch(recipe, /*for_reader=*/false)) images.push_back(cook(recipe));
   }
   return images;
 }

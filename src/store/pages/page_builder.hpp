@@ -40,9 +40,9 @@ class PageBuilder {
   [[nodiscard]] Page serve(Recipe recipe);
   // Tries, in one batch, to read the starts that the recipes lack.
   void fetch_starts(std::span<Recipe> recipes);
-  // Reads what a recipe lacks after that. Fails if the version has been dropped, or needs old redo
-  // that is not to be read `from_log`.
-  [[nodiscard]] bool fetch(Recipe& recipe, bool from_log);
+  // Reads what a recipe lacks after that. Fails if the version has been dropped. Only a reader has
+  // old redo read from the log, and gets DiskError if the whole disk fails.
+  [[nodiscard]] bool fetch(Recipe& recipe, bool for_reader);
   // Says whether the recipe is then all in memory.
   [[nodiscard]] bool fetch_changes(Recipe& recipe);
   // To stand in for its source. Nothing if that has moved.

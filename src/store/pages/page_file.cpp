@@ -91,6 +91,15 @@ void PageFile::read_or_zero(std::span<const File::Read> reads) {
   }
 }
 
+void PageFile::require_working_disk() {
+  Blocks memory;
+  try {
+    std::ignore = memory.read(*file_, 0, block_size);
+  } catch (const DiskError&) {
+    std::ignore = memory.read(*file_, excess(slabs_.usage().file, block_size), block_size);
+  }
+}
+
 std::string PageFile::describe_damage(const ImageAddress& address) const {
   return fmt::format(
       "{} is damaged at byte {}: page {} is unreadable, or fails its checksum. Check the disk, "

@@ -40,6 +40,8 @@ class PageFile {
 
   // Nothing for an image that is not there: it has moved, is damaged, or the disk fails to read it.
   [[nodiscard]] std::vector<std::optional<Page>> read(std::span<const ImageAddress> addresses);
+  // Throws DiskError if the disk fails to read either end of the file, and so presumably all of it.
+  void require_working_disk();
   [[nodiscard]] std::string describe_damage(const ImageAddress& address) const;
   // The intact and readable images in a slab for which `wanted` holds.
   [[nodiscard]] std::vector<Image> scan(Slabs::Index slab, std::uint64_t bytes_per_read,

@@ -1,0 +1,36 @@
+#pragma once
+#include <atomic>
+#include <mutex>
+
+#include "base/time.hpp"
+#include "store/directory.hpp"
+
+namespace strake {
+
+// On btrfs, and on XFS after a reflinking copy, even overwriting a file takes free space. These
+// files hold some, which they give up to the writes that are under way when the disk fills.
+// Thread-safe.
+class Ballast {
+ public:
+  static constexpr const char* prefix = "ballast-";
+
+  [[nodiscard]] static bool needed_in(const Directory& folder);
+  // Changes nothing.
+  explicit Ballast(Directory folder);
+
+  // Frees a little room, unless none is left.
+  [[nodiscard]] bool give_way();
+  // Whether some has been given up and not taken back, in this run or an earlier one.
+  [[nodiscard]] bool used() const { return used_; }
+  // Takes all of its space, if the disk has plenty. It looks once a second at most.
+  void restore();
+
+ private:
+  const Directory folder_;
+  std::atomic<bool> used_ = false;
+  std::mutex mutex_;  // Guards the files, and the rest.
+  bool whole_ = false;
+  std::optional<Time> looked_;
+};
+
+}  // namespace strake
