@@ -22,7 +22,7 @@ a fast disk, and some 70 at the literal cap.
 
 **T6 is missed, but not by the log.** `strake status` showed 700 of 702 lock waits on one top
 assembly. Even the floor's median edit takes 40 ms on that disk, and that object
-[needs a turn every 43 ms](15-certification-stalls.md#what-is-left). The cleaner's own collapse on
+[needs a turn every 43 ms](15-certification-stalls.md#what-the-first-cure-left). The cleaner's own collapse on
 this disk, and its cure, are in [cleaning pages](06-cleaning-pages.md). That cure has a price that
 we underrated: with long views the page file reached 19-37 GB for 4.3 GB of pages, where it had
 levelled at 14.

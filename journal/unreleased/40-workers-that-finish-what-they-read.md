@@ -58,7 +58,7 @@ is not known. `strake_core_wait_seconds` would tell.
   ones, and costs 6-18% more CPU (more in the one run of `share`). A worker
   that loses its CPU to the log or a cleaner then holds up one request, and not an eighth of the clients.
   To have fixed workers again, set `workers_per_queue` to 1.
-- **No pinning.** It won no run clearly. [Its old gain](25-a-cpu-for-each-thread.md) came with CPUs set
+- **No pinning.** It won no run clearly. [Its old gain](../25-a-cpu-for-each-thread.md) came with CPUs set
   aside for the store, and now there is a worker on each.
 - **Latches spin for 50 µs.** When saturated, the workers ran only half of the time, and spinning
   carried 19% and 27% more. The third series did not repeat that, but had a better p99 at peak in all three runs.

@@ -1,7 +1,7 @@
 # A thousand machines
 
 **Problem.** The cluster had failed over 22 times on real machines, under a check that allowed 0.1 s
-between clocks. The one run on 999 machines had been [spoilt by its script](24-many-machines.md), and the
+between clocks. The one run on 999 machines had been [spoilt by its script](../24-many-machines.md), and the
 floor had no standbys. The figures that came of this work are in `docs/cluster.md` and
 `docs/performance.md`.
 
