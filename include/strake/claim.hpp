@@ -24,7 +24,8 @@ class Claim {
   ~Claim();
 
   // False for good once it has been released, moved from or lost. It asks the server unless that
-  // has vouched for the session within half a second. With no answer in time, the claim is lost.
+  // has vouched for the session within half a second. If that answers nothing for the
+  // timeout, the claim is lost.
   [[nodiscard]] bool held() const;
   void release() noexcept;
 

@@ -135,7 +135,8 @@ class Client final : private Link::Listener {
   void ask(protocol::Request request, const std::shared_ptr<Call>& call, Footprint* asker);
   // Says whether the reply has come.
   [[nodiscard]] bool await(Lock& lock, const Call& call, Time deadline);
-  [[nodiscard]] bool ping(Lock& lock, Time deadline) noexcept;
+  // Says whether an answer came. It waits for as long as earlier requests keep being answered.
+  [[nodiscard]] bool ping(Lock& lock) noexcept;
   // For requests that are safe to repeat in the next session. The reply is the present session's.
   [[nodiscard]] protocol::Reply insist(Lock& lock, const protocol::Request& request, Time deadline);
   template <class Reply>

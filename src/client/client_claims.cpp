@@ -72,15 +72,16 @@ bool Client::holds(protocol::Key claim) {
   const Time until = deadline();
   // An answer that outlasts the lease that it brings may be old news, so it is asked for again. A
   // second such shows a slow link, on which no fresher one can be had. One that took most of the
-  // session's lease proves nothing.
+  // session's lease proves little, and is taken only when there is no time for another.
   for (int answers = 0; has_claim(claim);) {
     if (current_->session.use_lease(now()) || answers == 2) {
       contain([&] { plan_ticks(); });
       return true;
     }
     const Time stale = now() + current_->session.lease() * 5 / 8;
-    if (ping(lock, until)) {
+    if (ping(lock)) {
       answers = now() < stale ? answers + 1 : 0;
+      if (now() >= until) answers = 2;
       continue;
     }
     if (link_->interrupted()) return false;  // The caller raises, and so tells nobody.
@@ -93,7 +94,7 @@ void Client::release(protocol::Key claim) noexcept {
   Lock lock(mutex_);
   claimed_.remove(claim);
   // Wait, so that whoever is told of the release next finds the objects free.
-  if (give_up(claim) && !timed_out_) std::ignore = ping(lock, deadline());
+  if (give_up(claim) && !timed_out_) std::ignore = ping(lock);
 }
 
 bool Client::give_up(protocol::Key claim) noexcept {
@@ -103,9 +104,17 @@ bool Client::give_up(protocol::Key claim) noexcept {
   return true;
 }
 
-bool Client::ping(Lock& lock, Time deadline) noexcept {
+bool Client::ping(Lock& lock) noexcept {
   bool answered = false;
-  contain([&] { answered = await(lock, *ask(protocol::Ping{}), deadline); });
+  contain([&] {
+    const std::shared_ptr<Call> call = ask(protocol::Ping{});
+    // On a slow link it queues behind other requests, each of which has a timeout of its own.
+    for (bool moving = true; moving && !answered && !call->lost && !link_->interrupted();) {
+      const std::size_t ahead = current_->session.calls_before(*call);
+      answered = await(lock, *call, deadline());
+      moving = !call->done() && current_ && current_->session.calls_before(*call) < ahead;
+    }
+  });
   return answered;
 }
 

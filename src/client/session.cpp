@@ -76,6 +76,11 @@ std::vector<const Footprint*> Session::updates_run_by(const void* thread) const 
   return updates;
 }
 
+std::size_t Session::calls_before(const Call& call) const {
+  return std::ranges::count_if(calls_,
+                               [&](const auto& other) { return other.second->sent <= call.sent; });
+}
+
 Calls Session::commits_under_way() const {
   Calls commits;
   for (const auto& [number, call] : calls_) {

@@ -57,6 +57,8 @@ class Session {
   // The updates whose functions `thread` is running, innermost first.
   [[nodiscard]] std::vector<const Footprint*> updates_run_by(const void* thread) const;
   [[nodiscard]] Calls commits_under_way() const;
+  // How many unanswered requests were sent no later than this one.
+  [[nodiscard]] std::size_t calls_before(const Call& call) const;
 
   // Says whether the read lease is running, and has it renewed.
   [[nodiscard]] bool use_lease(Time now) {

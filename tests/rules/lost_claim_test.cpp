@@ -152,6 +152,21 @@ TEST_F(LostClaim, W3StaysLostOnceItHasBeenCalledSo) {
   EXPECT_THROW(hasty.update([&](Transaction& txn) { set(txn, p, "A"); }), ClaimLost);
 }
 
+TEST_F(LostClaim, F5IsKeptWhileItsQuestionQueuesBehindOtherWork) {
+  Workstation& station = world.add_workstation("hasty");
+  Database hasty = world.connect(station, {.cache_bytes = limits::mib, .timeout = 1s});
+  const Claim claim = hasty.claim(p);
+  pass(2 * lease);
+  station.route.hold(to_client);
+  for (int ahead = 0; ahead < 6; ++ahead) a.start([&] { return hasty.status_json(); });
+  auto held = a.start([&] { return claim.held(); });
+  while (!held.done_within(400ms)) station.route.pass(to_client, 1);
+  EXPECT_TRUE(held.get());
+  station.route.release(to_client);
+  pass(1s);
+  EXPECT_THROW(b.write({p}, "B"), Claimed);
+}
+
 TEST_F(LostClaim, E43DoesNotStopItsOwnHolder) {
   const Claim claim = a.db.claim(p);
   const Claim others = b.db.claim(q);
