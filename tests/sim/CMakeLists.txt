@@ -9,3 +9,8 @@ foreach(call lock trylock unlock)  # For preemption.cpp.
     LINKER:--wrap=pthread_mutex_${call},--undefined=__wrap_pthread_mutex_${call})
 endforeach()
 add_subdirectory(seeds)
+
+# Boost enters a new fiber without telling the sanitizer, which would take that frame for the creator's.
+if(STRAKE_SANITIZE MATCHES address)
+  set_source_files_properties(fiber.cpp PROPERTIES COMPILE_OPTIONS --param=asan-use-after-return=0)
+endif()
