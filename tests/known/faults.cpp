@@ -8,13 +8,11 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <chrono>
 #include <cstdlib>
 #include <filesystem>
-#include <mutex>
 #include <string>
 #include <thread>
 
@@ -47,18 +45,6 @@ void wait_out_a_stall(int file) {
   while (strikes("stall", file)) std::this_thread::sleep_for(20ms);
 }
 
-// A disk with few reads serves 500 a second, in the order that they come.
-void before_reading(int file, long count) {
-  wait_out_a_stall(file);
-  if (!strikes("few-reads", file)) return;
-  static std::mutex mutex;  // Guards `free_at`.
-  static std::chrono::steady_clock::time_point free_at;
-  std::unique_lock lock(mutex);
-  const auto done = free_at = std::max(free_at, std::chrono::steady_clock::now()) + count * 2ms;
-  lock.unlock();
-  std::this_thread::sleep_until(done);
-}
-
 }  // namespace
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's are reserved.
@@ -66,13 +52,12 @@ void before_reading(int file, long count) {
 extern "C" {
 
 ssize_t pread(int file, void* into, size_t size, off_t offset) {
-  before_reading(file, 1);
+  wait_out_a_stall(file);
   return real(pread, "pread")(file, into, size, offset);
 }
 
 ssize_t pwritev2(int file, const iovec* pieces, int count, off_t offset, int flags) {
   wait_out_a_stall(file);
-  if (strikes("slow-writes", file)) std::this_thread::sleep_for(50ms);
   return real(pwritev2, "pwritev2")(file, pieces, count, offset, flags);
 }
 
@@ -112,7 +97,7 @@ int epoll_ctl(int epoll, int operation, int file, epoll_event* event) noexcept {
 }
 
 int io_submit(void* context, long count, iocb** requests) {
-  before_reading(static_cast<int>((*requests)->aio_fildes), count);
+  wait_out_a_stall(static_cast<int>((*requests)->aio_fildes));
   return real(io_submit, "io_submit")(context, count, requests);
 }
 

@@ -53,6 +53,7 @@ def check_full_disk_after_a_copy(disk, copy, remove):
             return True
 
     assert within(60, commits), "commits do not resume"
+    server.stop()
 
 
 def test_xfs_after_a_reflinking_copy():
