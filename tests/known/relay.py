@@ -1,6 +1,7 @@
 """A faulty network between clients and one server."""
 
 import contextlib
+import math
 import queue
 import socket
 import time
@@ -12,11 +13,13 @@ class Relay:
     """Clients that connect to `url` are `delay` seconds from the server, each way.
 
     The ways are "up", towards the server, and "down". Each may have a `rate` in bytes a second, and
-    those in `cut` discard what comes, and the close too.
+    those in `cut` discard what comes, and the close too. After `hold_after` bytes have gone down,
+    the rest waits until that is raised.
     """
 
     def __init__(self, server, url=None, delay=0):
         self.rate, self.cut = {}, set()
+        self.hold_after, self._gone_down = math.inf, 0
         self._delay, self._target = delay, ("127.0.0.1", server.port)
         self._listener = socket.create_server(("127.0.0.1", 0), backlog=1024)
         address = f"127.0.0.1:{self._listener.getsockname()[1]}"
@@ -53,6 +56,10 @@ class Relay:
             for due, data in iter(on_the_way.get, None):
                 sending = len(data) / self.rate[way] if way in self.rate else 0
                 time.sleep(max(sending, due - time.monotonic()))
+                if way == "down":
+                    self._gone_down += len(data)
+                    while self._gone_down > self.hold_after:
+                        time.sleep(0.02)
                 if way not in self.cut:
                     sink.sendall(data)
             if way not in self.cut:

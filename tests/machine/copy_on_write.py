@@ -10,7 +10,7 @@ from harness import (
     fill,
     make_objects,
     real_disk,
-    require,
+    skip_without,
     succeed,
     within,
     write,
@@ -30,7 +30,7 @@ def check_full_disk_after_a_copy(disk, copy, remove):
         pieces = list(disk.glob("db/*/ballast-*"))
         return "shared" not in attempt("filefrag", "-v", *pieces).stdout if pieces else True
 
-    require(shutil.which("filefrag"), "filefrag")
+    skip_without(shutil.which("filefrag"), "filefrag")
     assert within(60, ballast_is_its_own)
     for _ in range(3):
         fill(disk)

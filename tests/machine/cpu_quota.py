@@ -3,7 +3,7 @@
 import os
 from pathlib import Path
 
-from harness import Server, mount, require
+from harness import Server, mount, skip_without
 
 
 def threads_of(server):
@@ -12,7 +12,7 @@ def threads_of(server):
 
 def test_threads():
     cpus = sorted(os.sched_getaffinity(0))
-    require(len(cpus) >= 8, "8 CPUs")
+    skip_without(len(cpus) >= 8, "8 CPUs")
     confined = threads_of(Server(launcher=("taskset", "-c", f"{cpus[0]},{cpus[1]}")))
     # A mock of both versions of control groups, which only this test's processes see.
     groups = mount("/sys/fs/cgroup", "-t", "tmpfs", "groups")

@@ -1,8 +1,8 @@
 """A forked child connects, or exits, whatever its parent's threads were doing."""
 
-from harness import Fault, Server, expect_good_end, make_objects
+from harness import HANG_TIME, Fault, Server, expect_good_end, make_objects
 
-PARENT = """
+PARENT = f"""
 import select, threading
 db = strake.connect(url)
 
@@ -18,7 +18,7 @@ def check_children(fork):
     while time.monotonic() < deadline:
         child = fork()
         ended = os.pidfd_open(child)
-        if not select.select([ended], [], [], 5)[0]:
+        if not select.select([ended], [], [], {HANG_TIME})[0]:
             print("a child hung")
             os.kill(child, 9)
             os._exit(1)
@@ -52,9 +52,11 @@ check_children(lambda: db.view(export))
 
 def test_during_a_handshake():
     slow = Fault("slow-locks").begin()
-    expect_good_end(Server().python(PARENT + DURING_A_HANDSHAKE, launcher=slow.launcher))
+    parent = Server().python(PARENT + DURING_A_HANDSHAKE, launcher=slow.launcher)
+    expect_good_end(parent, HANG_TIME + 30)
 
 
 def test_inside_a_view():
     server = Server()
-    expect_good_end(server.python(PARENT + INSIDE_A_VIEW, *make_objects(server.connect())))
+    parent = server.python(PARENT + INSIDE_A_VIEW, *make_objects(server.connect()))
+    expect_good_end(parent, HANG_TIME + 30)

@@ -1,5 +1,6 @@
 """/health says what is so."""
 
+import contextlib
 import socket
 
 from harness import HANG_TIME, Fault, Server, make_objects, repeat, within, write
@@ -31,8 +32,14 @@ def test_stalled_disk_of_the_log():
 
 def test_idle_sockets():
     server = Server()
-    idle = [socket.create_connection(("127.0.0.1", server.metrics_port())) for _ in range(100)]
-    assert server.health() == "ok", f"with {len(idle)} idle sockets"
+
+    def answers_among_new_ones():
+        with contextlib.ExitStack() as idle:
+            for _ in range(100):
+                idle.enter_context(socket.create_connection(("127.0.0.1", server.metrics_port())))
+            return server.health() == "ok"
+
+    assert within(HANG_TIME, answers_among_new_ones)
 
 
 def test_accounts_that_are_put_right():

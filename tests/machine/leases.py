@@ -4,7 +4,17 @@ import os
 import time
 
 import strake
-from harness import HANG_TIME, Fault, Server, background, make_objects, read, within, write
+from harness import (
+    HANG_TIME,
+    Fault,
+    Server,
+    Stopwatch,
+    background,
+    make_objects,
+    read,
+    within,
+    write,
+)
 from relay import Relay
 
 
@@ -61,9 +71,10 @@ def test_e27_one_way_cut_that_spreads():
     other = server.connect()
     claim = strake.connect(relay.url).claim(parts)
     relay.cut.add("down")
-    time.sleep(6)
+    watch = Stopwatch()
+    watch.wait_for(6)
     relay.cut.add("up")
-    time.sleep(4)
+    watch.wait_for(10)
     assert other.claim(parts).held()
     assert not claim.held()
 
@@ -85,5 +96,6 @@ def test_e27_killed_while_a_relay_holds_its_save():
     assert within(HANG_TIME, lambda: server.status()["claims"])
     time.sleep(2)
     client.kill()
-    time.sleep(10)
+    client.wait()
+    Stopwatch().wait_for(10)
     assert other.claim(part).held()

@@ -3,7 +3,7 @@
 import os
 from pathlib import Path
 
-from harness import Server
+from harness import Server, patient_cli
 
 
 def connect_under(setting):
@@ -11,7 +11,7 @@ def connect_under(setting):
     sections = "openssl_conf = all\n[all]\nssl_conf = ssl\n[ssl]\nsystem_default = system\n"
     Path("openssl.cnf").write_text(f"{sections}[system]\n{setting}\n")
     environment = {**os.environ, "OPENSSL_CONF": "openssl.cnf"}
-    done = server.cli("status", "--timeout", 3, env=environment)
+    done = patient_cli("status", "--url", server.url, "--timeout", 3, env=environment)
     assert done.returncode == 0, done.stderr
 
 

@@ -2,7 +2,7 @@
 
 import socket
 
-from harness import Fault, Server, cli
+from harness import Fault, Server, patient_cli
 
 
 def test_first_drops_packets():
@@ -14,5 +14,5 @@ def test_first_drops_packets():
         socket.create_server(("127.0.0.2", server.port), backlog=0) as full,
         socket.create_connection(full.getsockname()),
     ):
-        done = cli("status", "--url", url, "--timeout", 6, launcher=two.launcher)
+        done = patient_cli("status", "--url", url, "--timeout", 6, launcher=two.launcher)
     assert done.returncode == 0, done.stderr

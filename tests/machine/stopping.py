@@ -39,7 +39,7 @@ def test_stalled_disk():
     saved, part = make_objects(db, 2)
     stall.begin()
     repeat(write, db, part, b"1")
-    require(within(20, lambda: server.health() != "ok"), "a write to stall")
+    assert within(HANG_TIME, lambda: "the log's disk has stopped" in server.health())
     server.process.terminate()
     assert server.process.wait(85) == 18
     assert "gave up waiting" in server.log()
