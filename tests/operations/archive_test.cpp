@@ -57,6 +57,7 @@ TEST_F(StuckArchive, IsReportedAndLosesNothingWithinItsLimit) {
   write("kept");
   EXPECT_TRUE(eventually([&] { return server.log().find("is stuck") != std::string::npos; }));
   free();
+  EXPECT_THAT(get("/health"), testing::Not(HasSubstr("stuck")));
   EXPECT_TRUE(healthy());
   replace_database({"restore", "--archive", archive, backup});
   EXPECT_EQ(text(db, parts[0]), "kept");
@@ -84,7 +85,12 @@ TEST_F(StuckArchive, LeavesAGapRatherThanFillTheDisk) {
   ASSERT_TRUE(caught_up());
   EXPECT_THAT(get("/health"), HasSubstr("take a new backup\n503"));
 
+  const auto began = std::chrono::steady_clock::now();
   back_up_again();
+  // The server waits only this long for the archive to note a backup, and a stall may use that up.
+  if (std::chrono::steady_clock::now() - began < std::chrono::seconds(3)) {
+    EXPECT_THAT(get("/health"), testing::Not(HasSubstr("take a new backup")));
+  }
   EXPECT_TRUE(healthy());
   write("after the gap");
   replace_database({"restore", "--archive", archive, backup});

@@ -94,6 +94,7 @@ TEST(BadClients, ThatStopInMidFrameShareOnePoolOfMemory) {
     keep_leases();
     holders.back().send_frame(Frame{frame, Frame::Kind::piece});
   }
+  ASSERT_FALSE(refused());
   std::deque<RawClient> clients;
   EXPECT_TRUE(eventually([&] {
     keep_leases();

@@ -56,6 +56,13 @@ TEST_F(StoreLog, H11DamageToTheLastCommitIsNamedOnceTheLogIsCapped) {
   expect_refusal(last_written + " is damaged at byte 32768");
 }
 
+TEST_F(StoreLog, H11DamageToALaterBlockOfAGroupIsNamed) {
+  rig.commit(Rig::put(object_id(1, 0), std::string(5000, 'z')));  // In blocks 10 to 12.
+  rig.store->cap_log();
+  rig.disk.contents(last_written)[(11 * block_size) + 500] ^= std::byte{1};
+  expect_refusal(last_written + " is damaged at byte 40960");
+}
+
 TEST_F(StoreLog, H11ACapIsWrittenOnceAndMayBeTorn) {
   const std::uint64_t before = rig.store->status().log_bytes_written;
   rig.store->cap_log();

@@ -485,9 +485,9 @@ TEST(StorePages, TheFirstWaveOfFoldingIsHardlyLargerThanWhatFollows) {
   constexpr PageId pages = 1000;
   constexpr int commits_per_spell = 200;
   for (const bool slow : {false, true}) {
-    Rig rig(1, with_backlog_of(6 << 20));
+    Rig rig(1, with_backlog_of(12 << 20));
     for (PageId page = 0; page < pages; ++page) {
-      rig.commit(Rig::put(object_id(page, 0), std::string(4000, 'x')));
+      rig.commit(Rig::put(object_id(page, 0), std::string(11'500, 'x')));
     }
     rig.idle();
     rig.store->note_disk(slow ? DiskState::slow : DiskState::quick);

@@ -59,7 +59,9 @@ class Run {
     // The audit then shows that all of it can be read again.
     std::erase_if(crew_.history(), [](const auto& event) {
       const auto* complaint = std::get_if<history::Complaint>(&event);
-      return complaint != nullptr && complaint->text.find(" is damaged ") != std::string::npos;
+      return complaint != nullptr &&
+             (complaint->text.find("pages/images is damaged") != std::string::npos ||
+              complaint->text.find("index that is damaged") != std::string::npos);
     });
   }
 
