@@ -48,14 +48,19 @@ def patiently(prepare):
 
 
 @contextlib.contextmanager
-def signal_at_first_wait(handler):
-    """Runs `handler` as that of a signal, which comes when the block first waits."""
+def signal_at_first_wait(handler, delay=0):
+    """Runs `handler` as that of a signal, which comes `delay` s after the block first waits."""
     armed = threading.Lock()
     armed.acquire()
     main = threading.get_ident()
-    sender = threading.Thread(
-        target=lambda: armed.acquire() and signal.pthread_kill(main, signal.SIGALRM)
-    )
+
+    def send():
+        armed.acquire()
+        if delay:  # Even a sleep of 0 would let the block go on.
+            time.sleep(delay)
+        signal.pthread_kill(main, signal.SIGALRM)
+
+    sender = threading.Thread(target=send)
     before = signal.signal(signal.SIGALRM, handler), sys.getswitchinterval()
     sys.setswitchinterval(HANG_TIME)  # So the sender runs only when this thread waits.
     sender.start()

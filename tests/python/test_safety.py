@@ -134,7 +134,7 @@ class Signals(ServerTest):
         with (
             self.server.frozen(),
             self.assertRaises(raises) as raised,
-            signal_at_first_wait(handler),
+            signal_at_first_wait(handler, delay=0.2),  # So that one early poll is not enough.
         ):
             action()
         return raised.exception
@@ -167,6 +167,17 @@ class Signals(ServerTest):
     def test_a_handler_cannot_reenter(self):
         view = self.connect().view()
         self.interrupt(lambda: view.read(self.bolt), lambda *_: view.release(), strake.Misuse)
+
+    def test_a_handler_may_close_the_view_that_its_thread_waits_in(self):
+        def close_and_leave(*_):
+            view.close()
+            raise TimeoutError
+
+        db = self.connect(timeout=1e9)
+        view = db.view()
+        self.interrupt(lambda: view.read(self.bolt), close_and_leave, TimeoutError)
+        self.assertRaises(strake.Misuse, view.read, self.bolt)
+        self.assertEqual(db.view(lambda view: view.read(self.bolt)), b"bolt")
 
 
 class Forks(ServerTest):

@@ -189,11 +189,12 @@ TEST(Serve, ExitsWithTheReasonWhenAForceFails) {
   ASSERT_THAT(run_at(server.url(), {"put", "keel"}, "steel"), succeeds());
   // The limit leaves room for the server's messages, and lies behind the log's end.
   ASSERT_THAT(run_at(server.url(), {"put", "plate"}, std::string(100'000, 'x')), succeeds());
+  // Unlike `put`, this sends one commit, and never gives it up or repeats it.
+  Database database = Database::connect(server.url(), {.timeout = std::chrono::minutes(1)});
+  Transaction edit = database.begin();
+  edit.write(edit.lookup("keel").value(), bytes_of("wood"));
   ASSERT_THAT(run({"prlimit", "--pid", std::to_string(server.pid()), "--fsize=8192"}), succeeds());
-  EXPECT_TRUE(eventually([&] {  // A stall may use up the timeout before the commit is sent.
-    EXPECT_NE(run_at(server.url(), {"put", "keel", "--timeout", "1"}, "wood").code, 0);
-    return !server.running();
-  }));
+  EXPECT_THROW(edit.commit(), Error);  // A write in the background may be the first to fail.
   EXPECT_EQ(server.wait(), disk_error);
   EXPECT_THAT(server.log(), HasSubstr(server.folder()));
   server.start();
