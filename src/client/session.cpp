@@ -1,6 +1,7 @@
 #include "client/session.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include <fmt/format.h>
 
@@ -71,8 +72,8 @@ void Session::detach(Footprint& footprint, bool ended) {
 
 std::vector<const Footprint*> Session::updates_run_by(const void* thread) const {
   std::vector<const Footprint*> updates;
-  std::copy_if(open_.rbegin(), open_.rend(), std::back_inserter(updates),
-               [&](const Footprint* open) { return open->thread == thread; });
+  std::ranges::copy_if(std::views::reverse(open_), std::back_inserter(updates),
+                       [&](const Footprint* open) { return open->thread == thread; });
   return updates;
 }
 

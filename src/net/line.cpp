@@ -122,13 +122,12 @@ void Line::replace_call(CallPointer call) noexcept {
 
 // This also ends the wait of a thread in attend().
 void Line::hang_up(const CallPointer& call) noexcept {
-  const auto close = [&sentry = reactor_.sentry](Call& ended) {
-    sentry.remove(ended.descriptor);
-    if (const auto dialer = std::exchange(ended.dialer, nullptr)) dialer->cancel();
-    if (ended.channel) ended.channel->close();
-  };
   try {
-    asio::post(reactor_.context, [close, call] { close(*call); });
+    asio::post(reactor_.context, [&sentry = reactor_.sentry, call] {
+      sentry.remove(call->descriptor);
+      if (const auto dialer = std::exchange(call->dialer, nullptr)) dialer->cancel();
+      if (call->channel) call->channel->close();
+    });
   } catch (...) {
     // The server is told, at least. The sentry keeps the descriptor.
     const std::scoped_lock lock(mutex_);

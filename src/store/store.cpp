@@ -88,7 +88,9 @@ struct Store::State {
 
   void begin_epoch(std::uint64_t epoch) {
     const EpochRecord record{contents.ledger.epochs().size(), {epoch, contents.last_commit()}};
-    if (!try_write_alone({record})) {
+    std::vector<LogRecord> records;
+    records.emplace_back(record);
+    if (!try_write_alone(std::move(records))) {
       // Only restarts fill the log, so it ends with an epoch, and no transaction is unfinished.
       probe<"epoch begun by a checkpoint">();
       contents.ledger.add(record);

@@ -13,8 +13,8 @@
 #pragma weak __sanitizer_finish_switch_fiber
 
 // To see a use after return, it keeps frames aside: by default 11 MB for each of thousands of
-// fibers. NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming,
-// misc-use-internal-linkage)
+// fibers.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming,misc-use-internal-*)
 extern "C" const char* __asan_default_options() { return "max_uar_stack_size_log=17"; }
 
 namespace strake::sim {
