@@ -14,7 +14,8 @@ using Bytes = std::span<const std::byte>;
 // A commit's place in the history. Later commits have higher numbers.
 using CommitNumber = std::uint64_t;
 
-// Names one object for ever: ids are never reused. Zero is no object.
+// Names one object for ever: a history never reuses an id. docs/backup.md says what becomes of the
+// ids that a restore discards. Zero is no object.
 enum class ObjectId : std::uint64_t {};
 
 // A group of objects that are stored, scanned and locked together.

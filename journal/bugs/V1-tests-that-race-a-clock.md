@@ -13,8 +13,10 @@ for 1.2 s. CI found V2, when it refused unreleased work.
 | The benchmark's stalled run | The freeze had to land within 3 s | The run lasts 15 s |
 | The benchmark of watches (V2) | It wanted news as soon as `update` returned | It waits for the news |
 
-**Left as they are.** `ALostClient` waits the promised ten seconds, which is what it tests. H19 bounds a
-count of reruns, and moving it to the simulator failed: with 200 updates that begin at the same instant
-there were 1,111 runs against its bound of 1,000. That is a fault of the product, of E30's kind.
+**Left as it is.** `ALostClient` waits the promised ten seconds, which is what it tests.
+
+**A wrong guess.** H19 bounds a count of reruns. Its first move to the simulator gave 1,111 runs against the bound of
+1,000, which looked like a fault of E30's kind. The cause was the simulator's tiny store, which refused grants of ids.
+`Crowds.H19OnOneAssemblyDoNotCollapseIntoReruns` keeps the bound, on a store of full size.
 
 The changed tests ran 20 times beside other load, with no failure.
