@@ -20,7 +20,7 @@ class Conflict : public Error {
  public:
   Conflict(const std::string& message, ObjectId object) : Error(message), object_(object) {}
   [[nodiscard]] bool retryable() const noexcept override { return true; }
-  // What the two contended for; zero if that was a whole file.
+  // What the two contended for; zero if that was a whole file, a name or a key.
   [[nodiscard]] ObjectId object() const noexcept { return object_; }
 
  private:

@@ -15,6 +15,9 @@ Attempt::Attempt(std::shared_ptr<client::Client> client, const client::Lineage& 
     : managed_(managed) {
   client::Work& work = open_.emplace(std::move(client), lineage).work;
   id_ = work.id();
+  work.participant().reword_with([&state = *open_](const protocol::Failure& failure) {
+    return state.key_errors.reword(failure, state.work.sought_keys());
+  });
   work.participant().enclose(managed);
 }
 
@@ -44,6 +47,7 @@ void Attempt::restore(Mark mark) {
   }
   open_->erased.resize(mark.erased);
   open_->objects.outdate_all();
+  open_->editor.gaps().clear();
   open_->known_file.reset();
 }
 

@@ -4,6 +4,7 @@
 
 #include <strake/errors.hpp>
 
+#include "api/key_errors.hpp"
 #include "api/objects.hpp"
 #include "tree/editor.hpp"
 
@@ -22,6 +23,7 @@ class Attempt {
     client::Work work;
     Objects objects{work};
     tree::Editor editor;
+    KeyErrors key_errors{};
     std::optional<FileId> known_file{};  // The last one that was found to exist.
     std::vector<ObjectId> erased{};      // One at a time, not with their file.
     std::list<std::shared_ptr<void>> cursors{};

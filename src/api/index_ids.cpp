@@ -33,6 +33,12 @@ PageId root_of(client::Work& work, IndexId index) {
   return id;
 }
 
+PageId root_of(Attempt::Open& open, IndexId index) {
+  const PageId root = root_of(open.work, index);
+  if (root != static_cast<PageId>(index)) open.key_errors.note_root(index, root);
+  return root;
+}
+
 IndexId make_index(Attempt::Open& open) {
   const PageId root = open.editor.create(open.work).root();
   const Serial origin = open.work.id_origin();
@@ -55,7 +61,7 @@ void make_index_at(Attempt::Open& open, IndexId index) {
 
 // A drawn id keeps its entry, which now leads to no tree, so that it is never drawn again.
 void destroy_index(Attempt::Open& open, IndexId index) {
-  const PageId root = root_of(open.work, index);
+  const PageId root = root_of(open, index);
   tree::Tree(open.work, root).destroy();
   if (root != static_cast<PageId>(index)) open.work.erase(object_id(root, note_serial));
 }

@@ -13,6 +13,7 @@ inline constexpr std::uint32_t least_drawn_index = 1U << 31;
 
 // Throws NotFound for an id that cannot be an index's.
 [[nodiscard]] PageId root_of(client::Work& work, IndexId index);
+[[nodiscard]] PageId root_of(Attempt::Open& open, IndexId index);  // Notes it for errors.
 
 // Makes an empty tree, with an id that no index has had.
 [[nodiscard]] IndexId make_index(Attempt::Open& open);

@@ -184,26 +184,26 @@ IndexId Transaction::create_index(std::string_view name) {
 
 void Transaction::drop_index(std::string_view name) {
   attempt().change([&](Open& open) {
-    api::destroy_index(open,
-                       static_cast<IndexId>(api::remove_key(open, roots::indexes, name, "index")));
+    const auto index = static_cast<IndexId>(api::remove_key(open, roots::indexes, name, "index"));
+    open.key_errors.note_name(index, name);
+    api::destroy_index(open, index);
   });
 }
 
 void Transaction::bind(IndexId index, std::string_view key, ObjectId id) & {
   attempt().change([&](Open& open) {
-    api::insert_key(open, api::root_of(open.work, index), key, value_of(id), "key");
+    api::insert_key(open, api::root_of(open, index), key, value_of(id), "key");
   });
 }
 
 void Transaction::rebind(IndexId index, std::string_view key, ObjectId id) & {
-  attempt().change([&](Open& open) {
-    api::assign_key(open, api::root_of(open.work, index), key, value_of(id));
-  });
+  attempt().change(
+      [&](Open& open) { api::assign_key(open, api::root_of(open, index), key, value_of(id)); });
 }
 
 void Transaction::unbind(IndexId index, std::string_view key) & {
   attempt().change(
-      [&](Open& open) { api::remove_key(open, api::root_of(open.work, index), key, "key"); });
+      [&](Open& open) { api::remove_key(open, api::root_of(open, index), key, "key"); });
 }
 
 Savepoint Transaction::savepoint() { return Savepoint{attempt().savepoint()}; }

@@ -41,8 +41,8 @@ class Stream final : public Scan<T>::Source {
 template <class Id>
 class BindingCursor {
  public:
-  BindingCursor(tree::Tree tree, KeyRange range)
-      : items_(tree, range.from, std::move(range.before)) {}
+  BindingCursor(tree::Tree tree, KeyRange range, tree::Gaps* gaps)
+      : items_(tree, range.from, std::move(range.before), gaps) {}
 
   const Binding<Id>* next() {
     const tree::Item* item = items_.next();
@@ -60,8 +60,9 @@ template <class Id>
 Scan<Binding<Id>> scan_keys(const std::shared_ptr<Attempt>& attempt, tree::Tree tree,
                             KeyRange range) {
   using Cursor = BindingCursor<Id>;
+  tree::Gaps* gaps = attempt->is_update() ? &attempt->open().editor.gaps() : nullptr;
   return Scan<Binding<Id>>(std::make_unique<Stream<Binding<Id>, Cursor>>(
-      attempt, std::make_shared<Cursor>(tree, std::move(range))));
+      attempt, std::make_shared<Cursor>(tree, std::move(range), gaps)));
 }
 
 template <class Id>
@@ -137,15 +138,17 @@ Scan<Entry> View::scan(FileId file) & {
 }
 
 std::optional<IndexId> View::index(std::string_view name) {
-  return find_id<IndexId>(attempt(), api::roots::indexes, name);
+  const auto found = find_id<IndexId>(attempt(), api::roots::indexes, name);
+  if (found && attempt().is_update()) attempt().open().key_errors.note_name(*found, name);
+  return found;
 }
 
 std::optional<ObjectId> View::lookup(IndexId index, std::string_view key) {
-  return find_id<ObjectId>(attempt(), api::root_of(attempt().open().work, index), key);
+  return find_id<ObjectId>(attempt(), api::root_of(attempt().open(), index), key);
 }
 
 Scan<Binding<ObjectId>> View::scan(IndexId index, KeyRange range) & {
-  const tree::Tree tree(attempt().open().work, api::root_of(attempt().open().work, index));
+  const tree::Tree tree(attempt().open().work, api::root_of(attempt().open(), index));
   return scan_keys<ObjectId>(attempt_, tree, std::move(range));
 }
 

@@ -18,7 +18,8 @@ class Baseline {
     replaced_.clear();
   }
 
-  // Whether the transaction has written it or rolled it back since.
+  // Whether the transaction has written or rolled back anything since, or this.
+  [[nodiscard]] bool has_changed() const { return !replaced_.empty(); }
   [[nodiscard]] bool has_changed(PageId page) const { return replaced_.contains(page); }
   [[nodiscard]] bool has_changed(ObjectId id) const { return replaced(id) != nullptr; }
 

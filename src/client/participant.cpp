@@ -76,7 +76,7 @@ Client::Current* Participant::current() {
 
 void Participant::raise_failure() const {
   failure_raised_ = footprint_.failure.has_value();
-  if (footprint_.failure) footprint_.failure->raise();
+  if (footprint_.failure) reword_(*footprint_.failure).raise();
 }
 
 void Participant::verify() {

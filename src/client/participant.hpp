@@ -1,4 +1,5 @@
 #pragma once
+#include <functional>
 #include <optional>
 
 #include "client/client.hpp"
@@ -27,6 +28,9 @@ class Participant {
   [[nodiscard]] bool has_lost();
   // Whether a call has thrown the transaction's failure.
   [[nodiscard]] bool failure_raised() const { return failure_raised_; }
+  // From now on its failure is thrown as `reword` gives it, which is called under the lock.
+  using Reword = std::function<protocol::Failure(const protocol::Failure&)>;
+  void reword_with(Reword reword) { reword_ = std::move(reword); }
   // Tells the server of the updates whose functions this thread is in, which this one must not
   // defeat. With `encloses_others`, this one is among them from now on.
   void enclose(bool encloses_others);
@@ -70,6 +74,7 @@ class Participant {
   bool timed_out_ = false;
   mutable bool failure_raised_ = false;
   std::vector<protocol::Key> outer_;  // As the server was last told.
+  Reword reword_ = std::identity();
   Footprint footprint_;
 };
 

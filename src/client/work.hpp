@@ -4,6 +4,7 @@
 
 #include "client/baseline.hpp"
 #include "client/reader.hpp"
+#include "client/sought_keys.hpp"
 
 namespace strake::client {
 
@@ -100,6 +101,7 @@ class Work {
   // The object that it failed over, if it had written that.
   [[nodiscard]] std::optional<ObjectId> lost_write();
   [[nodiscard]] Participant& participant() { return participant_; }
+  [[nodiscard]] SoughtKeys& sought_keys() { return sought_keys_; }
   [[nodiscard]] bool timed_out() const { return participant_.timed_out(); }
   // Throws if the transaction has failed.
   void verify() { participant_.verify(); }
@@ -148,6 +150,7 @@ class Work {
   HashMap<FileId, OpenPage> open_pages_;
   SmallVector<ObjectId, 8> taken_;
   HashSet<ObjectId> adopted_;
+  SoughtKeys sought_keys_;
 };
 
 }  // namespace strake::client

@@ -1,5 +1,6 @@
 #include "tree/cursor.hpp"
 
+#include "base/steps.hpp"
 #include "tree/upkeep.hpp"
 
 namespace strake::tree {
@@ -9,8 +10,12 @@ constexpr std::size_t most_ahead = 128;
 
 }  // namespace
 
-Cursor::Cursor(Tree tree, Key from, std::optional<std::string> before)
-    : tree_(tree), began_(tree.work().baseline()), from_(from), before_(std::move(before)) {
+Cursor::Cursor(Tree tree, Key from, std::optional<std::string> before, Gaps* gaps)
+    : tree_(tree),
+      gaps_(gaps),
+      began_(tree.work().baseline()),
+      from_(from),
+      before_(std::move(before)) {
   load();
 }
 
@@ -35,7 +40,12 @@ const Item* Cursor::next() {
 }
 
 void Cursor::load() {
-  const Key from = from_.value();
+  ++steps_taken;
+  // They speak of the tree as it is now, and the cursor of how it was.
+  Gaps* const gaps = began_.has_changed() ? nullptr : gaps_;
+  const std::string from =
+      gaps != nullptr ? gaps->skip(tree_.root(), from_.value()) : from_.value();
+  if (from != from_ && !wanted(from) && tree_.exists()) return from_.reset();
   // An update would lock leaves that it may never come to.
   if (ahead_.empty() && leaves_ > 1 && tree_.work().is_view()) {
     ahead_ = tree_.read_leaves({from, before_ ? *before_ : Key()}, std::min(leaves_, most_ahead));
@@ -52,6 +62,7 @@ void Cursor::load() {
   rest_ = {first, last};
 
   const Key high = leaf.bounds.high;
+  if (gaps != nullptr && first == items.end() && !high.empty()) gaps->add(tree_.root(), from, high);
   from_ = !high.empty() && wanted(high) ? std::optional<std::string>(high) : std::nullopt;
 }
 

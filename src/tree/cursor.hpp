@@ -2,6 +2,7 @@
 #include <array>
 #include <string>
 
+#include "tree/gaps.hpp"
 #include "tree/tree.hpp"
 
 namespace strake::tree {
@@ -11,8 +12,8 @@ namespace strake::tree {
 // then.
 class Cursor {
  public:
-  // Without `before`, to the end.
-  Cursor(Tree tree, Key from, std::optional<std::string> before);
+  // Without `before`, to the end. It skips `gaps`, and adds to them.
+  Cursor(Tree tree, Key from, std::optional<std::string> before, Gaps* gaps = nullptr);
 
   // Null at the end. The item lasts until the next call.
   [[nodiscard]] const Item* next();
@@ -22,6 +23,7 @@ class Cursor {
   [[nodiscard]] bool wanted(Key key) const { return !before_ || key < *before_; }
 
   Tree tree_;
+  Gaps* gaps_;
   client::Baseline began_;
   std::optional<std::string> from_;  // Where the next leaf begins, if there is one.
   std::optional<std::string> before_;

@@ -71,6 +71,7 @@ std::vector<Chore> Editor::chores() const {
 }
 
 void Editor::add(const Tree& tree, const Tree::Spot& spot, Item item) {
+  gaps_.fill(tree.root(), item.key);
   spot.bucket.save(tree.work(), item.key, item.value);
   const PageId page = page_of(spot.bucket.id());
   const std::size_t size = tree.work().page_size(page);

@@ -3,6 +3,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "tree/gaps.hpp"
 #include "tree/upkeep.hpp"
 
 namespace strake::tree {
@@ -22,6 +23,7 @@ class Editor {
   std::optional<Value> erase(const Tree& tree, Key key);
 
   [[nodiscard]] std::vector<Chore> chores() const;
+  [[nodiscard]] Gaps& gaps() { return gaps_; }
 
  private:
   // Each key that is added to an heir takes a lock on its donor.
@@ -38,6 +40,7 @@ class Editor {
   boost::unordered_flat_set<PageId> heirs_;     // and the new leaves whose donors those remain.
   std::size_t may_inherit_;                     // How many more keys may go into heirs.
   std::map<PageId, Chore> chores_;
+  Gaps gaps_;
 };
 
 }  // namespace strake::tree

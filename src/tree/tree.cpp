@@ -52,13 +52,19 @@ void Tree::destroy(PageId page, const Branch& branch) const {
       destroy(child.page, lower.value());
       continue;
     }
+    note_near(child.page);
     const Page leaf = work_->read_page(child.page);
     for (const Object& object : leaf.objects()) work_->erase(object_id(child.page, object.serial));
   }
   work_->erase(object_id(page, branch_serial));
 }
 
+void Tree::note_near(PageId page, Key key) const {
+  if (!work_->is_view()) work_->sought_keys().note_near(page, root_, key);
+}
+
 std::optional<Branch> Tree::branch(PageId page, Read read) const {
+  if (read != &Work::peek) note_near(page);
   const auto object = (work_->*read)(object_id(page, branch_serial));
   if (object && object->kind == Kind::internal) return Branch(object->bytes);
   if (page < system_pages) return initial_root(page);
@@ -106,7 +112,9 @@ Tree::Pages Tree::read_leaves(const Bounds& bounds, std::size_t most) const {
 template <class HeaderOf>
 Leaf Tree::leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const {
   const auto confirm = [&](std::optional<PageId> page) {
+    if (page) note_near(*page, key);
     const auto found = page ? Leaf::parse(*page, header_of(*page)) : std::nullopt;
+    if (found && found->donor != 0) note_near(found->donor, key);
     return found && found->bounds.covers(key) ? found : std::nullopt;
   };
   if (const auto hinted = confirm(hint)) return *hinted;
@@ -117,14 +125,18 @@ Leaf Tree::leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const {
 
 Tree::Spot Tree::locate(Key key, bool likely_absent) const {
   const Serial serial = Bucket::serial_for(root_, key);
+  const auto noted = [&](PageId page) {
+    if (!work_->is_view()) work_->sought_keys().note(object_id(page, serial), root_, key);
+    return page;
+  };
   const auto look_in = [&](PageId page) {
-    const Bucket bucket(*work_, page, serial);
+    const Bucket bucket(*work_, noted(page), serial);
     return Spot{bucket, bucket.find(key)};
   };
   const auto hint = descend(key, &Work::peek);
   if (hint) {
     if (likely_absent)
-      work_->prefetch(std::array{object_id(*hint, header_serial), object_id(*hint, serial)});
+      work_->prefetch(std::array{object_id(noted(*hint), header_serial), object_id(*hint, serial)});
     if (const Spot spot = look_in(*hint); spot.value) return spot;
   }
   const Leaf found =

@@ -77,6 +77,7 @@ class Tree {
   [[nodiscard]] std::optional<PageId> descend(Key key, Read read) const;
   template <class HeaderOf>
   [[nodiscard]] Leaf leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const;
+  void note_near(PageId page, Key key = {}) const;
   void destroy(PageId page, const Branch& branch) const;
 
   client::Work* work_;

@@ -1,5 +1,6 @@
 #include <map>
 
+#include "base/steps.hpp"
 #include "rules/stage.hpp"
 
 namespace strake::sim {
@@ -85,7 +86,111 @@ TEST_P(Import, StillConflictsOverTheSameKey) {
   EXPECT_THROW(txn.commit(), Conflict);
 }
 
+TEST_P(Import, Q6ScansSeeWhatComesBackToEmptiedLeaves) {
+  edit(1500);
+  Model model = edited;
+  Transaction txn = a.db.begin();
+  Savepoint savepoint = txn.savepoint();
+  Model saved = model;
+  for (int round = 0; round < 400; ++round) {
+    const std::string from = dice.percent(50) ? "" : any_key('a');
+    const std::string before = std::max(from, any_key('c'));
+    const Model began(model.lower_bound(from), model.lower_bound(before));
+    auto expected = began.begin();
+    std::uint64_t left = dice.below(60);
+    for (const auto& binding : txn.scan(index, {from, before})) {
+      ASSERT_TRUE(expected != began.end());
+      ASSERT_EQ(binding.key, expected->first);
+      txn.unbind(index, expected->first);
+      model.erase(expected++->first);
+      if (dice.percent(20)) {  // This scan passes over it, and later ones must not.
+        const std::string key = any_key('d');
+        if (!model.contains(key)) txn.bind(index, key, model[key] = p);
+      }
+      if (left-- == 0) {
+        expected = began.end();
+        break;
+      }
+    }
+    ASSERT_TRUE(expected == began.end());
+    if (dice.percent(4)) {
+      txn.roll_back(savepoint);
+      model = saved;
+    } else if (dice.percent(1)) {
+      savepoint = txn.savepoint();
+      saved = model;
+    }
+  }
+  EXPECT_TRUE(scanned(txn) == model);
+  txn.drop_index("numbers");
+  EXPECT_THROW(std::ignore = txn.scan(index, {"", "0001"}), NotFound);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, Import, testing::Range<std::uint64_t>(0, 5));
+
+using IndexAsQueue = Stage;
+
+TEST_F(IndexAsQueue, Q6TakingTheFirstKeyVisitsFewLeaves) {
+  constexpr int count = 3000;
+  const auto key = [](int number) { return fmt::format("{:06}{}", number, std::string(200, '-')); };
+  const IndexId index = a.db.update([&](Transaction& txn) {
+    const IndexId made = txn.create_index("queue");
+    for (int i = 0; i < count; ++i) txn.bind(made, key(i), p);
+    return made;
+  });
+  Transaction txn = a.db.begin();
+  const auto take_first = [&] {
+    std::string first((*txn.scan(index).begin()).key);
+    txn.unbind(index, first);
+    return first;
+  };
+  const std::uint64_t before = steps_taken;
+  for (int i = 0; i < count; ++i) {
+    ASSERT_EQ(take_first(), key(i));
+    txn.bind(index, "!urgent", p);
+    ASSERT_EQ(take_first(), "!urgent");
+  }
+  EXPECT_LT(steps_taken - before, 10U * count);
+}
+
+class KeyConflict : public Stage {
+ protected:
+  using Body = std::function<void(Transaction&)>;
+
+  // What an update is told that has done `own` when another commits `rival`.
+  std::string complaint(const Body& own, const Body& rival) {
+    Transaction txn = a.db.begin();
+    own(txn);
+    set(txn, r, "1");
+    b.db.update(rival);
+    try {
+      txn.commit();
+    } catch (const Conflict& conflict) {
+      EXPECT_EQ(conflict.object(), ObjectId{});
+      return conflict.what();
+    }
+    return "no conflict";
+  }
+  std::string complaint(const Body& both) { return complaint(both, both); }
+
+  const IndexId index = a.db.update([](Transaction& txn) { return txn.create_index("numbers"); });
+};
+
+TEST_F(KeyConflict, U5NamesTheIndexAndTheKey) {
+  using testing::HasSubstr;
+  EXPECT_THAT(complaint([&](Transaction& txn) { txn.bind(txn.index("numbers").value(), "A", p); }),
+              HasSubstr(R"(the key "A" of index "numbers")"));
+  EXPECT_THAT(complaint([&](Transaction& txn) { std::ignore = txn.lookup(index, "B"); },
+                        [&](Transaction& txn) { txn.bind(index, "B", p); }),
+              HasSubstr(fmt::format(R"(the key "B" of index {})", fmt::underlying(index))));
+  EXPECT_THAT(complaint([&](Transaction& txn) { std::ignore = txn.scan(index, {"C"}); },
+                        [&](Transaction& txn) { txn.bind(index, "D", p); }),
+              HasSubstr(R"(a range of keys near "C" of index)"));
+  EXPECT_THAT(complaint([&](Transaction& txn) { txn.bind("pump", p); }),
+              HasSubstr(R"(the name "pump")"));
+  EXPECT_THAT(complaint([&](Transaction& txn) { txn.drop_index("numbers"); }),
+              HasSubstr(R"("numbers")"));
+}
 
 }  // namespace
 }  // namespace strake::sim
