@@ -11,6 +11,7 @@ for 1.2 s. CI found V2, when it refused unreleased work.
 | Freezing a process | It slept 200 ms, or not at all | It waits until the process has stopped |
 | Python's signals | A timer had to land inside the call | The signal is sent when the call first waits |
 | The benchmark's stalled run | The freeze had to land within 3 s | The run lasts 15 s |
+| The benchmark of every path | Under the thread sanitizer, at a load of 90 on 32 cores, its 25 s of work took over the 60 s that mean a hang | It has 300 s |
 | The benchmark of watches (V2) | It wanted news as soon as `update` returned | It waits for the news |
 
 **Left as it is.** `ALostClient` waits the promised ten seconds, which is what it tests.

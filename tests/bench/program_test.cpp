@@ -158,9 +158,10 @@ TEST_F(Program, LoadsOnlyOnce) {
 }
 
 TEST_F(Program, GetsTheRightAnswersOnEveryPath) {
-  const test::Ran ran = test::run(command("paths --quick"));
-  EXPECT_EQ(ran.code, 0) << ran.err;
-  EXPECT_THAT(ran.out, HasSubstr("OO7 tiny delete"));
+  // The thread sanitizer makes this 25 s of work for the processor, which other tests share.
+  const test::Process paths(command("paths --quick"));
+  EXPECT_EQ(paths.wait(5 * test::hang_time), 0) << paths.err();
+  EXPECT_THAT(paths.out(), HasSubstr("OO7 tiny delete"));
 }
 
 TEST(ProgramWithoutAModel, SaysToLoadOne) {
