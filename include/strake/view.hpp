@@ -79,6 +79,7 @@ class View {
  private:
   friend class Database;
   friend class Transaction;
+  friend class api::Attempt;
 
   explicit View(std::shared_ptr<api::Attempt> attempt);
   [[nodiscard]] api::Attempt& attempt() const;

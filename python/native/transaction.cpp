@@ -29,7 +29,8 @@ auto with_content(PyTransaction& self, py::handle data, F f) {
 
 py::object read_for_update(PyTransaction& self, ObjectId id) {
   const auto open = self.hold();
-  return to_bytes(call([&] { return static_cast<Transaction&>(*open->view).read_for_update(id); }));
+  return to_bytes(
+      open->call([&] { return static_cast<Transaction&>(*open->view).read_for_update(id); }));
 }
 
 // Calls `f(Transaction&, key...)`, where the key is a name, or an index and a key in it.

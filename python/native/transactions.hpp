@@ -1,4 +1,5 @@
 #pragma once
+#include "api/attempt.hpp"
 #include "native/convert.hpp"
 #include "native/handle.hpp"
 
@@ -13,10 +14,30 @@ struct Reading {
 
   std::shared_ptr<View> view;
   std::vector<Cursor> cursors{};
+
+  // An interrupted call drops its result. So it fails the transaction, even if what waited was
+  // another, of the library's own.
+  template <class F>
+  auto call(F f) const {
+    return python::call([&] {
+      const auto heed = [](const View* used) {
+        if (Call::current().interrupted()) api::Attempt::interrupt(*used);
+      };
+      const std::unique_ptr<const View, decltype(heed)> at_exit(view.get(), heed);
+      return f();
+    });
+  }
 };
 
 struct PyView : Handle<Reading> {
   explicit PyView(std::shared_ptr<View> view) : Handle({std::move(view)}, "transaction") {}
+
+  // Calls `f(Reading&)`, whose result must not point into the transaction.
+  template <class F>
+  auto use(F f) {
+    const Held open = hold();
+    return open->call([&] { return f(*open.value); });
+  }
 };
 
 struct PyTransaction : PyView {

@@ -27,12 +27,12 @@ py::object copy_out(View& view, Bytes bytes) {
 
 py::object read(PyView& self, ObjectId id) {
   const auto open = self.hold();
-  return copy_out(*open->view, call([&] { return open->view->read(id); }));
+  return copy_out(*open->view, open->call([&] { return open->view->read(id); }));
 }
 
 py::object find(PyView& self, ObjectId id) {
   const auto open = self.hold();
-  const auto bytes = call([&] { return open->view->find(id); });
+  const auto bytes = open->call([&] { return open->view->find(id); });
   return bytes ? copy_out(*open->view, *bytes) : py::none();
 }
 
@@ -52,7 +52,7 @@ template <auto get>
 py::list many(PyView& self, py::handle objects) {
   const auto ids = to_ids<ObjectId>(objects);
   const auto open = self.hold();
-  const auto found = call([&] {
+  const auto found = open->call([&] {
     open->view->prefetch(ids);
     std::vector<std::optional<Bytes>> all;
     all.reserve(ids.size());
@@ -68,9 +68,9 @@ py::object read_range(PyView& self, ObjectId id, py::handle offset, py::handle s
   const std::uint64_t from = to_size(offset);
   const std::uint64_t most = to_size(size);
   const auto open = self.hold();
-  const std::uint64_t whole = call([&] { return open->view->size(id); });
+  const std::uint64_t whole = open->call([&] { return open->view->size(id); });
   return new_bytes(std::min(most, whole - std::min(from, whole)), [&](std::span<std::byte> into) {
-    call([&] { return open->view->read_range(id, from, into); });
+    open->call([&] { return open->view->read_range(id, from, into); });
   });
 }
 
@@ -93,7 +93,7 @@ std::shared_ptr<PyScan> iterate(PyView& self, const char* type, Begin begin, Con
   iterator->next = [&self, keep = py::cast(self, py::return_value_policy::reference), scan,
                     pair = value_class(type), convert] {
     const auto open = self.hold();
-    const auto* entry = call([&] { return scan->next(); });
+    const auto* entry = open->call([&] { return scan->next(); });
     return entry != nullptr ? convert(pair, *entry) : py::object();
   };
   return iterator;

@@ -51,12 +51,16 @@ void Attempt::restore(Mark mark) {
   open_->known_file.reset();
 }
 
-void Attempt::spoil() noexcept {
+void Attempt::interrupt(const View& view) noexcept {
+  if (view.attempt_ && view.attempt_->is_open()) view.attempt_->spoil("interrupted");
+}
+
+void Attempt::spoil(const char* reason) noexcept {
   spoiled_ = true;
   client::Participant& participant = open_->work.participant();
   const auto lock = participant.lock();
   // So short a message needs no memory.
-  participant.footprint().fail({protocol::Cause::unavailable, "out of memory"});
+  participant.footprint().fail({protocol::Cause::unavailable, reason});
 }
 
 CommitNumber Attempt::commit() {

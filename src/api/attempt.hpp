@@ -3,6 +3,7 @@
 #include <map>
 
 #include <strake/errors.hpp>
+#include <strake/view.hpp>
 
 #include "api/key_errors.hpp"
 #include "api/objects.hpp"
@@ -76,6 +77,8 @@ class Attempt {
   void roll_back(std::uint64_t savepoint);
 
   [[nodiscard]] bool managed() const { return managed_; }
+  // Fails the transaction, unless it has ended, because a call's result has been dropped.
+  static void interrupt(const View& view) noexcept;
 
   // Ends it, whatever happens.
   CommitNumber commit();
@@ -95,7 +98,7 @@ class Attempt {
 
   [[nodiscard]] Mark mark() const { return {open_->work.mark(), open_->erased.size()}; }
   void restore(Mark mark);
-  void spoil() noexcept;
+  void spoil(const char* reason = "out of memory") noexcept;
   [[noreturn]] void refuse() const;
 
   std::optional<Open> open_;

@@ -120,7 +120,9 @@ ObjectId Transaction::create_near(ObjectId neighbour, Bytes bytes) & {
 
 ObjectId Transaction::reserve(FileId file, std::size_t size) & {
   api::check_object_size(size);
-  return place(attempt().open(), file, size);
+  Open& open = attempt().open();
+  api::require_file(open, file);
+  return open.work.reserve(file, Objects::stored_size(size));
 }
 
 void Transaction::create_at(ObjectId id, Bytes bytes) & {

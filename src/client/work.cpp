@@ -187,6 +187,17 @@ ObjectId Work::place_near(ObjectId neighbour, std::size_t size) {
   return take_id([&] { return next_near(neighbour, size); });
 }
 
+ObjectId Work::reserve(FileId file, std::size_t size) {
+  const ObjectId id = place(file, size);
+  taken_.pop_back();
+  return id;
+}
+
+void Work::roll_back(std::size_t mark) {
+  writes_.roll_back(mark);
+  while (!taken_.empty() && writes_.find(taken_.back()) == nullptr) taken_.pop_back();
+}
+
 void Work::adopt(ObjectId id) {
   // An id that it has erased itself was in use, or was taken here and is checked as such.
   if (writes_.find(id) != nullptr || adopted_.contains(id)) return;

@@ -77,13 +77,15 @@ class Work {
   // roll_back() undoes the writes made since a mark, unless forget_marks() has come between.
   // Locks stay, and so do the bytes returned.
   [[nodiscard]] std::size_t mark() const { return writes_.mark(); }
-  void roll_back(std::size_t mark) { writes_.roll_back(mark); }
+  void roll_back(std::size_t mark);
   void forget_marks() { writes_.forget_marks(); }
   [[nodiscard]] Baseline baseline() { return Baseline(writes_); }
 
   // New ids, for objects that will store `size` bytes.
   [[nodiscard]] ObjectId place(FileId file, std::size_t size);
   [[nodiscard]] ObjectId place_near(ObjectId neighbour, std::size_t size);
+  // One that may be used only through adopt(), by any transaction.
+  [[nodiscard]] ObjectId reserve(FileId file, std::size_t size);
   // Call before put() under an id that the user chose, and that find() has found absent (S7).
   void adopt(ObjectId id);
   // An empty page that nobody else will be given.
@@ -148,7 +150,7 @@ class Work {
   std::uint32_t releases_ = 0;
   std::uint64_t pool_generation_ = 0;  // Of the IdPool that its pages and serials came from.
   HashMap<FileId, OpenPage> open_pages_;
-  SmallVector<ObjectId, 8> taken_;
+  SmallVector<ObjectId, 8> taken_;  // For objects of its own making, in order.
   HashSet<ObjectId> adopted_;
   SoughtKeys sought_keys_;
 };

@@ -56,6 +56,25 @@ class LateSignals(ServerTest):
             self.assertEqual(self.read(self.bolt), ids[-1].encode())
 
 
+class HiddenWaits(ServerTest):
+    def test_r2_a_wait_of_the_librarys_own_fails_the_transaction_too(self):
+        def give_up(*_):
+            raise TimeoutError
+
+        uploads = [self.db.upload() for _ in range(5)]
+        for upload in uploads:
+            upload.append(bytes(2 << 20))
+        tx = self.db.begin()
+        for upload in uploads[:-1]:
+            tx.write(self.bolt, upload)
+        # The transaction has no room left for this one's end, which a hidden commit stores.
+        self.server.freeze()
+        with self.assertRaises(TimeoutError), signal_at_first_wait(give_up):
+            tx.write(self.bolt, uploads[-1])
+        self.server.thaw()
+        self.assertRaises(strake.Unavailable, tx.commit)
+
+
 class ShortWaits(ServerTest):
     def test_b2_a_signal_between_runs_starts_no_other(self):
         def give_up(*_):

@@ -195,6 +195,26 @@ TEST_F(Nested, F4SoIsOneThatWouldTakeTheIdOfItsNewObject) {
                        updating([&](Transaction& txn) { txn.create_at(made, {}); })));
 }
 
+TEST_F(Nested, R1MayWriteWhatAnInnerUpdateMadeUnderAnIdThatItDidNotUse) {
+  const auto reserved = [&](Transaction& txn) { return txn.reserve(file, 0); };
+  const auto undone = [&](Transaction& txn) {
+    const Savepoint before = txn.savepoint();
+    const ObjectId id = txn.create(file, {});
+    txn.roll_back(before);
+    return id;
+  };
+  for (const auto& take : std::vector<std::function<ObjectId(Transaction&)>>{reserved, undone}) {
+    ObjectId made{};
+    const Step link = [&](Transaction& txn) {
+      made = take(txn);
+      a.db.update([&](Transaction& inner) { inner.create_at(made, bytes_of("part")); });
+      set(txn, made, get(txn, made) + ", linked");
+    };
+    EXPECT_FALSE(refused(link, [] {}));
+    EXPECT_EQ(truth(made), "part, linked");
+  }
+}
+
 TEST_F(Nested, W13OtherUpdatesGoAhead) {
   EXPECT_FALSE(refused(read_p, [&] { a.increment(p2); }));
   EXPECT_FALSE(refused(write_p, updating(read_p)));
