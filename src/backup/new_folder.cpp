@@ -68,6 +68,7 @@ NewFolder::~NewFolder() {
 void NewDisk::make_folder(const std::string& folder) {
   if (!directory().contains(folder)) folder_.note(folder);
   PosixDisk::make_folder(folder);
+  for (const std::string& name : Ballast::names()) folder_.note(fs::path(folder) / name);
 }
 
 std::unique_ptr<File> NewDisk::create(const std::string& name) {

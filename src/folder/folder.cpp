@@ -11,6 +11,7 @@
 #include "net/tls.hpp"
 #include "store/posix_disk.hpp"
 #include "store/store.hpp"
+#include "store/unused.hpp"
 
 namespace strake {
 namespace {
@@ -65,6 +66,12 @@ Directory open_database(const fs::path& path) {
                   path.string(), keys_file));
 }
 
+void require_no_database(const fs::path& path) {
+  if (!find_database(path)) return;
+  throw WrongFolder(
+      fmt::format("{} holds a database; serve it, or choose another folder", path.string()));
+}
+
 auto find_account(Accounts& accounts, const std::string& name) {
   const auto found = accounts.by_name.find(name);
   if (found == accounts.by_name.end()) {
@@ -107,10 +114,7 @@ protocol::Credentials new_credentials() {
 }
 
 void Folder::create(const fs::path& path) {
-  if (find_database(path)) {
-    throw WrongFolder(
-        fmt::format("{} holds a database; serve it, or choose another folder", path.string()));
-  }
+  require_no_database(path);
   make_folder(path);
   const Directory folder(path);
   if (holds_backup(folder) || holds_archive(folder)) {
@@ -118,6 +122,8 @@ void Folder::create(const fs::path& path) {
         fmt::format("{} holds a backup or an archive; choose another folder", path.string()));
   }
   PosixDisk disk(folder);
+  require_no_database(path);        // Another may have finished before the lock was taken.
+  storage::remove_if_unused(disk);  // Or have been killed.
   try {
     Store::create(disk, net::random_number());
     complete(folder, new_credentials());

@@ -40,6 +40,12 @@ bool Ballast::needed_in(const Directory& folder) {
   return type == BTRFS_SUPER_MAGIC || type == XFS_SUPER_MAGIC;
 }
 
+std::vector<std::string> Ballast::names() {
+  std::vector<std::string> all(pieces);
+  for (unsigned piece = 0; piece < pieces; ++piece) all[piece] = name_of(piece);
+  return all;
+}
+
 Ballast::Ballast(Directory folder)
     : folder_(std::move(folder)),
       used_(folder_.contains(name_of(0)) && !folder_.contains(name_of(pieces - 1))) {}

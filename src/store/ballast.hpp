@@ -15,6 +15,8 @@ class Ballast {
   static constexpr const char* prefix = "ballast-";
 
   [[nodiscard]] static bool needed_in(const Directory& folder);
+  // Of the files that it may make.
+  [[nodiscard]] static std::vector<std::string> names();
   // Changes nothing.
   explicit Ballast(Directory folder);
 

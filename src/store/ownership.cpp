@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <charconv>
+#include <map>
 
 #include <fmt/format.h>
 
@@ -21,6 +22,7 @@ struct Mark {
 
   // The part is named twice, since two parts may be links to one folder.
   [[nodiscard]] std::string prefix() const { return fmt::format("{0}/{0}-owner-", part); }
+  [[nodiscard]] std::string draft() const { return prefix() + "new"; }
   [[nodiscard]] std::string name() const {
     return fmt::format("{}{:016x}-{:016x}-{:016x}", prefix(), owner, self, count);
   }
@@ -65,13 +67,39 @@ bool rename_mark(Disk& disk, const std::string& from, const Mark& to) {
   return true;
 }
 
-bool make_mark(Disk& disk, Mark mark) {
-  const std::string draft = mark.prefix() + "new";
-  const auto file = disk.create(draft);
-  if (!file) return false;
+// Gives its name, or nothing if there is no room.
+std::optional<std::string> make_mark(Disk& disk, const char* part) {
+  Mark mark{part, disk.fingerprint("")};
+  const auto file = disk.create(mark.draft());
+  if (!file) return std::nullopt;
   file->force();
-  mark.self = self_of(disk, mark.part, draft);
-  return rename_mark(disk, draft, mark);
+  mark.self = self_of(disk, part, mark.draft());
+  if (rename_mark(disk, mark.draft(), mark)) return mark.name();
+  disk.remove(mark.draft());
+  return std::nullopt;
+}
+
+void remove_marks(Disk& disk, const std::map<std::string, std::string>& parts_by_name) {
+  for (const auto& [name, part] : parts_by_name) {
+    disk.remove(name);
+    disk.force_folder(part);
+  }
+}
+
+// The first that is a copy, or null.
+const char* copied_part(Disk& disk, bool marked) {
+  std::uint64_t most = 0;
+  for (const char* part : store_folders) {
+    const std::vector<Mark> marks = marks_in(disk, part);
+    // A part with nothing in it is lost rather than copied, which recovery reports.
+    if (marks.empty() && marked && !holds_nothing(disk, part)) return part;
+    for (const Mark& mark : marks) {
+      // The first part's count is advanced first, and only once the root says `marked`.
+      if (marked && std::string_view(part) == first_part) most = mark.count;
+      if (marks.size() > 1 || mark.count > most || !is_true(disk, mark)) return part;
+    }
+  }
+  return nullptr;
 }
 
 void require_unshared(Disk& disk) {
@@ -106,31 +134,40 @@ void require_adoptable(Disk& disk) {
 
 void require_original(Disk& disk, bool marked) {
   require_unshared(disk);
-  std::uint64_t most = 0;
-  for (const char* part : store_folders) {
-    const std::vector<Mark> marks = marks_in(disk, part);
-    // A part with nothing in it is lost rather than copied, which recovery reports.
-    if (marks.empty() && marked && !holds_nothing(disk, part)) report_copy(disk, part);
-    for (const Mark& mark : marks) {
-      // The first part's count is advanced first, and only once the root says `marked`.
-      if (marked && std::string_view(part) == first_part) most = mark.count;
-      if (marks.size() > 1 || mark.count > most || !is_true(disk, mark)) report_copy(disk, part);
-    }
-  }
+  if (const char* part = copied_part(disk, marked)) report_copy(disk, part);
 }
 
+bool is_original(Disk& disk, bool marked) { return copied_part(disk, marked) == nullptr; }
+
+bool is_own_mark(Disk& disk, const std::string& name) {
+  const std::string part = name.substr(0, name.find('/'));
+  const auto is_it = [&](const Mark& mark) {
+    return mark.name() == name && mark.owner == disk.fingerprint("");
+  };
+  return name == Mark{part}.draft() || std::ranges::any_of(marks_in(disk, part), is_it);
+}
+
+// No old mark goes until every part has its new one.
 bool mark_parts(Disk& disk) {
-  return std::ranges::all_of(store_folders, [&](const char* part) {
-    const Mark wanted{part, disk.fingerprint("")};
+  std::map<std::string, std::string> added;
+  std::map<std::string, std::string> old;
+  for (const char* part : store_folders) {
     const std::vector<Mark> marks = marks_in(disk, part);
     if (marks.size() == 1 && marks[0].count == 0 && is_true(disk, marks[0])) {
       disk.force_folder(part);  // Whoever made it may have died before this.
-      return true;
+      continue;
     }
-    for (const Mark& mark : marks) disk.remove(mark.name());
-    if (!marks.empty()) disk.force_folder(part);
-    return make_mark(disk, wanted);
-  });
+    const auto name = make_mark(disk, part);
+    if (!name) {
+      remove_marks(disk, added);
+      return false;
+    }
+    for (const Mark& mark : marks) old.emplace(mark.name(), part);
+    // Where files have no fingerprints, it may have replaced one of the same name.
+    if (old.erase(*name) == 0) added.emplace(*name, part);
+  }
+  remove_marks(disk, old);
+  return true;
 }
 
 void advance_marks(Disk& disk) {

@@ -218,7 +218,7 @@ Store::~Store() = default;
 
 void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
   require_adoptable(disk);
-  Root root = read_root(disk);
+  const Root found = read_root(disk);
   // Whatever copied the files may have left them in memory.
   for (const char* folder : store_folders) {
     if (holds_nothing(disk, folder)) continue;
@@ -228,15 +228,18 @@ void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
     }
     disk.force_folder(folder);
   }
+  const auto file = open_existing(disk, root_name);
   if (new_history) {
     // The marks come last, so that a crash leaves a copy that is still not served.
+    Root root = found;
     root.identity.history = *new_history;
     root.must_draw_ids = true;
-    const auto file = open_existing(disk, root_name);
-    repair_root(*file, read_root(disk));
+    repair_root(*file, found);
     write_root(*file, root);
   }
-  if (!mark_parts(disk)) report_no_room(disk, state_folder);
+  if (is_original(disk, found.parts_marked) || mark_parts(disk)) return;
+  if (new_history) write_root(*file, found);
+  report_no_room(disk, state_folder);
 }
 
 CommitNumber Store::verify(Disk& disk, const OnProgress& progress) {

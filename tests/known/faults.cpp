@@ -9,8 +9,10 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <chrono>
+#include <csignal>
 #include <cstdlib>
 #include <filesystem>
 #include <string>
@@ -62,6 +64,9 @@ ssize_t pwritev2(int file, const iovec* pieces, int count, off_t offset, int fla
 }
 
 int fsync(int file) {
+  static std::atomic<int> forces = 0;  // Here $FAULT_DETAIL is how many it lives through.
+  if (strikes("killed") && std::to_string(forces++) == setting("FAULT_DETAIL"))
+    kill(getpid(), SIGKILL);
   if (strikes("slow-force", file)) std::this_thread::sleep_for(3s);
   return real(fsync, "fsync")(file);
 }

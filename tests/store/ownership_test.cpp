@@ -101,6 +101,32 @@ TEST_F(StoreCopy, W7ANewHistorySurvivesAPowerCutAtAnyStep) {
   EXPECT_GT(steps, 10);
 }
 
+TEST_F(StoreCopy, H3AnAdoptionThatFindsNoRoomChangesNothing) {
+  const auto state_of = [](SimDisk& disk) {
+    return std::tuple(disk.list("state"), disk.list("pages"), disk.list("log"),
+                      disk.contents("state/root"));
+  };
+  for (const auto history : {std::optional<std::uint64_t>(), std::optional<std::uint64_t>(99)}) {
+    for (int renames = 0; renames < std::ssize(store_folders); ++renames) {
+      const auto copy = rig.disk.copy();
+      const auto before = state_of(*copy);
+      copy->before = [&copy, left = renames](const SimDisk::Operation& operation) mutable {
+        if (operation.kind == Call::rename && left-- == 0) copy->set_most_names(0);
+        return false;
+      };
+      EXPECT_THROW(Store::adopt(*copy, history), StorageFull);
+      EXPECT_TRUE(state_of(*copy) == before) << renames;
+    }
+  }
+}
+
+TEST_F(StoreCopy, H3TheOriginalIsAdoptedWithNoRoom) {
+  rig.store.reset();
+  rig.disk.set_most_names(0);
+  Store::adopt(rig.disk, {});
+  rig.restart();
+}
+
 TEST_F(StoreCopy, W7TheOriginalIsNoCopyAfterKilledStartsAndAPowerCut) {
   struct Killed {};
   // Just before the nth force of a folder, when a name has changed in memory only.

@@ -9,7 +9,6 @@
 namespace strake::storage {
 namespace {
 
-constexpr std::string_view segment_prefix = "log/segment-";
 constexpr const char* unfinished = "log/segment-new";
 constexpr std::uint64_t fill_bytes = 512 << 10;
 

@@ -7,6 +7,7 @@
 
 namespace strake::storage {
 
+inline constexpr std::string_view segment_prefix = "log/segment-";
 // The log's files: equal, consecutively numbered and made ahead of need.
 //
 // 1. A segment gets its name only once it has its full size.
