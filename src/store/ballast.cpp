@@ -53,11 +53,13 @@ Ballast::Ballast(Directory folder)
 // The first piece stays, to show the next run that the others have been used.
 bool Ballast::give_way() {
   const std::lock_guard lock(mutex_);
-  for (unsigned piece = pieces - 1; piece > 0; --piece) {
+  for (unsigned piece = pieces - 1; piece > 0 && !write_lost_; --piece) {
     if (!folder_.remove(name_of(piece))) continue;
     used_ = true;
     whole_ = false;
-    return syncfs(folder_.descriptor()) == 0;  // Only then can the space be used again.
+    // Only then can the space be used again. It reports a lost write of any file, but only once.
+    write_lost_ = syncfs(folder_.descriptor()) != 0;
+    return !write_lost_;
   }
   return false;
 }

@@ -20,7 +20,8 @@ class Ballast {
   // Changes nothing.
   explicit Ballast(Directory folder);
 
-  // Frees a little room, unless none is left.
+  // Frees a little room, unless none is left or the file system has lost a write since the folder
+  // was opened. So after it succeeds, even a force may be tried again.
   [[nodiscard]] bool give_way();
   // Whether some has been given up and not taken back, in this run or an earlier one.
   [[nodiscard]] bool used() const { return used_; }
@@ -32,7 +33,21 @@ class Ballast {
   std::atomic<bool> used_ = false;
   std::mutex mutex_;  // Guards the files, and the rest.
   bool whole_ = false;
+  bool write_lost_ = false;
   std::optional<Time> looked_;
 };
+
+// Makes a system call, and repeats it while it lacks room and `ballast`, which may be null, gives
+// some. Returns its last result, with errno as that left it.
+template <class Call>
+auto with_room(const std::shared_ptr<Ballast>& ballast, Call call) {
+  for (;;) {
+    const auto result = call();
+    const int error = errno;
+    if (result < 0 && is_no_room(error) && ballast && ballast->give_way()) continue;
+    errno = error;
+    return result;
+  }
+}
 
 }  // namespace strake

@@ -5,6 +5,7 @@
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <random>
@@ -120,7 +121,12 @@ void PosixDisk::remove(const std::string& name) {
   if (!held(name).remove(file_of(name))) throw_disk_error("remove", path(name), ENOENT);
 }
 
-void PosixDisk::force_folder(const std::string& folder) { held(folder).force(); }
+void PosixDisk::force_folder(const std::string& folder) {
+  const Directory& it = held(folder);
+  if (with_room(ballast_for(folder), [&] { return fsync(it.descriptor()); }) != 0) {
+    throw_disk_error("force", it.path());
+  }
+}
 
 std::uint64_t PosixDisk::free_bytes(const std::string& folder) { return held(folder).free_bytes(); }
 

@@ -81,7 +81,8 @@ class PosixFile final : public File {
   }
 
   void truncate(std::uint64_t size) override {
-    if (ftruncate(file_.get(), static_cast<off_t>(size)) != 0) throw_disk_error("shorten", path_);
+    const auto shorten = [&] { return ftruncate(file_.get(), static_cast<off_t>(size)); };
+    if (with_room(ballast_, shorten) != 0) throw_disk_error("shorten", path_);
   }
 
   void read(std::span<const Read> reads) override {
@@ -103,7 +104,8 @@ class PosixFile final : public File {
   void write_forced(std::uint64_t offset, Bytes bytes) override { write(offset, bytes, RWF_DSYNC); }
 
   void force() override {
-    if (fsync(file_.get()) != 0) throw_disk_error("force", path_);
+    if (with_room(ballast_, [&] { return fsync(file_.get()); }) != 0)
+      throw_disk_error("force", path_);
   }
 
  private:
@@ -153,11 +155,10 @@ class PosixFile final : public File {
     while (!bytes.empty()) {
       // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): iovec has no const form.
       const iovec piece{const_cast<std::byte*>(bytes.data()), bytes.size()};
-      const ssize_t wrote = pwritev2(file_.get(), &piece, 1, static_cast<off_t>(offset), flags);
-      if (const int error = errno; wrote < 0) {
-        if (is_no_room(error) && ballast_ && ballast_->give_way()) continue;
-        throw_disk_error("write", path_, error);
-      }
+      const ssize_t wrote = with_room(ballast_, [&] {
+        return pwritev2(file_.get(), &piece, 1, static_cast<off_t>(offset), flags);
+      });
+      if (wrote < 0) throw_disk_error("write", path_);
       offset += wrote;
       bytes = bytes.subspan(wrote);
     }

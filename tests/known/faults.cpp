@@ -22,6 +22,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables): two calls share it.
+std::atomic<bool> synced = false;
+
 std::string setting(const char* name) {
   const char* value = secure_getenv(name);
   return value == nullptr ? "" : value;
@@ -68,7 +71,19 @@ int fsync(int file) {
   if (strikes("killed") && std::to_string(forces++) == setting("FAULT_DETAIL"))
     kill(getpid(), SIGKILL);
   if (strikes("slow-force", file)) std::this_thread::sleep_for(3s);
+  if ((strikes("no-room-to-force", file) || strikes("lost-write", file)) && !synced) {
+    errno = ENOSPC;
+    return -1;
+  }
   return real(fsync, "fsync")(file);
+}
+
+int syncfs(int file) noexcept {
+  if (!synced.exchange(true) && strikes("lost-write")) {
+    errno = ENOSPC;
+    return -1;
+  }
+  return real(syncfs, "syncfs")(file);
 }
 
 // Asks no name server. Every name has the address 127.0.0.1, after 127.0.0.2 or after a delay.

@@ -5,10 +5,13 @@ import shutil
 
 import strake
 from harness import (
+    Fault,
     Server,
     attempt,
+    cli,
     fill,
     make_objects,
+    read,
     real_disk,
     skip_without,
     succeed,
@@ -59,3 +62,26 @@ def check_full_disk_after_a_copy(disk, copy, remove):
 def test_xfs_after_a_reflinking_copy():
     disk = real_disk("mkfs.xfs", "-m", "reflink=1")
     check_full_disk_after_a_copy(disk, ("cp", "-a", "--reflink=always", disk / "db"), ("rm", "-r"))
+
+
+def test_btrfs_after_a_snapshot():
+    disk, subvolume = real_disk("mkfs.btrfs", "--mixed"), ("btrfs", "subvolume")
+    check_full_disk_after_a_copy(disk, (*subvolume, "snapshot", disk), (*subvolume, "delete", "-c"))
+
+
+def test_force_that_lacks_room():
+    server = Server(folder=real_disk("mkfs.xfs") / "db")
+    [part] = make_objects(server.connect(), data=b"steel")
+    for place in ("log/segment", "state/root", "db/pages"):
+        server.kill()
+        server.launcher = Fault("no-room-to-force", place).begin().launcher
+        server.start()
+        assert read(server.connect(), part) == b"steel"
+
+
+def test_force_that_lost_a_write_is_not_repeated():
+    server = Server(folder=real_disk("mkfs.xfs") / "db")
+    server.stop()
+    fault = Fault("lost-write", "log/segment").begin()
+    done = cli("serve", server.folder, "--listen", server.address, launcher=fault.launcher)
+    assert "cannot force" in done.stderr, done.stderr
