@@ -46,7 +46,7 @@ void erase_objects(Open& open, FileId file) {
     for (const Object& object : known.objects()) {
       open.objects.erase(object_id(step->id, object.serial), object);
     }
-    if (!step->page.whole()) open.work.erase_lost(step->id);
+    if (!step->page.whole()) open.work.erase_lost(step->id, Page());
   }
 }
 

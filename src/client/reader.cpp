@@ -32,6 +32,8 @@ void for_each_run(std::span<const ObjectId> ids, Each each) {
   }
 }
 
+bool is_whole(const Page* image) { return image != nullptr && image->whole(); }
+
 }  // namespace
 
 Reader::Reader(Client& client, Participant& participant, SerialOrders& orders)
@@ -43,28 +45,33 @@ Reader::Reader(Client& client, Participant& participant, SerialOrders& orders)
 
 std::optional<Object> Reader::find_slowly(ObjectId id, bool for_update) {
   const PageId page = page_of(id);
-  if (const Page* seen = is_view_ ? image_of(page) : nullptr) {
+  if (const Page* seen = is_view_ ? image_of(page) : nullptr; is_whole(seen)) {
     viewed_id_ = page;
     viewed_ = seen;
     return find_in_page(*viewed_, serial_of(id));
   }
+  // The error may have passed, so only the server says that an object is lost.
+  bool fetched = false;
+  const auto answers = [&](const Page& image) { return fetched || !image.is_lost(serial_of(id)); };
   for (Lock lock(client_.mutex_);; for_update = false) {
     participant_.raise_failure();
     if (!footprint_.locking) {
-      if (const Page* image = view_page(page, serial_of(id)))
+      if (const Page* image = view_page(page, serial_of(id)); image != nullptr && answers(*image))
         return find_in_page(*image, serial_of(id));
     } else if (!for_update) {
       Footprint::Hold& hold = footprint_.holds[page];
-      if (hold.image && hold.locked.contains(serial_of(id)))
+      if (hold.image && hold.locked.contains(serial_of(id)) && answers(*hold.image))
         return find_in_page(*hold.image, serial_of(id));
       if (retain(page, hold)) return read_retained(id, hold);
-      if (scanned_ && scanned_->first == page) {  // The file's lock covers it.
+      // The file's lock covers the page that a scan is at.
+      if (scanned_ && scanned_->first == page && answers(scanned_->second)) {
         replace_image(hold, scanned_->second);
         hold.locked = ObjectSet::all();
         continue;
       }
     }
     fetch_object(lock, id, for_update);
+    fetched = true;
   }
 }
 
@@ -168,13 +175,13 @@ bool Reader::prefetch(std::span<const ObjectId> ids, std::size_t page_bytes) {
   std::vector<ObjectId> missing;
   for_each_run(ids, [&](PageId page, auto run) {
     const bool has =
-        footprint_.locking ? retain(page, footprint_.holds[page]) : view_page(page) != nullptr;
+        footprint_.locking ? retain(page, footprint_.holds[page]) : is_whole(view_page(page));
     if (!has) missing.insert(missing.end(), run.begin(), run.end());
   });
   std::vector<Wanted> wanted;
   for (auto& [page, objects] : by_page(std::move(missing))) {
     const Footprint::Hold* hold = footprint_.locking ? &footprint_.holds.at(page) : nullptr;
-    if (hold != nullptr && hold->image && hold->locked.contains(objects)) continue;
+    if (hold != nullptr && is_whole(image_of(page)) && hold->locked.contains(objects)) continue;
     if (hold == nullptr) objects = {};  // A view locks nothing.
     add_wanted(wanted, page, objects);
   }
@@ -238,7 +245,7 @@ std::vector<Page> Reader::read_pages(std::span<const PageId> pages, bool bulk,
 std::optional<Page> Reader::whole_page(PageId page) {
   Session& session = client_.current_->session;
   if (!footprint_.locking) {
-    if (const Page* seen = image_of(page)) return *seen;
+    if (const Page* seen = image_of(page); is_whole(seen)) return *seen;
     const Page* image = session.for_view(footprint_, page, client_.now());
     if (image == nullptr) return std::nullopt;
     viewed_ = nullptr;
@@ -246,7 +253,7 @@ std::optional<Page> Reader::whole_page(PageId page) {
     return *image;
   }
   Footprint::Hold& hold = footprint_.holds[page];
-  if (hold.image && hold.locked.is_all()) return hold.image;
+  if (is_whole(image_of(page)) && hold.locked.is_all()) return hold.image;
   const Page* image = session.retained(page, client_.now());
   if (image == nullptr) return std::nullopt;
   if (hold.image) replace_image(hold, *image);
@@ -324,7 +331,8 @@ void Reader::fetch_and_keep(Lock& lock, std::span<const Wanted> wanted, FetchOpt
   for (std::size_t i = 0; images && i < wanted.size(); ++i) {
     if (footprint_.locking) {
       replace_image(footprint_.holds.at(wanted[i].page), (*images)[i]);
-    } else if (auto& seen = footprint_.seen[wanted[i].page]; !seen) {
+    } else if (auto& seen = footprint_.seen[wanted[i].page]; !seen || !seen->whole()) {
+      if (seen) retired_.push_back(std::move(*seen));
       seen = std::move((*images)[i]);  // Reading ahead may bring a page whose bytes are in use.
     }
   }

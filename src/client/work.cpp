@@ -136,10 +136,8 @@ void Work::put(ObjectId id, Kind kind, Bytes bytes) {
 
 void Work::erase(ObjectId id) { write(page_of(id), {serial_of(id)}); }
 
-void Work::erase_lost(PageId page) {
-  const Page image = read_page(page);
-  if (image.whole()) return;
-  const Page known = Remnant::known_part(image);
+void Work::erase_lost(PageId page, const Page& known) {
+  std::ignore = read_page(page);  // This locks all of it.
   if (known.count() == 0) erase(object_id(page, 0));
   for (const Object& object : known.objects()) {
     put(object_id(page, object.serial), object.kind, object.bytes);

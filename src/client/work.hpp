@@ -67,8 +67,9 @@ class Work {
     write(page_of(id), writes_.patched(id, old_size, now, from, to));
   }
   void erase(ObjectId id);
-  // Erases whatever a damaged page has lost, so that the commit leaves it whole.
-  void erase_lost(PageId page);
+  // Erases all but the `known` objects of a page that was found damaged, even if it can be read by
+  // now. The commit leaves it whole.
+  void erase_lost(PageId page, const Page& known);
   // The next `bytes` that it writes do not count against its limit. False if too many have not.
   [[nodiscard]] bool exempt(std::size_t bytes) { return writes_.exempt(bytes); }
   // About how large the page is with this transaction's changes. Locks nothing.

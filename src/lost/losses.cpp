@@ -82,7 +82,7 @@ class Eraser {
     } else {
       for (const PageId page : damaged) name_page(page);
     }
-    for (const PageId page : damaged) update_.erase_lost(page);
+    for (const PageId page : damaged) update_.erase_lost(page, wreck_.page(page));
   }
 
   [[nodiscard]] const std::vector<std::string>& losses() const { return losses_; }

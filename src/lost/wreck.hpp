@@ -1,6 +1,8 @@
 #pragma once
 #include <set>
 
+#include <strake/errors.hpp>
+
 #include "client/work.hpp"
 
 namespace strake::lost {
@@ -17,10 +19,14 @@ class Wreck {
   }
 
   [[nodiscard]] const std::set<PageId>& damaged() const { return damaged_; }
-  // Throws Corrupt for damage that has come since.
+  // Throws Corrupt for damage that has come since, and Conflict for damage that has passed.
   [[nodiscard]] Page page(PageId id) const {
-    const Page page = update_.read_page(id);
-    return damaged_.contains(id) ? Remnant::known_part(page) : page;
+    Page page = update_.read_page(id);
+    if (!damaged_.contains(id)) return page;
+    if (page.whole()) {
+      throw Conflict("a damaged page can be read again. Run the command again", object_id(id, 0));
+    }
+    return Remnant::known_part(page);
   }
   [[nodiscard]] FileId file_of(PageId page) const { return extents_.at(extent_of(page)).file; }
 

@@ -108,8 +108,9 @@ class Draft {
   std::map<Serial, std::vector<std::byte>> patched_;
 };
 
-// What is lost is accounted for within this many bytes, which no page's growth has counted.
-constexpr std::size_t most_for_a_loss = limits::mib;
+// No page's growth has counted the list of its lost serials. Once that takes this many bytes, an
+// erased object may still be called lost, until the page is mended.
+constexpr std::size_t most_for_lost_serials = limits::mib;
 
 void account_for(const Record& record, Bytes encoded, Remnant::Loss& loss) {
   const Serial serial = record.object.serial;
@@ -119,9 +120,8 @@ void account_for(const Record& record, Bytes encoded, Remnant::Loss& loss) {
 
   const std::array erase{serial, describe(Operation::erase, {}, 0)};
   const Bytes kept = patches ? encoded : std::as_bytes(std::span(erase));
-  if (loss.records.size() + kept.size() > most_for_a_loss) loss.location = 0;
   if (loss.location != 0) loss.records.insert(loss.records.end(), kept.begin(), kept.end());
-  if (!patches && loss.serials.ranges().size() * sizeof(ObjectSet::Range) < most_for_a_loss) {
+  if (!patches && loss.serials.ranges().size() * sizeof(ObjectSet::Range) < most_for_lost_serials) {
     loss.serials.remove({serial, serial});
   }
 }
@@ -210,6 +210,15 @@ Page apply_redo(const Page& base, std::span<const Bytes> changes) {
   Draft draft(base);
   for (const Bytes change : changes) draft.apply(change);
   return draft.finish();
+}
+
+Bytes first_records(Bytes records, std::size_t size) {
+  std::size_t end = 0;
+  for (Decoder decoder(records); !decoder.done() && end < size;) {
+    const Bytes bytes = next_record(decoder).object.bytes;
+    end = bytes.data() + bytes.size() - records.data();
+  }
+  return records.first(end);
 }
 
 Page mend(const Remnant& left, const Page& damaged) {

@@ -64,6 +64,8 @@ class RedoBuilder {
 
 // `base` after each of `changes`, the `records` of its PageRedos, oldest first.
 [[nodiscard]] Page apply_redo(const Page& base, std::span<const Bytes> changes);
+// The fewest whole records at the front that take `size` bytes, or else all.
+[[nodiscard]] Bytes first_records(Bytes records, std::size_t size);
 // The page that a remnant stands for, given the image that was damaged.
 [[nodiscard]] Page mend(const Remnant& left, const Page& damaged);
 

@@ -15,7 +15,8 @@ struct Remnant {
     std::string cause;                     // For the user. It names the place.
     ObjectSet serials = ObjectSet::all();  // Those of which nothing is known.
     bool one_object = false;  // The page holds no other, so a put or an erase makes it whole.
-    // The damaged image, as its row of the page table had it. Zero if it is of no more use.
+    // The damaged image, as its row of the page table had it. That may be a remnant too. Zero in a
+    // reader's copy, which keeps no records.
     CommitNumber commit = 0;
     std::uint64_t location = 0;
     // What has happened to that image's objects: redo records, in the order of their commits.
@@ -31,6 +32,8 @@ struct Remnant {
   [[nodiscard]] static std::optional<Remnant> of(const Page& page);
   // A whole page, if no serial is lost.
   [[nodiscard]] Page as_page() const;
+  // Whether anything is known of the page's objects.
+  [[nodiscard]] bool tells_anything() const { return objects.size() > 0 || !loss.serials.is_all(); }
   // The objects that are known, of any page.
   [[nodiscard]] static Page known_part(const Page& page);
 };

@@ -106,20 +106,62 @@ bool Cleaner::build_and_write(std::vector<Recipe> recipes, Output& output) {
 
 bool Cleaner::write(Stream stream, std::span<const Image> images, std::uint64_t bytes_per_write,
                     Output& output) {
-  const auto place = [&](const Image& image, Location location) {
-    output.all_placed &=
-        contents_.index.place(image, location, stream == Stream::cleaned, output.mends);
-    output.bytes += location.size();
-  };
   while (!images.empty()) {
     std::size_t count = 0;
-    for (std::uint64_t size = 0; count < images.size() && size < bytes_per_write;) {
+    for (std::uint64_t size = 0;
+         count < images.size() && size < bytes_per_write && !needs_layers(images[count].page);) {
       size += images[count++].page.size();
     }
-    if (!contents_.file.write(stream, images.first(count), output.spare, place)) return false;
+    const bool written = count == 0 ? write_in_layers(stream, images[count++], output)
+                                    : write_and_place(stream, images.first(count), {}, output);
+    if (!written) return false;
     images = images.subspan(count);
   }
   return true;
+}
+
+bool Cleaner::write_and_place(Stream stream, std::span<const Image> images,
+                              std::span<const Location> layers, Output& output) {
+  return contents_.file.write(stream, images, output.spare, [&](const Image& image, Location at) {
+    output.all_placed &=
+        contents_.index.place(image, at, stream == Stream::cleaned, output.mends, layers);
+    output.bytes += at.size();
+  });
+}
+
+std::uint64_t Cleaner::layer_bytes() const {
+  return std::min<std::uint64_t>(contents_.file.slabs().slab_bytes() / 4, limits::mib);
+}
+
+bool Cleaner::needs_layers(const Page& page) const {
+  return !page.whole() && Remnant::parse(page.encoded()).loss.records.size() > layer_bytes();
+}
+
+bool Cleaner::write_in_layers(Stream stream, const Image& image, Output& output) {
+  Remnant top = Remnant::parse(image.page.encoded());
+  const std::vector<std::byte> records = std::exchange(top.loss.records, {});
+  std::vector<Location> layers;
+  const auto rest_on = [&](const Image& /*layer*/, Location location) {
+    layers.push_back(location);
+    top.loss.commit = image.commit;
+    top.loss.location = location.bits();
+  };
+  bool written = true;
+  for (Bytes rest = records; written && !rest.empty();) {
+    const Bytes some = first_records(rest, layer_bytes());
+    rest = rest.subspan(some.size());
+    const Remnant layer{.loss = {.cause = top.loss.cause,
+                                 .one_object = top.loss.one_object,
+                                 .commit = top.loss.commit,
+                                 .location = top.loss.location,
+                                 .records = {some.begin(), some.end()}}};
+    const std::array one{Image{image.id, image.commit, layer.as_page()}};
+    written = contents_.file.write(stream, one, output.spare, rest_on);
+  }
+  const std::array one{Image{image.id, image.commit, top.as_page()}};
+  written = written && write_and_place(stream, one, layers, output);
+  for (const Location layer : layers) contents_.file.slabs().release(layer);
+  return written;
 }
 
 Progress Cleaner::compact(bool eager, std::uint64_t bytes_per_write) {

@@ -43,10 +43,17 @@ class Cleaner {
     Slabs::Index spare = Slabs::reserve;  // As in PageFile::write().
   };
   [[nodiscard]] Output begin_output() const { return {contents_.index.damage().mends()}; }
-  // Both fail if the disk has no room.
+  // These fail if the disk has no room.
   [[nodiscard]] bool build_and_write(std::vector<Recipe> recipes, Output& output);
   [[nodiscard]] bool write(Stream stream, std::span<const Image> images,
                            std::uint64_t bytes_per_write, Output& output);
+  [[nodiscard]] bool write_and_place(Stream stream, std::span<const Image> images,
+                                     std::span<const Location> layers, Output& output);
+  // No image could hold all the redo that a remnant may keep. So that goes into remnants of its
+  // own, the oldest at the bottom, each of which names the one below as its damaged image.
+  [[nodiscard]] bool write_in_layers(Stream stream, const Image& image, Output& output);
+  [[nodiscard]] bool needs_layers(const Page& page) const;
+  [[nodiscard]] std::uint64_t layer_bytes() const;
   // A later version that would serve every snapshot that needs this image.
   [[nodiscard]] std::optional<Image> successor(const Image& image);
   [[nodiscard]] std::vector<Image> images_in(Slabs::Index slab, std::uint64_t bytes_per_read);

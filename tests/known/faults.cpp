@@ -15,6 +15,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <filesystem>
+#include <mutex>
 #include <string>
 #include <thread>
 
@@ -50,6 +51,20 @@ void wait_out_a_stall(int file) {
   while (strikes("stall", file)) std::this_thread::sleep_for(20ms);
 }
 
+// Holds reads up on a disk that is slow but takes any number at once, or on one that takes 500 a
+// second in the order of their arrival.
+void wait_for_reads(int file, long count) {
+  wait_out_a_stall(file);
+  if (strikes("slow-read", file)) std::this_thread::sleep_for(45ms);
+  if (!strikes("few-reads", file)) return;
+  static std::mutex mutex;
+  static std::chrono::steady_clock::time_point free_at;
+  std::unique_lock lock(mutex);
+  const auto done = free_at = std::max(free_at, std::chrono::steady_clock::now()) + count * 2ms;
+  lock.unlock();
+  std::this_thread::sleep_until(done);
+}
+
 }  // namespace
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's are reserved.
@@ -57,7 +72,11 @@ void wait_out_a_stall(int file) {
 extern "C" {
 
 ssize_t pread(int file, void* into, size_t size, off_t offset) {
-  wait_out_a_stall(file);
+  wait_for_reads(file, 1);
+  if (strikes("bad-read", file)) {
+    errno = EIO;
+    return -1;
+  }
   return real(pread, "pread")(file, into, size, offset);
 }
 
@@ -117,7 +136,9 @@ int epoll_ctl(int epoll, int operation, int file, epoll_event* event) noexcept {
 }
 
 int io_submit(void* context, long count, iocb** requests) {
-  wait_out_a_stall(static_cast<int>((*requests)->aio_fildes));
+  const int file = static_cast<int>((*requests)->aio_fildes);
+  wait_for_reads(file, count);
+  if (strikes("bad-read", file)) return -EIO;
   return real(io_submit, "io_submit")(context, count, requests);
 }
 

@@ -18,13 +18,17 @@ class W5 : public Stage {
     while (status()["store"]["checkpoint"] < written) c.write({r}, std::string(1500, 'r'));
   }
 
-  // Restarts the server with a bit flipped in every image of the page.
-  void damage(PageId page) {
-    server.stop(Crash::kill);
+  // Flips a bit in every image of the page, or flips it back.
+  void flip(PageId page) {
     auto& images = server.disk().contents("pages/images");
     for (std::size_t at = 0; at < images.size(); at += 64) {
       if (load<PageId>(&images[at + 12]) == page) images[at] ^= std::byte{1};
     }
+  }
+
+  void damage(PageId page) {
+    server.stop(Crash::kill);
+    flip(page);
     start_server();
   }
 
@@ -93,6 +97,38 @@ TEST_F(W5, WhatIsLostCanBeErasedAndDropped) {
   EXPECT_THROW((void)truth(p), Corrupt);
   b.db.update([&](Transaction& txn) { txn.drop_file("p"); });
   expect_all_well();
+}
+
+TEST_F(W5, H4AViewReadsOnOnceTheErrorHasPassed) {
+  clean();
+  const auto through_an_error = [&](auto read) {
+    damage(page_of(p));
+    Actor(world, "viewer").db.view([&](View& view) {
+      EXPECT_THROW(read(view), Corrupt);
+      flip(page_of(p));
+      EXPECT_NO_THROW(read(view));
+    });
+  };
+  through_an_error([&](View& view) { (void)view.read(p); });
+  through_an_error([&](View& view) { view.prefetch(std::array{p, p2}); });
+}
+
+TEST_F(W5, H4ADropLeavesNothingWheneverTheErrorPasses) {
+  const auto usual = server.disk().before;
+  for (int reads = 1; reads <= 20; ++reads) {
+    const ObjectId id = a.db.update(
+        [&](Transaction& txn) { return txn.create(txn.create_file("doomed"), bytes_of("0")); });
+    clean();
+    damage(page_of(id));
+    int left = reads;
+    server.disk().before = [&](const auto& operation) {
+      if (operation.name == "pages/images" && --left == 0) flip(page_of(id));
+      return usual(operation);
+    };
+    b.db.update([&](Transaction& txn) { txn.drop_file("doomed"); });
+    server.disk().before = usual;
+    EXPECT_THROW((void)truth(id), NotFound) << "after " << reads << " reads";
+  }
 }
 
 TEST_F(W5, D5ALostObjectThatIsClaimedIsNotDropped) {

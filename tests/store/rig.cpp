@@ -145,11 +145,14 @@ void Rig::idle() const {
   for (std::uint64_t i = 0; i <= 2 * options.quiet_steps; ++i) settle();
 }
 
-void Rig::restart(bool power_loss) {
+void Rig::reopen(bool power_loss) {
   store.reset();
   if (power_loss) disk.crash();
   store = std::make_unique<Store>(disk, options, ++epoch_);
+}
 
+void Rig::restart(bool power_loss) {
+  reopen(power_loss);
   const CommitNumber recovered = store->newest().commit();
   ASSERT_GE(recovered, acknowledged_) << "an acknowledged commit is lost";
   ASSERT_LE(recovered, ids_.size());

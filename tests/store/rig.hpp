@@ -45,7 +45,9 @@ class Rig {
   // Maintains for as long as it takes the store to find itself quiet, and settles.
   void idle() const;
 
-  // Drops the store, cuts the power if asked, opens it again and checks all that it holds.
+  // Drops the store, cuts the power if asked, and opens it again.
+  void reopen(bool power_loss = true);
+  // The same, and then checks all that it holds.
   void restart(bool power_loss = true);
   // Checks pages and their versions against the model.
   void verify_page(PageId page, const Snapshot& state);

@@ -32,11 +32,7 @@ class StoreBadImage : public testing::Test {
     }
   }
 
-  void reopen() {
-    rig.store.reset();
-    rig.disk.crash();
-    rig.store = std::make_unique<Store>(rig.disk, rig.options, ++epoch);
-  }
+  void reopen() { rig.reopen(); }
 
   // Takes all redo so far into images, and out of the log.
   void carry_on() {
@@ -59,7 +55,6 @@ class StoreBadImage : public testing::Test {
 
   Rig rig{1};
   const std::string doomed = "!doomed";
-  std::uint64_t epoch = 1;
 };
 
 TEST_F(StoreBadImage, W5WholeWritesAndErasesStayReadable) {
@@ -125,6 +120,25 @@ TEST_F(StoreBadImage, E23NothingIsLostIfTheErrorPasses) {
   rig.verify_page(page, rig.store->newest());
 }
 
+TEST_F(StoreBadImage, H4NothingIsLostHoweverManyKeysCameAndWent) {
+  // As in a leaf, where serials are hashes.
+  for (Serial from = 10; from < 300'000; from += 20'000) {
+    RedoBuilder redo;
+    for (Serial serial = from; serial < from + 20'000; serial += 2) {
+      redo.erase(object_id(page, serial));
+    }
+    ASSERT_EQ(rig.commit({{redo.finish()}, {{object_id(page, from), std::nullopt}}}),
+              Admission::granted);
+  }
+  carry_on();
+  reopen();
+  ASSERT_FALSE(read().whole());
+  EXPECT_EQ(read(object_id(page, 10)), std::nullopt);
+
+  set_bad(false);
+  rig.verify_page(page, rig.store->newest());
+}
+
 TEST_F(StoreBadImage, E23OnlyABadSectorCountsAsDamageToAReader) {
   set_bad(false);
   rig.disk.before = [](const SimDisk::Operation& operation) {
@@ -174,6 +188,91 @@ TEST(StoreBadImages, E23SpellsOfReadErrorsLoseNothing) {
     for (int i = 0; i < 3; ++i) rig.idle();
     EXPECT_EQ(rig.store->status().damage, "");
     rig.restart();
+  }
+}
+
+// A random walk through spells of read errors, with bursts of patches to one object, snapshots that
+// outlast the spells, and restarts in their midst.
+class Spells {
+ public:
+  explicit Spells(std::uint64_t seed) : rig_(seed, options(seed)) {
+    rig_.commit(Rig::put(chunk, text_));
+    rig_.churn(30);
+    rig_.disk.before = [this](const SimDisk::Operation& operation) {
+      return operation.kind == SimDisk::Operation::Kind::read && operation.name == "pages/images" &&
+             rig_.draw(100) < percent_;
+    };
+  }
+
+  void weather_one() {
+    percent_ = rig_.draw(2) == 0 ? 100 : 70;
+    for (int steps = 0; steps < 8; ++steps) step();
+    percent_ = 0;
+    if (rig_.draw(2) == 0) rig_.idle();
+    rig_.churn(static_cast<int>(rig_.draw(60)));  // This reuses what has been freed.
+    for (const Snapshot& view : views_) rig_.verify(view);
+    rig_.verify(rig_.store->newest());
+    std::erase_if(views_, [&](const Snapshot& /*view*/) { return rig_.draw(2) == 0; });
+  }
+
+  void expect_all_well() {
+    views_.clear();
+    for (int i = 0; i < 3; ++i) rig_.idle();
+    const StoreStatus before = rig_.store->status();
+    EXPECT_EQ(before.damage, "");
+    rig_.restart();
+    rig_.idle();
+    EXPECT_EQ(before.live_bytes, rig_.store->status().live_bytes) << "a place is still kept";
+  }
+
+ private:
+  static constexpr ObjectId chunk = object_id(2000, 0);
+
+  static StoreOptions options(std::uint64_t seed) {
+    StoreOptions options = StoreOptions::tiny();
+    options.memory_bytes = seed % 2 == 0 ? 128 << 10 : 4 << 20;
+    options.old_version_bytes = 1 << 30;
+    return options;
+  }
+
+  void step() {
+    switch (rig_.draw(6)) {
+      case 0: return reopen();
+      case 1: return patch(rig_.draw(4) == 0 ? 150 : 5);
+      case 2: return rig_.idle();
+      case 3: return views_.push_back(rig_.store->newest());
+      default: return rig_.churn(10);
+    }
+  }
+
+  void patch(int times) {
+    for (int i = 0; i < times; ++i) {
+      const std::size_t offset = rig_.draw(text_.size() / 2);
+      const std::string bytes(1 + rig_.draw(20'000), static_cast<char>(rig_.draw(256)));
+      RedoBuilder redo;
+      redo.patch(chunk, offset, std::as_bytes(std::span(bytes)), /*extends=*/true);
+      text_.replace(offset, bytes.size(), bytes);
+      ASSERT_EQ(rig_.commit({{redo.finish()}, {{chunk, text_}}}), Admission::granted);
+    }
+  }
+
+  void reopen() {
+    views_.clear();
+    rig_.reopen();
+  }
+
+  Rig rig_;
+  std::string text_ = std::string(10'000, 't');
+  std::uint64_t percent_ = 0;
+  std::vector<Snapshot> views_;
+};
+
+TEST(StoreBadImages, H4SpellsOfReadErrorsCostNoPatchAndNoView) {
+  for (std::uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Spells spells(seed);
+    for (int i = 0; i < 4; ++i) spells.weather_one();
+    spells.expect_all_well();
   }
 }
 

@@ -27,18 +27,43 @@ void Damage::restore(const std::vector<DamagedImage>& images) {
   any_ = !pages_.empty();
 }
 
-void Damage::mend(PageId page) {
+void Damage::mend(PageId page, CommitNumber commit) {
   if (!any_) return;
   const std::lock_guard lock(mutex_);
   const auto found = pages_.extract(page);
   if (!found) return;
   for (DamagedImage& image : found.mapped()) {
+    keep(page, image.location, commit);
     slabs_.release(Location(image.location));
     mended_.push_back(std::move(image));
   }
   any_ = !pages_.empty();
   changed_ = true;
   ++mends_;
+}
+
+void Damage::keep_for_old_versions(PageId page, Location location, CommitNumber until) {
+  const std::lock_guard lock(mutex_);
+  keep(page, location.bits(), until);
+}
+
+void Damage::keep(PageId page, std::uint64_t location, CommitNumber until) {
+  const auto [entry, added] = kept_.try_emplace({page, location}, until);
+  if (added) slabs_.retain(Location(location));
+  entry->second = std::max(entry->second, until);
+  any_kept_ = true;
+}
+
+void Damage::drop_old_versions(PageId page, CommitNumber oldest) {
+  if (!any_kept_) return;
+  const std::lock_guard lock(mutex_);
+  for (auto entry = kept_.lower_bound({page, 0});
+       entry != kept_.end() && entry->first.first == page;) {
+    const bool needed = oldest < entry->second;
+    if (!needed) slabs_.release(Location(entry->first.second));
+    entry = needed ? std::next(entry) : kept_.erase(entry);
+  }
+  any_kept_ = !kept_.empty();
 }
 
 bool Damage::has(PageId page) const {

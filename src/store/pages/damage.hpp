@@ -14,7 +14,8 @@ struct DamagedImage {
 };
 
 // The pages that have been found damaged, until a whole image of each is stored. The place of a
-// damaged image is not reused meanwhile, since the error may pass. No I/O. Thread-safe.
+// damaged image is not reused meanwhile, since the error may pass, nor while an old version may
+// rest on it. No I/O. Thread-safe.
 class Damage {
  public:
   explicit Damage(Slabs& slabs) : slabs_(slabs) {}
@@ -23,8 +24,12 @@ class Damage {
   void add(DamagedImage image);
   // During recovery: the list of a checkpoint. Their places are left for the caller to count.
   void restore(const std::vector<DamagedImage>& images);
-  // Once the page's row names a whole image.
-  void mend(PageId page);
+  // Once the page's row names a whole image, of this commit.
+  void mend(PageId page, CommitNumber commit);
+  // For a place that only the page's versions before `until` need. It must still be in use.
+  void keep_for_old_versions(PageId page, Location location, CommitNumber until);
+  // Once the page has no version before `oldest`.
+  void drop_old_versions(PageId page, CommitNumber oldest);
 
   [[nodiscard]] bool empty() const { return !any_; }
   [[nodiscard]] bool has(PageId page) const;
@@ -45,11 +50,16 @@ class Damage {
   [[nodiscard]] bool changed() const { return changed_; }
 
  private:
+  void keep(PageId page, std::uint64_t location, CommitNumber until);  // Needs the mutex.
+
   Slabs& slabs_;
-  mutable std::mutex mutex_;  // Guards the next two.
+  mutable std::mutex mutex_;  // Guards the next three.
   std::map<PageId, std::vector<DamagedImage>> pages_;
   std::vector<DamagedImage> mended_;  // Since the last checkpoint began.
+  // For each page and location, its `until`. No restart needs these.
+  std::map<std::pair<PageId, std::uint64_t>, CommitNumber> kept_;
   std::atomic<bool> any_ = false;
+  std::atomic<bool> any_kept_ = false;
   std::atomic<bool> changed_ = false;
   std::atomic<std::uint64_t> encoded_bytes_ = 0;
   std::atomic<std::uint64_t> mends_ = 0;

@@ -8,6 +8,8 @@ class Location {
  public:
   static constexpr std::uint64_t unit = 64;  // Of both offset and size.
   static constexpr std::size_t bytes = 7;
+  static constexpr int size_bits = 17;
+  static constexpr std::uint64_t largest = ((1U << size_bits) - 1) * unit;
 
   Location() = default;
   explicit Location(std::uint64_t bits) : bits_(bits) {}
@@ -21,7 +23,6 @@ class Location {
   bool operator==(const Location&) const = default;
 
  private:
-  static constexpr int size_bits = 17;
   std::uint64_t bits_ = 0;
 };
 

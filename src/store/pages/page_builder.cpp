@@ -15,6 +15,15 @@ namespace {
       "again, or split it into shorter ones");
 }
 
+// Only the store has a use for the means of mending a page, which may be large.
+Page for_a_reader(Page page) {
+  auto left = Remnant::of(page);
+  if (!left) return page;
+  left->loss.location = 0;
+  left->loss.records.clear();
+  return left->as_page();
+}
+
 }  // namespace
 
 Image PageBuilder::cook(const Recipe& recipe) {
@@ -36,6 +45,7 @@ std::vector<Page> PageBuilder::read(std::span<const PageId> ids, const Snapshot&
     if (!bulk && recipe.source.commit != 0) {
       index_.remember({recipe.id, recipe.source.commit, *recipe.start});
     }
+    recipe.start = for_a_reader(std::move(*recipe.start));
     pages.push_back(serve(std::move(recipe)));
   }
   return pages;
@@ -118,19 +128,28 @@ std::optional<Page> PageBuilder::remnant_for(const Recipe& recipe) {
 }
 
 Page PageBuilder::try_to_mend(PageId id, Page page) {
-  // The damaged image may itself be a remnant.
-  for (std::set<std::uint64_t> tried{0};;) {
-    const auto left = Remnant::of(page);
-    if (!left || !tried.insert(left->loss.location).second) break;
-    const ImageAddress address{id, left->loss.commit, Location(left->loss.location)};
-    const auto damaged = file_.read({&address, 1}).front();
-    if (!damaged) break;
-    Page mended = mend(*left, *damaged);
-    if (mended.size() > limits::spilled_page) break;
-    probe<"damaged image read after all">();
-    page = std::move(mended);
+  if (page.whole()) return page;
+  // Each of these rests on the next, and the last on `bottom`.
+  std::vector<Remnant> layers;
+  std::optional bottom = page;
+  for (std::set<std::uint64_t> tried{0}; bottom && !bottom->whole();) {
+    const Remnant::Loss& loss = layers.emplace_back(Remnant::parse(bottom->encoded())).loss;
+    const ImageAddress address{id, loss.commit, Location(loss.location)};
+    bottom = tried.insert(loss.location).second ? file_.read({&address, 1}).front() : std::nullopt;
   }
-  return page;
+  if (!bottom) {
+    // Layers that hold only records are of no use yet, and stay as they are.
+    while (!layers.empty() && !layers.back().tells_anything()) layers.pop_back();
+    if (layers.size() < 2) return page;
+    bottom = layers.back().as_page();
+    layers.pop_back();
+  }
+  for (; !layers.empty(); layers.pop_back()) bottom = mend(layers.back(), *bottom);
+  // What was written meanwhile may have filled the page twice over.
+  const std::uint64_t room = bottom->whole() ? Location::largest : limits::spilled_page;
+  if (PageFile::stored_size({.page = Remnant::known_part(*bottom)}) > room) return page;
+  probe<"damaged image read after all">();
+  return *bottom;
 }
 
 std::vector<Image> PageBuilder::build(std::vector<Recipe> recipes) {

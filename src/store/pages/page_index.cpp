@@ -49,7 +49,19 @@ class PageIndex::Access {
     cache_grew_ = true;
   }
 
-  void prune() { dropped_ = chain().prune(id_, index_.snapshots_); }
+  void prune() {
+    dropped_ = chain().prune(id_, index_.snapshots_);
+    index_.damage_.drop_old_versions(id_, chain().up_to_base().front().commit);
+  }
+
+  // Holds on to a place, which a remnant of the version at `commit` rests on.
+  void keep_under_remnant(CommitNumber commit, Location location, const std::string& cause) {
+    if (const CommitNumber base = chain().base().commit; commit < base) {
+      index_.damage_.keep_for_old_versions(id_, location, base);
+    } else {
+      index_.damage_.add({id_, location.bits(), cause});
+    }
+  }
 
   // The row is listed as changed before the image that it named is released, so the checkpoint
   // that frees the image's slab also publishes the row.
@@ -156,11 +168,12 @@ bool PageIndex::holds(const ImageAddress& address) {
 bool PageIndex::in_memory(PageId id) { return Access(*this, id).chain().in_memory(); }
 
 bool PageIndex::note_damage(const Recipe& recipe, const std::string& cause) {
-  const Access access(*this, recipe.id);
-  const Version& base = access.chain().base();
-  if (recipe.commit < base.commit) return true;
-  if (base.commit != recipe.source.commit || base.location != recipe.source.location) return false;
-  damage_.add({recipe.id, base.location.bits(), cause});
+  Access access(*this, recipe.id);
+  const Version* source = access.chain().exactly(recipe.source.commit);
+  if (source == nullptr || source->location != recipe.source.location) return false;
+  const CommitNumber base = access.chain().base().commit;
+  if (source->commit < base && recipe.commit >= base) return false;
+  access.keep_under_remnant(recipe.commit, source->location, cause);
   return true;
 }
 
@@ -170,20 +183,22 @@ void PageIndex::remember(const Image& image) {
   if (Version* version = access.chain().exactly(image.commit)) access.cache(*version, image);
 }
 
-bool PageIndex::place(const Image& image, Location location, bool cache, std::uint64_t mends) {
+bool PageIndex::place(const Image& image, Location location, bool cache, std::uint64_t mends,
+                      std::span<const Location> layers) {
   bool accepted = false;
   {
     Access access(*this, image.id);
     Chain& chain = access.chain();
     accepted = image.page.whole() || mends == damage_.mends();
     if (Version* version = accepted ? chain.exactly(image.commit) : nullptr) {
+      for (const Location layer : layers) access.keep_under_remnant(image.commit, layer, {});
       const CommitNumber former_base = chain.base().commit;
       if (version->change.only_in_log()) log_.release(version->change.place);
       location = chain.store(*version, location);
       chain.note_size(image.commit, image.page.size());
       if (version == &chain.base()) {
         access.publish_base();
-        if (image.page.whole()) damage_.mend(image.id);
+        if (image.page.whole()) damage_.mend(image.id, image.commit);
       }
       if (cache) access.cache(*version, image);
       access.prune();

@@ -52,15 +52,18 @@ class PageIndex {
   [[nodiscard]] bool in_memory(PageId id);
   [[nodiscard]] Damage& damage() { return damage_; }
   [[nodiscard]] const Damage& damage() const { return damage_; }
-  // Adds the recipe's source to the damage, unless only snapshots see it. Fails if it has moved.
+  // Keeps the place of the recipe's source, and adds it to the damage unless only snapshots see it.
+  // Fails if it has moved.
   [[nodiscard]] bool note_damage(const Recipe& recipe, const std::string& cause);
 
   // Offers a built image to the cache.
   void remember(const Image& image);
   // Takes over a stored copy of a version. If that is unfolded, it becomes the base.
   // `mends` is the damage's count from before the image was built. If that has changed, a remnant
-  // is refused, since it could take the place of the page that was mended.
-  [[nodiscard]] bool place(const Image& image, Location location, bool cache, std::uint64_t mends);
+  // is refused, since it could take the place of the page that was mended. The `layers` that a
+  // remnant rests on are kept as a damaged image is, and the caller still releases them.
+  [[nodiscard]] bool place(const Image& image, Location location, bool cache, std::uint64_t mends,
+                           std::span<const Location> layers);
   // Drops the page's old versions that no snapshot needs any more.
   void prune(PageId id);
   // Shares memory out anew, given the heap's size if that is known, and trims the cache to suit.

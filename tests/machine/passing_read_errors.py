@@ -1,0 +1,34 @@
+"""Reads of the page file that fail for a while cost nothing once they succeed again."""
+
+import os
+
+from harness import HANG_TIME, MIB, Fault, Server, make_objects, read, within
+
+
+def cleaned(server):
+    return within(HANG_TIME, lambda: server.status()["store"]["cleaner_lag_bytes"] == 0)
+
+
+def test_h4_many_patches_in_the_log():
+    errors = Fault("bad-read", "pages/images")
+    server = Server(launcher=errors.launcher)
+    db = server.connect(timeout=HANG_TIME)
+    data = bytearray(os.urandom(200_000))
+    [large] = make_objects(db, 1, data)
+    commit = server.status()["commit"]
+    make_objects(db, 20, bytes(MIB), "filler")  # So that a checkpoint is worth writing.
+    assert within(HANG_TIME, lambda: server.status()["store"]["checkpoint"] >= commit)
+    for turn in range(100):
+        data[turn : turn + 30_000] = patch = os.urandom(30_000)
+        db.update(lambda tx, turn=turn, patch=patch: tx.patch(large, turn, patch))
+    server.kill()
+
+    errors.begin()
+    server.start()
+    assert cleaned(server)
+    errors.end()
+    assert read(server.connect(timeout=HANG_TIME), large) == data
+    assert within(HANG_TIME, lambda: not server.status()["problems"])
+    server.kill()
+    server.start()
+    assert read(server.connect(timeout=HANG_TIME), large) == data
