@@ -64,19 +64,38 @@ Caches::Use Caches::use_of(const protocol::PageRequest& request, bool unchanged)
   return ranges.size() == 1 && ranges[0].first == ranges[0].last ? Use::piecemeal : Use::first;
 }
 
-Standing Caches::publish(const PageRedo& redo, CommitNumber commit, SessionId writer, Time now) {
+std::size_t Caches::outdate(PageId page, CommitNumber commit, SessionId writer, Time now) {
   SmallVector<Session*, 128> outdated;
-  copies_.invalidate(redo.page, {writer, now}, [&](SessionId id) {
+  copies_.invalidate(page, {writer, now}, [&](SessionId id) {
     const Session* holder = outdated.emplace_back(sessions_.find(id));
     warm_one(holder->open);
     warm_one(holder->notices.changes);
   });
   for (Session* holder : outdated) {
-    if (holder->open) holder->notices.changes.push_back({redo.page, commit});
+    if (holder->open) holder->notices.changes.push_back({page, commit});
   }
-  if (!outdated.empty()) {
+  return outdated.size();
+}
+
+void Caches::prepare(PageId page, SessionId writer, Preparation& preparation, Time now) {
+  ++steps_taken;
+  const std::size_t cost = copies_.cost_of_invalidating(page, writer);
+  if (preparation.steps_left + cost <= settings_.steps_per_turn) {
+    preparation.steps_left += cost;
+    return;
+  }
+  probe<"copies outdated early">();
+  preparation.outdated[page] = outdate(page, visible_.commit() + 1, writer, now);
+}
+
+Standing Caches::publish(const PageRedo& redo, CommitNumber commit, SessionId writer,
+                         const Preparation& preparation, Time now) {
+  const std::size_t* early = find_in(preparation.outdated, redo.page);
+  const std::size_t outdated =
+      outdate(redo.page, commit, writer, now) + (early != nullptr ? *early : 0);
+  if (outdated > 0) {
     history_.follow(redo.page, commit - 1);
-    hot_pages_.note(redo.page, writer, outdated.size(), now);
+    hot_pages_.note(redo.page, writer, outdated, now);
   }
   history_.record(redo.page, commit, writer, now, redo.changed());
   return copies_.standing(redo.page, writer);

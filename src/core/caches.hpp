@@ -2,6 +2,7 @@
 #include "core/callbacks.hpp"
 #include "core/change_history.hpp"
 #include "core/hot_pages.hpp"
+#include "core/transaction.hpp"
 
 namespace strake::core {
 
@@ -12,14 +13,21 @@ class Caches {
   Caches(const Settings& settings, Store& store, Sessions& sessions, CopyTable& copies,
          const Callbacks& callbacks);
 
+  using Preparation = Transaction::Preparation;
+
   // The newest state that clients may see (S1).
   [[nodiscard]] const Snapshot& visible() const { return visible_; }
   void set_visible(Snapshot state);
 
   // Replies with the pages as they are in `state`.
   void serve(Asker asker, const protocol::Fetch& fetch, const Snapshot& state, Time now);
+  // Call for each page of a commit, once all of its callbacks are settled. If it would leave
+  // publish() more than a turn's work, this tells the page's other holders now that their copies
+  // are good only through the visible state. That is true whether or not the commit follows.
+  void prepare(PageId page, SessionId writer, Preparation& preparation, Time now);
   // Takes in one page of a forced commit, and gives the standing of the writer's copy.
-  Standing publish(const PageRedo& redo, CommitNumber commit, SessionId writer, Time now);
+  Standing publish(const PageRedo& redo, CommitNumber commit, SessionId writer,
+                   const Preparation& preparation, Time now);
   // One of the objects that a visible commit after `horizon` may have changed.
   [[nodiscard]] std::optional<ObjectId> overwritten(std::span<const protocol::PageObjects> reads,
                                                     CommitNumber horizon) const;
@@ -39,6 +47,8 @@ class Caches {
                                  const Snapshot& state, Time now);
   [[nodiscard]] static Use use_of(const protocol::PageRequest& request, bool unchanged);
   Standing track(PageId page, SessionId session, Use use, Time now);
+  // Tells others that their copies are not current in `commit`, and says how many there were.
+  std::size_t outdate(PageId page, CommitNumber commit, SessionId writer, Time now);
   [[nodiscard]] bool worth_retaining(PageId page, SessionId session, Use use, Time now) const;
 
   const Settings& settings_;

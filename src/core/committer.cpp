@@ -165,7 +165,10 @@ void Committer::certify(Transaction& transaction, Time now) {
     transaction.phase = Phase::certifying;
     transaction.waiting_since = now;
     transaction.search_for_deadlock = true;
-    transactions_.locks().await_certification(transaction);
+  }
+  if (!transactions_.locks().await_certification(transaction, settings_.steps_per_turn)) {
+    probe<"certification paused">();
+    return transactions_.wake_at(transaction.id(), now);
   }
   const std::uint64_t enough = steps_taken + settings_.steps_per_turn;
   while (transaction.called_back < transaction.pages.size()) {
@@ -176,6 +179,14 @@ void Committer::certify(Transaction& transaction, Time now) {
     callbacks_.start(transaction.pages[transaction.called_back++], transaction.session, now);
   }
   if (!ready(transaction, now) || transaction.throttled) return;
+  Transaction::Preparation& preparation = transaction.preparation;
+  for (const std::size_t prepared = preparation.pages;
+       preparation.pages < transaction.pages.size();) {
+    if (steps_taken >= enough && preparation.pages > prepared) {
+      return transactions_.wake_at(transaction.id(), now);
+    }
+    caches_.prepare(transaction.pages[preparation.pages++], transaction.session, preparation, now);
+  }
   const bool large = transaction.parts.size() > 1;
   Queue& queue = large ? large_ : small_;
   if (queue.empty() && (large || small_may_pass(now)) && enter_log(transaction, now)) return;
@@ -191,9 +202,13 @@ bool Committer::small_may_pass(Time now) const {
 }
 
 bool Committer::ready(Transaction& transaction, Time now) {
+  const std::size_t enough = transaction.settled + settings_.steps_per_turn;
   while (transaction.settled < transaction.pages.size() &&
          callbacks_.settled(transaction.pages[transaction.settled], transaction.id())) {
-    ++transaction.settled;
+    if (++transaction.settled == enough && enough < transaction.pages.size()) {
+      transactions_.wake_at(transaction.id(), now);
+      return false;
+    }
   }
   // Every answer may wake it, and it would gain nothing by overruling readers before the last.
   const bool settled = transaction.settled == transaction.pages.size();
@@ -303,8 +318,8 @@ void Committer::publish(Transaction& transaction, CommitNumber commit, Time now)
   protocol::Committed reply{.commit = commit};
   reply.standings.reserve(transaction.parts.front().pages().size());
   transaction.for_each_page([&](const PageRedo& redo) {
-    callbacks_.finish(redo.page);
-    reply.standings.push_back(caches_.publish(redo, commit, transaction.session, now));
+    reply.standings.push_back(
+        caches_.publish(redo, commit, transaction.session, transaction.preparation, now));
     watches_.publish(redo, commit, now);
   });
   sessions_.set_visible(commit);

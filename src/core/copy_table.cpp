@@ -31,6 +31,7 @@ Standing CopyTable::track(PageId page, SessionId session, bool retain) {
   }
   Holder& holder = run.holders[position];
   holder.cached |= bit(page);
+  run.ever_cached |= bit(page);
   if (retain) {
     holder.retained |= bit(page);
     run.ever_retained |= bit(page);
@@ -60,6 +61,15 @@ bool CopyTable::forget(SessionId session, std::size_t& budget) {
   if (!own.empty()) return false;
   runs_of_.erase(session);
   return true;
+}
+
+std::size_t CopyTable::cost_of_invalidating(PageId page, SessionId writer) const {
+  const Run* run = find_in(runs_, run_of(page));
+  if (run == nullptr || (run->ever_cached & bit(page)) == 0) return 0;
+  const auto copies = std::ranges::count_if(run->holders, [&](const Holder& holder) {
+    return (holder.cached & bit(page)) != 0 && holder.session != writer;
+  });
+  return copies + run->holders.size() / holders_per_step;
 }
 
 CopyTable::Writer CopyTable::last_writer(PageId page) const {

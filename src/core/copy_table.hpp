@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/check.hpp"
+#include "base/steps.hpp"
 #include "core/session.hpp"
 
 namespace strake::core {
@@ -49,20 +50,31 @@ class CopyTable {
     Run* run = find_in(runs_, run_of(page));
     if (run == nullptr) return;
     run->writer = writer;
+    if ((run->ever_cached & bit(page)) == 0) return;
+    run->ever_cached &= ~bit(page);
+    steps_taken += run->holders.size() / holders_per_step;
     for (Holder& holder : run->holders) {
-      if ((holder.cached & bit(page)) == 0 || holder.session == writer.session) continue;
+      if ((holder.cached & bit(page)) == 0) continue;
+      if (holder.session == writer.session) {
+        run->ever_cached |= bit(page);
+        continue;
+      }
+      ++steps_taken;
       check((holder.retained & bit(page)) == 0, "C3: a page changes under no retained lock");
       holder.cached &= ~bit(page);
       each(holder.session);
     }
   }
 
+  // The steps that invalidate() would take.
+  [[nodiscard]] std::size_t cost_of_invalidating(PageId page, SessionId writer) const;
   [[nodiscard]] Writer last_writer(PageId page) const;
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] bool nearly_full() const { return load() >= capacity_ - capacity_ / 4; }
 
  private:
   using RunIndex = std::uint32_t;
+  static constexpr std::size_t holders_per_step = 32;  // That are only looked at.
 
   struct Holder {
     SessionId session = 0;
@@ -73,6 +85,7 @@ class CopyTable {
   struct Run {
     std::vector<Holder> holders;      // By session.
     std::uint64_t ever_retained = 0;  // Since the page was last recalled.
+    std::uint64_t ever_cached = 0;    // Since it was last invalidated.
     Writer writer;
 
     [[nodiscard]] auto position(SessionId session) const {

@@ -25,7 +25,8 @@ bool LockTable::any_holder(const Locker& locker, const Entry& entry, const Lock&
   const bool writers_only = entry.granule.level == Level::page && !lock.certified;
   return std::ranges::any_of(writers_only ? entry.writers : entry.holds, [&](const Hold* hold) {
     const auto serial = hold->locker != &locker ? conflict(lock, hold->lock) : std::nullopt;
-    return serial && visit(Blocker{hold->locker, object_in(entry.granule, *serial), hold->since});
+    return serial && !hold->locker->released_ &&
+           visit(Blocker{hold->locker, object_in(entry.granule, *serial), hold->since});
   });
 }
 

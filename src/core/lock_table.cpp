@@ -5,6 +5,7 @@
 #include "base/buffer.hpp"
 #include "base/check.hpp"
 #include "base/probe.hpp"
+#include "base/steps.hpp"
 
 namespace strake::core {
 namespace {
@@ -25,7 +26,10 @@ bool LockTable::acquire(Locker& locker, Granule granule, const Lock& lock, Time 
   Entry& entry = entry_for(granule);
   const std::uint64_t ticket = queued ? locker.waits_.front().ticket : 0;
   if (must_wait(locker, entry, lock, ticket)) {
-    if (!queued) enqueue(locker.waits_.emplace_back(Wait{&locker, &entry, lock}));
+    if (!queued) {
+      enqueue(locker.waits_.emplace_back(Wait{&locker, &entry, lock}));
+      unsettle(locker.waits_.back());
+    }
     return false;
   }
   grant(locker, entry, queued ? locker.waits_.front().lock : lock, now);
@@ -38,7 +42,7 @@ std::optional<ObjectId> LockTable::overwritten(const Locker& reader, PageId page
   const auto* entry = find_in(entries_, Granule::of(page));
   if (entry == nullptr) return std::nullopt;
   for (const Hold* hold : (*entry)->writers) {
-    if (hold->locker == &reader || !hold->lock.certified) continue;
+    if (hold->locker == &reader || !hold->lock.certified || hold->locker->released_) continue;
     if (const auto serial = read.overlap(hold->lock.write.objects)) return object_id(page, *serial);
   }
   return std::nullopt;
@@ -59,11 +63,22 @@ void LockTable::impose(Locker& locker, Granule granule, const Lock& lock, Time n
   grant(locker, entry_for(granule), lock, now);
 }
 
+std::span<LockTable::Hold* const> LockTable::next_holds(Locker& locker, std::size_t most) {
+  if (locker.pass_.empty()) {
+    locker.pass_.reserve(locker.holds_.size());
+    for (const auto& [granule, hold] : locker.holds_) locker.pass_.push_back(hold.get());
+  }
+  const std::size_t count = std::min(most, locker.pass_.size() - locker.passed_);
+  return {locker.pass_.data() + std::exchange(locker.passed_, locker.passed_ + count), count};
+}
+
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): it changes the table's entries.
-void LockTable::await_certification(Locker& locker) {
-  check(!locker.waiting(), "a locker certifies only once it has all its locks");
-  locker.waits_.reserve(locker.holds_.size());
-  for (const auto& [granule, hold] : locker.holds_) {
+bool LockTable::await_certification(Locker& locker, std::size_t most) {
+  if (locker.pass_.empty()) {
+    check(!locker.waiting(), "a locker certifies only once it has all its locks");
+    locker.waits_.reserve(locker.holds_.size());
+  }
+  for (const Hold* hold : next_holds(locker, most)) {
     if (hold->lock.write.empty()) continue;
     if (!hold->lock.bars_readers) begin_relay(*hold);
     Wait& wait = locker.waits_.emplace_back();
@@ -71,8 +86,10 @@ void LockTable::await_certification(Locker& locker) {
     wait.entry = hold->entry;
     wait.lock.write = hold->lock.write;
     wait.lock.certified = true;
+    enqueue(wait);
+    if (must_wait(locker, *wait.entry, wait.lock, wait.ticket)) unsettle(wait);
   }
-  for (Wait& wait : locker.waits_) enqueue(wait);
+  return locker.passed_ == locker.pass_.size();
 }
 
 // The last writer in the queue is left out, so nobody is overruled for barring readers who would
@@ -113,14 +130,30 @@ void LockTable::release_reads(Locker& locker) {
   wake_watchers(locker);
 }
 
-void LockTable::release(Locker& locker) {
-  stop_waiting(locker);
-  for (const auto& [granule, hold] : locker.holds_) warm_one(*hold);
-  for (const auto& [granule, hold] : locker.holds_) warm_one(*hold->entry);
-  for (const auto& [granule, hold] : locker.holds_) drop(*hold);
-  locker.holds_.clear();
+bool LockTable::release(Locker& locker, std::size_t most) {
+  const auto end_pass = [&] {
+    locker.pass_.clear();
+    locker.passed_ = 0;
+  };
+  if (!std::exchange(locker.released_, true)) {
+    stop_waiting(locker);
+    wake_watchers(locker);
+    end_pass();
+  }
+  const auto holds = next_holds(locker, most);
+  for (const Hold* hold : holds) warm_one(*hold);
+  for (const Hold* hold : holds) warm_one(*hold->entry);
+  for (Hold* hold : holds) {
+    ++steps_taken;
+    const Granule granule = hold->entry->granule;
+    drop(*hold);
+    locker.holds_.erase(granule);
+  }
   shrink_if_sparse(entries_);
-  wake_watchers(locker);
+  if (!locker.holds_.empty()) return false;
+  end_pass();
+  locker.released_ = false;
+  return true;
 }
 
 LockTable::Entry& LockTable::entry_for(Granule granule) {
@@ -203,7 +236,6 @@ void LockTable::enqueue(Wait& wait) {
   auto& queue = wait.entry->queue;
   wait.ticket = queue.empty() ? 1 : queue.back()->ticket + 1;
   queue.push_back(&wait);
-  unsettle(wait);
   if (wait.lock.certified) insert(wait.entry->barring, wait);
   if (wait.lock.write.empty()) insert(wait.entry->readers, wait);
   if (!wait.lock.only_intends()) ++wait.entry->explicit_waits;

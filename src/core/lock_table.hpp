@@ -1,5 +1,7 @@
 #pragma once
+#include <limits>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/containers.hpp"
@@ -48,8 +50,11 @@ struct Blocker {
 // 6. Writers that queue for one object go in relays, with no readers between them. Otherwise each
 //    would outwait a new crowd of readers, and a long queue would hardly shrink.
 // 7. A certifier looks again only at the granules where it was blocked, or where a reader has come.
+// 8. Once a release has begun, the locker's holds count for nothing, though they go in slices.
 class LockTable {
  public:
+  static constexpr std::size_t unlimited = std::numeric_limits<std::size_t>::max();
+
   // It knows when each object was locked, for at least `memory`.
   explicit LockTable(Duration memory = std::chrono::seconds(1)) : memory_(memory) {}
 
@@ -65,12 +70,14 @@ class LockTable {
   // Records a read that has already happened and is not overwritten, ahead of the queue.
   void impose(Locker& locker, Granule granule, const Lock& lock, Time now);
 
-  // Queues to turn X into C, IX into IC and SIX into SIC.
-  void await_certification(Locker& locker);
+  // Queues to turn X into C, IX into IC and SIX into SIC, for `most` more of its locks. Says
+  // whether that was all of them.
+  bool await_certification(Locker& locker, std::size_t most = unlimited);
   // Does so, once nothing blocks the locker.
   void certify(Locker& locker);
   void release_reads(Locker& locker);
-  void release(Locker& locker);
+  // Releases all of its locks, and frees `most` of them. Call it again until it says that was all.
+  bool release(Locker& locker, std::size_t most = unlimited);
 
   [[nodiscard]] static bool blocked(const Locker& locker);
   [[nodiscard]] static std::vector<Blocker> holders_blocking(const Locker& locker);
@@ -136,6 +143,8 @@ class LockTable {
     std::size_t explicit_waits = 0;
   };
 
+  // The next `most` holds of a pass over those that the locker had when the pass began.
+  [[nodiscard]] static std::span<Hold* const> next_holds(Locker& locker, std::size_t most);
   Entry& entry_for(Granule granule);
   void grant(Locker& locker, Entry& entry, const Lock& lock, Time now);
   void date_grant(Hold& hold, const Lock& lock, Time now) const;
@@ -200,6 +209,9 @@ class Locker {
   std::vector<LockTable::Wait> waits_;
   mutable std::vector<LockTable::Wait*> unsettled_;  // The waits that may be blocked.
   std::vector<std::uint64_t> watchers_;
+  SmallVector<LockTable::Hold*, usual_holds> pass_;
+  std::size_t passed_ = 0;
+  bool released_ = false;
   std::size_t runs_ = 0;
   std::size_t weight_ = 0;
   bool dated_ = true;

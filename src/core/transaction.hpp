@@ -30,6 +30,13 @@ struct Transaction : Locker {
     std::variant<std::monostate, protocol::Fetch, protocol::ListPages> then;
   };
 
+  // What has been done ahead of publishing its commit to other clients' caches.
+  struct Preparation {
+    std::size_t pages = 0;
+    std::size_t steps_left = 0;             // For publishing to take.
+    HashMap<PageId, std::size_t> outdated;  // How many copies it has outdated already.
+  };
+
   using Locker::Locker;
 
   SessionId session = 0;
@@ -65,6 +72,7 @@ struct Transaction : Locker {
   SmallVector<PageId, 16> pages;  // That its redo changes.
   std::size_t called_back = 0;    // So many of them,
   std::size_t settled = 0;        // and of those so many have no answer to come.
+  Preparation preparation;
   std::size_t redo_bytes = 0;
   Time next_part_due;  // After this, its upload has stalled.
   TransactionId commit_id;

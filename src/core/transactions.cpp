@@ -259,19 +259,32 @@ void Transactions::withdraw(Transaction& transaction, const Failure& failure) {
   }
   if (transaction.commit_request != 0)
     sessions_.reply({session.id, transaction.commit_request}, failure);
-  for (std::size_t i = 0; i < transaction.called_back; ++i) callbacks_.finish(transaction.pages[i]);
   end(transaction);
 }
 
 void Transactions::end(Transaction& transaction) {
-  locks_.release(transaction);
+  const bool cleared = clear_away(transaction);
   redo_bytes_ -= transaction.redo_bytes;
   if (Session* session = sessions_.find(transaction.session)) {
     session->locked_ranges -= transaction.counted.runs;
     session->lock_weight -= transaction.counted.weight;
     session->transactions.erase(transaction.key);
   }
+  if (!cleared) {
+    probe<"locks freed in slices">();
+    transaction.parts.clear();
+    ended_.push_back(std::move(transactions_.at(transaction.id())));
+  }
   transactions_.erase(transaction.id());
+}
+
+// Until then its pages are not retained, and that is all that anyone can notice.
+bool Transactions::clear_away(Transaction& transaction) {
+  const std::size_t most = settings_.steps_per_turn;
+  for (std::size_t i = 0; i < most && transaction.called_back > 0; ++i) {
+    callbacks_.finish(transaction.pages[--transaction.called_back]);
+  }
+  return locks_.release(transaction, most) && transaction.called_back == 0;
 }
 
 void Transactions::add_part(Transaction& transaction, Redo part) {
@@ -303,6 +316,7 @@ Transaction* Transactions::next_runnable() {
 }
 
 void Transactions::on_timer(Time now) {
+  std::erase_if(ended_, [&](const auto& transaction) { return clear_away(*transaction); });
   if (now < next_review_) return;
   next_review_ = never;
   std::erase_if(reviews_, [&](const auto& review) {

@@ -65,7 +65,7 @@ class Transactions {
   // A transaction that may be able to go on.
   [[nodiscard]] Transaction* next_runnable();
   void on_timer(Time now);
-  [[nodiscard]] Time next_timer() const { return next_review_; }
+  [[nodiscard]] Time next_timer() const { return ended_.empty() ? next_review_ : Time{}; }
 
   [[nodiscard]] LockTable& locks() { return locks_; }
   [[nodiscard]] const LockTable& locks() const { return locks_; }
@@ -94,6 +94,8 @@ class Transactions {
   void queue_step(Transaction& transaction, Transaction::Step step);
   // Brings its session's totals up to date.
   void recount(Transaction& transaction);
+  // Frees a turn's worth of what an ended transaction held, and says whether that was all.
+  bool clear_away(Transaction& transaction);
   void escalate(Transaction& transaction, Granule page);
   void lose(Transaction& transaction, const Failure& failure, std::optional<CommitNumber> snapshot);
 
@@ -115,6 +117,7 @@ class Transactions {
   Callbacks& callbacks_;
   LockTable locks_{settings_.longest_patience};
   HashMap<std::uint64_t, std::unique_ptr<Transaction>> transactions_;
+  std::vector<std::unique_ptr<Transaction>> ended_;  // And not yet cleared away.
   std::uint64_t last_id_ = 0;
   std::deque<std::uint64_t> runnable_;
   std::map<std::uint64_t, Time> reviews_;  // When a waiter can next overrule someone, or go on.

@@ -85,6 +85,82 @@ TEST_F(BoundedWork, E28AWideCommitAgainstManyCaches) {
   });
 }
 
+TEST_F(BoundedWork, Q6DroppingAFileThatManyCache) {
+  const std::vector<ObjectId> ids = spread(100);
+  pass(15s);
+  std::deque<Actor> others;
+  for (int i = 0; i < 60; ++i) {
+    others.emplace_back(world, std::to_string(i)).db.view([&](View& view) { view.prefetch(ids); });
+  }
+  View earlier = others.front().db.begin_view();
+  EXPECT_EQ(get(earlier, q), "0");
+  server.take_longest_turn();
+  b.db.update([&](Transaction& txn) {
+    for (const auto& [name, id] : txn.files()) {
+      if (id == file) return txn.drop_file(std::string(name));
+    }
+  });
+  EXPECT_LT(server.take_longest_turn(), 3 * settings.steps_per_turn);
+  for (const ObjectId id : ids) EXPECT_TRUE(earlier.contains(id));
+  for (Actor& other : others) {
+    other.db.view([&](View& view) {
+      for (const ObjectId id : ids) EXPECT_FALSE(view.contains(id));
+    });
+  }
+}
+
+TEST_F(BoundedWork, Q6ACopyThatIsFetchedDuringAWideCommitIsOutdatedToo) {
+  const std::vector<ObjectId> ids = spread(100);
+  std::deque<Actor> others;
+  for (int i = 0; i < 20; ++i) {
+    others.emplace_back(world, std::to_string(i)).db.view([&](View& view) { view.prefetch(ids); });
+  }
+  Transaction wide = b.db.begin();
+  for (const ObjectId id : ids) set(wide, id, "1");
+  stall_disk();
+  auto commit = b.start_commit(wide);
+  pass(2 * lease);
+  for (Actor& other : others) EXPECT_EQ(other.read(ids.back()).size(), 1900U);
+  resume_disk();
+  commit.get();
+  for (Actor& other : others) EXPECT_EQ(other.read(ids.back()), "1");
+}
+
+TEST_F(BoundedWork, Q6AWideCommitCertifiesAndReleasesItsLocksInSlices) {
+  server.take_longest_turn();
+  const std::vector<ObjectId> ids = spread(5000);
+  b.write({ids.front(), ids.back()}, "1");
+  EXPECT_EQ(a.read(ids.back()), "1");
+  pass(moment);
+  EXPECT_LT(server.take_longest_turn(), 5 * settings.steps_per_turn);
+  EXPECT_EQ(counter("locked_granules"), 0U);
+}
+
+TEST(BoundedTables, Q6LocksThatAreYetToBeFreedHinderNobody) {
+  LockTable table;
+  Locker wide(1);
+  Locker next(2);
+  const Lock lock = Lock::writing(ObjectSet(1));
+  for (PageId page = 0; page < 10; ++page) {
+    EXPECT_TRUE(table.acquire(wide, Granule::of(page), lock, {}));
+  }
+  table.await_certification(wide);
+  table.certify(wide);
+  EXPECT_FALSE(table.acquire(next, Granule::of(PageId{0}), lock, {}));
+  std::ignore = LockTable::watch(next);
+  EXPECT_FALSE(table.release(wide, 1));
+  EXPECT_THAT(table.take_woken(), testing::ElementsAre(next.id()));
+  for (PageId page = 0; page < 10; ++page) {
+    EXPECT_FALSE(table.overwritten(next, page, ObjectSet(1)));
+    EXPECT_TRUE(table.acquire(next, Granule::of(page), lock, {}));
+  }
+  EXPECT_TRUE(table.release(wide));
+  Locker third(3);
+  EXPECT_FALSE(table.acquire(third, Granule::of(PageId{5}), lock, {}));
+  for (Locker* locker : {&third, &next}) table.release(*locker);
+  EXPECT_EQ(table.size(), 0U);
+}
+
 TEST_F(BoundedWork, E28AndE29AnUpdateOverManyFiles) {
   Actor roomy(world, "roomy", 64 * limits::mib);
   expect_linear(40, [&](int count) {

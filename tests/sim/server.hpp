@@ -23,6 +23,7 @@ class Server {
     return serving() && process_->maintained_since(time);
   }
   [[nodiscard]] Store& store() { return process_->store(); }
+  std::uint64_t take_longest_turn() { return process_->take_longest_turn(); }
 
   // Waits for the last process's threads to end, but not for recovery.
   void start();

@@ -2,6 +2,7 @@
 
 #include "base/check.hpp"
 #include "base/codec.hpp"
+#include "base/steps.hpp"
 
 namespace strake::sim {
 namespace {
@@ -66,6 +67,12 @@ void ServerProcess::later(Duration delay, Action action) {
   });
 }
 
+void ServerProcess::turn(const Action& of_core) {
+  const std::uint64_t before = steps_taken;
+  of_core();
+  longest_turn_ = std::max(longest_turn_, steps_taken - before);
+}
+
 void ServerProcess::rest(Duration span) {
   scheduler_.sleep(span);
   if (ended_) throw Killed{};
@@ -113,7 +120,7 @@ void ServerProcess::index() {
   later(indexing_latency(), [this] {
     Forced oldest = std::move(forced_.front());
     forced_.pop_front();
-    core_->on_forced(std::move(oldest), machine_.now());
+    turn([&] { core_->on_forced(std::move(oldest), machine_.now()); });
   });
 }
 
@@ -140,7 +147,7 @@ void ServerProcess::arm_timer() {
   later(machine_.until(due) + latency(), [this, due] {
     if (timer_ != due) return;
     timer_ = never;
-    if (core_->next_timer() <= machine_.now()) core_->on_timer(machine_.now());
+    if (core_->next_timer() <= machine_.now()) turn([&] { core_->on_timer(machine_.now()); });
   });
 }
 
@@ -150,7 +157,7 @@ void ServerProcess::accept(Connection& connection) {
   connection.receivers[to_server] = [this, alive = shared_from_this(), id](Connection& from,
                                                                            const Packet& packet) {
     if (ended_) return from.send(to_client, {Packet::Kind::close});
-    receive(id, packet);
+    turn([&] { receive(id, packet); });
     arm_timer();
   };
   connection.send(to_client, {Packet::Kind::open});

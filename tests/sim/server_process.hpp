@@ -39,6 +39,8 @@ class ServerProcess final : public core::Host, public std::enable_shared_from_th
   // Whether every maintainer has finished a step that it began at true time `time` or later.
   [[nodiscard]] bool maintained_since(Duration time) const;
   [[nodiscard]] Store& store() { return *store_; }
+  // The most steps that the core has taken for one event, since the last call.
+  std::uint64_t take_longest_turn() { return std::exchange(longest_turn_, 0); }
 
   // Takes a connection's first packet.
   void accept(Connection& connection);
@@ -61,6 +63,7 @@ class ServerProcess final : public core::Host, public std::enable_shared_from_th
 
   void thread(Action body);
   void later(Duration delay, Action action);
+  void turn(const Action& of_core);
   void rest(Duration span);
   [[nodiscard]] Duration latency() { return scheduler_.dice().scale(1us, options_.thread_latency); }
   [[nodiscard]] Duration indexing_latency();
@@ -87,6 +90,7 @@ class ServerProcess final : public core::Host, public std::enable_shared_from_th
   Signal flush_signal_;
   bool flush_wanted_ = false;
   Time timer_ = never;
+  std::uint64_t longest_turn_ = 0;
   unsigned threads_ = 0;
   bool ended_ = false;
 };
