@@ -37,6 +37,12 @@ std::string key_of(std::uint64_t number) {
   return std::string(text_of(std::as_bytes(std::span(&number, 1))));
 }
 
+std::uint64_t number_in(Key key) {
+  if (key.size() != sizeof(std::uint64_t))
+    throw Corrupt("the catalogue has an id of the wrong size");
+  return load<std::uint64_t>(bytes_of(key).data());
+}
+
 void require_file(Attempt::Open& open, FileId file) {
   if (open.known_file == file) return;
   const auto number = static_cast<std::uint32_t>(file);

@@ -18,6 +18,7 @@ static_assert(index_ids + 1 < system_pages);
 
 // A number as a key.
 [[nodiscard]] std::string key_of(std::uint64_t number);
+[[nodiscard]] std::uint64_t number_in(tree::Key key);
 
 // Throws NotFound.
 void require_file(Attempt::Open& open, FileId file);

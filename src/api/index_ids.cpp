@@ -1,5 +1,7 @@
 #include "api/index_ids.hpp"
 
+#include <strake/text.hpp>
+
 #include "api/catalogue.hpp"
 
 namespace strake::api {
@@ -7,11 +9,6 @@ namespace {
 
 constexpr Serial note_serial = 4;
 static_assert(note_serial > tree::branch_serial && note_serial < tree::first_bucket_serial);
-
-void record_drawn_id(Attempt::Open& open, std::uint32_t id, PageId page) {
-  assign_key(open, roots::index_ids, key_of(id), page);
-  open.work.put(object_id(page, note_serial), Kind::internal, {});
-}
 
 // The note is made with the root, so any copy of the page that has the root settles it.
 bool has_drawn_id(client::Work& work, PageId root) {
@@ -39,6 +36,17 @@ PageId root_of(Attempt::Open& open, IndexId index) {
   return root;
 }
 
+std::optional<std::uint64_t> noted_id(const Page& root) {
+  const auto note = root.find(note_serial);
+  return note ? std::optional(number_in(text_of(note->bytes))) : std::nullopt;
+}
+
+void record_drawn_id(client::Work& work, tree::Editor& editor, std::uint32_t id, PageId root) {
+  const std::string key = key_of(id);
+  editor.assign({work, roots::index_ids}, key, root);
+  work.put(object_id(root, note_serial), Kind::internal, bytes_of(key));
+}
+
 IndexId make_index(Attempt::Open& open) {
   const PageId root = open.editor.create(open.work).root();
   const Serial origin = open.work.id_origin();
@@ -46,7 +54,7 @@ IndexId make_index(Attempt::Open& open) {
   // No page is handed out twice, but an inherited index may have drawn the same.
   std::uint32_t id = (origin + root) | least_drawn_index;
   while (find_key(open, roots::index_ids, key_of(id))) id = (id + 1) | least_drawn_index;
-  record_drawn_id(open, id, root);
+  record_drawn_id(open.work, open.editor, id, root);
   return IndexId{id};
 }
 
@@ -55,7 +63,7 @@ void make_index_at(Attempt::Open& open, IndexId index) {
   if (id < least_drawn_index) {
     std::ignore = open.editor.create(open.work, id);
   } else {
-    record_drawn_id(open, id, open.editor.create(open.work).root());
+    record_drawn_id(open.work, open.editor, id, open.editor.create(open.work).root());
   }
 }
 

@@ -50,17 +50,6 @@ void erase_objects(Open& open, FileId file) {
   }
 }
 
-// One that is lost to damage may be erased, though nothing says whether it was there.
-void erase_object(Open& open, ObjectId id) {
-  try {
-    open.objects.erase(id, open.objects.get(id));
-  } catch (const Corrupt&) {
-    if (!open.work.read_page(page_of(id)).is_lost(serial_of(id))) throw;
-    api::require_file(open, open.work.file_of(page_of(id)));
-    open.work.erase(id);
-  }
-}
-
 }  // namespace
 
 Transaction::Transaction(std::shared_ptr<api::Attempt> attempt) : View(std::move(attempt)) {}
@@ -157,7 +146,7 @@ void Transaction::patch(ObjectId id, std::uint64_t offset, Bytes bytes) & {
 
 void Transaction::erase(ObjectId id) & {
   attempt().change([&](Open& open) {
-    erase_object(open, id);
+    open.objects.erase(id, open.objects.get(id));
     open.erased.push_back(id);
   });
 }

@@ -88,22 +88,22 @@ bool Work::prefetch(std::span<const ObjectId> ids, std::size_t page_bytes) {
   for (const ObjectId id : std::vector(contested_)) {
     if (std::ranges::find(ids, id) != ids.end()) std::ignore = find(id);
   }
-  if (!writes_.has_private()) return reader_.prefetch(ids, page_bytes);
+  if (!writes_.may_cover()) return reader_.prefetch(ids, page_bytes);
   SmallVector<ObjectId, 2> shared;
   std::ranges::remove_copy_if(ids, std::back_inserter(shared),
-                              [&](ObjectId id) { return writes_.is_private(page_of(id)); });
+                              [&](ObjectId id) { return writes_.covers(page_of(id)); });
   return !shared.empty() && reader_.prefetch({shared.data(), shared.size()}, page_bytes);
 }
 
 std::vector<Page> Work::read_pages(std::span<const PageId> pages, bool bulk,
                                    std::size_t page_bytes) {
   std::vector<PageId> shared(pages.begin(), pages.end());
-  std::erase_if(shared, [&](PageId page) { return writes_.is_private(page); });
+  std::erase_if(shared, [&](PageId page) { return writes_.covers(page); });
   std::vector<Page> committed = reader_.read_pages(shared, bulk, page_bytes);
   std::vector<Page> images;
   images.reserve(pages.size());
   for (auto next = committed.begin(); const PageId page : pages) {
-    images.push_back(writes_.overlay(page, writes_.is_private(page) ? Page() : std::move(*next++)));
+    images.push_back(writes_.overlay(page, writes_.covers(page) ? Page() : std::move(*next++)));
   }
   return images;
 }

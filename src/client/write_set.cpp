@@ -25,21 +25,21 @@ std::size_t logged_size(const WriteSet::Write& write) {
 
 }  // namespace
 
-bool WriteSet::is_private(PageId page) const {
-  const PageWrites* found = has_private_ ? find_in(pages_, page) : nullptr;
-  return found != nullptr && found->is_private;
+bool WriteSet::covers(PageId page) const {
+  const PageWrites* found = may_cover_ ? find_in(pages_, page) : nullptr;
+  return found != nullptr && (found->is_private || found->cleared);
 }
 
 const WriteSet::Write* WriteSet::find(ObjectId id) const {
   if (const auto* then = reading_at_ != nullptr ? reading_at_->replaced(id) : nullptr) {
     if (then->has_value()) return &**then;
-    return is_private(page_of(id)) ? &absent : nullptr;
+    return covers(page_of(id)) ? &absent : nullptr;
   }
   const PageWrites* page = find_in(pages_, page_of(id));
   if (page == nullptr) return nullptr;
   const auto write = std::ranges::lower_bound(page->writes, serial_of(id), {}, &Write::serial);
   if (write != page->writes.end() && write->serial == serial_of(id)) return &*write;
-  return page->is_private ? &absent : nullptr;
+  return page->is_private || page->cleared ? &absent : nullptr;
 }
 
 WriteSet::Write WriteSet::patched(ObjectId id, std::size_t old_size, Bytes now, std::size_t from,

@@ -31,9 +31,10 @@ class WriteSet {
   };
 
   // An empty page that only this transaction knows of. What it has not put there counts as erased.
-  void add_private(PageId page) { pages_[page].is_private = has_private_ = true; }
-  [[nodiscard]] bool is_private(PageId page) const;
-  [[nodiscard]] bool has_private() const { return has_private_; }
+  void add_private(PageId page) { pages_[page].is_private = may_cover_ = true; }
+  // Whether its writes are all that the page holds: it is private, or has been cleared.
+  [[nodiscard]] bool covers(PageId page) const;
+  [[nodiscard]] bool may_cover() const { return may_cover_; }
 
   [[nodiscard]] const Write* find(ObjectId id) const;
   // The write that makes a chunk of `old_size` bytes `now`, which differs only from `from` to `to`.
@@ -45,8 +46,8 @@ class WriteSet {
   // Raises the limit by `bytes`, unless that takes it past what the server allows for uploads.
   [[nodiscard]] bool exempt(std::size_t bytes);
   // The commit will erase all of the page that has not been written. It is undone with the last
-  // write, which must be a whole one to this page. Reads do not show it.
-  void clear_beneath(PageId page) { pages_.at(page).cleared = true; }
+  // write, which must be a whole one to this page.
+  void clear_beneath(PageId page) { pages_.at(page).cleared = may_cover_ = true; }
 
   // roll_back() undoes the writes made since a mark, unless forget_marks() has come between.
   [[nodiscard]] std::size_t mark() const { return undo_.size(); }
@@ -87,7 +88,7 @@ class WriteSet {
   std::vector<Undo> undo_;
   std::size_t redo_bytes_ = 0;  // At most.
   std::size_t exempt_ = 0;
-  bool has_private_ = false;
+  bool may_cover_ = false;
 };
 
 }  // namespace strake::client

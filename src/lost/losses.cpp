@@ -6,6 +6,7 @@
 #include "api/catalogue.hpp"
 #include "api/chunks.hpp"
 #include "client/page_scan.hpp"
+#include "lost/catalogue_mender.hpp"
 #include "lost/tree_mender.hpp"
 
 namespace strake::lost {
@@ -19,6 +20,7 @@ constexpr unsigned most_runs = 30;
 struct Survey {
   std::vector<Extent> extents;
   std::set<PageId> damaged;
+  std::set<FileId> filled;       // Users' files that have objects.
   std::vector<ObjectId> broken;  // Large objects that have a chunk on a damaged page.
 };
 
@@ -52,9 +54,11 @@ Survey take_survey(client::Client& client, const Progress& progress) {
   Survey survey{view.inventory(/*credentials=*/false).extents};
   bool chunks = false;
   for_each_page(view, survey.extents, progress, [&](PageId id, const Page& page) {
+    const FileId file = survey.extents.at(extent_of(id)).file;
+    if (!is_system(file) && Remnant::known_part(page).count() > 0) survey.filled.insert(file);
     if (page.whole()) return;
     survey.damaged.insert(id);
-    chunks |= survey.extents.at(extent_of(id)).file == chunk_file;
+    chunks |= file == chunk_file;
   });
   if (!chunks) return survey;
   for_each_page(view, survey.extents, progress, [&](PageId id, const Page& page) {
@@ -79,10 +83,12 @@ class Eraser {
     if (damaged.empty()) return;
     if (is_system(wreck_.file_of(damaged.front()))) {
       erase_in_system(survey, damaged);
-    } else {
-      for (const PageId page : damaged) name_page(page);
+      return;
     }
-    for (const PageId page : damaged) update_.erase_lost(page, wreck_.page(page));
+    for (const PageId page : damaged) {
+      name_page(page);
+      update_.erase_lost(page, wreck_.page(page));
+    }
   }
 
   [[nodiscard]] const std::vector<std::string>& losses() const { return losses_; }
@@ -102,8 +108,19 @@ class Eraser {
     const bool trees = std::ranges::any_of(
         damaged, [&](PageId page) { return wreck_.file_of(page) == tree_file; });
     for (const ObjectId id : survey.broken) erase_if_broken(id);
+    bool files = false;
     if (trees) {
-      for (const auto& hole : TreeMender(wreck_, update_).mend()) name_hole(hole);
+      index_names_ = surviving_indexes(wreck_);
+      for (const auto& hole : TreeMender(wreck_, update_).mend()) {
+        name_hole(hole);
+        files |= hole.root == api::roots::file_ids;
+      }
+    }
+    for (const PageId page : damaged) update_.erase_lost(page, wreck_.page(page));
+    if (trees) {
+      // The survey is older, and may list a file that has been dropped since.
+      std::ranges::copy(mend_catalogue(wreck_, update_, files ? survey.filled : std::set<FileId>()),
+                        std::back_inserter(losses_));
     }
     if (losses_.empty()) losses_.emplace_back("pages whose loss costs no object and no key");
   }
@@ -138,6 +155,8 @@ class Eraser {
   }
 
   void name_hole(const TreeMender::Hole& hole) {
+    if (hole.root == api::roots::file_ids || hole.root == api::roots::index_ids)
+      return;  // Rebuilt.
     const auto bound = [](const std::string& key, const char* otherwise) {
       return key.empty() ? otherwise : fmt::format("\"{}\"", key);
     };
@@ -157,7 +176,7 @@ class Eraser {
   client::Work& update_;
   const Wreck wreck_;
   const Names file_names_ = surviving_keys(wreck_, api::roots::files);
-  const Names index_names_ = surviving_keys(wreck_, api::roots::indexes);
+  Names index_names_;
   std::vector<std::string> losses_;
 };
 

@@ -1,6 +1,9 @@
 #include "lost/tree_mender.hpp"
 
+#include <strake/text.hpp>
+
 #include "api/catalogue.hpp"
+#include "api/index_ids.hpp"
 
 namespace strake::lost {
 namespace {
@@ -16,8 +19,12 @@ std::optional<Branch> branch_in(const Page& page) {
 std::vector<tree::Item> items_of(const Page& page, PageId root) {
   std::vector<tree::Item> items;
   tree::collect(page, {}, items);
+  // Short keys of different trees often share a hash, so it must be the key's own bucket.
   std::erase_if(items, [&](const tree::Item& item) {
-    return !page.find(tree::Bucket::serial_for(root, item.key));
+    const auto bucket = page.find(tree::Bucket::serial_for(root, item.key));
+    const std::byte* const key = bytes_of(item.key).data();
+    return !bucket || key < bucket->bytes.data() ||
+           key > bucket->bytes.data() + bucket->bytes.size();
   });
   return items;
 }
@@ -49,11 +56,30 @@ std::map<tree::Value, std::string> surviving_keys(const Wreck& wreck, PageId roo
   return keys;
 }
 
-std::vector<TreeMender::Hole> TreeMender::mend() {
-  for (PageId root = api::roots::names; root <= api::roots::uploads; root += 2) roots_.insert(root);
-  for (const auto& [root, name] : surviving_keys(wreck_, api::roots::indexes)) {
-    roots_.insert(static_cast<PageId>(root));
+std::map<tree::Value, std::string> surviving_indexes(const Wreck& wreck) {
+  std::map<tree::Value, tree::Value> drawn;
+  for (const auto& [root, key] : surviving_keys(wreck, api::roots::index_ids)) {
+    drawn[api::number_in(key)] = root;
   }
+  wreck.for_each_tree_page([&](PageId root) {
+    if (const auto id = api::noted_id(wreck.page(root))) drawn[*id] = root;
+  });
+  std::map<tree::Value, std::string> names;
+  for (const auto& [id, name] : surviving_keys(wreck, api::roots::indexes)) {
+    if (drawn.contains(id)) {
+      names[drawn[id]] = name;
+    } else if (id < api::least_drawn_index) {
+      names[id] = name;
+    }
+  }
+  return names;
+}
+
+std::vector<TreeMender::Hole> TreeMender::mend() {
+  for (PageId root = api::roots::names; root <= api::roots::index_ids; root += 2)
+    roots_.insert(root);
+  for (const auto& [root, name] : surviving_indexes(wreck_))
+    roots_.insert(static_cast<PageId>(root));
   // An index whose name is lost can still be used by its id.
   wreck_.for_each_tree_page([&](PageId id) {
     const Page page = wreck_.page(id);

@@ -1,11 +1,13 @@
 // What users and operators can do about a damaged page.
 #include "api/catalogue.hpp"
+#include "api/index_ids.hpp"
 #include "lost/losses.hpp"
 #include "rules/stage.hpp"
 
 namespace strake::sim {
 namespace {
 
+using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
@@ -45,11 +47,16 @@ class W5 : public Stage {
     return load<PageId>(&images[at + 12]);
   }
 
+  std::shared_ptr<client::Client> connect() {
+    return std::make_shared<client::Client>(
+        std::make_unique<Link>(scheduler, world.add_workstation("operator")),
+        client::Settings{.account = "operator", .cache_bytes = limits::mib, .timeout = 60s});
+  }
+
   std::vector<std::string> losses(bool erase) {
-    client::Client client(std::make_unique<Link>(scheduler, world.add_workstation("operator")),
-                          {.account = "operator", .cache_bytes = limits::mib, .timeout = 60s});
     std::vector<std::string> all;
-    lost::find_losses(client, erase, [](auto, auto) {}, [&](auto& loss) { all.push_back(loss); });
+    lost::find_losses(
+        *connect(), erase, [](auto, auto) {}, [&](auto& loss) { all.push_back(loss); });
     return all;
   }
 
@@ -83,10 +90,19 @@ TEST_F(W5, AWriteFromACachedCopyCanBeRead) {
   EXPECT_EQ(truth(p), text.substr(1) + "b");
 }
 
-TEST_F(W5, WhatIsLostCanBeErasedAndDropped) {
+TEST_F(W5, N4AnObjectThatMayBeGoneIsNotErasedAgain) {
+  const auto erase = [&](Transaction& txn) { txn.erase(p2); };
+  a.db.update(erase);
   clean();
   damage(page_of(p));
-  b.db.update([&](Transaction& txn) { txn.erase(p2); });
+  EXPECT_THROW(b.db.update(erase), Corrupt);
+}
+
+TEST_F(W5, WhatIsLostCanBeErasedAndDropped) {
+  clean();
+  ASSERT_EQ(a.read(p2), "0");
+  damage(page_of(p));
+  a.db.update([&](Transaction& txn) { txn.erase(p2); });
   EXPECT_THROW((void)truth(p2), NotFound);
   b.db.update([&](Transaction& txn) {
     const Savepoint before = txn.savepoint();
@@ -142,10 +158,10 @@ TEST_F(W5, D5ALostObjectThatIsClaimedIsNotDropped) {
 
 TEST_F(W5, D6ErasingGetsPastAnEditor) {
   clean();
-  for (const ObjectId id : objects.many) damage(page_of(id));
   const ObjectId edited = objects.many.front();
-  a.db.update([&](Transaction& txn) { txn.erase(edited); });
-  a.db.update([&](Transaction& txn) { txn.create_at(edited, bytes_of("0")); });
+  std::ignore = a.read(edited);
+  for (const ObjectId id : objects.many) damage(page_of(id));
+  a.write({edited}, "0");
   server.slowest_disk_operation = 20ms;
   bool done = false;
   auto editor = a.start([&] {
@@ -231,6 +247,94 @@ TEST_F(W5Index, ALostBranchCostsNoKey) {
   EXPECT_THAT(losses(true), ElementsAre(HasSubstr("no key")));
   EXPECT_EQ(keys_found(), keys);
   expect_all_well();
+}
+
+// Beside the index, one with a drawn id, as after a restore.
+class Catalogue : public W5Index {
+ protected:
+  Catalogue() {
+    api::Attempt attempt(connect(), client::Lineage{});
+    api::make_index_at(attempt.open(), drawn);
+    api::assign_key(attempt.open(), api::roots::indexes, "drawn", fmt::underlying(drawn));
+    drawn_root = api::root_of(attempt.open().work, drawn);
+    attempt.commit();
+    a.db.update([&](Transaction& txn) { txn.bind(drawn, "keel", p); });
+    clean();
+  }
+
+  static std::string name_of(auto listing, auto id) {
+    for (const auto& named : listing) {
+      if (named.id == id) return std::string(named.key);
+    }
+    return {};
+  }
+
+  // Each file and index is used, and dropped by whatever name it has.
+  void expect_all_usable(std::optional<ObjectId> keel) {
+    expect_all_well();
+    EXPECT_EQ(keys_found(), keys);
+    Actor(world, "user").db.update([&](Transaction& txn) {
+      EXPECT_EQ(txn.lookup(drawn, "keel"), keel);
+      txn.bind(drawn, "stem", p);
+      EXPECT_THROW(txn.lookup(IndexId{drawn_root}, "keel"), NotFound);
+      EXPECT_EQ(get(txn, p), "0");
+      txn.create(file, {});
+      txn.drop_file(name_of(txn.files(), file));
+      EXPECT_FALSE(txn.contains(p));
+      for (const IndexId id : {index, drawn}) txn.drop_index(name_of(txn.indexes(), id));
+    });
+  }
+
+  const IndexId drawn{api::least_drawn_index + 7};
+  PageId drawn_root = 0;
+};
+
+TEST_F(Catalogue, O1TheListOfFilesIsRebuilt) {
+  damage(api::roots::file_ids + 1);
+  EXPECT_THAT(losses(true), ElementsAre(HasSubstr("no key")));
+  expect_all_usable(p);
+}
+
+TEST_F(Catalogue, O1WhatLosesItsNameIsGivenOne) {
+  for (const PageId root : {api::roots::files, api::roots::indexes}) damage(root + 1);
+  const std::vector<std::string> foreseen = losses(false);
+  EXPECT_THAT(foreseen, Contains(HasSubstr(fmt::format("lost file {}", fmt::underlying(file)))));
+  EXPECT_EQ(losses(true), foreseen);
+  expect_all_usable(p);
+}
+
+TEST_F(Catalogue, O1AFileInNoTreeIsFoundByItsObjects) {
+  for (const PageId root : {api::roots::files, api::roots::file_ids}) damage(root + 1);
+  EXPECT_THAT(losses(true), Contains(HasSubstr("lost file")));
+  expect_all_usable(p);
+}
+
+TEST_F(Catalogue, O2TheRootOfADrawnIndexIsRebuilt) {
+  damage(drawn_root);
+  EXPECT_THAT(losses(true), ElementsAre(HasSubstr("no key")));
+  expect_all_usable(p);
+}
+
+TEST_F(Catalogue, O2TheTableOfDrawnIdsIsRebuilt) {
+  damage(api::roots::index_ids + 1);
+  EXPECT_THAT(losses(true), ElementsAre(HasSubstr("no key")));
+  expect_all_usable(p);
+}
+
+TEST_F(Catalogue, O2ShortKeysOfOtherTreesAreNotTakenForItsOwn) {
+  a.db.update([&](Transaction& txn) {
+    for (int key = 0; key < 256; ++key) txn.bind(drawn, std::string(1, static_cast<char>(key)), p);
+  });
+  clean();
+  damage(api::roots::index_ids + 1);
+  EXPECT_THAT(losses(true), ElementsAre(HasSubstr("no key")));
+  expect_all_usable(p);
+}
+
+TEST_F(Catalogue, O2AnIndexThatLosesBothIsNamedAndEmptied) {
+  for (const PageId page : {drawn_root, api::roots::index_ids + 1}) damage(page);
+  EXPECT_THAT(losses(true), ElementsAre("index \"drawn\": all keys"));
+  expect_all_usable(std::nullopt);
 }
 
 }  // namespace

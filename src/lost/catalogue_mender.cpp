@@ -1,0 +1,98 @@
+#include "lost/catalogue_mender.hpp"
+
+#include <fmt/format.h>
+
+#include "api/arguments.hpp"
+#include "api/catalogue.hpp"
+#include "api/index_ids.hpp"
+#include "tree/cursor.hpp"
+
+namespace strake::lost {
+namespace {
+
+namespace roots = api::roots;
+using tree::Value;
+
+class CatalogueMender {
+ public:
+  CatalogueMender(const Wreck& wreck, client::Work& update) : wreck_(wreck), update_(update) {}
+
+  void mend_files(const std::set<FileId>& filled) {
+    std::set<Value> listed;
+    for (const auto& [key, value] : items(roots::file_ids)) listed.insert(api::number_in(key));
+    std::set<Value> nameless = listed;
+    for (const FileId file : filled) nameless.insert(fmt::underlying(file));
+    for (const auto& [name, file] : items(roots::files)) nameless.erase(file);
+
+    for (const Value file : nameless) give_name(roots::files, "file", file);
+    for (const auto& [name, file] : items(roots::files)) {
+      if (!listed.contains(file)) assign(roots::file_ids, api::key_of(file), 0);
+    }
+  }
+
+  void mend_indexes() {
+    std::map<PageId, Value> drawn;
+    for (const auto& [key, root] : items(roots::index_ids)) {
+      drawn[static_cast<PageId>(root)] = api::number_in(key);
+    }
+    std::set<Value> stored;
+    wreck_.for_each_tree_page([&](PageId root) {
+      const Page page = update_.read_page(root);
+      const auto branch = page.find(tree::branch_serial);
+      if (root < system_pages || !branch || !tree::Branch(branch->bytes).root()) return;
+      const auto noted = api::noted_id(page);
+      const auto listed = drawn.find(root);
+      const Value id = listed != drawn.end() ? listed->second : noted.value_or(root);
+      if (noted.has_value() != (listed != drawn.end())) record(id, root);
+      stored.insert(id);
+    });
+
+    for (const auto& [name, id] : items(roots::indexes)) {
+      if (stored.erase(id) > 0) continue;
+      record(id, editor_.create(update_).root());
+      news_.push_back(fmt::format("index {}: all keys", api::quoted(name)));
+    }
+    for (const Value id : stored) give_name(roots::indexes, "index", id);
+  }
+
+  [[nodiscard]] const std::vector<std::string>& news() const { return news_; }
+
+ private:
+  std::vector<std::pair<std::string, Value>> items(PageId root) {
+    std::vector<std::pair<std::string, Value>> all;
+    tree::Cursor cursor({update_, root}, {}, std::nullopt);
+    while (const tree::Item* item = cursor.next()) all.emplace_back(item->key, item->value);
+    return all;
+  }
+
+  void assign(PageId root, tree::Key key, Value value) {
+    editor_.assign({update_, root}, key, value);
+  }
+
+  void record(Value id, PageId root) {
+    api::record_drawn_id(update_, editor_, static_cast<std::uint32_t>(id), root);
+  }
+
+  void give_name(PageId root, const char* noun, Value id) {
+    std::string name = fmt::format("lost {} {}", noun, id);
+    while (!editor_.insert({update_, root}, name, id)) name += '+';
+    news_.push_back(fmt::format("{} {}: its name, which becomes {}", noun, id, api::quoted(name)));
+  }
+
+  const Wreck& wreck_;
+  client::Work& update_;
+  tree::Editor editor_{/*beside_others=*/false};
+  std::vector<std::string> news_;
+};
+
+}  // namespace
+
+std::vector<std::string> mend_catalogue(const Wreck& wreck, client::Work& update,
+                                        const std::set<FileId>& filled) {
+  CatalogueMender mender(wreck, update);
+  mender.mend_files(filled);
+  mender.mend_indexes();
+  return mender.news();
+}
+
+}  // namespace strake::lost
