@@ -15,6 +15,11 @@ constexpr unsigned old_view_threads = 16;
 constexpr Duration between_samples = std::chrono::seconds(1);
 constexpr unsigned fewest_bulk_threads = 4;
 
+// Of a frame that still needs its pages.
+const auto& pages_of(const core::Outgoing& outgoing) {
+  return std::get<protocol::Pages>(std::get<protocol::ServerMessage>(outgoing.frame).reply).pages;
+}
+
 }  // namespace
 
 Readers::Readers(Store& store, core::Premises& premises, Alarm& alarm)
@@ -35,12 +40,14 @@ void Readers::build(core::Outgoing outgoing, std::function<void(Buffer)> done) {
     backing_up_ = outgoing.backup->finished ? no_backup : outgoing.backup->commit;
   const bool for_view = outgoing.pages_from && (is_old(*outgoing.pages_from) || outgoing.bulk);
   Pool& pool = outgoing.bulk ? bulk_ : for_view ? old_ : urgent_;
-  pool.post([this, for_view, outgoing = std::move(outgoing), done = std::move(done)]() mutable {
-    alarm_.guard([&] {
-      for_view ? complete_for_view(outgoing) : complete_urgently(outgoing);
-      done(encode(outgoing.frame));
-    });
-  });
+  const Time due = for_view ? ViewPace::due_for(pages_of(outgoing).size(), outgoing.bulk) : Time();
+  pool.post(
+      [this, for_view, due, outgoing = std::move(outgoing), done = std::move(done)]() mutable {
+        alarm_.guard([&] {
+          for_view ? complete_for_view(outgoing, due) : complete_urgently(outgoing);
+          done(encode(outgoing.frame));
+        });
+      });
 }
 
 bool Readers::is_old(const Snapshot& state) {
@@ -54,24 +61,24 @@ bool Readers::is_old(const Snapshot& state) {
 }
 
 void Readers::complete_urgently(core::Outgoing& outgoing) {
-  const bool reads_pages = outgoing.pages_from.has_value();
+  const std::size_t pages = outgoing.pages_from ? pages_of(outgoing).size() : 0;
   const Time began = LeaseClock::now();
   outgoing.complete(store_, &premises_);
-  if (reads_pages) pace_.note_urgent_read(LeaseClock::now() - began);
+  if (pages > 0) pace_.note_urgent_read(LeaseClock::now() - began, pages);
 }
 
-void Readers::complete_for_view(core::Outgoing& outgoing) {
+void Readers::complete_for_view(core::Outgoing& outgoing, Time due) {
   // A backup is the only check of a running server's disk.
   std::vector<PageId> to_check;
   if (outgoing.bulk && outgoing.pages_from->commit() == backing_up_) {
-    const auto& reply = std::get<protocol::ServerMessage>(outgoing.frame).reply;
-    for (const auto& page : std::get<protocol::Pages>(reply).pages) to_check.push_back(page.page);
+    for (const auto& page : pages_of(outgoing)) to_check.push_back(page.page);
   }
   if (to_check.empty() && outgoing.try_complete(store_)) return;
-  pace_.take_turn([&] {
+  const auto read = [&] {
     store_.check_images(to_check);
     outgoing.complete(store_, &premises_);
-  });
+  };
+  pace_.take_turn(read, pages_of(outgoing).size(), due);
 }
 
 void Readers::stop() {

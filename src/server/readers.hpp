@@ -46,7 +46,7 @@ class Readers {
   // Whether the state has been out of date for seconds, so that its reader is a long view.
   [[nodiscard]] bool is_old(const Snapshot& state);
   void complete_urgently(core::Outgoing& outgoing);
-  void complete_for_view(core::Outgoing& outgoing);
+  void complete_for_view(core::Outgoing& outgoing, Time due);
 
   Store& store_;
   core::Premises& premises_;

@@ -1,29 +1,45 @@
 #include "server/view_pace.hpp"
 
+#include <bit>
+#include <span>
+
 namespace strake::server {
 namespace {
 
 constexpr int rest_per_read = 3;
 constexpr Duration longest_rest = std::chrono::seconds(2);
-// A read that takes this long has queued, and views then give way for a multiple of its time.
+// A read has queued behind those of views if it takes this long, and twice as long as without them.
+// They then give way for a multiple of its time.
 constexpr Duration slow_read = std::chrono::milliseconds(40);
 constexpr int yielding_per_slow_read = 30;
 constexpr Duration longest_yielding = std::chrono::seconds(10);
+// Views that never pause leave no way to measure the disk without them, except by giving way.
+constexpr Duration usual_time_lasts = std::chrono::seconds(10);
+constexpr Duration shortest_patience = std::chrono::milliseconds(800);
+constexpr Duration patience_per_page = std::chrono::milliseconds(200);
+constexpr int bulk_patience = 4;  // A scan has that many requests under way.
+constexpr Duration longest_patience = std::chrono::seconds(10);
 constexpr Duration between_looks = std::chrono::milliseconds(5);
 
 }  // namespace
 
-void ViewPace::take_turn(const std::function<void()>& read) {
+Time ViewPace::due_for(std::size_t pages, bool bulk) {
+  const Duration wait = shortest_patience + patience_per_page * static_cast<int>(pages);
+  return LeaseClock::now() + std::min(bulk ? bulk_patience * wait : wait, longest_patience);
+}
+
+void ViewPace::take_turn(const std::function<void()>& read, std::size_t pages, Time due) {
   std::unique_lock lock(mutex_);
   const std::uint64_t ticket = tickets_++;
-  changed_.wait(lock, [&] { return serving_ == ticket; });
+  waiting_.insert(ticket);
   const auto must_wait = [&](Time now) {
-    return (behind_() || now < yielding_until_) && (reading_ > 0 || now < rested_);
+    return now < due && (behind_() || now < yielding_until_) &&
+           (reading_ > 0 || now < rested_ || *waiting_.begin() != ticket);
   };
   while (!stopped_ && must_wait(LeaseClock::now())) changed_.wait_for(lock, between_looks);
-  ++serving_;
-  ++reading_;
-  changed_.notify_all();
+  waiting_.erase(ticket);
+  const bool first = ++reading_ == 1;
+  const std::uint64_t number = ++begun_;
   lock.unlock();
 
   const Time began = LeaseClock::now();
@@ -32,19 +48,42 @@ void ViewPace::take_turn(const std::function<void()>& read) {
 
   lock.lock();
   --reading_;
+  last_ended_ = ended;
+  if (first && number == begun_) usual_.note(pages, ended - began, ended);
   rested_ = ended + std::min(rest_per_read * (ended - began), longest_rest);
 }
 
-void ViewPace::note_urgent_read(Duration took) {
-  if (took < slow_read) return;
-  const Time until = LeaseClock::now() + std::min(yielding_per_slow_read * took, longest_yielding);
+void ViewPace::note_urgent_read(Duration took, std::size_t pages) {
+  const Time now = LeaseClock::now();
   const std::lock_guard lock(mutex_);
+  if (reading_ == 0 && last_ended_ < now - took) return usual_.note(pages, took, now);
+  if (took < std::max(slow_read, 2 * usual_.of(pages, now))) return;
+  const Time until = now + std::min(yielding_per_slow_read * took, longest_yielding);
   yielding_until_ = std::max(yielding_until_, until);
 }
 
 void ViewPace::stop() {
   const std::lock_guard lock(mutex_);
   stopped_ = true;
+  changed_.notify_all();
+}
+
+std::size_t ViewPace::UsualTimes::class_of(std::size_t pages) const {
+  return std::min<std::size_t>(std::bit_width(pages / 2), by_size_.size() - 1);
+}
+
+void ViewPace::UsualTimes::note(std::size_t pages, Duration took, Time now) {
+  Usual& usual = by_size_[class_of(pages)];
+  usual = {now < usual.expires ? (3 * usual.took + took) / 4 : took, now + usual_time_lasts};
+}
+
+// A request takes no less than a smaller one.
+Duration ViewPace::UsualTimes::of(std::size_t pages, Time now) const {
+  Duration longest{};
+  for (const Usual& usual : std::span(by_size_).first(class_of(pages) + 1)) {
+    if (now < usual.expires) longest = std::max(longest, usual.took);
+  }
+  return longest;
 }
 
 }  // namespace strake::server

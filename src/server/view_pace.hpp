@@ -1,7 +1,9 @@
 #pragma once
+#include <array>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
+#include <set>
 
 #include "base/time.hpp"
 
@@ -9,24 +11,46 @@ namespace strake::server {
 
 // Has the reads of scans and long views give way, while the cleaner is behind or after they have
 // held up another read. They then take turns, and after each the disk is left alone for three times
-// as long. Thread-safe.
+// as long. A disk that is as slow without them is no reason. Thread-safe.
 class ViewPace {
  public:
   explicit ViewPace(std::function<bool()> cleaner_behind) : behind_(std::move(cleaner_behind)) {}
 
-  void take_turn(const std::function<void()>& read);
-  // For any other read of the disk.
-  void note_urgent_read(Duration took);
+  // When a request that comes now must stop giving way, lest it time out. That is later for more
+  // pages and for bulk readers, so that checks cannot fill the disk's queue by coming due.
+  [[nodiscard]] static Time due_for(std::size_t pages, bool bulk);
+  void take_turn(const std::function<void()>& read, std::size_t pages = 1, Time due = Time::max());
+  // For any other read of the disk, which has just ended.
+  void note_urgent_read(Duration took, std::size_t pages = 1);
   // Nobody waits from now on.
   void stop();
 
  private:
+  // How long the disk has lately taken for a request, with no view's read beside it.
+  class UsualTimes {
+   public:
+    void note(std::size_t pages, Duration took, Time now);
+    // Zero if that is not known.
+    [[nodiscard]] Duration of(std::size_t pages, Time now) const;
+
+   private:
+    struct Usual {
+      Duration took{};
+      Time expires;
+    };
+    [[nodiscard]] std::size_t class_of(std::size_t pages) const;
+    std::array<Usual, 8> by_size_;
+  };
+
   const std::function<bool()> behind_;
   std::mutex mutex_;  // Guards the rest.
   std::condition_variable changed_;
   unsigned reading_ = 0;
+  std::uint64_t begun_ = 0;
+  Time last_ended_;
   std::uint64_t tickets_ = 0;  // Turns go in the order of arrival.
-  std::uint64_t serving_ = 0;
+  std::set<std::uint64_t> waiting_;
+  UsualTimes usual_;
   Time rested_;
   Time yielding_until_;
   bool stopped_ = false;

@@ -51,7 +51,7 @@ void wait_out_a_stall(int file) {
   while (strikes("stall", file)) std::this_thread::sleep_for(20ms);
 }
 
-// Holds reads up on a disk that is slow but takes any number at once, or on one that takes 500 a
+// Holds reads up on a disk that is slow but takes any number at once, or on one that takes 200 a
 // second in the order of their arrival.
 void wait_for_reads(int file, long count) {
   wait_out_a_stall(file);
@@ -60,7 +60,7 @@ void wait_for_reads(int file, long count) {
   static std::mutex mutex;
   static std::chrono::steady_clock::time_point free_at;
   std::unique_lock lock(mutex);
-  const auto done = free_at = std::max(free_at, std::chrono::steady_clock::now()) + count * 2ms;
+  const auto done = free_at = std::max(free_at, std::chrono::steady_clock::now()) + count * 5ms;
   lock.unlock();
   std::this_thread::sleep_until(done);
 }

@@ -60,5 +60,27 @@ TEST_F(ViewPaces, E33ReadsGoSideBySideOnceItHasCaughtUp) {
   first_may_end.set_value();
 }
 
+TEST_F(ViewPaces, H2AReadThatIsDueGivesWayNoLonger) {
+  bool ran = false;
+  pace.take_turn([&] { ran = true; }, 1, LeaseClock::now() + std::chrono::milliseconds(20));
+  EXPECT_TRUE(ran);
+  EXPECT_FALSE(second_ran);
+  first_may_end.set_value();
+}
+
+// If the inner read gave way, it would ask again whether the cleaner is behind.
+TEST(ViewPace, H2ADiskThatIsSlowWithoutViewsHoldsNoneBack) {
+  int looks = 0;
+  server::ViewPace pace([&] { return ++looks < 0; });
+  const Time began = LeaseClock::now();
+  pace.note_urgent_read(std::chrono::milliseconds(45));
+  pace.take_turn([&] {
+    pace.note_urgent_read(std::chrono::milliseconds(60), 4);
+    pace.take_turn([] {});
+  });
+  // What is usual is forgotten after ten seconds, which only a stalled machine lets pass.
+  EXPECT_TRUE(looks == 2 || LeaseClock::now() - began > std::chrono::seconds(5)) << looks;
+}
+
 }  // namespace
 }  // namespace strake::test
