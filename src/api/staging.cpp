@@ -12,7 +12,6 @@ namespace {
 
 using ClientPointer = std::shared_ptr<client::Client>;
 
-constexpr Serial record_serial = 3;
 // Large enough to use the network and the log well, and small enough for commits to pass.
 constexpr std::size_t batch = 32 * Chunks::chunk_size;
 constexpr const char* label = "upload";

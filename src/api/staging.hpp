@@ -3,6 +3,9 @@
 
 namespace strake::api {
 
+// An upload's record is this object of a page of chunk_file.
+inline constexpr Serial record_serial = 3;
+
 // An Upload. Its bytes are committed in batches under a record: a stub that users cannot see.
 //
 // 1. A record is listed in the tree of uploads from the commit that makes it to the one that

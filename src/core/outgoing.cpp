@@ -87,6 +87,7 @@ void Outgoing::complete(Store& store, Premises* premises) {
   try {
     if (pages_from) {
       fill_pages(*this, store, Source::disk);
+      if (premises != nullptr) premises->on_read(std::nullopt);
     } else if (verdict_of) {
       reply_in(frame) = store.outcome(*verdict_of);
     } else if (status) {
@@ -99,10 +100,12 @@ void Outgoing::complete(Store& store, Premises* premises) {
       if (backup->finished) premises->on_backup(backup->commit);
     }
   } catch (const Error& error) {
-    // The host watches the accounts itself, and knows when they have been put right.
-    if (premises != nullptr && !with_credentials) premises->on_damage(error.what());
     // A read that failed may succeed next time. One that gave the wrong bytes will not.
     const bool corrupt = dynamic_cast<const Corrupt*>(&error) != nullptr;
+    // The host watches the accounts itself, and knows when they have been put right.
+    if (premises != nullptr && !with_credentials) {
+      corrupt ? premises->on_damage(error.what()) : premises->on_read(error.what());
+    }
     reply_in(frame) =
         protocol::Failure{corrupt ? Cause::corrupt : Cause::unavailable, error.what()};
   }

@@ -30,8 +30,10 @@ class Premises {
   [[nodiscard]] virtual std::chrono::system_clock::time_point time_of_day() const = 0;
   // A backup of that commit is whole and durable.
   virtual void on_backup(CommitNumber commit) = 0;
-  // A client was told that stored data is damaged or cannot be read.
+  // A client was told that stored data is damaged.
   virtual void on_damage(const std::string& message) = 0;
+  // A client's request has read from the disk, or has failed to.
+  virtual void on_read(const std::optional<std::string>& failure) = 0;
 };
 
 }  // namespace strake::core

@@ -35,14 +35,18 @@ PrivateFile open_to_read(const Directory& folder, const std::string& name) {
 
 }  // namespace
 
+// If another program cuts the file, its size then shows it. A write at an offset would leave a
+// hole.
+constexpr int appending = O_WRONLY | O_APPEND;
+
 RecordWriter::RecordWriter(Directory folder, const std::string& name, FileKind kind)
-    : folder_(std::move(folder)), file_(folder_, name, O_WRONLY | O_CREAT | O_EXCL) {
+    : folder_(std::move(folder)), file_(folder_, name, appending | O_CREAT | O_EXCL) {
   add(Stamp{std::bit_cast<std::uint64_t>(kind)});
 }
 
 RecordWriter::RecordWriter(Directory folder, const std::string& name, FileKind kind,
                            RecordPoint end)
-    : folder_(std::move(folder)), file_(folder_, name, O_WRONLY), end_(end) {
+    : folder_(std::move(folder)), file_(folder_, name, appending), end_(end) {
   file_.truncate(end.offset);
   if (end.offset == 0) add(Stamp{std::bit_cast<std::uint64_t>(kind)});
 }

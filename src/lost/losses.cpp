@@ -5,6 +5,7 @@
 
 #include "api/catalogue.hpp"
 #include "api/chunks.hpp"
+#include "api/staging.hpp"
 #include "client/page_scan.hpp"
 #include "lost/catalogue_mender.hpp"
 #include "lost/tree_mender.hpp"
@@ -21,8 +22,12 @@ struct Survey {
   std::vector<Extent> extents;
   std::set<PageId> damaged;
   std::set<FileId> filled;       // Users' files that have objects.
-  std::vector<ObjectId> broken;  // Large objects that have a chunk on a damaged page.
+  std::vector<ObjectId> broken;  // Large objects and uploads that have a chunk on a damaged page.
+  std::set<ObjectId> uploads;    // The records of the latter.
 };
+
+// An upload of the survey has ended, so its chunks may be an object's now.
+struct Outdated : std::exception {};
 
 template <class Visit>
 void for_each_page(client::Work& view, std::span<const Extent> extents, const Progress& progress,
@@ -39,10 +44,9 @@ void for_each_page(client::Work& view, std::span<const Extent> extents, const Pr
   }
 }
 
-bool is_broken(client::Work& work, const Object& object, const std::set<PageId>& damaged) {
-  if (object.kind != Kind::stub) return false;
+bool is_broken(client::Work& work, Bytes stub, const std::set<PageId>& damaged) {
   try {
-    return std::ranges::any_of(api::Chunks(work, object.bytes).pages(),
+    return std::ranges::any_of(api::Chunks(work, stub).pages(),
                                [&](PageId page) { return damaged.contains(page); });
   } catch (const Corrupt&) {
     return true;  // The list of its chunks is lost.
@@ -64,8 +68,12 @@ Survey take_survey(client::Client& client, const Progress& progress) {
   for_each_page(view, survey.extents, progress, [&](PageId id, const Page& page) {
     const Page known = Remnant::known_part(page);
     for (const Object& object : known.objects()) {
-      if (!is_broken(view, object, survey.damaged)) continue;
+      const bool upload = object.serial == api::record_serial &&
+                          survey.extents.at(extent_of(id)).file == chunk_file;
+      if (!upload && object.kind != Kind::stub) continue;
+      if (!is_broken(view, object.bytes, survey.damaged)) continue;
       survey.broken.push_back(object_id(id, object.serial));
+      if (upload) survey.uploads.insert(survey.broken.back());
     }
     view.release();
   });
@@ -107,7 +115,11 @@ class Eraser {
   void erase_in_system(const Survey& survey, std::span<const PageId> damaged) {
     const bool trees = std::ranges::any_of(
         damaged, [&](PageId page) { return wreck_.file_of(page) == tree_file; });
-    for (const ObjectId id : survey.broken) erase_if_broken(id);
+    std::vector<ObjectId> uploads;
+    for (const ObjectId id : survey.broken) {
+      const bool upload = survey.uploads.contains(id);
+      if (erase_if_broken(id, upload) && upload) uploads.push_back(id);
+    }
     bool files = false;
     if (trees) {
       index_names_ = surviving_indexes(wreck_);
@@ -117,6 +129,9 @@ class Eraser {
       }
     }
     for (const PageId page : damaged) update_.erase_lost(page, wreck_.page(page));
+    for (const ObjectId id : uploads) {
+      tree::Editor().erase({update_, api::roots::uploads}, api::key_of(fmt::underlying(id)));
+    }
     if (trees) {
       // The survey is older, and may list a file that has been dropped since.
       std::ranges::copy(mend_catalogue(wreck_, update_, files ? survey.filled : std::set<FileId>()),
@@ -164,13 +179,18 @@ class Eraser {
                                   bound(hole.low, "the start"), bound(hole.high, "the end")));
   }
 
-  void erase_if_broken(ObjectId id) {
+  bool erase_if_broken(ObjectId id, bool upload) {
     const auto stub = update_.find(id);
-    if (!stub || !is_broken(update_, *stub, wreck_.damaged())) return;
-    losses_.push_back(fmt::format("{}: object {}, of {} bytes", file_title(page_of(id)),
-                                  fmt::underlying(id), api::Chunks::size_of(stub->bytes)));
+    if (!stub && upload) throw Outdated{};
+    if (!stub || (!upload && stub->kind != Kind::stub)) return false;
+    if (!is_broken(update_, stub->bytes, wreck_.damaged())) return false;
+    const std::string title =
+        upload ? "an unfinished upload"
+               : fmt::format("{}: object {}", file_title(page_of(id)), fmt::underlying(id));
+    losses_.push_back(fmt::format("{}, of {} bytes", title, api::Chunks::size_of(stub->bytes)));
     api::Chunks::erase_readable(update_, stub->bytes);
     update_.erase(id);
+    return true;
   }
 
   client::Work& update_;
@@ -194,11 +214,8 @@ std::vector<std::string> settle(client::Client& client, const Survey& survey,
   }
 }
 
-}  // namespace
-
-void find_losses(client::Client& client, bool erase, const Progress& progress,
-                 const std::function<void(const std::string&)>& found) {
-  const Survey survey = take_survey(client, progress);
+void settle_all(client::Client& client, const Survey& survey, bool erase,
+                const std::function<void(const std::string&)>& found) {
   std::vector<std::set<PageId>> batches(2);  // The library's pages come first.
   for (const PageId page : survey.damaged) {
     if (batches.back().size() == pages_per_commit) batches.emplace_back();
@@ -208,6 +225,20 @@ void find_losses(client::Client& client, bool erase, const Progress& progress,
   for (const auto& pages : batches) {
     if (pages.empty()) continue;
     for (const std::string& loss : settle(client, survey, pages, erase)) found(loss);
+  }
+}
+
+}  // namespace
+
+void find_losses(client::Client& client, bool erase, const Progress& progress,
+                 const std::function<void(const std::string&)>& found) {
+  for (;;) {
+    try {
+      settle_all(client, take_survey(client, progress), erase, found);
+      return;
+    } catch (const Outdated&) {
+      continue;  // Only the first batch has uploads, so nothing has been told or erased.
+    }
   }
 }
 

@@ -15,7 +15,7 @@ constexpr Duration heartbeat_period = 900ms;
 // After this much silence, replies are held up or lost, so the server is asked for a receipt.
 constexpr Duration long_silence = 1500ms;
 // Two clocks differ in rate by less than one part in this many.
-constexpr int clock_tolerance = 500;
+constexpr int clock_tolerance = 90;
 
 constexpr Duration queueing_allowed = 500ms;
 constexpr std::size_t least_window = 2 * limits::kib;

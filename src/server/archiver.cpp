@@ -104,6 +104,9 @@ void Archiver::open() {
   survey_.emplace(folder, source_.history);
   if (const auto files = archived_files(folder); !state_->needed_from && !files.empty()) {
     state_->needed_from = files.front();
+  } else if (!state_->needed_from && state_->place) {
+    state_->needed_from = 0;  // Its files are elsewhere, and nothing says where they began.
+    std::ignore = try_to_save();
   }
   survey_due_ = {};
 }

@@ -33,6 +33,15 @@ void Vitals::on_damage(const std::string& message) {
   complain(Topic::damage, message);
 }
 
+void Vitals::on_read(const std::optional<std::string>& failure) {
+  const std::scoped_lock lock(mutex_);
+  if (failure) {
+    complain(Topic::reading, *failure);
+  } else if (problems_.erase(Topic::reading) > 0) {
+    spdlog::info("the disk can be read again");
+  }
+}
+
 void Vitals::complain(Topic topic, std::string problem) {
   if (problems_[topic] != problem) spdlog::error("{}", problem);
   problems_[topic] = std::move(problem);

@@ -23,6 +23,7 @@ class Vitals final : public core::Premises {
   void on_credentials(const std::optional<std::string>& failure);
   void on_backup(CommitNumber commit) override { archive_.on_backup(commit); }
   void on_damage(const std::string& message) override;
+  void on_read(const std::optional<std::string>& failure) override;
 
   [[nodiscard]] core::HostReport report() override;
   [[nodiscard]] protocol::Credentials credentials() override;
@@ -31,7 +32,7 @@ class Vitals final : public core::Premises {
   }
 
  private:
-  enum class Topic : std::uint8_t { damage, credentials };
+  enum class Topic : std::uint8_t { damage, reading, credentials };
   void complain(Topic topic, std::string problem);
 
   const Folder& folder_;

@@ -1,4 +1,6 @@
 // Carries on with an archive that an earlier version wrote. See README.md.
+#include "folder/archive_state.hpp"
+#include "folder/archive_writer.hpp"
 #include "net/url.hpp"
 #include "operations/fixture.hpp"
 
@@ -99,6 +101,25 @@ TEST_F(OldArchive, W9IsMissedIfItsDiskIsNotMountedAtTheUpgrade) {
   serve("database");
   EXPECT_TRUE(eventually([&] { return server.log().find("mounted?") != std::string::npos; }));
   EXPECT_TRUE(fs::is_empty(archive));
+}
+
+TEST_F(OldArchive, O6IsStillMissedInANewFolder) {
+  serve("database");
+  ASSERT_THAT(run_at(url, {"put", "model"}, std::string(80 << 20, 'm')), succeeds());
+  ASSERT_TRUE(eventually([&] {
+    const auto status = nlohmann::json::parse(run_at(url, {"status", "--json"}).out);
+    return status.at("store").at("log_bytes") < 48 << 20;
+  }));
+  server.stop();
+  // As the first start after the upgrade leaves it, if the archive is gone.
+  const Directory database(server.folder());
+  const std::uint64_t history = archived_histories(Directory(archive)).at(0);
+  fs::remove(server.folder() / "archive-state");
+  ArchiveState::inherit(database, history, archive);
+
+  server.set_flags({"--archive", copy.path() / "quicker"});
+  server.start();
+  EXPECT_TRUE(eventually([&] { return server.log().find("has a gap") != std::string::npos; }));
 }
 
 TEST_F(OldArchive, KeysThatAreKeptElsewhereAreNotCopiedIn) {

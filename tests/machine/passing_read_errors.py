@@ -1,12 +1,35 @@
 """Reads of the page file that fail for a while cost nothing once they succeed again."""
 
+import contextlib
 import os
 
+import strake
 from harness import HANG_TIME, MIB, Fault, Server, make_objects, read, within
 
 
 def cleaned(server):
     return within(HANG_TIME, lambda: server.status()["store"]["cleaner_lag_bytes"] == 0)
+
+
+def test_n5_health_returns_with_the_next_read():
+    errors = Fault("bad-read", "pages/images")
+    server = Server(launcher=errors.launcher)
+    db = server.connect(timeout=HANG_TIME)
+    [bolt] = make_objects(db, 1, b"bolt")
+    commit = server.status()["commit"]
+    make_objects(db, 20, bytes(MIB), "filler")  # So that a checkpoint is worth writing.
+    assert within(HANG_TIME, lambda: server.status()["store"]["checkpoint"] >= commit)
+    assert cleaned(server)
+    server.kill()
+
+    errors.begin()
+    server.start()
+    with contextlib.suppress(strake.Unavailable):
+        read(server.connect(timeout=2), bolt)
+    assert within(HANG_TIME, lambda: "cannot read" in str(server.status()["problems"]))
+    errors.end()
+    assert read(server.connect(timeout=HANG_TIME), bolt) == b"bolt"
+    assert within(HANG_TIME, lambda: not server.status()["problems"])
 
 
 def test_h4_many_patches_in_the_log():

@@ -42,7 +42,9 @@ class Heartbeats : public testing::Test {
     run(1s);
   }
 
-  [[nodiscard]] Time client_clock() const { return now + 1000h; }
+  [[nodiscard]] Time client_clock() const {
+    return now + 1000h + (now - fast_since.value_or(now)) / 100;
+  }
   void send(std::size_t size) { uplink.add(Buffer::copy(bytes_of(std::string(size, 'x')))); }
 
   void run(Duration span) {
@@ -68,6 +70,7 @@ class Heartbeats : public testing::Test {
   Pipe up;
   Pipe down;
   bool alive = true;
+  std::optional<Time> fast_since;  // The client's clock, by 1%.
   bool ready = true;
   std::vector<std::size_t> received;
   Time renewed = now;
@@ -124,6 +127,16 @@ TEST_F(Heartbeats, RenewNothingOnceTheClientIsDeaf) {
   const Time cut = now;
   run(20s);
   EXPECT_LE(renewed, cut);
+}
+
+TEST_F(Heartbeats, N3NorWithAClockThatHasLongBeenFast) {
+  fast_since = now;
+  run(2h);
+  down.frames.clear();
+  down.cut = true;
+  const Time cut = now;
+  run(20s);
+  EXPECT_LE(renewed, cut + 50ms);
 }
 
 TEST_F(Heartbeats, CannotRenewIntoTheFuture) {

@@ -158,6 +158,18 @@ TEST_F(ArchiveFiles, CarryOnFromWhereverACrashCutTheLastOne) {
   EXPECT_THAT(verify(), prints(HasSubstr("from commit 0 to commit 11")));
 }
 
+TEST_F(ArchiveFiles, O5OneThatIsCutBetweenTwoWritesIsNoticed) {
+  ArchiveWriter writer(directory(), source, /*file_bytes=*/100 * block_size);
+  const auto add = [&](CommitNumber after) {
+    writer.append({after, {}, {{after + 1, {}, {Redo()}}}}, {});
+  };
+  add(0);
+  const std::string earlier = read_file(files().back());
+  add(1);
+  write_file(files().back(), earlier);
+  EXPECT_THROW(add(2), DiskError);
+}
+
 TEST_F(ArchiveFiles, ThatAreDamagedOrMissingAreNamed) {
   append(0, 20);
   const fs::path second = files().at(1);

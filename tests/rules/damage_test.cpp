@@ -205,6 +205,40 @@ TEST_F(W5Large, TheObjectIsNamedAndErased) {
   expect_all_well();
 }
 
+class DamagedUpload : public W5 {
+ protected:
+  DamagedUpload() {
+    upload.append(bytes_of(std::string(3 * limits::mib, 'U')));
+    clean();
+    damage(page_with(std::string(100, 'U')));
+  }
+  void publish() {
+    a.db.update([&](Transaction& txn) { txn.write(q, upload); });
+  }
+  Upload upload = a.db.upload();
+};
+
+TEST_F(DamagedUpload, O4IsErasedWholeAndReplacesNothing) {
+  EXPECT_THAT(losses(true), ElementsAre(HasSubstr("unfinished upload")));
+  EXPECT_THROW(publish(), NotFound);
+  EXPECT_EQ(truth(q), "0");
+  expect_all_well();
+}
+
+TEST_F(DamagedUpload, O4ThatIsPublishedDuringTheSurveyIsNamed) {
+  bool published = false;
+  std::vector<std::string> all;
+  lost::find_losses(
+      *connect(), /*erase=*/true,
+      [&](auto, auto) {
+        if (!std::exchange(published, true)) publish();
+      },
+      [&](auto& loss) { all.push_back(loss); });
+  EXPECT_THAT(all, ElementsAre(HasSubstr(fmt::format("object {}", fmt::underlying(q)))));
+  EXPECT_THROW((void)truth(q), NotFound);
+  expect_all_well();
+}
+
 class W5Index : public W5 {
  protected:
   static constexpr int keys = 1500;
