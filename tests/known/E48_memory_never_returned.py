@@ -1,18 +1,24 @@
 """The server's memory does not grow with what has passed through it."""
 
-from harness import Server, memory_of
+from harness import Server, expect_good_end, memory_of
+
+PASS_THROUGH = """
+db = strake.connect(url)
+names = [f"{sys.argv[1]}-{n}" for n in range(50)]
+for _ in range(int(sys.argv[2]) // len(names)):
+    db.update(lambda tx: [tx.create(tx.create_file(name), b"x") for name in names])
+    db.update(lambda tx: [tx.drop_file(name) for name in names])
+"""
 
 
 def test_dropped_files():
     server = Server(memory="16MiB")
-    db = server.connect()
 
     def pass_through(files):
-        for _ in range(files // 100):
-            db.update(lambda tx: [tx.create(tx.create_file(str(n)), b"x") for n in range(100)])
-            db.update(lambda tx: [tx.drop_file(str(n)) for n in range(100)])
+        for client in [server.python(PASS_THROUGH, name, files // 8) for name in range(8)]:
+            expect_good_end(client)
         return memory_of(server.process.pid)
 
-    warm = pass_through(2000)
-    grown = pass_through(5000) - warm
-    assert grown < 8, f"5,000 dropped files hold {grown:.0f} MiB"
+    warm = pass_through(8000)
+    grown = pass_through(24000) - warm
+    assert grown < 2, f"24,000 dropped files hold {grown:.0f} MiB"

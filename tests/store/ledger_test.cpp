@@ -48,6 +48,42 @@ TEST(StoreLedger, E20SequencesThatCountDownAreMergedManyAtOnce) {
   }
 }
 
+TEST(StoreLedger, E48PackedVerdictsMatchASetAcrossCheckpoints) {
+  SimDisk disk(1);
+  std::mt19937_64 random(1);
+  auto ledger = std::make_unique<storage::Ledger>(disk, 1);
+  // Each session's sequences mostly ascend, from a start of its own. The last wraps around.
+  std::array<std::uint64_t, 4> next{0, 1ULL << 39, 1ULL << 63, -3000ULL};
+  const auto starts = next;
+  std::array<std::set<std::uint64_t>, 4> model;
+  CommitNumber commit = 0;
+  for (int round = 0; round < 12; ++round) {
+    for (int i = 0; i < 2000; ++i) {
+      const std::size_t session = random() % next.size();
+      next[session] += random() % 100 == 0 ? random() % 300 : random() % 3;
+      const std::uint64_t span = next[session] - starts[session] + 1;
+      const std::uint64_t sequence = next[session] - (random() % 3 == 0 ? random() % span : 0);
+      ledger->add(storage::Receipt{{1, session}, sequence, ++commit});
+      model[session].insert(sequence);
+    }
+    if (round % 3 == 1) {
+      auto restored = std::make_unique<storage::Ledger>(disk, 1);
+      for (auto some = ledger->sessions_after({}); !some.empty();
+           some = ledger->sessions_after(some.back().key)) {
+        for (const auto& record : some) restored->restore(record);
+      }
+      EXPECT_LE(restored->encoded_bytes(), ledger->encoded_bytes());
+      ledger = std::move(restored);
+    }
+    for (std::size_t session = 0; session < next.size(); ++session) {
+      for (std::uint64_t asked = starts[session] - 2; asked != next[session] + 2; ++asked) {
+        ASSERT_EQ(ledger->verdict({1, 1, session, asked}).outcome == Outcome::committed,
+                  model[session].contains(asked));
+      }
+    }
+  }
+}
+
 TEST(StoreLedger, CommitNumbersLastADayAndVerdictsForEver) {
   StoreOptions options = StoreOptions::tiny();
   options.receipts_per_file = 400;  // Several blocks.

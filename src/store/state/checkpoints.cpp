@@ -53,7 +53,7 @@ CommitNumber Checkpoints::load() {
   std::ignore = ledger_.take_changed_extents();
   receipts_through_ = ledger_.receipts().newest();
   epochs_ = ledger_.epochs().size();
-  whole_bytes_ = index_.table_bytes();
+  whole_bytes_ = index_.table_extents() * extent_pages * PageTable::row_bytes;
   ledger_.receipts().verify_files();
 
   CommitNumber newest = receipts_through_;

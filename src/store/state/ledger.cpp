@@ -5,10 +5,13 @@
 
 namespace strake::storage {
 
-void SessionVerdicts::add(std::uint64_t sequence, CommitNumber commit) {
+void SessionVerdicts::note(CommitNumber commit) {
   first_commit = first_commit == 0 ? commit : std::min(first_commit, commit);
   last_commit = std::max(last_commit, commit);
+}
 
+void SessionVerdicts::add(std::uint64_t sequence, CommitNumber commit) {
+  note(commit);
   auto range = std::ranges::lower_bound(ranges, sequence, {}, &Range::last);
   if (range != ranges.end() && range->first <= sequence) return;
   steps_taken += static_cast<std::uint64_t>(ranges.end() - range);
@@ -18,21 +21,6 @@ void SessionVerdicts::add(std::uint64_t sequence, CommitNumber commit) {
   if (joins_next) range->first = sequence;
   if (joins_previous && joins_next) ranges.erase(range);
   if (!joins_previous && !joins_next) ranges.insert(range, {sequence, sequence});
-}
-
-void SessionVerdicts::add_all(const std::set<std::uint64_t>& sequences) {
-  const auto earlier = std::ssize(ranges);
-  steps_taken += ranges.size();
-  for (const std::uint64_t sequence : sequences) ranges.push_back({sequence, sequence});
-  std::ranges::inplace_merge(ranges, ranges.begin() + earlier, {}, &Range::first);
-  for (const Range range : std::exchange(ranges, {})) {
-    if (ranges.empty() ||
-        (range.first > ranges.back().last && range.first - 1 > ranges.back().last)) {
-      ranges.push_back(range);
-    } else {
-      ranges.back().last = std::max(ranges.back().last, range.last);
-    }
-  }
 }
 
 bool SessionVerdicts::contains(std::uint64_t sequence) const {
@@ -46,23 +34,25 @@ Ledger::Ledger(Disk& disk, std::uint64_t salt)
 void Ledger::add(const Receipt& receipt) {
   const std::lock_guard lock(mutex_);
   SessionVerdicts& verdicts = sessions_[receipt.session];
-  ranges_ -= verdicts.ranges.size();
-  constexpr std::size_t most_moved = 1024;
-  const auto& ranges = verdicts.ranges;
-  if (ranges.size() <= most_moved || receipt.sequence >= ranges[ranges.size() - most_moved].first) {
-    verdicts.add(receipt.sequence, receipt.commit);
-  } else {
-    verdicts.add(ranges.back().last, receipt.commit);  // Notes only the commit.
-    std::set<std::uint64_t>& late = late_[receipt.session];
-    ranges_ += late.insert(receipt.sequence).second ? 1 : 0;
-    if (late.size() > ranges.size() / 16) {
-      verdicts.add_all(late);
-      ranges_ -= late.size();
-      late_.erase(receipt.session);
-    }
+  SessionVerdicts block{packed_.block_for(receipt.session, receipt.sequence)};
+  SessionVerdicts& home = block.ranges.empty() ? verdicts : block;
+  ranges_ -= home.ranges.size();
+  home.add(receipt.sequence, receipt.commit);
+  ranges_ += home.ranges.size();
+  if (&home == &block) {
+    packed_.replace(receipt.session, block.ranges);
+    verdicts.note(receipt.commit);
   }
-  ranges_ += verdicts.ranges.size();
+  pack_older(receipt.session, verdicts);
   receipts_.add(receipt);
+}
+
+void Ledger::pack_older(SessionKey key, SessionVerdicts& verdicts) {
+  constexpr std::size_t most_unpacked = 4;
+  auto& ranges = verdicts.ranges;
+  if (ranges.size() <= most_unpacked) return;
+  packed_.append(key, std::span(ranges).first(ranges.size() - 1));
+  ranges = std::vector{ranges.back()};
 }
 
 void Ledger::add(const ExtentRecord& record) {
@@ -81,17 +71,20 @@ void Ledger::add(const EpochRecord& record) {
 
 void Ledger::restore(SessionRecord record) {
   const std::lock_guard lock(mutex_);
-  ranges_ += record.verdicts.ranges.size() - sessions_[record.key].ranges.size();
-  sessions_[record.key] = std::move(record.verdicts);
+  const auto [session, added] = sessions_.try_emplace(record.key, std::move(record.verdicts));
+  if (!added) throw Malformed("a session is listed twice");
+  ranges_ += session->second.ranges.size();
+  pack_older(record.key, session->second);
 }
 
 Verdict Ledger::verdict(const TransactionId& id) {
   const SessionKey key{id.epoch, id.session};
   std::unique_lock lock(mutex_);
   const auto found = sessions_.find(key);
-  const auto late = late_.find(key);
-  const bool committed = (found != sessions_.end() && found->second.contains(id.sequence)) ||
-                         (late != late_.end() && late->second.contains(id.sequence));
+  const bool committed =
+      found != sessions_.end() &&
+      (found->second.contains(id.sequence) ||
+       SessionVerdicts{packed_.block_for(key, id.sequence)}.contains(id.sequence));
   if (!committed) return {Outcome::aborted};
   const CommitNumber first = found->second.first_commit;
   const CommitNumber last = found->second.last_commit;
@@ -145,10 +138,19 @@ std::vector<SessionRecord> Ledger::sessions_after(std::optional<SessionKey> key)
   const std::lock_guard lock(mutex_);
   for (auto session = key ? sessions_.upper_bound(*key) : sessions_.begin();
        session != sessions_.end() && ranges < ranges_per_step; ++session) {
-    records.push_back({session->first, session->second});
-    if (const auto late = late_.find(session->first); late != late_.end())
-      records.back().verdicts.add_all(late->second);
-    ranges += session->second.ranges.size();
+    SessionVerdicts whole = session->second;
+    auto all = packed_.all(session->first);
+    all.insert(all.end(), whole.ranges.begin(), whole.ranges.end());
+    whole.ranges.clear();
+    for (const SequenceRange range : all) {  // Those of two blocks may touch.
+      if (!whole.ranges.empty() && whole.ranges.back().last + 1 == range.first) {
+        whole.ranges.back().last = range.last;
+      } else {
+        whole.ranges.push_back(range);
+      }
+    }
+    ranges += whole.ranges.size();
+    records.push_back({session->first, std::move(whole)});
   }
   return records;
 }

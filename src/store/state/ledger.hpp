@@ -1,24 +1,20 @@
 #pragma once
 #include <map>
-#include <set>
 
 #include "store/log/records.hpp"
-#include "store/state/receipts.hpp"
+#include "store/state/packed_ranges.hpp"
 
 namespace strake::storage {
 
 // The sequences of one session that committed.
 struct SessionVerdicts {
-  struct Range {
-    std::uint64_t first = 0;
-    std::uint64_t last = 0;
-  };
+  using Range = SequenceRange;
   std::vector<Range> ranges;  // Ascending, with gaps between them.
   CommitNumber first_commit = 0;
   CommitNumber last_commit = 0;
 
+  void note(CommitNumber commit);
   void add(std::uint64_t sequence, CommitNumber commit);
-  void add_all(const std::set<std::uint64_t>& sequences);
   [[nodiscard]] bool contains(std::uint64_t sequence) const;
 };
 
@@ -36,7 +32,7 @@ class Ledger {
   void add(const Receipt& receipt);
   void add(const ExtentRecord& record);  // Throws Malformed if indexes skip.
   void add(const EpochRecord& record);
-  void restore(SessionRecord record);
+  void restore(SessionRecord record);  // Throws Malformed if it knows the session.
 
   [[nodiscard]] Verdict verdict(const TransactionId& id);
   [[nodiscard]] std::vector<Epoch> epochs() const;
@@ -52,14 +48,15 @@ class Ledger {
   [[nodiscard]] std::vector<SessionRecord> sessions_after(std::optional<SessionKey> key) const;
 
  private:
+  void pack_older(SessionKey key, SessionVerdicts& verdicts);
+
   mutable std::mutex mutex_;
   std::vector<Epoch> epochs_;
   std::vector<Extent> extents_;
   std::map<ExtentIndex, Extent> changed_extents_;
-  std::map<SessionKey, SessionVerdicts> sessions_;
-  std::uint64_t ranges_ = 0;  // Of all sessions.
-  // Sequences that came far out of order. They are merged many at once, since each moves the rest.
-  std::map<SessionKey, std::set<std::uint64_t>> late_;
+  std::map<SessionKey, SessionVerdicts> sessions_;  // With only the newest few of their ranges.
+  PackedRanges packed_;                             // The rest.
+  std::uint64_t ranges_ = 0;                        // Of all sessions, in both.
   Receipts receipts_;
 };
 
