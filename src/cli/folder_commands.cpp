@@ -12,6 +12,7 @@
 #include "cli/streams.hpp"
 #include "folder/folder.hpp"
 #include "heap/ready_memory.hpp"
+#include "net/threads.hpp"
 
 namespace strake::cli {
 namespace {
@@ -57,6 +58,10 @@ void serve(const server::ServeOptions& options) {
   const ExitDeadline deadline;
   const ServerLog log;
   heap::keep_memory_ready(options.store.memory_bytes);
+  if (options.store.memory_bytes < heap::least_limit_for_caching) {
+    heap::stop_caching();
+    net::begin_threads_with(heap::stop_caching);
+  }
   server::ServeOptions measured = options;
   measured.store.measure_heap = heap::measure;
   // Killing the server loses nothing, so it waits only so long for a disk, or for its log's reader.

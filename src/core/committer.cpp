@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "base/check.hpp"
 #include "base/probe.hpp"
 #include "base/steps.hpp"
 
@@ -299,6 +300,7 @@ void Committer::on_forced(Forced forced, Time now) {
                      });
   for (const Part& part : group) warm_one(*part.transaction);
   for (const Part& part : group) warm_all(part.transaction->parts[part.index].pages());
+  auto logged = forced.leading_parts.begin();
   while (!unforced_.empty() && unforced_.front().position <= forced.through) {
     const Part part = unforced_.front();
     unforced_.pop_front();
@@ -306,6 +308,8 @@ void Committer::on_forced(Forced forced, Time now) {
       publish(*part.transaction, part.commit, now);
     } else {
       large_logged_ = now;
+      check(logged != forced.leading_parts.end(), "the store gives back each leading part");
+      part.transaction->parts[part.index] = std::move(*logged++);
       append(*part.transaction, part.index + 1);
     }
   }

@@ -301,6 +301,7 @@ void Core::on_timer(Time now) {
   if (now >= core.next_expiry) core.expire_sessions(now);
   if (now >= core.next_sweep) core.sweep(now);
   core.committer.on_timer(now);
+  core.uploads.on_timer(now);
   core.watches.on_timer(now);
   core.settle(now);
 }
@@ -313,7 +314,8 @@ Time Core::next_timer() const {
   const State& core = *state_;
   if (core.halted) return never;
   return std::min({core.callbacks.next_timer(), core.transactions.next_timer(),
-                   core.committer.next_timer(), core.watches.next_timer(), core.claims.next_timer(),
+                   core.committer.next_timer(), core.uploads.next_timer(),
+                   core.watches.next_timer(), core.claims.next_timer(),
                    core.status_askers.empty() ? never : core.next_report, core.next_expiry,
                    core.departed.empty() ? never : core.next_sweep});
 }

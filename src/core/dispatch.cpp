@@ -94,8 +94,9 @@ class Dispatcher : private Exchange {
   void operator()(Upload& upload) {
     Transaction* transaction = running_or_reply(upload.key);
     if (transaction == nullptr) return;
-    const bool taken = core.committer.upload(*transaction, std::move(upload.part), now);
-    reply(taken ? Reply{Done{}} : Reply{lost()});
+    const std::size_t bytes = upload.part.size();
+    if (!core.committer.upload(*transaction, std::move(upload.part), now)) return reply(lost());
+    core.uploads.answer(*transaction, asker.request, bytes, now);
   }
 
   void operator()(Commit& commit) {
@@ -104,6 +105,7 @@ class Dispatcher : private Exchange {
     Transaction* transaction = running_or_reply(commit.key);
     if (transaction == nullptr) return;
     const std::uint64_t id = transaction->id();
+    core.uploads.release(*transaction, now);
     if (!core.committer.commit(*transaction, asker.request, std::move(commit), now)) return;
     if (!core.adoptions.vet(session, *transaction)) return;
     // Most commits enter the log at once, and so would release these S locks as they took them.

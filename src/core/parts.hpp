@@ -2,6 +2,7 @@
 #include "core/adoptions.hpp"
 #include "core/committer.hpp"
 #include "core/notary.hpp"
+#include "core/upload_turns.hpp"
 
 namespace strake::core {
 
@@ -27,6 +28,7 @@ struct Parts {
   Caches caches{settings, store, sessions, copies, callbacks};
   Transactions transactions{settings, sessions, space, caches, callbacks};
   Adoptions adoptions{settings, sessions, space, transactions};
+  UploadTurns uploads{settings, store, sessions, transactions};
   Committer committer;
   struct Dismissal {
     Session* session;

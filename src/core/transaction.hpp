@@ -74,7 +74,9 @@ struct Transaction : Locker {
   std::size_t settled = 0;        // and of those so many have no answer to come.
   Preparation preparation;
   std::size_t redo_bytes = 0;
-  Time next_part_due;  // After this, its upload has stalled.
+  Time next_part_due;                       // After this, its upload has stalled.
+  std::vector<MessageNumber> held_uploads;  // Unanswered until its turn.
+  bool had_turn = false;
   TransactionId commit_id;
   MessageNumber commit_request = 0;
   bool throttled = false;

@@ -180,6 +180,11 @@ std::optional<HeapUse> measure() {
   return HeapUse{allocated + statistic("stats.metadata"), active - allocated};
 }
 
+void stop_caching() {
+  bool enabled = false;
+  mallctl("thread.tcache.enabled", nullptr, nullptr, &enabled, sizeof enabled);
+}
+
 void keep_memory_ready(std::uint64_t limit) {
   frontier = new Frontier(std::min(limit / 64, longest_lead));
   run_for_ever("strake-heap", [] { frontier->touch_ahead(); });

@@ -12,6 +12,11 @@ namespace strake::heap {
 // system only when the process nears `limit` resident bytes.
 void keep_memory_ready(std::uint64_t limit);
 
+// Each thread keeps up to about 25 MB of what it has freed, for speed, and a server has scores of
+// threads. So under a lower limit than this, each should call stop_caching().
+inline constexpr std::uint64_t least_limit_for_caching = std::uint64_t{2} << 30;
+void stop_caching();
+
 // This takes the allocator's locks, so it gives nothing if it has answered very recently.
 [[nodiscard]] std::optional<HeapUse> measure();
 

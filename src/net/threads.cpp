@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
@@ -15,6 +16,8 @@ namespace {
 
 constexpr unsigned most_cpus = 8192;  // Linux's limit.
 using CpuSet = std::array<cpu_set_t, most_cpus / CPU_SETSIZE>;
+
+std::atomic<void (*)()> beginning = nullptr;
 
 // If it is refused, the thread only runs less evenly.
 void keep_to(const Cpus& cpus) {
@@ -85,11 +88,14 @@ Cpus usable_cpus() {
   return cpus;
 }
 
+void begin_threads_with(void (*first)()) { beginning = first; }
+
 std::jthread start_thread(const char* name, std::function<void()> body, const Cpus& cpus) {
   const SignalsBlocked blocked;
   return std::jthread([name, body = std::move(body), cpus] {
     pthread_setname_np(pthread_self(), name);
     if (!cpus.empty()) keep_to(cpus);
+    if (const auto first = beginning.load()) first();
     body();
   });
 }

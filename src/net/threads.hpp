@@ -13,6 +13,9 @@ using Cpus = std::vector<unsigned>;
 // How many of those it can keep busy, which a control group's quota may make fewer.
 [[nodiscard]] std::size_t cpu_share();
 
+// Has each thread that is started from now on call `first` before its body.
+void begin_threads_with(void (*first)());
+
 // Starts a thread that shows as `name`, of at most 15 bytes, and leaves signals to other threads.
 // It keeps to `cpus`, if there are any.
 [[nodiscard]] std::jthread start_thread(const char* name, std::function<void()> body,

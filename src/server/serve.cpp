@@ -56,14 +56,23 @@ std::size_t pool_bytes(const StoreOptions& options) {
   return std::max<std::size_t>(options.memory_bytes / 4, 256 * limits::mib);
 }
 
+// Commit numbers wait in memory for their file, and take as much again while it is written.
+StoreOptions fitted(StoreOptions options) {
+  const std::uint64_t affordable = std::max<std::uint64_t>(options.memory_bytes / 2048, 1 << 16);
+  options.receipts_per_file = std::min(options.receipts_per_file, affordable);
+  return options;
+}
+
 // Every thread but the door's, started and stopped in a safe order.
 class Engine {
  public:
-  Engine(const Folder& folder, Store& store, std::size_t pool, Vitals& vitals, Alarm& alarm)
-      : frames_(frame_share, pool),
+  Engine(const Folder& folder, Store& store, const StoreOptions& options, Vitals& vitals,
+         Alarm& alarm)
+      : frames_(frame_share, pool_bytes(options)),
         core_({.signing_key = folder.keys().signing,
-               .session_pool = pool,
-               .tracked_runs = std::min(core::Settings().tracked_runs, pool / 64)},
+               .session_pool = pool_bytes(options),
+               .tracked_runs = std::min(core::Settings().tracked_runs, pool_bytes(options) / 64),
+               .upload_room = options.memory_bytes / 8},
               store, flush_wanted_, alarm),
         readers_(store, vitals, alarm) {
     const CpuPlan plan(net::usable_cpus(), net::cpu_share());
@@ -142,7 +151,7 @@ void serve(const ServeOptions& options) {
   const auto announcement = folder.announce(public_address(endpoint));
 
   spdlog::info("recovering");
-  Store store(disk, options.store, net::random_number());
+  Store store(disk, fitted(options.store), net::random_number());
   try {
     if (options.archive && folder.is_unmigrated() && store.newest().commit() > 0) {
       ArchiveState::inherit(folder.directory(), store.history(), *options.archive);
@@ -160,7 +169,7 @@ void serve(const ServeOptions& options) {
     Vitals vitals(folder, disk);
     std::optional<Archiver> archiver;
     if (options.archive) archiver.emplace(*options.archive, folder, store, vitals.archive());
-    Engine engine(folder, store, pool_bytes(options.store), vitals, alarm);
+    Engine engine(folder, store, options.store, vitals, alarm);
     const Monitor monitor(options.metrics,
                           [&] { return status_json(engine.core(), store, vitals); });
     vitals.on_monitor(monitor.address().to_string());

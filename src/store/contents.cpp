@@ -22,7 +22,7 @@ Contents::Contents(Disk& disk, const Root& root, const Segments& segments,
       page_limit(index, builder),
       last_commit_(root.replay.commit) {}
 
-void Contents::apply(Group group, bool serving) {
+void Contents::apply(Group& group, bool serving) {
   Backlog::Entry entry;
   reassembler_.read(group, [&]<class Item>(const Item& item) {
     if constexpr (std::is_same_v<Item, Reassembled>) {

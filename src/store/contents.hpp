@@ -15,7 +15,7 @@ class Contents {
   Contents(Disk& disk, const Root& root, const Segments& segments, std::uint64_t memory_bytes);
 
   // Throws Malformed if commit numbers skip. `serving` keeps hot pages built.
-  void apply(Group group, bool serving);
+  void apply(Group& group, bool serving);
   [[nodiscard]] CommitNumber last_commit() const { return last_commit_; }
   // Lets readers see all that has been applied.
   Snapshot publish();

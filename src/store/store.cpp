@@ -22,37 +22,56 @@ constexpr std::uint64_t most_groups_queued = 16;
   throw StorageFull(fmt::format("{} has no room. Free some space", disk.path(folder)));
 }
 
-// Loads the checkpoint and scans the log, changing nothing.
-LogPoint replay(const Root& root, const Segments& segments, LogReader& reader,
-                Checkpoints& checkpoints, Contents& contents) {
-  const CommitNumber traced = checkpoints.load();
-  while (auto group = reader.next()) {
-    const std::uint64_t address = group->begin.address;
-    try {
-      contents.apply(std::move(*group), false);
-    } catch (const Malformed& error) {
-      segments.report_damage(address, error.what());
-    }
+void apply_recovered(Group& group, const Segments& segments, Contents& contents) {
+  try {
+    contents.apply(group, false);
+  } catch (const Malformed& error) {
+    segments.report_damage(group.begin.address, error.what());
   }
-  const LogPoint end = reader.finish(root);
-  if (traced > contents.last_commit()) {
-    segments.report_damage(end.address, "the log lacks commits that its checkpoint holds");
-  }
-  return end;
 }
 
-LogPoint recover(Disk& disk, const Root& root, Segments& segments, Checkpoints& checkpoints,
-                 Contents& contents) {
+struct Replayed {
+  LogPoint applied;
+  LogPoint end;
+};
+
+// Loads the checkpoint and scans the log, changing nothing. It applies as much as fits in `room`.
+Replayed replay(const Root& root, const Segments& segments, LogReader& reader,
+                Checkpoints& checkpoints, Contents& contents, std::uint64_t room) {
+  const CommitNumber traced = checkpoints.load();
+  LogPoint applied = root.replay.resume;
+  CommitNumber last = contents.last_commit();
+  bool fits = true;
+  while (auto group = reader.next()) {
+    for (const LogRecord& record : group->records) {
+      if (const auto* commit = std::get_if<CommitRecord>(&record)) {
+        last = std::max(last, commit->commit);
+      }
+    }
+    if (!fits) continue;
+    apply_recovered(*group, segments, contents);
+    applied = group->end;
+    fits = contents.backlog.weight() + contents.unfinished_bytes() < room;
+  }
+  const LogPoint end = reader.finish(root);
+  if (traced > last) {
+    segments.report_damage(end.address, "the log lacks commits that its checkpoint holds");
+  }
+  return {applied, end};
+}
+
+Replayed recover(Disk& disk, const Root& root, Segments& segments, Checkpoints& checkpoints,
+                 Contents& contents, std::uint64_t room) {
   require_original(disk, root.parts_marked);
   LogReader reader(segments, root.identity, root.replay.resume);
-  const LogPoint end = replay(root, segments, reader, checkpoints, contents);
+  const Replayed replayed = replay(root, segments, reader, checkpoints, contents, room);
   reader.make_durable();
   // A database of format 1 opens even on a disk that has no room for marks yet.
   const bool marked = root.parts_marked || mark_parts(disk);
-  checkpoints.confirm(end.address, marked);
+  checkpoints.confirm(replayed.end.address, marked);
   if (marked) advance_marks(disk);
   segments.remove_strays();
-  return end;
+  return replayed;
 }
 
 }  // namespace
@@ -65,12 +84,31 @@ struct Store::State {
         segments(disk, root.identity, root.replay.resume.address),
         contents(disk, root, segments, options.memory_bytes),
         checkpoints(disk, root, contents.index, contents.file, contents.ledger),
-        log(segments, root.identity, epoch, recover(disk, root, segments, checkpoints, contents),
-            tail_memory),
+        replayed(recover(disk, root, segments, checkpoints, contents, options.memory_bytes / 2)),
+        log(segments, root.identity, epoch, replayed.end, tail_memory),
         space(disk, options, contents, segments, log, checkpoints),
         tail(disk, segments, log, root, options.kept_log_bytes),
         maintenance(disk, options, contents, segments, log, checkpoints, space, tail, tail_memory),
-        log_begin(log.forced()) {}
+        log_begin(log.forced()) {
+    if (replayed.applied.address < log_begin) replay_rest(root.identity);
+    appended_commit = contents.last_commit();
+  }
+
+  // Applies the log that memory had no room for, as fast as the cleaner makes room. To the cleaner
+  // it is like any log that is forced but not yet indexed. If that is stuck, memory has to do.
+  void replay_rest(const Identity& identity) {
+    probe<"redo folded during recovery">();
+    LogReader reader(segments, identity, replayed.applied);
+    for (std::uint64_t address = replayed.applied.address; address < log_begin;) {
+      contents.publish();
+      while (contents.backlog.weight() >= maintenance.backlog_limit() && maintenance.step()) {
+      }
+      auto group = reader.next();
+      if (!group) segments.report_damage(address, "a forced group is unreadable");
+      apply_recovered(*group, segments, contents);
+      address = group->end.address;
+    }
+  }
 
   // Logs and indexes records that have no redo, while no other thread writes. Fails for no room.
   [[nodiscard]] bool try_write_alone(std::vector<LogRecord> records) {
@@ -78,7 +116,8 @@ struct Store::State {
       if (!segments.reuse_spares(segments.end() + 1) && !segments.extend(false)) return false;
     }
     log.reserve(records.size() * LogWriter::room_for(0));
-    contents.apply(log.write(std::move(records), disk.now()), true);
+    Group group = log.write(std::move(records), disk.now());
+    contents.apply(group, true);
     return true;
   }
 
@@ -163,6 +202,7 @@ struct Store::State {
   Segments segments;
   Contents contents;
   Checkpoints checkpoints;
+  const Replayed replayed;
   TailMemory tail_memory{std::min(options.group_bytes, options.memory_bytes / 16)};
   LogWriter log;
   Space space;
@@ -171,7 +211,7 @@ struct Store::State {
 
   const std::uint64_t log_begin;
   std::vector<Epoch> epochs;
-  CommitNumber appended_commit = contents.last_commit();
+  CommitNumber appended_commit = 0;
   LogPosition forced = 0;
   LogPosition capped = 0;
   LogPosition indexed = 0;
@@ -248,7 +288,7 @@ CommitNumber Store::verify(Disk& disk, const OnProgress& progress) {
   Contents contents(disk, root, segments, StoreOptions{}.memory_bytes);
   Checkpoints checkpoints(disk, root, contents.index, contents.file, contents.ledger);
   LogReader reader(segments, root.identity, root.replay.resume);
-  replay(root, segments, reader, checkpoints, contents);
+  replay(root, segments, reader, checkpoints, contents, std::numeric_limits<std::uint64_t>::max());
   contents.ledger.receipts().verify_blocks();
 
   const auto extents = contents.index.written_extents();
@@ -339,12 +379,18 @@ std::optional<Forced> Store::index() {
   State& state = *state_;
   return state.unless_failed([&]() -> std::optional<Forced> {
     const LogPosition before = state.indexed;
+    std::vector<Redo> leading_parts;
     for (Group& group : state.take_unindexed()) {
       state.indexed += group.records.size();
-      state.contents.apply(std::move(group), true);
+      state.contents.apply(group, true);
+      for (LogRecord& record : group.records) {
+        if (auto* part = std::get_if<PartRecord>(&record)) {
+          leading_parts.push_back(std::move(part->redo));
+        }
+      }
     }
     if (state.indexed == before) return std::nullopt;
-    return Forced{state.indexed, state.contents.newest()};
+    return Forced{state.indexed, state.contents.newest(), std::move(leading_parts)};
   });
 }
 
@@ -406,6 +452,12 @@ bool Store::cleaner_behind() const {
   const State& state = *state_;
   const std::uint64_t limit = state.maintenance.backlog_limit();
   return !state.space.stuck && state.contents.backlog.weight() >= limit - limit / 16;
+}
+
+bool Store::full_of_large_commits() const {
+  const State& state = *state_;
+  return !state.space.stuck && !state.disk.overwrites_lack_room() &&
+         state.contents.backlog.large_weight() >= state.maintenance.backlog_limit();
 }
 
 Verdict Store::outcome(const TransactionId& id) {

@@ -54,6 +54,8 @@ using LogPosition = std::uint64_t;
 struct Forced {
   LogPosition through = 0;
   Snapshot state;  // Holds exactly the commits up to `through`.
+  // Those that are newly forced, in order. They lie in the store's memory, so the owner's can go.
+  std::vector<Redo> leading_parts;
 };
 
 enum class Admission : std::uint8_t {
@@ -162,6 +164,8 @@ class Store {
   void check_images(std::span<const PageId> pages);
   // Whether commits are about to wait for the cleaner, so that it should have the disk.
   [[nodiscard]] bool cleaner_behind() const;
+  // Whether large commits alone fill the cleaner's backlog, which it is working off.
+  [[nodiscard]] bool full_of_large_commits() const;
   // Whether `id` is among the forced commits. From any thread; may wait for the disk.
   [[nodiscard]] Verdict outcome(const TransactionId& id);
   // The next stretch of the forced log, for one follower, which thereby says that it has made the

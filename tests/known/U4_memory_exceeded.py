@@ -1,23 +1,17 @@
-"""--memory bounds the server's resident memory."""
+"""--memory bounds the server's resident memory, even if it is small."""
 
 import os
 
-from harness import MIB, Server, ending, make_objects, write
-
-LARGE_COMMIT = """
-db = strake.connect(url)
-db.update(lambda tx: tx.create(tx.create_file(sys.argv[1]), bytes(50 << 20)))
-"""
+from harness import MIB, Server, make_objects, write
 
 
-def test_large_commits():
-    server = Server(memory="128MiB")
-    for client in [server.python(LARGE_COMMIT, name) for name in range(6)]:
-        ending(client, 60)
-    assert server.peak_memory() < 140, f"{server.peak_memory():.0f} MiB under a bound of 128"
+def test_smallest():
+    server = Server(memory="16MiB")
+    make_objects(server.connect())
+    assert server.peak_memory() < 18, f"{server.peak_memory():.0f} MiB under a bound of 16"
 
 
-def test_restart_with_less():
+def test_restart_with_little_more_than_a_commit():
     server = Server(memory="2GiB")
     db = server.connect()
     parts = [make_objects(db, data=bytes(50 * MIB), file=str(name))[0] for name in range(4)]

@@ -58,6 +58,79 @@ TEST_F(Uploads, U1KeepTheirRoomOnlyUntilTheyStall) {
   EXPECT_NO_THROW(save(room / 8));
 }
 
+class UploadTurns : public Stage {
+ protected:
+  static constexpr std::size_t size = 8 * limits::mib;
+
+  // Two whole commits are more than the server takes at once.
+  UploadTurns()
+      : Stage({.core = {.waiting_redo_bytes = 2 * size, .upload_room = limits::kib}, .store = {}}) {
+  }
+
+  // Begins a commit of `id` that never ends.
+  static void park(RawClient& client, protocol::Key key, ObjectId id) {
+    RedoBuilder redo;
+    redo.put(id, Kind::plain, bytes_of(std::string(1500, 'x')));
+    client.send(protocol::Upload{key, redo.finish()}, {.begun = {{key}}});
+  }
+};
+
+TEST_F(UploadTurns, U4LargeCommitsArriveOneAtATimeAndASmallOnePassesThem) {
+  std::deque<Actor> importers;
+  std::deque<Transaction> imports;
+  for (int i = 0; i < 4; ++i) {
+    imports.push_back(importers.emplace_back(world, std::to_string(i)).db.begin());
+    create_chunks(imports.back(), file, size);
+  }
+  // So slow a disk that each turn lasts for seconds.
+  server.before_disk = [this](const SimDisk::Operation& operation) {
+    if (operation.kind == SimDisk::Operation::Kind::force && operation.name.starts_with("log"))
+      pass(60ms);
+    return false;
+  };
+  std::vector<Pending<CommitNumber>> commits;
+  commits.reserve(importers.size());
+  for (int i = 0; i < 4; ++i) commits.push_back(importers[i].start_commit(imports[i]));
+  pass(500ms);
+  Transaction small = a.db.begin();
+  set(small, p, "1");
+  EXPECT_NO_THROW(small.commit());
+  EXPECT_TRUE(std::ranges::none_of(commits, &Pending<CommitNumber>::done));
+  for (auto& commit : commits) EXPECT_NO_THROW(commit.get());
+}
+
+TEST_F(UploadTurns, U4ThatStallHoldOthersUpOnlyForAWhile) {
+  Transaction import = a.db.begin();
+  create_chunks(import, file, size);
+  RawClient stalled(world, "stalled");
+  for (protocol::Key key = 1; key <= 20; ++key) park(stalled, key, p);
+  pass(100ms);
+  auto commit = a.start_commit(import);
+  pass(2s);
+  EXPECT_FALSE(commit.done());
+  pass(4s);
+  EXPECT_TRUE(commit.done());
+  EXPECT_NO_THROW(commit.get());
+  EXPECT_FALSE(stalled.closed());
+}
+
+TEST_F(UploadTurns, U4OneThatLosesWhileItIsHeldHearsAtOnce) {
+  Transaction import = a.db.begin();
+  std::ignore = import.read(p);
+  create_chunks(import, file, size);
+  RawClient stalled(world, "stalled");
+  for (protocol::Key key = 1; key <= 20; ++key) park(stalled, key, p);
+  pass(100ms);
+  auto commit = a.start_commit(import);
+  pass(100ms);
+  Transaction small = b.db.begin();
+  set(small, p, "1");
+  EXPECT_NO_THROW(small.commit());
+  pass(100ms);
+  EXPECT_TRUE(commit.done());
+  EXPECT_THROW(commit.get(), Conflict);
+}
+
 class LargeCommits : public Stage {
  protected:
   static constexpr std::size_t size = 24 * limits::mib;

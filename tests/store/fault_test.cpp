@@ -69,6 +69,44 @@ TEST_P(EveryOperation, H14OfRecoveryFailsInTurn) {
   }
 }
 
+// Leaves several times as much redo unfolded as the rig's next store will have memory.
+void outgrow_memory(Rig& rig) {
+  const StoreOptions small = rig.options;
+  rig.churn(30);
+  rig.options.memory_bytes = 64 << 20;
+  rig.options.min_tail_bytes = rig.options.max_tail_bytes = 16 << 20;
+  rig.restart();
+  while (rig.store->status().backlog_bytes < 4 * small.memory_bytes) {
+    ASSERT_EQ(rig.commit(rig.random_transaction()), Admission::granted);
+  }
+  rig.options = small;
+}
+
+TEST_P(EveryOperation, U4OfARecoveryThatFoldsFailsInTurn) {
+  for (int first = 0; first < 300 && !HasFailure(); first += 11) {
+    SCOPED_TRACE(first);
+    Rig rig(first);
+    outgrow_memory(rig);
+    int n = first;
+    do {
+      plant_fault(rig.disk, n, GetParam());
+    } while (struck([&] { rig.restart(n++ % 2 == 0); }));
+    EXPECT_LT(rig.store->status().backlog_bytes, rig.options.memory_bytes);
+    rig.disk.before = nullptr;
+    rig.churn(10);
+    rig.restart();
+  }
+}
+
+TEST(StoreFullDisk, U4StartsWithLessMemoryThoughItCannotFold) {
+  for (std::uint64_t room = 0; room < 400'000 && !HasFailure(); room += 20'000) {
+    Rig rig(room);
+    outgrow_memory(rig);
+    rig.disk.set_capacity(rig.disk.used_bytes() + room);
+    for (int i = 0; i < 3; ++i) rig.restart();
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Store, EveryOperation, testing::Bool(),
                          [](const auto& kill) { return kill.param ? "Killed" : "Failed"; });
 

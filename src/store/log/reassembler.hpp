@@ -24,6 +24,7 @@ struct Reassembled {
 class Reassembler {
  public:
   // Takes the group's redo, and calls `visit` with each Reassembled, ExtentRecord and EpochRecord.
+  // Each PartRecord is left with redo that lies in the group's bytes.
   template <class Visit>
   void read(Group& group, Visit visit) {
     std::uint64_t end = group_header + encoded_size(std::vector<LogRecord>());
@@ -36,7 +37,11 @@ class Reassembler {
       };
       if (auto* part = std::get_if<PartRecord>(&record)) {
         const auto found = unfinished_.try_emplace(part->id, Unfinished{group.begin}).first;
-        found->second.parts.push_back(take(part->redo));
+        Reassembled::Part& taken = found->second.parts.emplace_back(take(part->redo));
+        if (taken.redo.encoded().data() != taken.logged.data()) {
+          taken.redo = Redo::parse(taken.logged);
+        }
+        part->redo = taken.redo;
       } else if (auto* last = std::get_if<CommitRecord>(&record)) {
         Reassembled whole{last->id, last->commit};
         if (auto found = unfinished_.extract(last->id))

@@ -128,6 +128,7 @@ bool Receipts::file(std::size_t count, CommitNumber through) {
   if (!created) return false;
 
   std::vector<Receipt> receipts;
+  receipts.reserve(count);
   while (receipts.size() < count) {
     const auto some = after(before + receipts.size(), count - receipts.size());
     receipts.insert(receipts.end(), some.begin(), some.end());

@@ -1,0 +1,64 @@
+#include "core/upload_turns.hpp"
+
+#include <algorithm>
+
+#include "base/probe.hpp"
+
+namespace strake::core {
+namespace {
+
+constexpr Duration look_interval = 2ms;
+// A commit keeps its turn while it arrives at 8 MB a second, with pauses of up to a second.
+constexpr Duration time_per_byte = 125ns;
+constexpr Duration longest_pause = 1s;
+
+}  // namespace
+
+void UploadTurns::answer(Transaction& transaction, MessageNumber request, std::size_t bytes,
+                         Time now) {
+  if (leader_ == transaction.id()) {
+    leader_due_ = std::min(leader_due_ + time_per_byte * static_cast<std::int64_t>(bytes),
+                           now + longest_pause);
+  }
+  if (transaction.had_turn || transactions_.redo_bytes() <= settings_.upload_room) {
+    return sessions_.reply({transaction.session, request}, protocol::Done{});
+  }
+  probe<"upload held">();
+  if (transaction.held_uploads.empty()) held_.push_back(transaction.id());
+  transaction.held_uploads.push_back(request);
+}
+
+void UploadTurns::release(Transaction& transaction, Time now) {
+  transaction.next_part_due = std::max(transaction.next_part_due, now + settings_.upload_pace);
+  for (const MessageNumber request : std::exchange(transaction.held_uploads, {})) {
+    sessions_.reply({transaction.session, request}, protocol::Done{});
+  }
+}
+
+bool UploadTurns::turn_is_over(Time now) const {
+  if (store_.full_of_large_commits()) return false;
+  const Transaction* leader = leader_ ? transactions_.find(*leader_) : nullptr;
+  return leader == nullptr ||
+         (now > leader_due_ && !leader->throttled && leader->phase != Transaction::Phase::logged);
+}
+
+void UploadTurns::on_timer(Time now) {
+  if (now < next_timer()) return;
+  next_look_ = now + look_interval;
+  const bool crowded = transactions_.redo_bytes() > settings_.upload_room;
+  if (crowded && !turn_is_over(now)) return;
+  const bool overtaken = crowded && leader_ && transactions_.find(*leader_) != nullptr;
+  per_turn_ = overtaken ? std::min(2 * per_turn_, held_.size()) : 1;
+  for (std::size_t turns = 0; !held_.empty() && turns < per_turn_; held_.pop_front()) {
+    Transaction* next = transactions_.find(held_.front());
+    if (next == nullptr || next->held_uploads.empty()) continue;
+    release(*next, now);
+    if (!crowded) continue;
+    ++turns;
+    next->had_turn = true;
+    leader_ = next->id();
+    leader_due_ = now + longest_pause;
+  }
+}
+
+}  // namespace strake::core

@@ -1,0 +1,63 @@
+"""--memory bounds the server's resident memory."""
+
+import os
+import zlib
+
+from harness import BIN, MIB, Server, attempt, expect_good_end, make_objects, memory_of, read, write
+
+LARGE_COMMIT = """
+db = strake.connect(url, timeout=100)
+db.update(lambda tx: tx.create(tx.create_file(sys.argv[1]), bytes(50 << 20)))
+"""
+
+
+def expect_within(server, most):
+    """Freed memory goes back to the system only once the bound is near, so a peak may pass it."""
+    peak = server.peak_memory()
+    assert peak < most, f"{peak:.0f} MiB under a bound of {server.memory}"
+
+
+def test_large_commits():
+    server = Server(memory="128MiB")
+    for client in [server.python(LARGE_COMMIT, name) for name in range(6)]:
+        expect_good_end(client)
+    expect_within(server, 140)
+
+
+def test_busy_clients():
+    server = Server(memory="192MiB")
+    for words in ("load --objects 500000", "run yard --clients 100 --seconds 5"):
+        done = attempt(BIN / "strake-bench", *words.split(), env={"STRAKE_URL": server.url})
+        assert done.returncode == 0, done.stderr
+    expect_within(server, 250)
+
+
+def test_restart_with_less():
+    server = Server(memory="2GiB")
+    db = server.connect()
+    parts = [make_objects(db, data=bytes(2 * MIB), file=str(name))[0] for name in range(120)]
+    sums = []
+    for part in parts:
+        data = os.urandom(2 * MIB)
+        write(db, part, data)
+        sums.append(zlib.crc32(data))
+    server.kill()
+    server.memory = "128MiB"
+    server.start()
+    expect_within(server, 160)
+    assert [zlib.crc32(read(db, part)) for part in parts] == sums
+
+
+def test_dropped_files():
+    server = Server(memory="16MiB")
+    db = server.connect()
+
+    def pass_through(files):
+        for _ in range(files // 100):
+            db.update(lambda tx: [tx.create(tx.create_file(str(n)), b"x") for n in range(100)])
+            db.update(lambda tx: [tx.drop_file(str(n)) for n in range(100)])
+        return memory_of(server.process.pid)
+
+    warm = pass_through(2000)
+    grown = pass_through(5000) - warm
+    assert grown < 8, f"5,000 dropped files hold {grown:.0f} MiB"
