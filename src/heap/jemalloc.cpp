@@ -145,10 +145,14 @@ std::uint64_t resident_bytes() {
 // The holes that one size of object leaves may suit no other, so the heap can grow though its
 // contents do not.
 [[noreturn]] void stay_within(std::uint64_t limit) {
-  for (;;) {
-    std::this_thread::sleep_for(measuring_interval);
-    if (resident_bytes() > limit - limit / 128)
-      mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0);
+  // For what it grows by between two looks.
+  const std::uint64_t margin = std::max(limit / 128, std::min<std::uint64_t>(limit / 12, 16 << 20));
+  for (std::uint64_t before = 0;;) {
+    const std::uint64_t resident = resident_bytes();
+    if (resident > limit - margin) mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0);
+    const bool closing_in =
+        resident > std::exchange(before, resident) && resident + 4 * margin > limit;
+    std::this_thread::sleep_for(closing_in ? measuring_interval / 10 : measuring_interval);
   }
 }
 

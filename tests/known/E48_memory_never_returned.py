@@ -11,7 +11,8 @@ for _ in range(int(sys.argv[2]) // len(names)):
 """
 
 
-def test_dropped_files():
+def growth_over_dropped_files(count):
+    """In MiB."""
     server = Server(memory="16MiB")
 
     def pass_through(files):
@@ -20,5 +21,9 @@ def test_dropped_files():
         return memory_of(server.process.pid)
 
     warm = pass_through(8000)
-    grown = pass_through(24000) - warm
+    return pass_through(count) - warm
+
+
+def test_dropped_files():
+    grown = growth_over_dropped_files(24000)
     assert grown < 2, f"24,000 dropped files hold {grown:.0f} MiB"

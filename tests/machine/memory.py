@@ -3,7 +3,8 @@
 import os
 import zlib
 
-from harness import BIN, MIB, Server, attempt, expect_good_end, make_objects, memory_of, read, write
+from E48_memory_never_returned import growth_over_dropped_files
+from harness import BIN, MIB, Server, attempt, expect_good_end, make_objects, read, write
 
 LARGE_COMMIT = """
 db = strake.connect(url, timeout=100)
@@ -49,15 +50,5 @@ def test_restart_with_less():
 
 
 def test_dropped_files():
-    server = Server(memory="16MiB")
-    db = server.connect()
-
-    def pass_through(files):
-        for _ in range(files // 100):
-            db.update(lambda tx: [tx.create(tx.create_file(str(n)), b"x") for n in range(100)])
-            db.update(lambda tx: [tx.drop_file(str(n)) for n in range(100)])
-        return memory_of(server.process.pid)
-
-    warm = pass_through(2000)
-    grown = pass_through(5000) - warm
-    assert grown < 8, f"5,000 dropped files hold {grown:.0f} MiB"
+    grown = growth_over_dropped_files(24000)
+    assert grown < 32, f"24,000 dropped files hold {grown:.0f} MiB"

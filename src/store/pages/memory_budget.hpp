@@ -17,7 +17,9 @@ class MemoryBudget {
 
   // `counted` is the store's own idea of its part of the heap.
   void note_heap(HeapUse heap, std::uint64_t counted) {
-    foreign_ = (3 * foreign_ + excess(heap.allocated, counted)) / 4;
+    // Noise is smoothed away, but room for a large commit must be made as fast as it arrives.
+    const std::uint64_t foreign = excess(heap.allocated, counted);
+    foreign_ = foreign > foreign_ + total_ / 32 ? foreign : (3 * foreign_ + foreign) / 4;
     holes_ = heap.holes;
   }
   void note_database(std::uint64_t table_bytes, std::uint64_t page_bytes, std::uint64_t old_bytes) {
