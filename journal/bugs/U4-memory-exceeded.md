@@ -14,15 +14,17 @@ locks took it, was wrong.
 **Fix.** Past an eighth of the bound, large commits arrive in turns (`core/upload_turns`): the replies to their
 parts are held, and nobody is refused. A logged part takes the place of the one that arrived. Recovery checks
 the whole log as before, but applies only half the bound's worth; it reads the rest again once the cleaner can
-run. Under 2 GiB threads keep no cache, and under 1 GiB commit numbers are filed sooner. The three cases now
-peak at 257 to 271 MiB, at 255 to 266, and at 73 under 64 (130 under 128).
+run. Under 2 GiB threads keep no cache, and under 1 GiB commit numbers are filed sooner. That left peaks a few
+percent over, so the cache also yields at once to a large commit, and freed memory goes back earlier. The first
+two cases now peak at 245 and 250 MiB, and a restart under 128 MiB at 123.
 
 **Tests.** `Machine.memory.*` failed without the fix, at 354 to 483 MiB. There are also
 `UploadTurns.U4*`, `EveryOperation.U4*` and `StoreFullDisk.U4*`. The seeds reach
 both held uploads and recoveries that fold.
 
-**Cost.** Large commits may wait for each other before they are sent, and a slow one holds the rest for a
-second. A restart with less memory folds before it serves: 3 s for 390 MB. A leading part is parsed once more.
+**Cost.** Large commits that take turns no longer share forces: on a busy shared disk the 24 took 15 to 95 s,
+where they took 14 to 27. One that is held for its whole timeout gets `Unavailable`. A slow one holds the rest for
+a second. A restart with less memory folds before it serves: 2 to 3 s for 390 MB. A leading part is parsed once more.
 Without thread caches the 300 clients were no slower, on a busy machine; peak throughput was not measured.
 
 **Open** (`Known.U4_memory_exceeded`).
