@@ -15,6 +15,5 @@ problem and only then lets go; under the same lock the problem ends once the arc
 were rerun five times, killing the server under eight writers: all 9,367 confirmed commits were restored.
 
 **Cost.** With an archive, each commit waits for two more forces. One client's median commit took 1.0 and 1.6 ms
-without and 3.2 and 11.9 ms with it, in two runs of 1,000 on a busy machine with both on one disk. Throughput was
-not measured. A commit too large to archive in 0.8 s raises a problem for a moment. With no archive nothing changes,
+without and 3.2 and 11.9 ms with it, in two runs of 1,000 on a busy machine with both on one disk. At peak, an edit's median went from 1.2 to 7 ms ([the figures](../29-what-the-fixes-cost.md)). A commit too large to archive in 0.8 s raises a problem for a moment. With no archive nothing changes,
 and there is no second copy.
