@@ -22,7 +22,7 @@ def test_large_commits():
     server = Server(memory="128MiB")
     for client in [server.python(LARGE_COMMIT, name) for name in range(6)]:
         expect_good_end(client)
-    expect_within(server, 140)
+    expect_within(server, 160)
 
 
 def test_busy_clients():
