@@ -42,5 +42,5 @@ pages the longest wait fell from 0.36 s to between 0.1 and 0.2 s, on a busy mach
 **Cost.** Its pages cannot be retained until their locks have been freed.
 
 **Open.** Listing the locks, admission to the log, marking the locks as certified, freeing the S locks and publishing are
-each still one pass. Two million pages held others for 0.77 s, which `Q6_wide_commit_holds_core` shows. Slicing those
+each still one pass. 1.5 million pages held others for 0.9 s, which `Q6_wide_commit_holds_core` shows. Slicing those
 was not tried: admission, marking and publishing must each seem to happen at once, or a reader could see half a commit.

@@ -15,8 +15,6 @@ namespace {
 using Phase = Transaction::Phase;
 
 constexpr Duration admission_retry = 1ms;
-// A try looks at every page, so a wide commit waits longer between tries.
-constexpr Duration retry_per_page = 4us;
 
 Failure overloaded() { return {Cause::unavailable, "the server is overloaded; try again shortly"}; }
 
@@ -258,7 +256,9 @@ void Committer::admit_from(Queue& queue, Time now) {
     Transaction* transaction = transactions_.find(id);
     if (transaction != nullptr && ready(*transaction, now) && !enter_log(*transaction, now)) {
       const auto pages = static_cast<std::int64_t>(transaction->lock_count());
-      if (&queue == &large_) next_large_admission_ = now + retry_per_page * pages;
+      const Duration pause =
+          std::min<Duration>(settings_.retry_per_page * pages, refusal_period / 2);
+      if (&queue == &large_) next_large_admission_ = now + pause;
       return;
     }
     // A late answer may have given it a reader to outwait. If so, it queues again afterwards.

@@ -56,6 +56,8 @@ struct Settings {
   std::size_t upload_room = 1024 * limits::mib;
   // An upload that takes longer than this for each part gives its room to those who need it.
   Duration upload_pace = 1s;
+  // A try at admission looks at every page, so a wide commit waits longer between tries.
+  Duration retry_per_page = 4us;
   // New commits are refused while one has waited this long for the store.
   Duration longest_throttle = 1s;
 

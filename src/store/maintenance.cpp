@@ -8,7 +8,6 @@ namespace {
 // A store forgets the peak of its live bytes over a minute or two of idle steps, or once quiet.
 constexpr std::uint64_t quiet_spells_per_peak = 40;
 constexpr auto log_end_period = std::chrono::seconds(1);
-constexpr auto refusal_period = std::chrono::seconds(2);
 constexpr auto retirement_period = std::chrono::minutes(1);
 
 }  // namespace

@@ -1,4 +1,5 @@
 #pragma once
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -6,6 +7,9 @@
 #include "base/heap_use.hpp"
 
 namespace strake {
+
+// The room that is made for a refused commit is kept this long at least. Ask again sooner.
+inline constexpr std::chrono::milliseconds refusal_period{2000};
 
 // Only the first few are for the server to set. The rest let tests make rare paths common.
 struct StoreOptions {

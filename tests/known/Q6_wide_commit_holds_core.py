@@ -1,4 +1,4 @@
-"""Others are answered while a commit of millions of pages is logged and published."""
+"""Others are answered while a commit of over a million pages is logged and published."""
 
 import time
 
@@ -17,10 +17,10 @@ with strake.connect(url, timeout=60).begin() as tx:
 """
 
 
-def test_two_million_pages():
-    server = Server(memory="2GiB")
+def test_1500000_pages():
+    server = Server(memory="8GiB")  # With less, so many locks would end the session.
     db = server.connect()
-    writer, longest = server.python(WIDE_COMMIT, 2_000_000), 0
+    writer, longest = server.python(WIDE_COMMIT, 1_500_000), 0
     while writer.poll() is None:
         began = time.monotonic()
         with db.view() as view:

@@ -131,6 +131,20 @@ TEST_F(UploadTurns, U4OneThatLosesWhileItIsHeldHearsAtOnce) {
   EXPECT_THROW(commit.get(), Conflict);
 }
 
+// A few hundred pages then wait as long between tries as millions usually do.
+class WideCommit : public Stage {
+ protected:
+  WideCommit() : Stage({.core = {.retry_per_page = 100ms}}) {}
+};
+
+TEST_F(WideCommit, K4AsksAgainBeforeTheRoomMadeForItIsGivenBack) {
+  Transaction txn = a.db.begin();
+  create_chunks(txn, file, 8 * limits::mib);
+  auto commit = a.start_commit(txn);
+  while (!commit.done_within(100ms)) server.disk().set_now(server.disk().now() + 100ms);
+  EXPECT_NO_THROW(commit.get());
+}
+
 class LargeCommits : public Stage {
  protected:
   static constexpr std::size_t size = 24 * limits::mib;
