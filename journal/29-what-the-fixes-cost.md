@@ -1,6 +1,7 @@
 # What the fixes cost
 
-Each file in `bugs/` has its own fix's cost. This is the sum, for the main job.
+Each file in `bugs/` has its own fix's cost. This is the sum, for the main job. It lacks the second force of each
+commit (W11), which came after these runs.
 
 Both builds ran in turn, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else:
 `bench/scripts/suite --systems strake --server-cores 0-7 --client-cores 8-31 'yard --warmup 25 --seconds 20'`. No run had

@@ -27,5 +27,11 @@ showed the bug now hold. The simulator fills each folder by itself too.
 **Cost.** A database keeps up to 144 MiB of log, 24 MiB of page file and a second journal. A 600 MB disk now holds
 416 MB of pages. While space is short, one cleaner works instead of four.
 
-**What remains.** Erasing frees nothing in `state`. If that has a disk of its own which stays full, erases end after
-about 30,000 commits. Objects of no bytes can fill a small disk with more than one `drop_file` has log for.
+**What no server can do.** Erasing frees nothing in `state`. If that has a disk of its own which stays full, erases
+end after about 30,000 commits, with `StorageFull` and nothing lost. Some such end is forced. P5 keeps a verdict for
+every commit for good, an erase's too, and a day of commit numbers. Clients choose which ids commit, so n commits can
+leave any of 2^n sets of verdicts, and no fixed room holds them all. More room, or room borrowed from the other
+disks, would only move the number. Nor does the refusal take away a remedy: erases have room kept for them because
+they empty a full disk, and no erase can empty this one. Commits resume by themselves once it has room.
+
+**What remains.** Objects of no bytes can fill a small disk with more than one `drop_file` has log for.

@@ -14,4 +14,5 @@ which room is now kept (see E22). The simulator's excuse is gone.
 The script that showed it ran 1,500 restarts with no refusal.
 
 **Cost.** None beyond E22's. An epoch takes 24 bytes of the journal for good, so a disk on which no byte ever comes
-free still ends restarts, after tens of thousands.
+free still ends restarts, after tens of thousands. Each epoch must be kept, so that a client's witness from any of
+them can be checked, and no fixed room holds them all (see E22).

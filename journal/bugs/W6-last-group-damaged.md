@@ -10,14 +10,13 @@
 one pass finds the wrong one. If that is the first, the header is found by adding up the blocks that follow. Recovery
 writes the block back before it logs anything.
 
-**What cannot be noticed.** A power cut may spoil any blocks of the group in flight. So a group with two wrong blocks
-is exactly what a cut can leave of one that was never acknowledged, and refusing it would make power cuts need an
-operator. Telling them apart takes a second force before each acknowledgement. The empty group after 0.1 s and the
-recorded end (W11) bound the window.
+**What went wrong.** Parity alone left a gap. A power cut may spoil any blocks of the group in flight, so a group with
+two wrong blocks is exactly what a cut can leave of one that was never acknowledged. This was first stated as a limit
+of one server, but it is only a limit of one force. W11's second force now tells the two apart.
 
 **Tests.** `StoreLogEnd.W6*` damage each block of groups of three sizes, and failed without the repair. The first case
 was rerun on the real programs, with a changed byte and with a whole random block: 5 of 5 commits survived.
-`Migration/EachStep` cuts the power at each step of the move to format 3.
+`W6NoDamageToAnAcknowledgedGroupPassesForATear` loses each set of two or more blocks. `Migration/EachStep` cuts the power at each step of the move to format 3.
 
 **Why the simulator missed it.** It never damages forced log. Its power cuts now reach the repair.
 

@@ -1,7 +1,5 @@
 #include "store/maintenance.hpp"
 
-#include "store/ownership.hpp"
-
 namespace strake::storage {
 namespace {
 
@@ -196,14 +194,19 @@ bool Maintenance::remove_spare(bool eager) {
   return true;
 }
 
-// So that a log which has lost its end is not taken for whole, nor an older copy for this folder.
+bool Maintenance::try_record_log_end() {
+  const auto record = [&] {
+    checkpoints_.record_log_end(log_.forced(), tail_.followed());
+    return Progress::some;
+  };
+  return checkpointing_.take(record) == Progress::some;
+}
+
+// For a copy that is adopted as a new history, whose marks no longer say where its log ends.
 Progress Maintenance::record_log_end() {
   const Time now = disk_.steady_now();
   if (now - log_end_recorded_ >= log_end_period) {
-    const std::uint64_t end = log_.forced();
-    checkpoints_.record_log_end(end, tail_.followed());
-    if (std::exchange(log_end_marked_, end) != end && checkpoints_.root().parts_marked)
-      advance_first_mark(disk_);
+    checkpoints_.record_log_end(log_.forced(), tail_.followed());
     log_end_recorded_ = now;
   }
   return Progress::none;

@@ -16,6 +16,8 @@ class Maintenance {
 
   // Says whether it got anything done.
   bool step();
+  // Notes in the root how far the log is forced, unless a checkpoint is under way.
+  [[nodiscard]] bool try_record_log_end();
   void note_disk(DiskState state) { pacer_.note_disk(state); }
   // Commits wait while the backlog weighs more than this.
   [[nodiscard]] std::uint64_t backlog_limit() const { return backlog_limit_; }
@@ -71,7 +73,6 @@ class Maintenance {
   std::atomic<bool> checkpoint_failed_ = false;
   std::atomic<unsigned> stepping_ = 0;  // How many threads are in step().
   std::uint64_t steps_since_mending_ = 0;
-  std::uint64_t log_end_marked_ = log_.forced();
   std::atomic<std::uint64_t> steps_ = 0;
   std::atomic<std::uint64_t> backlog_limit_ = 0;
   Turn changing_segments_;

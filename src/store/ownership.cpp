@@ -14,20 +14,6 @@ namespace {
 
 constexpr const char* first_part = store_folders.front();
 
-struct Mark {
-  std::string part;
-  std::uint64_t owner = 0;
-  std::uint64_t self = 0;
-  std::uint64_t count = 0;
-
-  // The part is named twice, since two parts may be links to one folder.
-  [[nodiscard]] std::string prefix() const { return fmt::format("{0}/{0}-owner-", part); }
-  [[nodiscard]] std::string draft() const { return prefix() + "new"; }
-  [[nodiscard]] std::string name() const {
-    return fmt::format("{}{:016x}-{:016x}-{:016x}", prefix(), owner, self, count);
-  }
-};
-
 std::vector<Mark> marks_in(Disk& disk, const std::string& part) {
   constexpr std::size_t digits = 16;
   std::vector<Mark> marks;
@@ -35,7 +21,7 @@ std::vector<Mark> marks_in(Disk& disk, const std::string& part) {
     Mark mark{part};
     if (name.size() != mark.name().size()) continue;
     std::size_t at = mark.prefix().size();
-    for (std::uint64_t* field : {&mark.owner, &mark.self, &mark.count}) {
+    for (std::uint64_t* field : {&mark.owner, &mark.self, &mark.log_end}) {
       std::from_chars(name.data() + at, name.data() + at + digits, *field, 16);
       at += digits + 1;
     }
@@ -68,12 +54,11 @@ bool rename_mark(Disk& disk, const std::string& from, const Mark& to) {
 }
 
 // Gives its name, or nothing if there is no room.
-std::optional<std::string> make_mark(Disk& disk, const char* part) {
-  Mark mark{part, disk.fingerprint("")};
+std::optional<std::string> make_mark(Disk& disk, Mark mark) {
   const auto file = disk.create(mark.draft());
   if (!file) return std::nullopt;
   file->force();
-  mark.self = self_of(disk, part, mark.draft());
+  mark.self = self_of(disk, mark.part, mark.draft());
   if (rename_mark(disk, mark.draft(), mark)) return mark.name();
   disk.remove(mark.draft());
   return std::nullopt;
@@ -94,9 +79,9 @@ const char* copied_part(Disk& disk, bool marked) {
     // A part with nothing in it is lost rather than copied, which recovery reports.
     if (marks.empty() && marked && !holds_nothing(disk, part)) return part;
     for (const Mark& mark : marks) {
-      // The first part's count is advanced first, and only once the root says `marked`.
-      if (marked && std::string_view(part) == first_part) most = mark.count;
-      if (marks.size() > 1 || mark.count > most || !is_true(disk, mark)) return part;
+      // The first part's mark is advanced first, and only once the root says `marked`.
+      if (marked && std::string_view(part) == first_part) most = mark.log_end;
+      if (marks.size() > 1 || mark.log_end > most || !is_true(disk, mark)) return part;
     }
   }
   return nullptr;
@@ -118,6 +103,13 @@ void require_unshared(Disk& disk) {
 }
 
 }  // namespace
+
+// The part is named twice, since two parts may be links to one folder.
+std::string Mark::prefix() const { return fmt::format("{0}/{0}-owner-", part); }
+
+std::string Mark::name() const {
+  return fmt::format("{}{:016x}-{:016x}-{:016x}", prefix(), owner, self, log_end);
+}
 
 void require_adoptable(Disk& disk) {
   require_unshared(disk);
@@ -148,16 +140,17 @@ bool is_own_mark(Disk& disk, const std::string& name) {
 }
 
 // No old mark goes until every part has its new one.
-bool mark_parts(Disk& disk) {
+bool mark_parts(Disk& disk, std::uint64_t log_end) {
   std::map<std::string, std::string> added;
   std::map<std::string, std::string> old;
   for (const char* part : store_folders) {
+    const Mark wanted{part, disk.fingerprint(""), 0, std::exchange(log_end, 0)};  // The first's.
     const std::vector<Mark> marks = marks_in(disk, part);
-    if (marks.size() == 1 && marks[0].count == 0 && is_true(disk, marks[0])) {
+    if (marks.size() == 1 && marks[0].log_end == wanted.log_end && is_true(disk, marks[0])) {
       disk.force_folder(part);  // Whoever made it may have died before this.
       continue;
     }
-    const auto name = make_mark(disk, part);
+    const auto name = make_mark(disk, wanted);
     if (!name) {
       remove_marks(disk, added);
       return false;
@@ -170,22 +163,34 @@ bool mark_parts(Disk& disk) {
   return true;
 }
 
-void advance_marks(Disk& disk) {
-  std::optional<std::uint64_t> count;
+// Of two marks, the lesser came with the files that were written over the folder.
+std::uint64_t marked_log_end(Disk& disk, bool marked) {
+  const std::vector<Mark> marks = marks_in(disk, first_part);
+  return marked && !marks.empty() ? std::ranges::min(marks, {}, &Mark::log_end).log_end : 0;
+}
+
+void advance_marks(Disk& disk, std::uint64_t log_end) {
   for (const char* part : store_folders) {
     // The last start may have died before forcing its rename, which this one must not overtake.
     disk.force_folder(part);
     for (const Mark& mark : marks_in(disk, part)) {
-      if (!count) count = mark.count + 1;
-      if (!rename_mark(disk, mark.name(), {part, disk.fingerprint(""), mark.self, *count})) return;
+      if (!rename_mark(disk, mark.name(), {part, disk.fingerprint(""), mark.self, log_end})) return;
     }
   }
 }
 
-void advance_first_mark(Disk& disk) {
-  for (const Mark& mark : marks_in(disk, first_part)) {
-    rename_mark(disk, mark.name(), {mark.part, mark.owner, mark.self, mark.count + 1});
-  }
+EndMark::EndMark(Disk& disk, bool marked) : disk_(disk) {
+  const std::vector<Mark> marks = marks_in(disk, first_part);
+  if (marked && !marks.empty()) mark_ = marks.front();
+}
+
+bool EndMark::advance(std::uint64_t log_end) {
+  if (!mark_) return false;
+  Mark next = *mark_;
+  next.log_end = log_end;
+  if (!rename_mark(disk_, mark_->name(), next)) return false;
+  mark_ = std::move(next);
+  return true;
 }
 
 }  // namespace strake::storage

@@ -1,4 +1,6 @@
 #pragma once
+#include <optional>
+
 #include "store/disk.hpp"
 
 // Tells the folder that was last served from a copy of it, and ties the log, pages and state to one
@@ -6,7 +8,8 @@
 //
 // 1. the fingerprint of the database folder, so that another that links to the part is noticed;
 // 2. the fingerprints of the part and of the mark itself, which no copy has;
-// 3. a count that grows at each start and stop and as the log grows, so that an older copy which is
+// 3. an address up to which the log was forced. In `state` it covers every group that has been
+//    acknowledged. So a log that has lost one does not pass for torn, and an older copy which is
 //    written over the folder brings a second mark.
 namespace strake {
 
@@ -18,6 +21,16 @@ class CopiedFolder : public Error {
 
 namespace storage {
 
+struct Mark {
+  std::string part;
+  std::uint64_t owner = 0;
+  std::uint64_t self = 0;
+  std::uint64_t log_end = 0;
+
+  [[nodiscard]] std::string prefix() const;
+  [[nodiscard]] std::string draft() const { return prefix() + "new"; }
+  [[nodiscard]] std::string name() const;
+};
 // Throws CopiedFolder, changing nothing. Marks may be missing unless the root says `marked`.
 void require_original(Disk& disk, bool marked);
 // Whether that would pass.
@@ -27,11 +40,24 @@ void require_adoptable(Disk& disk);
 // Whether the file is a mark that was made for this database folder, or the draft of one.
 [[nodiscard]] bool is_own_mark(Disk& disk, const std::string& name);
 // Gives each part a true mark and no other. If there is no room, it says so and changes nothing.
-[[nodiscard]] bool mark_parts(Disk& disk);
-// Advances the count of true marks, as far as there is room.
-void advance_marks(Disk& disk);
-// Likewise for one part, which is enough while a server runs. advance_marks() has come first.
-void advance_first_mark(Disk& disk);
+[[nodiscard]] bool mark_parts(Disk& disk, std::uint64_t log_end = 0);
+// How far the log must reach. Marks count only once the root says `marked`.
+[[nodiscard]] std::uint64_t marked_log_end(Disk& disk, bool marked);
+// Advances the true marks to the log's end, as far as there is room.
+void advance_marks(Disk& disk, std::uint64_t log_end);
+
+// The mark of `state`, which follows the log while a server runs. For one thread at a time.
+class EndMark {
+ public:
+  // advance_marks() has come first.
+  EndMark(Disk& disk, bool marked);
+  // Durably. Fails if the folder has no marks yet, or no room for a name.
+  bool advance(std::uint64_t log_end);
+
+ private:
+  Disk& disk_;
+  std::optional<Mark> mark_;
+};
 
 }  // namespace storage
 }  // namespace strake

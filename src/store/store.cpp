@@ -1,5 +1,7 @@
 #include "store/store.hpp"
 
+#include <thread>
+
 #include <fmt/format.h>
 
 #include "base/check.hpp"
@@ -36,7 +38,7 @@ struct Replayed {
 };
 
 // Loads the checkpoint and scans the log, changing nothing. It applies as much as fits in `room`.
-Replayed replay(const Root& root, const Segments& segments, LogReader& reader,
+Replayed replay(Disk& disk, Root root, const Segments& segments, LogReader& reader,
                 Checkpoints& checkpoints, Contents& contents, std::uint64_t room) {
   const CommitNumber traced = checkpoints.load();
   LogPoint applied = root.replay.resume;
@@ -53,6 +55,7 @@ Replayed replay(const Root& root, const Segments& segments, LogReader& reader,
     applied = group->end;
     fits = contents.backlog.weight() + contents.unfinished_bytes() < room;
   }
+  root.log_end = std::max(root.log_end, marked_log_end(disk, root.parts_marked));
   const LogPoint end = reader.finish(root);
   if (traced > last) {
     segments.report_damage(end.address, "the log lacks commits that its checkpoint holds");
@@ -64,12 +67,12 @@ Replayed recover(Disk& disk, const Root& root, Segments& segments, Checkpoints& 
                  Contents& contents, std::uint64_t room) {
   require_original(disk, root.parts_marked);
   LogReader reader(segments, root.identity, root.replay.resume);
-  const Replayed replayed = replay(root, segments, reader, checkpoints, contents, room);
+  const Replayed replayed = replay(disk, root, segments, reader, checkpoints, contents, room);
   reader.make_durable();
   // A database of format 1 opens even on a disk that has no room for marks yet.
   const bool marked = root.parts_marked || mark_parts(disk);
   checkpoints.confirm(replayed.end.address, marked);
-  if (marked) advance_marks(disk);
+  if (marked) advance_marks(disk, replayed.end.address);
   segments.remove_strays();
   return replayed;
 }
@@ -86,6 +89,7 @@ struct Store::State {
         checkpoints(disk, root, contents.index, contents.file, contents.ledger),
         replayed(recover(disk, root, segments, checkpoints, contents, options.memory_bytes / 2)),
         log(segments, root.identity, epoch, replayed.end, tail_memory),
+        end_mark(disk, checkpoints.root().parts_marked),
         space(disk, options, contents, segments, log, checkpoints),
         tail(disk, segments, log, root, options.kept_log_bytes),
         maintenance(disk, options, contents, segments, log, checkpoints, space, tail, tail_memory),
@@ -116,9 +120,20 @@ struct Store::State {
       if (!segments.reuse_spares(segments.end() + 1) && !segments.extend(false)) return false;
     }
     log.reserve(records.size() * LogWriter::room_for(0));
-    Group group = log.write(std::move(records), disk.now());
+    Group group = write_group(std::move(records));
     contents.apply(group, true);
     return true;
+  }
+
+  // The log's new end is recorded outside it, once the group is whole and before anyone hears of
+  // it. If the mark cannot take it the root does, which needs no room.
+  [[nodiscard]] Group write_group(std::vector<LogRecord> records) {
+    Group group = log.write(std::move(records), disk.now());
+    while (!group.records.empty() && !end_mark.advance(group.end.address) &&
+           !unless_failed([&] { return maintenance.try_record_log_end(); })) {
+      std::this_thread::yield();
+    }
+    return group;
   }
 
   void write_alone(std::vector<LogRecord> records) {
@@ -146,7 +161,7 @@ struct Store::State {
   }
 
   void force(std::vector<LogRecord> records) {
-    Group group = log.write(std::move(records), disk.now());
+    Group group = write_group(std::move(records));
     const std::lock_guard lock(mutex);
     unindexed.push_back(std::move(group));
   }
@@ -177,7 +192,7 @@ struct Store::State {
   // After a failure nothing says what is on disk, so only recovery may go on (S4). Later calls
   // repeat the reason, since any thread may be the first to report it.
   template <class Work>
-  auto unless_failed(Work work) {
+  std::invoke_result_t<Work> unless_failed(Work work) {
     if (failed) throw DiskError(failure);
     try {
       return work();
@@ -205,6 +220,7 @@ struct Store::State {
   const Replayed replayed;
   TailMemory tail_memory{std::min(options.group_bytes, options.memory_bytes / 16)};
   LogWriter log;
+  EndMark end_mark;
   Space space;
   LogTail tail;
   Maintenance maintenance;
@@ -277,7 +293,8 @@ void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
     repair_root(*file, found);
     write_root(*file, root);
   }
-  if (is_original(disk, found.parts_marked) || mark_parts(disk)) return;
+  const std::uint64_t log_end = new_history ? 0 : marked_log_end(disk, found.parts_marked);
+  if (is_original(disk, found.parts_marked) || mark_parts(disk, log_end)) return;
   if (new_history) write_root(*file, found);
   report_no_room(disk, state_folder);
 }
@@ -288,7 +305,8 @@ CommitNumber Store::verify(Disk& disk, const OnProgress& progress) {
   Contents contents(disk, root, segments, StoreOptions{}.memory_bytes);
   Checkpoints checkpoints(disk, root, contents.index, contents.file, contents.ledger);
   LogReader reader(segments, root.identity, root.replay.resume);
-  replay(root, segments, reader, checkpoints, contents, std::numeric_limits<std::uint64_t>::max());
+  replay(disk, root, segments, reader, checkpoints, contents,
+         std::numeric_limits<std::uint64_t>::max());
   contents.ledger.receipts().verify_blocks();
 
   const auto extents = contents.index.written_extents();
@@ -422,7 +440,8 @@ void Store::close() {
   State& state = *state_;
   state.unless_failed([&] {
     state.checkpoints.record_log_end(state.log.forced(), state.tail.followed());
-    if (state.checkpoints.root().parts_marked) advance_marks(state.disk);
+    state.end_mark.advance(state.log.forced());
+    if (state.checkpoints.root().parts_marked) advance_marks(state.disk, state.log.forced());
   });
 }
 

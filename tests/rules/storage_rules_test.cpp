@@ -178,8 +178,11 @@ TEST_F(S4, AFailedForceStopsTheServerWithNothingAcknowledged) {
 }
 
 TEST_F(S4, DamageBeforeTheTailRefusesTheStartAndNamesThePlace) {
-  stall_disk(
-      [](const SimDisk::Operation& operation) { return !operation.name.starts_with("log"); });
+  stall_disk([](const SimDisk::Operation& operation) {
+    const bool marks_the_end = operation.name.starts_with("state/state-owner-") ||
+                               operation.kind == SimDisk::Operation::Kind::force_folder;
+    return !operation.name.starts_with("log") && !marks_the_end;
+  });
   for (const char* text : {"to be damaged", "later", "later still"}) a.write({p}, text);
   server.crash(Crash::kill);
   resume_disk();

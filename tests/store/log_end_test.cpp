@@ -1,4 +1,6 @@
 // Recovery never takes damage, a read error or a shortened log for a torn tail.
+#include <bit>
+
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -157,6 +159,40 @@ TEST_F(StoreLogEnd, W11ALogShorterThanASecondAgoIsRefused) {
   rig.store->maintain();
   zero(last_group, end());
   EXPECT_THAT([&] { rig.restart(); }, ThrowsMessage<Corrupt>(HasSubstr("gone further")));
+}
+
+TEST_F(StoreLogEnd, W6NoDamageToAnAcknowledgedGroupPassesForATear) {
+  commit(9000);
+  rig.disk.crash();
+  const std::uint64_t blocks = (end() - last_group) / block_size;
+  for (unsigned lost = 1; lost < 1U << blocks; ++lost) {
+    if (std::has_single_bit(lost)) continue;  // It is rebuilt.
+    const auto disk = rig.disk.clone();
+    for (std::uint64_t block = 0; block < blocks; ++block) {
+      if ((lost >> block & 1) == 0) continue;
+      std::fill_n(&disk->contents(file_at(0))[last_group + (block * block_size)], block_size,
+                  std::byte{});
+    }
+    const auto refused = ThrowsMessage<Corrupt>(HasSubstr("gone further"));
+    EXPECT_THAT([&] { Store::verify(*disk, [](auto, auto) {}); }, refused) << lost;
+    EXPECT_THAT([&] { Store(*disk, rig.options, 1); }, refused) << lost;
+  }
+}
+
+TEST_F(StoreLogEnd, W11TheEndIsRecordedThoughNoNameHasRoom) {
+  rig.disk.set_most_names(0);
+  commit(10);
+  zero(last_group, end());
+  EXPECT_THAT([&] { rig.restart(); }, ThrowsMessage<Corrupt>(HasSubstr("gone further")));
+}
+
+TEST_F(StoreLogEnd, W11AMoveToAnotherDiskKeepsTheLogsEnd) {
+  commit(10);
+  zero(last_group, end());
+  const auto moved = rig.disk.copy();
+  Store::adopt(*moved, {});
+  EXPECT_THAT([&] { Store(*moved, rig.options, 1); },
+              ThrowsMessage<Corrupt>(HasSubstr("gone further")));
 }
 
 TEST_F(StoreLogEnd, E14AShorterHeaderOfAnUnreleasedFormatIsRefused) {

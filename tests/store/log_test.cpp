@@ -37,9 +37,17 @@ class StoreLog : public testing::Test {
 };
 
 TEST_F(StoreLog, H11AnyBlocksOfTheLastGroupMayBeMissing) {
-  rig.commit(Rig::put(object_id(1, 0), std::string(5000, 'z')));  // In blocks 10 to 12.
+  std::unique_ptr<SimDisk> unmarked;  // As it is until the group is known to be whole.
+  rig.append(Rig::put(object_id(1, 0), std::string(5000, 'z')));  // In blocks 10 to 12.
+  rig.disk.before = [&](const SimDisk::Operation& operation) {
+    if (operation.kind == Call::rename) unmarked = rig.disk.clone();
+    return false;
+  };
+  rig.flush();
+  rig.disk.before = nullptr;
+  ASSERT_TRUE(unmarked);
   for (unsigned missing = 1; missing < 8; ++missing) {
-    const auto copy = rig.disk.clone();
+    const auto copy = unmarked->clone();
     for (const unsigned block : {0, 1, 2}) {
       if ((missing >> block & 1) == 0) continue;
       std::fill_n(&copy->contents(last_written)[(10 + block) * block_size], block_size,

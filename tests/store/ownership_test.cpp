@@ -72,6 +72,16 @@ TEST_F(StoreCopy, D2FromTheRunThatCrashedIsNoticedToo) {
   expect_refusal(rig.disk, "is a copy");
 }
 
+TEST_F(StoreCopy, D2FromJustBeforeTheLastCommitIsNoticedToo) {
+  rig.restart();
+  const auto old = rig.disk.copy();
+  rig.commit(rig.random_transaction());
+  put_back(*old);
+  expect_refusal(rig.disk, "is a copy");
+  Store::adopt(rig.disk, 99);
+  EXPECT_EQ(Store(rig.disk, rig.options, 1).newest().commit(), 30);
+}
+
 TEST_F(StoreCopy, W7ANewHistorySurvivesAPowerCutAtAnyStep) {
   int steps = 0;
   for (bool cut = true; cut; ++steps) {

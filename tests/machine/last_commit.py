@@ -1,0 +1,34 @@
+"""The last commit before a crash is never dropped unnoticed."""
+
+from pathlib import Path
+
+from harness import Server, attempt, cli, make_objects, succeed, write
+
+CORRUPT, COPIED_FOLDER = 12, 22
+
+
+def crash_after_a_copy():
+    server = Server(folder=Path("db"))
+    db = server.connect()
+    [part] = make_objects(db)
+    succeed(attempt("cp", "-a", "db", "old"))
+    write(db, part, b"confirmed")
+    server.kill()
+    return server
+
+
+def serve_again(server):
+    return cli("serve", server.folder, "--listen", server.address).returncode
+
+
+def test_log_that_lost_its_end():
+    server = crash_after_a_copy()
+    succeed(attempt("cp", *Path("old/log").glob("segment-0*"), "db/log"))
+    assert cli("verify", "db").returncode == CORRUPT
+    assert serve_again(server) == CORRUPT
+
+
+def test_copy_written_over_the_folder():
+    server = crash_after_a_copy()
+    succeed(attempt("cp", "-a", "old/.", "db"))
+    assert serve_again(server) == COPIED_FOLDER
