@@ -11,7 +11,8 @@ def crash_after_a_copy():
     server = Server(folder=Path("db"))
     db = server.connect()
     [part] = make_objects(db)
-    succeed(attempt("cp", "-a", "db", "old"))
+    with server.frozen():
+        succeed(attempt("cp", "-a", "db", "old"))
     write(db, part, b"confirmed")
     server.kill()
     return server
