@@ -14,7 +14,8 @@
 namespace strake::net {
 namespace {
 
-// How long the other end may leave data unacknowledged, or its window shut.
+// How long the other end may leave the last data unacknowledged, or its window shut, after a close.
+// Before that the lease decides, since a slow relay may keep its window shut for minutes.
 constexpr unsigned stall_limit_ms = 30'000;
 // Room for the headers and tags of one slice's records.
 constexpr std::size_t sealing_overhead = 256;
@@ -23,6 +24,10 @@ constexpr std::size_t first_room = std::size_t{320} << 10;
 constexpr std::size_t room_growth = 8;
 constexpr int length_bits = 30;
 static_assert(limits::server_frame < 1U << length_bits);
+
+void limit_stall(int descriptor) {
+  setsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &stall_limit_ms, sizeof stall_limit_ms);
+}
 
 void append(std::vector<std::byte>& to, Bytes bytes) {
   to.insert(to.end(), bytes.begin(), bytes.end());
@@ -88,7 +93,6 @@ Channel::Channel(const TlsContext& tls, Socket socket)
   // These fail only on a socket that has died, which the first read reports.
   const int on = 1;
   setsockopt(descriptor_, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-  setsockopt(descriptor_, IPPROTO_TCP, TCP_USER_TIMEOUT, &stall_limit_ms, sizeof stall_limit_ms);
   fcntl(descriptor_, F_SETFD, FD_CLOEXEC);
 
   BIO* transport = Transport::attach(*this);
@@ -96,6 +100,7 @@ Channel::Channel(const TlsContext& tls, Socket socket)
 }
 
 Channel::~Channel() {
+  if (withdrawn_ || socket_.is_open()) limit_stall(descriptor_);
   if (withdrawn_) ::close(descriptor_);
 }
 
@@ -253,6 +258,7 @@ int Channel::withdraw() {
 
 void Channel::close() {
   abandon_output();
+  if (socket_.is_open()) limit_stall(descriptor_);
   boost::system::error_code ignored;
   std::ignore = socket_.close(ignored);
 }

@@ -14,17 +14,18 @@ class Relay:
 
     The ways are "up", towards the server, and "down". Each may have a `rate` in bytes a second, and
     those in `cut` discard what comes, and the close too. After `hold_after` bytes have gone down,
-    the rest waits until that is raised.
+    the rest waits until that is raised. With `backlog`, it stops reading while that many reads of
+    up to 8 KiB wait.
     """
 
-    def __init__(self, server, url=None, delay=0):
+    def __init__(self, server, url=None, delay=0, backlog=0):
         self.rate, self.cut = {}, set()
         self.hold_after, self._gone_down = math.inf, 0
         self._delay, self._target = delay, ("127.0.0.1", server.port)
         self._listener = socket.create_server(("127.0.0.1", 0), backlog=1024)
         address = f"127.0.0.1:{self._listener.getsockname()[1]}"
         self.url = (url or server.url).replace(server.address, address)
-        self._sockets = []
+        self._sockets, self._backlog = [], backlog
         background(self._accept)
 
     def reset(self):
@@ -41,7 +42,7 @@ class Relay:
                 self._sockets += near, far
                 for way, source, sink in ("up", near, far), ("down", far, near):
                     sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                    on_the_way = queue.Queue()
+                    on_the_way = queue.Queue(self._backlog)
                     background(self._take, source, on_the_way)
                     background(self._deliver, way, on_the_way, sink)
 

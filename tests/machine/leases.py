@@ -64,6 +64,42 @@ def test_e26_save_at_200_kbit():
     assert db.counters().sessions == 1
 
 
+def test_k5_relay_of_32_kbit_keeps_its_window_shut():
+    server = Server()
+    data = os.urandom(4_000_000)
+    [drawing] = make_objects(server.connect(), 1, data)
+    relay = Relay(server, backlog=1)
+    db = strake.connect(relay.url, timeout=HANG_TIME)
+    claim = db.claim(drawing)
+    relay.rate["down"] = 4000
+    found = []
+    reader = background(lambda: found.append(read(db, drawing)))
+    time.sleep(36)
+    del relay.rate["down"]
+    reader.join()
+    assert db.counters().sessions == 1
+    assert claim.held()
+    assert found == [data]
+
+
+def test_k5_save_outlives_a_collapse_of_its_link():
+    server = Server()
+    other = server.connect()
+    count, drawing = make_objects(other, 2, b"")
+    relay = Relay(server)
+    db = strake.connect(relay.url, timeout=HANG_TIME)
+    data = os.urandom(200_000)
+    write(db, drawing, bytes(4_000_000))  # The window is wide open.
+    relay.rate["up"] = 8000
+
+    def save(tx):
+        tx.write(count, bytes(tx.read(count)) + b"+")
+        tx.write(drawing, data)
+
+    db.update(save)
+    assert (read(other, count), read(other, drawing)) == (b"+", data)
+
+
 def test_e27_one_way_cut_that_spreads():
     server = Server()
     relay = Relay(server)
