@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "folder/archive_accounts.hpp"
 #include "folder/slot_file.hpp"
 
 namespace strake::backup {
@@ -53,7 +54,12 @@ std::pair<CommitNumber, CommitNumber> ArchiveReader::verify(const OnProgress& pr
   const CommitNumber begin = files_.empty() ? 0 : files_.front();
   CommitId reached{begin};
   walk(files_, reached, Tolerate::nothing, [](const ArchiveRecord&) { return true; }, progress);
+  std::ignore = accounts();
   return {begin, reached.number};
+}
+
+std::optional<protocol::Credentials> ArchiveReader::accounts() const {
+  return archived_accounts(folder_);
 }
 
 void ArchiveReader::read(CommitId from, const Visit& visit, const OnProgress& progress) const {

@@ -23,6 +23,8 @@ class ArchiveReader {
   // Gives whatever commits can be read from `from` on, ascending, past any gap or damage.
   void skim(CommitNumber from, const std::function<void(const WholeCommit&)>& each) const;
 
+  // What a command last wrote. The log may have older accounts, or newer ones.
+  [[nodiscard]] std::optional<protocol::Credentials> accounts() const;
   [[nodiscard]] const std::optional<ArchiveEnd>& end() const { return end_; }
 
  private:

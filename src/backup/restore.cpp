@@ -12,6 +12,10 @@ namespace {
 
 constexpr std::size_t commit_bytes = limits::mib;
 
+std::uint64_t revision_of(const protocol::Credentials& credentials) {
+  return parse_accounts(credentials.accounts).revision;
+}
+
 class Restorer {
  public:
   Restorer(const std::filesystem::path& folder, const Manifest& manifest,
@@ -46,8 +50,10 @@ class Restorer {
   // It reads on to the commit after the last one wanted, for the revocations between the two.
   void roll_forward(const ArchiveReader& archive, CommitId from, const OnProgress& progress) {
     bool taking = false;
+    bool stopped = false;
     const auto visit = [&](const ArchiveRecord& record) {
-      if (arrived() && std::holds_alternative<WholeCommit>(record)) return false;
+      stopped = arrived() && std::holds_alternative<WholeCommit>(record);
+      if (stopped) return false;
       taking = true;
       std::visit([this](const auto& known) { this->take(known); }, record);
       taking = false;
@@ -58,6 +64,8 @@ class Restorer {
     };
     try {
       archive.read(from, visit, progress);
+      const auto last = stopped ? std::nullopt : archive.accounts();
+      if (last && revision_of(*last) > revision_of(credentials_)) credentials_ = *last;
     } catch (const Corrupt& error) {
       if (taking || !arrived()) throw Corrupt(advised(error));
     } catch (const DiskError& error) {
@@ -108,8 +116,7 @@ class Restorer {
   void take(const protocol::Credentials& archived) {
     const protocol::Credentials& own = backup_.credentials.value();
     const bool newer =
-        reached_.commit > backup_.commit ||
-        parse_accounts(archived.accounts).revision >= parse_accounts(own.accounts).revision;
+        reached_.commit > backup_.commit || revision_of(archived) >= revision_of(own);
     credentials_ = newer ? archived : own;
   }
 

@@ -10,6 +10,7 @@
 #include "cli/exit_codes.hpp"
 #include "cli/exit_deadline.hpp"
 #include "cli/streams.hpp"
+#include "folder/archive_accounts.hpp"
 #include "folder/folder.hpp"
 #include "heap/ready_memory.hpp"
 #include "net/threads.hpp"
@@ -41,6 +42,18 @@ net::Address address_for(const Folder& folder, const std::optional<std::string>&
   auto address = net::Address::parse(*given);
   if (address.port == 0) throw Misuse("--address needs the port that the server listens on, not 0");
   return address;
+}
+
+// The change holds whatever becomes of this, since a revocation must not wait for a repair.
+void archive_change(const std::string& folder) {
+  try {
+    archive_accounts(folder);
+  } catch (const Error& error) {
+    fmt::print(stderr,
+               "strake: the change is made, but a restore will undo it until a server has archived "
+               "it: {}\n",
+               printable(error.what()));
+  }
 }
 
 }  // namespace
@@ -89,6 +102,7 @@ void adopt(const std::string& folder, bool new_history) {
 
 void rekey(const std::string& folder) {
   Folder(folder).replace_keys();
+  archive_change(folder);
   fmt::print(stderr,
              "Replaced the keys. Hand out new URLs from `strake url {} --account NAME`, and take a "
              "new backup.\n",
@@ -107,6 +121,7 @@ void add_user(const std::string& folder, const std::string& account, const std::
   const net::Address where = address_for(database, address);
   database.add_account(account, role_named(role));
   write_output(database.url(account, where).to_string() + '\n');
+  archive_change(folder);
 }
 
 void list_users(const std::string& folder) {
@@ -118,6 +133,7 @@ void list_users(const std::string& folder) {
 
 void revoke_user(const std::string& folder, const std::string& account) {
   Folder(folder).revoke_account(account);
+  archive_change(folder);
 }
 
 }  // namespace strake::cli

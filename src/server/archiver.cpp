@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <strake/errors.hpp>
 
+#include "folder/archive_accounts.hpp"
 #include "net/threads.hpp"
 
 namespace strake::server {
@@ -173,6 +174,9 @@ std::optional<std::string> Archiver::try_to_save() {
   try {
     if (state_ != saved_) state_->write(folder_.directory());
     saved_ = state_;
+    if (!linked_)
+      link_archive(folder_.directory(), archive_ / history_folder_name(source_.history));
+    linked_ = true;
     return std::nullopt;
   } catch (const Error& error) {
     return fmt::format("the archive's state cannot be recorded: {}", error.what());

@@ -47,6 +47,7 @@ class Archiver {
   std::string accounts_text_;
   std::optional<ArchiveState> state_;
   std::optional<ArchiveState> saved_;
+  bool linked_ = false;
   bool found_empty_ = false;  // Where it had files.
 
   std::optional<ArchiveWriter> writer_;

@@ -6,6 +6,7 @@
 #include <boost/asio/ip/host_name.hpp>
 
 #include "core/status.hpp"
+#include "folder/archive_accounts.hpp"
 #include "folder/errors.hpp"
 #include "net/crypto.hpp"
 #include "server/archiver.hpp"
@@ -159,6 +160,11 @@ void serve(const ServeOptions& options) {
     folder.add_checksums();
   } catch (const DiskError& error) {
     spdlog::warn("the keys and accounts stay without checksums for now: {}", error.what());
+  }
+  try {
+    if (!options.archive) link_archive(folder.directory(), std::nullopt);
+  } catch (const DiskError& error) {
+    spdlog::warn("changes of accounts still go to the former archive: {}", error.what());
   }
   const auto stop = [&] {
     options.on_stopping(nullptr);

@@ -44,6 +44,67 @@ TEST_F(Credentials, W17TheNewerAccountsWinWhenNoCommitLiesBetween) {
   EXPECT_THAT(run_strake({"user", "list", target}), prints(testing::Not(HasSubstr("first"))));
 }
 
+TEST_F(Credentials, K4ARestoreKeepsChangesMadeWhileTheServerWasStopped) {
+  std::ignore = server.add_user("leaver", "read-write");
+  const CommitNumber earlier = write("earlier");
+  const CommitNumber last = write("last");
+  server.stop();
+  ASSERT_THAT(run_strake({"user", "revoke", server.folder(), "leaver"}), succeeds());
+  ASSERT_THAT(run_strake({"user", "add", server.folder(), "joiner", "--role", "read-only"}),
+              succeeds());
+  const auto accounts_with = [&](const Command& options) {
+    EXPECT_THAT(restore(options), succeeds());
+    return run_strake({"user", "list", target});
+  };
+  const auto changed = prints(testing::MatchesRegex("admin[^\n]*\njoiner[^\n]*\n"));
+  EXPECT_THAT(accounts_with({}), changed);
+  EXPECT_THAT(accounts_with({"--until", std::to_string(last)}), changed);
+  EXPECT_THAT(accounts_with({"--until", std::to_string(earlier)}),
+              prints(testing::MatchesRegex("admin[^\n]*\nleaver[^\n]*\n")));
+}
+
+TEST_F(Credentials, K4ARestoreKeepsKeysThatWereReplaced) {
+  server.stop();
+  ASSERT_THAT(run_strake({"rekey", server.folder()}), succeeds());
+  const auto key_of = [](const fs::path& folder) { return Folder(folder).keys().tls; };
+  ASSERT_THAT(restore(), succeeds());
+  EXPECT_TRUE(key_of(target) == key_of(server.folder()));
+}
+
+TEST_F(Credentials, K4AChangeThatCannotBeArchivedHoldsAndSaysSo) {
+  std::ignore = server.add_user("first", "read-write");
+  std::ignore = server.add_user("second", "read-write");
+  server.stop();
+  const fs::path copy = scratch.path() / "copy";
+  fs::copy(server.folder(), copy, fs::copy_options::recursive);
+  const fs::path away = scratch.path() / "away";
+  const auto revoke = [](const fs::path& folder, const std::string& account) {
+    EXPECT_THAT(run_strake({"user", "revoke", folder, account}),
+                fails(Exit{}, "a restore will undo it"));
+    EXPECT_THAT(run_strake({"user", "list", folder}), prints(testing::Not(HasSubstr(account))));
+  };
+  revoke(copy, "first");
+  fs::rename(archive, away);
+  revoke(server.folder(), "second");
+  EXPECT_FALSE(fs::exists(archive));
+  fs::rename(away, archive);
+
+  server.start();
+  write("archived");
+  ASSERT_THAT(restore(), succeeds());
+  EXPECT_THAT(run_strake({"user", "list", target}),
+              prints(testing::MatchesRegex("admin[^\n]*\nfirst[^\n]*\n")));
+}
+
+TEST_F(Credentials, K4DamagedAccountsInTheArchiveAreReported) {
+  std::ignore = server.add_user("joiner", "read-write");
+  server.stop();
+  const fs::path file = fs::directory_iterator(archive)->path() / "accounts";
+  fs::resize_file(file, fs::file_size(file) / 2);
+  EXPECT_THAT(run_strake({"verify", archive}), fails(corrupt, file.string()));
+  EXPECT_THAT(restore(), fails(corrupt, file.string()));
+}
+
 TEST_F(Credentials, E19ACopyHoldsNoSecretOfTheLiveServer) {
   server.stop();
   const Keys live = Folder(server.folder()).keys();

@@ -1,0 +1,17 @@
+#pragma once
+#include "folder/folder.hpp"
+
+// Takes a change of the accounts or keys to the archive without a server, which may be stopped and
+// may never start on that disk again. Calls throw DiskError or Corrupt.
+namespace strake {
+
+// Tells commands which of the archive's folders the database has, or that it has none.
+void link_archive(const Directory& database, const std::optional<std::filesystem::path>& folder);
+
+// Durably gives the linked folder the present accounts. It refuses for a copy of a database.
+void archive_accounts(const std::filesystem::path& database);
+
+// What that last wrote to one of the archive's folders, if anything.
+[[nodiscard]] std::optional<protocol::Credentials> archived_accounts(const Directory& folder);
+
+}  // namespace strake
