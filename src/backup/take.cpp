@@ -130,7 +130,9 @@ class Copier {
         runs.push_back({static_cast<PageId>(begin), static_cast<PageId>(end - begin)});
       first += extent_pages;
     }
-    for (client::PageScan scan(view, runs, from.commit); auto step = scan.next();) {
+    client::PageScan scan(view, runs, from.commit);
+    scan.allow_queueing(std::chrono::milliseconds(500));
+    while (auto step = scan.next()) {
       if (pacer_) pacer_->after(step->page.size());
       // An empty page is recorded only if it may replace another.
       if (step->changed && (from.commit || step->page.count() > 0)) {
@@ -188,7 +190,13 @@ Manifest take(client::Client& client, const std::filesystem::path& destination,
       client::Work view(client);
       return take_in(view, copier, folder);
     } catch (const SnapshotExpired&) {
-      if (!copier.try_again()) throw;
+      if (!copier.try_again()) {
+        throw SnapshotExpired(
+            "the backup lost its snapshot each time that it tried, so it has no one state. Unless "
+            "an administrator ended them, pages change faster than it copies them, and the server "
+            "lacks the disk or memory to keep their old versions. Give it more, or back up over a "
+            "faster link or at a quieter time");
+      }
       copier.hurry();
     } catch (const Unavailable&) {
       if (client.timed_out() || !copier.try_again()) throw;

@@ -8,8 +8,6 @@ namespace strake::client {
 namespace {
 
 constexpr std::size_t batches_in_flight = 4;
-// How long the scan may make the connection's other messages queue behind its pages.
-constexpr Duration queueing_allowed = std::chrono::milliseconds(10);
 
 // An update thereby locks the file, after which it may fetch its pages without more locks.
 std::vector<PageRun> list_pages(Participant& participant, FileId file) {
@@ -91,7 +89,7 @@ void PageScan::read_ahead() {
 void PageScan::adapt(Duration latency) {
   best_latency_ = std::min(best_latency_, latency);
   const std::uint32_t wanted =
-      latency - best_latency_ < queueing_allowed ? batch_pages_ * 2 : batch_pages_ / 2;
+      latency - best_latency_ < queueing_allowed_ ? batch_pages_ * 2 : batch_pages_ / 2;
   std::size_t bytes = 0;
   for (const protocol::PageReply& page : arrived_) bytes += page.content.size();
   const std::size_t fitting = limits::reply_bytes / std::max(bytes / arrived_.size(), limits::page);

@@ -19,6 +19,9 @@ class PageScan {
   // With `since`, the server sends only the pages that have changed after that commit.
   PageScan(Work& view, std::span<const PageRun> runs, std::optional<CommitNumber> since = {});
   [[nodiscard]] std::optional<Step> next();
+  // For a scan that has its connection to itself. A busy server's delays then cannot shrink its
+  // requests to a page each.
+  void allow_queueing(Duration span) { queueing_allowed_ = span; }
 
  private:
   struct Batch {
@@ -36,6 +39,8 @@ class PageScan {
   std::vector<protocol::PageReply> arrived_;
   std::size_t next_ = 0;
   std::uint32_t batch_pages_ = 8;
+  // How long the scan may make the connection's other messages queue behind its pages.
+  Duration queueing_allowed_ = std::chrono::milliseconds(10);
   Duration best_latency_ = Duration::max();
 };
 

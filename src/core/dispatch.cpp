@@ -202,8 +202,9 @@ class Dispatcher : private Exchange {
 
   void operator()(AskInventory ask) {
     if (ask.credentials && !is_administrator()) return reply(only_administrators());
-    const auto* reader = find_in(session.readers, ask.key);
+    auto* reader = find_in(session.readers, ask.key);
     if (reader == nullptr) return reply(lost());
+    if (ask.credentials) reader->snapshot = reader->snapshot.for_backup();
     core.sessions.reply(
         asker, Inventory{core.store.history(), reader->snapshot.commit(), core.space.all()},
         {.with_credentials = ask.credentials});

@@ -140,7 +140,7 @@ struct JoinSnapshot {
 // What a copy of view `key`'s state needs besides its pages. Answered by Inventory.
 struct AskInventory {
   Key key = 0;
-  bool credentials = false;  // Only for an administrator.
+  bool credentials = false;  // For an administrator's backup. See Snapshot::for_backup().
 };
 
 // An administrator ends a session, or only one of its snapshots. Answered by Done.

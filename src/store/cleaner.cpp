@@ -229,7 +229,12 @@ std::vector<Image> Cleaner::scan(Slabs::Index slab, std::uint64_t bytes_per_read
 Progress Cleaner::tend_old_versions(bool folding, bool disk_short) {
   const std::uint64_t limit =
       disk_short ? options_.old_version_bytes_when_short() : options_.old_version_bytes;
-  const bool within_limits = contents_.old_version_bytes() <= limit &&
+  // A view can run again, but a backup that did would meet the same limits.
+  const Footprint shelved = contents_.index.shelved();
+  const bool spare_backups = !disk_short && contents_.snapshots->has_backups() &&
+                             shelved.old_memory <= options_.memory_bytes / 4;
+  const std::uint64_t exempt = spare_backups ? shelved.old_memory + shelved.old_disk : 0;
+  const bool within_limits = excess(contents_.old_version_bytes(), exempt) <= limit &&
                              contents_.index.footprint().old_memory <= options_.memory_bytes / 3;
   // The end of a long snapshot leaves a second's pruning, which must not crowd folding out.
   const bool gently = folding && within_limits && !disk_short;
@@ -237,7 +242,8 @@ Progress Cleaner::tend_old_versions(bool folding, bool disk_short) {
   const auto released = contents_.snapshots->take_released(gently ? earned : pages_per_prune);
   for (const PageId page : released) contents_.index.prune(page);
   if (!released.empty()) return Progress::some;
-  return !within_limits && contents_.snapshots->expire_oldest() ? Progress::some : Progress::none;
+  const bool expired = !within_limits && contents_.snapshots->expire_oldest(spare_backups);
+  return expired ? Progress::some : Progress::none;
 }
 
 Progress Cleaner::mend() {

@@ -25,6 +25,8 @@ class Snapshot {
   [[nodiscard]] CommitNumber commit() const { return commit_; }
   // Whether the store has given the state up to keep old versions within their limit.
   [[nodiscard]] bool expired() const;
+  // The same state. While the result lives, it expires only if the disk runs short.
+  [[nodiscard]] Snapshot for_backup() const;
   // The store's owner now regards this state as current. Only those before it may expire.
   void make_current() const;
   // Gives the states that each of the store's users alone views, ascending. Those of the user who

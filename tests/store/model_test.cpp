@@ -10,7 +10,8 @@ namespace {
 
 class Walk {
  public:
-  Walk(std::uint64_t seed, DiskState disk) : rig_(seed, options_for(seed)), disk_(disk) {
+  Walk(std::uint64_t seed, DiskState disk, bool backups = false)
+      : rig_(seed, options_for(seed)), disk_(disk), backups_(backups) {
     // Whatever waits for the disk may be overtaken by another thread's work.
     rig_.disk.before = [this](const SimDisk::Operation&) {
       if (running_ && depth_ < 3 && rig_.draw(12) == 0) overtake();
@@ -50,6 +51,7 @@ class Walk {
       rig_.disk.set_capacity(choice == 1 ? rig_.disk.used_bytes() + rig_.draw(300'000) : plenty);
     } else if (choice < 16) {
       snapshots_.push_back(rig_.store->newest());
+      if (backups_) change_backups();
     } else if (choice < 24 && !snapshots_.empty()) {
       snapshots_.erase(snapshots_.end() - 1 - rig_.draw(snapshots_.size()) / 2);
     } else if (choice < 60) {
@@ -62,6 +64,13 @@ class Walk {
       if (choice >= 140) rig_.append(rig_.random_transaction());
       flushing_ = false;
     }
+  }
+
+  // A backup may begin in a state that is no longer the newest, and other views may outlast it.
+  void change_backups() {
+    const Snapshot state = snapshots_[snapshots_.size() - 1 - rig_.draw(snapshots_.size()) / 4];
+    if (rig_.draw(2) == 0) snapshots_.pop_back();
+    if (rig_.draw(2) == 0) snapshots_.push_back(state.for_backup());
   }
 
   void overtake() {
@@ -97,6 +106,7 @@ class Walk {
 
   Rig rig_;
   DiskState disk_;
+  bool backups_;
   std::vector<Snapshot> snapshots_;
   int depth_ = 0;
   bool running_ = true;
@@ -113,6 +123,8 @@ TEST(StoreModel, RandomWalksMatchTheModel) {
     Walk(seed, DiskState::slow).run(1000);
     SCOPED_TRACE("that is saturated");
     Walk(seed, DiskState::saturated).run(1000);
+    SCOPED_TRACE("and with backups on a quick one");
+    Walk(seed, DiskState::quick, /*backups=*/true).run(1000);
   }
 }
 

@@ -94,6 +94,43 @@ TEST(StoreSnapshots, H16PastTheLimitTheOldestExpires) {
   rig.verify(younger);
 }
 
+TEST(StoreSnapshots, Q3ABackupOutlastsTheLimitsOfOtherViews) {
+  constexpr PageId pages = 1000;
+  Rig rig(1);
+  const auto write_all = [&] {
+    for (PageId page = 0; page < pages; ++page) rewrite(rig, page);
+  };
+  write_all();  // Some of this is still unfolded when the backup begins.
+  std::optional backup = rig.store->newest().for_backup();
+  const Snapshot sharing = rig.store->newest();
+  rewrite(rig, 0);
+  const Snapshot view = rig.store->newest();
+  write_all();
+  write_all();
+  rig.idle();
+
+  EXPECT_TRUE(view.expired());
+  ASSERT_FALSE(backup->expired());
+  EXPECT_GT(rig.store->status().old_version_bytes, 4 * rig.options.old_version_bytes);
+  rig.verify(*backup);
+  backup.reset();
+  rig.idle();
+  EXPECT_TRUE(sharing.expired());
+  EXPECT_EQ(rig.store->status().old_version_bytes, 0);
+}
+
+TEST(StoreSnapshots, Q3ABackupGivesWayOnAFullDisk) {
+  Rig rig(1);
+  rig.disk.set_capacity(3 << 20);
+  std::vector<Snapshot> held;
+  for (int round = 0; round < 10; ++round) {
+    for (PageId page = 0; page < 100; ++page) ASSERT_NO_FATAL_FAILURE(rewrite(rig, page));
+    held.push_back(rig.store->newest().for_backup());
+  }
+  EXPECT_TRUE(held.front().expired());
+  rig.verify(held.back());
+}
+
 TEST(StoreSnapshots, H16OldVersionsGiveWayOnAFullDisk) {
   StoreOptions options = StoreOptions::tiny();
   options.old_version_bytes = 4 << 20;

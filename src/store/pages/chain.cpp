@@ -68,6 +68,12 @@ std::vector<CommitNumber> Chain::to_store_before(CommitNumber commit, const Snap
     stored = index_of(*as_of(*snapshot));
     commits.push_back(versions_[stored].commit);
   }
+  for (const CommitNumber backup : snapshots.backups()) {
+    const Version* seen = backup < commit ? as_of(backup) : nullptr;
+    if (seen == nullptr || seen->stored()) continue;
+    const auto place = std::ranges::lower_bound(commits, seen->commit);
+    if (place == commits.end() || *place != seen->commit) commits.insert(place, seen->commit);
+  }
   return commits;
 }
 
@@ -134,6 +140,30 @@ std::vector<Version> Chain::prune(PageId id, Snapshots& snapshots) {
   base_ -= kept;
   recount();
   return dropped;
+}
+
+std::vector<Version> Chain::take_kept_by(std::span<const CommitNumber> keepers) {
+  std::vector<Version> taken;
+  for (std::size_t index = base_; index-- > 0;) {
+    Version& version = versions_[index];
+    if (!version.stored() || !versions_[index + 1].stored() ||
+        !std::ranges::binary_search(keepers, version.keeper)) {
+      continue;
+    }
+    version.cached.reset();
+    taken.push_back(std::move(version));
+    versions_.erase(versions_.begin() + static_cast<std::ptrdiff_t>(index));
+    --base_;
+  }
+  recount();
+  return taken;
+}
+
+void Chain::put_back(Version version) {
+  const auto later = std::ranges::upper_bound(versions_, version.commit, {}, &Version::commit);
+  versions_.insert(later, std::move(version));
+  ++base_;
+  recount();
 }
 
 void Chain::recount() {

@@ -102,6 +102,7 @@ class Chain {
   [[nodiscard]] ImageCache::Tier tier_of(const Version& version) const;
   [[nodiscard]] Recipe recipe(PageId id, const Version& version, Use use) const;
   // The versions that snapshots would be too far from, if the one at `commit` became the base.
+  // A backup's is always too far, since only a stored one can be shelved. Ascending.
   [[nodiscard]] std::vector<CommitNumber> to_store_before(CommitNumber commit,
                                                           const Snapshots& snapshots);
 
@@ -115,6 +116,11 @@ class Chain {
   void detach(CommitNumber commit, KeptLog* log);
   // Drops the old versions that rule 3 does not need, and returns them without cached images.
   [[nodiscard]] std::vector<Version> prune(PageId id, Snapshots& snapshots);
+  // Removes the stored old versions that one of `keepers` keeps and no other is built from, and
+  // returns them without cached images. put_back() must have them before any other call on old
+  // ones.
+  [[nodiscard]] std::vector<Version> take_kept_by(std::span<const CommitNumber> keepers);
+  void put_back(Version version);
 
  private:
   [[nodiscard]] std::size_t index_of(const Version& version) const {

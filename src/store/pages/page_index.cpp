@@ -5,6 +5,13 @@
 #include "base/containers.hpp"
 
 namespace strake::storage {
+namespace {
+
+void adjust(std::atomic<std::uint64_t>& total, std::uint64_t before, std::uint64_t after) {
+  if (before != after) total += after - before;
+}
+
+}  // namespace
 
 // Locks a page and lends its chain, which it makes if need be. Afterwards it brings the page
 // table and the totals into line with the chain.
@@ -18,14 +25,20 @@ class PageIndex::Access {
       chain_ = shard_.chains.emplace(id, Chain(table.head(id).newest, table.location(id))).first;
     }
     before_ = chain().footprint();
+    shelved_before_ = {shard_.shelves.memory_bytes(), shard_.shelves.take(id, chain())};
   }
   Access(const Access&) = delete;
   Access& operator=(const Access&) = delete;
 
   ~Access() {
+    const Footprint shelved = shelve();
     const auto& [old_memory, old_disk] = chain().footprint();
-    if (old_memory != before_.old_memory) index_.old_memory_ += old_memory - before_.old_memory;
-    if (old_disk != before_.old_disk) index_.old_disk_ += old_disk - before_.old_disk;
+    adjust(index_.old_memory_, before_.old_memory + shelved_before_.old_memory,
+           old_memory + shelved.old_memory);
+    adjust(index_.old_disk_, before_.old_disk + shelved_before_.old_disk,
+           old_disk + shelved.old_disk);
+    adjust(index_.shelved_memory_, shelved_before_.old_memory, shelved.old_memory);
+    adjust(index_.shelved_disk_, shelved_before_.old_disk, shelved.old_disk);
     if (const CommitNumber newest = chain().newest().commit; newest != 0) {
       index_.table_.set_head(id_,
                              PageTable::Head::of(newest, chain().dirty(), chain().size_bound()));
@@ -71,12 +84,26 @@ class PageIndex::Access {
   }
 
  private:
+  // Returns the memory of the shard's shelves, and the disk of this page's versions there.
+  Footprint shelve() {
+    std::uint64_t disk = 0;
+    if (chain().up_to_base().size() > 1 && index_.snapshots_.has_backups()) {
+      for (const Version& version : chain().take_kept_by(index_.snapshots_.backups())) {
+        shard_.shelves.put(id_, version);
+        disk += version.location.size();
+      }
+    }
+    shard_.shelves.tidy(id_);
+    return {shard_.shelves.memory_bytes(), disk};
+  }
+
   PageIndex& index_;
   PageId id_;
   Shard& shard_;
   std::unique_lock<std::mutex> lock_;
   decltype(Shard::chains)::iterator chain_;
   Footprint before_;
+  Footprint shelved_before_;
   std::vector<Version> dropped_;
   bool cache_grew_ = false;
 };
@@ -129,11 +156,15 @@ std::optional<std::uint64_t> PageIndex::measured_size(PageId id) {
 
 std::optional<Recipe> PageIndex::recipe(PageId id, CommitNumber as_of, Use use) {
   Shard& shard = shard_of(id);
-  const std::lock_guard lock(shard.mutex);
+  std::unique_lock lock(shard.mutex);
   const auto from = [&](Chain& chain) {
     const Version* version = chain.as_of(as_of);
     return version ? std::optional(chain.recipe(id, *version, use)) : std::nullopt;
   };
+  if (as_of < head(id).newest && shard.shelves.has(id)) {
+    lock.unlock();
+    return from(Access(*this, id).chain());
+  }
   if (const auto found = shard.chains.find(id); found != shard.chains.end()) {
     return from(found->second);
   }

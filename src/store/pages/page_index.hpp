@@ -5,6 +5,7 @@
 #include "store/pages/damage.hpp"
 #include "store/pages/memory_budget.hpp"
 #include "store/pages/page_table.hpp"
+#include "store/pages/shelves.hpp"
 
 namespace strake::storage {
 
@@ -81,6 +82,8 @@ class PageIndex {
   [[nodiscard]] Location restored_location(PageId id) const { return table_.location(id); }
 
   [[nodiscard]] Footprint footprint() const { return {old_memory_, old_disk_}; }
+  // The part of it that is on the shelves.
+  [[nodiscard]] Footprint shelved() const { return {shelved_memory_, shelved_disk_}; }
   [[nodiscard]] std::uint64_t table_bytes() const { return table_.memory_bytes(); }
   [[nodiscard]] std::uint64_t table_extents() const { return table_.extents(); }
   [[nodiscard]] bool has_rows(ExtentIndex extent) const { return table_.has(extent); }
@@ -94,6 +97,7 @@ class PageIndex {
     std::mutex mutex;
     ImageCache cache;  // Outlives the chains, which own its entries.
     boost::unordered_flat_map<PageId, Chain> chains;
+    Shelves shelves;  // What a chain has there is in it only during an Access.
     std::vector<PageId> changed;
     std::int64_t extra_allowance = 0;  // Beyond an equal share. They sum to zero.
   };
@@ -114,6 +118,8 @@ class PageIndex {
   std::atomic<std::uint64_t> backlog_room_ = 0;
   std::atomic<std::uint64_t> old_memory_ = 0;
   std::atomic<std::uint64_t> old_disk_ = 0;
+  std::atomic<std::uint64_t> shelved_memory_ = 0;
+  std::atomic<std::uint64_t> shelved_disk_ = 0;
 };
 
 }  // namespace strake::storage

@@ -1,5 +1,6 @@
 #include "store/pages/snapshots.hpp"
 
+#include <algorithm>
 #include <atomic>
 
 #include "base/probe.hpp"
@@ -17,6 +18,34 @@ struct Snapshot::Pin {
   const CommitNumber commit;
   std::atomic<bool> expired = false;
 };
+
+class storage::Snapshots::BackupHold {
+ public:
+  explicit BackupHold(std::shared_ptr<Snapshot::Pin> pin) : pin_(std::move(pin)) {
+    Snapshots& owner = *pin_->owner;
+    const std::lock_guard lock(owner.mutex_);
+    if (pin_->expired) return;
+    owner.backups_.insert(pin_->commit);
+    owner.has_backups_ = true;
+  }
+  BackupHold(const BackupHold&) = delete;
+  BackupHold& operator=(const BackupHold&) = delete;
+
+  ~BackupHold() {
+    Snapshots& owner = *pin_->owner;
+    const std::lock_guard lock(owner.mutex_);
+    if (pin_->expired) return;
+    owner.backups_.erase(owner.backups_.find(pin_->commit));
+    owner.has_backups_ = !owner.backups_.empty();
+  }
+
+ private:
+  std::shared_ptr<Snapshot::Pin> pin_;
+};
+
+Snapshot Snapshot::for_backup() const {
+  return {commit_, {std::make_shared<storage::Snapshots::BackupHold>(pin_), pin_.get()}};
+}
 
 bool Snapshot::expired() const { return pin_ && pin_->expired; }
 
@@ -48,6 +77,12 @@ std::optional<CommitNumber> Snapshots::oldest_from(CommitNumber commit) const {
   return found == live_.end() ? std::nullopt : std::optional(found->first);
 }
 
+std::vector<CommitNumber> Snapshots::backups() const {
+  if (!has_backups_) return {};
+  const std::lock_guard lock(mutex_);
+  return {backups_.begin(), backups_.end()};
+}
+
 void Snapshots::keep(CommitNumber snapshot, PageId page) {
   const std::lock_guard lock(mutex_);
   if (const auto found = live_.find(snapshot); found != live_.end()) {
@@ -77,18 +112,23 @@ bool Snapshots::can_release() const {
   return !released_.empty() || oldest_is_expendable();
 }
 
-bool Snapshots::expire_oldest() {
+bool Snapshots::expire_oldest(bool spare_backups) {
   const std::lock_guard lock(mutex_);
   if (!oldest_is_expendable()) return false;
   probe<"snapshot expired">();
-  std::vector chosen{live_.begin()};
-  std::size_t most = live_.begin()->second.pages.size();
+  const auto spared = [&](CommitNumber commit) {
+    return commit >= current_ || (spare_backups && backups_.contains(commit));
+  };
+  const auto first =
+      std::ranges::find_if(live_, [&](const auto& state) { return !spared(state.first); });
+  std::vector chosen{first == live_.end() ? live_.begin() : first};
+  std::size_t most = chosen.front()->second.pages.size();
   for (const std::vector<CommitNumber>& user : users_) {
     decltype(chosen) states;
     std::size_t kept = 0;
     for (const CommitNumber commit : user) {
       const auto state = live_.find(commit);
-      if (state == live_.end() || commit >= current_) continue;
+      if (state == live_.end() || spared(commit)) continue;
       states.push_back(state);
       kept += state->second.pages.size();
     }
@@ -111,6 +151,7 @@ void Snapshots::unpin(CommitNumber commit) {
 
 void Snapshots::release(std::map<CommitNumber, Live>::iterator snapshot) {
   if (!snapshot->second.pages.empty()) released_.push_back(std::move(snapshot->second.pages));
+  if (backups_.erase(snapshot->first) > 0) has_backups_ = !backups_.empty();
   live_.erase(snapshot);
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "store/store.hpp"
 
@@ -18,19 +19,25 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
   [[nodiscard]] std::optional<CommitNumber> newest_before(CommitNumber commit) const;
   [[nodiscard]] std::optional<CommitNumber> oldest_from(CommitNumber commit) const;
 
+  // The live states that Snapshot::for_backup() holds, ascending.
+  [[nodiscard]] std::vector<CommitNumber> backups() const;
+  [[nodiscard]] bool has_backups() const { return has_backups_; }
+
   // Has `page` turn up in take_released() once `snapshot` has ended.
   void keep(CommitNumber snapshot, PageId page);
   [[nodiscard]] std::vector<PageId> take_released(std::size_t limit);
 
   // Ends the oldest snapshot, or the oldest of a user whose snapshots keep more than that one. Only
-  // those before the one that the store's owner has made current can end.
-  bool expire_oldest();
+  // those before the one that the store's owner has made current can end. With `spare_backups`, a
+  // backup's ends only if no other can.
+  bool expire_oldest(bool spare_backups);
   // Whether either of the last two has anything to give.
   [[nodiscard]] bool can_release() const;
 
  private:
   friend Snapshot;
   friend struct Snapshot::Pin;
+  class BackupHold;
   struct Live {
     Snapshot::Pin* pin = nullptr;
     std::vector<PageId> pages;
@@ -43,6 +50,8 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
   std::atomic<CommitNumber> current_ = 0;
   mutable std::mutex mutex_;
   std::map<CommitNumber, Live> live_;
+  std::multiset<CommitNumber> backups_;
+  std::atomic<bool> has_backups_ = false;
   std::vector<std::vector<CommitNumber>> users_;  // See Snapshot::note_viewers().
   std::deque<std::vector<PageId>> released_;
 };

@@ -1,0 +1,39 @@
+#pragma once
+#include <array>
+#include <bitset>
+#include <map>
+
+#include "store/pages/chain.hpp"
+
+namespace strake::storage {
+
+// Stored old versions that a backup's snapshot keeps, in 16 bytes each, where a chain would take
+// hundreds. A backup may keep one for every page of the database. Not thread-safe.
+class Shelves {
+ public:
+  [[nodiscard]] bool has(PageId id) const;
+  // `version` is stored, and is the only one of this page with its keeper.
+  void put(PageId id, const Version& version);
+  // Moves the page's versions back into its chain. Returns the disk that they occupy.
+  std::uint64_t take(PageId id, Chain& chain);
+  // Frees the shelves of the page's extent that are empty.
+  void tidy(PageId id);
+
+  [[nodiscard]] std::uint64_t memory_bytes() const { return shelves_.size() * sizeof(Shelf); }
+
+ private:
+  struct Shelf {
+    struct Row {
+      CommitNumber commit = 0;
+      Location location;
+    };
+
+    CommitNumber keeper = 0;
+    std::bitset<extent_pages> taken;
+    std::array<Row, extent_pages> rows;
+  };
+
+  std::multimap<ExtentIndex, Shelf> shelves_;  // One for each keeper.
+};
+
+}  // namespace strake::storage
