@@ -137,7 +137,7 @@ class WideCommit : public Stage {
   WideCommit() : Stage({.core = {.retry_per_page = 100ms}}) {}
 };
 
-TEST_F(WideCommit, K4AsksAgainBeforeTheRoomMadeForItIsGivenBack) {
+TEST_F(WideCommit, K6AsksAgainBeforeTheRoomMadeForItIsGivenBack) {
   Transaction txn = a.db.begin();
   create_chunks(txn, file, 8 * limits::mib);
   auto commit = a.start_commit(txn);

@@ -1,4 +1,4 @@
-# K4: a commit of over a million pages never entered the log
+# K6: a commit of over a million pages never entered the log
 
 **Found by** a model, while measuring what was left of [Q6](Q6-long-turns.md).
 
@@ -9,7 +9,7 @@ for it, heard nothing for 2 to 4 s, and gave the room back.
 
 **Fix.** It asks again within half of the time for which the store remembers. Both use one constant.
 
-**Test.** `WideCommit.K4*`, which failed without the fix. Real commits of 1.5 and 2 million pages now succeed.
+**Test.** `WideCommit.K6*`, which failed without the fix. Real commits of 1.5 and 2 million pages now succeed.
 
 **Cost.** While such a commit waits, the core looks at all of its pages once a second.
 
