@@ -59,6 +59,13 @@ void Connection::take(Close /*unused*/) {
   linger_.async_wait(in_turn(&Connection::finish));
 }
 
+void Connection::take(Oust /*unused*/) {
+  if (finished_) return;
+  complain(guest_.address, "the server has no room for more messages on their way");
+  finish();
+  services_.core.submit(Closed{id_});
+}
+
 bool Connection::may_take_in() const {
   return !closing_ && !paused_ && waiting_weight_ < most_waiting_weight;
 }
@@ -143,8 +150,8 @@ void Connection::write() {
   const auto flow = writing_ ? net::Channel::Flow::blocked : guest_.channel->flush();
   if (!weigh() || writing_) return;
 
-  const bool more_built = !building_.empty() && building_.front().has_value();
-  if (flow == net::Channel::Flow::idle && !more_built) {
+  const bool more = building_.empty() ? !waiting_.empty() : building_.front().has_value();
+  if (flow == net::Channel::Flow::idle && !more) {
     if (closing_ && building_.empty()) finish();
     return;
   }
@@ -172,6 +179,11 @@ void Connection::write_again() {
   write();
 }
 
+bool Connection::may_build() const {
+  if (!services_.pool.tight()) return building_.size() < frames_built_ahead;
+  return building_.empty() && guest_.channel->backlog() < net::Channel::slice;
+}
+
 void Connection::build_frames() {
   net::Channel& channel = *guest_.channel;
   while (true) {
@@ -180,7 +192,7 @@ void Connection::build_frames() {
       channel.queue(std::move(*building_.front()));
       building_.pop_front();
       ++frames_passed_;
-    } else if (!waiting_.empty() && building_.size() < frames_built_ahead) {
+    } else if (!waiting_.empty() && may_build()) {
       waiting_weight_ -= waiting_.front().weight;
       start_building(std::move(waiting_.front().outgoing));
       waiting_.pop_front();
@@ -222,10 +234,8 @@ bool Connection::weigh() {
   std::size_t kept = guest_.channel->arriving() + guest_.channel->backlog() + waiting_weight_;
   kept += intake_.memory();
   for (const std::optional<Buffer>& frame : building_) kept += frame ? frame->size() : 0;
-  if (services_.pool.cover(drawn_, kept)) return true;
-  complain(guest_.address, "the server has no room for more messages on their way");
-  finish();
-  services_.core.submit(Closed{id_});
+  if (memory_.cover(kept)) return true;
+  take(Oust{});
   return false;
 }
 
@@ -233,7 +243,7 @@ void Connection::finish() {
   if (std::exchange(finished_, true)) return;
   closing_ = true;
   linger_.cancel();
-  services_.pool.cover(drawn_, 0);
+  memory_.let_go();
   guest_.channel->close();
 }
 

@@ -6,10 +6,10 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/strand.hpp>
 
-#include "base/memory_pool.hpp"
 #include "net/channel.hpp"
 #include "net/intake.hpp"
 #include "server/core_runner.hpp"
+#include "server/message_pool.hpp"
 #include "server/network_threads.hpp"
 #include "server/readers.hpp"
 
@@ -22,8 +22,8 @@ namespace strake::server {
 //    the core has caught up, so a flood takes a fair share of each batch and no more.
 // 2. The core's frames wait here unbuilt, and are built a few at a time as the socket drains. If
 //    they pile up, no more messages are taken in. A client that never reads loses its lease.
-// 3. Frames on their way in or out draw on a pool that all connections share. It ends if it needs
-//    more when that is empty.
+// 3. Frames on their way in or out draw on a pool that all connections share. While that is tight,
+//    it builds one frame at a time. If that runs out, the greediest account's connections end.
 //
 // Heartbeats and their receipts wait for none of that, nor for the disk.
 // Scans take turns to send a slice, and other connections go between any two of them.
@@ -32,9 +32,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   struct Services {
     CoreRunner& core;
     Readers& readers;
-    MemoryPool& pool;
+    MessagePool& pool;
     NetworkThreads& threads;
   };
+
+  // It must give up its part of the pool.
+  struct Oust {};
 
   Connection(ConnectionId id, Guest guest, const Services& services);
 
@@ -60,6 +63,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void take(core::Outgoing&& outgoing);
   void take(Resume /*unused*/);
   void take(Close /*unused*/);
+  void take(Oust /*unused*/);
   void read();
   void read_again();
   void receive(std::vector<Event>& events);
@@ -72,6 +76,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void write_after_delivery();
   void write_again();
   void write_later(net::Channel::Flow flow);
+  [[nodiscard]] bool may_build() const;
   void build_frames();
   // Says whether there was one to queue.
   bool queue_receipt(bool with_message);
@@ -89,7 +94,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   net::asio::executor_work_guard<net::asio::io_context::executor_type> home_;
   std::atomic<std::size_t> deliveries_ = 0;  // On their way through the strand.
   std::size_t taken_ = 0;                    // Of those that had others behind them.
-  std::size_t drawn_ = 0;
+  MessagePool::Holder memory_{services_.pool, id_, guest_.peer};
 
   net::Intake intake_;
   bool reading_ = false;   // A call of read() is on its way.

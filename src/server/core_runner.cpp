@@ -161,8 +161,9 @@ void CoreRunner::anticipate() const {
 
 void CoreRunner::apply(Opened& event, Time now) {
   const ConnectionId connection = ++last_connection_;
+  core::Peer peer = event.guest.peer;
   deliver(connection, std::move(event.guest));
-  core_.on_open(connection, std::move(event.peer), event.hello, now, event.seats);
+  core_.on_open(connection, std::move(peer), event.hello, now, event.seats);
 }
 
 void CoreRunner::apply(Received& event, Time now) {

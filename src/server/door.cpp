@@ -144,8 +144,8 @@ void Door::admit(Guest& guest, Bytes first_frame) {
     throw Refusal(Cause::unavailable, core::server_full(true).message);
   }
   hello.secret.clear();
-  core::Peer peer{hello.account, *role, guest.address};
-  core_.submit(Opened{std::move(guest), std::move(peer), std::move(hello), capacity_ - porch});
+  guest.peer = {hello.account, *role, guest.address};
+  core_.submit(Opened{std::move(guest), std::move(hello), capacity_ - porch});
 }
 
 void Door::turn_away_oldest(std::string_view reason) {

@@ -21,11 +21,11 @@ struct Guest {
   std::shared_ptr<net::Channel> channel;
   std::string address;
   std::shared_ptr<const void> seat;  // Counts against the limit on connections while it lives.
+  core::Peer peer{};                 // Once it is admitted.
 };
 
 struct Opened {
   Guest guest;
-  core::Peer peer;
   protocol::Hello hello;
   std::size_t seats = 0;  // For sessions, in all.
 };

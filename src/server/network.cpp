@@ -38,6 +38,13 @@ void Network::adopt(ConnectionId id, Guest guest) {
   }
 }
 
+void Network::oust(ConnectionId id) {
+  net::asio::post(dealer_, [this, id] {
+    if (const auto* connection = find_in(connections_, id))
+      (*connection)->deliver(Connection::Oust{});
+  });
+}
+
 void Network::dismiss_all() {
   // The work keeps a thread going until the connections do.
   net::asio::post(dealer_, [this, work = make_work_guard(dealer_.get_inner_executor().context())] {

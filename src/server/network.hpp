@@ -7,9 +7,11 @@ namespace strake::server {
 // The admitted connections, to which it passes the core's output.
 class Network final : public Outlet {
  public:
-  Network(CoreRunner& core, Readers& readers, MemoryPool& pool, Alarm& alarm,
+  Network(CoreRunner& core, Readers& readers, std::size_t pool_bytes, Alarm& alarm,
           const std::vector<net::Cpus>& cpus)
-      : threads_(cpus, alarm), services_{core, readers, pool, threads_} {}
+      : pool_(pool_bytes, [this](ConnectionId id) { oust(id); }),
+        threads_(cpus, alarm),
+        services_{core, readers, pool_, threads_} {}
 
   void put(std::vector<Delivery> deliveries) override;
   void wake() override { threads_.wake(); }
@@ -21,7 +23,9 @@ class Network final : public Outlet {
  private:
   void deal(std::span<Delivery> deliveries);
   void adopt(ConnectionId id, Guest guest);
+  void oust(ConnectionId id);
 
+  MessagePool pool_;
   NetworkThreads threads_;
   net::asio::strand<NetworkThreads::Executor> dealer_{threads_.executor_for(0)};
   Connection::Services services_;

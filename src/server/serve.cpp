@@ -49,9 +49,6 @@ std::size_t connections_within(std::size_t file_limit) {
   return file_limit - std::max(own, std::min<std::size_t>(file_limit / 2, 4096));
 }
 
-// What a connection's frames may take, before they draw on the pool.
-constexpr std::size_t frame_share = 512 * limits::kib;
-
 // The size of each pool that connections share.
 std::size_t pool_bytes(const StoreOptions& options) {
   return std::max<std::size_t>(options.memory_bytes / 4, 256 * limits::mib);
@@ -69,15 +66,15 @@ class Engine {
  public:
   Engine(const Folder& folder, Store& store, const StoreOptions& options, Vitals& vitals,
          Alarm& alarm)
-      : frames_(frame_share, pool_bytes(options)),
-        core_({.signing_key = folder.keys().signing,
+      : core_({.signing_key = folder.keys().signing,
                .session_pool = pool_bytes(options),
                .tracked_runs = std::min(core::Settings().tracked_runs, pool_bytes(options) / 64),
                .upload_room = options.memory_bytes / 8},
               store, flush_wanted_, alarm),
         readers_(store, vitals, alarm) {
     const CpuPlan plan(net::usable_cpus(), net::cpu_share());
-    core_.start(network_.emplace(core_, readers_, frames_, alarm, plan.network), plan.core);
+    core_.start(network_.emplace(core_, readers_, pool_bytes(options), alarm, plan.network),
+                plan.core);
     store_threads_.emplace(store, flush_wanted_, core_, vitals, alarm, plan.store);
   }
   Engine(const Engine&) = delete;
@@ -96,7 +93,6 @@ class Engine {
   [[nodiscard]] CoreRunner& core() { return core_; }
 
  private:
-  MemoryPool frames_;
   Signal flush_wanted_;
   CoreRunner core_;
   Readers readers_;

@@ -1,6 +1,8 @@
 // A client with a good account that breaks the rules hurts only itself.
 #include <deque>
 
+#include <nlohmann/json.hpp>
+
 #include "model/limits.hpp"
 #include "server/guarded_server.hpp"
 #include "server/raw_client.hpp"
@@ -102,6 +104,60 @@ TEST(BadClients, ThatStopInMidFrameShareOnePoolOfMemory) {
     clients.emplace_back(server.url()).begin_frame(frame, frame.size() / 2);
     return refused();
   }));
+}
+
+std::size_t sessions_of(const Database& database, const std::string& account) {
+  return std::ranges::count_if(
+      nlohmann::json::parse(database.status_json()).at("sessions"),
+      [&](const nlohmann::json& session) { return session.at("account") == account; });
+}
+
+TEST(BadClients, N1ThatFillThePoolGiveWayToAnotherAccount) {
+  const ServerProcess server;
+  const Database database = Database::connect(server.url());
+  std::deque<RawClient> clients;
+  const auto keep_leases = [&] {
+    for (RawClient& client : clients) {
+      client.send_frame(Frame{encode(Heartbeat{never}), Frame::Kind::heartbeat});
+    }
+  };
+  const Buffer frame = filled(limits::client_frame);
+  const auto crowd_in = [&](const std::string& url, int count) {
+    while (count-- > 0) {
+      clients.emplace_back(url);
+      keep_leases();
+      clients.back().send_frame(Frame{frame, Frame::Kind::piece});
+    }
+  };
+  const std::string editor = server.add_user("editor", "read-write");
+  crowd_in(server.add_user("guest", "read-only"), 33);  // All but the last 9 MiB.
+  crowd_in(editor, 4);
+  EXPECT_TRUE(eventually([&] {
+    keep_leases();
+    return sessions_of(database, "guest") <= 30;
+  }));
+  EXPECT_EQ(sessions_of(database, "editor"), 4);
+}
+
+// Four replies built ahead for each would be more than the pool has.
+TEST(BadClients, N1ThatReadSlowlyAreSentLessAheadWhileThePoolIsTight) {
+  const ServerProcess server;
+  Database database = Database::connect(server.url());
+  const PageId page = database.update([](Transaction& edit) {
+    const FileId file = edit.create_file("pages");
+    const auto create = [&] { return edit.create(file, filled(1600).bytes()); };
+    return page_of(std::array{create(), create(), create()}.front());
+  });
+  const std::vector<PageRequest> pages(limits::pages_per_fetch, {page, {}, ObjectSet::all()});
+  const std::string url = server.add_user("guest", "read-only");
+  std::deque<RawClient> clients;
+  while (clients.size() < 160) {
+    clients.emplace_back(url).send({.disclosure = {.anchored = {key}}});
+    for (int i = 0; i < 20; ++i)
+      clients.back().send({.request = Fetch{.key = key, .pages = pages}});
+  }
+  EXPECT_TRUE(eventually([&] { return sessions_of(database, "guest") == 0; })) << "leases end";
+  EXPECT_THAT(server.log(), testing::Not(testing::HasSubstr("no room")));
 }
 
 // The account is read-only, so whatever the damage turns the message into, nothing may change.
