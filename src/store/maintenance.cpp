@@ -5,6 +5,7 @@ namespace {
 
 // A store forgets the peak of its live bytes over a minute or two of idle steps, or once quiet.
 constexpr std::uint64_t quiet_spells_per_peak = 40;
+constexpr std::uint64_t tries_per_quiet_spell = 16;
 constexpr auto log_end_period = std::chrono::seconds(1);
 constexpr auto retirement_period = std::chrono::minutes(1);
 
@@ -75,6 +76,9 @@ bool Maintenance::do_jobs(bool eager) {
   checkpointing_.take([&] { return record_log_end(); });
   disk_.restore_room_for_overwrites();
   if (disk_.overwrites_lack_room()) return tally.progressed;  // Any write would take more.
+  // Jobs that found no room are costly to try, and would most likely fail again.
+  const std::uint64_t steps_per_try = 1 + options_.quiet_steps / tries_per_quiet_spell;
+  if (space_.stuck && ++stuck_steps_ % steps_per_try != 0) return tally.progressed;
   resize_files(eager, tally);
   const bool folded = write_pages(eager, tally);
   if (eager && !folded) make_room(tally);
@@ -185,9 +189,13 @@ bool Maintenance::remove_spare(bool eager) {
   const bool in_demand = !eager && contents_.backlog.weight() > 0;
   if (segments_.remove_spare(in_demand ? backlog_limit() : 0)) return true;
   // The log may have been lengthened for a commit that never came.
+  return !in_demand && shorten_log([&] { return space_.wanted_log_end() + 2 * segments_.size(); });
+}
+
+bool Maintenance::shorten_log(const std::function<std::uint64_t()>& least_end) {
   {
     const std::lock_guard lock(space_.admitting);
-    if (in_demand || segments_.end() < space_.wanted_log_end() + 3 * segments_.size()) return false;
+    if (segments_.end() < least_end() + segments_.size()) return false;
     segments_.shorten();
   }
   segments_.remove_past_end();
@@ -212,6 +220,18 @@ Progress Maintenance::record_log_end() {
   return Progress::none;
 }
 
+// For a database that came to a full disk before its journal had room. Says whether that gained
+// any.
+bool Maintenance::lend_log_to_state() {
+  if (checkpoints_.room() >= checkpoints_.whole_size() || lending_failed_) return false;
+  return changing_segments_.take([&] {
+    const std::uint64_t before = disk_.free_bytes(state_folder);
+    if (!shorten_log([&] { return space_.least_log_end(); })) return Progress::none;
+    lending_failed_ = disk_.free_bytes(state_folder) <= before;  // It may be another disk.
+    return lending_failed_ ? Progress::none : Progress::some;
+  }) == Progress::some;
+}
+
 Progress Maintenance::checkpoint(bool eager) {
   const ReplayPoint cleaned = contents_.backlog.cleaned();
   const ReplayPoint replay = tail_.releasable(cleaned, space_.scarce);
@@ -230,7 +250,11 @@ Progress Maintenance::checkpoint(bool eager) {
   if (!due && !(eager && frees_space) && !may_free_state && !checkpoint_failed_)
     return Progress::none;
   checkpointed_ = now;
-  checkpoint_failed_ = !checkpoints_.write(replay, log_, options_.receipts_per_file);
+  const auto write = [&] { return checkpoints_.write(replay, log_, options_.receipts_per_file); };
+  const bool repays = freed >= segments_.size() || dead > contents_.file.slabs().usage().file / 2;
+  bool written = write();
+  while (!written && repays && lend_log_to_state()) written = write();
+  checkpoint_failed_ = !written;
   if (checkpoint_failed_) return Progress::no_room;
   cleaned_at_checkpoint_ = cleaned.resume.address;
   return Progress::some;

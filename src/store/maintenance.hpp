@@ -1,4 +1,6 @@
 #pragma once
+#include <functional>
+
 #include "store/cleaner.hpp"
 #include "store/log_tail.hpp"
 #include "store/pacer.hpp"
@@ -52,6 +54,9 @@ class Maintenance {
   Progress mend();
   Progress extend_log();
   bool remove_spare(bool eager);
+  // By a segment, unless it would then end too soon.
+  bool shorten_log(const std::function<std::uint64_t()>& least_end);
+  bool lend_log_to_state();
   Progress checkpoint(bool eager);
   Progress record_log_end();
 
@@ -73,7 +78,9 @@ class Maintenance {
   std::atomic<bool> checkpoint_failed_ = false;
   std::atomic<unsigned> stepping_ = 0;  // How many threads are in step().
   std::uint64_t steps_since_mending_ = 0;
+  bool lending_failed_ = false;
   std::atomic<std::uint64_t> steps_ = 0;
+  std::atomic<std::uint64_t> stuck_steps_ = 0;
   std::atomic<std::uint64_t> backlog_limit_ = 0;
   Turn changing_segments_;
   Turn checkpointing_;

@@ -45,7 +45,7 @@ Admission Space::check(const Demand& demand) {
 Admission Space::check_small_record() {
   if (disk_.overwrites_lack_room()) return Admission::disk_full;
   const std::uint64_t room = LogWriter::room_for(0);
-  const bool fits = log_.promised() + room + restart_reserve_ / 2 <= segments_.writable_end();
+  const bool fits = least_log_end() + room <= segments_.writable_end();
   return fits ? Admission::granted : check_log(room, false);
 }
 
@@ -97,10 +97,11 @@ void Space::survey(std::uint64_t expendable) {
   free_slab_bytes_ = slabs.free;
   free_for_pages_ = free + slabs.free;
   reclaimable_ = slabs.dead + expendable;
-  // Erasing logs 8 bytes for an object, which takes 16 or more unless it is empty. It logs twice
-  // that for a chunk, which takes over 2 KB.
-  erase_reserve_ = std::max(std::min(slabs.live / 2, most_erase_reserve_),
-                            std::min(slabs.live / 128, 2 * most_erase_reserve_));
+  // Erasing an empty object logs as much as it takes, and the log frames that. A chunk takes over
+  // 2 KB, and logs 16 bytes. What is not yet folded counts, since a full disk may keep it so.
+  const std::uint64_t held = slabs.live + contents_.backlog.growth();
+  erase_reserve_ = std::max(std::min(held + held / 8, most_erase_reserve_),
+                            std::min(held / 128, 2 * most_erase_reserve_));
   const std::uint64_t admitted = state_admitted_;
   state_offset_ = checkpoints_.whole_size() - admitted;
 }

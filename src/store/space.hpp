@@ -49,6 +49,10 @@ class Space {
   // How far the log's files should reach, and how much of that is to be in hand.
   [[nodiscard]] std::uint64_t wanted_spare() const;
   [[nodiscard]] std::uint64_t wanted_log_end() const;
+  // With room for what has been promised, and for a few restarts.
+  [[nodiscard]] std::uint64_t least_log_end() const {
+    return log_.promised() + restart_reserve_ / 2;
+  }
   [[nodiscard]] bool log_may_grow() const { return log_can_grow_by(0, contents_.backlog.growth()); }
   // How large the journal's files should be.
   [[nodiscard]] std::uint64_t wanted_state_room() const;

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "store/rig.hpp"
+#include "store/state/journal.hpp"
 
 namespace strake::test {
 namespace {
@@ -149,6 +150,76 @@ TEST(StoreFullDisk, E22WhatFilledTheDiskCanBeErasedInOneCommit) {
   ASSERT_EQ(commit_soon(rig, drop), Admission::granted);
   rig.idle();
   EXPECT_EQ(rig.store->status().live_bytes, 0);
+}
+
+TEST(StoreFullDisk, O7EmptyObjectsCanBeErasedInOneCommitFoldedOrNot) {
+  constexpr Serial serials = 900;
+  for (const bool folded : {false, true}) {
+    StoreOptions options = StoreOptions::tiny();
+    options.memory_bytes = 64 << 20;
+    options.erase_log_bytes = options.min_tail_bytes = options.max_tail_bytes = 4 << 20;
+    options.quiet_steps = 100;
+    Rig rig(1, options);
+    Rig::Transaction drop;
+    RedoBuilder erases;
+    for (PageId page = first_page; page < first_page + 128; ++page) {
+      RedoBuilder puts;
+      for (Serial serial = 0; serial < serials; ++serial) {
+        puts.put(object_id(page, serial), Kind::plain, {});
+        erases.erase(object_id(page, serial));
+      }
+      ASSERT_EQ(rig.commit({{puts.finish()}}), Admission::granted);
+      if (page % 32 == (first_page + 31) % 32) drop.parts.push_back(erases.finish());
+    }
+    folded ? rig.idle() : rig.settle();
+    rig.disk.set_capacity(0);
+    ASSERT_EQ(commit_soon(rig, drop), Admission::granted) << folded;
+  }
+}
+
+// As format 1 left it, with no room in the journal's files.
+TEST(StoreFullDisk, O7ErasingEndsAFullDiskThatTheJournalHadNoRoomOn) {
+  Rig rig(1);
+  const std::size_t count = fill(rig, 600);
+  rig.store.reset();
+  const storage::Root root = storage::read_root(rig.disk);
+  rig.disk.open(storage::journal_name(root.journal))->truncate(root.journal_bytes);
+  rig.disk.remove(storage::spare_journal);
+  rig.disk.set_capacity(rig.disk.used_bytes());
+  rig.restart(false);
+
+  Rig::Transaction drop;
+  RedoBuilder erases;
+  for (std::size_t n = 0; n < count; ++n) {
+    erases.erase(nth_object(n));
+    drop.writes[nth_object(n)] = std::nullopt;
+  }
+  drop.parts.push_back(erases.finish());
+  ASSERT_EQ(commit_soon(rig, drop), Admission::granted);
+  for (std::size_t n = 0; n < count / 2; ++n) {
+    ASSERT_EQ(commit_soon(rig, creation(count + n)), Admission::granted) << n;
+  }
+  rig.restart();
+}
+
+TEST(StoreFullDisk, O7ACleanerThatHasNoRoomSeldomTriesAgain) {
+  StoreOptions options = StoreOptions::tiny();
+  options.quiet_steps = StoreOptions().quiet_steps;
+  Rig rig(1, options);
+  rig.idle();
+  rig.commit(Rig::put(nth_object(0), std::string(60'000, 'x')));
+  rig.disk.set_capacity(0, "pages");
+  rig.idle();
+  int tries = 0;
+  rig.disk.before = [&](const SimDisk::Operation& operation) {
+    tries += operation.name == "pages/images" ? 1 : 0;
+    return false;
+  };
+  for (int i = 0; i < 1000; ++i) rig.store->maintain();
+  EXPECT_THAT(tries, testing::AllOf(testing::Gt(0), testing::Lt(200)));
+  rig.disk.set_capacity(1 << 30, "pages");
+  rig.idle();
+  EXPECT_EQ(rig.store->status().backlog_bytes, 0);
 }
 
 TEST(StoreFullDisk, E22ARenameThatFindsNoRoomStopsNothing) {
