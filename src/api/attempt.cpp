@@ -55,6 +55,19 @@ void Attempt::interrupt(const View& view) noexcept {
   if (view.attempt_ && view.attempt_->is_open()) view.attempt_->spoil("interrupted");
 }
 
+void Attempt::fail_with(const Error& error) {
+  using protocol::Cause;
+  const bool full = dynamic_cast<const StorageFull*>(&error) != nullptr;
+  client::Participant& participant = open_->work.participant();
+  const auto lock = participant.lock();
+  try {
+    participant.footprint().fail({full ? Cause::storage_full : Cause::unavailable, error.what()});
+  } catch (const std::bad_alloc&) {
+    participant.footprint().fail({Cause::unavailable, "out of memory"});
+  }
+  participant.raise_failure();
+}
+
 void Attempt::spoil(const char* reason) noexcept {
   spoiled_ = true;
   client::Participant& participant = open_->work.participant();

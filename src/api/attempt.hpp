@@ -54,7 +54,8 @@ class Attempt {
   [[nodiscard]] TransactionId id() const { return id_.value(); }
 
   // Calls `make(Open&)`, and undoes all that it wrote if it throws an Error. Anything else, such as
-  // a lack of memory, may have struck within a write, and fails the transaction.
+  // a lack of memory, may have struck within a write, and fails the transaction. So does a
+  // retryable error, even if it is that of another transaction, of the library's own.
   template <class Make>
   auto change(Make make) {
     Open& state = open();
@@ -62,8 +63,9 @@ class Attempt {
     const Mark before = mark();
     try {
       return make(state);
-    } catch (const Error&) {
+    } catch (const Error& error) {
       restore(before);
+      if (error.retryable()) fail_with(error);
       throw;
     } catch (...) {
       spoil();
@@ -98,6 +100,8 @@ class Attempt {
 
   [[nodiscard]] Mark mark() const { return {open_->work.mark(), open_->erased.size()}; }
   void restore(Mark mark);
+  // Throws the transaction's failure, which is `error` unless it has another.
+  void fail_with(const Error& error);
   void spoil(const char* reason = "out of memory") noexcept;
   [[noreturn]] void refuse() const;
 

@@ -40,6 +40,24 @@ TEST_F(UploadFault, E3AnUnansweredBatchIsNotTheCallersCommit) {
   resume_disk();
 }
 
+TEST_F(UploadFault, R7ABatchThatFailsWithinAWriteFailsItsTransaction) {
+  std::vector<Upload> uploads;
+  for (std::size_t ends = 0; ends <= limits::upload_tails; ends += mesh.size() - 1) {
+    uploads.push_back(hasty.upload());
+    uploads.back().append(bytes_of(mesh).subspan(1));
+  }
+  Transaction txn = hasty.begin();
+  set(txn, q, "half");
+  for (const Upload& upload : std::span(uploads).subspan(1)) txn.write(p, upload);
+  station.route.hold(to_client);
+  EXPECT_THROW(txn.write(p, uploads.front()), Unavailable);
+  station.route.release(to_client);
+  pass(moment);
+  EXPECT_THROW(txn.commit(), Unavailable);
+  EXPECT_EQ(truth(q), "0");
+  EXPECT_EQ(hasty.counters().sessions, 1U);
+}
+
 TEST_F(UploadFault, E43ItCarriesOnAfterAResetThatOnlyTheClientSees) {
   Upload upload = uploaded(a.db);
   a.reset(to_client);
