@@ -83,6 +83,7 @@ class Call {
   // Runs signal handlers now and then. It has left, before and after.
   void mind_signals();
   [[nodiscard]] bool interrupted() const { return static_cast<bool>(interruption_); }
+  [[nodiscard]] const py::object& interruption() const { return interruption_; }
   // Makes this call, and no other, give up and raise the exception.
   void end_with(const py::object& exception) { interruption_ = exception; }
   // Gives its waits a moment more, which is enough for a server that is well.

@@ -1,7 +1,9 @@
 #include "native/database.hpp"
 
 #include "api/connect/connect.hpp"
+#include "api/rerun.hpp"
 #include "model/address.hpp"
+#include "native/errors.hpp"
 #include "native/plain_method.hpp"
 #include "native/transactions.hpp"
 #include "native/watch.hpp"
@@ -17,6 +19,17 @@ using PyClaim = Handle<Claim>;
 template <class T>
 std::shared_ptr<Handle<T>> handle(T value, const char* noun) {
   return std::make_shared<Handle<T>>(std::move(value), noun);
+}
+
+// The exception, or api::doubt_within() in its place if it is an OutcomeUnknown.
+py::object as_doubt_within(const TransactionId& update, const py::object& exception) {
+  if (!py::isinstance(exception, value_class("OutcomeUnknown")) || !py::hasattr(exception, "id")) {
+    return exception;
+  }
+  py::object doubt =
+      to_exception(api::doubt_within(update, exception.attr("id").cast<TransactionId>()));
+  PyException_SetCause(doubt.ptr(), exception.inc_ref().ptr());
+  return doubt;
 }
 
 // A script's function, as the library runs and reruns it.
@@ -59,7 +72,10 @@ class Body {
     } catch (const py::error_already_set& interruption) {
       call.end_with(interruption.value());
     }
-    if (result == nullptr || call.interrupted()) throw Raised();
+    if (result == nullptr || call.interrupted()) {
+      if (id_) hide_inner_ids(call.interruption(), *id_);
+      throw Raised();
+    }
     if (PyCoro_CheckExact(result) || PyGen_Check(result) || PyAsyncGen_CheckExact(result)) {
       throw Misuse(
           "a generator or coroutine would run after its transaction: pass a plain function");
@@ -75,6 +91,13 @@ class Body {
 
   // Stands for `outcome_` where the interpreter's lock may not be held.
   struct Raised : std::exception {};
+
+  void hide_inner_ids(const py::object& interruption, const TransactionId& own) {
+    outcome_ = as_doubt_within(own, outcome_);
+    if (PyObject* cause = interruption ? PyException_GetCause(interruption.ptr()) : nullptr) {
+      PyException_SetCause(interruption.ptr(), as_doubt_within(own, steal(cause)).release().ptr());
+    }
+  }
 
   PyDatabase& database_;
   py::handle function_;
@@ -166,6 +189,17 @@ py::object counters(PyDatabase& self) {
                 now.cached_bytes, now.restores);
 }
 
+void append(PyUpload& self, py::handle data) {
+  const Borrowed borrowed(data);
+  try {
+    self.use([&](Upload& upload) { upload.append(borrowed.bytes()); });
+    run_signal_handlers();
+  } catch (const py::error_already_set&) {
+    self.close(true);  // The script cannot tell how much was added, and might add it again.
+    throw;
+  }
+}
+
 void define_holdings(py::module_& module) {
   closable<PyClaim>(module, "Claim")
       .def("held",
@@ -173,13 +207,7 @@ void define_holdings(py::module_& module) {
       .def("release", [](PyClaim& self) { self.close(); });
 
   closable<PyUpload>(module, "Upload")
-      .def(
-          "append",
-          [](PyUpload& self, py::handle data) {
-            const Borrowed borrowed(data);
-            self.use([&](Upload& upload) { upload.append(borrowed.bytes()); });
-          },
-          "data"_a)
+      .def("append", append, "data"_a)
       .def("size", [](PyUpload& self) { return self.use(std::mem_fn(&Upload::size)); });
 }
 

@@ -24,6 +24,8 @@ class Owner {
     add_dependent(made);
     return made;
   }
+  // Call before holding this while waiting for another.
+  void lead() { turn_.lead(); }
   // Throws Misuse after close() or a fork.
   void check() const {
     if (closed_ || born_ != forks()) [[unlikely]] {

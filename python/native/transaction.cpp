@@ -23,7 +23,9 @@ auto with_content(PyTransaction& self, py::handle data, F f) {
   if (PyObject_CheckBuffer(data.ptr()) != 0 || !py::isinstance<PyUpload>(data)) {
     return with_bytes(self, data, f);
   }
-  const auto upload = data.cast<PyUpload&>().hold();
+  auto& owner = data.cast<PyUpload&>();
+  owner.lead();
+  const auto upload = owner.hold();
   return writing(self, [&](Transaction& tx) { return f(tx, *upload.value); });
 }
 

@@ -7,6 +7,8 @@
 namespace strake::python {
 namespace {
 
+thread_local unsigned queues_joined = 0;  // By this thread, and not yet left.
+
 bool is_shutting_down() {
 #if PY_VERSION_HEX >= 0x030D0000
   return Py_IsFinalizing() != 0;
@@ -19,13 +21,20 @@ bool is_shutting_down() {
 
 bool Turn::is_stuck() {
   const std::scoped_lock lock(mutex_);
-  return !queue_.empty() && (std::ranges::count(queue_, &haste()) > 0 || is_shutting_down());
+  return !queue_.empty() && (std::ranges::count(queue_, &haste()) > 0 || is_shutting_down() ||
+                             (leads_ && queues_joined > 0));
+}
+
+void Turn::lead() {
+  const std::scoped_lock lock(mutex_);
+  leads_ = true;
 }
 
 // Says whether this thread has the turn.
 bool Turn::join_queue() {
   const std::scoped_lock lock(mutex_);
   queue_.push_back(&haste());
+  ++queues_joined;
   return queue_.size() == 1;
 }
 
@@ -61,7 +70,7 @@ void Turn::seize() {
 
 void Turn::unlock() {
   const std::scoped_lock lock(mutex_);
-  std::erase(queue_, &haste());
+  queues_joined -= std::erase(queue_, &haste());
   haste().store(false, std::memory_order_relaxed);
   if (!queue_.empty()) passed_.notify_all();
 }

@@ -12,8 +12,11 @@ namespace strake::python {
 class Turn {
  public:
   // Whether this thread could wait for ever: it has the turn or awaits it already, or the
-  // interpreter is shutting down and has stopped the thread that has it.
+  // interpreter is shutting down and has stopped the thread that has it, or it leads and this
+  // thread has another.
   [[nodiscard]] bool is_stuck();
+  // From now on, a thread that has this turn may wait for another, which does not lead.
+  void lead();
 
   // Throws Misuse if it is stuck, or what a signal handler raises.
   void lock();
@@ -26,9 +29,10 @@ class Turn {
   [[nodiscard]] bool join_queue();
   [[nodiscard]] bool wait_briefly();
 
-  std::mutex mutex_;  // Guards the queue.
+  std::mutex mutex_;  // Guards what follows.
   std::condition_variable passed_;
   std::vector<Haste*> queue_;  // Threads, each by its own flag. The first has the turn.
+  bool leads_ = false;
 };
 
 }  // namespace strake::python

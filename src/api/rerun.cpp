@@ -1,5 +1,7 @@
 #include "api/rerun.hpp"
 
+#include <fmt/format.h>
+
 namespace strake::api {
 namespace {
 
@@ -73,6 +75,16 @@ void run_body(const Body& body, const std::shared_ptr<Attempt>& attempt) {
   attempt->open().work.verify();
 }
 
+// Called while an exception that left the attempt's body is being handled.
+[[noreturn]] void pass_on(const Attempt& attempt) {
+  try {
+    throw;
+  } catch (const OutcomeUnknown& inner) {
+    if (!attempt.is_update()) throw;
+    throw doubt_within(attempt.id(), inner.id());
+  }
+}
+
 bool has_committed(Client& client, const OutcomeUnknown& doubt) {
   try {
     return client.outcome(doubt.id()).outcome == Outcome::committed;
@@ -107,9 +119,9 @@ void run(Client& client, Reruns reruns, const Body& body, Begin begin, Finish fi
       if (attempt) {
         // Whatever its type, it is the body's own or another transaction's.
         const bool foreign =
-            in_body && !(attempt->is_open() && attempt->open().work.participant().has_lost());
+            in_body && !(attempt->is_open() && attempt->open().work.participant().failure_raised());
         attempt->end();
-        if (foreign) throw;
+        if (foreign) pass_on(*attempt);
         if (const auto object = attempt->lost_write()) reruns.contest(*object);
       }
       reruns.pause_or_throw(began, attempt.get());
@@ -118,6 +130,13 @@ void run(Client& client, Reruns reruns, const Body& body, Begin begin, Finish fi
 }
 
 }  // namespace
+
+OutcomeUnknown doubt_within(const TransactionId& update, const TransactionId& inner) {
+  return {fmt::format("this update saved nothing; a commit within its function, of transaction {}, "
+                      "was not answered",
+                      inner.to_string()),
+          update};
+}
 
 void run_view(const std::shared_ptr<Client>& client, const Body& body,
               const std::optional<protocol::SnapshotName>& shared) {

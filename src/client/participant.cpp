@@ -84,11 +84,6 @@ void Participant::verify() {
   raise_failure();
 }
 
-bool Participant::has_lost() {
-  const Lock lock(client_.mutex_);
-  return footprint_.failure || footprint_.overruled;
-}
-
 void Participant::enclose(bool encloses_others) {
   const Lock lock(client_.mutex_);
   if (footprint_.failure || !footprint_.locking) return;

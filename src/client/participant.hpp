@@ -24,8 +24,6 @@ class Participant {
   [[nodiscard]] bool timed_out() const { return timed_out_; }
   // Throws if the transaction has failed.
   void verify();
-  // Whether it has failed, or been overruled.
-  [[nodiscard]] bool has_lost();
   // Whether a call has thrown the transaction's failure.
   [[nodiscard]] bool failure_raised() const { return failure_raised_; }
   // From now on its failure is thrown as `reword` gives it, which is called under the lock.

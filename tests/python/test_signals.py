@@ -1,6 +1,7 @@
 """A signal takes nothing from the script, and a handler can end what the script waits for."""
 
 import contextlib
+import functools
 import itertools
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -54,6 +55,49 @@ class LateSignals(ServerTest):
             self.assertIsInstance(raised.exception.__cause__, strake.OutcomeUnknown)
             self.assertEqual(raised.exception.__cause__.id, ids[-1])
             self.assertEqual(self.read(self.bolt), ids[-1].encode())
+
+    def test_r8_an_append_that_raises_cannot_be_repeated(self):
+        def give_up(*_):
+            raise TimeoutError
+
+        upload, data = self.db.upload(), bytes(2 << 20)
+        # Python runs no handler between these calls, so the signal is due as the append ends.
+        steps = [(signal.setitimer, signal.ITIMER_REAL, 1e-6), (sum, range(1_000_000))]
+        calls = [functools.partial(*step) for step in [*steps, (upload.append, data)]]
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, give_up))
+        with self.assertRaises(TimeoutError):
+            list(map(functools.partial.__call__, calls))
+        self.assertRaises(strake.Misuse, upload.append, data)
+
+    def test_r9_an_inner_commits_id_does_not_pass_for_the_outer_ones(self):
+        def give_up(*_):
+            raise TimeoutError
+
+        def inner(tx):
+            tx.write(self.bolt, b"inner")
+            self.server.freeze()
+            stack.enter_context(signal_at_first_wait(give_up))
+
+        def outer(tx):
+            ids.append(tx.id())
+            self.db.update(inner)
+
+        def pass_on(tx):
+            ids.append(tx.id())
+            raise doubt.__cause__
+
+        ids = []
+        with self.assertRaises(TimeoutError) as raised, contextlib.ExitStack() as stack:
+            self.db.update(outer)
+        self.server.thaw()
+        doubt = raised.exception.__cause__
+        self.assertEqual(doubt.id, ids[0])
+        self.assertEqual(self.db.outcome(doubt.id).outcome, strake.Outcome.aborted)
+
+        with self.assertRaises(strake.OutcomeUnknown) as raised:
+            self.db.update(pass_on)
+        self.assertEqual(raised.exception.id, ids[-1])
+        self.assertIs(raised.exception.__cause__, doubt.__cause__)
 
 
 class HiddenWaits(ServerTest):
@@ -109,6 +153,29 @@ class Closing(ServerTest):
             target = watch if what == "watch" else db
             with signal_at_first_wait(lambda *_, target=target: target.close()):
                 self.assertEqual(list(watch), [])
+
+    def test_r4_a_handler_closes_an_upload_whose_thread_waits_for_this_one(self):
+        output = self.script(f"""
+            import signal, threading
+            from server import signal_at_first_wait
+            def publish():
+                try:
+                    tx.write({self.bolt}, upload)
+                except strake.Misuse:
+                    print("refused")
+            def close(*_):
+                worker.start()  # It returns once that thread waits.
+                db.close()
+                os.kill({self.server.process.pid}, signal.SIGCONT)
+            upload, tx, worker = db.upload(), db.begin(), threading.Thread(target=publish)
+            os.kill({self.server.process.pid}, signal.SIGSTOP)
+            while "stopped" not in open("/proc/{self.server.process.pid}/status").read():
+                pass
+            with signal_at_first_wait(close):
+                tx.read_for_update({self.bolt})
+            worker.join()
+        """)
+        self.assertEqual(output, "refused\n")
 
     def test_e36_every_follower_of_a_watch_ends(self):
         watch = self.db.watch(self.bolt)

@@ -138,6 +138,42 @@ TEST_F(OwnOutcome, B6AnotherTransactionsErrorPassesThroughWithNoRerun) {
   EXPECT_EQ(runs, 1);
 }
 
+TEST_F(OwnOutcome, R10ItPassesEvenIfTheUpdateHasLostUnseen) {
+  int runs = 0;
+  const auto body = [&](Transaction& txn) {
+    txn.read(p);
+    if (++runs > 1) return;
+    Transaction by_hand = a.db.begin();
+    set(by_hand, q, "mine");
+    b.write({p, q}, "B");
+    by_hand.commit();
+  };
+  EXPECT_THROW(a.db.update(body), Conflict);
+  EXPECT_EQ(runs, 1);
+}
+
+TEST_F(OwnOutcome, R9AnInnerDoubtDoesNotLendItsIdToTheUpdateAroundIt) {
+  Workstation& station = world.add_workstation("hasty");
+  Database hasty = world.connect(station, {.cache_bytes = limits::mib, .timeout = 1s});
+  std::optional<TransactionId> named;
+  try {
+    hasty.update([&](Transaction& txn) {
+      set(txn, p, "outer");
+      hasty.update([&](Transaction& inner) {
+        set(inner, q, "inner");
+        station.route.hold(to_client);
+      });
+    });
+  } catch (const OutcomeUnknown& doubt) {
+    named = doubt.id();
+  }
+  station.route.release(to_client);
+  pass(moment);
+  EXPECT_EQ(truth(q), "inner");
+  EXPECT_EQ(truth(p), "0");
+  EXPECT_EQ(hasty.outcome(named.value()).outcome, Outcome::aborted);
+}
+
 class Nested : public Stage {
  protected:
   using Step = std::function<void(Transaction&)>;
