@@ -25,6 +25,42 @@ std::size_t logged_size(const WriteSet::Write& write) {
 
 }  // namespace
 
+// The bytes of a chunk's versions, each of which begins with the one before. What is still in use,
+// by a savepoint, a scan or the user, is never overwritten.
+class WriteSet::Room : public std::enable_shared_from_this<Room> {
+ public:
+  explicit Room(std::size_t capacity) { bytes_.reserve(capacity); }
+
+  // Whether the version of `size` bytes, which is in use, can grow to `wanted` in place.
+  [[nodiscard]] bool can_grow(std::size_t size, std::size_t wanted) {
+    while (versions_.back().users.expired()) versions_.pop_back();
+    // Without savepoints, each version ends as the next is written.
+    while (versions_.size() > 1 && versions_.end()[-2].users.expired()) {
+      versions_.erase(versions_.end() - 2);
+    }
+    return versions_.back().size == size && bytes_.capacity() >= wanted;
+  }
+
+  // Adds a version, which begins with the longest that is in use.
+  [[nodiscard]] Buffer add(Bytes whole) {
+    const auto users = std::make_shared<std::shared_ptr<Room>>(shared_from_this());
+    bytes_.resize(versions_.empty() ? 0 : versions_.back().size);
+    const Bytes added = whole.subspan(bytes_.size());
+    bytes_.insert(bytes_.end(), added.begin(), added.end());
+    versions_.push_back({whole.size(), users});
+    return {users, bytes_};
+  }
+
+ private:
+  struct Version {
+    std::size_t size = 0;
+    std::weak_ptr<void> users;
+  };
+
+  std::vector<std::byte> bytes_;
+  std::vector<Version> versions_;  // Shortest first.
+};
+
 bool WriteSet::covers(PageId page) const {
   const PageWrites* found = may_cover_ ? find_in(pages_, page) : nullptr;
   return found != nullptr && (found->is_private || found->cleared);
@@ -49,9 +85,7 @@ WriteSet::Write WriteSet::patched(ObjectId id, std::size_t old_size, Bytes now, 
   if (const Write* earlier = find(id)) {
     const std::size_t begin = earlier->offset.value_or(0);
     const std::size_t end = begin + earlier->bytes.size();
-    // Versions that savepoints keep share the room, so nothing in it is ever overwritten.
-    if (end == from && earlier->room && earlier->room->size() == earlier->bytes.size() &&
-        earlier->room->capacity() >= to - begin) {
+    if (end == from && earlier->room && earlier->room->can_grow(end - begin, to - begin)) {
       write.room = earlier->room;
     }
     write.extends |= earlier->extends;
@@ -61,12 +95,10 @@ WriteSet::Write WriteSet::patched(ObjectId id, std::size_t old_size, Bytes now, 
   const Bytes bytes = now.subspan(from, to - from);
   if (bytes.size() < now.size()) write.offset = static_cast<std::uint32_t>(from);
   if (!write.room) {
-    write.room = std::make_shared<std::vector<std::byte>>();
-    write.room->reserve(appends ? std::min(2 * bytes.size(), limits::stored_object) : bytes.size());
+    write.room = std::make_shared<Room>(appends ? std::min(2 * bytes.size(), limits::stored_object)
+                                                : bytes.size());
   }
-  const Bytes added = bytes.subspan(write.room->size());
-  write.room->insert(write.room->end(), added.begin(), added.end());
-  write.bytes = {write.room, *write.room};
+  write.bytes = write.room->add(bytes);
   return write;
 }
 

@@ -12,6 +12,8 @@ class Baseline;
 // A transaction's private versions of the objects that it has changed.
 class WriteSet {
  public:
+  class Room;
+
   struct Write {
     Serial serial = 0;
     std::optional<Kind> kind;  // Nothing if the object is erased.
@@ -20,7 +22,7 @@ class WriteSet {
     std::optional<std::uint32_t> offset{};
     bool extends = false;
     // If it is set, `bytes` are its beginning. The rest is for appends, so that they copy nothing.
-    std::shared_ptr<std::vector<std::byte>> room{};
+    std::shared_ptr<Room> room{};
     // How many releases had come before the bytes were last lent to the user.
     mutable std::optional<std::uint32_t> lent_after{};
 

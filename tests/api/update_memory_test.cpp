@@ -42,6 +42,38 @@ TEST_F(UpdateMemory, E44DoesNotGrowWithRewritesThatAreReleased) {
   EXPECT_EQ(text_of(kept), bytes);
 }
 
+TEST_F(UpdateMemory, R6DoesNotGrowWithAppendsThatAreRolledBack) {
+  std::string whole(3000, 'x');
+  const ObjectId id = create(whole);
+  Transaction tx = db.begin();
+  const std::size_t before = allocated();
+  for (int i = 0; i < 2000; ++i) {
+    const Savepoint savepoint = tx.savepoint();
+    tx.patch(id, whole.size(), bytes_of(std::string(100, '-')));
+    tx.roll_back(savepoint);
+    const std::string line(100, static_cast<char>('a' + (i % 26)));
+    tx.patch(id, whole.size(), bytes_of(line));
+    whole += line;
+  }
+  EXPECT_LT(allocated(), before + (8 * mib));
+  tx.commit();
+  EXPECT_TRUE(text(other, id) == whole);
+}
+
+TEST_F(UpdateMemory, R6KeepsWhatWasReadBeforeARollBack) {
+  Transaction tx = db.begin();
+  const std::string start(3000, 'x');
+  const ObjectId id = tx.create(file, bytes_of(start));
+  tx.patch(id, start.size(), bytes_of("a"));
+  const Savepoint savepoint = tx.savepoint();
+  tx.patch(id, start.size() + 1, bytes_of("b"));
+  const Bytes read = tx.read(id);
+  tx.roll_back(savepoint);
+  tx.patch(id, start.size() + 1, bytes_of("c"));
+  EXPECT_TRUE(text_of(read) == start + "ab");
+  EXPECT_TRUE(text_of(tx.read(id)) == start + "ac");
+}
+
 TEST_F(UpdateMemory, E44DoesNotGrowWithAScanOfAFileWithLargeObjects) {
   constexpr int batches = 8;
   constexpr int batch = 2000;
