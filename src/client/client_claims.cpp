@@ -9,9 +9,8 @@ namespace strake::client {
 
 protocol::Key Client::claim(std::span<const ObjectId> objects, const std::string& label) {
   check_label(label);
-  if (objects.size() >= limits::claimed_objects) {
-    throw LimitExceeded(
-        fmt::format("a connection may claim fewer than {} objects", limits::claimed_objects));
+  if (objects.size() > limits::claimed_objects) {
+    throw LimitExceeded(fmt::format("a connection may claim {} objects", limits::claimed_objects));
   }
   const auto pages = by_page({objects.begin(), objects.end()});
   Lock lock(mutex_);

@@ -27,6 +27,16 @@ TEST_F(WriteLimit, E42UploadsDoNotCountTowardsWhatATransactionWrites) {
   }
 }
 
+TEST_F(WriteLimit, R3OneClaimMayTakeAllThatAConnectionMay) {
+  std::vector<ObjectId> ids(200'001);
+  db.update([&](Transaction& tx) {
+    for (ObjectId& id : ids) id = tx.create(file, {});
+  });
+  EXPECT_THROW(std::ignore = db.claim(ids), LimitExceeded);
+  ids.pop_back();
+  EXPECT_NO_THROW(std::ignore = db.claim(ids));
+}
+
 TEST_F(WriteLimit, G5AnAppendCountsForWhatItAdds) {
   const std::string start(60'000, 'x');
   const std::array ids{create(start), create(start)};
