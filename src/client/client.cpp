@@ -224,6 +224,11 @@ void Client::on_heard(Link::Attempt attempt, Time when) {
   if (attempt == attempt_ && current_) current_->session.hear(when);
 }
 
+void Client::on_sending(Link::Attempt attempt, std::uint64_t message, Time when) {
+  const Lock lock(mutex_);
+  if (attempt == attempt_ && current_) current_->session.note_sending(message, when);
+}
+
 void Client::on_tick() {
   const Lock lock(mutex_);
   drop_if_broken();
@@ -281,9 +286,8 @@ void Client::drop_if_broken() noexcept {
   if (broken_) contain([&] { drop({Cause::unavailable, "this process failed to use it"}); });
 }
 
-Time Client::deadline() {
-  const Time time = now();
-  return settings_.timeout < never - time ? time + settings_.timeout : never;
+Time Client::deadline_from(Time start) const {
+  return settings_.timeout < never - start ? start + settings_.timeout : never;
 }
 
 void Client::wait(Lock& lock, Time deadline) {
@@ -372,7 +376,11 @@ void Client::ask(protocol::Request request, const std::shared_ptr<Call>& call, F
 }
 
 bool Client::await(Lock& lock, const Call& call, Time deadline) {
-  for (drop_if_broken(); !call.done() && !over(deadline); drop_if_broken()) wait(lock, deadline);
+  for (drop_if_broken(); !call.done(); drop_if_broken()) {
+    if (call.moved) deadline = std::max(deadline, deadline_from(*call.moved));
+    if (over(deadline)) break;
+    wait(lock, deadline);
+  }
   timed_out_ |= !call.done();
   return call.reply.has_value();
 }

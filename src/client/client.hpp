@@ -95,6 +95,7 @@ class Client final : private Link::Listener {
   void on_frame(Link::Attempt attempt, Bytes frame) override;
   void on_closed(Link::Attempt attempt, const protocol::Failure& why) override;
   void on_heard(Link::Attempt attempt, Time when) override;
+  void on_sending(Link::Attempt attempt, std::uint64_t message, Time when) override;
   void on_tick() override;
   void take(protocol::ServerFrame frame);
   void plan_ticks();
@@ -117,7 +118,8 @@ class Client final : private Link::Listener {
   }
 
   [[nodiscard]] bool connected() const { return current_ && !broken_; }
-  [[nodiscard]] Time deadline();
+  [[nodiscard]] Time deadline() { return deadline_from(now()); }
+  [[nodiscard]] Time deadline_from(Time start) const;
   // Unlocks for a while. It has the lock again, even if it throws.
   void wait(Lock& lock, Time deadline);
   void back_off(Lock& lock, unsigned retries);
@@ -133,7 +135,7 @@ class Client final : private Link::Listener {
   [[nodiscard]] std::shared_ptr<Call> ask(protocol::Request request, Footprint* asker = nullptr);
   // If it throws, the request may or may not arrive.
   void ask(protocol::Request request, const std::shared_ptr<Call>& call, Footprint* asker);
-  // Says whether the reply has come.
+  // Says whether the reply has come. It waits on for a timeout after the request last moved.
   [[nodiscard]] bool await(Lock& lock, const Call& call, Time deadline);
   // Says whether an answer came. It waits for as long as earlier requests keep being answered.
   [[nodiscard]] bool ping(Lock& lock) noexcept;

@@ -24,6 +24,9 @@ class Link {
     virtual void on_closed(Attempt attempt, const protocol::Failure& why) = 0;
     // When bytes last came from the server, whether or not they made a frame.
     virtual void on_heard(Attempt /*attempt*/, Time /*when*/) {}
+    // When the server last took in more of the messages that wait for the link. The first of them
+    // has this number, counting from 1 after the Hello.
+    virtual void on_sending(Attempt /*attempt*/, std::uint64_t /*message*/, Time /*when*/) {}
     // About every 50 ms.
     virtual void on_tick() = 0;
   };

@@ -82,6 +82,12 @@ std::size_t Session::calls_before(const Call& call) const {
                                [&](const auto& other) { return other.second->sent <= call.sent; });
 }
 
+void Session::note_sending(MessageNumber message, Time when) {
+  for (const auto& [number, call] : calls_) {
+    if (number >= message) call->moved = when;
+  }
+}
+
 Calls Session::commits_under_way() const {
   Calls commits;
   for (const auto& [number, call] : calls_) {

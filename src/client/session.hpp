@@ -10,6 +10,7 @@ namespace strake::client {
 // A request and, once it has come, its reply.
 struct Call {
   Time sent;
+  std::optional<Time> moved;  // When it was last seen to be on its way over a slow link.
   Time answered;
   std::size_t expected = 0;  // The kind of Reply, unless that is a Failure.
   // In a Pages reply, each `content` is the whole page.
@@ -93,6 +94,8 @@ class Session {
 
   // An answer may be slow to come, or wait for the server's disk, so any byte counts.
   void hear(Time when) { heard_ = std::max(heard_, when); }
+  // The link has carried more of this message, behind which the later ones wait.
+  void note_sending(protocol::MessageNumber message, Time when);
   [[nodiscard]] bool silent(Time now) const { return now - heard_ >= patience(); }
   [[nodiscard]] const protocol::Witness& witness() const { return witness_; }
   [[nodiscard]] std::uint64_t id() const { return id_; }

@@ -144,10 +144,12 @@ bool Line::tick() noexcept {
   std::unique_lock lock(mutex_);
   const CallPointer call = call_ && call_->open ? call_ : nullptr;
   const Time heard = call ? call->uplink.heard() : Time{};
+  const auto headway = call ? call->uplink.take_headway() : std::nullopt;
   lock.unlock();
   bool listened = false;
   tell([&](Listener& listener) {
     if (call) listener.on_heard(call->attempt, heard);
+    if (headway) listener.on_sending(call->attempt, headway->message, headway->time);
     listener.on_tick();
     listened = true;
   });

@@ -70,6 +70,7 @@ Frame Uplink::cut_piece(Time now) {
   if (rest.size() <= std::max<std::size_t>(piece, window_ - (sent_ - taken_))) {
     Frame last{std::move(rest)};
     messages_.pop_front();
+    ++messages_sent_;
     sent_ += last.cost();
     return last;
   }
@@ -94,6 +95,7 @@ void Uplink::take(const protocol::Receipt& receipt, Time now) {
     marked = marks_.front().time;
   }
   const std::size_t taken = receipt.taken - std::exchange(taken_, receipt.taken);
+  if (taken > 0 && !messages_.empty()) headway_ = {messages_sent_ + 1, now};
   if (!marked) return;
   last_measured_ = now;
   // By the server's clock, so that the receipt's own wait behind other frames does not count.

@@ -23,6 +23,14 @@ class Uplink {
   // Throws Malformed.
   void take(const protocol::Receipt& receipt, Time now);
 
+  // A receipt that showed the link moving while messages waited here.
+  struct Headway {
+    std::uint64_t message = 0;  // The first of those, counting from 1 after the Hello.
+    Time time;
+  };
+  // The latest, if there has been one since the last call.
+  [[nodiscard]] std::optional<Headway> take_headway() { return std::exchange(headway_, {}); }
+
  private:
   // The window's use at a moment, whose receipt will show how long the link took.
   struct Mark {
@@ -38,6 +46,8 @@ class Uplink {
 
   std::deque<Buffer> messages_;
   bool greeted_ = false;
+  std::uint64_t messages_sent_ = 0;
+  std::optional<Headway> headway_;
 
   Time heard_;
   std::optional<Time> last_beat_;

@@ -1,6 +1,9 @@
 #include <gmock/gmock.h>
 
+#include <future>
+
 #include "faults/site.hpp"
+#include "support/patiently.hpp"
 
 namespace strake::faults {
 namespace {
@@ -86,6 +89,22 @@ TEST_F(OnASlowLink, ALargeCommitKeepsItsSession) {
   const std::vector<ObjectId> ids = create_parts(transaction);
   transaction.commit();
   EXPECT_EQ(near.view([&](View& view) { return view.read(ids.back()).size(); }), part_bytes);
+}
+
+TEST(OnAVerySlowLink, R5AMessageThatOutlastsTheTimeoutIsSavedAndCostsNoClaim) {
+  test::ServerProcess server;
+  const Relay relay(server.port().number(), 25'000);
+  Database distant = test::patiently(
+      [&] { return Database::connect(relay.divert(server.url()), {.timeout = 5s}); });
+  const ObjectId id = Database::connect(server.url()).update([](Transaction& tx) {
+    return tx.create(tx.create_file("parts"), {});
+  });
+  const Claim claim = test::patiently([&] { return distant.claim(id); });
+  auto save = std::async(std::launch::async, [&] {
+    distant.update([&](Transaction& tx) { tx.write(id, bytes_of(std::string(500'000, 'm'))); });
+  });
+  while (save.wait_for(20ms) != std::future_status::ready) ASSERT_TRUE(claim.held());
+  EXPECT_NO_THROW(save.get());
 }
 
 }  // namespace
