@@ -9,7 +9,7 @@ shared one reader, at five requests a second, and timed out.
 
 **Fix.** The server measures how long requests of each size take with no view's read beside them. Views give way only
 if a read beside theirs takes twice that. Whatever the reason for giving way, a request goes once it is due: after a
-second for one page, and after up to ten for a scan's or a larger one.
+second for one page, and after up to five, half the commands' timeout, for a scan's or a larger one.
 
 **Tests.** `Machine.slow_reads.h2_*`: 64 old views read 20 objects each in under 4 s, and had not finished after 15.
 Also `ViewPace*.H2*`. `Machine.slow_reads.e33_*` is E33's first test on the real programs. At 200 reads a second and

@@ -10,9 +10,7 @@ published over a good object, which could never be read, and which the command c
 **Fix.** Such an upload is named and erased whole, so publishing it throws `NotFound`. While its owner's claim stands,
 the erase is refused. If an upload has ended since the survey, the survey is taken again.
 
-**Left.** In the first script the claim stands, so the erase is refused and the upload is published with its rotten chunk.
-The damage is then reported and named, as for any chunk that rots after it was stored, and a restore with the archive mends it.
-Only reading a whole upload back before publishing it would narrow that window.
+In the first script the claim stands, so the erase was refused and the upload was still published: that is X3.
 
 **Tests.** `DamagedUpload.O4*` fail without the fix.
 

@@ -163,7 +163,9 @@ void Staging::publish(Attempt::Open& open, ObjectId id, const std::optional<Obje
     open.objects.put(id, old, tail_);
     return;
   }
-  open.objects.put(id, old, gather(open));
+  Chunks chunks = gather(open);
+  open.work.check_chunks(chunks.pages());
+  open.objects.put(id, old, std::move(chunks));
   erase_record(open, record_.value());
 }
 

@@ -123,6 +123,13 @@ protocol::BackupDate Work::note_backup(bool finished) {
   return expect<protocol::BackupDate>(participant_.await(lock, *call));
 }
 
+void Work::check_chunks(std::span<const PageId> pages) {
+  Lock lock = participant_.lock();
+  participant_.raise_failure();
+  const auto call = participant_.ask(protocol::CheckChunks{{pages.begin(), pages.end()}});
+  std::ignore = expect<protocol::Done>(participant_.await(lock, *call));
+}
+
 void Work::release() {
   lent_.clear();
   ++releases_;

@@ -54,6 +54,8 @@ class Work {
   [[nodiscard]] std::size_t cache_capacity() const { return client_.cache_.capacity(); }
   // Of a view. Only an administrator may have the credentials.
   [[nodiscard]] protocol::Inventory inventory(bool credentials);
+  // Throws Corrupt if the server has found one of these pages damaged.
+  void check_chunks(std::span<const PageId> pages);
   // Of an administrator's view.
   protocol::BackupDate note_backup(bool finished);
   // Lets go of the bytes returned so far.

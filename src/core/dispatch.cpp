@@ -219,6 +219,14 @@ class Dispatcher : private Exchange {
                         {.backup = {{commit, note.finished}}});
   }
 
+  void operator()(const CheckChunks& chunks) {
+    require(chunks.pages.size() <= limits::chunks_per_object, "an object has too many chunks");
+    const auto damaged = [&](PageId page) { return core.store.is_damaged(page); };
+    if (std::ranges::none_of(chunks.pages, damaged)) return reply(Done{});
+    reply(Failure{Cause::corrupt,
+                  "part of this upload is damaged on the server's disk: start another"});
+  }
+
   void operator()(End end) {
     if (!is_administrator()) return reply(only_administrators());
     Session* target = core.sessions.find(end.session);

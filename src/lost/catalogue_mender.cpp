@@ -31,6 +31,7 @@ class CatalogueMender {
   }
 
   void mend_indexes() {
+    const auto named = items(roots::indexes);  // From here on, no index comes or goes.
     std::map<PageId, Value> drawn;
     for (const auto& [key, root] : items(roots::index_ids)) {
       drawn[static_cast<PageId>(root)] = api::number_in(key);
@@ -47,7 +48,7 @@ class CatalogueMender {
       stored.insert(id);
     });
 
-    for (const auto& [name, id] : items(roots::indexes)) {
+    for (const auto& [name, id] : named) {
       if (stored.erase(id) > 0) continue;
       record(id, editor_.create(update_).root());
       news_.push_back(fmt::format("index {}: all keys", api::quoted(name)));

@@ -16,6 +16,7 @@ namespace {
 // Of users' pages. A short commit is not overruled by the editors of what is left of them.
 constexpr std::size_t pages_per_commit = 16;
 constexpr unsigned most_runs = 30;
+constexpr unsigned most_surveys = 5;
 
 // What a view of the whole database shows.
 struct Survey {
@@ -24,9 +25,11 @@ struct Survey {
   std::set<FileId> filled;       // Users' files that have objects.
   std::vector<ObjectId> broken;  // Large objects and uploads that have a chunk on a damaged page.
   std::set<ObjectId> uploads;    // The records of the latter.
+  bool chunks = false;           // Whether any is damaged.
 };
 
-// An upload of the survey has ended, so its chunks may be an object's now.
+// A damaged chunk may belong to an object that the survey did not see: an upload has ended since,
+// or a page can be read again.
 struct Outdated : std::exception {};
 
 template <class Visit>
@@ -56,16 +59,16 @@ bool is_broken(client::Work& work, Bytes stub, const std::set<PageId>& damaged) 
 Survey take_survey(client::Client& client, const Progress& progress) {
   client::Work view(client);
   Survey survey{view.inventory(/*credentials=*/false).extents};
-  bool chunks = false;
   for_each_page(view, survey.extents, progress, [&](PageId id, const Page& page) {
     const FileId file = survey.extents.at(extent_of(id)).file;
     if (!is_system(file) && Remnant::known_part(page).count() > 0) survey.filled.insert(file);
     if (page.whole()) return;
     survey.damaged.insert(id);
-    chunks |= file == chunk_file;
+    survey.chunks |= file == chunk_file;
   });
-  if (!chunks) return survey;
+  if (!survey.chunks) return survey;
   for_each_page(view, survey.extents, progress, [&](PageId id, const Page& page) {
+    if (!page.whole() && !survey.damaged.contains(id)) throw Outdated{};
     const Page known = Remnant::known_part(page);
     for (const Object& object : known.objects()) {
       const bool upload = object.serial == api::record_serial &&
@@ -88,6 +91,7 @@ class Eraser {
       : update_(update), wreck_(update, survey.extents, with_trees(survey, pages)) {
     std::vector<PageId> damaged;
     std::ranges::set_intersection(pages, wreck_.damaged(), std::back_inserter(damaged));
+    if (survey.chunks && damaged.size() < pages.size()) throw Outdated{};
     if (damaged.empty()) return;
     if (is_system(wreck_.file_of(damaged.front()))) {
       erase_in_system(survey, damaged);
@@ -216,12 +220,14 @@ std::vector<std::string> settle(client::Client& client, const Survey& survey,
 
 void settle_all(client::Client& client, const Survey& survey, bool erase,
                 const std::function<void(const std::string&)>& found) {
-  std::vector<std::set<PageId>> batches(2);  // The library's pages come first.
+  // The library's pages come last. A chunk must stay while a stub that lists it may turn up.
+  std::vector<std::set<PageId>> batches(1);
+  std::set<PageId> system;
   for (const PageId page : survey.damaged) {
     if (batches.back().size() == pages_per_commit) batches.emplace_back();
-    (is_system(survey.extents.at(extent_of(page)).file) ? batches.front() : batches.back())
-        .insert(page);
+    (is_system(survey.extents.at(extent_of(page)).file) ? system : batches.back()).insert(page);
   }
+  batches.push_back(system);
   for (const auto& pages : batches) {
     if (pages.empty()) continue;
     for (const std::string& loss : settle(client, survey, pages, erase)) found(loss);
@@ -232,14 +238,20 @@ void settle_all(client::Client& client, const Survey& survey, bool erase,
 
 void find_losses(client::Client& client, bool erase, const Progress& progress,
                  const std::function<void(const std::string&)>& found) {
-  for (;;) {
+  std::set<std::string> told;
+  for (unsigned surveys = 0; surveys < most_surveys; ++surveys) {
+    const auto tell = [&, earlier = told](const std::string& loss) {
+      if (!earlier.contains(loss)) found(loss);
+      told.insert(loss);
+    };
     try {
-      settle_all(client, take_survey(client, progress), erase, found);
+      settle_all(client, take_survey(client, progress), erase, tell);
       return;
     } catch (const Outdated&) {
-      continue;  // Only the first batch has uploads, so nothing has been told or erased.
+      continue;
     }
   }
+  throw Conflict("the damage keeps changing. Check the disk, and run the command again", {});
 }
 
 }  // namespace strake::lost

@@ -30,9 +30,11 @@ class Wreck {
   }
   [[nodiscard]] FileId file_of(PageId page) const { return extents_.at(extent_of(page)).file; }
 
+  // Those that exist now, and so all that the update has read of.
   template <class Visit>
   void for_each_tree_page(Visit visit) const {
-    for (PageId first = 0; const Extent& extent : extents_) {
+    const auto now = client::Work(update_.client()).inventory(/*credentials=*/false);
+    for (PageId first = 0; const Extent& extent : now.extents) {
       for (PageId i = 0; extent.file == tree_file && i < extent.pages; ++i) visit(first + i);
       first += extent_pages;
     }

@@ -12,6 +12,7 @@ inline constexpr std::size_t page = 8 * kib;
 inline constexpr std::size_t spilled_page = 4 * mib;
 // The most that a page stores for one object: a chunk of a large one.
 inline constexpr std::size_t stored_object = 64 * kib;
+inline constexpr std::size_t chunks_per_object = 64 * kib;
 
 // A transaction's redo travels and is logged in parts of about `redo_part` bytes.
 inline constexpr std::size_t redo_part = 256 * kib;

@@ -168,6 +168,12 @@ struct NoteBackup {
   bool finished = false;
 };
 
+// Before an upload is published. Answered by Done, or by a Failure if one of these pages has been
+// found damaged.
+struct CheckChunks {
+  std::vector<PageId> pages;
+};
+
 struct AskStatus {};  // Answered by Status.
 struct Ping {};       // Answered by Done.
 struct Goodbye {};    // The client no longer trusts its cache. Not answered.
@@ -176,7 +182,7 @@ struct Goodbye {};    // The client no longer trusts its cache. Not answered.
 using Request =
     std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, Upload, Commit,
                  AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch, JoinSnapshot,
-                 AskInventory, End, Identify, Enclose, NoteBackup, TakeFreshPages>;
+                 AskInventory, End, Identify, Enclose, NoteBackup, TakeFreshPages, CheckChunks>;
 
 struct ClientMessage {
   MessageNumber seen = 0;     // Answers the callbacks in the server's messages up to this one.

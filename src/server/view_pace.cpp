@@ -18,7 +18,7 @@ constexpr Duration usual_time_lasts = std::chrono::seconds(10);
 constexpr Duration shortest_patience = std::chrono::milliseconds(800);
 constexpr Duration patience_per_page = std::chrono::milliseconds(200);
 constexpr int bulk_patience = 4;  // A scan has that many requests under way.
-constexpr Duration longest_patience = std::chrono::seconds(10);
+constexpr Duration longest_patience = std::chrono::seconds(5);  // Half of the commands' timeout.
 constexpr Duration between_looks = std::chrono::milliseconds(5);
 
 }  // namespace

@@ -357,6 +357,8 @@ Admission Store::admit(std::span<const Redo> parts) {
   return Admission::granted;
 }
 
+bool Store::is_damaged(PageId page) const { return state_->contents.index.damage().has(page); }
+
 Admission Store::vouch_for(const Redo& part) {
   Admission admission = Admission::granted;
   for (const PageRedo& redo : part.pages()) {

@@ -122,6 +122,8 @@ class Store {
   // Whether what the part writes could be read. It may have to read a page first, which it leaves
   // to maintain(). So it is best asked early, and again before admit().
   [[nodiscard]] Admission vouch_for(const Redo& part);
+  // As far as is known. No I/O.
+  [[nodiscard]] bool is_damaged(PageId page) const;
   LogPosition append_part(const TransactionId& id, Redo part);
   LogPosition append_commit(const TransactionId& id, CommitNumber commit, Redo last_part);
   // Needs an admit({}) that was granted. New extents come in the order of their indexes.

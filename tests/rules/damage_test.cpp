@@ -53,10 +53,15 @@ class W5 : public Stage {
         client::Settings{.account = "operator", .cache_bytes = limits::mib, .timeout = 60s});
   }
 
-  std::vector<std::string> losses(bool erase) {
+  // `meanwhile` runs once, after the survey has read all pages that often.
+  std::vector<std::string> losses(bool erase, int passes = 0, const Action& meanwhile = {}) {
     std::vector<std::string> all;
     lost::find_losses(
-        *connect(), erase, [](auto, auto) {}, [&](auto& loss) { all.push_back(loss); });
+        *connect(), erase,
+        [&](auto done, auto total) {
+          if (done == total && --passes == 0) meanwhile();
+        },
+        [&](auto& loss) { all.push_back(loss); });
     return all;
   }
 
@@ -199,6 +204,15 @@ TEST_F(W5Large, APatchIsRefusedAndAWholeWriteMends) {
   EXPECT_EQ(truth(q), large);
 }
 
+TEST_F(W5Large, X2SoIsOneWhoseOwnPageHealsAfterTheSurvey) {
+  damage(page_of(q));
+  const auto heal = [&] { flip(page_of(q)); };
+  EXPECT_THAT(losses(true, 2, heal),
+              ElementsAre(HasSubstr(fmt::format("object {}", fmt::underlying(q)))));
+  EXPECT_THROW((void)truth(q), NotFound);
+  expect_all_well();
+}
+
 TEST_F(W5Large, TheObjectIsNamedAndErased) {
   EXPECT_THAT(losses(true), ElementsAre(HasSubstr(fmt::format("object {}", fmt::underlying(q)))));
   EXPECT_THROW((void)truth(q), NotFound);
@@ -223,6 +237,12 @@ TEST_F(DamagedUpload, O4IsErasedWholeAndReplacesNothing) {
   EXPECT_THROW(publish(), NotFound);
   EXPECT_EQ(truth(q), "0");
   expect_all_well();
+}
+
+TEST_F(DamagedUpload, X3IsNotPublishedOnceItsDamageIsKnown) {
+  EXPECT_THAT(losses(false), ElementsAre(HasSubstr("unfinished upload")));
+  EXPECT_THROW(publish(), Corrupt);
+  EXPECT_EQ(truth(q), "0");
 }
 
 TEST_F(DamagedUpload, O4ThatIsPublishedDuringTheSurveyIsNamed) {
@@ -363,6 +383,18 @@ TEST_F(Catalogue, O2ShortKeysOfOtherTreesAreNotTakenForItsOwn) {
   damage(api::roots::index_ids + 1);
   EXPECT_THAT(losses(true), ElementsAre(HasSubstr("no key")));
   expect_all_usable(p);
+}
+
+TEST_F(Catalogue, X1AnIndexThatIsMadeAfterTheSurveyIsLeftAlone) {
+  damage(api::roots::file_ids + 1);
+  const auto make = [&] {
+    b.db.update([&](Transaction& txn) {
+      for (int i = 0; i < 300; ++i) txn.bind(txn.create_index(std::to_string(i)), "keel", p);
+    });
+  };
+  EXPECT_THAT(losses(true, 1, make), ElementsAre(HasSubstr("no key")));
+  EXPECT_EQ(b.db.view([&](View& view) { return view.lookup(view.index("299").value(), "keel"); }),
+            p);
 }
 
 TEST_F(Catalogue, O2AnIndexThatLosesBothIsNamedAndEmptied) {
