@@ -131,6 +131,29 @@ TEST(StoreSnapshots, Q3ABackupGivesWayOnAFullDisk) {
   rig.verify(held.back());
 }
 
+TEST(StoreSnapshots, N2AnOlderViewKeepsWhatItSharesWithAnotherUsersViews) {
+  for (const PageId scale : {1, 10}) {
+    StoreOptions options = StoreOptions::tiny();
+    options.old_version_bytes *= scale;
+    options.memory_bytes *= scale;
+    Rig rig(1, options);
+    const PageId pages = 60 * scale;
+    for (PageId page = 0; page < pages; ++page) rewrite(rig, page);
+    std::vector<Snapshot> views;
+    PageId page = 0;
+    while (views.size() < 3) {
+      views.push_back(rig.store->newest());
+      while (page < 10 * scale * views.size()) rewrite(rig, page++);
+    }
+    views[0].note_viewers({{views[0].commit()}, {views[1].commit(), views[2].commit()}});
+    for (; page < pages && !views[0].expired(); rig.idle()) rewrite(rig, page++);
+
+    EXPECT_TRUE(views[0].expired());
+    ASSERT_FALSE(views[1].expired() || views[2].expired()) << scale;
+    rig.verify(views[1]);
+  }
+}
+
 TEST(StoreSnapshots, H16OldVersionsGiveWayOnAFullDisk) {
   StoreOptions options = StoreOptions::tiny();
   options.old_version_bytes = 4 << 20;

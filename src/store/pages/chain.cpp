@@ -126,7 +126,7 @@ std::vector<Version> Chain::prune(PageId id, Snapshots& snapshots) {
     until = version.commit;
     const bool seen = snapshot && *snapshot >= version.commit;
     if (seen && std::exchange(version.keeper, *snapshot) != *snapshot) {
-      snapshots.keep(*snapshot, id);
+      snapshots.keep(*snapshot, id, version.commit);
     }
     if (!seen && versions_[kept].stored()) {
       version.cached.reset();

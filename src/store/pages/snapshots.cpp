@@ -83,13 +83,32 @@ std::vector<CommitNumber> Snapshots::backups() const {
   return {backups_.begin(), backups_.end()};
 }
 
-void Snapshots::keep(CommitNumber snapshot, PageId page) {
+void Snapshots::keep(CommitNumber snapshot, PageId page, CommitNumber version) {
+  constexpr std::size_t most_samples = 128;
   const std::lock_guard lock(mutex_);
-  if (const auto found = live_.find(snapshot); found != live_.end()) {
-    found->second.pages.push_back(page);
-  } else {
-    released_.push_back({page});
+  const auto found = live_.find(snapshot);
+  if (found == live_.end()) return released_.push_back({page});
+  Live& state = found->second;
+  if (state.pages.size() % state.stride == 0) state.sample.push_back(version);
+  state.pages.push_back(page);
+  if (state.sample.size() < most_samples) return;
+  for (std::size_t i = 0; i < most_samples / 2; ++i) state.sample[i] = state.sample[2 * i];
+  state.sample.resize(most_samples / 2);
+  state.stride *= 2;
+}
+
+// A version is listed under the newest state that sees it, and seen by all back to its own commit.
+double Snapshots::seen_by(std::span<const std::map<CommitNumber, Live>::iterator> states) const {
+  double seen = 0;
+  for (auto later = states.front(); later != live_.end(); ++later) {
+    if (states.size() > 1 && states[1] == later) states = states.subspan(1);
+    const Live& state = later->second;
+    if (state.sample.empty()) continue;
+    const auto shared = std::ranges::count_if(
+        state.sample, [&](CommitNumber version) { return version <= states.front()->first; });
+    seen += static_cast<double>(state.pages.size() * shared) / state.sample.size();
   }
+  return seen;
 }
 
 std::vector<PageId> Snapshots::take_released(std::size_t limit) {
@@ -122,16 +141,15 @@ bool Snapshots::expire_oldest(bool spare_backups) {
   const auto first =
       std::ranges::find_if(live_, [&](const auto& state) { return !spared(state.first); });
   std::vector chosen{first == live_.end() ? live_.begin() : first};
-  std::size_t most = chosen.front()->second.pages.size();
+  double most = users_.empty() ? 0 : seen_by(chosen);
   for (const std::vector<CommitNumber>& user : users_) {
     decltype(chosen) states;
-    std::size_t kept = 0;
     for (const CommitNumber commit : user) {
       const auto state = live_.find(commit);
-      if (state == live_.end() || spared(commit)) continue;
-      states.push_back(state);
-      kept += state->second.pages.size();
+      if (state != live_.end() && !spared(commit)) states.push_back(state);
     }
+    if (states.size() < 2) continue;  // One state sees no more old versions than an older one.
+    const double kept = seen_by(states);
     if (kept <= most) continue;
     most = kept;
     chosen = std::move(states);

@@ -23,8 +23,9 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
   [[nodiscard]] std::vector<CommitNumber> backups() const;
   [[nodiscard]] bool has_backups() const { return has_backups_; }
 
-  // Has `page` turn up in take_released() once `snapshot` has ended.
-  void keep(CommitNumber snapshot, PageId page);
+  // Has `page` turn up in take_released() once `snapshot` has ended. That is the newest
+  // to see the page's `version`.
+  void keep(CommitNumber snapshot, PageId page, CommitNumber version);
   [[nodiscard]] std::vector<PageId> take_released(std::size_t limit);
 
   // Ends the oldest snapshot, or the oldest of a user whose snapshots keep more than that one. Only
@@ -41,8 +42,13 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
   struct Live {
     Snapshot::Pin* pin = nullptr;
     std::vector<PageId> pages;
+    std::vector<CommitNumber> sample;  // The version of every `stride`th of those.
+    std::size_t stride = 1;
   };
 
+  // About how many old versions any of these states sees. They ascend, and there is at least one.
+  [[nodiscard]] double seen_by(
+      std::span<const std::map<CommitNumber, Live>::iterator> states) const;
   [[nodiscard]] bool oldest_is_expendable() const;
   void unpin(CommitNumber commit);
   void release(std::map<CommitNumber, Live>::iterator snapshot);
