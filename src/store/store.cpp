@@ -99,13 +99,14 @@ struct Store::State {
   }
 
   // Applies the log that memory had no room for, as fast as the cleaner makes room. To the cleaner
-  // it is like any log that is forced but not yet indexed. If that is stuck, memory has to do.
+  // it is like any log that is forced but not yet indexed. If room is short, memory has to do.
   void replay_rest(const Identity& identity) {
     probe<"redo folded during recovery">();
     LogReader reader(segments, identity, replayed.applied);
     for (std::uint64_t address = replayed.applied.address; address < log_begin;) {
       contents.publish();
-      while (contents.backlog.weight() >= maintenance.backlog_limit() && maintenance.step()) {
+      while (!space.scarce && contents.backlog.weight() >= maintenance.backlog_limit() &&
+             maintenance.step()) {
       }
       auto group = reader.next();
       if (!group) segments.report_damage(address, "a forced group is unreadable");

@@ -71,6 +71,15 @@ TEST_F(Credentials, K4ARestoreKeepsKeysThatWereReplaced) {
   EXPECT_TRUE(key_of(target) == key_of(server.folder()));
 }
 
+// The folder stands for a snapshot of its volume, which has the same fingerprint.
+TEST_F(Credentials, Z1ANewHistoryLeavesTheOldOnesArchiveAlone) {
+  server.stop();
+  ASSERT_THAT(run_strake({"adopt", server.folder(), "--new-history"}), succeeds());
+  std::ignore = server.add_user("contractor", "read-write");
+  ASSERT_THAT(restore(), succeeds());
+  EXPECT_THAT(run_strake({"user", "list", target}), prints(testing::Not(HasSubstr("contractor"))));
+}
+
 TEST_F(Credentials, K4AChangeThatCannotBeArchivedHoldsAndSaysSo) {
   std::ignore = server.add_user("first", "read-write");
   std::ignore = server.add_user("second", "read-write");

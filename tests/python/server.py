@@ -156,5 +156,8 @@ class ServerTest(unittest.TestCase):
 
     def script(self, text):
         """Runs a script, with `db` connected, in an interpreter that must end well."""
-        prelude = "import os, strake\ndb = strake.connect(os.environ['STRAKE_URL'])\n"
+        prelude = (
+            f"import os, sys, strake\nsys.path.append({str(Path(__file__).parent)!r})\n"
+            "db = strake.connect(os.environ['STRAKE_URL'])\n"
+        )
         return self.python("-c", prelude + textwrap.dedent(text))

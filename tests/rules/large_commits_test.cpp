@@ -63,9 +63,8 @@ class UploadTurns : public Stage {
   static constexpr std::size_t size = 8 * limits::mib;
 
   // Two whole commits are more than the server takes at once.
-  UploadTurns()
-      : Stage({.core = {.waiting_redo_bytes = 2 * size, .upload_room = limits::kib}, .store = {}}) {
-  }
+  explicit UploadTurns(std::size_t room = limits::kib)
+      : Stage({.core = {.waiting_redo_bytes = 2 * size, .upload_room = room}, .store = {}}) {}
 
   // Begins a commit of `id` that never ends.
   static void park(RawClient& client, protocol::Key key, ObjectId id) {
@@ -129,6 +128,28 @@ TEST_F(UploadTurns, U4OneThatLosesWhileItIsHeldHearsAtOnce) {
   pass(100ms);
   EXPECT_TRUE(commit.done());
   EXPECT_THROW(commit.get(), Conflict);
+}
+
+class RoomyUploadTurns : public UploadTurns {
+ protected:
+  RoomyUploadTurns() : UploadTurns(size) {}
+};
+
+TEST_F(RoomyUploadTurns, Y2AnEditOfTwoPartsIsNotHeld) {
+  RawClient stalled(world, "stalled");
+  for (protocol::Key key = 1; key <= 30; ++key) {
+    RedoBuilder redo;
+    for (Serial i = 0; i < 5; ++i) {
+      redo.put(ObjectId{fmt::underlying(p) + i}, Kind::plain, bytes_of(std::string(60'000, 'x')));
+    }
+    stalled.send(protocol::Upload{key, redo.finish()}, {.begun = {{key}}});
+  }
+  Transaction edit = a.db.begin();
+  create_chunks(edit, file, 400 * limits::kib);
+  pass(100ms);
+  auto commit = a.start_commit(edit);
+  EXPECT_TRUE(commit.done_within(200ms));
+  EXPECT_NO_THROW(commit.get());
 }
 
 // A few hundred pages then wait as long between tries as millions usually do.

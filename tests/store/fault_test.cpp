@@ -107,6 +107,22 @@ TEST(StoreFullDisk, U4StartsWithLessMemoryThoughItCannotFold) {
   }
 }
 
+TEST(StoreFullDisk, Y1StopsTryingToFoldDuringSuchAStart) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    Rig rig(seed);
+    outgrow_memory(rig);
+    rig.disk.set_capacity(rig.disk.used_bytes("pages"), "pages");
+    int operations = 0;
+    rig.disk.before = [&](const SimDisk::Operation& operation) {
+      operations += operation.name == "pages/images" ? 1 : 0;
+      return false;
+    };
+    rig.restart();
+    rig.disk.before = nullptr;
+    EXPECT_LT(operations, 120) << "with seed " << seed;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Store, EveryOperation, testing::Bool(),
                          [](const auto& kill) { return kill.param ? "Killed" : "Failed"; });
 
