@@ -51,6 +51,7 @@ class Restorer {
   void roll_forward(const ArchiveReader& archive, CommitId from, const OnProgress& progress) {
     bool taking = false;
     bool stopped = false;
+    bool whole = false;
     const auto visit = [&](const ArchiveRecord& record) {
       stopped = arrived() && std::holds_alternative<WholeCommit>(record);
       if (stopped) return false;
@@ -64,13 +65,24 @@ class Restorer {
     };
     try {
       archive.read(from, visit, progress);
-      const auto last = stopped ? std::nullopt : archive.accounts();
-      if (last && revision_of(*last) > revision_of(credentials_)) credentials_ = *last;
+      whole = true;
     } catch (const Corrupt& error) {
       if (taking || !arrived()) throw Corrupt(advised(error));
     } catch (const DiskError& error) {
       if (taking) throw;
       if (!arrived()) throw DiskError(advised(error));
+    }
+    if (whole && !stopped) take_last_accounts(archive);
+  }
+
+  void take_last_accounts(const ArchiveReader& archive) {
+    try {
+      const auto last = archive.accounts();
+      if (last && revision_of(*last) > revision_of(credentials_)) credentials_ = *last;
+    } catch (const Corrupt& error) {
+      throw Corrupt(fmt::format(
+          "{}, or remove that file, restore, and check `strake user list` for revoked accounts",
+          error.what()));
     }
   }
 

@@ -114,6 +114,17 @@ TEST_F(Credentials, K4DamagedAccountsInTheArchiveAreReported) {
   EXPECT_THAT(restore(), fails(corrupt, file.string()));
 }
 
+TEST_F(Credentials, Z2DamagedAccountsAreNotPassedOverAtTheLastCommit) {
+  const CommitNumber last = write("last");
+  std::ignore = server.add_user("joiner", "read-write");
+  server.stop();
+  const fs::path file = fs::directory_iterator(archive)->path() / "accounts";
+  fs::resize_file(file, fs::file_size(file) / 2);
+  EXPECT_THAT(restore({"--until", std::to_string(last)}), fails(corrupt, "remove that file"));
+  fs::remove(file);
+  EXPECT_THAT(restore(), succeeds());
+}
+
 TEST_F(Credentials, E19ACopyHoldsNoSecretOfTheLiveServer) {
   server.stop();
   const Keys live = Folder(server.folder()).keys();

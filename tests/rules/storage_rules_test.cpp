@@ -191,6 +191,7 @@ TEST_F(S4, DamageBeforeTheTailRefusesTheStartAndNamesThePlace) {
   start_server();
   ASSERT_FALSE(server.serving());
   EXPECT_THAT(server.exits.at(0).second, HasSubstr("log/"));
+  EXPECT_THAT(server.exits.at(0).second, HasSubstr("others follow"));
 }
 
 TEST_F(S4, ADamagedPageIsNeverServed) {

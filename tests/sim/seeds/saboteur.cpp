@@ -146,11 +146,14 @@ bool Saboteur::before_disk(const SimDisk::Operation& operation) {
     --unmended_;
   }
   if (strikes(crash_in_)) world_.server().crash(any_crash(dice_));
-  if (read_faults_ > 0 && operation.kind == SimDisk::Operation::Kind::read &&
-      operation.name == "pages/images") {
-    return failed_page_reads_ = true;
+  if (operation.kind != SimDisk::Operation::Kind::read || operation.name != "pages/images") {
+    return strikes(fail_in_);
   }
-  return strikes(fail_in_);
+  if (read_faults_ > 0) return failed_page_reads_ = true;
+  // Single failures of a read and of its retry are a spell too.
+  const bool fails = strikes(fail_in_);
+  if (std::exchange(last_page_read_failed_, fails) && fails) failed_page_reads_ = true;
+  return fails;
 }
 
 void Saboteur::restart_if_down() {
