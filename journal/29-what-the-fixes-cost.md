@@ -1,7 +1,7 @@
 # What the fixes cost
 
-Each file in `bugs/` has its own fix's cost. This is the sum, for the main job. It lacks the second force of each
-commit (W11), which came after these runs.
+Each file in `bugs/` has its own fix's cost. This is the sum, for the main job. Only the last table has the second force
+of each commit (W11).
 
 Both builds ran in turn, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else:
 `bench/scripts/suite --systems strake --server-cores 0-7 --client-cores 8-31 'yard --warmup 25 --seconds 20'`. No run had
@@ -33,3 +33,17 @@ This is the price of E51: a commit waits for two forces of the archive. The peak
 
 In the same series, `storm` had an edit p99 of 4.19, 4.98 and 520 against 4.00, 4.46 and 1,208. The host withheld CPUs
 during the third pair.
+
+## With the second force, 20 million objects
+
+The same command, in turn, on the development machine while it was otherwise idle.
+
+| | `1af5ea3` | `ba2ce5b` |
+|---|---|---|
+| Edit p50 | 1.15, 1.28, 1.18 | 1.51, 2.03, 1.67 |
+| Edit p99 | 3.93, 4.33, 3.21 | 4.06, 7.21, 4.59 |
+| Server CPU for each transaction, µs | 67.0, 73.2, 68.1 | 66.9, 74.4, 65.1 |
+
+With an archive, three runs of `ba2ce5b` alone gave a p50 of 38, 6.4 and 5.8, and a p99 of 1,376, 25 and 12. Nothing failed.
+The first came just after 10 GB had been deleted on that disk, which may or may not explain it. The disk that is held to
+500 writes a second was not run again. [H5](bugs/H5-checks-starve.md) has a database larger than memory.

@@ -29,7 +29,7 @@ was.
 
 **What went wrong.** The first version renamed a mark whose last rename a killed start had left unforced. A power cut
 then kept both names, and the original passed for a copy. The simulator found that, and
-`StoreCopy.W7TheOriginalIsNoCopyAfterKilledStartsAndAPowerCut` failed before its fix. A tester found two more holes:
+`StoreCopy.W7TheOriginalIsNoCopyAfterKilledStartsAndAPowerCut` failed before its fix. An independent test found two more holes:
 D1 and D2.
 
 **Cost.** File format 3. Moving a folder or a part to another disk needs `adopt --current`. A start and a stop each

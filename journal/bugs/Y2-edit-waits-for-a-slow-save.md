@@ -6,7 +6,7 @@
 
 **Cause.** Any commit of more than one part had to take its turn, though holding so small a one saves almost nothing.
 
-**Fix.** A commit is not held until it has taken a 128th of the memory.
+**Fix.** A commit is not held until it has taken 1 MiB. A first version allowed a 128th of the memory, which a hundred savers would have filled.
 
 **Test.** `RoomyUploadTurns.Y2AnEditOfTwoPartsIsNotHeld` fails without the fix. In the first script the slowest edit now
 takes 1.1 s.

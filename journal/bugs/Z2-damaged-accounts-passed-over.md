@@ -8,6 +8,9 @@ It is now reported either way, and says to remove the file and check the account
 `Credentials.Z2DamagedAccountsAreNotPassedOverAtTheLastCommit` fails without the fix. Only commands write that file, so
 a server does not notice its damage; `verify` does.
 
+A review then found the converse: damage to the log just after the commit asked for made the restore skip a sound
+`accounts` file. It now takes it (`Credentials.Z2ARevocationOutlastsDamageAfterTheCommitAskedFor`).
+
 **Z3.** Between the stop of a 0.1 server and the first start of a new one, a command cannot know whether there is an
 archive, or where: 0.1 recorded neither. The upgrade steps and `docs/backup.md` now say so.
 

@@ -51,7 +51,6 @@ class Restorer {
   void roll_forward(const ArchiveReader& archive, CommitId from, const OnProgress& progress) {
     bool taking = false;
     bool stopped = false;
-    bool whole = false;
     const auto visit = [&](const ArchiveRecord& record) {
       stopped = arrived() && std::holds_alternative<WholeCommit>(record);
       if (stopped) return false;
@@ -65,14 +64,13 @@ class Restorer {
     };
     try {
       archive.read(from, visit, progress);
-      whole = true;
     } catch (const Corrupt& error) {
       if (taking || !arrived()) throw Corrupt(advised(error));
     } catch (const DiskError& error) {
       if (taking) throw;
       if (!arrived()) throw DiskError(advised(error));
     }
-    if (whole && !stopped) take_last_accounts(archive);
+    if (!stopped) take_last_accounts(archive);
   }
 
   void take_last_accounts(const ArchiveReader& archive) {

@@ -94,9 +94,7 @@ void serve(const server::ServeOptions& options) {
 }
 
 void adopt(const std::string& folder, bool new_history) {
-  const Folder database(folder);
-  database.adopt(new_history);
-  if (new_history) link_archive(database.directory(), std::nullopt);  // That is the old one's.
+  Folder(folder).adopt(new_history);
   fmt::print(stderr, "Adopted{}. Start it with `strake serve {}`.\n",
              new_history ? ", as a new history. Take a new backup once it runs" : "",
              printable(folder));

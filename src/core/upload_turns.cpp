@@ -11,7 +11,8 @@ constexpr Duration look_interval = 2ms;
 // A commit keeps its turn while it arrives at 8 MB a second, with pauses of up to a second.
 constexpr Duration time_per_byte = 125ns;
 constexpr Duration longest_pause = 1s;
-// A commit is small while it has taken no more than this share of the room.
+// A commit is small while it has taken no more than this, nor than this share of the room.
+constexpr std::size_t small_bytes = limits::mib;
 constexpr std::size_t small_share = 16;
 
 }  // namespace
@@ -22,7 +23,8 @@ void UploadTurns::answer(Transaction& transaction, MessageNumber request, std::s
     leader_due_ = std::min(leader_due_ + time_per_byte * static_cast<std::int64_t>(bytes),
                            now + longest_pause);
   }
-  const bool small = transaction.redo_bytes <= settings_.upload_room / small_share;
+  const bool small =
+      transaction.redo_bytes <= std::min(small_bytes, settings_.upload_room / small_share);
   if (small || transaction.had_turn || transactions_.redo_bytes() <= settings_.upload_room) {
     return sessions_.reply({transaction.session, request}, protocol::Done{});
   }

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "base/codec.hpp"
+#include "folder/archive_accounts.hpp"
 #include "folder/errors.hpp"
 #include "folder/kinds.hpp"
 #include "net/crypto.hpp"
@@ -282,6 +283,7 @@ void Folder::adopt(bool new_history) const {
     PrivateFile(directory_, file, O_RDONLY).force();
   directory_.force();
   directory_.force_path();
+  if (new_history) link_archive(directory_, std::nullopt);  // That is the old one's.
   Store::adopt(disk, new_history ? std::optional(net::random_number()) : std::nullopt);
   if (noted_behind()) {
     const PrivateFile file(directory_, address_file, O_WRONLY);

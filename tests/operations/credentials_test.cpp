@@ -114,6 +114,19 @@ TEST_F(Credentials, K4DamagedAccountsInTheArchiveAreReported) {
   EXPECT_THAT(restore(), fails(corrupt, file.string()));
 }
 
+TEST_F(Credentials, Z2ARevocationOutlastsDamageAfterTheCommitAskedFor) {
+  std::ignore = server.add_user("leaver", "read-write");
+  const CommitNumber good = write("good");
+  write("to be damaged");
+  const fs::path folder = history_folder();
+  server.stop();
+  ASSERT_THAT(run_strake({"user", "revoke", server.folder(), "leaver"}), succeeds());
+  const fs::path file = newest_file_in(folder);
+  flip_byte(file, read_file(file).rfind("to be damaged"));
+  ASSERT_THAT(restore({"--until", std::to_string(good)}), succeeds());
+  EXPECT_THAT(run_strake({"user", "list", target}), prints(testing::Not(HasSubstr("leaver"))));
+}
+
 TEST_F(Credentials, Z2DamagedAccountsAreNotPassedOverAtTheLastCommit) {
   const CommitNumber last = write("last");
   std::ignore = server.add_user("joiner", "read-write");

@@ -159,6 +159,7 @@ bool Saboteur::before_disk(const SimDisk::Operation& operation) {
 void Saboteur::restart_if_down() {
   Server& server = world_.server();
   if (server.running()) return;
+  last_page_read_failed_ = false;
   // The power may also fail after the process has.
   server.stop(dice_.percent(30) ? Crash::power_loss : Crash::kill);
   world_.scheduler().sleep(dice_.scale(100us, 1s));
