@@ -17,7 +17,7 @@ def growth_over_dropped_files(count):
 
     def pass_through(files):
         for client in [server.python(PASS_THROUGH, name, files // 8) for name in range(8)]:
-            expect_good_end(client)
+            expect_good_end(client, None)  # It is long work, and a call that hangs times out.
         return memory_of(server.process.pid)
 
     warm = pass_through(8000)

@@ -18,10 +18,11 @@ import unittest
 from pathlib import Path
 
 SKIPPED = 77
-MOST_SECONDS = 120
+SUITE = os.environ.get("STRAKE_SUITE", "Known")
+# A known bug may well hang. A test that must pass gets nearly as long as ctest gives any other.
+MOST_SECONDS = 120 if SUITE == "Known" else 540
 MOST_RESIDENT = 4 << 30
 PASSED = "passed"
-SUITE = os.environ.get("STRAKE_SUITE", "Known")
 FAILURE = "expected failure" if SUITE == "Known" else "failure"
 
 
