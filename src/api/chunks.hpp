@@ -27,6 +27,7 @@ class Chunks {
 
   [[nodiscard]] std::uint64_t size() const { return size_; }
   [[nodiscard]] std::span<const PageId> pages() const { return pages_; }
+  [[nodiscard]] std::span<const PageId> directory() const { return directory_; }
   // The range must lie within size(). The transaction keeps none of the pages.
   void read(std::uint64_t offset, std::span<std::byte> into) const;
   [[nodiscard]] Buffer read_all() const;

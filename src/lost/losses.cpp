@@ -6,8 +6,9 @@
 #include "api/catalogue.hpp"
 #include "api/chunks.hpp"
 #include "api/staging.hpp"
-#include "client/page_scan.hpp"
 #include "lost/catalogue_mender.hpp"
+#include "lost/orphans.hpp"
+#include "lost/passes.hpp"
 #include "lost/tree_mender.hpp"
 
 namespace strake::lost {
@@ -15,7 +16,6 @@ namespace {
 
 // Of users' pages. A short commit is not overruled by the editors of what is left of them.
 constexpr std::size_t pages_per_commit = 16;
-constexpr unsigned most_runs = 30;
 constexpr unsigned most_surveys = 5;
 
 // What a view of the whole database shows.
@@ -31,21 +31,6 @@ struct Survey {
 // A damaged chunk may belong to an object that the survey did not see: an upload has ended since,
 // or a page can be read again.
 struct Outdated : std::exception {};
-
-template <class Visit>
-void for_each_page(client::Work& view, std::span<const Extent> extents, const Progress& progress,
-                   Visit visit) {
-  std::vector<PageRun> runs;
-  std::uint64_t total = 0;
-  for (const Extent& extent : extents) {
-    runs.push_back({static_cast<PageId>(runs.size() * extent_pages), extent.pages});
-    total += extent.pages;
-  }
-  client::PageScan scan(view, runs);
-  for (std::uint64_t done = 0; const auto step = scan.next(); progress(++done, total)) {
-    visit(step->id, step->page);
-  }
-}
 
 bool is_broken(client::Work& work, Bytes stub, const std::set<PageId>& damaged) {
   try {
@@ -71,8 +56,7 @@ Survey take_survey(client::Client& client, const Progress& progress) {
     if (!page.whole() && !survey.damaged.contains(id)) throw Outdated{};
     const Page known = Remnant::known_part(page);
     for (const Object& object : known.objects()) {
-      const bool upload = object.serial == api::record_serial &&
-                          survey.extents.at(extent_of(id)).file == chunk_file;
+      const bool upload = api::is_record(survey.extents.at(extent_of(id)).file, object);
       if (!upload && object.kind != Kind::stub) continue;
       if (!is_broken(view, object.bytes, survey.damaged)) continue;
       survey.broken.push_back(object_id(id, object.serial));
@@ -127,9 +111,13 @@ class Eraser {
     bool files = false;
     if (trees) {
       index_names_ = surviving_indexes(wreck_);
-      for (const auto& hole : TreeMender(wreck_, update_).mend()) {
+      TreeMender mender(wreck_, update_);
+      for (const auto& hole : mender.mend()) {
         name_hole(hole);
         files |= hole.root == api::roots::file_ids;
+      }
+      if (mender.may_have_lost_an_index()) {
+        losses_.emplace_back("perhaps all keys of an index whose name is lost");
       }
     }
     for (const PageId page : damaged) update_.erase_lost(page, wreck_.page(page));
@@ -206,16 +194,11 @@ class Eraser {
 
 std::vector<std::string> settle(client::Client& client, const Survey& survey,
                                 const std::set<PageId>& pages, bool erase) {
-  for (client::Lineage lineage{.label = "strake lost", .born = client.now()};; ++lineage.retries) {
-    try {
-      client::Work update(client, lineage);
-      const Eraser eraser(update, survey, pages);
-      if (erase) update.commit();
-      return eraser.losses();
-    } catch (const Conflict&) {
-      if (lineage.retries == most_runs) throw;
-    }
-  }
+  return run_update(client, [&](client::Work& update) {
+    const Eraser eraser(update, survey, pages);
+    if (erase) update.commit();
+    return eraser.losses();
+  });
 }
 
 void settle_all(client::Client& client, const Survey& survey, bool erase,
@@ -246,6 +229,7 @@ void find_losses(client::Client& client, bool erase, const Progress& progress,
     };
     try {
       settle_all(client, take_survey(client, progress), erase, tell);
+      if (erase) erase_orphans(client, progress);
       return;
     } catch (const Outdated&) {
       continue;

@@ -15,17 +15,23 @@ std::optional<Branch> branch_in(const Page& page) {
   return object ? std::optional(Branch(object->bytes)) : std::nullopt;
 }
 
+// Short keys of different trees often share a hash, so it must be the key's own bucket.
+bool is_of_tree(const Page& page, const tree::Item& item, PageId root) {
+  const auto bucket = page.find(tree::Bucket::serial_for(root, item.key));
+  const std::byte* const key = bytes_of(item.key).data();
+  return bucket && key >= bucket->bytes.data() &&
+         key <= bucket->bytes.data() + bucket->bytes.size();
+}
+
+bool cuts_index_names(std::span<const TreeMender::Hole> holes) {
+  return std::ranges::count(holes, api::roots::indexes, &TreeMender::Hole::root) > 0;
+}
+
 // They point into the page.
 std::vector<tree::Item> items_of(const Page& page, PageId root) {
   std::vector<tree::Item> items;
   tree::collect(page, {}, items);
-  // Short keys of different trees often share a hash, so it must be the key's own bucket.
-  std::erase_if(items, [&](const tree::Item& item) {
-    const auto bucket = page.find(tree::Bucket::serial_for(root, item.key));
-    const std::byte* const key = bytes_of(item.key).data();
-    return !bucket || key < bucket->bytes.data() ||
-           key > bucket->bytes.data() + bucket->bytes.size();
-  });
+  std::erase_if(items, [&](const tree::Item& item) { return !is_of_tree(page, item, root); });
   return items;
 }
 
@@ -86,6 +92,7 @@ std::vector<TreeMender::Hole> TreeMender::mend() {
     if (const auto branch = branch_in(page); branch && branch->root()) roots_.insert(id);
   });
   for (const PageId root : roots_) walk({root, root});
+  if (cuts_index_names(lost_leaves_) || cuts_index_names(lost_branches_)) walk_nameless_roots();
   if (lost_branches_.empty()) return lost_leaves_;
 
   const std::vector<Stray> strays = find_strays();
@@ -99,6 +106,33 @@ std::vector<TreeMender::Hole> TreeMender::mend() {
         object_id(stray.page, stray.level == 0 ? tree::header_serial : tree::branch_serial));
   }
   return lost_leaves_;
+}
+
+bool TreeMender::may_have_lost_an_index() const {
+  return cuts_index_names(lost_leaves_) && !astray().empty();
+}
+
+std::vector<PageId> TreeMender::astray() const {
+  std::vector<PageId> pages;
+  std::ranges::copy_if(wreck_.damaged(), std::back_inserter(pages), [&](PageId page) {
+    return wreck_.file_of(page) == tree_file && !reached_.contains(page);
+  });
+  return pages;
+}
+
+// A damaged page that nothing leads to was a root if its number is the seed of some key's hash.
+void TreeMender::walk_nameless_roots() {
+  const std::vector<PageId> suspects = astray();
+  if (suspects.empty()) return;
+  for (const Stray& stray : find_strays()) {
+    const Page page = wreck_.page(stray.page);
+    std::vector<tree::Item> items;
+    tree::collect(page, {}, items);
+    if (items.empty()) continue;
+    for (const PageId root : suspects) {
+      if (is_of_tree(page, items.front(), root) && roots_.insert(root).second) walk({root, root});
+    }
+  }
 }
 
 void TreeMender::walk(const Hole& node) {
@@ -180,10 +214,7 @@ void TreeMender::rebuild(Hole hole, std::span<const Stray> strays) {
   if (found_again) walk_children(hole, Branch(branch.bytes()));
 
   // Where a lower node is lost too, nothing may be left to say what it covered.
-  const auto astray = [&](PageId page) {
-    return wreck_.file_of(page) == tree_file && !reached_.contains(page);
-  };
-  if (std::ranges::any_of(wreck_.damaged(), astray)) lost_leaves_.push_back(std::move(hole));
+  if (!astray().empty()) lost_leaves_.push_back(std::move(hole));
 }
 
 PageId TreeMender::empty_subtree(const Hole& hole, unsigned level) {

@@ -23,6 +23,8 @@ class TreeMender {
 
   // Writes all that it takes in the update, and returns the leaves that have lost keys.
   [[nodiscard]] std::vector<Hole> mend();
+  // After that: whether an index may have lost its name, its root and every key.
+  [[nodiscard]] bool may_have_lost_an_index() const;
 
  private:
   // A node that no root leads to.
@@ -32,6 +34,9 @@ class TreeMender {
     std::string low;
   };
 
+  // The damaged pages of trees that no root has led to so far.
+  [[nodiscard]] std::vector<PageId> astray() const;
+  void walk_nameless_roots();
   void walk(const Hole& node);
   void walk_children(const Hole& node, const tree::Branch& branch);
   void fit_leaf(const Hole& node);

@@ -1,6 +1,8 @@
 // What users and operators can do about a damaged page.
 #include "api/catalogue.hpp"
+#include "api/chunks.hpp"
 #include "api/index_ids.hpp"
+#include "client/page_scan.hpp"
 #include "lost/losses.hpp"
 #include "rules/stage.hpp"
 
@@ -219,6 +221,62 @@ TEST_F(W5Large, TheObjectIsNamedAndErased) {
   expect_all_well();
 }
 
+// Both objects have too many chunks for their stubs to list.
+class LeftChunks : public W5 {
+ protected:
+  LeftChunks() {
+    a.write({p}, doomed);
+    a.write({q}, kept);
+    clean();
+  }
+
+  // Of those that begin with a run of this letter.
+  int chunks_of(char letter) {
+    const auto client = connect();
+    client::Work view(*client);
+    client::PageScan scan(view, chunk_file);
+    int count = 0;
+    while (const auto step = scan.next()) {
+      const auto chunk = step->page.find(chunk_serial);
+      count += chunk && text_of(chunk->bytes).starts_with(std::string(100, letter)) ? 1 : 0;
+    }
+    return count;
+  }
+
+  static constexpr std::size_t size = (api::Chunks::direct_chunks + 1) * api::Chunks::chunk_size;
+  const std::string doomed = std::string(size, 'D');
+  const std::string kept = std::string(size, 'K');
+};
+
+TEST_F(LeftChunks, AF2GoWithTheirLostStubAndNoOthersDo) {
+  Upload upload = b.db.upload();
+  const std::string sent(3 * limits::mib, 'U');
+  upload.append(bytes_of(sent));
+  damage(page_of(p));
+  ASSERT_GT(chunks_of('D'), 0);
+  EXPECT_EQ(losses(true).size(), 1U);
+  EXPECT_EQ(chunks_of('D'), 0);
+  b.db.update([&](Transaction& txn) { txn.write(r, upload); });
+  EXPECT_TRUE(truth(q) == kept && truth(r) == sent);
+  expect_all_well();
+}
+
+TEST_F(LeftChunks, AF2OfADroppedFileAreErasedOnlyOnRequest) {
+  damage(page_of(p));
+  b.db.update([&](Transaction& txn) { txn.drop_file("p"); });
+  EXPECT_THAT(losses(false), IsEmpty());
+  ASSERT_GT(chunks_of('D'), 0);
+  EXPECT_THAT(losses(true), IsEmpty());
+  EXPECT_EQ(chunks_of('D'), 0);
+  EXPECT_TRUE(truth(q) == kept);
+}
+
+TEST_F(LeftChunks, AF2StayWhileTheirStubMayBeReadAgain) {
+  EXPECT_THAT(losses(true, 1, [&] { damage(page_of(p)); }), IsEmpty());
+  flip(page_of(p));
+  EXPECT_TRUE(truth(p) == doomed);
+}
+
 class DamagedUpload : public W5 {
  protected:
   DamagedUpload() {
@@ -361,6 +419,26 @@ TEST_F(Catalogue, O1AFileInNoTreeIsFoundByItsObjects) {
   for (const PageId root : {api::roots::files, api::roots::file_ids}) damage(root + 1);
   EXPECT_THAT(losses(true), Contains(HasSubstr("lost file")));
   expect_all_usable(p);
+}
+
+TEST_F(Catalogue, AF1AnIndexThatLosesItsRootAndItsNameKeepsItsKeys) {
+  for (const PageId page : {static_cast<PageId>(index), drawn_root, api::roots::indexes + 1}) {
+    damage(page);
+  }
+  const auto named = [](IndexId id) {
+    return HasSubstr(fmt::format("becomes \"lost index {}\"", fmt::underlying(id)));
+  };
+  EXPECT_THAT(losses(true),
+              ElementsAre(HasSubstr("the names of indexes"), named(index), named(drawn)));
+  expect_all_usable(p);
+}
+
+TEST_F(Catalogue, AF1OneOfWhichNoKeyIsLeftIsReported) {
+  const PageId leaf = page_with("keel");
+  for (const PageId page : {leaf, drawn_root, api::roots::indexes + 1}) damage(page);
+  EXPECT_THAT(losses(true), Contains(HasSubstr("all keys of an index")));
+  expect_all_well();
+  EXPECT_EQ(keys_found(), keys);
 }
 
 TEST_F(Catalogue, O2TheRootOfADrawnIndexIsRebuilt) {

@@ -1,0 +1,19 @@
+# AF2: the chunks of a lost large object stayed for good
+
+**Found by** reading, by a model, and then shown on the real programs.
+
+**How it showed.** After the page with the stub of a 30 MiB object was dropped or erased, every backup still held the 30
+MiB.
+
+**Cause.** Only a stub says whose a chunk is.
+
+**Fix.** `strake lost --erase` ends by reading one state whole, and erases the chunks that no stub or upload lists. It
+erases none if it meets damage, since that page may heal, or if a restore has replaced the history.
+
+**What was rejected.** Freeing them in `drop_file`, which would have to read and lock every file. Its chunks wait for
+the command.
+
+**Tests.** `LeftChunks.AF2*`. Two failed before, and the third shows what must stay. The first script failed before the
+fix, and holds.
+
+**Cost.** `--erase` reads the database once more.
