@@ -25,7 +25,7 @@ Each backup restored to the same dump as an earlier backup and the archive did a
 
 **Cost.** While a backup runs: disk for one more image of each page that changes, at worst the live pages again; up to
 16 bytes of memory for each page; and a second write of the pages that had unfolded redo when it began. On a
-disk that is nearly full it may still keep 4 GiB, as any view may, and commits can be refused meanwhile.
+disk that is nearly full it [gives way to commits](AF5-backup-got-writers-refused.md).
 
 **What cannot be had.** Let edits replace data with new random bytes faster than the link carries them, and let no writer wait.
 The state that a backup ends with is then overwritten before it has been sent, whichever state it picks, so the

@@ -88,6 +88,8 @@ bool Maintenance::do_jobs(bool eager) {
   const bool cramped = eager || space_.short_after(backlog_limit_ / 2);
   if (cramped) contents_.file.slabs().forget_peak(1);
   tally.note(tending_.take([&] { return cleaner_.tend_old_versions(folded, cramped); }));
+  if (space_.backup_in_the_way.exchange(false))
+    tally.progressed |= contents_.snapshots->expire_backup();
   tally.note(mending_.take([&] { return mend(); }));
   tally.note(warming_.take([&] { return cleaner_.warm(); }));
 

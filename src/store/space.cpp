@@ -34,12 +34,22 @@ Admission Space::check(const Demand& demand) {
   if (admission == Admission::granted) {
     admission = check_log(demand.log + LogWriter::room_for(0), grows);
   }
+  if (admission == Admission::disk_full && backup_may_yield(demand.pages)) {
+    backup_in_the_way = true;
+    scarce = true;
+    return Admission::later;
+  }
   if (admission == Admission::disk_full) {
     room_wanted_ = free_for_log_ + free_for_pages_ + margin_;
   } else if (admission == Admission::granted && grows && room_wanted_ != 0) {
     room_wanted_ = 0;
   }
   return admission;
+}
+
+bool Space::backup_may_yield(std::uint64_t growth) const {
+  const std::uint64_t kept = kept_for_backups_;
+  return kept > 0 && growth + margin_ <= free_for_pages_ + reclaimable_ + kept;
 }
 
 Admission Space::check_small_record() {
@@ -86,7 +96,7 @@ Admission Space::check_log(std::uint64_t bytes, bool grows) {
 
 bool Space::full() const {
   return stuck || disk_.overwrites_lack_room() ||
-         free_for_pages_ + reclaimable_ < margin_ + limits::page ||
+         free_for_pages_ + reclaimable_ + kept_for_backups_ < margin_ + limits::page ||
          free_for_log_ + free_for_pages_ < room_wanted_ || (state_full && state_short());
 }
 
@@ -97,6 +107,14 @@ void Space::survey(std::uint64_t expendable) {
   free_slab_bytes_ = slabs.free;
   free_for_pages_ = free + slabs.free;
   reclaimable_ = slabs.dead + expendable;
+  // A backup's versions reach the shelves only as the backlog is folded, and leave them some time
+  // after it has ended.
+  const std::uint64_t shelved = contents_.index.shelved().old_disk;
+  if (contents_.snapshots->can_expire_backup()) {
+    kept_for_backups_ = shelved + contents_.backlog.growth();
+  } else {
+    kept_for_backups_ = shelved > 0 && contents_.snapshots->has_released() ? shelved : 0;
+  }
   // Erasing an empty object logs as much as it takes, and the log frames that. A chunk takes over
   // 2 KB, and logs 16 bytes. What is not yet folded counts, since a full disk may keep it so.
   const std::uint64_t held = slabs.live + contents_.backlog.growth();

@@ -73,6 +73,8 @@ class Space {
   std::mutex admitting;
   // Set when space is short, until there is room or all that can be reclaimed has been.
   std::atomic<bool> scarce = false;
+  // Set for a commit that would be refused, but for the room that a backup can give up.
+  std::atomic<bool> backup_in_the_way = false;
   // Whether maintenance itself has run out of room.
   std::atomic<bool> stuck = false;
   // Whether the last attempt to grow the journal's files failed.
@@ -84,6 +86,7 @@ class Space {
   [[nodiscard]] Admission check_log(std::uint64_t bytes, bool grows);
   [[nodiscard]] Admission check_state(std::uint64_t bytes, bool grows);
   [[nodiscard]] Admission check_pages(std::uint64_t growth);
+  [[nodiscard]] bool backup_may_yield(std::uint64_t growth) const;
   // By a segment and `log_bytes`, with room left for `page_bytes` if they share its disk.
   [[nodiscard]] bool log_can_grow_by(std::uint64_t log_bytes, std::uint64_t page_bytes) const;
   [[nodiscard]] std::uint64_t log_room(bool grows) const;
@@ -108,6 +111,7 @@ class Space {
   std::atomic<std::uint64_t> free_for_log_ = 0;
   std::atomic<std::uint64_t> free_for_pages_ = 0;
   std::atomic<std::uint64_t> reclaimable_ = 0;
+  std::atomic<std::uint64_t> kept_for_backups_ = 0;
   std::atomic<std::uint64_t> room_wanted_ = 0;
   RecentDemand log_refused_;
   RecentDemand state_refused_;

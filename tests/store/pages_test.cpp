@@ -131,6 +131,40 @@ TEST(StoreSnapshots, Q3ABackupGivesWayOnAFullDisk) {
   rig.verify(held.back());
 }
 
+// The disk has less room than other views may keep.
+TEST(StoreSnapshots, AF5ABackupGetsNoCommitRefused) {
+  for (const PageId pages : {100, 150, 200}) {
+    SCOPED_TRACE(pages);
+    Rig rig(pages, roomy());
+    rig.disk.set_capacity(3 << 20);
+    for (PageId page = 0; page < pages; ++page) ASSERT_NO_FATAL_FAILURE(rewrite(rig, page));
+    std::vector<Snapshot> held;
+    for (int round = 0; round < 6; ++round) {
+      held.push_back(rig.store->newest().for_backup());
+      for (PageId page = 0; page < pages; ++page) ASSERT_NO_FATAL_FAILURE(rewrite(rig, page));
+    }
+    EXPECT_TRUE(held.front().expired());
+  }
+}
+
+TEST(StoreSnapshots, AF5ABackupOutlastsACommitThatCouldNeverFit) {
+  Rig rig(1, roomy());
+  rig.disk.set_capacity(3 << 20);
+  for (PageId page = 0; page < 200; ++page) rewrite(rig, page);
+  const Snapshot backup = rig.store->newest().for_backup();
+  for (PageId page = 0; page < 10; ++page) rewrite(rig, page);
+  rig.idle();
+  RedoBuilder huge;
+  const std::string value(6000, 'x');
+  for (PageId page = 200; page < 600; ++page) {
+    huge.put(object_id(page, 0), Kind::plain, std::as_bytes(std::span(value)));
+  }
+  EXPECT_EQ(rig.commit({{huge.finish()}}), Admission::disk_full);
+  rig.idle();
+  ASSERT_FALSE(backup.expired());
+  rig.verify(backup);
+}
+
 TEST(StoreSnapshots, N2AnOlderViewKeepsWhatItSharesWithAnotherUsersViews) {
   for (const PageId scale : {1, 10}) {
     StoreOptions options = StoreOptions::tiny();

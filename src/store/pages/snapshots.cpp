@@ -162,6 +162,29 @@ bool Snapshots::expire_oldest(bool spare_backups) {
   return true;
 }
 
+bool Snapshots::backup_is_expendable() const {
+  return !backups_.empty() && *backups_.begin() < current_;
+}
+
+bool Snapshots::can_expire_backup() const {
+  const std::lock_guard lock(mutex_);
+  return backup_is_expendable();
+}
+
+bool Snapshots::has_released() const {
+  const std::lock_guard lock(mutex_);
+  return !released_.empty();
+}
+
+bool Snapshots::expire_backup() {
+  const std::lock_guard lock(mutex_);
+  if (!released_.empty() || !backup_is_expendable()) return false;
+  const auto state = live_.find(*backups_.begin());
+  state->second.pin->expired = true;
+  release(state);
+  return true;
+}
+
 void Snapshots::unpin(CommitNumber commit) {
   const std::lock_guard lock(mutex_);
   if (const auto found = live_.find(commit); found != live_.end()) release(found);

@@ -34,6 +34,10 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
   bool expire_oldest(bool spare_backups);
   // Whether either of the last two has anything to give.
   [[nodiscard]] bool can_release() const;
+  // Ends the oldest backup's snapshot, unless take_released() has yet to give what another left.
+  bool expire_backup();
+  [[nodiscard]] bool can_expire_backup() const;
+  [[nodiscard]] bool has_released() const;
 
  private:
   friend Snapshot;
@@ -50,6 +54,7 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
   [[nodiscard]] double seen_by(
       std::span<const std::map<CommitNumber, Live>::iterator> states) const;
   [[nodiscard]] bool oldest_is_expendable() const;
+  [[nodiscard]] bool backup_is_expendable() const;
   void unpin(CommitNumber commit);
   void release(std::map<CommitNumber, Live>::iterator snapshot);
 
