@@ -47,7 +47,7 @@ net::Address address_for(const Folder& folder, const std::optional<std::string>&
 // The change holds whatever becomes of this, since a revocation must not wait for a repair.
 void archive_change(const std::string& folder) {
   try {
-    archive_accounts(folder);
+    archive_accounts(Directory(folder));
   } catch (const Error& error) {
     fmt::print(stderr,
                "strake: the change is made, but a restore will undo it until a server has archived "

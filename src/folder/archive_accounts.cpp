@@ -30,15 +30,22 @@ void link_archive(const Directory& database, const std::optional<std::filesystem
   }
 }
 
-void archive_accounts(const std::filesystem::path& database) {
-  const Directory directory(database);
-  if (!directory.contains(link_file)) return;
+void expect_archive(const Directory& database) {
+  if (!database.contains(link_file)) link_archive(database, "");
+}
+
+void archive_accounts(const Directory& database) {
+  if (!database.contains(link_file)) {
+    if (!Folder(database).is_unmigrated()) return;
+    throw DiskError("the earlier release did not record whether there is an archive, or where");
+  }
   // Of two commands, the later one reads the accounts later.
-  const PrivateFile link = lock_file(directory, link_file);
+  const PrivateFile link = lock_file(database, link_file);
   const std::string text = link.read();
-  const std::string prefix = link_prefix(directory);
+  const std::string prefix = link_prefix(database);
   if (!text.starts_with(prefix)) throw DiskError("this folder was copied, and not served since");
   const std::string path = text.substr(prefix.size());
+  if (path.empty()) throw DiskError("no server has reached the archive yet");
   const auto folder = Directory::find(path);
   if (!folder || !folder->contains(archive_end_name)) {
     throw DiskError(fmt::format("{} no longer has its files", path));

@@ -7,9 +7,11 @@ namespace strake {
 
 // Tells commands which of the archive's folders the database has, or that it has none.
 void link_archive(const Directory& database, const std::optional<std::filesystem::path>& folder);
+// Unless they know of one, tells them that it has an archive which has yet to be reached.
+void expect_archive(const Directory& database);
 
 // Durably gives the linked folder the present accounts. It refuses for a copy of a database.
-void archive_accounts(const std::filesystem::path& database);
+void archive_accounts(const Directory& database);
 
 // What that last wrote to one of the archive's folders, if anything.
 [[nodiscard]] std::optional<protocol::Credentials> archived_accounts(const Directory& folder);

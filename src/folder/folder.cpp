@@ -53,7 +53,7 @@ void write_accounts(const Directory& folder, std::string_view text) {
 std::optional<Directory> find_database(const fs::path& path) {
   try {
     auto found = fs::is_regular_file(path) ? std::nullopt : Directory::find(path);
-    return found && found->contains(keys_file) ? found : std::nullopt;
+    return found && Folder::is_in(*found) ? found : std::nullopt;
   } catch (const std::runtime_error& error) {
     throw WrongFolder(fmt::format("cannot look in {}: {}", path.string(), error.what()));
   }
@@ -156,9 +156,13 @@ void Folder::require_keys(const Directory& folder) {
   }
 }
 
-Folder::Folder(const fs::path& path)
-    : directory_(open_database(path)),
-      keys_(parse_file(path / keys_file, read(keys_file), parse_keys)) {}
+Folder::Folder(const fs::path& path) : Folder(open_database(path)) {}
+
+Folder::Folder(Directory database)
+    : directory_(std::move(database)),
+      keys_(parse_file(path() / keys_file, read(keys_file), parse_keys)) {}
+
+bool Folder::is_in(const Directory& folder) { return folder.contains(keys_file); }
 
 std::string Folder::read(const char* file) const {
   if (!directory_.contains(file)) report_missing(path() / file);

@@ -30,6 +30,8 @@ class Folder {
   static void require_keys(const Directory& folder);
   // Throws WrongFolder if there is no database.
   explicit Folder(const std::filesystem::path& path);
+  explicit Folder(Directory database);
+  [[nodiscard]] static bool is_in(const Directory& folder);
 
   [[nodiscard]] const std::filesystem::path& path() const { return directory_.path(); }
   // The folder that was opened, whatever has become of its path.

@@ -1,6 +1,7 @@
 #include "server/archiver.hpp"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <strake/errors.hpp>
 
 #include "folder/archive_accounts.hpp"
@@ -152,6 +153,7 @@ void Archiver::write(const Reading& reading) {
 void Archiver::survey() {
   survey_due_ = LeaseClock::now() + survey_interval;
   std::optional<std::string> problem = try_to_save();
+  if (!problem) problem = check_accounts();
   try {
     const auto gap =
         survey_->last_gap(state_->needed_from.value(), writer_->current_file().value());
@@ -166,6 +168,24 @@ void Archiver::survey() {
     problem = fmt::format("the archive may have a gap, as {}; take a new backup", error.what());
   }
   gate_.on_survey(std::move(problem));
+}
+
+// Commands write that file, but a restore stops if it is damaged. Returns the problem, if any.
+std::optional<std::string> Archiver::check_accounts() const {
+  try {
+    std::ignore = archived_accounts(writer_->folder());
+    return std::nullopt;
+  } catch (const Error& damage) {
+    try {
+      archive_accounts(folder_.directory());
+      std::ignore = archived_accounts(writer_->folder());
+      spdlog::warn("wrote the archive's accounts again, since {}", damage.what());
+      return std::nullopt;
+    } catch (const Error& error) {
+      return fmt::format("the archive's accounts are damaged, and cannot be written again: {}",
+                         error.what());
+    }
+  }
 }
 
 // Returns the problem, if there is one. It must not stop the archive, as the database's disk may

@@ -35,6 +35,7 @@ class Archiver {
   void read_credentials(bool surely);
   void write(const Reading& reading);
   void survey();
+  [[nodiscard]] std::optional<std::string> check_accounts() const;
   [[nodiscard]] std::optional<std::string> try_to_save();
 
   const std::filesystem::path archive_;

@@ -150,17 +150,21 @@ void serve(const ServeOptions& options) {
   spdlog::info("recovering");
   Store store(disk, fitted(options.store), net::random_number());
   try {
+    if (options.archive) {
+      expect_archive(folder.directory());
+    } else {
+      link_archive(folder.directory(), std::nullopt);
+    }
+  } catch (const DiskError& error) {
+    spdlog::warn("commands that change accounts are not told of the archive: {}", error.what());
+  }
+  try {
     if (options.archive && folder.is_unmigrated() && store.newest().commit() > 0) {
       ArchiveState::inherit(folder.directory(), store.history(), *options.archive);
     }
     folder.add_checksums();
   } catch (const DiskError& error) {
     spdlog::warn("the keys and accounts stay without checksums for now: {}", error.what());
-  }
-  try {
-    if (!options.archive) link_archive(folder.directory(), std::nullopt);
-  } catch (const DiskError& error) {
-    spdlog::warn("changes of accounts still go to the former archive: {}", error.what());
   }
   const auto stop = [&] {
     options.on_stopping(nullptr);

@@ -138,6 +138,22 @@ TEST_F(Credentials, Z2DamagedAccountsAreNotPassedOverAtTheLastCommit) {
   EXPECT_THAT(restore(), succeeds());
 }
 
+TEST_F(Credentials, AF3AServerMendsTheAccountsInItsArchiveOrReportsThem) {
+  std::ignore = server.add_user("leaver", "read-write");
+  ASSERT_THAT(run_strake({"user", "revoke", server.folder(), "leaver"}), succeeds());
+  const fs::path file = history_folder() / "accounts";
+  const std::string sound = read_file(file);
+  const fs::path obstacle = draft_of(file);
+  fs::create_directory(obstacle);
+  flip_byte(file, 100);
+  ASSERT_TRUE(reports(file));
+  fs::remove(obstacle);
+  ASSERT_TRUE(healthy());
+  EXPECT_TRUE(read_file(file) == sound);
+  ASSERT_THAT(restore(), succeeds());
+  EXPECT_THAT(run_strake({"user", "list", target}), prints(testing::Not(HasSubstr("leaver"))));
+}
+
 TEST_F(Credentials, E19ACopyHoldsNoSecretOfTheLiveServer) {
   server.stop();
   const Keys live = Folder(server.folder()).keys();
