@@ -109,7 +109,7 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
       }
       if (!read_file(*reader, reached, visit)) return;
     } catch (const Damage& damage) {
-      if (end_ && end_->is_torn_write(files[i], damage.frame().offset)) continue;
+      if (is_torn_write(files[i], damage.frame().offset)) continue;
       if (tolerate == Tolerate::nothing || i + 1 == files.size() ||
           !stands_alone(files[i + 1], reached.number)) {
         throw;
@@ -117,6 +117,13 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
     }
   }
   check_end(reader ? &*reader : nullptr, reached);
+}
+
+// In format 1 nothing says how far a file was forced, and the newest may end anywhere.
+bool ArchiveReader::is_torn_write(CommitNumber file, std::uint64_t offset) const {
+  if (end_) return end_->is_torn_write(file, offset);
+  return file == files_.back() &&
+         ends_unwritten(PrivateFile(folder_, archive_file_name(file), O_RDONLY), offset);
 }
 
 // Whether the file has all that follows commit `reached`, grants of ids included.

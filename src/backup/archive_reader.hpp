@@ -34,6 +34,7 @@ class ArchiveReader {
   [[nodiscard]] std::span<const CommitNumber> files_from(CommitNumber commit) const;
   void walk(std::span<const CommitNumber> files, CommitId& reached, Tolerate tolerate,
             const Visit& visit, const OnProgress& progress) const;
+  [[nodiscard]] bool is_torn_write(CommitNumber file, std::uint64_t offset) const;
   [[nodiscard]] bool stands_alone(CommitNumber file, CommitNumber reached) const;
   // `last` has read the newest file, unless that was torn before its first record.
   void check_end(const ArchiveFileReader* last, CommitId reached) const;

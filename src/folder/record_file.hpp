@@ -39,6 +39,10 @@ class Damage : public Corrupt {
   RecordPoint frame_;
 };
 
+// Whether the bad frame at `offset` runs into zeros that last from its start, or from the start of
+// a sector, to the file's end. A power cut leaves that if the size was stored before the bytes.
+[[nodiscard]] bool ends_unwritten(const PrivateFile& file, std::uint64_t offset);
+
 // Throws DiskError.
 class RecordWriter {
  public:

@@ -66,6 +66,49 @@ TEST_F(OldArchive, RestoresWhole) {
   EXPECT_THAT(run_at(url, {"get", "large"}), prints(testing::EndsWith("\n99999\n100000\n")));
 }
 
+// A power cut has left the file's new size, but not all of its blocks.
+TEST_F(OldArchive, AF7BlocksThatWereNeverWrittenAreItsEndAndRotIsNot) {
+  const Directory folder(fs::directory_iterator(archive)->path());
+  const fs::path file = folder.path() / archive_file_name(archived_files(folder).back());
+  const std::string sound = read_file(file);
+  write_file(file, sound + std::string(5000, '\0'));
+  EXPECT_THAT(run_strake({"verify", archive}), prints(HasSubstr("to commit 4")));
+  EXPECT_THAT(restore(), prints(HasSubstr("commit 4 ")));
+
+  const std::string torn = sound.substr(0, sound.size() / 2 / block_size * block_size);
+  write_file(file, torn);
+  const Ran cut_short = run_strake({"verify", archive});
+  ASSERT_THAT(cut_short, succeeds());
+  write_file(file, torn + std::string(sound.size() - torn.size(), '\0'));
+  EXPECT_THAT(run_strake({"verify", archive}), prints(cut_short.out));
+
+  for (const std::size_t rotten : {sound.size() / 2, sound.size() - 1}) {
+    write_file(file, sound + std::string(5000, '\0'));
+    flip_byte(file, rotten);
+    EXPECT_THAT(run_strake({"verify", archive}), fails(corrupt, file));
+  }
+}
+
+TEST_F(OldArchive, AF8ARevocationSaysSoUntilAServerHasReachedTheArchive) {
+  const auto warns = fails(Exit{}, "a restore will undo it");
+  for (const char* account : {"ann", "bob"}) {
+    EXPECT_THAT(run_strake({"user", "add", copy.path() / "database", account}), warns);
+  }
+  fs::rename(archive, copy.path() / "away");
+  serve("database");
+  server.stop();
+  EXPECT_THAT(run_strake({"user", "revoke", server.folder(), "ann"}), warns);
+
+  fs::rename(copy.path() / "away", archive);
+  server.start();
+  server.stop();
+  const Ran revoked = run_strake({"user", "revoke", server.folder(), "bob"});
+  EXPECT_EQ(revoked.err, "");
+  ASSERT_THAT(restore(), succeeds());
+  EXPECT_THAT(run_strake({"user", "list", copy.path() / "restored"}),
+              prints(testing::MatchesRegex("admin[^\n]*\n")));
+}
+
 TEST_F(OldArchive, CatchesUpAndCarriesOnAcrossTheUpgrade) {
   serve("database");
   put("upgraded");
