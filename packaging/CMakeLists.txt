@@ -9,7 +9,7 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${CMAKE_INSTALL_DATADI
 set(here ${CMAKE_CURRENT_SOURCE_DIR}/debian)
 get_target_property(soversion strake_shared SOVERSION)
 set(runtime libstrake${soversion})
-set(contact "The Strake project <maintainers@strake.example>")
+set(contact "The Strake project")  # It has no mail address.
 
 # What Debian's policy asks of every package, and of every program.
 function(install_compressed file folder component)

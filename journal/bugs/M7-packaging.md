@@ -14,4 +14,4 @@ with no `shlibs`. The maintainer scripts ignored `policy-rc.d`.
 built as `docs/install.md` says. They were not installed under systemd.
 
 **Cost.** A third package. Removing `strake` stops the service but no longer disables it, as is Debian's custom. The
-project has no mail address or licence, so the packages give a reserved example address, and say that no licence is stated.
+project has no mail address or licence, so the packages give no address ([AF9](AF9-invented-address.md)), and say that no licence is stated.
