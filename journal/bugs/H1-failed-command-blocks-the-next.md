@@ -16,7 +16,7 @@ no mark of another folder. It looks for the keys again once it has the lock.
 program. The first script was lost. The two `init_spares_*` tests show what must not be removed.
 
 **What was rejected.** A file that says "unfinished". It could outlive the command, and would then let `init` remove
-a database that had lost its keys. A restore or load that is killed has written data, so its folder is still left
-for the operator to remove.
+a database that had lost its keys. A restore or load that is killed is
+[another case](AF6-killed-restore-blocked-the-next.md).
 
 **Cost.** None.

@@ -95,7 +95,7 @@ void NewDatabase::finish(const protocol::Credentials& credentials) {
   flush();
   store_.draw_ids();
   store_.close();
-  for (const std::string& name : Folder::completing_files()) folder_.note(name);
+  for (const std::string& name : Folder::completing_files()) folder_.expect(name);
   Folder::complete(disk_.directory(), credentials);
   folder_.keep();
 }

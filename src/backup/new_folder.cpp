@@ -4,48 +4,119 @@
 #include <unistd.h>
 
 #include <ranges>
+#include <sstream>
 
 #include <fmt/core.h>
 
 #include "folder/errors.hpp"
 #include "folder/folder.hpp"
+#include "folder/kinds.hpp"
 
 namespace strake::backup {
 namespace {
 
 namespace fs = std::filesystem;
 
-// Only one command can make it, so no command tidies another's work away.
+// Its lock admits one command. After the heading, it lists each name before the command makes it.
 constexpr const char* marker = "unfinished";
+constexpr std::string_view heading = "A command of strake has not finished making these:\n";
 constexpr auto walk =
     fs::directory_options::follow_directory_symlink | fs::directory_options::skip_permission_denied;
 
-Directory open_empty(const fs::path& path) {
+[[noreturn]] void report_not_empty(const Directory& folder, const fs::path& name) {
+  throw WrongFolder(fmt::format("{} is not empty: it holds {}; choose a new folder",
+                                folder.path().string(), (folder.path() / name).string()));
+}
+
+Directory open_made(const fs::path& path) {
   make_folder(path);
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path, walk)) {
-    if (entry.is_directory()) continue;  // Such as a mount point.
-    throw WrongFolder(fmt::format("{} is not empty: it holds {}; choose a new folder",
-                                  path.string(), entry.path().string()));
-  }
   return Directory(path);
+}
+
+// Those of the `listed` that are there. Throws if any other file is. A part that has since become
+// another database's has a mark with another name.
+std::set<std::string> leftovers(const Directory& folder, const std::set<std::string>& listed) {
+  std::set<std::string> found;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder.path(), walk)) {
+    const std::string name = entry.path().lexically_relative(folder.path());
+    if (listed.contains(name) && !entry.is_symlink()) {
+      found.insert(name);
+    } else if (!entry.is_directory() && name != marker) {  // A folder may be a mount point.
+      report_not_empty(folder, name);
+    }
+  }
+  return found;
+}
+
+PrivateFile lock_marker(const Directory& folder) {
+  const bool found = folder.contains(marker);
+  if (!found) std::ignore = leftovers(folder, {});
+  PrivateFile file(folder, marker, O_RDWR | (found ? O_NOFOLLOW : O_CREAT | O_EXCL));
+  // The test fails where there are no locks, and so no way to tell that a command has ended.
+  if ((found && file.locked_elsewhere()) || !file.try_lock() || !file.is_at(folder)) {
+    throw WrongFolder(
+        fmt::format("{} is not empty: another command is filling it", folder.path().string()));
+  }
+  return file;
+}
+
+std::set<std::string> listed_in(const PrivateFile& list, const Directory& folder) {
+  const std::string text = list.read();
+  if (text.empty()) return {};
+  if (!text.starts_with(heading)) report_not_empty(folder, marker);
+  // The list may outlast the last step.
+  if (Folder::is_in(folder) || folder.contains(manifest_name)) return {};
+  std::set<std::string> names;
+  std::istringstream lines(text.substr(heading.size()));
+  for (std::string name; std::getline(lines, name);) names.insert(name);
+  return names;
+}
+
+// A folder sorts before what it holds, and stays if others have put anything in it.
+void remove_each(const Directory& folder, const std::set<std::string>& names) {
+  for (const std::string& name : std::views::reverse(names)) {
+    if (unlinkat(folder.descriptor(), name.c_str(), 0) != 0) {
+      unlinkat(folder.descriptor(), name.c_str(), AT_REMOVEDIR);
+    }
+  }
 }
 
 }  // namespace
 
 NewFolder::NewFolder(const fs::path& path)
-    : made_folder_(!fs::is_directory(path)), directory_(open_empty(path)) {
-  const PrivateFile claim(directory_, marker, O_WRONLY | O_CREAT | O_EXCL);
+    : made_folder_(!fs::is_directory(path)),
+      directory_(open_made(path)),
+      marker_(lock_marker(directory_)) {
+  remove_each(directory_, leftovers(directory_, listed_in(marker_, directory_)));
+  std::ignore = leftovers(directory_, {});  // In case any would not go.
+  marker_.truncate(0);
 }
 
 RecordWriter NewFolder::make_file(const std::string& name, FileKind kind) {
+  announce(name);
   RecordWriter file(directory_, name, kind);
   note(name);
   return file;
 }
 
+void NewFolder::announce(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  const std::string line = fmt::format("{}{}\n", listed_bytes_ == 0 ? heading : "", name);
+  try {
+    marker_.write(line, listed_bytes_);
+    listed_bytes_ += line.size();
+  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): what is not listed is not removed.
+  }
+}
+
 void NewFolder::note(const std::string& name) {
   const std::scoped_lock lock(mutex_);
   made_.insert(name);
+}
+
+void NewFolder::expect(const std::string& name) {
+  announce(name);
+  note(name);
 }
 
 void NewFolder::keep() {
@@ -55,29 +126,26 @@ void NewFolder::keep() {
 
 NewFolder::~NewFolder() {
   if (kept_) return;
-  // A folder sorts before what it holds, and stays if others have put anything in it.
-  for (const std::string& name : std::views::reverse(made_)) {
-    if (unlinkat(directory_.descriptor(), name.c_str(), 0) != 0) {
-      unlinkat(directory_.descriptor(), name.c_str(), AT_REMOVEDIR);
-    }
-  }
+  remove_each(directory_, made_);
   unlinkat(directory_.descriptor(), marker, 0);
   if (made_folder_) rmdir(path().c_str());
 }
 
 void NewDisk::make_folder(const std::string& folder) {
-  if (!directory().contains(folder)) folder_.note(folder);
+  if (!directory().contains(folder)) folder_.expect(folder);
+  for (const std::string& name : Ballast::names()) folder_.expect(fs::path(folder) / name);
   PosixDisk::make_folder(folder);
-  for (const std::string& name : Ballast::names()) folder_.note(fs::path(folder) / name);
 }
 
 std::unique_ptr<File> NewDisk::create(const std::string& name) {
+  folder_.announce(name);
   auto file = PosixDisk::create(name);
   if (file) folder_.note(name);
   return file;
 }
 
 bool NewDisk::rename(const std::string& from, const std::string& to) {
+  folder_.announce(to);
   const bool renamed = PosixDisk::rename(from, to);
   if (renamed) folder_.note(to);
   return renamed;

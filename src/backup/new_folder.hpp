@@ -9,10 +9,12 @@
 namespace strake::backup {
 
 // A folder that a command is filling. Unless it is kept, what the command made there goes with
-// this object, and nothing else does. Thread-safe.
+// this object, or, if it is killed, with the next one for that folder. Nothing else does.
+// Thread-safe.
 class NewFolder {
  public:
-  // Makes it if need be. Throws WrongFolder if it holds any file, or another command is filling it.
+  // Makes it if need be. Throws WrongFolder if it holds any other file, or another command is
+  // filling it.
   explicit NewFolder(const std::filesystem::path& path);
   NewFolder(const NewFolder&) = delete;
   NewFolder& operator=(const NewFolder&) = delete;
@@ -21,14 +23,20 @@ class NewFolder {
   [[nodiscard]] const std::filesystem::path& path() const { return directory_.path(); }
   [[nodiscard]] const Directory& directory() const { return directory_; }
   [[nodiscard]] RecordWriter make_file(const std::string& name, FileKind kind);
-  // The command has made a file or a folder, whose `name` is relative to this one.
+  // The command is about to make a file or a folder, whose `name` is relative to this one.
+  void announce(const std::string& name);
+  // It has made that.
   void note(const std::string& name);
+  // Both, for one that it may make without telling.
+  void expect(const std::string& name);
   void keep();
 
  private:
   bool made_folder_;
   Directory directory_;
-  std::mutex mutex_;  // Guards `made_`.
+  PrivateFile marker_;
+  std::mutex mutex_;  // Guards the next two.
+  std::uint64_t listed_bytes_ = 0;
   std::set<std::string> made_;
   bool kept_ = false;
 };

@@ -166,6 +166,53 @@ TEST_F(Backup, RestoreThatIsKilledCannotBeServed) {
   EXPECT_THAT(run_strake({"verify", target}), fails(wrong_folder, "no database"));
 }
 
+// A restore that waits for good at a pipe, once it has made its store.
+class StalledRestore : public Backup {
+ public:
+  void SetUp() override {
+    ASSERT_THAT(ask({"backup", backup}), succeeds());
+    const fs::path piped = scratch.path() / "piped";
+    fs::create_directory(piped);
+    fs::copy(backup / "manifest", piped);
+    ASSERT_THAT(run({"mkfifo", piped / "pages-000000"}), succeeds());
+    restoring.emplace(strake_command({"restore", piped, target}));
+    ASSERT_TRUE(eventually([&] { return fs::exists(target / "state/root"); }));
+  }
+
+  [[nodiscard]] Ran try_again() const { return run_strake({"restore", backup, target}); }
+
+  std::optional<Process> restoring;
+};
+
+TEST_F(StalledRestore, AF6IsClearedAwayByTheNextOnceItIsKilled) {
+  EXPECT_THAT(try_again(), fails(wrong_folder, "another command"));
+  restoring.reset();
+  write_file(target / "log/note", "mine");
+  EXPECT_THAT(try_again(), fails(wrong_folder, "log/note"));
+  EXPECT_TRUE(fs::exists(target / "state/root"));
+  fs::remove(target / "log/note");
+  ASSERT_THAT(try_again(), succeeds());
+  EXPECT_THAT(run_strake({"verify", target}), prints(StartsWith("ok: a database")));
+}
+
+TEST_F(StalledRestore, AF6WhatWasFinishedIsNeverClearedAway) {
+  restoring.reset();
+  const std::string list = read_file(target / "unfinished");
+  for (const std::string last : {"keys.json", "manifest"}) {
+    write_file(target / last, "whole");
+    write_file(target / "unfinished", list + last + '\n');
+    EXPECT_THAT(try_again(), fails(wrong_folder, "not empty"));
+    EXPECT_TRUE(fs::remove(target / last));
+  }
+}
+
+TEST_F(Backup, AF6AUsersFileIsNotTakenForAListOfLeftovers) {
+  fs::create_directory(backup);
+  write_file(backup / "unfinished", "unfinished\n");
+  EXPECT_THAT(ask({"backup", backup}), fails(wrong_folder, "not empty"));
+  EXPECT_EQ(read_file(backup / "unfinished"), "unfinished\n");
+}
+
 TEST_F(Backup, E6RestoreThatFailsRemovesOnlyWhatItMade) {
   ASSERT_THAT(ask({"backup", backup}), succeeds());
   // It waits at a pipe, and fails once that has been opened and closed.
