@@ -48,7 +48,8 @@ void NewDatabase::admit(std::span<const Redo> parts) {
     alarm_.rethrow_if_sounded();
     switch (store_.admit(parts)) {
       case Admission::granted: return;
-      case Admission::later: continue;
+      case Admission::later:
+      case Admission::page_awaited: continue;
       case Admission::page_too_large: throw LimitExceeded("a page is larger than any can be");
       case Admission::page_damaged: throw Corrupt(store_.status().damage);
       case Admission::disk_full:

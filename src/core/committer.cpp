@@ -39,12 +39,6 @@ bool is_one_part(const Transaction& transaction) {
   return transaction.phase != Phase::running && transaction.parts.empty();
 }
 
-Admission admit(Store& store, std::span<const Redo> parts) {
-  Admission admission = Admission::granted;
-  for (const Redo& part : parts) admission = std::max(admission, store.vouch_for(part));
-  return admission == Admission::granted ? store.admit(parts) : admission;
-}
-
 }  // namespace
 
 Committer::Committer(const Settings& settings, Store& store, Host& host, Sessions& sessions,
@@ -133,7 +127,8 @@ bool Committer::upload(Transaction& transaction, Redo part, Time now) {
                           static_cast<std::int64_t>(limits::redo_part);
   transaction.next_part_due =
       std::min(std::max(transaction.next_part_due, now) + earned, now + settings_.upload_pace);
-  std::ignore = store_.vouch_for(part);  // So that any read is under way by its turn.
+  // So that any read is under way by its turn.
+  std::ignore = store_.vouch_for(part, transaction.vouchers);
   if (part.size() > 0) transactions_.add_part(transaction, std::move(part));
   return true;
 }
@@ -215,6 +210,38 @@ bool Committer::ready(Transaction& transaction, Time now) {
          settled;
 }
 
+Duration Committer::pause_for(const Transaction& transaction) const {
+  const auto pages = static_cast<std::int64_t>(transaction.lock_count());
+  return std::min<Duration>(settings_.retry_per_page * pages, refusal_period / 2);
+}
+
+// One that waits for a reader holds nobody back, since it might be that reader.
+bool Committer::is_behind_a_measurement(const Transaction& transaction) {
+  boost::unordered::erase_if(measured_for_, [&](const auto& entry) {
+    const Transaction* first = transactions_.find(entry.second);
+    return first == nullptr || first->phase == Phase::logged || LockTable::blocked(*first);
+  });
+  return !measured_for_.empty() && std::ranges::any_of(transaction.pages, [&](PageId page) {
+    const std::uint64_t* first = find_in(measured_for_, page);
+    return first != nullptr && *first < transaction.id();
+  });
+}
+
+Admission Committer::admit(Transaction& transaction) {
+  Admission admission = Admission::granted;
+  for (const Redo& part : transaction.parts) {
+    admission = std::max(admission, store_.vouch_for(part, transaction.vouchers));
+  }
+  if (admission != Admission::granted) return admission;
+  if (is_behind_a_measurement(transaction)) return Admission::page_awaited;
+  admission = store_.admit(transaction.parts);
+  if (admission != Admission::page_awaited) return admission;
+  for (const Redo& part : transaction.parts) {
+    for (const PageId page : store_.unmeasured(part)) measured_for_[page] = transaction.id();
+  }
+  return admission;
+}
+
 bool Committer::enter_log(Transaction& transaction, Time now) {
   Session& session = *sessions_.find(transaction.session);
   const std::uint64_t sequence = transaction.commit_id.sequence;
@@ -228,9 +255,13 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
     if (!failure) failure = claims_.obstacle(session.id, redo.page, redo.changed());
   });
   if (!failure) {
-    const Admission admission =
-        now < opens_at_ ? Admission::later : admit(store_, transaction.parts);
+    const Admission admission = now < opens_at_ ? Admission::later : admit(transaction);
     if (admission == Admission::later) return false;
+    if (admission == Admission::page_awaited) {
+      probe<"commit waits for its page">();
+      transactions_.wake_at(transaction.id(), now + admission_retry + pause_for(transaction));
+      return true;
+    }
     if (admission != Admission::granted) failure = failure_for(admission);
   }
   if (failure) {
@@ -255,13 +286,10 @@ void Committer::admit_from(Queue& queue, Time now) {
     const std::uint64_t id = queue.front().transaction;
     Transaction* transaction = transactions_.find(id);
     if (transaction != nullptr && ready(*transaction, now) && !enter_log(*transaction, now)) {
-      const auto pages = static_cast<std::int64_t>(transaction->lock_count());
-      const Duration pause =
-          std::min<Duration>(settings_.retry_per_page * pages, refusal_period / 2);
-      if (&queue == &large_) next_large_admission_ = now + pause;
+      if (&queue == &large_) next_large_admission_ = now + pause_for(*transaction);
       return;
     }
-    // A late answer may have given it a reader to outwait. If so, it queues again afterwards.
+    // It may await a page, or a reader that a late answer gave it. It queues again afterwards.
     if (Transaction* survivor = transactions_.find(id)) survivor->throttled = false;
   }
 }

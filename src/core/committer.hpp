@@ -16,7 +16,8 @@ namespace strake::core {
 // 4. Once that is forced it becomes visible, its C locks go and it is acknowledged.
 //
 // Commits that the store cannot take yet wait in two queues. Those of one part pass the large ones,
-// until a large one has had its turn for a while and still finds no room.
+// until a large one has had its turn for a while and still finds no room. One that waits for a
+// page of its own is in neither queue, and asks again by itself.
 class Committer {
  public:
   Committer(const Settings& settings, Store& store, Host& host, Sessions& sessions,
@@ -67,7 +68,11 @@ class Committer {
   [[nodiscard]] bool make_room(const Transaction& transaction, std::size_t bytes, Time now);
   [[nodiscard]] bool small_may_pass(Time now) const;
   [[nodiscard]] bool ready(Transaction& transaction, Time now);
-  // Says whether the transaction has stopped waiting for the store.
+  // Between two tries at admission.
+  [[nodiscard]] Duration pause_for(const Transaction& transaction) const;
+  [[nodiscard]] bool is_behind_a_measurement(const Transaction& transaction);
+  [[nodiscard]] Admission admit(Transaction& transaction);
+  // Says whether the transaction has stopped waiting for room in the store.
   bool enter_log(Transaction& transaction, Time now);
   void admit_throttled(Time now);
   void admit_from(Queue& queue, Time now);
@@ -91,6 +96,9 @@ class Committer {
   DeferredReplies deferred_{sessions_};
   Queue small_;
   Queue large_;
+  // The oldest commit that waits for each nearly full page to be measured. Younger ones do not pass
+  // it there, or the measurement might never hold.
+  HashMap<PageId, std::uint64_t> measured_for_;
   Time large_logged_;  // When a part of a large commit was last forced.
   Time next_admission_;
   Time next_large_admission_;

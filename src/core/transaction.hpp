@@ -5,6 +5,7 @@
 
 #include "core/lock_table.hpp"
 #include "core/session.hpp"
+#include "store/vouchers.hpp"
 
 namespace strake::core {
 
@@ -80,6 +81,7 @@ struct Transaction : Locker {
   TransactionId commit_id;
   MessageNumber commit_request = 0;
   bool throttled = false;
+  Vouchers vouchers;
 
   template <class Each>
   void for_each_page(Each each) const {

@@ -360,13 +360,21 @@ Admission Store::admit(std::span<const Redo> parts) {
 
 bool Store::is_damaged(PageId page) const { return state_->contents.index.damage().has(page); }
 
-Admission Store::vouch_for(const Redo& part) {
+Admission Store::vouch_for(const Redo& part, Vouchers& vouchers) {
   Admission admission = Admission::granted;
   for (const PageRedo& redo : part.pages()) {
     if (!redo.needs_image) continue;
-    admission = std::max(admission, state_->contents.builder.vouch_for(redo.page));
+    admission = std::max(admission, state_->contents.builder.vouch_for(redo.page, vouchers));
   }
   return admission;
+}
+
+std::vector<PageId> Store::unmeasured(const Redo& part) {
+  std::vector<PageId> pages;
+  for (const PageRedo& redo : part.pages()) {
+    if (state_->contents.page_limit.check(redo) != Admission::granted) pages.push_back(redo.page);
+  }
+  return pages;
 }
 
 LogPosition Store::append_part(const TransactionId& id, Redo part) {

@@ -10,6 +10,7 @@
 #include "store/disk_state.hpp"
 #include "store/log_excerpt.hpp"
 #include "store/options.hpp"
+#include "store/vouchers.hpp"
 
 namespace strake {
 
@@ -61,8 +62,9 @@ struct Forced {
 };
 
 enum class Admission : std::uint8_t {
-  granted,  // Room is reserved: append all of the parts.
-  later,    // The log or the cleaner is behind.
+  granted,       // Room is reserved: append all of the parts.
+  later,         // The log or the cleaner is behind.
+  page_awaited,  // A page of its own must first be read or measured. Other commits need not wait.
   disk_full,
   page_too_large,  // A page might outgrow limits::spilled_page.
   page_damaged,    // What it writes could not be read.
@@ -121,7 +123,9 @@ class Store {
   [[nodiscard]] Admission admit(std::span<const Redo> parts);
   // Whether what the part writes could be read. It may have to read a page first, which it leaves
   // to maintain(). So it is best asked early, and again before admit().
-  [[nodiscard]] Admission vouch_for(const Redo& part);
+  [[nodiscard]] Admission vouch_for(const Redo& part, Vouchers& vouchers);
+  // The part's pages that admit() waits to have measured. Any commit to one begins that anew.
+  [[nodiscard]] std::vector<PageId> unmeasured(const Redo& part);
   // As far as is known. No I/O.
   [[nodiscard]] bool is_damaged(PageId page) const;
   LogPosition append_part(const TransactionId& id, Redo part);

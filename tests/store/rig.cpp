@@ -102,7 +102,7 @@ Admission Rig::try_append(const Transaction& transaction) {
 Admission Rig::append(const Transaction& transaction) {
   for (int tries = 0; tries < patience; ++tries) {
     const Admission admission = try_append(transaction);
-    if (admission != Admission::later) return admission;
+    if (admission != Admission::later && admission != Admission::page_awaited) return admission;
     flush();
     store->maintain();
   }

@@ -92,14 +92,16 @@ TEST_F(StoreBadImage, W5APatchIsNotVouchedFor) {
   RedoBuilder redo;
   redo.patch(second, 0, std::as_bytes(std::span(doomed)).first(2));
   const Redo patch = redo.finish();
-  EXPECT_EQ(rig.store->vouch_for(patch), Admission::later);
+  Vouchers vouchers;
+  EXPECT_EQ(rig.store->vouch_for(patch, vouchers), Admission::page_awaited);
   rig.store->maintain();
-  EXPECT_EQ(rig.store->vouch_for(patch), Admission::page_damaged);
+  EXPECT_EQ(rig.store->vouch_for(patch, vouchers), Admission::page_damaged);
 
   set_bad(false);
-  EXPECT_EQ(rig.store->vouch_for(patch), Admission::later);
+  vouchers.clear();
+  EXPECT_EQ(rig.store->vouch_for(patch, vouchers), Admission::page_awaited);
   rig.store->maintain();
-  EXPECT_EQ(rig.store->vouch_for(patch), Admission::granted);
+  EXPECT_EQ(rig.store->vouch_for(patch, vouchers), Admission::granted);
 }
 
 TEST_F(StoreBadImage, E23NothingIsLostIfTheErrorPasses) {

@@ -189,54 +189,62 @@ void PageBuilder::refresh(PageId id) {
   }
 }
 
-void PageBuilder::postpone_refresh(PageId id) {
+void PageBuilder::postpone_refresh(PageId id) { order_read(id); }
+
+Voucher PageBuilder::order_read(PageId id) {
   const std::lock_guard lock(mutex_);
-  postponed_.insert(id);
+  Voucher& voucher = postponed_[id];
+  if (!voucher) voucher = std::make_shared<std::atomic<Finding>>(Finding::none_yet);
+  return voucher;
+}
+
+std::map<PageId, Voucher> PageBuilder::begin_reads() {
+  constexpr std::size_t pages_per_step = 32;
+  std::map<PageId, Voucher> begun;
+  const std::lock_guard lock(mutex_);
+  auto next = postponed_.upper_bound(last_begun_);
+  for (auto left = postponed_.size(); left > 0 && begun.size() < pages_per_step; --left) {
+    if (next == postponed_.end()) next = postponed_.begin();
+    const auto page = next++;
+    if (!reading_.insert(page->first).second) continue;
+    last_begun_ = page->first;
+    begun.insert(postponed_.extract(page));
+  }
+  return begun;
 }
 
 bool PageBuilder::refresh_postponed() {
-  constexpr std::size_t pages_per_step = 32;
-  std::vector<PageId> pages;
-  {
-    const std::lock_guard lock(mutex_);
-    while (!postponed_.empty() && pages.size() < pages_per_step) {
-      pages.push_back(postponed_.extract(postponed_.begin()).value());
-    }
-  }
+  const std::map<PageId, Voucher> pages = begin_reads();
+  if (pages.empty()) return false;
   std::vector<Recipe> recipes;
+  std::set<PageId> listed;
   recipes.reserve(pages.size());
-  for (const PageId id : pages) recipes.push_back(*newest_recipe(id));
-  std::set<PageId> whole;
+  for (const auto& [id, voucher] : pages) {
+    if (index_.damage().has(id)) listed.insert(id);
+    recipes.push_back(*newest_recipe(id));
+  }
   for (const Image& image : build(std::move(recipes))) {
     index_.remember(image);
-    if (image.page.whole()) whole.insert(image.id);
+    const Finding if_whole = listed.contains(image.id) ? Finding::healed : Finding::whole;
+    *pages.at(image.id) = image.page.whole() ? if_whole : Finding::damaged;
   }
   const std::lock_guard lock(mutex_);
-  for (const PageId id : pages) {
-    const auto awaited = vouched_.find(id);
-    if (awaited == vouched_.end()) continue;
-    const bool damaged = !whole.contains(id) && index_.damage().has(id);
-    awaited->second = damaged ? Admission::page_damaged : Admission::granted;
+  for (const auto& [id, voucher] : pages) {
+    reading_.erase(id);
+    if (*voucher == Finding::none_yet) *voucher = Finding::replaced;
   }
-  return !pages.empty();
+  return true;
 }
 
-Admission PageBuilder::vouch_for(PageId id) {
-  // Commits that are aborted leave theirs behind. One commit's pages are far fewer than this.
-  constexpr std::size_t most_vouched = 1 << 22;
+Admission PageBuilder::vouch_for(PageId id, Vouchers& vouchers) {
   if (index_.in_memory(id)) return Admission::granted;
-  const std::lock_guard lock(mutex_);
-  if (vouched_.size() > most_vouched) vouched_.clear();
-  const auto [entry, added] = vouched_.try_emplace(id, Admission::later);
-  if (added) postponed_.insert(id);
-  const Admission admission = entry->second;
-  if (admission == Admission::page_damaged) vouched_.erase(entry);
-  return admission;
-}
-
-void PageBuilder::stop_vouching(PageId id) {
-  const std::lock_guard lock(mutex_);
-  vouched_.erase(id);
+  Voucher& voucher = vouchers[id];
+  if (!voucher || *voucher == Finding::replaced) voucher = order_read(id);
+  const Finding finding = *voucher;
+  if (finding == Finding::none_yet || finding == Finding::replaced) return Admission::page_awaited;
+  const bool damaged =
+      finding == Finding::damaged || (finding == Finding::whole && index_.damage().has(id));
+  return damaged ? Admission::page_damaged : Admission::granted;
 }
 
 }  // namespace strake::storage

@@ -1,4 +1,5 @@
 #pragma once
+#include <map>
 #include <set>
 
 #include "store/pages/page_index.hpp"
@@ -29,11 +30,9 @@ class PageBuilder {
   void refresh(PageId id);
   void postpone_refresh(PageId id);
   bool refresh_postponed();
-  // Whether the page's newest version has just been seen to be whole. If that takes a read, it is
-  // left for refresh_postponed(), and the answer is `later`.
-  [[nodiscard]] Admission vouch_for(PageId id);
-  // The next vouch_for() will look again.
-  void stop_vouching(PageId id);
+  // Whether the page's newest version is in memory, or has been read whole for this commit and not
+  // found damaged since. The read is left for refresh_postponed().
+  [[nodiscard]] Admission vouch_for(PageId id, Vouchers& vouchers);
 
  private:
   [[nodiscard]] Recipe recipe_in(const Snapshot& state, PageId id, Use use);
@@ -50,16 +49,19 @@ class PageBuilder {
   // As much of the page as can be had now that its damaged image has been tried again.
   [[nodiscard]] Page try_to_mend(PageId id, Page page);
   [[nodiscard]] std::optional<Recipe> newest_recipe(PageId id);
+  // Says what a read that has yet to begin will show.
+  Voucher order_read(PageId id);
+  // Pages take turns, and one that is being read waits, so that a slow read keeps only one thread.
+  [[nodiscard]] std::map<PageId, Voucher> begin_reads();
 
   PageIndex& index_;
   PageFile& file_;
   const KeptLog& log_;
   const FileOf file_of_;
-  std::mutex mutex_;  // Guards the next two.
-  std::set<PageId> postponed_;
-  // The pages that commits wait for, and what reading each has shown. The cache might not keep
-  // them.
-  std::map<PageId, Admission> vouched_;
+  std::mutex mutex_;  // Guards the next three.
+  std::map<PageId, Voucher> postponed_;
+  std::set<PageId> reading_;
+  PageId last_begun_ = 0;
 };
 
 }  // namespace strake::storage

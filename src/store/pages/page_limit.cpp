@@ -22,7 +22,7 @@ Admission PageLimit::check(const PageRedo& redo) {
   const auto size = index_.measured_size(redo.page);
   if (size.value_or(0) + redo.growth > limit) return check_by_trial(redo);
   if (!size) builder_.postpone_refresh(redo.page);
-  return size && *size + growth <= limit ? Admission::granted : Admission::later;
+  return size && *size + growth <= limit ? Admission::granted : Admission::page_awaited;
 }
 
 // The commit has locked its objects, so others that are admitted cannot alter what it adds.
@@ -35,11 +35,11 @@ Admission PageLimit::check_by_trial(const PageRedo& redo) {
   if (trial == nullptr || trial->version != newest) {
     if (!wanted_.contains(key)) wanted_[key] = Buffer::copy(redo.records);
     has_trials_ = true;
-    return Admission::later;
+    return Admission::page_awaited;
   }
   if (trial->after <= trial->before) return Admission::granted;
   if (trial->after <= limit) {
-    return trial->after + others <= limit ? Admission::granted : Admission::later;
+    return trial->after + others <= limit ? Admission::granted : Admission::page_awaited;
   }
   trials_.erase(key);
   return Admission::page_too_large;
@@ -48,20 +48,27 @@ Admission PageLimit::check_by_trial(const PageRedo& redo) {
 bool PageLimit::run_trials() {
   if (!has_trials_) return false;
   std::unique_lock lock(mutex_);
-  if (wanted_.empty()) return false;
-  const auto [key, records] = *wanted_.begin();
+  const auto next = std::ranges::find_if(
+      wanted_, [&](const auto& wanted) { return !on_trial_.contains(wanted.first.first); });
+  if (next == wanted_.end()) return false;
+  const auto [key, records] = *next;
+  on_trial_.insert(key.first);
   lock.unlock();
 
   const CommitNumber newest = index_.head(key.first).newest;
   const auto recipe = index_.recipe(key.first, newest, Use::no);
   const std::vector<Image> images = recipe ? builder_.build({*recipe}) : std::vector<Image>();
-  if (images.empty()) return true;  // A later version has replaced it.
-  const Page& before = images.front().page;
-  const std::size_t after = apply_redo(before, std::array{records.bytes()}).size();
+  std::optional<Trial> trial;  // None if a later version has replaced it.
+  if (!images.empty()) {
+    const Page& before = images.front().page;
+    trial = {newest, before.size(), apply_redo(before, std::array{records.bytes()}).size()};
+  }
 
   lock.lock();
+  on_trial_.erase(key.first);
+  if (!trial) return true;
   wanted_.erase(key);
-  trials_[key] = {newest, before.size(), after};
+  trials_[key] = *trial;
   return true;
 }
 
@@ -79,7 +86,6 @@ void PageLimit::admit(const Redo& part) {
   std::uint64_t sum = 0;
   for (const PageRedo& redo : part.pages()) {
     admitted(redo.page) += redo.growth;
-    if (redo.needs_image) builder_.stop_vouching(redo.page);
     sum += redo.growth;
   }
   total_ += sum;

@@ -41,7 +41,8 @@ class PageLimit {
   PageBuilder& builder_;
   std::array<std::atomic<std::uint64_t>, 4093> admitted_{};
   std::atomic<std::uint64_t> total_ = 0;
-  std::mutex mutex_;  // Guards the next two.
+  std::mutex mutex_;           // Guards the next three.
+  std::set<PageId> on_trial_;  // So that a slow read keeps only one thread.
   std::map<TrialKey, Buffer> wanted_;
   std::map<TrialKey, Trial> trials_;  // Until the page's next commit is admitted.
   std::atomic<bool> has_trials_ = false;

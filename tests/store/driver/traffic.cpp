@@ -49,7 +49,8 @@ class Host {
     for (;;) {
       const Admission admission = store_.admit({&redo, 1});
       if (admission == Admission::granted) break;
-      check(admission == Admission::later, "the disk has room");
+      check(admission == Admission::later || admission == Admission::page_awaited,
+            "the disk has room");
       std::this_thread::sleep_for(200us);
     }
     ++commit_;

@@ -1,0 +1,24 @@
+#pragma once
+#include <atomic>
+#include <memory>
+
+#include "base/containers.hpp"
+#include "model/address.hpp"
+
+namespace strake {
+
+// What a read of a page has shown.
+enum class Finding : std::uint8_t {
+  none_yet,
+  replaced,  // Nothing, since a later version took the place of the one to be read.
+  whole,
+  healed,  // Whole, though it was listed as damaged.
+  damaged,
+};
+using Voucher = std::shared_ptr<std::atomic<Finding>>;
+
+// The reads that the store makes for one commit, of pages that it lacks in memory. The cache might
+// not keep those. They end with that commit, since a page may rot before the next.
+using Vouchers = HashMap<PageId, Voucher>;
+
+}  // namespace strake
