@@ -6,7 +6,6 @@
 #include <fmt/format.h>
 #include <strake/errors.hpp>
 
-#include "client/baseline.hpp"
 #include "model/limits.hpp"
 
 namespace strake::client {
@@ -67,7 +66,7 @@ bool WriteSet::covers(PageId page) const {
 }
 
 const WriteSet::Write* WriteSet::find(ObjectId id) const {
-  if (const auto* then = reading_at_ != nullptr ? reading_at_->replaced(id) : nullptr) {
+  if (const auto* then = reading_at_ ? replaced_.at(*reading_at_, id) : nullptr) {
     if (then->has_value()) return &**then;
     return covers(page_of(id)) ? &absent : nullptr;
   }
@@ -133,10 +132,7 @@ bool WriteSet::exempt(std::size_t bytes) {
 }
 
 void WriteSet::tell_baselines(ObjectId id, const Write* replaced) {
-  for (Baseline* baseline : baselines_) {
-    baseline->replaced_[page_of(id)].try_emplace(
-        serial_of(id), replaced != nullptr ? std::optional(*replaced) : std::nullopt);
-  }
+  replaced_.note(id, [&] { return replaced != nullptr ? std::optional(*replaced) : std::nullopt; });
 }
 
 void WriteSet::roll_back(std::size_t mark) {
@@ -164,18 +160,20 @@ std::ptrdiff_t WriteSet::growth(PageId page) const {
 
 Page WriteSet::overlay(PageId page, Page committed) const {
   const PageWrites* found = find_in(pages_, page);
-  const auto* then = reading_at_ != nullptr ? find_in(reading_at_->replaced_, page) : nullptr;
-  if (found == nullptr && then == nullptr) return committed;
+  const bool changed = reading_at_ && replaced_.changed_since(*reading_at_, page);
+  if (found == nullptr && !changed) return committed;
   std::vector<const Write*> writes;
   if (found != nullptr) {
     for (const Write& write : found->writes) {
-      if (then == nullptr || !then->contains(write.serial)) writes.push_back(&write);
+      if (!changed || replaced_.at(*reading_at_, object_id(page, write.serial)) == nullptr) {
+        writes.push_back(&write);
+      }
     }
   }
-  if (then != nullptr) {
-    for (const auto& [serial, write] : *then) {
+  if (changed) {
+    replaced_.for_each_at(*reading_at_, page, [&](const std::optional<Write>& write) {
       if (write) writes.push_back(&*write);
-    }
+    });
     std::ranges::sort(writes, {}, &Write::serial);
   }
   ObjectSet written;

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/containers.hpp"
+#include "client/replacements.hpp"
 #include "model/redo.hpp"
 
 namespace strake::client {
@@ -56,7 +57,7 @@ class WriteSet {
   void roll_back(std::size_t mark);
   void forget_marks() { undo_.clear(); }
 
-  [[nodiscard]] bool empty() const { return pages_.empty() && reading_at_ == nullptr; }
+  [[nodiscard]] bool empty() const { return pages_.empty() && !reading_at_; }
   // What the writes add to the page's size.
   [[nodiscard]] std::ptrdiff_t growth(PageId page) const;
   [[nodiscard]] Page overlay(PageId page, Page committed) const;
@@ -82,11 +83,14 @@ class WriteSet {
     std::optional<Write> earlier;
   };
 
+  using Replaced = Replacements<std::optional<Write>>;  // Nothing for the committed version.
+  using Moment = Replaced::Moment;
+
   void tell_baselines(ObjectId id, const Write* replaced);
 
   HashMap<PageId, PageWrites> pages_;
-  std::vector<Baseline*> baselines_;
-  const Baseline* reading_at_ = nullptr;  // What find() and overlay() answer for, if not now.
+  Replaced replaced_;
+  std::optional<Moment> reading_at_;  // What find() and overlay() answer for, if not now.
   std::vector<Undo> undo_;
   std::size_t redo_bytes_ = 0;  // At most.
   std::size_t exempt_ = 0;

@@ -152,6 +152,34 @@ TEST_F(ScansInUpdates, W12OfAFileFollowTheRule) { compare_with_the_model(Objects
 
 TEST_F(ScansInUpdates, W12OfAnIndexFollowTheRule) { compare_with_the_model(KeysUnderScan{index}); }
 
+TEST_F(ScansInUpdates, AB5EachKeepTheirOwnBeginningAsOthersComeAndGo) {
+  Dice dice(5);
+  Transaction tx = db.begin();
+  std::array<ObjectId, 4> ids{};
+  for (ObjectId& id : ids) id = tx.reserve(file, 0);
+  std::set<ObjectId> now;
+  std::array<std::optional<Scan<Entry>>, 12> scans;
+  std::array<std::set<ObjectId>, scans.size()> then;
+  for (int step = 0; step < 3000; ++step) {
+    const ObjectId id = ids.at(dice.below(ids.size()));
+    if (now.erase(id) > 0) {
+      tx.erase(id);
+    } else {
+      tx.create_at(*now.insert(id).first, {});
+    }
+    if (dice.one_in(3)) continue;
+    const std::size_t turn = dice.below(1 + dice.below(scans.size()));  // Some last much longer.
+    if (auto& scan = scans.at(turn)) {
+      std::set<ObjectId> seen;
+      for (const Entry& entry : *scan) seen.insert(entry.id);
+      std::erase_if(then.at(turn), [&](ObjectId old) { return !now.contains(old); });
+      ASSERT_EQ(seen, then.at(turn));
+    }
+    scans.at(turn).emplace(tx.scan(file));
+    then.at(turn) = now;
+  }
+}
+
 TEST_F(ScansInUpdates, W12CopyEachObjectOnce) {
   db.update([&](Transaction& tx) {
     for (int i = 0; i < 5000; ++i) tx.create(file, bytes_of(std::string(100, 'x')));

@@ -42,6 +42,35 @@ TEST_F(UpdateMemory, E44DoesNotGrowWithRewritesThatAreReleased) {
   EXPECT_EQ(text_of(kept), bytes);
 }
 
+TEST_F(UpdateMemory, AB5DoesNotGrowWithScansTimesWrites) {
+  Transaction tx = db.begin();
+  const IndexId index = tx.create_index("tags");
+  tx.bind(index, "key", tx.create(file, {}));
+  const std::size_t before = allocated();
+  std::vector<Scan<Binding<ObjectId>>> scans;
+  for (int scan = 0; scan < 200; ++scan) {
+    scans.push_back(tx.scan(index));
+    for (int i = 0; i < 25; ++i) tx.create(file, bytes_of("part"));
+  }
+  EXPECT_LT(allocated(), before + (8 * mib));
+}
+
+TEST_F(UpdateMemory, AB5KeepsNothingForScansThatHaveEnded) {
+  const std::string bytes(2000, 'x');
+  const ObjectId id = create(bytes);
+  Transaction tx = db.begin();
+  const IndexId index = tx.create_index("tags");
+  tx.bind(index, "key", id);
+  const auto outer = tx.scan(index);
+  const std::size_t before = allocated();
+  for (int i = 0; i < 20'000; ++i) {
+    const auto inner = tx.scan(index);
+    tx.write(id, bytes_of(bytes));
+    tx.release();
+  }
+  EXPECT_LT(allocated(), before + (8 * mib));
+}
+
 TEST_F(UpdateMemory, R6DoesNotGrowWithAppendsThatAreRolledBack) {
   std::string whole(3000, 'x');
   const ObjectId id = create(whole);
