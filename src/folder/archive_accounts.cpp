@@ -17,6 +17,12 @@ std::string link_prefix(const Directory& database) {
   return fmt::format("{:016x} ", fingerprint(database.descriptor(), database.path()));
 }
 
+bool is_linked(const Directory& database, const std::filesystem::path& folder) {
+  if (!database.contains(link_file)) return false;
+  const std::string text = PrivateFile(database, link_file, O_RDONLY).read();
+  return text == link_prefix(database) + folder.string();
+}
+
 }  // namespace
 
 void link_archive(const Directory& database, const std::optional<std::filesystem::path>& folder) {
@@ -24,14 +30,13 @@ void link_archive(const Directory& database, const std::optional<std::filesystem
     if (database.remove(link_file)) database.force();
     return;
   }
-  const std::string text = link_prefix(database) + folder->string();
-  if (!database.contains(link_file) || PrivateFile(database, link_file, O_RDONLY).read() != text) {
-    replace_file(database, link_file, text);
+  if (!is_linked(database, *folder)) {
+    replace_file(database, link_file, link_prefix(database) + folder->string());
   }
 }
 
-void expect_archive(const Directory& database) {
-  if (!database.contains(link_file)) link_archive(database, "");
+void expect_archive(const Directory& database, const std::filesystem::path& folder) {
+  if (!is_linked(database, folder)) link_archive(database, "");
 }
 
 void archive_accounts(const Directory& database) {

@@ -7,8 +7,8 @@ namespace strake {
 
 // Tells commands which of the archive's folders the database has, or that it has none.
 void link_archive(const Directory& database, const std::optional<std::filesystem::path>& folder);
-// Unless they know of one, tells them that it has an archive which has yet to be reached.
-void expect_archive(const Directory& database);
+// Unless they know of `folder`, tells them that it has an archive which has yet to be reached.
+void expect_archive(const Directory& database, const std::filesystem::path& folder);
 
 // Durably gives the linked folder the present accounts. It refuses for a copy of a database.
 void archive_accounts(const Directory& database);

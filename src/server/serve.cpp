@@ -151,7 +151,8 @@ void serve(const ServeOptions& options) {
   Store store(disk, fitted(options.store), net::random_number());
   try {
     if (options.archive) {
-      expect_archive(folder.directory());
+      expect_archive(folder.directory(), std::filesystem::absolute(*options.archive) /
+                                             history_folder_name(store.history()));
     } else {
       link_archive(folder.directory(), std::nullopt);
     }

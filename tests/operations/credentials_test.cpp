@@ -100,9 +100,34 @@ TEST_F(Credentials, K4AChangeThatCannotBeArchivedHoldsAndSaysSo) {
 
   server.start();
   write("archived");
+  ASSERT_TRUE(caught_up());
   ASSERT_THAT(restore(), succeeds());
   EXPECT_THAT(run_strake({"user", "list", target}),
               prints(testing::MatchesRegex("admin[^\n]*\nfirst[^\n]*\n")));
+}
+
+TEST_F(Credentials, AG1AChangeSaysSoUntilTheServerHasReachedItsArchive) {
+  const fs::path blocked = scratch.path() / "blocked";
+  write_file(blocked, "in the way");
+  const auto restart_with = [&](const Command& flags) {
+    server.stop();
+    server.set_flags(flags);
+    server.start();
+  };
+  const auto add = [&](const std::string& account) {
+    return run_strake({"user", "add", server.folder(), account});
+  };
+  const auto warns = fails(Exit{}, "a restore will undo it");
+  restart_with({"--archive", blocked});
+  EXPECT_THAT(add("after-another-archive"), warns);
+  restart_with({});
+  EXPECT_EQ(add("with-no-archive").err, "");
+  restart_with({"--archive", blocked});
+  EXPECT_THAT(add("after-no-archive"), warns);
+
+  fs::remove(blocked);
+  ASSERT_TRUE(caught_up());
+  EXPECT_EQ(add("once-it-is-reached").err, "");
 }
 
 TEST_F(Credentials, K4DamagedAccountsInTheArchiveAreReported) {
