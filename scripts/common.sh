@@ -67,10 +67,16 @@ build_tests() {
   build "$folder"
 }
 
+# Only those that still run: the id of one that has ended may have passed to another process.
+end_jobs() {
+  jobs -pr | xargs -r kill -KILL 2>/dev/null || true
+  wait 2>/dev/null
+}
+
 # Sets $scratch to a new folder. At exit, background jobs are ended and the folder is removed.
 make_scratch() {
   scratch=$(mktemp -d -t strake-XXXXXX)
-  trap 'jobs -p | xargs -r kill -KILL 2>/dev/null || true; wait 2>/dev/null; rm -rf "$scratch"' EXIT
+  trap 'end_jobs; rm -rf "$scratch"' EXIT
 }
 
 # await PROCESS CONDITION...: waits until the condition holds, and is false if the process ends first.

@@ -10,6 +10,7 @@ class Archive : public Operations {
  public:
   explicit Archive(const Command& wrapper = {}) : Operations(/*archiving=*/true, wrapper) {
     EXPECT_THAT(ask({"backup", backup}), succeeds());
+    EXPECT_TRUE(caught_up());
   }
 
   CommitNumber write(const std::string& value) {

@@ -33,7 +33,6 @@ TEST_F(Archive, StopsAtACommit) {
 class StuckArchive : public Archive {
  public:
   StuckArchive() {
-    EXPECT_TRUE(caught_up());
     server.stop();
     fs::rename(archive, away_);
     write_file(archive, "in the way");
@@ -69,7 +68,9 @@ TEST_F(StuckArchive, LeavesAGapRatherThanFillTheDisk) {
   EXPECT_TRUE(eventually([&] { return status().at("store").at("log_bytes") < 64 << 20; }));
   free();
   EXPECT_THAT(get("/health"), HasSubstr("take a new backup\n503"));
-  EXPECT_EQ(status().at("archive").at("gaps"), 1);
+  // The cleaner may overtake the archive again while that catches up. Each gap begins a file.
+  EXPECT_EQ(status().at("archive").at("gaps"),
+            archived_files(Directory(history_folder())).size() - 1);
   EXPECT_THAT(run_strake({"verify", archive}), fails(corrupt, "lacks commits"));
   EXPECT_THAT(run_strake({"restore", backup, target, "--archive", archive}),
               fails(corrupt, "--until"));

@@ -49,8 +49,11 @@ def patiently(prepare):
 
 @contextlib.contextmanager
 def signal_at_first_wait(handler, delay=0):
-    """Runs `handler` as that of a signal, which comes `delay` s after the block first waits."""
-    armed = threading.Lock()
+    """Runs `handler` as that of a signal, which comes `delay` s after the block first waits.
+
+    Gives a list that is empty until the signal has been sent.
+    """
+    armed, sent = threading.Lock(), []
     armed.acquire()
     main = threading.get_ident()
 
@@ -59,6 +62,7 @@ def signal_at_first_wait(handler, delay=0):
         if delay:  # Even a sleep of 0 would let the block go on.
             time.sleep(delay)
         signal.pthread_kill(main, signal.SIGALRM)
+        sent.append(signal.SIGALRM)
 
     sender = threading.Thread(target=send)
     before = signal.signal(signal.SIGALRM, handler), sys.getswitchinterval()
@@ -66,7 +70,7 @@ def signal_at_first_wait(handler, delay=0):
     sender.start()
     try:
         armed.release()
-        yield
+        yield sent
     finally:
         sys.setswitchinterval(before[1])
         sender.join()

@@ -139,10 +139,15 @@ class ShortWaits(ServerTest):
         self.assertEqual(len(runs), 1)
 
     def test_b5_a_loop_in_c_over_many_short_waits_is_interrupted(self):
-        db, done = self.connect(), []
-        with self.assertRaises(KeyboardInterrupt), signal_at_first_wait(signal.default_int_handler):
-            done.extend(itertools.starmap(db.status_json, [()] * 10_000))
-        self.assertLess(len(done), 10_000)
+        db, after_the_signal = self.connect(), iter([()] * 10_000)
+        with (
+            self.assertRaises(KeyboardInterrupt),
+            signal_at_first_wait(signal.default_int_handler) as sent,
+        ):
+            until_the_signal = iter(functools.partial(tuple, sent), (signal.SIGALRM,))
+            calls = itertools.chain(until_the_signal, after_the_signal)
+            list(itertools.starmap(db.status_json, calls))
+        self.assertTrue(list(after_the_signal))
 
 
 class Closing(ServerTest):
