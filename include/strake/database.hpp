@@ -17,6 +17,7 @@ struct Options {
   // Open transactions also keep the pages that they have read.
   std::size_t cache_bytes = std::size_t{256} << 20;
   // Bounds each wait for the server, and the rerunning; never how long a transaction may last.
+  // It does not run while a slow link is carrying the request or its reply.
   std::chrono::milliseconds timeout = std::chrono::seconds(30);
   // Names this connection in `strake status`, and to those whom it holds up.
   std::string label{};

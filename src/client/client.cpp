@@ -111,7 +111,7 @@ void Client::end(protocol::End what) {
   Lock lock(mutex_);
   await_session(lock, deadline());
   const std::shared_ptr<Call> call = ask(what);
-  if (!await(lock, *call, deadline())) {
+  if (!await(lock, *call)) {
     throw Unavailable("the server did not answer; see whether `strake status` still shows it");
   }
   std::ignore = expect<protocol::Done>(*call->reply);
@@ -229,6 +229,11 @@ void Client::on_sending(Link::Attempt attempt, std::uint64_t message, Time when)
   if (attempt == attempt_ && current_) current_->session.note_sending(message, when);
 }
 
+void Client::on_receiving(Link::Attempt attempt, Time when) {
+  const Lock lock(mutex_);
+  if (attempt == attempt_ && current_) current_->session.note_receiving(when);
+}
+
 void Client::on_tick() {
   const Lock lock(mutex_);
   drop_if_broken();
@@ -284,10 +289,6 @@ void Client::drop(const Failure& why) {
 
 void Client::drop_if_broken() noexcept {
   if (broken_) contain([&] { drop({Cause::unavailable, "this process failed to use it"}); });
-}
-
-Time Client::deadline_from(Time start) const {
-  return settings_.timeout < never - start ? start + settings_.timeout : never;
 }
 
 void Client::wait(Lock& lock, Time deadline) {
@@ -375,17 +376,23 @@ void Client::ask(protocol::Request request, const std::shared_ptr<Call>& call, F
   }
 }
 
-bool Client::await(Lock& lock, const Call& call, Time deadline) {
-  for (drop_if_broken(); !call.done(); drop_if_broken()) {
-    if (call.moved) deadline = std::max(deadline, deadline_from(*call.moved));
-    if (over(deadline)) break;
-    wait(lock, deadline);
+bool Client::await(Lock& lock, const Call& call, Time& deadline) {
+  const Time began = now();
+  for (const Time due = deadline;; wait(lock, deadline)) {
+    drop_if_broken();
+    deadline = call.headway.put_off(due, began);
+    if (call.done() || over(deadline)) break;
   }
   timed_out_ |= !call.done();
   return call.reply.has_value();
 }
 
-protocol::Reply Client::insist(Lock& lock, const protocol::Request& request, Time deadline) {
+bool Client::await(Lock& lock, const Call& call) {
+  Time until = deadline();
+  return await(lock, call, until);
+}
+
+protocol::Reply Client::insist(Lock& lock, const protocol::Request& request, Time& deadline) {
   for (;;) {
     await_session(lock, deadline);
     const std::uint64_t session = counters_.sessions;

@@ -25,7 +25,7 @@ struct Settings {
 };
 
 // One connection and one page cache, shared by threads. It reconnects by itself. Calls block for
-// at most the timeout each time they wait, and throw the public errors.
+// at most the timeout each time they wait, but for the link's Headway, and throw the public errors.
 //
 // Both ends number messages by counting them. So if one cannot be sent or taken in whole, as when
 // memory runs out, the connection is broken: nothing more passes over it, and the session ends.
@@ -96,6 +96,7 @@ class Client final : private Link::Listener {
   void on_closed(Link::Attempt attempt, const protocol::Failure& why) override;
   void on_heard(Link::Attempt attempt, Time when) override;
   void on_sending(Link::Attempt attempt, std::uint64_t message, Time when) override;
+  void on_receiving(Link::Attempt attempt, Time when) override;
   void on_tick() override;
   void take(protocol::ServerFrame frame);
   void plan_ticks();
@@ -118,8 +119,7 @@ class Client final : private Link::Listener {
   }
 
   [[nodiscard]] bool connected() const { return current_ && !broken_; }
-  [[nodiscard]] Time deadline() { return deadline_from(now()); }
-  [[nodiscard]] Time deadline_from(Time start) const;
+  [[nodiscard]] Time deadline() { return later(now(), settings_.timeout); }
   // Unlocks for a while. It has the lock again, even if it throws.
   void wait(Lock& lock, Time deadline);
   void back_off(Lock& lock, unsigned retries);
@@ -135,12 +135,14 @@ class Client final : private Link::Listener {
   [[nodiscard]] std::shared_ptr<Call> ask(protocol::Request request, Footprint* asker = nullptr);
   // If it throws, the request may or may not arrive.
   void ask(protocol::Request request, const std::shared_ptr<Call>& call, Footprint* asker);
-  // Says whether the reply has come. It waits on for a timeout after the request last moved.
-  [[nodiscard]] bool await(Lock& lock, const Call& call, Time deadline);
-  // Says whether an answer came. It waits for as long as earlier requests keep being answered.
+  // Every wait for a reply. Says whether it has come. It puts off `deadline` as Headway says.
+  [[nodiscard]] bool await(Lock& lock, const Call& call, Time& deadline);
+  [[nodiscard]] bool await(Lock& lock, const Call& call);
+  // Says whether an answer came.
   [[nodiscard]] bool ping(Lock& lock) noexcept;
   // For requests that are safe to repeat in the next session. The reply is the present session's.
-  [[nodiscard]] protocol::Reply insist(Lock& lock, const protocol::Request& request, Time deadline);
+  [[nodiscard]] protocol::Reply insist(Lock& lock, const protocol::Request& request,
+                                       Time& deadline);
   template <class Reply>
   [[nodiscard]] Reply insist(Lock& lock, const protocol::Request& request);
 
@@ -186,7 +188,8 @@ template <class Wanted>
 
 template <class Reply>
 Reply Client::insist(Lock& lock, const protocol::Request& request) {
-  protocol::Reply reply = insist(lock, request, deadline());
+  Time until = deadline();
+  protocol::Reply reply = insist(lock, request, until);
   return std::move(expect<Reply>(reply));
 }
 

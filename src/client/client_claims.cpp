@@ -20,7 +20,7 @@ protocol::Key Client::claim(std::span<const ObjectId> objects, const std::string
     if (current_) identify();
   }
   try {
-    const Time until = deadline();
+    Time until = deadline();
     for (unsigned retries = 0;; back_off(lock, retries++)) {
       protocol::Reply reply = insist(lock, protocol::TakeClaim{key, label, pages}, until);
       // For a read lease, someone may still believe in a claim that has ended.
@@ -45,7 +45,7 @@ void Client::guard(protocol::Key claim, std::span<const ObjectId> objects,
   Lock lock(mutex_);
   claimed_.add(claim, objects);
   // The claim does not stop these, and has missed their sending, so the read must follow them.
-  const Time until = deadline();
+  Time until = deadline();
   for (const auto& commit : current_ ? current_->session.commits_under_way() : Calls{}) {
     if (!await(lock, *commit, until) && !commit->lost) {
       throw Unavailable("the server did not answer in time; try again");
@@ -105,15 +105,7 @@ bool Client::give_up(protocol::Key claim) noexcept {
 
 bool Client::ping(Lock& lock) noexcept {
   bool answered = false;
-  contain([&] {
-    const std::shared_ptr<Call> call = ask(protocol::Ping{});
-    // On a slow link it queues behind other requests, each of which has a timeout of its own.
-    for (bool moving = true; moving && !answered && !call->lost && !link_->interrupted();) {
-      const std::size_t ahead = current_->session.calls_before(*call);
-      answered = await(lock, *call, deadline());
-      moving = !call->done() && current_ && current_->session.calls_before(*call) < ahead;
-    }
-  });
+  contain([&] { answered = await(lock, *ask(protocol::Ping{})); });
   return answered;
 }
 

@@ -24,9 +24,11 @@ class Link {
     virtual void on_closed(Attempt attempt, const protocol::Failure& why) = 0;
     // When bytes last came from the server, whether or not they made a frame.
     virtual void on_heard(Attempt /*attempt*/, Time /*when*/) {}
-    // When the server last took in more of the messages that wait for the link. The first of them
+    // When the server last got more of the messages that are on their way to it. The first of them
     // has this number, counting from 1 after the Hello.
     virtual void on_sending(Attempt /*attempt*/, std::uint64_t /*message*/, Time /*when*/) {}
+    // When a slow link last delivered part of a frame.
+    virtual void on_receiving(Attempt /*attempt*/, Time /*when*/) {}
     // About every 50 ms.
     virtual void on_tick() = 0;
   };

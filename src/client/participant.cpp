@@ -123,7 +123,7 @@ std::shared_ptr<Call> Participant::ask(protocol::Request request) {
 }
 
 bool Participant::answered(Lock& lock, const Call& call) {
-  if (client_.await(lock, call, client_.deadline())) return true;
+  if (client_.await(lock, call)) return true;
   timed_out_ |= !call.lost;
   return false;
 }

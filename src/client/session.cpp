@@ -77,15 +77,19 @@ std::vector<const Footprint*> Session::updates_run_by(const void* thread) const 
   return updates;
 }
 
-std::size_t Session::calls_before(const Call& call) const {
-  return std::ranges::count_if(calls_,
-                               [&](const auto& other) { return other.second->sent <= call.sent; });
-}
-
 void Session::note_sending(MessageNumber message, Time when) {
   for (const auto& [number, call] : calls_) {
-    if (number >= message) call->moved = when;
+    if (number >= message) call->headway.note_moved(when);
   }
+}
+
+void Session::note_receiving(Time when) {
+  for (const auto& [number, call] : calls_) call->headway.note_receiving(when);
+}
+
+void Session::note_reply(const Call& answered, MessageNumber seen) {
+  note_sending(seen + 1, answered.answered);  // Those had not reached the server when it was sent.
+  for (const auto& [number, call] : calls_) call->headway.note_passed(answered.sent);
 }
 
 Calls Session::commits_under_way() const {
@@ -238,6 +242,7 @@ bool Session::receive(ServerMessage message, Time now) {
     const std::shared_ptr<Call>* call = find_in(calls_, message.reply_to);
     if (call == nullptr) throw Malformed("it answers a request that was never made");
     (*call)->answered = now;
+    note_reply(**call, message.seen);
     finish(**call, std::move(message.reply));
     calls_.erase(message.reply_to);
   }

@@ -2,6 +2,7 @@
 #include <memory>
 
 #include "client/footprint.hpp"
+#include "client/headway.hpp"
 #include "client/page_cache.hpp"
 #include "model/limits.hpp"
 
@@ -10,7 +11,7 @@ namespace strake::client {
 // A request and, once it has come, its reply.
 struct Call {
   Time sent;
-  std::optional<Time> moved;  // When it was last seen to be on its way over a slow link.
+  Headway headway;
   Time answered;
   std::size_t expected = 0;  // The kind of Reply, unless that is a Failure.
   // In a Pages reply, each `content` is the whole page.
@@ -58,8 +59,6 @@ class Session {
   // The updates whose functions `thread` is running, innermost first.
   [[nodiscard]] std::vector<const Footprint*> updates_run_by(const void* thread) const;
   [[nodiscard]] Calls commits_under_way() const;
-  // How many unanswered requests were sent no later than this one.
-  [[nodiscard]] std::size_t calls_before(const Call& call) const;
 
   // Says whether the read lease is running, and has it renewed.
   [[nodiscard]] bool use_lease(Time now) {
@@ -96,6 +95,8 @@ class Session {
   void hear(Time when) { heard_ = std::max(heard_, when); }
   // The link has carried more of this message, behind which the later ones wait.
   void note_sending(protocol::MessageNumber message, Time when);
+  // The link has carried more of a message from the server, which may be any call's reply.
+  void note_receiving(Time when);
   [[nodiscard]] bool silent(Time now) const { return now - heard_ >= patience(); }
   [[nodiscard]] const protocol::Witness& witness() const { return witness_; }
   [[nodiscard]] std::uint64_t id() const { return id_; }
@@ -111,6 +112,7 @@ class Session {
                                                 Time now);
   void disclose(Footprint& footprint, protocol::Disclosure& disclosure, Time now) const;
   void prepare(protocol::Fetch& fetch, const Footprint& reader, Call& call);
+  void note_reply(const Call& answered, protocol::MessageNumber seen);
   void take_notices(const protocol::Notices& notices, protocol::MessageNumber seen);
   void take_pages(protocol::Pages& reply, const Call& call);
   void take_commit(const protocol::Committed& reply, const Call& call);

@@ -16,12 +16,22 @@ Watcher::Watcher(std::shared_ptr<Client> client, std::span<const ObjectId> objec
   }
   request_ = {.objects = by_page({objects.begin(), objects.end()}),
               .files = {files.begin(), files.end()}};
-  if (next(client_->timeout()).reread) return;
+  if (subscribe()) return;
   unsubscribe();
   throw Unavailable("the server did not begin the watch in time; try again");
 }
 
 Watcher::~Watcher() { unsubscribe(); }
+
+bool Watcher::subscribe() {
+  Client::Lock lock(client_->mutex_);
+  for (Time until = client_->deadline();;
+       std::ignore = client_->await(lock, *subscribing_, until)) {
+    client_->await_session(lock, until);
+    if (poll().reread) return true;
+    if (client_->over(until)) return false;
+  }
+}
 
 void Watcher::unsubscribe() {
   const Client::Lock lock(client_->mutex_);

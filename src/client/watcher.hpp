@@ -19,6 +19,8 @@ class Watcher {
 
  private:
   [[nodiscard]] News poll();
+  // Says whether the server agreed in time.
+  [[nodiscard]] bool subscribe();
   void unsubscribe();
 
   std::shared_ptr<Client> client_;

@@ -145,6 +145,11 @@ std::optional<protocol::Frame> Channel::receive_frame(std::size_t limit) {
   return protocol::Frame{{std::exchange(body_, nullptr), body}, kind};
 }
 
+bool Channel::trickled(Time now) {
+  // OpenSSL gives nothing of a record until it has all of it.
+  return trickle_.note(bytes_read_, body_ != nullptr || SSL_has_pending(tls_.get()) != 0, now);
+}
+
 // Memory follows the bytes that have come, not the size that the other end claims.
 void Channel::make_room(std::size_t size) {
   if (body_ == nullptr) filled_ = 0;

@@ -11,6 +11,7 @@
 #include "base/buffer.hpp"
 #include "base/containers.hpp"
 #include "net/tls.hpp"
+#include "net/trickle.hpp"
 #include "protocol/heartbeat.hpp"
 
 namespace strake::net {
@@ -56,6 +57,8 @@ class Channel {
   [[nodiscard]] std::optional<Buffer> receive(std::size_t limit);
   // All that has been read from the socket, whether or not it has made a frame yet.
   [[nodiscard]] std::uint64_t bytes_read() const { return bytes_read_; }
+  // Call it when there is no frame. Says whether a slow link has just delivered more of one.
+  [[nodiscard]] bool trickled(Time now);
 
   void queue(protocol::Frame frame);
   void queue(Buffer message) { queue(protocol::Frame{std::move(message)}); }
@@ -108,6 +111,7 @@ class Channel {
   std::size_t records_ = 0;  // Sent under the present key.
 
   std::uint64_t bytes_read_ = 0;
+  Trickle trickle_;
   bool has_read_ = false;          // This turn's one read of the socket is spent.
   std::optional<int> read_error_;  // Zero for the end of the stream.
   std::array<std::byte, sizeof(std::uint32_t)> header_{};

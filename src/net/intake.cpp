@@ -36,6 +36,11 @@ void Intake::take(const protocol::Heartbeat& beat, Time now) {
   if (std::min(heard, now) >= heard_ + least_news) news_ = heard_ = std::min(heard, now);
 }
 
+void Intake::note_arriving() {
+  // Otherwise it is the server that keeps the next message waiting.
+  if (beating_ && waiting_.empty()) owed_ = arriving_ = true;
+}
+
 std::optional<Buffer> Intake::next() {
   while (!waiting_.empty()) {
     Frame frame = std::move(waiting_.front());
@@ -59,7 +64,7 @@ std::optional<Frame> Intake::receipt(Time now, bool with_message) {
   const bool useful = taken_ - last_receipt_.taken >= bytes_per_receipt ||
                       now - last_receipt_.sent >= receipt_period;
   if (!beating_ || !(std::exchange(owed_, false) || (with_message && useful))) return std::nullopt;
-  last_receipt_ = {taken_, now};
+  last_receipt_ = {taken_, now, std::exchange(arriving_, false)};
   return Frame{encode(last_receipt_), Frame::Kind::heartbeat};
 }
 

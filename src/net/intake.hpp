@@ -14,6 +14,8 @@ class Intake {
  public:
   // Throws Malformed.
   void add(protocol::Frame frame, Time now);
+  // A slow link has delivered more of a frame.
+  void note_arriving();
   // Takes in what is waiting, up to the end of a message. Throws Malformed.
   [[nodiscard]] std::optional<Buffer> next();
 
@@ -43,6 +45,7 @@ class Intake {
   std::uint64_t taken_ = 0;
   std::uint64_t asked_for_ = 0;  // Until this much is taken, the client waits for each receipt.
   bool owed_ = false;
+  bool arriving_ = false;
   protocol::Receipt last_receipt_;
 };
 

@@ -26,6 +26,8 @@ struct Line::Call {
   std::shared_ptr<Dialer> dialer;  // Until it has given the channel.
   std::unique_ptr<Channel> channel;
   Uplink uplink;
+  // When a slow link last delivered part of a frame, if the listener has yet to hear of it.
+  std::optional<Time> trickled;
   int descriptor = -1;   // Once it is open.
   bool open = false;     // The server has proved itself.
   bool reading = false;  // Some thread is.
@@ -145,11 +147,13 @@ bool Line::tick() noexcept {
   const CallPointer call = call_ && call_->open ? call_ : nullptr;
   const Time heard = call ? call->uplink.heard() : Time{};
   const auto headway = call ? call->uplink.take_headway() : std::nullopt;
+  const auto trickled = call ? std::exchange(call->trickled, {}) : std::nullopt;
   lock.unlock();
   bool listened = false;
   tell([&](Listener& listener) {
     if (call) listener.on_heard(call->attempt, heard);
     if (headway) listener.on_sending(call->attempt, headway->message, headway->time);
+    if (trickled) listener.on_receiving(call->attempt, *trickled);
     listener.on_tick();
     listened = true;
   });
@@ -263,6 +267,9 @@ std::optional<Buffer> Line::receive(const CallPointer& call) {
     auto frame = channel.receive_frame(limits::server_frame);
     if (channel.bytes_read() != before) call->uplink.hear(LeaseClock::now());
     if (!frame) {
+      if (const Time now = LeaseClock::now(); channel.trickled(now)) call->trickled = now;
+      // The next tick reports these, and a timeout may be shorter than a rest.
+      if (call->trickled || call->uplink.made_headway()) rest_until(Time::min());
       send_due(call);
       return std::nullopt;
     }

@@ -70,8 +70,8 @@ Frame Uplink::cut_piece(Time now) {
   if (rest.size() <= std::max<std::size_t>(piece, window_ - (sent_ - taken_))) {
     Frame last{std::move(rest)};
     messages_.pop_front();
-    ++messages_sent_;
     sent_ += last.cost();
+    ends_.push_back(sent_);
     return last;
   }
   Frame leading{rest.part(0, piece), Frame::Kind::piece};
@@ -95,7 +95,10 @@ void Uplink::take(const protocol::Receipt& receipt, Time now) {
     marked = marks_.front().time;
   }
   const std::size_t taken = receipt.taken - std::exchange(taken_, receipt.taken);
-  if (taken > 0 && !messages_.empty()) headway_ = {messages_sent_ + 1, now};
+  for (; !ends_.empty() && ends_.front() <= taken_; ends_.pop_front()) ++messages_taken_;
+  if ((taken > 0 || receipt.arriving) && !(ends_.empty() && messages_.empty())) {
+    headway_ = {messages_taken_ + 1, now};
+  }
   if (!marked) return;
   last_measured_ = now;
   // By the server's clock, so that the receipt's own wait behind other frames does not count.

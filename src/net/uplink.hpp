@@ -23,11 +23,12 @@ class Uplink {
   // Throws Malformed.
   void take(const protocol::Receipt& receipt, Time now);
 
-  // A receipt that showed the link moving while messages waited here.
+  // A receipt that showed the link moving, while messages had yet to arrive whole.
   struct Headway {
     std::uint64_t message = 0;  // The first of those, counting from 1 after the Hello.
     Time time;
   };
+  [[nodiscard]] bool made_headway() const { return headway_.has_value(); }
   // The latest, if there has been one since the last call.
   [[nodiscard]] std::optional<Headway> take_headway() { return std::exchange(headway_, {}); }
 
@@ -46,7 +47,8 @@ class Uplink {
 
   std::deque<Buffer> messages_;
   bool greeted_ = false;
-  std::uint64_t messages_sent_ = 0;
+  std::uint64_t messages_taken_ = 0;
+  std::deque<std::uint64_t> ends_;  // `sent_` at the end of each later message that has gone.
   std::optional<Headway> headway_;
 
   Time heard_;

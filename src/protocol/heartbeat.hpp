@@ -34,6 +34,7 @@ struct Heartbeat {
 struct Receipt {
   std::uint64_t taken = 0;  // The cost of the frames taken in since the first heartbeat.
   Time sent;
+  bool arriving = false;  // More of the next frame has just come over a slow link.
 };
 
 // The most that a client's window lets it send ahead of the receipts.

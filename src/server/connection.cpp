@@ -120,6 +120,7 @@ void Connection::receive(std::vector<Event>& events) {
       intake_.add(std::move(*frame), LeaseClock::now());
       if (const auto heard = intake_.take_heard()) events.emplace_back(Alive{id_, *heard});
     } else {
+      if (guest_.channel->trickled(LeaseClock::now())) intake_.note_arriving();
       watching_ = true;
       guest_.channel->when_readable(in_turn(&Connection::read_again));
     }

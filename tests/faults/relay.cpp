@@ -25,8 +25,11 @@ using asio::ip::tcp;
 
 class Relay::Pumps {
  public:
-  Pumps(std::uint16_t server_port, std::optional<std::size_t> bytes_per_second)
-      : server_(loopback(server_port)), bytes_per_second_(bytes_per_second) {
+  Pumps(std::uint16_t server_port, std::optional<std::size_t> bytes_per_second,
+        std::size_t packet_bytes)
+      : server_(loopback(server_port)),
+        bytes_per_second_(bytes_per_second),
+        packet_bytes_(packet_bytes) {
     asio::co_spawn(context_, accept(), asio::detached);
     thread_ = std::jthread([this] { context_.run(); });
   }
@@ -81,7 +84,7 @@ class Relay::Pumps {
     tcp::socket& from = way == Cut::to_server ? pair->client : pair->server;
     tcp::socket& to = way == Cut::to_server ? pair->server : pair->client;
     asio::steady_timer pause(context_);
-    std::array<std::byte, 16384> bytes{};
+    std::vector<std::byte> bytes(packet_bytes_);
     for (bool delivering = true;;) {
       const auto [ended, size] = co_await from.async_read_some(asio::buffer(bytes), result);
       if (bytes_per_second_) {
@@ -104,13 +107,15 @@ class Relay::Pumps {
   std::uint16_t port_ = acceptor_.local_endpoint().port();
   tcp::endpoint server_;
   std::optional<std::size_t> bytes_per_second_;
+  std::size_t packet_bytes_;
   std::atomic<Cut> cut_ = Cut::none;
   std::vector<std::weak_ptr<Pair>> pairs_;
   std::jthread thread_;
 };
 
-Relay::Relay(std::uint16_t server_port, std::optional<std::size_t> bytes_per_second)
-    : pumps_(std::make_unique<Pumps>(server_port, bytes_per_second)) {}
+Relay::Relay(std::uint16_t server_port, std::optional<std::size_t> bytes_per_second,
+             std::size_t packet_bytes)
+    : pumps_(std::make_unique<Pumps>(server_port, bytes_per_second, packet_bytes)) {}
 Relay::~Relay() = default;
 
 std::string Relay::divert(const std::string& url) const {

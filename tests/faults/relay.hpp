@@ -11,8 +11,9 @@ enum class Cut : std::uint8_t { none, to_server, to_client, both_ways };
 // Carries connections to a loopback port, as a network that can fail. Any thread may call it.
 class Relay {
  public:
-  // Each connection carries at most `bytes_per_second` each way.
-  explicit Relay(std::uint16_t server_port, std::optional<std::size_t> bytes_per_second = {});
+  // Each connection carries at most `bytes_per_second` each way, `packet_bytes` at a time.
+  explicit Relay(std::uint16_t server_port, std::optional<std::size_t> bytes_per_second = {},
+                 std::size_t packet_bytes = 16384);
   Relay(const Relay&) = delete;
   Relay& operator=(const Relay&) = delete;
   ~Relay();

@@ -2,7 +2,10 @@
 
 #include <future>
 
+#include "base/codec.hpp"
 #include "faults/site.hpp"
+#include "net/dial.hpp"
+#include "protocol/handshake.hpp"
 #include "support/patiently.hpp"
 
 namespace strake::faults {
@@ -105,6 +108,56 @@ TEST(OnAVerySlowLink, R5AMessageThatOutlastsTheTimeoutIsSavedAndCostsNoClaim) {
   });
   while (save.wait_for(20ms) != std::future_status::ready) ASSERT_TRUE(claim.held());
   EXPECT_NO_THROW(save.get());
+}
+
+// What the link tells a client, whose use of it is tested with simulated time.
+class HeadwayOfALink : public testing::Test, private client::Link::Listener {
+ protected:
+  void SetUp() override {
+    dialed.link->start(*this);
+    dialed.link->connect(++attempt_);
+  }
+  void TearDown() override { dialed.link->stop(); }
+
+  test::ServerProcess server;
+  Relay relay{server.port().number(), 4000, 500};
+  net::Dialed dialed = net::dial(relay.divert(server.url()));
+  std::atomic<bool> sending = false;
+
+ private:
+  void on_connected(client::Link::Attempt /*attempt*/) override {
+    dialed.link->send(encode(protocol::Hello{protocol::version, dialed.account, dialed.secret}));
+  }
+  // This fits in the first window, and in one record of TLS. The server hangs up once it is whole.
+  void on_frame(client::Link::Attempt /*attempt*/, Bytes /*frame*/) override {
+    dialed.link->send(Buffer::copy(bytes_of(std::string(12'000, '\xff'))));
+  }
+  void on_closed(client::Link::Attempt /*attempt*/, const protocol::Failure& /*why*/) override {
+    dialed.link->connect(++attempt_);
+  }
+  void on_sending(client::Link::Attempt /*attempt*/, std::uint64_t message,
+                  Time /*when*/) override {
+    if (message == 1) sending = true;
+  }
+  void on_tick() override {}
+
+  std::atomic<client::Link::Attempt> attempt_ = 0;
+};
+
+TEST_F(HeadwayOfALink, T2IsReportedForAMessageThatLeftWhole) {
+  EXPECT_TRUE(test::eventually([&] { return sending.load(); }));
+}
+
+TEST(OnAVerySlowLink, T1AReplyThatOutlastsTheTimeoutIsRead) {
+  test::ServerProcess server;
+  const Relay relay(server.port().number(), 20'000, 1000);
+  Database distant = test::patiently(
+      [&] { return Database::connect(relay.divert(server.url()), {.timeout = 10s}); });
+  const std::string mesh(260'000, 'm');
+  const ObjectId id = Database::connect(server.url()).update([&](Transaction& tx) {
+    return tx.create(tx.create_file("parts"), bytes_of(mesh));
+  });
+  EXPECT_EQ(distant.view([&](View& view) { return view.read(id).size(); }), mesh.size());
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "base/codec.hpp"
 #include "net/intake.hpp"
+#include "net/trickle.hpp"
 #include "net/uplink.hpp"
 
 namespace strake::net {
@@ -107,6 +108,41 @@ TEST_F(Heartbeats, PassMessagesThatTheServerIsNotReadyFor) {
   run(10s);
   EXPECT_EQ(received.size(), 100'001);
   EXPECT_LT(longest_silence, lease);
+}
+
+TEST_F(Heartbeats, T2ShowHeadwayOnlyForWhatHasYetToArrive) {
+  up.bytes_per_second = 4000;
+  send(100);
+  send(12'000);
+  run(1s);
+  EXPECT_FALSE(uplink.take_headway());
+  intake.note_arriving();
+  run(100ms);
+  EXPECT_THAT(uplink.take_headway(),
+              testing::Optional(testing::Field(&Uplink::Headway::message, 2)));
+  run(20s);
+  EXPECT_FALSE(uplink.take_headway());
+}
+
+TEST_F(Heartbeats, T2ShowNoHeadwayWhileTheServerIsNotReady) {
+  ready = false;
+  send(100);
+  run(1s);
+  intake.note_arriving();
+  run(20s);
+  EXPECT_FALSE(uplink.take_headway());
+}
+
+TEST(Trickle, IsOnlyOfBytesThatKeepComingForOneFrame) {
+  Trickle trickle;
+  const Time start = Time{} + 1h;
+  EXPECT_FALSE(trickle.note(100, false, start));
+  EXPECT_FALSE(trickle.note(200, true, start + 1s));
+  EXPECT_FALSE(trickle.note(300, true, start + 1001ms));
+  EXPECT_FALSE(trickle.note(300, true, start + 2s));
+  EXPECT_TRUE(trickle.note(400, true, start + 3s));
+  EXPECT_TRUE(trickle.note(500, false, start + 4s));
+  EXPECT_FALSE(trickle.note(600, false, start + 5s));
 }
 
 TEST_F(Heartbeats, RenewNothingPastTheClientsDeath) {

@@ -16,6 +16,8 @@ void Link::tick_later() {
   station_.machine.post(scheduler_.dice().scale(45ms, 55ms), [this, listener = listener_] {
     if (*listener == nullptr) return;
     tick_later();
+    if (station_.trickling[to_server]) (*listener)->on_sending(attempt_, 1, now());
+    if (station_.trickling[to_client]) (*listener)->on_receiving(attempt_, now());
     if (resting_until_ <= now()) (*listener)->on_tick();
   });
 }
@@ -24,6 +26,7 @@ void Link::tick_later() {
 void Link::connect(Attempt attempt) {
   disconnect();
   if (station_.dead) return;
+  attempt_ = attempt;
   connection_ = &station_.route.connect([listener = listener_, attempt](auto&, const Packet& got) {
     if (*listener == nullptr) return;
     switch (got.kind) {

@@ -19,6 +19,8 @@ struct Workstation {
   // A dead process's threads are left to time out, unheard and unrecorded, so that they unwind.
   bool dead = false;
   bool interrupted = false;  // Its threads are to give up their waits, as after Ctrl-C.
+  // By direction: the link reports that part of a message has passed, as a slow one would.
+  std::array<bool, 2> trickling{};
 };
 
 class Link final : public client::Link {
@@ -52,6 +54,7 @@ class Link final : public client::Link {
   Time resting_until_ = Time::min();
   // Shared with events that may outlive the link. Null once it has stopped.
   std::shared_ptr<Listener*> listener_ = std::make_shared<Listener*>();
+  Attempt attempt_ = 0;
   Connection* connection_ = nullptr;
 };
 
