@@ -95,7 +95,11 @@ void Call::handle_signals() {
   current_ = nullptr;
   const bool raised = PyErr_CheckSignals() != 0;
   current_ = this;
-  if (raised) interrupt(take_exception());
+  if (raised) {
+    interrupt(take_exception());
+  } else if (abandoned_ != nullptr && *abandoned_) {
+    end_with(to_exception(Misuse("a signal handler closed this transaction: begin another")));
+  }
 }
 
 void Call::hurry() { give_up_at_ = LeaseClock::now() + signal_interval; }

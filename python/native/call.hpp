@@ -86,6 +86,8 @@ class Call {
   [[nodiscard]] const py::object& interruption() const { return interruption_; }
   // Makes this call, and no other, give up and raise the exception.
   void end_with(const py::object& exception) { interruption_ = exception; }
+  // Makes it give up and raise Misuse, once a signal handler has set the flag, if any.
+  void end_if(const bool* abandoned) { abandoned_ = abandoned; }
   // Gives its waits a moment more, which is enough for a server that is well.
   void hurry();
   [[nodiscard]] bool is_giving_up() const;
@@ -109,6 +111,7 @@ class Call {
   static inline thread_local Call* current_ = nullptr;  // NOLINT(readability-identifier-naming)
   Call* outer_;
   PyThreadState* saved_ = nullptr;
+  const bool* abandoned_ = nullptr;
   std::optional<Time> give_up_at_;
   std::optional<TransactionId> committed_;
   py::object interruption_;

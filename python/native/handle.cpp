@@ -18,7 +18,9 @@ void Owner::close(bool hurry) {
       interruption = std::current_exception();
     }
   }
-  if (!turn_.is_stuck()) {
+  if (turn_.is_stuck()) {
+    abandon();
+  } else {
     call([&, value = std::move(value_)]() mutable {
       if (hurry || interruption) Call::current().hurry();
       turn_.seize();

@@ -50,6 +50,8 @@ class Owner {
   [[nodiscard]] const std::shared_ptr<void>& value() const { return value_; }
 
  private:
+  // close() cannot wait for the call that is using the value.
+  virtual void abandon() {}
   void add_dependent(const std::shared_ptr<Owner>& dependent);
   void end_turn() noexcept;
   void discard() noexcept;

@@ -69,6 +69,7 @@ auto by_name(PyTransaction& self, const Text& name) {
 CommitNumber commit(PyTransaction& self) {
   self.decided = true;
   return writing(self, [&](Transaction& tx) {
+    Call::current().end_if(nullptr);  // Misuse would say that nothing was saved.
     const CommitNumber number = tx.commit();
     Call::current().note_commit(self.id);
     return number;

@@ -14,6 +14,7 @@ struct Reading {
 
   std::shared_ptr<View> view;
   std::vector<Cursor> cursors{};
+  bool abandoned = false;  // It was closed beneath a call. The interpreter's lock guards this.
 
   // An interrupted call drops its result. So it fails the transaction, even if what waited was
   // another, of the library's own.
@@ -24,6 +25,7 @@ struct Reading {
         if (Call::current().interrupted()) api::Attempt::interrupt(*used);
       };
       const std::unique_ptr<const View, decltype(heed)> at_exit(view.get(), heed);
+      Call::current().end_if(&abandoned);
       return f();
     });
   }
@@ -37,6 +39,11 @@ struct PyView : Handle<Reading> {
   auto use(F f) {
     const Held open = hold();
     return open->call([&] { return f(*open.value); });
+  }
+
+ private:
+  void abandon() override {
+    if (value()) static_cast<Reading*>(value().get())->abandoned = true;
   }
 };
 

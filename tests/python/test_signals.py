@@ -176,11 +176,39 @@ class Closing(ServerTest):
             os.kill({self.server.process.pid}, signal.SIGSTOP)
             while "stopped" not in open("/proc/{self.server.process.pid}/status").read():
                 pass
-            with signal_at_first_wait(close):
-                tx.read_for_update({self.bolt})
-            worker.join()
+            try:
+                with signal_at_first_wait(close):
+                    tx.read_for_update({self.bolt})
+            except strake.Misuse:
+                worker.join()
+                print("ended")
         """)
-        self.assertEqual(output, "refused\n")
+        self.assertEqual(output, "refused\nended\n")
+
+    def test_ae1_a_handler_ends_a_transactions_wait(self):
+        for what in ("transaction", "connection"):
+            for begin in (strake.Database.begin_view, strake.Database.begin):
+                db = self.connect()
+                tx = begin(db)
+                target = tx if what == "transaction" else db
+                self.server.freeze()
+                try:
+                    with signal_at_first_wait(lambda *_, target=target: target.close()):
+                        self.assertRaises(strake.Misuse, tx.read, self.bolt)
+                finally:
+                    self.server.thaw()
+
+    def test_ae1_but_lets_a_commit_finish(self):
+        def close(*_):
+            tx.close()
+            self.server.thaw()
+
+        tx = self.db.begin()
+        tx.write(self.bolt, b"saved")
+        self.server.freeze()
+        with signal_at_first_wait(close):
+            tx.commit()
+        self.assertEqual(self.read(self.bolt), b"saved")
 
     def test_e36_every_follower_of_a_watch_ends(self):
         watch = self.db.watch(self.bolt)
