@@ -16,6 +16,9 @@ protocol::Failure KeyErrors::reword(protocol::Failure failure,
   if (const std::size_t at = failure.message.rfind(internal); at != std::string::npos) {
     failure.message.replace(at, internal.size(), describe(*sought));
   }
+  if (failure.message.ends_with(protocol::advice_to_claim)) {  // Keys cannot be claimed.
+    failure.message.resize(failure.message.size() - protocol::advice_to_claim.size());
+  }
   failure.object = {};
   return failure;
 }

@@ -138,9 +138,9 @@ void Transactions::overrule(Transaction& holder, const Transaction& waiter, Obje
   ++overrulings_;
   const Failure failure{
       Cause::conflict,
-      fmt::format("{} needed {}, which this transaction had held for too long; run it again, or "
-                  "claim the object first",
-                  describe(*sessions_.find(waiter.session), waiter.label), describe(object)),
+      fmt::format("{} needed {}, which this transaction had held for too long; run it again{}",
+                  describe(*sessions_.find(waiter.session), waiter.label), describe(object),
+                  protocol::advice_to_claim),
       object};
   if (holder.granted_in != 0 && !holder.waiting()) {
     Duration& turn = lesson_of(holder.awaited, now).turn;

@@ -1,6 +1,7 @@
 #pragma once
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 #include <strake/ids.hpp>
 
@@ -32,6 +33,9 @@ struct Failure {
 };
 
 using Cause = Failure::Cause;
+
+// Ends the message of a conflict that a claim on its object would have prevented.
+inline constexpr std::string_view advice_to_claim = ", or claim the object first";
 
 [[nodiscard]] Failure lost_to_adoption(ObjectId id);
 

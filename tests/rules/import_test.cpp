@@ -192,5 +192,10 @@ TEST_F(KeyConflict, U5NamesTheIndexAndTheKey) {
               HasSubstr(R"("numbers")"));
 }
 
+TEST_F(KeyConflict, AE4DoesNotAdviseAClaim) {
+  EXPECT_THAT(complaint([&](Transaction& txn) { txn.bind(index, "A", p); }),
+              testing::EndsWith("held for too long; run it again"));
+}
+
 }  // namespace
 }  // namespace strake::sim
