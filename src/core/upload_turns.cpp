@@ -29,7 +29,15 @@ void UploadTurns::answer(Transaction& transaction, MessageNumber request, std::s
     return sessions_.reply({transaction.session, request}, protocol::Done{});
   }
   probe<"upload held">();
-  if (transaction.held_uploads.empty()) held_.push_back(transaction.id());
+  if (transaction.held_uploads.empty()) {
+    // A rerun may have lost its locks while it waited, and from the back it would do so again.
+    const auto younger = [&](std::uint64_t id) {
+      const Transaction* other = transactions_.find(id);
+      return other != nullptr && other->born > transaction.born;
+    };
+    held_.insert(transaction.retries > 0 ? std::ranges::find_if(held_, younger) : held_.end(),
+                 transaction.id());
+  }
   transaction.held_uploads.push_back(request);
 }
 

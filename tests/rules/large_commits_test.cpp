@@ -130,6 +130,39 @@ TEST_F(UploadTurns, U4OneThatLosesWhileItIsHeldHearsAtOnce) {
   EXPECT_THROW(commit.get(), Conflict);
 }
 
+TEST_F(UploadTurns, AE5ARerunKeepsItsPlace) {
+  server.before_disk = [this](const SimDisk::Operation& operation) {
+    if (operation.kind == SimDisk::Operation::Kind::force && operation.name.starts_with("log"))
+      pass(20ms);
+    return false;
+  };
+  bool busy = true;
+  std::deque<Actor> others;
+  for (int i = 0; i < 8; ++i) {
+    Actor& importer = others.emplace_back(world, std::to_string(i));
+    importer.start([&] {
+      while (busy)
+        importer.db.update([&](Transaction& txn) { create_chunks(txn, file, size / 4); });
+    });
+  }
+  // It comes round sooner than a turn does from the back of the queue.
+  Actor& editor = others.emplace_back(world, "editor");
+  editor.start([&] {
+    for (; busy; pass(50ms)) editor.write({q}, "1");
+  });
+  pass(1s);
+  Database db =
+      world.connect(world.add_workstation("rerun"), {.cache_bytes = limits::mib, .timeout = 10s});
+  int runs = 0;
+  EXPECT_NO_THROW(db.update([&](Transaction& txn) {
+    ++runs;
+    std::ignore = txn.read(q);
+    create_chunks(txn, file, size / 4);
+  }));
+  EXPECT_GT(runs, 1);
+  busy = false;
+}
+
 class RoomyUploadTurns : public UploadTurns {
  protected:
   RoomyUploadTurns() : UploadTurns(size) {}
