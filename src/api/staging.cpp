@@ -5,6 +5,7 @@
 #include "api/arguments.hpp"
 #include "api/catalogue.hpp"
 #include "api/rerun.hpp"
+#include "base/steps.hpp"
 #include "tree/cursor.hpp"
 
 namespace strake::api {
@@ -23,21 +24,25 @@ void erase_record(Attempt::Open& open, ObjectId record) {
   remove_key(open, roots::uploads, key_for(record), "upload");
 }
 
+[[noreturn]] void gone() {
+  throw NotFound("this upload has been published or discarded: start another", {});
+}
+
 // It does not wait for a server that has already kept the caller waiting.
 void discard(const ClientPointer& client, ObjectId record, std::uint64_t history) noexcept {
   if (!client->in_touch()) return;
   try {
     const auto body = [&](const auto& attempt) {
       Attempt::Open& open = attempt->open();
-      if (open.work.id().history != history) return;
-      if (const auto stub = open.work.find_for_update(record)) {
-        Chunks(open.work, stub->bytes).erase();
-        erase_record(open, record);
-      }
+      const auto stub =
+          open.work.id().history == history ? open.work.find_for_update(record) : std::nullopt;
+      if (!stub) gone();  // Even an update that writes nothing would wait for the disk.
+      Chunks(open.work, stub->bytes).erase();
+      erase_record(open, record);
     };
     run_update(client, body, {.label = label});
   } catch (const std::exception&) {
-    return;  // It is still in use, or is left for the next sweep.
+    return;  // It is gone, or still in use, or is left for the next sweep.
   }
 }
 
@@ -53,6 +58,7 @@ void sweep(const ClientPointer& client) {
       records.push_back(load<ObjectId>(bytes_of(item->key).data()));
     }
   });
+  steps_taken += records.size();
   for (const ObjectId record : records) {
     if (!client->uploads().contains(record)) discard(client, record, history);
   }
@@ -91,7 +97,7 @@ void Staging::append(Bytes bytes) {
 // It can be repeated after a failure, even one that left the batch in doubt.
 void Staging::flush() {
   try {
-    if (!record_) sweep(client_);
+    if (!record_ && client_->uploads().take_turn_to_sweep()) sweep(client_);
     run_update(client_, [this](const auto& attempt) { extend_record(attempt->open()); },
                {.label = label});
   } catch (const OutcomeUnknown&) {
@@ -135,7 +141,7 @@ Chunks Staging::gather(Attempt::Open& open) const {
   if (staged_ != 0) {
     check_history(open);
     const auto stub = open.work.find(record_.value());
-    if (!stub) throw NotFound("this upload has been published or discarded: start another", {});
+    if (!stub) gone();
     chunks = Chunks(open.work, stub->bytes);
     if (chunks.size() != staged_ && chunks.size() != size()) {
       throw HistoryDiscarded("the database has lost part of this upload: start another");
@@ -150,12 +156,13 @@ void Staging::publish(Attempt::Open& open, ObjectId id, const std::optional<Obje
   if (open.client != client_) throw Misuse("an upload belongs to the Database that made it");
   offered_ = true;
   open.uploads.push_back(shared_from_this());
-  // Sending the tail first takes a commit, so the transaction carries as many as it may.
+  // Sending the tail first takes a commit, so the transaction carries as many as it may. Past
+  // that, a small one counts as a write: thousands of records would lock the list of uploads.
   // One that has carried it before, and rolled back, still holds the record that a batch would
   // need.
   const protocol::Key publisher = open.work.participant().footprint().key;
-  if (carrier_ != publisher && tail_.size() > Objects::largest_plain &&
-      !open.work.exempt(tail_.size())) {
+  if (carrier_ != publisher && !open.work.exempt(tail_.size()) &&
+      tail_.size() > Objects::largest_plain) {
     flush();
   }
   carrier_ = publisher;

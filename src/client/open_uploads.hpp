@@ -25,10 +25,21 @@ class OpenUploads {
     const std::scoped_lock lock(mutex_);
     return records_.contains(record);
   }
+  // Call it as an upload begins. A sweep reads every record, so while many are open, several
+  // uploads share one.
+  [[nodiscard]] bool take_turn_to_sweep() {
+    const std::scoped_lock lock(mutex_);
+    if (++unswept_ * records_per_upload < records_.size()) return false;
+    unswept_ = 0;
+    return true;
+  }
 
  private:
+  static constexpr std::size_t records_per_upload = 16;
+
   std::mutex& mutex_;
   std::multiset<ObjectId> records_;
+  std::size_t unswept_ = 0;  // Uploads that have begun since the last sweep.
 };
 
 }  // namespace strake::client

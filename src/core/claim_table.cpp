@@ -40,15 +40,20 @@ std::optional<Serial> ClaimTable::Share::overlap(const ObjectSet& objects) const
 std::optional<Failure> ClaimTable::take(Owner owner, Claim claim) {
   const SessionId session = owner.first;
   if (claims_.contains(owner)) return Failure{Cause::misuse, "that key already names a claim"};
-  if (ranges_[session] + weight(claim) > limits::claimed_objects) {
-    return Failure{Cause::limit_exceeded,
-                   fmt::format("a connection may claim {} scattered objects; release some claims",
-                               limits::claimed_objects)};
+  std::size_t& ranges = ranges_[session].like(claim);
+  if (ranges + weight(claim) > limits::claimed_objects) {
+    return Failure{
+        Cause::limit_exceeded,
+        claim.of_upload
+            ? fmt::format("a connection may have {} uploads open; end some",
+                          limits::claimed_objects)
+            : fmt::format("a connection may claim {} scattered objects; release some claims",
+                          limits::claimed_objects)};
   }
   for (const auto& [page, objects] : claim.objects) {
     if (auto failure = obstacle(session, page, objects)) return failure;
   }
-  ranges_[session] += weight(claim);
+  ranges += weight(claim);
   const Claim& taken = claims_[owner] = std::move(claim);
   for (const auto& [page, objects] : taken.objects) {
     Share& share = pages_[page][session];
@@ -69,7 +74,7 @@ void ClaimTable::release(Owner owner) {
     if (share.parts.empty()) shares.erase(owner.first);
     if (shares.empty()) pages_.erase(claimed.page);
   }
-  ranges_[owner.first] -= weight(claim->second);
+  ranges_[owner.first].like(claim->second) -= weight(claim->second);
   claims_.erase(claim);
 }
 

@@ -23,6 +23,7 @@ class ClaimTable {
     std::string holder;
     Time since;
     std::vector<protocol::PageObjects> objects;
+    bool of_upload = false;  // The library's claims have a limit of their own, beside the user's.
   };
 
   // Takes all of the objects, or says why none.
@@ -39,8 +40,8 @@ class ClaimTable {
                                                 const ObjectSet& objects) const;
 
   [[nodiscard]] std::size_t ranges_of(SessionId session) const {
-    const std::size_t* ranges = find_in(ranges_, session);
-    return ranges != nullptr ? *ranges : 0;
+    const Ranges* ranges = find_in(ranges_, session);
+    return ranges != nullptr ? ranges->users + ranges->uploads : 0;
   }
   [[nodiscard]] const std::map<Owner, Claim>& all() const { return claims_; }
 
@@ -54,9 +55,19 @@ class ClaimTable {
     [[nodiscard]] std::optional<Serial> overlap(const ObjectSet& objects) const;
   };
 
+  // What one session has claimed.
+  struct Ranges {
+    std::size_t users = 0;
+    std::size_t uploads = 0;
+
+    [[nodiscard]] std::size_t& like(const Claim& claim) {
+      return claim.of_upload ? uploads : users;
+    }
+  };
+
   std::map<Owner, Claim> claims_;
   HashMap<PageId, std::map<SessionId, Share>> pages_;
-  HashMap<SessionId, std::size_t> ranges_;
+  HashMap<SessionId, Ranges> ranges_;
   HashSet<SessionId> abandoned_;
   std::multimap<Time, SessionId> lapses_;
 };

@@ -140,8 +140,13 @@ class Dispatcher : private Exchange {
     if (!core.committer.is_open(now)) {
       return reply(Failure{Cause::unavailable, "the server has only just started; try again"});
     }
-    const auto failure = core.claims.take(
-        {session.id, take.key}, {describe(session, take.label), now, std::move(take.objects)});
+    // Only an upload's record is ever claimed in that file.
+    const bool of_upload = take.objects.size() == 1 &&
+                           core.space.exists(extent_of(take.objects.front().page)) &&
+                           core.space[extent_of(take.objects.front().page)].file == chunk_file;
+    const auto failure =
+        core.claims.take({session.id, take.key},
+                         {describe(session, take.label), now, std::move(take.objects), of_upload});
     if (failure) return reply(*failure);
     // Writers that are already in the log finish first.
     const auto& claimed = core.claims.all().at({session.id, take.key}).objects;

@@ -27,6 +27,20 @@ TEST_F(WriteLimit, E42UploadsDoNotCountTowardsWhatATransactionWrites) {
   }
 }
 
+TEST_F(WriteLimit, R3NorDoSmallOnes) {
+  const std::string half((127 << 20) / 2, 'w');
+  const std::string small(2048, 'u');
+  Transaction tx = db.begin();
+  tx.create(file, bytes_of(half));
+  for (int i = 0; i < 2000; ++i) {
+    Upload upload = db.upload();
+    upload.append(bytes_of(small));
+    tx.create(file, upload);
+  }
+  EXPECT_NO_THROW(tx.create(file, bytes_of(half)));
+  EXPECT_THROW(tx.create(file, bytes_of(std::string(1 << 20, 'w'))), LimitExceeded);
+}
+
 TEST_F(WriteLimit, R3OneClaimMayTakeAllThatAConnectionMay) {
   std::vector<ObjectId> ids(200'001);
   db.update([&](Transaction& tx) {

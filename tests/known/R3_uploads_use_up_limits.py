@@ -1,23 +1,25 @@
-"""Uploads count towards neither what a transaction writes nor what a connection claims."""
+"""Uploads do not count towards what a transaction writes, however many there are."""
 
-from harness import MIB, Server, make_objects
+from harness import MIB, Server
+
+
+def publish(count, size, beside=0):
+    def edit(tx):
+        file = tx.create_file("parts")
+        for _ in range(2):
+            tx.create(file, bytes(beside // 2))
+        for _ in range(count):
+            upload = db.upload()
+            upload.append(bytes(size))
+            tx.create(file, upload)
+
+    db = Server().connect()
+    db.update(edit)
 
 
 def test_small_uploads():
-    db = Server().connect()
-    file = db.update(lambda tx: tx.create_file("parts"))
-    with db.begin() as tx:
-        for _ in range(2):
-            tx.create(file, bytes(63 * MIB))
-        for _ in range(2000):
-            upload = db.upload()
-            upload.append(bytes(2048))
-            tx.create(file, upload)
-        tx.abort()
+    publish(6000, 2048, beside=126 * MIB)
 
 
-def test_many_claims():
-    db = Server(memory="1GiB").connect()
-    scattered = make_objects(db, 400_000)[::2]
-    with db.claim(scattered[:100_000]), db.claim(scattered[100_000:]):
-        db.upload().append(bytes(3 * MIB))
+def test_larger_uploads():
+    publish(20_000, 2049)

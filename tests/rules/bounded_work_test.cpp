@@ -292,6 +292,20 @@ TEST(BoundedTables, E41ClaimsOfOneObjectEachReachTheLimit) {
             Cause::limit_exceeded);
 }
 
+TEST(BoundedTables, R3ClaimsOfUploadsHaveALimitOfTheirOwn) {
+  core::ClaimTable table;
+  const auto take = [&](Serial key) {
+    core::ClaimTable::Claim claim = claim_of(key / 30, key);
+    claim.of_upload = true;
+    return table.take({1, key}, std::move(claim));
+  };
+  for (Serial key = 0; key < limits::claimed_objects; ++key) ASSERT_FALSE(take(key));
+  EXPECT_EQ(take(limits::claimed_objects).value().cause, Cause::limit_exceeded);
+  EXPECT_EQ(table.ranges_of(1), limits::claimed_objects);
+  table.release({1, 0});
+  EXPECT_FALSE(take(limits::claimed_objects));
+}
+
 class LockLimit : public Stage {
  protected:
   static constexpr std::size_t limit = 50;
