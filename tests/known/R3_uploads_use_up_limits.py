@@ -1,6 +1,6 @@
 """Uploads do not count towards what a transaction writes, however many there are."""
 
-from harness import MIB, Server
+from harness import MIB, Server, small_disk
 
 
 def publish(count, size, beside=0):
@@ -13,7 +13,7 @@ def publish(count, size, beside=0):
             upload.append(bytes(size))
             tx.create(file, upload)
 
-    db = Server().connect()
+    db = Server(folder=small_disk("2G") / "db").connect()  # In memory, since it commits so often.
     db.update(edit)
 
 
