@@ -53,17 +53,21 @@ Verdict Database::outcome(TransactionId id) { return client()->outcome(id); }
 
 Claim Database::claim(std::span<const ObjectId> objects, std::string_view label) {
   const auto read = [&] {
-    std::vector<client::ClaimedObjects::Digest> digests;
+    client::ClaimedObjects::Reading reading;
     api::run_view(client(), [&](const auto& attempt) {
       api::Attempt::Open& open = attempt->open();
       open.work.prefetch(objects);
-      digests.clear();
+      client::Participant& participant = open.work.participant();
+      reading.digests.clear();
       for (const ObjectId id : objects) {
-        digests.push_back(client::ClaimedObjects::digest_of(open.objects.get(id),
-                                                            open.work.participant().history()));
+        reading.digests.push_back(
+            client::ClaimedObjects::digest_of(open.objects.get(id), participant.history()));
       }
+      const auto lock = participant.lock();
+      participant.raise_failure();
+      reading.state = participant.state();
     });
-    return digests;
+    return reading;
   };
   read();  // Nobody may claim what the library needs to write, even for a moment.
   Claim claim(client(), client()->claim(objects, std::string(label)));

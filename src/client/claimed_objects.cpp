@@ -12,12 +12,27 @@ constexpr ClaimedObjects::Digest no_object{0, 0};
 constexpr ClaimedObjects::Digest unknown_object{0, 1};
 
 // The entries of every claim on the object.
-auto entries_of(auto& digests, ObjectId id) {
-  return std::ranges::subrange(digests.lower_bound({id, 0}),
-                               digests.upper_bound({id, ~protocol::Key{0}}));
+auto entries_of(auto& known, ObjectId first, ObjectId last) {
+  return std::ranges::subrange(known.lower_bound({first, 0}),
+                               known.upper_bound({last, ~protocol::Key{0}}));
+}
+
+auto entries_of(auto& known, ObjectId id) { return entries_of(known, id, id); }
+
+auto entries_on(auto& known, PageId page) {
+  return entries_of(known, object_id(page, 0), object_id(page, ~Serial{0}));
 }
 
 }  // namespace
+
+void ClaimedObjects::Sightings::add(const Version& seen) {
+  if (seen.digest != newest_.digest) other_ = std::max(other_, std::min(seen.state, newest_.state));
+  if (seen.state >= newest_.state) newest_ = seen;
+}
+
+bool ClaimedObjects::Sightings::differ_after(const Version& version) const {
+  return (newest_.digest != version.digest ? newest_.state : other_) > version.state;
+}
 
 ClaimedObjects::Digest ClaimedObjects::digest_of(const std::optional<Object>& object,
                                                  std::uint64_t history) {
@@ -31,20 +46,20 @@ ClaimedObjects::Digest ClaimedObjects::digest_of(const std::optional<Object>& ob
 
 void ClaimedObjects::add(protocol::Key claim, std::span<const ObjectId> objects) {
   claims_[claim].assign(objects.begin(), objects.end());
-  for (const ObjectId id : objects) digests_.try_emplace({id, claim});
+  for (const ObjectId id : objects) known_.try_emplace({id, claim});
 }
 
-void ClaimedObjects::fill(protocol::Key claim, std::span<const Digest> digests,
-                          const IsHeld& is_held) {
+void ClaimedObjects::fill(protocol::Key claim, const Reading& reading, const IsHeld& is_held) {
   const std::vector<ObjectId>& objects = claims_.at(claim);
   for (std::size_t i = 0; i < objects.size(); ++i) {
-    const auto entries = entries_of(digests_, objects[i]);
+    const auto entries = entries_of(known_, objects[i]);
     for (auto next = entries.begin(); next != entries.end();) {
-      auto& [entry, digest] = *next;
-      if (entry.second == claim && !digest) digest = digests[i];
+      auto& [entry, known] = *next;
+      if (entry.second == claim && !known.expected) {
+        known.expected = {reading.state, reading.digests[i]};
+      }
       // A later claim is not superseded by this one, whichever of them is read first.
-      next =
-          entry.second < claim && !is_held(entry.second) ? digests_.erase(next) : std::next(next);
+      next = entry.second < claim && !is_held(entry.second) ? known_.erase(next) : std::next(next);
     }
   }
 }
@@ -52,11 +67,11 @@ void ClaimedObjects::fill(protocol::Key claim, std::span<const Digest> digests,
 void ClaimedObjects::remove(protocol::Key claim) {
   const auto found = claims_.find(claim);
   if (found == claims_.end()) return;
-  for (const ObjectId id : found->second) digests_.erase({id, claim});
+  for (const ObjectId id : found->second) known_.erase({id, claim});
   claims_.erase(found);
   std::erase_if(unanswered_, [&](const OwnCommit& commit) {
-    return std::ranges::none_of(
-        commit.changes, [&](const auto& change) { return digests_.contains(change.first); });
+    return std::ranges::none_of(commit.changes,
+                                [&](const auto& change) { return known_.contains(change.first); });
   });
 }
 
@@ -64,17 +79,29 @@ template <class Each>
 void ClaimedObjects::for_each_changed(std::span<const Redo> parts, Each each) const {
   for (const Redo& part : parts) {
     for (const PageRedo& redo : part.pages()) {
-      for (auto next = digests_.lower_bound({object_id(redo.page, 0), 0});
-           next != digests_.end() && page_of(next->first.first) == redo.page; ++next) {
-        if (redo.clears || redo.objects.contains(serial_of(next->first.first))) each(next->first);
+      for (const auto& [entry, known] : entries_on(known_, redo.page)) {
+        if (redo.clears || redo.objects.contains(serial_of(entry.first))) each(entry);
       }
     }
   }
 }
 
-void ClaimedObjects::note_commit(const TransactionId& id, std::shared_ptr<Call> call,
+void ClaimedObjects::note_pages(const protocol::Pages& reply, std::uint64_t restores,
+                                std::uint64_t history) {
+  for (const protocol::PageReply& page : reply.pages) {
+    if (page.standing == Standing::withheld) continue;
+    for (auto& [entry, known] : entries_on(known_, page.page)) {
+      const Serial serial = serial_of(entry.first);
+      if (!page.replaces.contains(serial) || page.content.is_lost(serial)) continue;
+      known.sightings.add(
+          {{restores, page.version}, digest_of(page.content.find(serial), history)});
+    }
+  }
+}
+
+void ClaimedObjects::note_commit(const TransactionId& id, State now, std::shared_ptr<Call> call,
                                  const Written& written) {
-  OwnCommit commit{id, std::move(call)};
+  OwnCommit commit{id, now, std::move(call)};
   for_each_changed(commit.call->parts, [&](const Entry& entry) {
     commit.changes.emplace_back(entry, digest_of(written(entry.first), id.history));
   });
@@ -84,8 +111,8 @@ void ClaimedObjects::note_commit(const TransactionId& id, std::shared_ptr<Call> 
 void ClaimedObjects::take_replies() {
   std::erase_if(unanswered_, [&](const OwnCommit& commit) {
     const auto& reply = commit.call->reply;
-    if (reply && std::holds_alternative<protocol::Committed>(*reply)) {
-      apply(commit, Outcome::committed);
+    if (const auto* committed = reply ? std::get_if<protocol::Committed>(&*reply) : nullptr) {
+      apply(commit, Verdict{Outcome::committed, committed->commit});
     }
     return reply.has_value();
   });
@@ -97,17 +124,21 @@ std::optional<TransactionId> ClaimedObjects::doubt() const {
   return lost != unanswered_.end() ? std::optional(lost->id) : std::nullopt;
 }
 
-void ClaimedObjects::settle(const TransactionId& id, std::optional<Outcome> outcome) {
+void ClaimedObjects::settle(const TransactionId& id, const std::optional<Verdict>& verdict) {
   const auto commit = std::ranges::find(unanswered_, id, &OwnCommit::id);
   if (commit == unanswered_.end()) return;
-  apply(*commit, outcome);
+  apply(*commit, verdict);
   unanswered_.erase(commit);
 }
 
-void ClaimedObjects::apply(const OwnCommit& commit, std::optional<Outcome> outcome) {
-  if (outcome == Outcome::aborted) return;
+void ClaimedObjects::apply(const OwnCommit& commit, const std::optional<Verdict>& verdict) {
+  if (verdict && verdict->outcome == Outcome::aborted) return;
+  State state = commit.sent;
+  if (verdict && verdict->commit) state.commit = *verdict->commit;
   for (const auto& [entry, digest] : commit.changes) {
-    if (auto* known = find_in(digests_, entry)) *known = outcome ? digest : unknown_object;
+    if (auto* known = find_in(known_, entry)) {
+      known->expected = {state, verdict ? digest : unknown_object};
+    }
   }
 }
 
@@ -121,8 +152,9 @@ std::vector<ObjectId> ClaimedObjects::unprotected(std::span<const Redo> parts,
 }
 
 bool ClaimedObjects::changed(ObjectId id, const Digest& found) const {
-  return std::ranges::any_of(entries_of(digests_, id), [&](const auto& entry) {
-    return entry.second && *entry.second != found;
+  return std::ranges::any_of(entries_of(known_, id), [&](const auto& entry) {
+    const auto& [expected, sightings] = entry.second;
+    return expected && (expected->digest != found || sightings.differ_after(*expected));
   });
 }
 

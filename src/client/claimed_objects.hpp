@@ -10,11 +10,25 @@ namespace strake::client {
 // held under the claim, or what this connection has committed since. That outlasts the session, so
 // that a save under a lost claim can be checked. The client's mutex guards it.
 //
+// An object also counts as changed once the connection has been sent other bytes for it, even if it
+// has been changed back: a save may be based on those.
+//
 // A large object's stub changes with each of its chunks, so it stands for them within one
 // history. In another, the object counts as changed.
 class ClaimedObjects {
  public:
   using Digest = std::pair<std::uint64_t, std::uint64_t>;
+  // A state of the database, in the order that this connection can meet them.
+  struct State {
+    std::uint64_t restores = 0;
+    CommitNumber commit = 0;
+    auto operator<=>(const State&) const = default;
+  };
+  // What a claim's objects held in one state, in the order of add().
+  struct Reading {
+    State state;
+    std::vector<Digest> digests;
+  };
   // Whether the present session has a claim.
   using IsHeld = std::function<bool(protocol::Key)>;
   // What a commit leaves under an id.
@@ -25,18 +39,21 @@ class ClaimedObjects {
   [[nodiscard]] bool empty() const { return claims_.empty(); }
   // Call once the claim is granted. From then on it follows this connection's commits.
   void add(protocol::Key claim, std::span<const ObjectId> objects);
-  // Gives what was read after add(), in its order. Lost claims no longer cover these objects.
-  void fill(protocol::Key claim, std::span<const Digest> digests, const IsHeld& is_held);
+  // Gives what was read after add(). Lost claims no longer cover these objects.
+  void fill(protocol::Key claim, const Reading& reading, const IsHeld& is_held);
   void remove(protocol::Key claim);
 
-  // Call as a commit is about to be sent.
-  void note_commit(const TransactionId& id, std::shared_ptr<Call> call, const Written& written);
+  // Call for every reply to a Fetch.
+  void note_pages(const protocol::Pages& reply, std::uint64_t restores, std::uint64_t history);
+  // Call as a commit is about to be sent, in state `now`.
+  void note_commit(const TransactionId& id, State now, std::shared_ptr<Call> call,
+                   const Written& written);
   // Call after every message from the server.
   void take_replies();
   // A commit to claimed objects whose session ended before it was answered.
   [[nodiscard]] std::optional<TransactionId> doubt() const;
-  // With no outcome to be had, its objects count as changed by someone else.
-  void settle(const TransactionId& id, std::optional<Outcome> outcome);
+  // With no verdict to be had, its objects count as changed by someone else.
+  void settle(const TransactionId& id, const std::optional<Verdict>& verdict);
 
   // The objects that the parts change, and that a lost claim covers.
   [[nodiscard]] std::vector<ObjectId> unprotected(std::span<const Redo> parts,
@@ -46,18 +63,38 @@ class ClaimedObjects {
 
  private:
   using Entry = std::pair<ObjectId, protocol::Key>;
+  struct Version {
+    State state;
+    Digest digest{};
+  };
+  // What the server has sent of an object. Only a save judges it, since until then it may be the
+  // work of an own commit that is unanswered.
+  class Sightings {
+   public:
+    void add(const Version& seen);
+    [[nodiscard]] bool differ_after(const Version& version) const;
+
+   private:
+    Version newest_;
+    State other_;  // The newest in which it had another digest than that.
+  };
+  struct Known {
+    std::optional<Version> expected;  // Nothing until the object has been read.
+    Sightings sightings;
+  };
   struct OwnCommit {
     TransactionId id;
+    State sent;
     std::shared_ptr<Call> call;
     std::vector<std::pair<Entry, Digest>> changes;
   };
 
   template <class Each>
   void for_each_changed(std::span<const Redo> parts, Each each) const;
-  void apply(const OwnCommit& commit, std::optional<Outcome> outcome);
+  void apply(const OwnCommit& commit, const std::optional<Verdict>& verdict);
 
   HashMap<protocol::Key, std::vector<ObjectId>> claims_;
-  std::map<Entry, std::optional<Digest>> digests_;  // Nothing until the object has been read.
+  std::map<Entry, Known> known_;
   std::vector<OwnCommit> unanswered_;
 };
 

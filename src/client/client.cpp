@@ -206,7 +206,14 @@ void Client::take(protocol::ServerFrame frame) {
   for (const protocol::Key watch : current_->feeds.take(message.notices)) {
     current_->session.announce_end(watch);
   }
+  const bool shows_claimed =
+      !claimed_.empty() && std::holds_alternative<protocol::Pages>(message.reply);
+  const auto fetch = shows_claimed ? current_->session.call_in(message.reply_to) : nullptr;
   const bool called_back = current_->session.receive(std::move(message), now());
+  if (fetch) {
+    claimed_.note_pages(std::get<protocol::Pages>(*fetch->reply), counters_.restores,
+                        current_->session.witness().history);
+  }
   claimed_.take_replies();
   if (called_back) {
     ++counters_.callbacks;

@@ -50,7 +50,7 @@ class Client final : private Link::Listener {
   // Until release(), no commit overwrites another's change to the objects, even once the claim has
   // been lost. `read` gives their digests.
   void guard(protocol::Key claim, std::span<const ObjectId> objects,
-             const std::function<std::vector<ClaimedObjects::Digest>()>& read);
+             const std::function<ClaimedObjects::Reading()>& read);
   // Whether the claim's session is the present one, for all that the client has heard.
   [[nodiscard]] bool was_granted(protocol::Key claim);
   // Whether the server honours the claim, which it asks if it is unsure. With no answer, the claim

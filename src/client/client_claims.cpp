@@ -41,7 +41,7 @@ protocol::Key Client::claim(std::span<const ObjectId> objects, const std::string
 }
 
 void Client::guard(protocol::Key claim, std::span<const ObjectId> objects,
-                   const std::function<std::vector<ClaimedObjects::Digest>()>& read) {
+                   const std::function<ClaimedObjects::Reading()>& read) {
   Lock lock(mutex_);
   claimed_.add(claim, objects);
   // The claim does not stop these, and has missed their sending, so the read must follow them.
@@ -52,9 +52,9 @@ void Client::guard(protocol::Key claim, std::span<const ObjectId> objects,
     }
   }
   lock.unlock();
-  const std::vector<ClaimedObjects::Digest> digests = read();
+  const ClaimedObjects::Reading reading = read();
   lock.lock();
-  claimed_.fill(claim, digests, std::bind_front(&Client::has_claim, this));
+  claimed_.fill(claim, reading, std::bind_front(&Client::has_claim, this));
 }
 
 bool Client::has_claim(protocol::Key claim) const {
@@ -115,13 +115,13 @@ void Client::identify() {
 
 void Client::settle_claimed(Lock& lock) {
   while (const auto id = claimed_.doubt()) {
-    std::optional<Outcome> outcome;
+    std::optional<Verdict> verdict;
     try {
-      outcome = insist<Verdict>(lock, protocol::AskOutcome{*id}).outcome;
+      verdict = insist<Verdict>(lock, protocol::AskOutcome{*id});
     } catch (const HistoryDiscarded&) {
-      outcome.reset();
+      verdict.reset();
     }
-    claimed_.settle(*id, outcome);
+    claimed_.settle(*id, verdict);
   }
 }
 

@@ -79,6 +79,11 @@ void Participant::raise_failure() const {
   if (footprint_.failure) reword_(*footprint_.failure).raise();
 }
 
+ClaimedObjects::State Participant::state() const {
+  return {client_.counters_.restores,
+          footprint_.snapshot.value_or(client_.current_->session.horizon())};
+}
+
 void Participant::verify() {
   const Lock lock(client_.mutex_);
   raise_failure();

@@ -42,6 +42,8 @@ class Participant {
   // The session that it belongs to, unless that has ended.
   [[nodiscard]] Client::Current* current();
   void raise_failure() const;
+  // A state in which all that it has read is current. It must not have failed.
+  [[nodiscard]] ClaimedObjects::State state() const;
   // Makes the transaction known to the server, if it is not yet. It must not have failed.
   [[nodiscard]] std::shared_ptr<Call> ask(protocol::Request request);
   // Waits for a reply, and says whether it came.

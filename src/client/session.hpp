@@ -59,6 +59,11 @@ class Session {
   // The updates whose functions `thread` is running, innermost first.
   [[nodiscard]] std::vector<const Footprint*> updates_run_by(const void* thread) const;
   [[nodiscard]] Calls commits_under_way() const;
+  // The unanswered request that a message made, if any.
+  [[nodiscard]] std::shared_ptr<Call> call_in(protocol::MessageNumber message) const {
+    const auto* call = find_in(calls_, message);
+    return call != nullptr ? *call : nullptr;
+  }
 
   // Says whether the read lease is running, and has it renewed.
   [[nodiscard]] bool use_lease(Time now) {
@@ -99,6 +104,7 @@ class Session {
   void note_receiving(Time when);
   [[nodiscard]] bool silent(Time now) const { return now - heard_ >= patience(); }
   [[nodiscard]] const protocol::Witness& witness() const { return witness_; }
+  [[nodiscard]] CommitNumber horizon() const { return horizon_; }
   [[nodiscard]] std::uint64_t id() const { return id_; }
   [[nodiscard]] Duration lease() const { return session_lease_; }
 

@@ -84,7 +84,7 @@ bool Work::send_commit(Lock& lock, protocol::Commit request,
                        const std::shared_ptr<Call>& call) noexcept {
   client_.contain([&] {
     if (!client_.claimed_.empty()) {
-      client_.claimed_.note_commit(id_, call, [&](ObjectId id) {
+      client_.claimed_.note_commit(id_, participant_.state(), call, [&](ObjectId id) {
         const WriteSet::Write* write = writes_.find(id);
         return write != nullptr ? write->object() : std::nullopt;
       });

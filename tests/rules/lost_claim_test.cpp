@@ -102,6 +102,73 @@ TEST_F(LostClaim, W2CountsACommitThatWasOnItsWayAsTheHoldersOwn) {
   a.write({p}, "2");
 }
 
+TEST_F(LostClaim, AB2StopsASaveOverTheUndoOfAnEditThatItHasRead) {
+  const auto scan = [&](View& view) { std::ignore = std::ranges::distance(view.scan(file)); };
+  const std::array<Action, 5> reads{
+      [&] { a.read(p); }, [&] { a.db.update([&](Transaction& txn) { get(txn, p); }); },
+      [&] { a.db.view(scan); }, [&] { a.db.update(scan); },
+      [&] {
+        View old = b.db.begin_view();
+        const std::string token = old.share();
+        b.write({p}, "0");
+        a.read(p);
+        EXPECT_EQ(a.db.view([&](View& view) { return get(view, p); }, token), "mistake");
+      }};
+  for (const Action& read : reads) {
+    const Claim claim = a.db.claim(std::array{p, p2});
+    restart_server();
+    b.write({p}, "mistake");
+    read();
+    b.write({p}, "0");
+    a.write({p2}, "A");
+    EXPECT_THROW(a.write({p}, "mistake, painted"), ClaimLost);
+    EXPECT_EQ(truth(p), "0");
+    const Claim again = a.db.claim(p);
+    restart_server();
+    a.write({p}, "0");
+  }
+}
+
+TEST_F(LostClaim, AB2StopsItAlsoWhileTheHoldersCommitIsInDoubt) {
+  for (const Direction lost : {to_client, to_server}) {
+    a.write({p}, "before");
+    const Claim claim = a.db.claim(p);
+    write_unanswered(lost, "after");
+    pass(10s);
+    const std::string right = b.read(p);
+    b.write({p}, right == "after" ? "before" : "after");
+    a.read(p);
+    b.write({p}, right);
+    EXPECT_THROW(a.write({p}, "draft"), ClaimLost);
+  }
+}
+
+TEST_F(LostClaim, AB2TakesNoOldViewOrOwnCommitForAnothersEdit) {
+  std::vector<std::pair<View, std::string>> old;
+  const auto keep_view = [&](const std::string& text) {
+    std::ignore = old.emplace_back(c.db.begin_view(), text).first.share();
+  };
+  const auto read_old_views = [&] {
+    for (auto& [view, text] : old) {
+      EXPECT_EQ(a.db.view([&](View& joined) { return get(joined, p); }, view.share()), text);
+    }
+  };
+  keep_view("0");
+  b.write({p}, "B");
+  const Claim claim = a.db.claim(p);
+  b.write({p2}, "1");
+  keep_view("B");
+  a.write({p}, "1");
+  b.write({p2}, "2");
+  keep_view("1");
+  write_unanswered(to_client, "2");
+  EXPECT_EQ(a.read(p), "2");
+  read_old_views();
+  a.write({p}, "3");
+  read_old_views();
+  a.write({p}, "4");
+}
+
 TEST_F(LostClaim, W3IsNotHeldOnceAnotherHasClaimedOrWritten) {
   const std::array<Action, 2> losses{[&] { a.reset(to_server); },
                                      [&] {

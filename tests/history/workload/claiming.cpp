@@ -37,6 +37,7 @@ void Worker::work_under_claim() {
     return answer;
   };
 
+  if (shape_.undos > 0) steps_.think();  // So that the draft may hold an edit that will be undone.
   const std::string draft = look();
   const bool drafted_under_claim = held();
   const auto is_anothers_edit = [&](const std::string& bytes) {
@@ -58,12 +59,32 @@ void Worker::work_under_claim() {
       txn.write(fixture.id, steps_.fresh_bytes(fixture.file));
     });
   } catch (const ClaimLost&) {
-    // Only bytes that name their writer are sure never to come back.
-    const bool unchanged = replaced == draft && Steps::writer_of(bytes_of(draft)).has_value();
+    // Only bytes that name their writer are sure never to come back, but by an undo.
+    const bool unchanged = replaced == draft && Steps::writer_of(bytes_of(draft)).has_value() &&
+                           !grapevine_.restored.contains(draft);
     if (held() || (drafted_under_claim && unchanged)) complain("was wrongly told of its loss");
     throw;
   }
   if (is_anothers_edit(replaced)) complain("its save overwrote another's edit");
+}
+
+void Worker::edit_and_undo() {
+  const Layout::Fixture fixture = steps_.first_fixture();
+  // A long edit by this process would take the bytes that come back for another's work.
+  const auto turn = grapevine_.edits.take({world_.process, fixture.id});
+  if (!turn) return;
+  const std::vector<std::byte> mistake = steps_.fresh_bytes(fixture.file);
+  std::string before;
+  update([&](Recording& txn) {
+    before = text_of(txn.find(fixture.id).value_or(Bytes{}));
+    txn.write(fixture.id, mistake);
+  });
+  steps_.think();
+  update([&](Recording& txn) {
+    if (!std::ranges::equal(txn.find(fixture.id).value_or(Bytes{}), mistake)) return;
+    grapevine_.restored.tell(before);
+    txn.write(fixture.id, bytes_of(before));
+  });
 }
 
 }  // namespace strake::history

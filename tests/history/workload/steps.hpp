@@ -16,6 +16,7 @@ struct Shape {
   // How often, in percent, ...
   std::uint32_t updates = 45;   // ... a transaction is an update,
   std::uint32_t claims = 3;     // ... a worker takes a claim,
+  std::uint32_t undos = 0;      // ... or makes an edit and undoes it, if all share a Grapevine,
   std::uint32_t watches = 2;    // ... or watches for a while,
   std::uint32_t shares = 3;     // ... or shares a snapshot (it joins one twice as often),
   std::uint32_t uploads = 1;    // ... or uploads an object,

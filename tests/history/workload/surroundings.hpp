@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <random>
+#include <set>
 
 #include "history/events.hpp"
 
@@ -74,6 +75,24 @@ class Turns {
   std::map<T, std::weak_ptr<void>> taken_;
 };
 
+// All that any thread has mentioned.
+template <class T>
+class Facts {
+ public:
+  void tell(const T& fact) {
+    const std::scoped_lock lock(mutex_);
+    told_.insert(fact);
+  }
+  [[nodiscard]] bool contains(const T& fact) {
+    const std::scoped_lock lock(mutex_);
+    return told_.contains(fact);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::set<T> told_;
+};
+
 // A view's token, and what the view had read by then.
 struct SharedView {
   std::string token;
@@ -92,6 +111,7 @@ struct Grapevine {
   Rumours<Grave> graves;  // Of committed objects that someone set out to erase.
   Rumours<SharedView> snapshots;
   Turns<std::pair<Process, ObjectId>> edits;
+  Facts<std::string> restored;  // Bytes that someone set out to write a second time.
 };
 
 // What a worker needs from the real or simulated world.

@@ -40,6 +40,7 @@ class Worker {
   void update(const Body& body, const UpdateOptions& options = {});
   void update_once(const Body& body);
   void work_under_claim();
+  void edit_and_undo();
   void upload();
   void watch();
   void share_snapshot();

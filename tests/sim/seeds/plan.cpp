@@ -91,6 +91,7 @@ void strain_claims(Dice& dice, Plan& plan) {
   plan.shape.claims = dice.between(40, 80);
   plan.shape.longest_thought = dice.scale(lease, 4 * lease);
   plan.transactions = 300;
+  if (dice.percent(50)) plan.shape.undos = dice.between(20, 60);
 }
 
 }  // namespace
