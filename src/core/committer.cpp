@@ -34,9 +34,9 @@ Failure failure_for(Admission admission) {
   return overloaded();
 }
 
-// For a transaction whose newest part has yet to be added.
-bool is_one_part(const Transaction& transaction) {
-  return transaction.phase != Phase::running && transaction.parts.empty();
+// For a transaction whose newest part, of `bytes`, has yet to be added.
+std::size_t leading_bytes(const Transaction& transaction, std::size_t bytes) {
+  return transaction.redo_bytes + (transaction.phase == Phase::running ? bytes : 0);
 }
 
 }  // namespace
@@ -79,7 +79,7 @@ std::optional<Failure> Committer::refusal(const Transaction& transaction, const 
     if (auto claimed = claims_.obstacle(transaction.session, redo.page, redo.changed()))
       return claimed;
   }
-  const Queue& queue = is_one_part(transaction) ? small_ : large_;
+  const Queue& queue = store_.is_large(leading_bytes(transaction, part.size())) ? large_ : small_;
   if (!queue.empty() && now - queue.front().since > settings_.longest_throttle) {
     probe<"commit refused under load">();
     return overloaded();
@@ -91,7 +91,10 @@ std::optional<Failure> Committer::refusal(const Transaction& transaction, const 
 // quarter of it. Others keep theirs, or large commits would keep aborting each other.
 bool Committer::make_room(const Transaction& transaction, std::size_t bytes, Time now) {
   const std::size_t room = settings_.waiting_redo_bytes;
-  const std::size_t limit = is_one_part(transaction) ? room + room / 16 : room;
+  const std::size_t leading = leading_bytes(transaction, bytes);
+  // Large commits begin like small ones, so half of the reserve is only for those of one part.
+  const std::size_t reserve = leading == 0 ? room / 16 : room / 32;
+  const std::size_t limit = store_.is_large(leading) ? room : room + reserve;
   const auto fits = [&] { return transactions_.redo_bytes() + bytes <= limit; };
   if (fits()) return true;
   std::vector<Transaction*> uploads;
@@ -181,7 +184,8 @@ void Committer::certify(Transaction& transaction, Time now) {
     }
     caches_.prepare(transaction.pages[preparation.pages++], transaction.session, preparation, now);
   }
-  const bool large = transaction.parts.size() > 1;
+  const bool large = store_.is_large(transaction.redo_bytes - transaction.parts.back().size());
+  transaction.large = large;
   Queue& queue = large ? large_ : small_;
   if (queue.empty() && (large || small_may_pass(now)) && enter_log(transaction, now)) return;
   probe<"commit throttled">();
@@ -191,7 +195,7 @@ void Committer::certify(Transaction& transaction, Time now) {
 }
 
 bool Committer::small_may_pass(Time now) const {
-  return large_.empty() || deferred_.any_partly_logged() ||
+  return large_.empty() || deferred_.any_large_partly_logged() ||
          now - std::max(large_.front().since, large_logged_) < settings_.longest_throttle / 2;
 }
 
@@ -335,7 +339,7 @@ void Committer::on_forced(Forced forced, Time now) {
     if (part.commit != 0) {
       publish(*part.transaction, part.commit, now);
     } else {
-      large_logged_ = now;
+      if (part.transaction->large) large_logged_ = now;
       check(logged != forced.leading_parts.end(), "the store gives back each leading part");
       part.transaction->parts[part.index] = std::move(*logged++);
       append(*part.transaction, part.index + 1);

@@ -15,7 +15,7 @@ namespace strake::core {
 // 3. Its redo enters the log, a part with each flush, and with the last its S locks go.
 // 4. Once that is forced it becomes visible, its C locks go and it is acknowledged.
 //
-// Commits that the store cannot take yet wait in two queues. Those of one part pass the large ones,
+// Commits that the store cannot take yet wait in two queues. Small ones pass the large ones,
 // until a large one has had its turn for a while and still finds no room. One that waits for a
 // page of its own is in neither queue, and asks again by itself.
 class Committer {

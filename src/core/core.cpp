@@ -135,7 +135,7 @@ struct Core::State : Parts {
   void tell_store_of_views(Time now) {
     if (now < next_census) return;
     next_census = now + census_interval;
-    caches.visible().note_viewers(states_by_sole_viewer(sessions));
+    caches.visible().note_viewers(states_by_viewer(sessions));
   }
 
   void answer_status(Time now) {

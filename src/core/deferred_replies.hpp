@@ -1,4 +1,5 @@
 #pragma once
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <vector>
@@ -18,11 +19,13 @@ class DeferredReplies {
 
   void add(Asker asker, protocol::Reply reply, Outgoing rest, const Concerns& concerns);
   void on_appended(LogPosition position) { appended_ = position; }
-  // Of a large commit, once that part has been appended.
+  // Of a commit of several parts, once that part has been appended.
   void on_first_part(const Transaction& transaction) { partly_logged_.push_back(&transaction); }
   void on_last_part(const Transaction& transaction);
   void on_forced(LogPosition through);
-  [[nodiscard]] bool any_partly_logged() const { return !partly_logged_.empty(); }
+  [[nodiscard]] bool any_large_partly_logged() const {
+    return std::ranges::any_of(partly_logged_, &Transaction::large);
+  }
 
  private:
   struct Deferred {

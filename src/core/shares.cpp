@@ -8,10 +8,9 @@ std::vector<Session*> who_gives_way(const Sessions& sessions, const Shortage& sh
   return who_gives_way(sessions.by_account(), shortage);
 }
 
-std::vector<std::vector<CommitNumber>> states_by_sole_viewer(const Sessions& sessions) {
+std::vector<std::vector<CommitNumber>> states_by_viewer(const Sessions& sessions) {
   std::vector<std::vector<CommitNumber>> accounts;
   if (sessions.by_account().size() < 2) return accounts;
-  HashMap<CommitNumber, std::size_t> viewers;
   for (const auto& [account, members] : sessions.by_account()) {
     std::vector<CommitNumber>& states = accounts.emplace_back();
     for (const Session* member : members) {
@@ -19,10 +18,6 @@ std::vector<std::vector<CommitNumber>> states_by_sole_viewer(const Sessions& ses
     }
     std::ranges::sort(states);
     states.erase(std::ranges::unique(states).begin(), states.end());
-    for (const CommitNumber state : states) ++viewers[state];
-  }
-  for (std::vector<CommitNumber>& states : accounts) {
-    std::erase_if(states, [&](CommitNumber state) { return viewers.at(state) > 1; });
   }
   return accounts;
 }

@@ -78,9 +78,8 @@ template <class Member>
 [[nodiscard]] std::vector<Session*> who_gives_way(const Sessions& sessions,
                                                   const Shortage& shortage);
 
-// For each account, the states that it alone views, ascending. Nothing if there is only one
+// For each account, the states that it views, ascending. Nothing if there is only one
 // account.
-[[nodiscard]] std::vector<std::vector<CommitNumber>> states_by_sole_viewer(
-    const Sessions& sessions);
+[[nodiscard]] std::vector<std::vector<CommitNumber>> states_by_viewer(const Sessions& sessions);
 
 }  // namespace strake::core

@@ -80,6 +80,7 @@ struct Transaction : Locker {
   bool had_turn = false;
   TransactionId commit_id;
   MessageNumber commit_request = 0;
+  bool large = false;  // Known once it asks for room in the log.
   bool throttled = false;
   Vouchers vouchers;
 

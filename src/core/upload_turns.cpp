@@ -11,8 +11,7 @@ constexpr Duration look_interval = 2ms;
 // A commit keeps its turn while it arrives at 8 MB a second, with pauses of up to a second.
 constexpr Duration time_per_byte = 125ns;
 constexpr Duration longest_pause = 1s;
-// A commit is small while it has taken no more than this, nor than this share of the room.
-constexpr std::size_t small_bytes = limits::mib;
+// A commit is not small once it has taken more than this share of the room.
 constexpr std::size_t small_share = 16;
 
 }  // namespace
@@ -24,7 +23,7 @@ void UploadTurns::answer(Transaction& transaction, MessageNumber request, std::s
                            now + longest_pause);
   }
   const bool small =
-      transaction.redo_bytes <= std::min(small_bytes, settings_.upload_room / small_share);
+      transaction.redo_bytes <= std::min(limits::small_commit, settings_.upload_room / small_share);
   if (small || transaction.had_turn || transactions_.redo_bytes() <= settings_.upload_room) {
     return sessions_.reply({transaction.session, request}, protocol::Done{});
   }

@@ -16,6 +16,8 @@ inline constexpr std::size_t chunks_per_object = 64 * kib;
 
 // A transaction's redo travels and is logged in parts of about `redo_part` bytes.
 inline constexpr std::size_t redo_part = 256 * kib;
+// A commit whose leading parts take no more than this need not wait behind a larger one.
+inline constexpr std::size_t small_commit = mib;
 inline constexpr std::size_t transaction_redo = 128 * mib;
 // Beside that, the ends of uploads that a transaction carries itself.
 inline constexpr std::size_t upload_tails = 8 * mib;

@@ -1,6 +1,7 @@
 #include "store/contents.hpp"
 
 #include "base/containers.hpp"
+#include "model/limits.hpp"
 #include "store/log/writer.hpp"
 
 namespace strake::storage {
@@ -20,6 +21,7 @@ Contents::Contents(Disk& disk, const Root& root, const Segments& segments,
       ledger(disk, root.identity.salt),
       backlog(root.replay),
       page_limit(index, builder),
+      small_commit_bytes_(std::min<std::uint64_t>(limits::small_commit, memory_bytes / 128)),
       last_commit_(root.replay.commit) {}
 
 void Contents::apply(Group& group, bool serving) {
@@ -48,6 +50,11 @@ void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serv
   if (number != last_commit_ + 1) throw Malformed("a commit is missing before this one");
   last_commit_ = number;
 
+  std::uint64_t leading = 0;
+  for (std::size_t i = 0; i + 1 < parts.size(); ++i) leading += parts[i].redo.size();
+  const bool large = is_large(leading);
+  if (serving && !large) small_leading_bytes -= leading;
+
   for (const auto& [part, logged, address] : parts) {
     SmallVector<PageId, 16> ids;
     for (const PageRedo& page : part.pages()) ids.push_back(page.page);
@@ -65,7 +72,7 @@ void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serv
     if (serving) page_limit.indexed(part);
     const std::uint64_t overhead = (part.pages().size() + 1) * index_overhead;
     entry.weight += overhead;
-    if (parts.size() > 1) entry.large_weight += LogWriter::room_for(part.size()) + overhead;
+    if (large) entry.large_weight += LogWriter::room_for(part.size()) + overhead;
   }
   ledger.add(Receipt{{id.epoch, id.session}, id.sequence, number});
 }

@@ -22,6 +22,10 @@ class Contents {
   [[nodiscard]] Snapshot newest() const;
   // The leading parts of transactions that have yet to commit. They then join the backlog.
   [[nodiscard]] std::uint64_t unfinished_bytes() const { return unfinished_bytes_; }
+  // Whether a commit is large, given the size of all its parts but the last.
+  [[nodiscard]] bool is_large(std::uint64_t leading_bytes) const {
+    return leading_bytes > small_commit_bytes_;
+  }
   // What snapshots keep, in memory and on disk.
   [[nodiscard]] std::uint64_t old_version_bytes() const;
 
@@ -33,10 +37,13 @@ class Contents {
   Ledger ledger;
   Backlog backlog;
   PageLimit page_limit;
+  // The leading parts of small commits, from when they are admitted until they join the backlog.
+  std::atomic<std::uint64_t> small_leading_bytes = 0;
 
  private:
   void commit(const Reassembled& whole, Backlog::Entry& entry, bool serving);
 
+  const std::uint64_t small_commit_bytes_;
   Reassembler reassembler_;
   CommitNumber last_commit_;
   std::atomic<std::uint64_t> unfinished_bytes_ = 0;

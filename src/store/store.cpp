@@ -180,9 +180,10 @@ struct Store::State {
         maintenance.backlog_limit() + (space.stuck && !grows ? options.erase_log_bytes : 0);
     const std::uint64_t coming = log.reserved() + contents.unfinished_bytes();
     const std::uint64_t backlog = contents.backlog.weight();
-    const bool fits =
-        large ? backlog + coming < limit
-              : backlog < limit || excess(backlog, contents.backlog.large_weight()) < limit / 8;
+    const std::uint64_t with_small = backlog + contents.small_leading_bytes;
+    const bool fits = large ? backlog + coming < limit
+                            : with_small < limit ||
+                                  excess(with_small, contents.backlog.large_weight()) < limit / 8;
     if (fits && log.queued_bytes() < most_groups_queued * options.group_bytes) {
       return Admission::granted;
     }
@@ -345,17 +346,24 @@ Admission Store::admit(std::span<const Redo> parts) {
       admission = std::max(admission, state.contents.page_limit.check(redo));
     }
   }
+  std::uint64_t leading = 0;
+  for (const Redo& part : parts.first(parts.size() - 1)) leading += part.size();
   const std::lock_guard lock(state.space.admitting);
   if (admission == Admission::granted) admission = state.space.check(demand);
   if (admission == Admission::granted) {
-    admission = state.throttle(parts.size() > 1, demand.pages > 0);
+    admission = state.throttle(is_large(leading), demand.pages > 0);
   }
   if (admission != Admission::granted) return admission;
 
   state.space.admit(demand);
   state.log.reserve(demand.log);
   for (const Redo& part : parts) state.contents.page_limit.admit(part);
+  if (!is_large(leading)) state.contents.small_leading_bytes += leading;
   return Admission::granted;
+}
+
+bool Store::is_large(std::uint64_t leading_bytes) const {
+  return state_->contents.is_large(leading_bytes);
 }
 
 bool Store::is_damaged(PageId page) const { return state_->contents.index.damage().has(page); }

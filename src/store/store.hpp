@@ -30,7 +30,7 @@ class Snapshot {
   [[nodiscard]] Snapshot for_backup() const;
   // The store's owner now regards this state as current. Only those before it may expire.
   void make_current() const;
-  // Gives the states that each of the store's users alone views, ascending. Those of the user who
+  // Gives the states that each of the store's users views, ascending. Those of the user who
   // keeps the most old versions expire first.
   void note_viewers(std::vector<std::vector<CommitNumber>> users) const;
 
@@ -121,6 +121,8 @@ class Store {
   // number of leading parts, between other records, and a last part that commits it. Its parts
   // change different pages. Commit numbers count up by one.
   [[nodiscard]] Admission admit(std::span<const Redo> parts);
+  // Whether leading parts of this size make a transaction one that others are admitted past.
+  [[nodiscard]] bool is_large(std::uint64_t leading_bytes) const;
   // Whether what the part writes could be read. It may have to read a page first, which it leaves
   // to maintain(). So it is best asked early, and again before admit().
   [[nodiscard]] Admission vouch_for(const Redo& part, Vouchers& vouchers);

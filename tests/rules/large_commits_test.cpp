@@ -58,6 +58,17 @@ TEST_F(Uploads, U1KeepTheirRoomOnlyUntilTheyStall) {
   EXPECT_NO_THROW(save(room / 8));
 }
 
+TEST_F(Uploads, AA1LeaveRoomForAnEditOfTwoParts) {
+  std::deque<RawClient> clients;
+  for (int i = 0; i < 4; ++i) park(clients.emplace_back(world, std::to_string(i)), 1);
+  RawClient editor(world, "editor");
+  RedoBuilder redo;
+  redo.put(p, Kind::plain, bytes_of(std::string(60'000, 'x')));
+  EXPECT_EQ(cause_of(editor.ask(protocol::Upload{1, redo.finish()}, {.begun = {{1}}})),
+            std::nullopt);
+  EXPECT_EQ(cause_of(editor.ask(protocol::Commit{1, 1})), std::nullopt);
+}
+
 class UploadTurns : public Stage {
  protected:
   static constexpr std::size_t size = 8 * limits::mib;
@@ -230,6 +241,36 @@ TEST_F(LargeCommits, U2ThatWaitArePassedByASmallOne) {
   Transaction small = a.db.begin();
   set(small, p, "1");
   EXPECT_NO_THROW(small.commit());
+  EXPECT_TRUE(std::ranges::none_of(commits, &Pending<CommitNumber>::done));
+  for (auto& commit : commits) commit.get();
+}
+
+// The first fills the cleaner's backlog, and the second waits for room there.
+class TwoSaves : public LargeCommits {
+ protected:
+  static constexpr std::size_t edit_bytes = 900 * limits::kib;
+
+  void start_saves() {
+    Transaction& first = saves.emplace_back(b.db.begin());
+    Transaction& second = saves.emplace_back(c.db.begin());
+    create_chunks(first, file, 2 * size);
+    create_chunks(second, file, size);
+    slow_down();
+    commits.push_back(b.start_commit(first));
+    pass(500ms);
+    commits.push_back(c.start_commit(second));
+  }
+
+  std::deque<Transaction> saves;
+  std::vector<Pending<CommitNumber>> commits;
+};
+
+TEST_F(TwoSaves, AA1ArePassedByAnEditOfSeveralParts) {
+  Transaction edit = a.db.begin();
+  create_chunks(edit, file, edit_bytes);
+  start_saves();
+  pass(1500ms);
+  EXPECT_NO_THROW(edit.commit());
   EXPECT_TRUE(std::ranges::none_of(commits, &Pending<CommitNumber>::done));
   for (auto& commit : commits) commit.get();
 }

@@ -129,6 +129,28 @@ TEST_F(Guests, U3CannotHaveAnotherAccountsViewExpire) {
   EXPECT_THROW(get(views.front(), objects.many[0]), SnapshotExpired);
 }
 
+TEST_F(Guests, AA5NorByViewingWhatOtherAccountsView) {
+  Actor greedy(world, "guest with many views");
+  Actor second(world, "editor with the same views");
+  std::deque<View> views;
+  const auto view = [&](Actor& actor) {
+    get(views.emplace_back(actor.db.begin_view()), q);
+    actor.exchange();
+  };
+  view(a);
+  view(greedy);
+  for (int round = 0; round < 30; ++round) {
+    b.db.update([&](Transaction& txn) {
+      for (std::size_t i = 0; i < 3; ++i) set(txn, objects.many[i], std::to_string(round + 1));
+    });
+    view(greedy);
+    view(second);
+    pass(2s);
+  }
+  EXPECT_NO_THROW(EXPECT_EQ(get(views[0], objects.many[0]), "0"));
+  EXPECT_THROW(get(views[2], objects.many[0]), SnapshotExpired);
+}
+
 TEST(CopyTable, E21CountsWhatARunOfItsOwnTakes) {
   core::CopyTable copies(800);
   for (PageId run = 0; run < 800; ++run) copies.track(64 * run, 1 + run % 8, false);

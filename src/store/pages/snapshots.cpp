@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <ranges>
 
 #include "base/probe.hpp"
 
@@ -98,7 +99,7 @@ void Snapshots::keep(CommitNumber snapshot, PageId page, CommitNumber version) {
 }
 
 // A version is listed under the newest state that sees it, and seen by all back to its own commit.
-double Snapshots::seen_by(std::span<const std::map<CommitNumber, Live>::iterator> states) const {
+double Snapshots::seen_by(std::span<const States::value_type> states) const {
   double seen = 0;
   for (auto later = states.front(); later != live_.end(); ++later) {
     if (states.size() > 1 && states[1] == later) states = states.subspan(1);
@@ -109,6 +110,25 @@ double Snapshots::seen_by(std::span<const std::map<CommitNumber, Live>::iterator
     seen += static_cast<double>(state.pages.size() * shared) / state.sample.size();
   }
   return seen;
+}
+
+// A state ends for all who view it. So each is judged by the viewer that keeps the least.
+Snapshots::States Snapshots::sparing_the_modest(States states,
+                                                std::span<const States> users) const {
+  std::map<CommitNumber, double> least;
+  for (const auto state : states) least[state->first] = std::numeric_limits<double>::max();
+  for (const States& user : users) {
+    std::optional<double> kept;
+    for (const auto state : user) {
+      const auto shared = least.find(state->first);
+      if (shared == least.end()) continue;
+      if (!kept) kept = seen_by(user);
+      shared->second = std::min(shared->second, *kept);
+    }
+  }
+  const double most = std::ranges::max(least | std::views::values);
+  std::erase_if(states, [&](const auto state) { return least.at(state->first) < most / 2; });
+  return states;
 }
 
 std::vector<PageId> Snapshots::take_released(std::size_t limit) {
@@ -140,20 +160,25 @@ bool Snapshots::expire_oldest(bool spare_backups) {
   };
   const auto first =
       std::ranges::find_if(live_, [&](const auto& state) { return !spared(state.first); });
-  std::vector chosen{first == live_.end() ? live_.begin() : first};
-  double most = users_.empty() ? 0 : seen_by(chosen);
+  States chosen{first == live_.end() ? live_.begin() : first};
+  std::vector<States> users;
   for (const std::vector<CommitNumber>& user : users_) {
-    decltype(chosen) states;
+    States& states = users.emplace_back();
     for (const CommitNumber commit : user) {
       const auto state = live_.find(commit);
       if (state != live_.end() && !spared(commit)) states.push_back(state);
     }
+  }
+  const States* greediest = nullptr;
+  double most = users.empty() ? 0 : seen_by(chosen);
+  for (const States& states : users) {
     if (states.size() < 2) continue;  // One state sees no more old versions than an older one.
     const double kept = seen_by(states);
     if (kept <= most) continue;
     most = kept;
-    chosen = std::move(states);
+    greediest = &states;
   }
+  if (greediest != nullptr) chosen = sparing_the_modest(*greediest, users);
   chosen.resize(1 + chosen.size() / 64);  // Or choosing would be quadratic.
   for (const auto state : chosen) {
     state->second.pin->expired = true;

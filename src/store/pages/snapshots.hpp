@@ -49,10 +49,13 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
     std::vector<CommitNumber> sample;  // The version of every `stride`th of those.
     std::size_t stride = 1;
   };
+  using States = std::vector<std::map<CommitNumber, Live>::iterator>;
 
   // About how many old versions any of these states sees. They ascend, and there is at least one.
-  [[nodiscard]] double seen_by(
-      std::span<const std::map<CommitNumber, Live>::iterator> states) const;
+  [[nodiscard]] double seen_by(std::span<const States::value_type> states) const;
+  // One user's states, without those that it shares with users who keep far less, unless all are
+  // so.
+  [[nodiscard]] States sparing_the_modest(States states, std::span<const States> users) const;
   [[nodiscard]] bool oldest_is_expendable() const;
   [[nodiscard]] bool backup_is_expendable() const;
   void unpin(CommitNumber commit);
