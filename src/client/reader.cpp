@@ -155,7 +155,7 @@ std::optional<Object> Reader::peek(ObjectId id) {
   participant_.raise_failure();
   if (footprint_.locking) {
     Footprint::Hold& hold = footprint_.holds[page];
-    if (!hold.image && !retain(page, hold)) {
+    if (hold.image ? hold.image->is_lost(serial_of(id)) : !retain(page, hold)) {
       const Wanted wanted{page};
       fetch_and_keep(lock, {&wanted, 1}, {});
     }

@@ -136,6 +136,23 @@ TEST_F(W5, H4AViewReadsOnOnceTheErrorHasPassed) {
   through_an_error([&](View& view) { view.prefetch(std::array{p, p2}); });
 }
 
+TEST_F(W5, AD4AnUpdateFindsAnIndexOnceTheErrorHasPassed) {
+  const IndexId index = a.db.update([&](Transaction& txn) {
+    const IndexId made = txn.create_index("names");
+    txn.bind(made, "bolt", p);
+    return made;
+  });
+  clean();
+  damage(static_cast<PageId>(index));
+  int runs = 0;
+  Actor(world, "editor").db.update([&](Transaction& txn) {
+    ASSERT_EQ(++runs, 1);
+    EXPECT_THROW((void)txn.lookup(index, "bolt"), Corrupt);
+    flip(static_cast<PageId>(index));
+    EXPECT_EQ(txn.lookup(index, "bolt"), p);
+  });
+}
+
 TEST_F(W5, H4ADropLeavesNothingWheneverTheErrorPasses) {
   const auto usual = server.disk().before;
   for (int reads = 1; reads <= 20; ++reads) {
