@@ -6,6 +6,8 @@ namespace strake::server {
 namespace {
 
 constexpr std::chrono::seconds stalled{10};
+// A read that succeeds may be of another disk, or of none.
+constexpr std::chrono::seconds failed_read_counts{10};
 
 }  // namespace
 
@@ -35,11 +37,17 @@ void Vitals::on_damage(const std::string& message) {
 
 void Vitals::on_read(const std::optional<std::string>& failure) {
   const std::scoped_lock lock(mutex_);
-  if (failure) {
-    complain(Topic::reading, *failure);
-  } else if (problems_.erase(Topic::reading) > 0) {
-    spdlog::info("the disk can be read again");
-  }
+  last_read_failed_ = failure.has_value();
+  if (!failure) return forget_failed_reads();
+  read_failed_at_ = LeaseClock::now();
+  complain(Topic::reading, *failure);
+}
+
+void Vitals::forget_failed_reads() {
+  if (last_read_failed_ || !problems_.contains(Topic::reading)) return;
+  if (LeaseClock::now() - read_failed_at_ < failed_read_counts) return;
+  problems_.erase(Topic::reading);
+  spdlog::info("the disk can be read again");
 }
 
 void Vitals::complain(Topic topic, std::string problem) {
@@ -50,6 +58,7 @@ void Vitals::complain(Topic topic, std::string problem) {
 core::HostReport Vitals::report() {
   const Time long_ago = LeaseClock::now() - stalled;
   const std::scoped_lock lock(mutex_);
+  forget_failed_reads();
   core::HostReport report = report_;
   for (const auto& [topic, problem] : problems_) report.problems.push_back(problem);
   archive_.add_to(report);

@@ -34,6 +34,7 @@ class Vitals final : public core::Premises {
  private:
   enum class Topic : std::uint8_t { damage, reading, credentials };
   void complain(Topic topic, std::string problem);
+  void forget_failed_reads();
 
   const Folder& folder_;
   WatchedDisk& disk_;
@@ -41,6 +42,8 @@ class Vitals final : public core::Premises {
   std::mutex mutex_;
   core::HostReport report_;
   std::map<Topic, std::string> problems_;
+  bool last_read_failed_ = false;
+  Time read_failed_at_;
 };
 
 }  // namespace strake::server
