@@ -13,6 +13,9 @@ constexpr Duration longest_rest = std::chrono::seconds(2);
 constexpr Duration slow_read = std::chrono::milliseconds(40);
 constexpr int yielding_per_slow_read = 30;
 constexpr Duration longest_yielding = std::chrono::seconds(10);
+// Any disk has hiccups. So reads may be held up for a thirtieth of the time, and this long on end.
+constexpr Duration longest_hiccup = std::chrono::milliseconds(200);
+constexpr Duration forgiven = yielding_per_slow_read * longest_hiccup;
 // Views that never pause leave no way to measure the disk without them, except by giving way.
 constexpr Duration usual_time_lasts = std::chrono::seconds(10);
 constexpr Duration shortest_patience = std::chrono::milliseconds(800);
@@ -36,7 +39,9 @@ void ViewPace::take_turn(const std::function<void()>& read, std::size_t pages, T
     return now < due && (behind_() || now < yielding_until_) &&
            (reading_ > 0 || now < rested_ || *waiting_.begin() != ticket);
   };
-  while (!stopped_ && must_wait(LeaseClock::now())) changed_.wait_for(lock, between_looks);
+  for (Time now = LeaseClock::now(); !stopped_ && must_wait(now); now = LeaseClock::now()) {
+    changed_.wait_for(lock, now < rested_ ? std::min(rested_ - now, between_looks) : between_looks);
+  }
   waiting_.erase(ticket);
   const bool first = ++reading_ == 1;
   const std::uint64_t number = ++begun_;
@@ -51,6 +56,7 @@ void ViewPace::take_turn(const std::function<void()>& read, std::size_t pages, T
   last_ended_ = ended;
   if (first && number == begun_) usual_.note(pages, ended - began, ended);
   rested_ = ended + std::min(rest_per_read * (ended - began), longest_rest);
+  changed_.notify_all();
 }
 
 void ViewPace::note_urgent_read(Duration took, std::size_t pages) {
@@ -58,8 +64,14 @@ void ViewPace::note_urgent_read(Duration took, std::size_t pages) {
   const std::lock_guard lock(mutex_);
   if (reading_ == 0 && last_ended_ < now - took) return usual_.note(pages, took, now);
   if (took < std::max(slow_read, 2 * usual_.of(pages, now))) return;
+  // Reads that were held up together count once.
+  const Duration anew = std::clamp(now - held_up_until_, Duration{}, took);
+  held_up_until_ = std::max(held_up_until_, now);
+  made_up_at_ = std::max(made_up_at_, now) + yielding_per_slow_read * anew;
+  if (made_up_at_ <= now + forgiven) return;
   const Time until = now + std::min(yielding_per_slow_read * took, longest_yielding);
   yielding_until_ = std::max(yielding_until_, until);
+  made_up_at_ = yielding_until_ + forgiven;
 }
 
 void ViewPace::stop() {

@@ -10,8 +10,8 @@
 namespace strake::server {
 
 // Has the reads of scans and long views give way, while the cleaner is behind or after they have
-// held up another read. They then take turns, and after each the disk is left alone for three times
-// as long. A disk that is as slow without them is no reason. Thread-safe.
+// held up other reads. They then take turns, and after each the disk is left alone for three times
+// as long. A hiccup is no reason, nor a disk that is as slow without them. Thread-safe.
 class ViewPace {
  public:
   explicit ViewPace(std::function<bool()> cleaner_behind) : behind_(std::move(cleaner_behind)) {}
@@ -52,6 +52,8 @@ class ViewPace {
   std::set<std::uint64_t> waiting_;
   UsualTimes usual_;
   Time rested_;
+  Time held_up_until_;  // When the last slow read ended.
+  Time made_up_at_;     // When quick reads will have made up for the slow ones.
   Time yielding_until_;
   bool stopped_ = false;
 };

@@ -61,7 +61,7 @@ Progress Cleaner::fold(std::uint64_t bytes) {
   prunes_earned_ += prunes_per_folded_page * recipes.size();
   const bool written = build_and_write(std::move(recipes), output);
   contents_.backlog.hand_back(*batch, written && output.all_placed);
-  if (!written) return Progress::no_room;
+  if (!written) return output.last_write;
   bytes_per_change_ = (3 * bytes_per_change_ + output.bytes / batch->changes.size()) / 4 + 1;
   bytes_folded_ += output.bytes;
   return Progress::some;
@@ -79,7 +79,7 @@ Progress Cleaner::fold_without_growing() {
   const Slabs& slabs = contents_.file.slabs();
   // With its reserve whole, only an image of many slabs can fail, and that must not block the rest.
   if (!written && slabs.usage().free < Slabs::reserve * slabs.slab_bytes()) {
-    return output.bytes > 0 ? Progress::some : Progress::no_room;
+    return output.bytes > 0 ? Progress::some : output.last_write;
   }
   folded_out_of_turn_ = batch.first + batch.changes.size();
   return Progress::some;
@@ -122,11 +122,17 @@ bool Cleaner::write(Stream stream, std::span<const Image> images, std::uint64_t 
 
 bool Cleaner::write_and_place(Stream stream, std::span<const Image> images,
                               std::span<const Location> layers, Output& output) {
-  return contents_.file.write(stream, images, output.spare, [&](const Image& image, Location at) {
+  return write_to_file(stream, images, output, [&](const Image& image, Location at) {
     output.all_placed &=
         contents_.index.place(image, at, stream == Stream::cleaned, output.mends, layers);
     output.bytes += at.size();
   });
+}
+
+bool Cleaner::write_to_file(Stream stream, std::span<const Image> images, Output& output,
+                            const PageFile::Written& written) {
+  output.last_write = contents_.file.write(stream, images, output.spare, written);
+  return output.last_write == Progress::some;
 }
 
 std::uint64_t Cleaner::layer_bytes() const {
@@ -156,7 +162,7 @@ bool Cleaner::write_in_layers(Stream stream, const Image& image, Output& output)
                                  .location = top.loss.location,
                                  .records = {some.begin(), some.end()}}};
     const std::array one{Image{image.id, image.commit, layer.as_page()}};
-    written = contents_.file.write(stream, one, output.spare, rest_on);
+    written = write_to_file(stream, one, output, rest_on);
   }
   const std::array one{Image{image.id, image.commit, top.as_page()}};
   written = written && write_and_place(stream, one, layers, output);
@@ -192,7 +198,7 @@ Progress Cleaner::empty_slab(Slabs::Index slab, bool eager, std::uint64_t bytes_
   }
   if (!write(Stream::cleaned, folded, bytes_per_write, output) ||
       !write(Stream::compacted, copies, bytes_per_write, output)) {
-    return Progress::no_room;
+    return output.last_write;
   }
   if (output.all_placed) contents_.file.slabs().finish_compacting();
   probe<"slab compacted">();
@@ -255,7 +261,7 @@ Progress Cleaner::mend() {
   const auto images = recipe ? contents_.builder.build({std::move(*recipe)}) : std::vector<Image>();
   if (images.empty() || !images.front().page.whole()) return Progress::none;
   return write(Stream::cleaned, images, options_.batch_bytes, output) ? Progress::some
-                                                                      : Progress::no_room;
+                                                                      : output.last_write;
 }
 
 Progress Cleaner::warm() {

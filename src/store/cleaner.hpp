@@ -4,8 +4,6 @@
 
 namespace strake::storage {
 
-enum class Progress : std::uint8_t { none, some, no_room };
-
 // The jobs that write page images, each in bounded steps. Several threads may fold at once; one
 // at a time may do each of the other jobs.
 class Cleaner {
@@ -41,14 +39,17 @@ class Cleaner {
     bool all_placed = true;
     bool may_grow = true;  // Whether an image may be larger than the one that it replaces.
     Slabs::Index spare = Slabs::reserve;  // As in PageFile::write().
+    Progress last_write = Progress::none;
   };
   [[nodiscard]] Output begin_output() const { return {contents_.index.damage().mends()}; }
-  // These fail if the disk has no room.
+  // These fail if the page file has no room, and `last_write` then says why.
   [[nodiscard]] bool build_and_write(std::vector<Recipe> recipes, Output& output);
   [[nodiscard]] bool write(Stream stream, std::span<const Image> images,
                            std::uint64_t bytes_per_write, Output& output);
   [[nodiscard]] bool write_and_place(Stream stream, std::span<const Image> images,
                                      std::span<const Location> layers, Output& output);
+  [[nodiscard]] bool write_to_file(Stream stream, std::span<const Image> images, Output& output,
+                                   const PageFile::Written& written);
   // No image could hold all the redo that a remnant may keep. So that goes into remnants of its
   // own, the oldest at the bottom, each of which names the one below as its damaged image.
   [[nodiscard]] bool write_in_layers(Stream stream, const Image& image, Output& output);

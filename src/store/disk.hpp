@@ -34,13 +34,16 @@ class File {
     std::span<std::byte> into;
   };
 
+  static constexpr std::size_t reads_at_once = 32;
+
   virtual ~File() = default;
   [[nodiscard]] virtual std::uint64_t size() = 0;
   // Grows the file with zeros to at least `size`, or says that the disk has no room.
   [[nodiscard]] virtual bool reserve(std::uint64_t size) = 0;
   // Gives the space past `size` back.
   virtual void truncate(std::uint64_t size) = 0;
-  // Does the reads side by side. What lies past the end reads as zeros.
+  // Does the reads side by side, in rounds of `reads_at_once`. What lies past the end reads as
+  // zeros.
   virtual void read(std::span<const Read> reads) = 0;
   // One read that may go on while the caller works. Destroying the future waits for it.
   [[nodiscard]] virtual std::future<void> read_soon(Read one) {

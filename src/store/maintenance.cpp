@@ -228,7 +228,8 @@ bool Maintenance::lend_log_to_state() {
   if (checkpoints_.room() >= checkpoints_.whole_size() || lending_failed_) return false;
   return changing_segments_.take([&] {
     const std::uint64_t before = disk_.free_bytes(state_folder);
-    if (!shorten_log([&] { return space_.least_log_end(); })) return Progress::none;
+    const auto least_end = [&] { return space_.least_log_end() + segments_.size(); };
+    if (!shorten_log(least_end) && !segments_.empty_last()) return Progress::none;
     lending_failed_ = disk_.free_bytes(state_folder) <= before;  // It may be another disk.
     return lending_failed_ ? Progress::none : Progress::some;
   }) == Progress::some;

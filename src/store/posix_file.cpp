@@ -21,7 +21,7 @@ using storage::round_down;
 // A thread's queue of asynchronous reads. If the system has none to spare, its reads get no bytes.
 class ReadQueue {
  public:
-  static constexpr std::size_t depth = 32;
+  static constexpr std::size_t depth = File::reads_at_once;
 
   ReadQueue() : usable_(io_setup(depth, &context_) == 0) {}
   ReadQueue(const ReadQueue&) = delete;

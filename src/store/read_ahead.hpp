@@ -18,6 +18,7 @@ class ReadAhead {
 
   // Lasts until the next call.
   [[nodiscard]] Bytes at(std::uint64_t offset, std::uint64_t size);
+  void set_end(std::uint64_t end) { end_ = end; }
 
  private:
   struct Chunk {
@@ -35,7 +36,7 @@ class ReadAhead {
 
   const Locate locate_;
   const std::uint64_t chunk_bytes_;
-  const std::uint64_t end_;
+  std::uint64_t end_;
   std::array<Chunk, 2> chunks_;
   std::vector<std::byte> joined_;
 };

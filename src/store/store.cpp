@@ -19,6 +19,8 @@ namespace {
 
 // More than this waiting for the log's disk would only add to everyone's wait.
 constexpr std::uint64_t most_groups_queued = 16;
+// Where reads take less, it is not the disk's queue that holds the cleaner back.
+constexpr Duration queueing_read = std::chrono::milliseconds(20);
 
 [[noreturn]] void report_no_room(const Disk& disk, const char* folder) {
   throw StorageFull(fmt::format("{} has no room. Free some space", disk.path(folder)));
@@ -99,14 +101,16 @@ struct Store::State {
   }
 
   // Applies the log that memory had no room for, as fast as the cleaner makes room. To the cleaner
-  // it is like any log that is forced but not yet indexed. If room is short, memory has to do.
+  // it is like any log that is forced but not yet indexed. If the pages lack room, memory has to
+  // do.
   void replay_rest(const Identity& identity) {
     probe<"redo folded during recovery">();
     LogReader reader(segments, identity, replayed.applied);
+    reader.read_ahead_until(log_begin);
     for (std::uint64_t address = replayed.applied.address; address < log_begin;) {
       contents.publish();
-      while (!space.scarce && contents.backlog.weight() >= maintenance.backlog_limit() &&
-             maintenance.step()) {
+      while (!contents.file.has_lacked_room() &&
+             contents.backlog.weight() >= maintenance.backlog_limit() && maintenance.step()) {
       }
       auto group = reader.next();
       if (!group) segments.report_damage(address, "a forced group is unreadable");
@@ -489,7 +493,8 @@ void Store::check_images(std::span<const PageId> pages) {
 bool Store::cleaner_behind() const {
   const State& state = *state_;
   const std::uint64_t limit = state.maintenance.backlog_limit();
-  return !state.space.stuck && state.contents.backlog.weight() >= limit - limit / 16;
+  return !state.space.stuck && state.contents.backlog.weight() >= limit - limit / 16 &&
+         state.contents.file.read_delay() >= queueing_read;
 }
 
 bool Store::full_of_large_commits() const {

@@ -172,7 +172,8 @@ class Store {
   // Reads the stored images of those pages that a read would find in memory. One that is damaged is
   // reported, and then written anew.
   void check_images(std::span<const PageId> pages);
-  // Whether commits are about to wait for the cleaner, so that it should have the disk.
+  // Whether commits are about to wait for the cleaner while reads queue, so that it should have the
+  // disk.
   [[nodiscard]] bool cleaner_behind() const;
   // Whether large commits alone fill the cleaner's backlog, which it is working off.
   [[nodiscard]] bool full_of_large_commits() const;

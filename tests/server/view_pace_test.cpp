@@ -53,6 +53,20 @@ TEST_F(ViewPaces, E33ReadsTakeTurnsAfterAnEditorsHasQueued) {
   first_may_end.set_value();
 }
 
+TEST_F(ViewPaces, E33ReadsTakeTurnsAfterEditorsHaveQueuedBrieflyAgainAndAgain) {
+  constexpr std::chrono::milliseconds took(50);
+  const Time began = LeaseClock::now();
+  for (int reads = 0; reads < 8; ++reads) {
+    std::this_thread::sleep_for(took);
+    pace.note_urgent_read(took);
+  }
+  behind = false;
+  for (const int seen = looks; looks < seen + 3 && !second_ran;) std::this_thread::yield();
+  // They give way for a second and a half.
+  EXPECT_TRUE(!second_ran || LeaseClock::now() - began > std::chrono::seconds(1));
+  first_may_end.set_value();
+}
+
 TEST_F(ViewPaces, E33ReadsGoSideBySideOnceItHasCaughtUp) {
   EXPECT_FALSE(second_ran);
   behind = false;
@@ -73,13 +87,27 @@ TEST(ViewPace, H2ADiskThatIsSlowWithoutViewsHoldsNoneBack) {
   int looks = 0;
   server::ViewPace pace([&] { return ++looks < 0; });
   const Time began = LeaseClock::now();
-  pace.note_urgent_read(std::chrono::milliseconds(45));
+  pace.note_urgent_read(std::chrono::milliseconds(450));
   pace.take_turn([&] {
-    pace.note_urgent_read(std::chrono::milliseconds(60), 4);
+    pace.note_urgent_read(std::chrono::milliseconds(600), 4);
     pace.take_turn([] {});
   });
   // What is usual is forgotten after ten seconds, which only a stalled machine lets pass.
   EXPECT_TRUE(looks == 2 || LeaseClock::now() - began > std::chrono::seconds(5)) << looks;
+}
+
+TEST(ViewPace, H5OneHiccupHoldsNoneBack) {
+  int looks = 0;
+  server::ViewPace pace([&] { return ++looks < 0; });
+  Duration noting{};
+  pace.take_turn([&] {
+    const Time began = LeaseClock::now();
+    for (int reads = 0; reads < 32; ++reads) pace.note_urgent_read(std::chrono::milliseconds(100));
+    noting = LeaseClock::now() - began;
+    pace.take_turn([] {});
+  });
+  // A stalled machine makes them several hiccups.
+  EXPECT_TRUE(looks == 2 || noting > std::chrono::milliseconds(50)) << looks;
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // Failing disks, full disks and damaged files.
+#include <numeric>
+
 #include <gmock/gmock.h>
 
 #include "store/rig.hpp"
@@ -121,6 +123,89 @@ TEST(StoreFullDisk, Y1StopsTryingToFoldDuringSuchAStart) {
     rig.disk.before = nullptr;
     EXPECT_LT(operations, 120) << "with seed " << seed;
   }
+}
+
+TEST(StoreFullDisk, AD3SuchAStartFoldsIfOnlyTheLogsDiskIsFull) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    Rig rig(seed);
+    outgrow_memory(rig);
+    rig.options.erase_log_bytes *= 16;
+    rig.disk.set_capacity(0, "log");
+    rig.restart();
+    EXPECT_LT(rig.store->status().backlog_bytes, rig.options.memory_bytes) << "with seed " << seed;
+  }
+}
+
+// The one that shrinks it may fail, and then never ends.
+TEST(StoreFaults, AD1NoCleanerWaitsForAnotherToShrinkThePageFile) {
+  constexpr PageId pages = 200;
+  Rig rig(1);
+  const auto put = [](PageId page) { return Rig::put(object_id(page, 0), std::string(8000, 'x')); };
+  for (PageId page = 0; page < pages; ++page) rig.commit(put(page));
+  rig.idle();
+
+  bool shrinking = false;
+  int operations = 0;
+  rig.disk.before = [&](const SimDisk::Operation& operation) {
+    if (operation.name != "pages/images") return false;
+    if (shrinking) return ++operations > 10'000;
+    if (operation.kind != Call::resize) return false;
+    if (rig.store->status().live_bytes > 8000) return false;
+    shrinking = true;
+    for (PageId page = pages; page < 3 * pages; ++page) {
+      rig.try_append(put(page));
+      rig.flush();
+      operations = 0;
+      rig.store->maintain();
+    }
+    EXPECT_GT(rig.store->status().backlog_bytes, 0);
+    EXPECT_FALSE(rig.store->status().disk_full);
+    return false;
+  };
+  Rig::Transaction drop;
+  RedoBuilder erases;
+  for (PageId page = 0; page < pages; ++page) {
+    erases.erase(object_id(page, 0));
+    drop.writes[object_id(page, 0)] = std::nullopt;
+  }
+  drop.parts.push_back(erases.finish());
+  rig.commit(drop);
+  for (int steps = 0; steps < 1000 && !shrinking; ++steps) rig.store->maintain();
+  rig.disk.before = nullptr;
+  EXPECT_TRUE(shrinking);
+  rig.idle();
+  EXPECT_EQ(rig.store->status().backlog_bytes, 0);
+  rig.restart();
+}
+
+TEST(StoreFaults, H5TheCleanerWantsTheDiskOnlyWhileReadsQueue) {
+  using namespace std::chrono_literals;
+  Rig rig(1);
+  std::vector<PageId> pages(128);
+  std::iota(pages.begin(), pages.end(), 1000);
+  for (const PageId page : pages) rig.commit(Rig::put(object_id(page, 0), std::string(8000, 'x')));
+  rig.idle();
+  const auto scan = [&](Duration per_request) {
+    rig.disk.before = [&](const SimDisk::Operation& operation) {
+      if (operation.kind == Call::read) rig.disk.set_now(rig.disk.now() + per_request);
+      return false;
+    };
+    for (int i = 0; i < 50; ++i) std::ignore = rig.store->read(pages, rig.store->newest(), true);
+    rig.disk.before = nullptr;
+  };
+
+  scan(500ms);
+  EXPECT_FALSE(rig.store->cleaner_behind()) << "with no backlog";
+  while (rig.store->status().backlog_bytes < rig.store->status().backlog_limit) {
+    ASSERT_EQ(rig.try_append(Rig::put(object_id(1, 0), std::string(1000, 'x'))),
+              Admission::granted);
+    rig.flush_all();
+  }
+  EXPECT_TRUE(rig.store->cleaner_behind());
+  scan(10ms);
+  EXPECT_FALSE(rig.store->cleaner_behind());
+  scan(500ms);
+  EXPECT_TRUE(rig.store->cleaner_behind());
 }
 
 INSTANTIATE_TEST_SUITE_P(Store, EveryOperation, testing::Bool(),

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "store/log/segments.hpp"
 #include "store/rig.hpp"
 #include "store/state/journal.hpp"
 
@@ -178,16 +179,16 @@ TEST(StoreFullDisk, O7EmptyObjectsCanBeErasedInOneCommitFoldedOrNot) {
 }
 
 // As format 1 left it, with no room in the journal's files.
-TEST(StoreFullDisk, O7ErasingEndsAFullDiskThatTheJournalHadNoRoomOn) {
-  Rig rig(1);
-  const std::size_t count = fill(rig, 600);
+void restart_full_with_no_room_for_state(Rig& rig) {
   rig.store.reset();
   const storage::Root root = storage::read_root(rig.disk);
   rig.disk.open(storage::journal_name(root.journal))->truncate(root.journal_bytes);
   rig.disk.remove(storage::spare_journal);
   rig.disk.set_capacity(rig.disk.used_bytes());
   rig.restart(false);
+}
 
+Rig::Transaction drop_all(std::size_t count) {
   Rig::Transaction drop;
   RedoBuilder erases;
   for (std::size_t n = 0; n < count; ++n) {
@@ -195,11 +196,62 @@ TEST(StoreFullDisk, O7ErasingEndsAFullDiskThatTheJournalHadNoRoomOn) {
     drop.writes[nth_object(n)] = std::nullopt;
   }
   drop.parts.push_back(erases.finish());
-  ASSERT_EQ(commit_soon(rig, drop), Admission::granted);
+  return drop;
+}
+
+TEST(StoreFullDisk, O7ErasingEndsAFullDiskThatTheJournalHadNoRoomOn) {
+  Rig rig(1);
+  const std::size_t count = fill(rig, 600);
+  restart_full_with_no_room_for_state(rig);
+  ASSERT_EQ(commit_soon(rig, drop_all(count)), Admission::granted);
   for (std::size_t n = 0; n < count / 2; ++n) {
     ASSERT_EQ(commit_soon(rig, creation(count + n)), Admission::granted) << n;
   }
   rig.restart();
+}
+
+// Leaves the log with one segment to write, which it has just begun.
+void use_up_the_log(Rig& rig) {
+  const auto address = [&] {
+    return storage::read_root(rig.disk).replay.resume.address + rig.store->status().log_bytes;
+  };
+  while (address() % rig.options.segment_bytes >= 2 * block_size) rig.reopen();
+  const storage::Segments segments(rig.disk, storage::read_root(rig.disk).identity, address());
+  const std::string last = segments.name(address() + segments.size());
+  for (const std::string& name : rig.disk.list("log")) {
+    if (name.starts_with(storage::segment_prefix) && name > last) rig.disk.remove(name);
+  }
+}
+
+// However much of that segment restarts have taken since the erase.
+TEST(StoreFullDisk, AD5ItRecoversWithNoSegmentToSpareAndOpensAtEveryStep) {
+  for (int restarts = 0; restarts < 5; ++restarts) {
+    SCOPED_TRACE(restarts);
+    StoreOptions options = StoreOptions::tiny();
+    options.memory_bytes = 16 << 20;
+    Rig rig(restarts, options);
+    const std::size_t count = fill(rig, 600);
+    rig.idle();
+    use_up_the_log(rig);
+    restart_full_with_no_room_for_state(rig);
+    ASSERT_EQ(rig.commit(drop_all(count)), Admission::granted);
+    for (int i = 0; i < restarts; ++i) rig.reopen();
+
+    rig.disk.before = [&](const SimDisk::Operation& operation) {
+      if (operation.kind == SimDisk::Operation::Kind::examine) return false;
+      const auto copy = rig.disk.clone();
+      copy->crash();
+      EXPECT_NO_THROW(EXPECT_EQ(Store::verify(*copy, [](auto...) {}), rig.acknowledged()));
+      return false;
+    };
+    rig.idle();
+    rig.disk.before = nullptr;
+    rig.restart();
+    for (std::size_t n = 0; n < count / 4; ++n) {
+      ASSERT_EQ(commit_soon(rig, creation(count + n)), Admission::granted) << n;
+    }
+    rig.restart();
+  }
 }
 
 TEST(StoreFullDisk, O7ACleanerThatHasNoRoomSeldomTriesAgain) {

@@ -35,6 +35,7 @@ std::uint64_t LogReader::Header::group_size() const {
 }
 
 std::optional<Group> LogReader::next() {
+  if (point_.address == segments_.end() && segments_.last_is_empty()) return std::nullopt;
   const auto header = next_header();
   if (header) {
     const Bytes bytes = group_bytes(*header);
@@ -139,7 +140,8 @@ Group LogReader::take(const Header& header, Bytes bytes) {
 }
 
 LogPoint LogReader::finish(const Root& root) {
-  if (point_.address > segments_.writable_end() || segments_.begin() == segments_.end()) {
+  if (point_.address > segments_.writable_end() ||
+      (segments_.begin() == segments_.end() && !segments_.last_is_empty())) {
     std::ignore = segments_.open(segments_.end());
   }
   if (point_.address < root.log_end) {

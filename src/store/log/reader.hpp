@@ -26,6 +26,8 @@ class LogReader {
   [[nodiscard]] LogPoint finish(const Root& root);
   // Then forces what was found, and puts the rebuilt blocks in place of the wrong ones.
   void make_durable() const;
+  // For a log whose later files may go meanwhile.
+  void read_ahead_until(std::uint64_t address) { bytes_.set_end(address); }
 
  private:
   struct Header : GroupHeader {

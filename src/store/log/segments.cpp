@@ -27,11 +27,12 @@ Segments::Segments(Disk& disk, const Identity& identity, std::uint64_t address)
     : disk_(disk), size_(identity.segment_bytes), first_(address / size_), end_(address / size_) {
   const auto names = disk.list(folder);
   while (std::ranges::binary_search(names, name(end()))) ++end_;
+  last_is_empty_ = end_ > first_ && open_existing(disk, name(writable_end()))->size() == 0;
 }
 
 void Segments::remove_strays() {
   for (const std::string& file : disk_.list(folder)) {
-    if (!file.starts_with(segment_prefix) || (file >= name(begin()) && file < name(end())))
+    if (!file.starts_with(segment_prefix) || (file >= name(begin()) && file < name(end_ * size_)))
       continue;
     Index index = 0;
     std::from_chars(file.data() + segment_prefix.size(), file.data() + file.size(), index, 16);
@@ -81,8 +82,13 @@ bool Segments::extend(bool fill) {
     return false;
   }
   disk_.force_folder(folder);
-  ++end_;
+  note_whole_until(end() + size_);
   return true;
+}
+
+void Segments::note_whole_until(std::uint64_t address) {
+  last_is_empty_ = false;
+  end_ = address / size_;
 }
 
 std::vector<Segments::Index> Segments::retire(std::uint64_t address) {
@@ -104,6 +110,8 @@ std::string Segments::take_spare() {
 }
 
 bool Segments::reuse_spares(std::uint64_t wanted_end) {
+  // A crash must not leave an empty file with a whole one after it.
+  if (last_is_empty_) wanted_end = std::min(wanted_end, end() + size_);
   std::uint64_t new_end = end();
   for (; new_end < wanted_end && !spares_.empty(); new_end += size_) {
     probe<"log segment reused">();
@@ -112,13 +120,22 @@ bool Segments::reuse_spares(std::uint64_t wanted_end) {
   }
   if (new_end == end()) return false;
   disk_.force_folder(folder);
-  end_ = new_end / size_;
+  note_whole_until(new_end);
   return true;
 }
 
 void Segments::remove_past_end() {
   disk_.remove(name(end()));
   disk_.force_folder(folder);
+}
+
+bool Segments::empty_last() {
+  if (last_is_empty_) return false;
+  const auto file = open(writable_end());
+  last_is_empty_ = true;
+  file->truncate(0);
+  file->force();
+  return true;
 }
 
 bool Segments::remove_spare(std::uint64_t allowed) {

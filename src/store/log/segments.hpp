@@ -11,7 +11,8 @@ inline constexpr std::string_view segment_prefix = "log/segment-";
 // The log's files: equal, consecutively numbered and made ahead of need.
 //
 // 1. A segment gets its name only once it has its full size.
-// 2. The last one is never written. So a log that ends in its last file has lost a file.
+// 2. The last one is never written. So a log that ends in its last file has lost a file. On a full
+//    disk it may be emptied, and then lies past end() until a whole one replaces it.
 // 3. Those before begin() are retired. They keep their names until they are reused or removed.
 //
 // One thread at a time may call the functions that change the set of files.
@@ -27,8 +28,9 @@ class Segments {
 
   [[nodiscard]] std::uint64_t size() const { return size_; }
   [[nodiscard]] std::uint64_t begin() const { return first_ * size_; }
-  [[nodiscard]] std::uint64_t end() const { return end_ * size_; }
-  [[nodiscard]] std::uint64_t writable_end() const { return excess(end(), size_); }
+  [[nodiscard]] std::uint64_t end() const { return (end_ - (last_is_empty_ ? 1 : 0)) * size_; }
+  [[nodiscard]] std::uint64_t writable_end() const { return excess(end_ * size_, size_); }
+  [[nodiscard]] bool last_is_empty() const { return last_is_empty_; }
   [[nodiscard]] std::uint64_t spare_bytes() const { return spare_bytes_; }
   // Null if there is no such file.
   [[nodiscard]] std::unique_ptr<File> find(Index segment) const;
@@ -52,16 +54,20 @@ class Segments {
   // Removes one, if the spares take more than `allowed` bytes.
   bool remove_spare(std::uint64_t allowed);
   // Ends the log one segment sooner, and then removes that file. It must be far from any promise.
-  void shorten() { --end_; }
+  void shorten() { note_whole_until(writable_end()); }
   void remove_past_end();
+  // Gives up the space of the last file, and says whether it had any.
+  bool empty_last();
 
  private:
   [[nodiscard]] std::string take_spare();
+  void note_whole_until(std::uint64_t address);
 
   Disk& disk_;
   const std::uint64_t size_;
   std::atomic<std::uint64_t> first_;
-  std::atomic<std::uint64_t> end_;
+  std::atomic<std::uint64_t> end_;  // Past the last file.
+  std::atomic<bool> last_is_empty_ = false;
   std::vector<Index> spares_;
   std::atomic<std::uint64_t> spare_bytes_ = 0;
 };

@@ -69,7 +69,9 @@ std::vector<std::optional<Page>> PageFile::read(std::span<const ImageAddress> ad
     reads.push_back({round_down(address.location.offset()), rest.first(size)});
     rest = rest.subspan(size);
   }
+  const Time began = disk_.steady_now();
   read_or_zero(reads);
+  read_delay_.note(disk_.steady_now() - began, reads.size());
 
   std::vector<std::optional<Page>> pages(addresses.size());
   for (std::size_t i = 0; i < addresses.size(); ++i) {
@@ -136,28 +138,30 @@ std::uint64_t PageFile::stored_size(const Image& image) {
   return round_up(frame_header + image_header + image.page.size(), Location::unit);
 }
 
-bool PageFile::write(Stream stream, std::span<const Image> images, Slabs::Index spare,
-                     const Written& written) {
+Progress PageFile::write(Stream stream, std::span<const Image> images, Slabs::Index spare,
+                         const Written& written) {
   while (!images.empty()) {
-    if (stored_size(images.front()) == 0) {
+    const std::uint64_t size = stored_size(images.front());
+    if (size == 0) {
       written(images.front(), {});
       images = images.subspan(1);
       continue;
     }
-    auto room = find_room(stream, stored_size(images.front()), spare);
-    if (!room) return false;
+    auto room = slabs_.borrow(stream, size, Slabs::reserve);
+    if (!room) {
+      const Progress grown = grow(size);
+      if (grown == Progress::some) continue;
+      if (grown == Progress::none) return grown;
+      room = slabs_.borrow(stream, size, spare);
+    }
+    if (!room) {
+      lacked_room_ = true;
+      return Progress::no_room;
+    }
     images = images.subspan(append(*room, images, written));
     slabs_.give_back(stream, *room);
   }
-  return true;
-}
-
-std::optional<Slabs::Room> PageFile::find_room(Stream stream, std::uint64_t size,
-                                               Slabs::Index spare) {
-  for (;;) {
-    if (const auto room = slabs_.borrow(stream, size, Slabs::reserve)) return room;
-    if (!grow(size)) return slabs_.borrow(stream, size, spare);
-  }
+  return Progress::some;
 }
 
 void PageFile::force() {
@@ -175,11 +179,10 @@ void PageFile::force_size() {
   }
 }
 
-bool PageFile::grow(std::uint64_t size) {
+Progress PageFile::grow(std::uint64_t size) {
   if (!slabs_.begin_growing()) {
     probe<"page file wanted while it shrinks">();
-    force_size();  // About as long as the shrinking takes. The disk is not full, so ask again.
-    return true;
+    return Progress::none;
   }
   const std::uint64_t slab = identity_.slab_bytes;
   const std::uint64_t before = slabs_.usage().file;
@@ -192,7 +195,7 @@ bool PageFile::grow(std::uint64_t size) {
   if (after + 4 * ahead > most || !reserve(after)) after = reserve(needed) ? needed : before;
   if (after > before) force_size();
   slabs_.end_growing(after);
-  return after > before;
+  return after > before ? Progress::some : Progress::no_room;
 }
 
 std::size_t PageFile::append(Slabs::Room& room, std::span<const Image> images,

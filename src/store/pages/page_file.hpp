@@ -4,7 +4,9 @@
 #include "model/page.hpp"
 #include "store/frame.hpp"
 #include "store/identity.hpp"
+#include "store/pages/read_delay.hpp"
 #include "store/pages/slabs.hpp"
+#include "store/progress.hpp"
 
 namespace strake::storage {
 
@@ -40,6 +42,7 @@ class PageFile {
 
   // Nothing for an image that is not there: it has moved, is damaged, or the disk fails to read it.
   [[nodiscard]] std::vector<std::optional<Page>> read(std::span<const ImageAddress> addresses);
+  [[nodiscard]] Duration read_delay() const { return read_delay_.mean(); }
   // Throws DiskError if the disk fails to read either end of the file, and so presumably all of it.
   void require_working_disk();
   [[nodiscard]] std::string describe_damage(const ImageAddress& address) const;
@@ -48,22 +51,23 @@ class PageFile {
                                         const std::function<bool(const ImageAddress&)>& wanted);
 
   [[nodiscard]] static std::uint64_t stored_size(const Image& image);
-  // Calls `written` for each image once it can be read. Stops, returning false, if out of room. If
-  // the file cannot grow, it takes from the reserve of slabs until `spare` are left.
-  [[nodiscard]] bool write(Stream stream, std::span<const Image> images, Slabs::Index spare,
-                           const Written& written);
+  // Calls `written` for each image once it can be read. If the file cannot grow, it takes from the
+  // reserve of slabs until `spare` are left, and then stops with `no_room`. It stops with `none` if
+  // the file would have to grow while it shrinks.
+  [[nodiscard]] Progress write(Stream stream, std::span<const Image> images, Slabs::Index spare,
+                               const Written& written);
+  // Whether a write has ever stopped with `no_room`.
+  [[nodiscard]] bool has_lacked_room() const { return lacked_room_; }
 
   // Gives some surplus space at the end of the file back, and says whether there was any.
   bool shrink();
   [[nodiscard]] std::uint64_t bytes_written() const { return bytes_written_; }
 
  private:
-  [[nodiscard]] std::optional<Slabs::Room> find_room(Stream stream, std::uint64_t size,
-                                                     Slabs::Index spare);
   // Leaves zeros for each read that fails.
   void read_or_zero(std::span<const File::Read> reads);
   void force_size();
-  [[nodiscard]] bool grow(std::uint64_t size);
+  [[nodiscard]] Progress grow(std::uint64_t size);
   // Returns how many of the images fitted.
   std::size_t append(Slabs::Room& room, std::span<const Image> images, const Written& written);
 
@@ -72,7 +76,9 @@ class PageFile {
   const std::unique_ptr<File> file_;
   const std::uint64_t size_found_;
   Slabs slabs_;
+  ReadDelay read_delay_;
   std::atomic<std::uint64_t> bytes_written_ = 0;
+  std::atomic<bool> lacked_room_ = false;
   std::atomic<bool> force_failed_ = false;
 };
 

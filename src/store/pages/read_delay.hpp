@@ -1,0 +1,34 @@
+#pragma once
+#include <algorithm>
+#include <mutex>
+
+#include "base/time.hpp"
+#include "store/disk.hpp"
+
+namespace strake::storage {
+
+// How long a read has lately waited for the disk: a mean over about the last thousand, so that a
+// quick disk is soon forgiven a hiccup. No I/O or clock. Thread-safe.
+class ReadDelay {
+ public:
+  // For one call of File::read().
+  void note(Duration took, std::size_t reads) {
+    if (reads == 0) return;
+    const auto rounds = static_cast<Duration::rep>((reads - 1) / File::reads_at_once + 1);
+    const auto weight = static_cast<Duration::rep>(std::min<std::size_t>(reads, remembered));
+    const std::lock_guard lock(mutex_);
+    mean_ += (took / rounds - mean_) * weight / remembered;
+  }
+  [[nodiscard]] Duration mean() const {
+    const std::lock_guard lock(mutex_);
+    return mean_;
+  }
+
+ private:
+  static constexpr Duration::rep remembered = 1024;
+
+  mutable std::mutex mutex_;
+  Duration mean_{};
+};
+
+}  // namespace strake::storage
