@@ -71,7 +71,7 @@ bool Client::holds(protocol::Key claim) {
   const Time until = deadline();
   // An answer that outlasts the lease that it brings may be old news, so it is asked for again. A
   // second such shows a slow link, on which no fresher one can be had. One that took most of the
-  // session's lease proves little, and is taken only when there is no time for another.
+  // session's lease proves nothing.
   for (int answers = 0; has_claim(claim);) {
     if (current_->session.use_lease(now()) || answers == 2) {
       contain([&] { plan_ticks(); });
@@ -79,8 +79,8 @@ bool Client::holds(protocol::Key claim) {
     }
     const Time stale = now() + current_->session.lease() * 5 / 8;
     if (ping(lock)) {
-      answers = now() < stale ? answers + 1 : 0;
-      if (now() >= until) answers = 2;
+      answers = now() < until ? answers + 1 : 2;
+      if (now() >= stale) answers = 0;
       continue;
     }
     if (link_->interrupted()) return false;  // The caller raises, and so tells nobody.

@@ -234,6 +234,24 @@ TEST_F(LostClaim, F5IsKeptWhileItsQuestionQueuesBehindOtherWork) {
   EXPECT_THROW(b.write({p}, "B"), Claimed);
 }
 
+TEST_F(LostClaim, AK2IsNotHeldOnTheWordOfAnOldAnswer) {
+  Workstation& station = world.add_workstation("hasty");
+  Database hasty = world.connect(station, {.cache_bytes = limits::mib, .timeout = 1s});
+  const Claim claim = hasty.claim(p);
+  pass(2 * lease);
+  station.route.hold(to_client);
+  station.trickling[to_client] = true;
+  auto held = a.start([&] { return claim.held(); });
+  pass(moment);
+  station.route.connection()->sever(to_server, true);
+  const Claim others = b.db.claim(p);
+  ASSERT_FALSE(held.done_within(5s));
+  station.trickling[to_client] = false;
+  while (!held.done_within(moment)) station.route.pass(to_client, 1);
+  EXPECT_FALSE(held.get());
+  EXPECT_TRUE(others.held());
+}
+
 TEST_F(LostClaim, E43DoesNotStopItsOwnHolder) {
   const Claim claim = a.db.claim(p);
   const Claim others = b.db.claim(q);
