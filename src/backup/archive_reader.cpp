@@ -18,6 +18,14 @@ void require_one_timeline(CommitId found, CommitId reached, const std::filesyste
                   where.string(), found.number));
 }
 
+void require_whole(CommitNumber file, const ArchiveFileReader& reader, const ArchiveHeader& next) {
+  const RecordReader& records = reader.records();
+  if (!next.previous || next.previous->after != file || records.size() >= next.previous->size)
+    return;
+  throw Corrupt(fmt::format("{} is damaged at byte {}: it ends too soon. Use another copy",
+                            records.path().string(), records.size()));
+}
+
 // Says whether to go on.
 bool read_file(ArchiveFileReader& reader, CommitId& reached, const ArchiveReader::Visit& visit) {
   for (;;) {
@@ -37,6 +45,7 @@ ArchiveReader::ArchiveReader(Directory folder, std::uint64_t history)
     : folder_(std::move(folder)),
       history_(history),
       end_(SlotFile::read<ArchiveEnd>(folder_, archive_end_name)),
+      has_end_file_(end_.has_value()),
       files_(archived_files(folder_)) {
   if (end_ && end_->file_size == 0) end_.reset();  // Nothing has been noted in it yet.
 }
@@ -51,7 +60,7 @@ std::optional<ArchiveReader> ArchiveReader::open(const std::filesystem::path& ar
 }
 
 std::pair<CommitNumber, CommitNumber> ArchiveReader::verify(const OnProgress& progress) const {
-  const CommitNumber begin = files_.empty() ? 0 : files_.front();
+  const CommitNumber begin = files_.empty() ? 0 : start_of(files_.front(), header(files_.front()));
   CommitId reached{begin};
   walk(files_, reached, Tolerate::nothing, [](const ArchiveRecord&) { return true; }, progress);
   std::ignore = accounts();
@@ -63,7 +72,10 @@ std::optional<protocol::Credentials> ArchiveReader::accounts() const {
 }
 
 void ArchiveReader::read(CommitId from, const Visit& visit, const OnProgress& progress) const {
-  walk(files_from(from.number), from, Tolerate::damage_that_loses_nothing, visit, progress);
+  std::span<const CommitNumber> files = files_from(from.number);
+  // The file that a backup begins needs nothing of the one before, which may be unreadable.
+  if (files.size() > 1 && files[1] == from.number && header(files[1])) files = files.subspan(1);
+  walk(files, from, Tolerate::damage_that_loses_nothing, visit, progress);
 }
 
 void ArchiveReader::skim(CommitNumber from,
@@ -91,32 +103,50 @@ std::span<const CommitNumber> ArchiveReader::files_from(CommitNumber commit) con
 void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached, Tolerate tolerate,
                          const Visit& visit, const OnProgress& progress) const {
   std::optional<ArchiveFileReader> reader;
+  bool needs_end = false;
   for (std::size_t i = 0; i < files.size(); progress(++i, files.size())) {
-    if (files[i] > reached.number) {
-      throw Corrupt(fmt::format(
-          "the archive lacks commits {} to {},{} before {}. Put its files back, or use a later "
-          "backup and remove the files that it does not need",
-          reached.number + 1, files[i], i > 0 ? " after " + path_of(files[i - 1]) + " and" : "",
-          path_of(files[i])));
+    const auto later = tolerate == Tolerate::nothing ? files.last(0) : files.subspan(i + 1);
+    const auto own = header(files[i]);
+    if (const CommitNumber start = start_of(files[i], own); start > reached.number) {
+      reader.reset();
+      if (one_stands_alone(later, reached.number) || is_unborn(files[i])) continue;
+      report_gap(files.first(i + 1), reached.number, start);
     }
-    const std::uint64_t previous_size = reader ? reader->records().size() : 0;
+    if (tolerate == Tolerate::nothing && reader && own) require_whole(files[i - 1], *reader, *own);
     try {
-      const auto& header = reader.emplace(folder_, history_, files[i]).header();
-      if (tolerate == Tolerate::nothing && i > 0 && header && header->previous &&
-          header->previous->after == files[i - 1] && previous_size < header->previous->size) {
-        throw Corrupt(fmt::format("{} is damaged at byte {}: it ends too soon. Use another copy",
-                                  path_of(files[i - 1]), previous_size));
-      }
+      const RecordReader& records = reader.emplace(folder_, history_, files[i]).records();
+      needs_end |= records.end().offset > 0 && records.format() != first_record_format;
       if (!read_file(*reader, reached, visit)) return;
     } catch (const Damage& damage) {
       if (is_torn_write(files[i], damage.frame().offset)) continue;
-      if (tolerate == Tolerate::nothing || i + 1 == files.size() ||
-          !stands_alone(files[i + 1], reached.number)) {
-        throw;
-      }
+      if (!one_stands_alone(later, reached.number)) throw;
     }
   }
   check_end(reader ? &*reader : nullptr, reached);
+  if (needs_end && !has_end_file_) {
+    throw Corrupt(fmt::format(
+        "{} is missing, so the archive may have been cut short after commit {}. Use a whole copy",
+        (folder_.path() / archive_end_name).string(), reached.number));
+  }
+}
+
+// The gap lies before the last of the files.
+void ArchiveReader::report_gap(std::span<const CommitNumber> files, CommitNumber after,
+                               CommitNumber through) const {
+  throw Corrupt(fmt::format(
+      "the archive lacks commits {} to {},{} before {}. Put its files back, or use a later "
+      "backup and remove the files that it does not need",
+      after + 1, through, files.size() > 1 ? " after " + path_of(files.last(2)[0]) + " and" : "",
+      path_of(files.back())));
+}
+
+// Whether a crash came before the file had its header.
+bool ArchiveReader::is_unborn(CommitNumber file) const {
+  return end_ && end_->is_torn_write(file, 0) && !header(file);
+}
+
+std::optional<ArchiveHeader> ArchiveReader::header(CommitNumber file) const {
+  return header_of(folder_, history_, file);
 }
 
 // In format 1 nothing says how far a file was forced, and the newest may end anywhere.
@@ -126,9 +156,13 @@ bool ArchiveReader::is_torn_write(CommitNumber file, std::uint64_t offset) const
          ends_unwritten(PrivateFile(folder_, archive_file_name(file), O_RDONLY), offset);
 }
 
-// Whether the file has all that follows commit `reached`, grants of ids included.
-bool ArchiveReader::stands_alone(CommitNumber file, CommitNumber reached) const {
-  return file < reached || (file == reached && ArchiveFileReader(folder_, history_, file).header());
+// Whether one of them has all that follows commit `reached`, grants of ids included.
+bool ArchiveReader::one_stands_alone(std::span<const CommitNumber> files,
+                                     CommitNumber reached) const {
+  return std::ranges::any_of(files, [&](CommitNumber file) {
+    const auto own = header(file);
+    return own ? own->after.number <= reached : file < reached;
+  });
 }
 
 void ArchiveReader::check_end(const ArchiveFileReader* last, CommitId reached) const {

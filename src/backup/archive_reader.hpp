@@ -34,8 +34,13 @@ class ArchiveReader {
   [[nodiscard]] std::span<const CommitNumber> files_from(CommitNumber commit) const;
   void walk(std::span<const CommitNumber> files, CommitId& reached, Tolerate tolerate,
             const Visit& visit, const OnProgress& progress) const;
+  [[nodiscard]] std::optional<ArchiveHeader> header(CommitNumber file) const;
   [[nodiscard]] bool is_torn_write(CommitNumber file, std::uint64_t offset) const;
-  [[nodiscard]] bool stands_alone(CommitNumber file, CommitNumber reached) const;
+  [[nodiscard]] bool is_unborn(CommitNumber file) const;
+  [[nodiscard]] bool one_stands_alone(std::span<const CommitNumber> files,
+                                      CommitNumber reached) const;
+  [[noreturn]] void report_gap(std::span<const CommitNumber> files, CommitNumber after,
+                               CommitNumber through) const;
   // `last` has read the newest file, unless that was torn before its first record.
   void check_end(const ArchiveFileReader* last, CommitId reached) const;
   [[nodiscard]] std::string path_of(CommitNumber file) const;
@@ -43,6 +48,7 @@ class ArchiveReader {
   Directory folder_;
   std::uint64_t history_;
   std::optional<ArchiveEnd> end_;  // Read before the files are listed, as a server may be adding.
+  bool has_end_file_;
   std::vector<CommitNumber> files_;
 };
 

@@ -12,10 +12,6 @@ namespace {
 
 constexpr std::size_t commit_bytes = limits::mib;
 
-std::uint64_t revision_of(const protocol::Credentials& credentials) {
-  return parse_accounts(credentials.accounts).revision;
-}
-
 class Restorer {
  public:
   Restorer(const std::filesystem::path& folder, const Manifest& manifest,

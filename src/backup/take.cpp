@@ -156,12 +156,18 @@ class Copier {
   int fruitless_ = 0;
 };
 
-Manifest take_in(client::Work& view, Copier& copier, NewFolder& folder) {
-  Manifest manifest{view.inventory(/*credentials=*/true)};
-  if (has_first_format(manifest.inventory.credentials.value().keys)) {
+// The archive then begins a file, so that no damage in its older ones can stop this backup.
+void announce(client::Client& client) {
+  client::Work view(client);
+  if (has_first_format(view.inventory(/*credentials=*/true).credentials.value().keys)) {
     throw Denied("the server is of an earlier release; back it up with its own `strake`");
   }
-  const protocol::BackupDate date = view.note_backup(/*finished=*/false);
+  view.note_backup(protocol::BackupStage::coming);
+}
+
+Manifest take_in(client::Work& view, Copier& copier, NewFolder& folder) {
+  Manifest manifest{view.inventory(/*credentials=*/true)};
+  const protocol::BackupDate date = view.note_backup(protocol::BackupStage::begun);
   manifest.taken = date.time;
   copier.copy(view, manifest.inventory);
   manifest.page_files = copier.finish();
@@ -172,7 +178,7 @@ Manifest take_in(client::Work& view, Copier& copier, NewFolder& folder) {
   file.seal();
   folder.keep();
   try {
-    view.note_backup(/*finished=*/true);
+    view.note_backup(protocol::BackupStage::finished);
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
     // The backup is whole. The server goes on holding its archive to an earlier one.
   }
@@ -187,6 +193,7 @@ Manifest take(client::Client& client, const std::filesystem::path& destination,
   Copier copier(client, folder, progress);
   for (;;) {
     try {
+      announce(client);
       client::Work view(client);
       return take_in(view, copier, folder);
     } catch (const SnapshotExpired&) {

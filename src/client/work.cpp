@@ -116,10 +116,10 @@ protocol::Inventory Work::inventory(bool credentials) {
   return std::move(expect<protocol::Inventory>(participant_.await(lock, *call)));
 }
 
-protocol::BackupDate Work::note_backup(bool finished) {
+protocol::BackupDate Work::note_backup(protocol::BackupStage stage) {
   Lock lock = participant_.lock();
   participant_.raise_failure();
-  const auto call = participant_.ask(protocol::NoteBackup{participant_.footprint().key, finished});
+  const auto call = participant_.ask(protocol::NoteBackup{participant_.footprint().key, stage});
   return expect<protocol::BackupDate>(participant_.await(lock, *call));
 }
 

@@ -57,7 +57,7 @@ class Work {
   // Throws Corrupt if the server has found one of these pages damaged.
   void check_chunks(std::span<const PageId> pages);
   // Of an administrator's view.
-  protocol::BackupDate note_backup(bool finished);
+  protocol::BackupDate note_backup(protocol::BackupStage stage);
   // Lets go of the bytes returned so far.
   void release();
 

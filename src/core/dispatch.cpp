@@ -221,7 +221,7 @@ class Dispatcher : private Exchange {
     if (reader == nullptr) return reply(lost());
     const CommitNumber commit = reader->snapshot.commit();
     core.sessions.reply(asker, BackupDate{epoch_of(commit, core.store.epochs())},
-                        {.backup = {{commit, note.finished}}});
+                        {.backup = {{commit, note.stage}}});
   }
 
   void operator()(const CheckChunks& chunks) {

@@ -97,7 +97,8 @@ void Outgoing::complete(Store& store, Premises* premises) {
       std::get<protocol::Inventory>(reply_in(frame)).credentials = premises->credentials();
     } else if (backup && premises != nullptr) {
       std::get<protocol::BackupDate>(reply_in(frame)).time = premises->time_of_day();
-      if (backup->finished) premises->on_backup(backup->commit);
+      if (backup->stage == protocol::BackupStage::coming) premises->before_backup();
+      if (backup->stage == protocol::BackupStage::finished) premises->on_backup(backup->commit);
     }
   } catch (const Error& error) {
     // A read that failed may succeed next time. One that gave the wrong bytes will not.

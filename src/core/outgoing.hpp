@@ -23,7 +23,7 @@ struct Outgoing {
   bool with_credentials = false;
   struct Backup {
     CommitNumber commit;
-    bool finished;
+    protocol::BackupStage stage;
   };
   std::optional<Backup> backup;
   std::vector<Redo> spent;  // Goes back to be freed by the thread that allocated it.

@@ -28,6 +28,8 @@ class Premises {
   // For a backup that is beginning. Throws Error.
   [[nodiscard]] virtual protocol::Credentials credentials() = 0;
   [[nodiscard]] virtual std::chrono::system_clock::time_point time_of_day() const = 0;
+  // A backup is about to take its snapshot.
+  virtual void before_backup() = 0;
   // A backup of that commit is whole and durable.
   virtual void on_backup(CommitNumber commit) = 0;
   // A client was told that stored data is damaged.

@@ -111,6 +111,10 @@ protocol::Credentials import_credentials(const protocol::Credentials& exported) 
   return {to_text(keys), to_text(parse_accounts(safe.accounts))};
 }
 
+std::uint64_t revision_of(const protocol::Credentials& credentials) {
+  return parse_accounts(credentials.accounts).revision;
+}
+
 bool has_first_format(std::string_view text) {
   return parse_with(
       text, [](const Json& fields) { return fields.at("format") == first_accounts_format; });

@@ -29,7 +29,7 @@ struct Account {
 
 struct Accounts {
   std::map<std::string, Account, std::less<>> by_name;
-  std::uint64_t revision = 0;  // Counts the changes.
+  std::uint64_t revision = 0;  // Rises with each change.
 };
 
 inline constexpr std::string_view first_administrator = "admin";
@@ -54,6 +54,7 @@ inline constexpr std::array<std::string_view, 3> role_names = {"read-only", "rea
 [[nodiscard]] protocol::Credentials export_credentials(const Keys& keys, Accounts accounts);
 // The files of a new database at which the same URLs work. Throws Malformed.
 [[nodiscard]] protocol::Credentials import_credentials(const protocol::Credentials& exported);
+[[nodiscard]] std::uint64_t revision_of(const protocol::Credentials& credentials);
 
 // The files' formats. The parsers throw Malformed, and never repeat the text.
 [[nodiscard]] std::string to_text(const Keys& keys);

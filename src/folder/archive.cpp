@@ -38,10 +38,19 @@ std::vector<CommitNumber> archived_files(const Directory& folder) {
   return files;
 }
 
+std::optional<ArchiveHeader> header_of(const Directory& folder, std::uint64_t history,
+                                       CommitNumber after) {
+  try {
+    return ArchiveFileReader(folder, history, after).header();
+  } catch (const Damage&) {
+    return std::nullopt;
+  }
+}
+
 bool ArchiveEnd::is_torn_write(CommitNumber file, std::uint64_t offset) const {
   if (file_size == 0) return false;  // Nothing has been noted.
   if (file == file_after) return offset >= file_size;
-  return file > file_after && file == through.number;  // It was just being begun.
+  return file == std::max(through.number, file_after + 1);  // It was just being begun.
 }
 
 bool merge_grant(std::vector<Extent>& extents, const ExtentRecord& record) {
@@ -62,7 +71,7 @@ ArchiveFileReader::ArchiveFileReader(const Directory& folder, std::uint64_t hist
   const auto first = next_stored();
   if (!first) return;
   const auto* header = std::get_if<ArchiveHeader>(&*first);
-  if (header == nullptr || header->after.number != after) {
+  if (header == nullptr || header->after.number > after) {
     records_.report_damage("its commits do not fit its name");
   }
   header_ = *header;

@@ -6,7 +6,9 @@
 #include "store/log_excerpt.hpp"
 
 // An archive holds a folder for each history, and in it record files of consecutive commits, each
-// named after its first. Files may overlap, as when two folders have been put together.
+// named after its first, or after a later commit if another folder may have that name. Files may
+// overlap, as when two folders have been put together. A file is known by `after`, which is one
+// less than the number in its name.
 namespace strake {
 
 // Names one state among all the copies of a history, since no two runs of a server share an epoch.
@@ -67,13 +69,20 @@ inline constexpr FileKind archive_kind = {'S', 'T', 'R', 'A', 'K', 'L', 'O', 'G'
 inline constexpr const char* archive_end_name = "end";
 
 [[nodiscard]] std::string history_folder_name(std::uint64_t history);
-// Of the file whose first commit follows `after`.
 [[nodiscard]] std::string archive_file_name(CommitNumber after);
 
 // The histories of which `archive` holds a part.
 [[nodiscard]] std::vector<std::uint64_t> archived_histories(const Directory& archive);
-// For each file in a history's folder, the commit before its first. Ascending.
+// The files in a history's folder. Ascending.
 [[nodiscard]] std::vector<CommitNumber> archived_files(const Directory& folder);
+// Nothing if the file has none that is sound. Throws DiskError.
+[[nodiscard]] std::optional<ArchiveHeader> header_of(const Directory& folder, std::uint64_t history,
+                                                     CommitNumber after);
+// The commit before a file's first.
+[[nodiscard]] inline CommitNumber start_of(CommitNumber after,
+                                           const std::optional<ArchiveHeader>& header) {
+  return header ? header->after.number : after;
+}
 
 // Takes a grant into `extents` and says whether it was news. No id that they cover comes back.
 bool merge_grant(std::vector<Extent>& extents, const ExtentRecord& record);

@@ -8,7 +8,7 @@
 namespace strake {
 namespace {
 
-// The fingerprint of the database's folder, a space and the path.
+// The fingerprint of the database's folder, a space, the archive's path, a zero and its own path.
 constexpr const char* link_file = "archive-link";
 constexpr const char* accounts_name = "accounts";
 constexpr FileKind accounts_kind = {'S', 'T', 'R', 'A', 'K', 'A', 'C', 'C'};
@@ -17,10 +17,67 @@ std::string link_prefix(const Directory& database) {
   return fmt::format("{:016x} ", fingerprint(database.descriptor(), database.path()));
 }
 
-bool is_linked(const Directory& database, const std::filesystem::path& folder) {
-  if (!database.contains(link_file)) return false;
-  const std::string text = PrivateFile(database, link_file, O_RDONLY).read();
-  return text == link_prefix(database) + folder.string();
+std::string link_text(const Directory& database) {
+  return database.contains(link_file) ? PrivateFile(database, link_file, O_RDONLY).read() : "";
+}
+
+// Holds the link's lock, which guards the archive's accounts.
+class Link {
+ public:
+  explicit Link(const Directory& database)
+      : database_(database), file_(lock_file(database, link_file)), text_(file_.read()) {}
+
+  [[nodiscard]] Directory folder() const {
+    const std::string prefix = link_prefix(database_);
+    const std::size_t zero = text_.find('\0');
+    if (!text_.starts_with(prefix) || zero == std::string::npos ||
+        has_twin_at(text_.substr(zero + 1))) {
+      throw DiskError("this folder was copied, and has not been served with an archive since");
+    }
+    const std::string path = text_.substr(prefix.size(), zero - prefix.size());
+    if (path.empty()) throw DiskError("no server has reached the archive yet");
+    auto found = Directory::find(path);
+    if (!found || !found->contains(archive_end_name)) {
+      throw DiskError(fmt::format("{} no longer has its files", path));
+    }
+    return *std::move(found);
+  }
+
+ private:
+  // A snapshot of a volume has the original's fingerprint, but is mounted elsewhere.
+  [[nodiscard]] bool has_twin_at(const std::filesystem::path& path) const {
+    const auto home = Directory::find(path);
+    return home && !file_.is_at(*home) && link_text(*home).starts_with(link_prefix(database_));
+  }
+
+  const Directory& database_;
+  PrivateFile file_;
+  std::string text_;
+};
+
+std::optional<protocol::Credentials> sound_accounts(const Directory& folder) {
+  try {
+    return archived_accounts(folder);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+// Of the folder's accounts, if they are others.
+std::optional<std::uint64_t> rival_revision(const Directory& folder,
+                                            const protocol::Credentials& present) {
+  const auto archived = sound_accounts(folder);
+  return archived && archived != present ? std::optional(revision_of(*archived)) : std::nullopt;
+}
+
+void write_accounts(const Directory& folder, const protocol::Credentials& credentials) {
+  const std::string draft = draft_of(accounts_name);
+  folder.remove(draft);  // A crash may have left one.
+  RecordWriter file(folder, draft, accounts_kind);
+  file.add(credentials);
+  file.seal();
+  folder.rename(draft, accounts_name);
+  folder.force();
 }
 
 }  // namespace
@@ -30,13 +87,14 @@ void link_archive(const Directory& database, const std::optional<std::filesystem
     if (database.remove(link_file)) database.force();
     return;
   }
-  if (!is_linked(database, *folder)) {
-    replace_file(database, link_file, link_prefix(database) + folder->string());
-  }
+  const std::string text = link_prefix(database) + folder->string() + '\0' +
+                           std::filesystem::absolute(database.path()).string();
+  if (link_text(database) != text) replace_file(database, link_file, text);
 }
 
-void expect_archive(const Directory& database, const std::filesystem::path& folder) {
-  if (!is_linked(database, folder)) link_archive(database, "");
+void expect_archive(const Directory& database, const std::optional<std::filesystem::path>& folder) {
+  const std::string known = link_prefix(database) + (folder ? folder->string() + '\0' : "");
+  if (!link_text(database).starts_with(known)) link_archive(database, "");
 }
 
 void archive_accounts(const Directory& database) {
@@ -45,23 +103,33 @@ void archive_accounts(const Directory& database) {
     throw DiskError("the earlier release did not record whether there is an archive, or where");
   }
   // Of two commands, the later one reads the accounts later.
-  const PrivateFile link = lock_file(database, link_file);
-  const std::string text = link.read();
-  const std::string prefix = link_prefix(database);
-  if (!text.starts_with(prefix)) throw DiskError("this folder was copied, and not served since");
-  const std::string path = text.substr(prefix.size());
-  if (path.empty()) throw DiskError("no server has reached the archive yet");
-  const auto folder = Directory::find(path);
-  if (!folder || !folder->contains(archive_end_name)) {
-    throw DiskError(fmt::format("{} no longer has its files", path));
+  const Link link(database);
+  const Directory folder = link.folder();
+  const Folder own(database);
+  const PrivateFile end(folder, archive_end_name, O_RDONLY);
+  // Asked twice, since the folder's own server may be stopping.
+  if (end.locked_elsewhere() && !own.announced() && end.locked_elsewhere()) {
+    throw DiskError("the server of another copy of this folder is writing the archive");
   }
-  const std::string draft = draft_of(accounts_name);
-  folder->remove(draft);  // A crash may have left one.
-  RecordWriter file(*folder, draft, accounts_kind);
-  file.add(Folder(database).credentials());
-  file.seal();
-  folder->rename(draft, accounts_name);
-  folder->force();
+  const protocol::Credentials present = own.credentials();
+  const auto rival = rival_revision(folder, present);
+  if (rival >= revision_of(present)) {
+    throw DiskError("the archive has later accounts than this folder had: is it an old copy?");
+  }
+  write_accounts(folder, present);
+}
+
+void impose_accounts(const Directory& database, const Directory& folder, std::uint64_t highest) {
+  const Link link(database);
+  const Folder own(database);
+  protocol::Credentials present = own.credentials();
+  const std::uint64_t revision = revision_of(present);
+  const auto rival = rival_revision(folder, present);
+  if (rival >= revision || highest > revision) {
+    own.raise_revision_past(std::max(rival.value_or(0), highest));
+    present = own.credentials();
+  }
+  if (sound_accounts(folder) != present) write_accounts(folder, present);
 }
 
 std::optional<protocol::Credentials> archived_accounts(const Directory& folder) {

@@ -7,13 +7,17 @@ namespace strake {
 
 // Tells commands which of the archive's folders the database has, or that it has none.
 void link_archive(const Directory& database, const std::optional<std::filesystem::path>& folder);
-// Unless they know of `folder`, tells them that it has an archive which has yet to be reached.
-void expect_archive(const Directory& database, const std::filesystem::path& folder);
+// Tells them that it has an archive which has yet to be reached, unless they know of `folder` or,
+// with none given, of any.
+void expect_archive(const Directory& database, const std::optional<std::filesystem::path>& folder);
 
 // Durably gives the linked folder the present accounts. It refuses for a copy of a database.
 void archive_accounts(const Directory& database);
+// For the server that writes `folder`, whose accounts are the true ones: sees to it that they are
+// there, and that a restore prefers them to any others, up to revision `highest`.
+void impose_accounts(const Directory& database, const Directory& folder, std::uint64_t highest);
 
-// What that last wrote to one of the archive's folders, if anything.
+// What those last wrote to one of the archive's folders, if anything.
 [[nodiscard]] std::optional<protocol::Credentials> archived_accounts(const Directory& folder);
 
 }  // namespace strake

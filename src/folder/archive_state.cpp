@@ -22,9 +22,14 @@ void ArchiveState::write(const Directory& database) const {
   file.force();
 }
 
-void ArchiveState::inherit(const Directory& database, std::uint64_t history,
-                           const std::filesystem::path& archive) {
-  if (!database.contains(state_file)) ArchiveState{history, place_of(archive)}.write(database);
+bool ArchiveState::is_in(const Directory& database) { return database.contains(state_file); }
+
+std::uint64_t ArchiveState::revision_in(const Directory& database) {
+  try {
+    return SlotFile::read<ArchiveState>(database, state_file).value_or(ArchiveState{}).revision;
+  } catch (const Error&) {
+    return 0;
+  }
 }
 
 std::uint64_t ArchiveState::place_of(const std::filesystem::path& archive) {

@@ -12,16 +12,18 @@ struct ArchiveState {
   std::optional<std::uint64_t> place;  // Of the folder that has been given files.
   // The commit of the newest backup or, until one finishes, the one before the first file.
   std::optional<CommitNumber> needed_from;
-  CommitNumber newest_file = 0;  // The commit before it.
+  std::optional<CommitNumber> newest_file;  // No folder has a later one.
+  std::uint64_t revision = 0;               // The highest that the accounts have had.
 
   bool operator==(const ArchiveState&) const = default;
 
   // A blank one if the database has none for this history. Throws Corrupt.
   [[nodiscard]] static ArchiveState read(const Directory& database, std::uint64_t history);
   void write(const Directory& database) const;
-  // For a database of the earlier release, which kept no state: takes it that `archive` has files.
-  static void inherit(const Directory& database, std::uint64_t history,
-                      const std::filesystem::path& archive);
+  // Whether a server of this release has recorded an archive, of any history.
+  [[nodiscard]] static bool is_in(const Directory& database);
+  // Zero if there is no state, or it cannot be read.
+  [[nodiscard]] static std::uint64_t revision_in(const Directory& database);
   // Follows no link, as a link to an empty disk is the same place.
   [[nodiscard]] static std::uint64_t place_of(const std::filesystem::path& archive);
 };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include <fmt/core.h>
+
 namespace strake {
 namespace {
 
@@ -14,26 +16,36 @@ constexpr std::uint64_t most_unlinked_bytes = std::uint64_t{512} << 20;
 std::optional<CommitNumber> ArchiveSurvey::last_gap(CommitNumber from, CommitNumber newest) {
   headers_.erase(headers_.begin(), headers_.upper_bound(from));
   const std::vector<CommitNumber> files = archived_files(folder_);
+  if (!files.empty() && files.back() > newest) {
+    throw Error(fmt::format("{} is not this database's, and must be moved away",
+                            (folder_.path() / archive_file_name(files.back())).string()));
+  }
+  // A file's name settles it with no read, except where it is later than the file's start.
+  const auto reaches = [&](CommitNumber file) {
+    return file <= from || header(file).after.number <= from;
+  };
   CommitNumber later = newest;
   std::uint64_t unlinked_bytes = 0;
   for (const CommitNumber earlier : std::views::reverse(files)) {
     if (earlier >= later) continue;
-    if (later <= from || !joins(earlier, later, unlinked_bytes)) break;
+    if (reaches(later) || !joins(earlier, later, unlinked_bytes)) break;
     later = earlier;
   }
-  return later > from ? std::optional(later) : std::nullopt;
+  return reaches(later) ? std::nullopt : std::optional(header(later).after.number);
+}
+
+const ArchiveHeader& ArchiveSurvey::header(CommitNumber file) {
+  if (!headers_.contains(file)) {
+    const ArchiveFileReader reader(folder_, history_, file);
+    headers_[file] = reader.header().value_or(ArchiveHeader{{file}});
+  }
+  return headers_[file];
 }
 
 bool ArchiveSurvey::joins(CommitNumber earlier, CommitNumber later, std::uint64_t& unlinked_bytes) {
-  if (!headers_.contains(later)) {
-    const ArchiveFileReader reader(folder_, history_, later);
-    headers_[later] = reader.header().value_or(ArchiveHeader{{later}});
-  }
-  const ArchiveHeader& header = headers_[later];
+  const auto [start, previous] = header(later);
   const std::uint64_t size = PrivateFile(folder_, archive_file_name(earlier), O_RDONLY).size();
-  if (header.previous && header.previous->after == earlier && header.previous->size == size) {
-    return true;
-  }
+  if (previous && previous->after == earlier && previous->size == size) return true;
 
   // It has format 1, is from another folder, or is followed by a gap. Only reading it can tell.
   if (unlinked_bytes >= most_unlinked_bytes) {
@@ -44,11 +56,11 @@ bool ArchiveSurvey::joins(CommitNumber earlier, CommitNumber later, std::uint64_
   if (!joints_.contains(key)) {
     ArchiveFileReader reader(folder_, history_, earlier);
     try {
-      while (reader.through().number < later && reader.next()) {
+      while (reader.through().number < start.number && reader.next()) {
       }
     } catch (const Damage&) {  // NOLINT(bugprone-empty-catch): a restore stops there too.
     }
-    joints_[key] = reader.through().number == later && !reader.through().contradicts(header.after);
+    joints_[key] = reader.through().number >= start.number && !reader.through().contradicts(start);
   }
   return joints_[key];
 }

@@ -11,11 +11,12 @@ class ArchiveSurvey {
   ArchiveSurvey(Directory folder, std::uint64_t history)
       : folder_(std::move(folder)), history_(history) {}
 
-  // The commit that ends the last gap between commit `from` and the file that follows `newest`.
+  // The commit that ends the last gap between commit `from` and the file `newest`.
   // Throws Error if it cannot tell.
   [[nodiscard]] std::optional<CommitNumber> last_gap(CommitNumber from, CommitNumber newest);
 
  private:
+  [[nodiscard]] const ArchiveHeader& header(CommitNumber file);
   [[nodiscard]] bool joins(CommitNumber earlier, CommitNumber later, std::uint64_t& unlinked_bytes);
 
   Directory folder_;

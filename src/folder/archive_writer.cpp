@@ -33,14 +33,23 @@ ArchiveWriter::ArchiveWriter(Directory folder, const ArchiveSource& source,
       source_(source),
       file_bytes_(file_bytes),
       end_file_(folder_, archive_end_name, encode(ArchiveEnd{})),
-      end_(SlotFile::read<ArchiveEnd>(folder_, archive_end_name).value_or(ArchiveEnd{})),
-      earliest_file_(std::max(source.newest_file, end_.file_after)) {
+      end_(SlotFile::read<ArchiveEnd>(folder_, archive_end_name).value_or(ArchiveEnd{})) {
   require_ours(end_.through);
   const std::vector<CommitNumber> files = archived_files(folder_);
-  if (!files.empty()) earliest_file_ = std::max(earliest_file_, files.back());
   for (const CommitNumber after : std::views::reverse(files)) {
     if (resume(after)) break;
     if (!blank_file_) blank_file_ = after;
+  }
+
+  std::optional<CommitNumber> newest = source.newest_file;
+  if (end_.file_size > 0) newest = std::max(newest.value_or(0), end_.file_after);
+  if (files.empty() || newest > files.back()) {
+    // An earlier run may have had another folder, even if the database has no record of it.
+    const CommitNumber earlier_runs = source.epochs.back().after;
+    if (newest || earlier_runs > 0) next_file_ = std::max(newest.value_or(0), earlier_runs) + 1;
+    appendable_ = false;
+  } else {
+    next_file_ = blank_file_.value_or(files.back() + 1);
   }
 }
 
@@ -48,12 +57,14 @@ ArchiveWriter::ArchiveWriter(Directory folder, const ArchiveSource& source,
 bool ArchiveWriter::resume(CommitNumber after) {
   RecordPoint whole;
   CommitId through{after};
+  CommitNumber start = after;
   bool headed = false;
   std::optional<Damage> damage;
   try {
     ArchiveFileReader reader(folder_, source_.history, after);
     headed = reader.header().has_value();
     through = reader.through();
+    start = through.number;
     while (const auto record = reader.next()) {
       through = reader.through();
       const auto* commit = std::get_if<WholeCommit>(&*record);
@@ -64,7 +75,7 @@ bool ArchiveWriter::resume(CommitNumber after) {
     damage = found;
     whole = found.frame();
   }
-  const bool blank = !headed && through.number == after;
+  const bool blank = !headed && through.number == start;
   if (!blank) require_ours(through);
   if (damage && !end_.is_torn_write(after, whole.offset)) {
     save_damaged(after, blank ? 0 : whole.offset, *damage);
@@ -79,7 +90,7 @@ bool ArchiveWriter::resume(CommitNumber after) {
   // file that the end has not reached is in doubt only until it has a commit.
   if (after == end_.file_after && end_.file_size > 0) {
     copy_range(file, end_.file_size, whole.offset, file, end_.file_size);
-  } else if (after >= end_.file_after && through.number == after) {
+  } else if (after >= end_.file_after && through.number == start) {
     copy_range(file, 0, whole.offset, file, 0);
   }
   file_.emplace(folder_, archive_file_name(after), archive_kind, whole);
@@ -89,8 +100,9 @@ bool ArchiveWriter::resume(CommitNumber after) {
     file_->force();
   }
   file_after_ = after;
+  file_start_ = start;
   through_ = through.number;
-  appendable_ = headed && after == earliest_file_;
+  appendable_ = headed && !blank_file_;
   epoch_ = through.epoch;
   return true;
 }
@@ -130,7 +142,7 @@ void ArchiveWriter::require_ours(CommitId commit) const {
 }
 
 void ArchiveWriter::refuse(CommitNumber commit) const {
-  throw Error(fmt::format(
+  throw ForeignArchive(fmt::format(
       "{} has a commit {} that this database lacks: is the database on an old disk? If this is the "
       "one to keep, give it a new folder for its archive, and take a backup",
       folder_.path().string(), commit));
@@ -145,7 +157,7 @@ void ArchiveWriter::append(const LogExcerpt& excerpt,
     }
   }
   const CommitNumber last = excerpt.after + excerpt.commits.size();
-  const CommitNumber start = std::max({through_.value_or(0), earliest_file_, excerpt.after});
+  const CommitNumber start = std::max(through_.value_or(0), excerpt.after);
   if (last < start) return;  // After a restart the log repeats.
   through_checksum_.reset();
 
@@ -171,26 +183,46 @@ void ArchiveWriter::append(const LogExcerpt& excerpt,
   }
   note_end();
   if (added) end_file_.force();
-  if (file_->end().offset >= file_bytes_ && last > file_after_) begin_file(last);
+  if (file_->end().offset >= file_bytes_ && last > file_start_) begin_file(last);
   require_in_place();
 }
 
-void ArchiveWriter::begin_file(CommitNumber after) {
-  ArchiveHeader header{id_of(after)};
+void ArchiveWriter::begin_afresh() {
+  if (current_ && (*through_ > file_start_ || !is_sound())) begin_file(*through_);
+}
+
+bool ArchiveWriter::is_sound() const {
+  try {
+    ArchiveFileReader reader(folder_, source_.history, file_after_);
+    while (reader.next()) {
+    }
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+void ArchiveWriter::begin_file(CommitNumber start) {
+  ArchiveHeader header{id_of(start)};
+  const CommitNumber after = std::max(start, next_file_);
   check(!file_ || after > file_after_, "no file of the archive is begun twice");
   if (file_) {
     // One of format 1 ends within a block, which a seal could tear.
     if (file_->end().offset % block_size == 0) file_->seal();
     require_in_place();
-    if (after == through_) header.previous = {file_after_, file_->end().offset};
+    if (start == through_) header.previous = {file_after_, file_->end().offset};
   }
   const std::string name = archive_file_name(after);
-  if (std::exchange(blank_file_, std::nullopt) == after) {
+  const auto blank = std::exchange(blank_file_, std::nullopt);
+  if (blank == after) {
     file_.emplace(folder_, name, archive_kind, RecordPoint{});
   } else {
+    if (blank) folder_.remove(archive_file_name(*blank));  // Its name would promise a commit.
     file_.emplace(folder_, name, archive_kind);
   }
-  through_ = earliest_file_ = file_after_ = after;
+  through_ = file_start_ = start;
+  file_after_ = after;
+  next_file_ = after + 1;
   epoch_ = header.after.epoch;
   credentials_.reset();
   add(header);

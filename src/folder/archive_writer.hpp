@@ -11,8 +11,15 @@ struct ArchiveSource {
   std::vector<Epoch> epochs;    // The last is the running one.
   std::vector<Extent> extents;  // With every grant up to the end of the excerpt being appended.
   std::optional<protocol::Credentials> credentials;
-  // No file begins before this one did, so files that are put back never interleave with new ones.
-  CommitNumber newest_file = 0;
+  // The last that was begun, in whichever folder. New names come after it, so that files which are
+  // put back neither replace new ones nor lie among them.
+  std::optional<CommitNumber> newest_file;
+};
+
+// The archive has commits that the database lacks.
+class ForeignArchive : public Error {
+ public:
+  using Error::Error;
 };
 
 // Adds to one history's folder. Throws Error, after which it must be made anew.
@@ -24,13 +31,15 @@ class ArchiveWriter {
   // Durably adds what it lacks. If commits are missing before the excerpt, it leaves a gap.
   // `read_at` is the time of day just before the excerpt was read.
   void append(const LogExcerpt& excerpt, std::chrono::system_clock::time_point read_at);
+  // Sees to it that what is appended from now on can be read without what was appended before.
+  void begin_afresh();
   // Makes it durable that there was nothing to add, up to the time of the last append().
   void force_end() { end_file_.force(); }
 
   [[nodiscard]] const Directory& folder() const { return folder_; }
   // The newest commit that it has, unless it is empty.
   [[nodiscard]] std::optional<CommitNumber> through() const { return through_; }
-  // The commit before the file being written, once the log has reached what the archive had.
+  // The file being written, once the log has reached what the archive had.
   [[nodiscard]] std::optional<CommitNumber> current_file() const {
     return current_ ? std::optional(file_after_) : std::nullopt;
   }
@@ -41,7 +50,8 @@ class ArchiveWriter {
   [[nodiscard]] CommitId id_of(CommitNumber commit) const;
   void require_ours(CommitId commit) const;
   [[noreturn]] void refuse(CommitNumber commit) const;
-  void begin_file(CommitNumber after);
+  [[nodiscard]] bool is_sound() const;
+  void begin_file(CommitNumber start);
   void add(ArchiveRecord record);
   void add_source(bool with_extents);
   void force_file();
@@ -57,11 +67,12 @@ class ArchiveWriter {
   std::optional<CommitNumber> through_;
   // In format 1, whose commits name no epoch: the checksum of the last.
   std::optional<std::uint64_t> through_checksum_;
-  CommitNumber earliest_file_;
+  CommitNumber next_file_ = 0;              // No earlier name is free in every folder.
   std::optional<CommitNumber> blank_file_;  // One with nothing in it, which may be written over.
 
   std::optional<RecordWriter> file_;
   CommitNumber file_after_ = 0;
+  CommitNumber file_start_ = 0;  // The commit before its first.
   bool appendable_ = false;
   bool current_ = false;
   std::optional<std::uint64_t> epoch_;  // Both are the last that the file was given.

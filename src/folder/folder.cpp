@@ -6,6 +6,7 @@
 
 #include "base/codec.hpp"
 #include "folder/archive_accounts.hpp"
+#include "folder/archive_state.hpp"
 #include "folder/errors.hpp"
 #include "folder/kinds.hpp"
 #include "net/crypto.hpp"
@@ -24,6 +25,8 @@ constexpr const char* keys_file = "keys.json";
 constexpr const char* accounts_file = "accounts.json";
 // Locked while the address in it is good. It is rewritten in place, which works on a full disk.
 constexpr const char* address_file = "address";
+// Empty. It says what the keys' format said until they were rewritten.
+constexpr const char* upgraded_file = "upgraded";
 constexpr const char* behind_file = "behind";
 // On a disk with no room for that file, the address file says so here, past any address.
 constexpr std::uint64_t behind_offset = 512;
@@ -199,7 +202,12 @@ void Folder::change_accounts(Change change, const std::optional<Keys>& keys) con
   }
   Accounts changed = accounts();
   change(changed);
-  ++changed.revision;
+  // The file may be an older copy that was put back.
+  changed.revision = std::max(changed.revision, ArchiveState::revision_in(directory_)) + 1;
+  if (keys && is_unmigrated()) {
+    PrivateFile(directory_, upgraded_file, O_WRONLY | O_CREAT).force();
+    directory_.force();
+  }
   // Until a server of this release has started, an earlier one may be reading the file.
   write_accounts(directory_,
                  !keys && is_unmigrated() ? to_first_format(changed) : to_text(changed));
@@ -212,12 +220,21 @@ bool Folder::lacks_checksum(const char* file) const {
 
 bool Folder::is_unmigrated() const { return lacks_checksum(keys_file); }
 
+bool Folder::is_inherited() const { return is_unmigrated() || directory_.contains(upgraded_file); }
+
+void Folder::raise_revision_past(std::uint64_t revision) const {
+  change_accounts(
+      [&](Accounts& accounts) { accounts.revision = std::max(accounts.revision, revision); });
+}
+
 void Folder::add_checksums() const {
   if (is_unmigrated() || lacks_checksum(accounts_file)) change_accounts([](Accounts&) {}, keys_);
 }
 
 void Folder::replace_keys() {
   const PosixDisk no_server(directory_);
+  // So far, only the keys' format has told commands that there may be an archive.
+  if (is_unmigrated()) expect_archive(directory_, std::nullopt);
   const Keys keys = new_keys();
   const auto forget_secrets = [](Accounts& accounts) {
     for (auto& [name, account] : accounts.by_name) account.verifiers.clear();

@@ -48,8 +48,12 @@ class Folder {
   void check_keys() const;
   // Whether the keys have the first format, as until a server of this release has started.
   [[nodiscard]] bool is_unmigrated() const;
+  // Whether it began with the earlier release, which kept no record of its archive.
+  [[nodiscard]] bool is_inherited() const;
   // Rewrites keys and accounts that have the first format.
   void add_checksums() const;
+  // Leaves the accounts as they are, with a revision later than `revision`.
+  void raise_revision_past(std::uint64_t revision) const;
   // Ends every URL. Throws FolderInUse.
   void replace_keys();
   // Throws Misuse or AlreadyExists.

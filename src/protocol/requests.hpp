@@ -162,10 +162,16 @@ struct Enclose {
   std::vector<Key> outer;
 };
 
-// An administrator is taking a backup of view `key`, or has finished it. Answered by BackupDate.
+enum class BackupStage : std::uint8_t {
+  begun,
+  finished,
+  coming,  // It will be of a later view.
+};
+
+// How far an administrator has come with a backup of view `key`. Answered by BackupDate.
 struct NoteBackup {
   Key key = 0;
-  bool finished = false;
+  BackupStage stage = BackupStage::begun;
 };
 
 // Before an upload is published. Answered by Done, or by a Failure if one of these pages has been

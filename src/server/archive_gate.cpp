@@ -62,6 +62,14 @@ void ArchiveGate::wait(std::unique_lock<std::mutex>& lock, CommitNumber commit, 
   set_problem(behind_, behind);
 }
 
+void ArchiveGate::before_backup() {
+  std::unique_lock lock(mutex_);
+  if (!open_) return;
+  const std::uint64_t mine = ++announced_;
+  changed_.notify_all();
+  changed_.wait_for(lock, longest_backup_wait, [&] { return prepared_ >= mine; });
+}
+
 void ArchiveGate::on_backup(CommitNumber commit) {
   std::unique_lock lock(mutex_);
   if (!open_) return;
@@ -84,9 +92,21 @@ void ArchiveGate::add_to(core::HostReport& report) {
 
 bool ArchiveGate::wait_for_work(Duration rest, bool eager) {
   std::unique_lock lock(mutex_);
-  changed_.wait_for(lock, rest,
-                    [&] { return closed_ || backup_ || (eager && archived_ < wanted_); });
+  changed_.wait_for(lock, rest, [&] {
+    return closed_ || backup_ || prepared_ < announced_ || (eager && archived_ < wanted_);
+  });
   return !closed_;
+}
+
+std::optional<std::uint64_t> ArchiveGate::coming_backup() {
+  const std::scoped_lock lock(mutex_);
+  return prepared_ < announced_ ? std::optional(announced_) : std::nullopt;
+}
+
+void ArchiveGate::on_prepared(std::uint64_t backups) {
+  const std::scoped_lock lock(mutex_);
+  prepared_ = backups;
+  changed_.notify_all();
 }
 
 std::optional<CommitNumber> ArchiveGate::backup() {

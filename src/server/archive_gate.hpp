@@ -15,6 +15,8 @@ class ArchiveGate {
 
   // Returns once the archive has `commit`, or is reported to be behind. With no archive, at once.
   void let_through(CommitNumber commit);
+  // Gives the archiver a moment to begin a file, so that the backup needs none that is older.
+  void before_backup();
   // Gives the archiver a moment to take note, so that health is true when the backup returns.
   void on_backup(CommitNumber commit);
   void add_to(core::HostReport& report);
@@ -26,6 +28,9 @@ class ArchiveGate {
   // The rest is for the archiver. This waits for `rest` to pass, a backup, close() or, if it is
   // `eager`, a commit. Says whether to go on.
   [[nodiscard]] bool wait_for_work(Duration rest, bool eager);
+  // How many backups have been announced, if it has yet to prepare for the last.
+  [[nodiscard]] std::optional<std::uint64_t> coming_backup();
+  void on_prepared(std::uint64_t backups);
   // The commit of the newest backup that it has not taken note of.
   [[nodiscard]] std::optional<CommitNumber> backup();
   void on_backup_noted(CommitNumber commit);
@@ -51,6 +56,8 @@ class ArchiveGate {
   Time wait_began_;
   Time wait_ended_;
   Time heard_ = never;
+  std::uint64_t announced_ = 0;  // Both count backups.
+  std::uint64_t prepared_ = 0;
   std::optional<CommitNumber> backup_;
 
   core::HostReport::Archive status_;

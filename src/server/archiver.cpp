@@ -38,7 +38,9 @@ void Archiver::run() {
   for (bool last = false, worked_before = false;;) {
     const auto backup = gate_.backup();
     if (backup) note_backup(*backup);
-    const bool worked = try_to_catch_up(last);
+    const auto coming = gate_.coming_backup();
+    const bool worked = try_to_catch_up(last, /*afresh=*/coming.has_value());
+    if (coming) gate_.on_prepared(*coming);
     if (backup) gate_.on_backup_noted(*backup);
     if (last) return;
     const bool failed_again = !std::exchange(worked_before, worked) && !worked;
@@ -46,9 +48,10 @@ void Archiver::run() {
   }
 }
 
-bool Archiver::try_to_catch_up(bool last) {
+bool Archiver::try_to_catch_up(bool last, bool afresh) {
   try {
-    if (!writer_) open();
+    if (!writer_) open();  // This reads the newest file, and so finds any damage there.
+    if (afresh) writer_->begin_afresh();
     for (bool more = true; more;) {
       const Time began = LeaseClock::now();
       const bool stale = unwritten_.has_value();
@@ -60,18 +63,19 @@ bool Archiver::try_to_catch_up(bool last) {
       unwritten_.reset();
       if (!writer_->current_file()) {
         if (more) continue;
-        throw Error("it goes further than this database: is the database on an old disk?");
+        throw ForeignArchive("it goes further than this database: is the database on an old disk?");
       }
       const bool surveying = began >= survey_due_;
       if (surveying) survey();
       gate_.on_archived(*writer_->through(), !more && LeaseClock::now() - began < quick_write);
       if (surveying || last) writer_->force_end();
       // A backup is noted between passes, and under load the log may never end.
-      if (gate_.backup() && !surveying && !last) break;
+      if ((gate_.backup() || gate_.coming_backup()) && !surveying && !last) break;
     }
     return true;
   } catch (const std::exception& error) {
     writer_.reset();
+    if (dynamic_cast<const ForeignArchive*>(&error) != nullptr) unlink_archive();
     gate_.on_failure(error.what());
     return false;
   }
@@ -86,8 +90,21 @@ void Archiver::note_backup(CommitNumber commit) {
   survey_due_ = {};
 }
 
+void Archiver::load_state() {
+  const CommitNumber recovered = source_.epochs.back().after;
+  const bool unrecorded =
+      recovered > 0 && !ArchiveState::is_in(folder_.directory()) && folder_.is_inherited();
+  saved_ = state_ = ArchiveState::read(folder_.directory(), source_.history);
+  if (!unrecorded) return;
+  // The earlier release may have given this folder files, up to any commit.
+  state_->place = ArchiveState::place_of(archive_);
+  state_->newest_file = recovered;
+  std::ignore = try_to_save();
+}
+
 void Archiver::open() {
-  if (!state_) saved_ = state_ = ArchiveState::read(folder_.directory(), source_.history);
+  if (!state_) load_state();
+  noted_file_.reset();
   source_.newest_file = state_->newest_file;
   const std::string name = history_folder_name(source_.history);
   const auto found = Directory::find(archive_ / name);
@@ -105,7 +122,8 @@ void Archiver::open() {
   writer_.emplace(folder, source_, file_bytes);
   survey_.emplace(folder, source_.history);
   if (const auto files = archived_files(folder); !state_->needed_from && !files.empty()) {
-    state_->needed_from = files.front();
+    state_->needed_from =
+        start_of(files.front(), header_of(folder, source_.history, files.front()));
   } else if (!state_->needed_from && state_->place) {
     state_->needed_from = 0;  // Its files are elsewhere, and nothing says where they began.
     std::ignore = try_to_save();
@@ -129,6 +147,9 @@ void Archiver::read_credentials(bool surely) {
     const FileVersion version = folder_.accounts_version();
     if (version == accounts_version_ && !surely) return;
     if (auto accounts = folder_.accounts_if_changed(accounts_text_)) {
+      revision_ = accounts->revision;
+      if (revision_ != state_->revision) survey_due_ = {};  // It may be an older copy.
+      state_->revision = std::max(state_->revision, revision_);
       source_.credentials = export_credentials(folder_.keys(), *std::move(accounts));
     }
     accounts_version_ = version;
@@ -137,15 +158,14 @@ void Archiver::read_credentials(bool surely) {
 }
 
 void Archiver::write(const Reading& reading) {
-  const auto file_before = writer_->current_file();
   if (const auto had = writer_->through(); had && *had < reading.excerpt.after) {
     gate_.on_gap(reading.excerpt.after);
   }
   writer_->append(reading.excerpt, reading.time);
   const auto file = writer_->current_file();
-  if (file == file_before) return;
+  if (std::exchange(noted_file_, file) == file) return;
   state_->place = ArchiveState::place_of(archive_);
-  state_->newest_file = *file;
+  state_->newest_file = file;
   if (!state_->needed_from) state_->needed_from = reading.excerpt.after;
   survey_due_ = {};
 }
@@ -170,21 +190,33 @@ void Archiver::survey() {
   gate_.on_survey(std::move(problem));
 }
 
-// Commands write that file, but a restore stops if it is damaged. Returns the problem, if any.
-std::optional<std::string> Archiver::check_accounts() const {
+// Commands write that file, but it may be damaged or out of date, or another copy's. Returns the
+// problem, if any.
+std::optional<std::string> Archiver::check_accounts() {
+  std::optional<std::string> damage;
   try {
-    std::ignore = archived_accounts(writer_->folder());
+    const auto archived = archived_accounts(writer_->folder());
+    const bool same = archived ? archived == source_.credentials : revision_ == 0;
+    if (same && revision_ == state_->revision) return std::nullopt;
+  } catch (const Error& error) {
+    damage = error.what();
+  }
+  try {
+    impose_accounts(folder_.directory(), writer_->folder(), state_->revision);
+    if (damage) spdlog::warn("wrote the archive's accounts again, since {}", *damage);
     return std::nullopt;
-  } catch (const Error& damage) {
-    try {
-      archive_accounts(folder_.directory());
-      std::ignore = archived_accounts(writer_->folder());
-      spdlog::warn("wrote the archive's accounts again, since {}", damage.what());
-      return std::nullopt;
-    } catch (const Error& error) {
-      return fmt::format("the archive's accounts are damaged, and cannot be written again: {}",
-                         error.what());
-    }
+  } catch (const Error& error) {
+    linked_ = false;
+    return fmt::format("the archive cannot be given the present accounts: {}", error.what());
+  }
+}
+
+// So that commands add nothing to it either.
+void Archiver::unlink_archive() {
+  linked_ = false;
+  try {
+    link_archive(folder_.directory(), "");
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it is tried again in a second.
   }
 }
 
@@ -194,9 +226,10 @@ std::optional<std::string> Archiver::try_to_save() {
   try {
     if (state_ != saved_) state_->write(folder_.directory());
     saved_ = state_;
-    if (!linked_)
+    if (!linked_ && writer_ && writer_->current_file()) {  // It has accepted this database.
       link_archive(folder_.directory(), archive_ / history_folder_name(source_.history));
-    linked_ = true;
+      linked_ = true;
+    }
     return std::nullopt;
   } catch (const Error& error) {
     return fmt::format("the archive's state cannot be recorded: {}", error.what());

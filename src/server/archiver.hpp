@@ -28,14 +28,16 @@ class Archiver {
   };
 
   void run();
-  [[nodiscard]] bool try_to_catch_up(bool last);
+  [[nodiscard]] bool try_to_catch_up(bool last, bool afresh);
   void note_backup(CommitNumber commit);
+  void load_state();
   void open();
   [[nodiscard]] Reading read_log();
   void read_credentials(bool surely);
   void write(const Reading& reading);
   void survey();
-  [[nodiscard]] std::optional<std::string> check_accounts() const;
+  [[nodiscard]] std::optional<std::string> check_accounts();
+  void unlink_archive();
   [[nodiscard]] std::optional<std::string> try_to_save();
 
   const std::filesystem::path archive_;
@@ -46,6 +48,7 @@ class Archiver {
   ArchiveSource source_;
   FileVersion accounts_version_{};
   std::string accounts_text_;
+  std::uint64_t revision_ = 0;  // Of those accounts.
   std::optional<ArchiveState> state_;
   std::optional<ArchiveState> saved_;
   bool linked_ = false;
@@ -53,6 +56,7 @@ class Archiver {
 
   std::optional<ArchiveWriter> writer_;
   std::optional<ArchiveSurvey> survey_;
+  std::optional<CommitNumber> noted_file_;  // The writer's, as `state_` has it.
   std::optional<Reading> unwritten_;
   Time survey_due_;
   std::jthread thread_;

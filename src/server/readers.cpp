@@ -36,8 +36,9 @@ std::optional<Buffer> Readers::try_build(core::Outgoing& outgoing) {
 }
 
 void Readers::build(core::Outgoing outgoing, std::function<void(Buffer)> done) {
-  if (outgoing.backup)
-    backing_up_ = outgoing.backup->finished ? no_backup : outgoing.backup->commit;
+  if (const auto& backup = outgoing.backup) {
+    backing_up_ = backup->stage == protocol::BackupStage::finished ? no_backup : backup->commit;
+  }
   const bool for_view = outgoing.pages_from && (is_old(*outgoing.pages_from) || outgoing.bulk);
   Pool& pool = outgoing.bulk ? bulk_ : for_view ? old_ : urgent_;
   const Time due = for_view ? ViewPace::due_for(pages_of(outgoing).size(), outgoing.bulk) : Time();

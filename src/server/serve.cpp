@@ -153,16 +153,13 @@ void serve(const ServeOptions& options) {
     if (options.archive) {
       expect_archive(folder.directory(), std::filesystem::absolute(*options.archive) /
                                              history_folder_name(store.history()));
-    } else {
+    } else if (!ArchiveState::is_in(folder.directory())) {  // Or else it may be only this once.
       link_archive(folder.directory(), std::nullopt);
     }
   } catch (const DiskError& error) {
     spdlog::warn("commands that change accounts are not told of the archive: {}", error.what());
   }
   try {
-    if (options.archive && folder.is_unmigrated() && store.newest().commit() > 0) {
-      ArchiveState::inherit(folder.directory(), store.history(), *options.archive);
-    }
     folder.add_checksums();
   } catch (const DiskError& error) {
     spdlog::warn("the keys and accounts stay without checksums for now: {}", error.what());

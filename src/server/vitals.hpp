@@ -21,6 +21,7 @@ class Vitals final : public core::Premises {
   [[nodiscard]] ArchiveGate& archive() { return archive_; }
   // Why the keys or the accounts cannot be read, if they cannot.
   void on_credentials(const std::optional<std::string>& failure);
+  void before_backup() override { archive_.before_backup(); }
   void on_backup(CommitNumber commit) override { archive_.on_backup(commit); }
   void on_damage(const std::string& message) override;
   void on_read(const std::optional<std::string>& failure) override;

@@ -146,6 +146,59 @@ TEST_F(OldArchive, W9IsMissedIfItsDiskIsNotMountedAtTheUpgrade) {
   EXPECT_TRUE(fs::is_empty(archive));
 }
 
+class UnmountedOldArchive : public OldArchive {
+ public:
+  void SetUp() override {
+    OldArchive::SetUp();
+    fs::rename(archive, away);
+    fs::create_directory(archive);
+  }
+
+  [[nodiscard]] bool missed() const {
+    return eventually([&] { return server.log().find("mounted?") != std::string::npos; });
+  }
+
+  const fs::path away = copy.path() / "away";
+};
+
+TEST_F(UnmountedOldArchive, AC9IsMissedAfterARekey) {
+  EXPECT_THAT(run_strake({"rekey", copy.path() / "database"}),
+              fails(Exit{}, "a restore will undo it"));
+  serve("database");
+  EXPECT_TRUE(missed());
+  EXPECT_TRUE(fs::is_empty(archive));
+}
+
+TEST_F(UnmountedOldArchive, AC9IsMissedAfterARunWithoutIt) {
+  server.set_flags({});
+  serve("database");
+  server.set_flags({"--archive", archive});
+  server.restart();
+  EXPECT_TRUE(missed());
+  EXPECT_TRUE(fs::is_empty(archive));
+}
+
+TEST_F(UnmountedOldArchive, AC9IsMissedIfNothingCanBeRecorded) {
+  fs::create_directory(copy.path() / "database" / draft_of("archive-state"));
+  serve("database");
+  EXPECT_TRUE(missed());
+  EXPECT_TRUE(fs::is_empty(archive));
+}
+
+TEST_F(UnmountedOldArchive, AC1BegunAfreshTakesTheOldFilesBack) {
+  serve("database");
+  ASSERT_TRUE(missed());
+  ASSERT_THAT(run_at(url, {"backup", copy.path() / "afresh"}), succeeds());
+  put("upgraded");
+  const Contents before = contents();
+  server.stop();
+  fs::copy(away, archive, fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+  EXPECT_THAT(run_strake({"verify", archive}), succeeds());
+  ASSERT_THAT(restore(), succeeds());
+  serve("restored");
+  EXPECT_EQ(contents(), before);
+}
+
 TEST_F(OldArchive, O6IsStillMissedInANewFolder) {
   serve("database");
   ASSERT_THAT(run_at(url, {"put", "model"}, std::string(80 << 20, 'm')), succeeds());
@@ -158,7 +211,7 @@ TEST_F(OldArchive, O6IsStillMissedInANewFolder) {
   const Directory database(server.folder());
   const std::uint64_t history = archived_histories(Directory(archive)).at(0);
   fs::remove(server.folder() / "archive-state");
-  ArchiveState::inherit(database, history, archive);
+  ArchiveState{history, ArchiveState::place_of(archive)}.write(database);
 
   server.set_flags({"--archive", copy.path() / "quicker"});
   server.start();
@@ -180,6 +233,8 @@ TEST_F(OldArchive, RefusesAnOlderCopyThatHasPassedItsEnd) {
   for (int i = 0; i < 5; ++i) put("astray " + std::to_string(i));
   server.restart();
   EXPECT_TRUE(refused());
+  EXPECT_THAT(run_strake({"user", "add", server.folder(), "astray"}),
+              fails(Exit{}, "a restore will undo it"));
   EXPECT_THAT(restore(), prints(HasSubstr("commit 4 ")));
 }
 

@@ -33,9 +33,14 @@ TEST_F(FaultyArchive, E46ThatStallsIsReportedBeforeACommitGoesWithoutIt) {
 }
 
 TEST_F(FaultyArchive, E4ABadSectorIsNotTheEndAndCutsNothing) {
+  ASSERT_TRUE(caught_up());
+  back_up_again();
+  write(noise(2 << 20));
   const CommitNumber last = write("past the sector");
-  const fs::path file = newest_file_in(history_folder());
+  const fs::path folder = history_folder();
   server.stop();
+  const fs::path file = newest_file_in(folder);
+  fs::remove(folder / archive_file_name(0));  // It came before the backup, and has that byte too.
   const std::string whole = read_file(file);
   faults.turn_on("bad-sector");
   const auto names_the_place = fails(disk_error, "byte 1048576 of " + file.string());
@@ -160,6 +165,65 @@ TEST_F(Archive, E5FollowsACopyThatTakesItsPlace) {
   ASSERT_TRUE(caught_up());
   ASSERT_TRUE(healthy());
   EXPECT_THAT(restore(), reaches(last));
+}
+
+TEST_F(Archive, AC2TheOldFilesCanBeCopiedOverANewFolder) {
+  write("old");
+  ASSERT_TRUE(caught_up());
+  const fs::path folder = history_folder();
+  const fs::path old = scratch.path() / "old";
+  server.stop();
+  fs::rename(folder, old);
+  const fs::path new_disk = scratch.path() / "new-disk";
+  server.set_flags({"--archive", new_disk});
+  server.start();
+  const CommitNumber last = write("new");
+  ASSERT_TRUE(caught_up());
+  server.stop();
+
+  fs::remove(archive);
+  fs::rename(new_disk, archive);
+  for (const CommitNumber after : archived_files(Directory(old))) {
+    fs::copy(old / archive_file_name(after), folder, fs::copy_options::overwrite_existing);
+  }
+  EXPECT_THAT(run_strake({"verify", archive}), succeeds());
+  EXPECT_THAT(restore(), reaches(last));
+}
+
+TEST_F(FaultyArchive, AC3ABackupNeedsNothingThatWasArchivedBeforeIt) {
+  write("rotten " + noise(2 << 20));
+  ASSERT_TRUE(caught_up());
+  const fs::path rotten = newest_file_in(history_folder());
+  flip_byte(rotten, fs::file_size(rotten) - (64 << 10));
+  back_up_again();
+  const CommitNumber last = write("later");
+  ASSERT_TRUE(caught_up());
+  EXPECT_THAT(restore(), reaches(last));
+  faults.turn_on("bad-sector");
+  EXPECT_THAT(restore({}, faults.wrapper()), reaches(last));
+}
+
+TEST_F(Archive, AC3AFileWithNoCommitServesTheNextBackupOnlyIfItIsSound) {
+  ASSERT_TRUE(caught_up());
+  back_up_again();
+  const fs::path empty = history_folder() / archive_file_name(status().at("commit"));
+  ASSERT_TRUE(eventually([&] { return fs::exists(empty) && fs::file_size(empty) > 0; }));
+  back_up_again();
+  EXPECT_EQ(newest_file_in(history_folder()), empty);
+  flip_byte(empty, 50);
+  back_up_again();
+  const CommitNumber last = write("later");
+  ASSERT_TRUE(caught_up());
+  EXPECT_THAT(restore(), reaches(last));
+}
+
+TEST_F(Archive, AC4WithoutItsEndRestoresOnlyToACommitThatIsNamed) {
+  const CommitNumber last = write("last");
+  const fs::path end = history_folder() / archive_end_name;
+  server.stop();
+  fs::remove(end);
+  EXPECT_THAT(restore(), fails(corrupt, end));
+  EXPECT_THAT(restore_until(std::to_string(last)), reaches(last));
 }
 
 class EmptiedArchive : public Archive {

@@ -1,3 +1,7 @@
+#include <ranges>
+
+#include <fmt/core.h>
+
 #include "folder/archive_survey.hpp"
 #include "folder/archive_writer.hpp"
 #include "operations/archive_fixture.hpp"
@@ -34,7 +38,7 @@ class StuckArchive : public Archive {
  public:
   StuckArchive() {
     server.stop();
-    fs::rename(archive, away_);
+    fs::rename(archive, away);
     write_file(archive, "in the way");
     server.start();
     EXPECT_TRUE(eventually([&] { return get("/health").starts_with("the archive is stuck"); }));
@@ -42,12 +46,11 @@ class StuckArchive : public Archive {
 
   void free() const {
     fs::remove(archive);
-    fs::rename(away_, archive);
+    fs::rename(away, archive);
     EXPECT_TRUE(caught_up());
   }
 
- private:
-  fs::path away_ = scratch.path() / "away";
+  const fs::path away = scratch.path() / "away";
 };
 
 TEST_F(StuckArchive, IsReportedAndLosesNothingWithinItsLimit) {
@@ -66,11 +69,12 @@ TEST_F(StuckArchive, LeavesAGapRatherThanFillTheDisk) {
   const std::string large = noise(8 << 20);
   for (int i = 0; i < 12; ++i) write(std::to_string(i) + large);
   EXPECT_TRUE(eventually([&] { return status().at("store").at("log_bytes") < 64 << 20; }));
+  const std::size_t before = archived_files(Directory(away / history_folder().filename())).size();
   free();
   EXPECT_THAT(get("/health"), HasSubstr("take a new backup\n503"));
   // The cleaner may overtake the archive again while that catches up. Each gap begins a file.
   EXPECT_EQ(status().at("archive").at("gaps"),
-            archived_files(Directory(history_folder())).size() - 1);
+            archived_files(Directory(history_folder())).size() - before);
   EXPECT_THAT(run_strake({"verify", archive}), fails(corrupt, "lacks commits"));
   EXPECT_THAT(run_strake({"restore", backup, target, "--archive", archive}),
               fails(corrupt, "--until"));
@@ -206,6 +210,64 @@ TEST_F(ArchiveFiles, AServerNoticesWhichAreMissingSinceItsBackup) {
   EXPECT_EQ(survey.last_gap(0, afters.back()), afters.at(2));
   write_file(second, sound);
   EXPECT_EQ(survey.last_gap(0, afters.back()), std::nullopt);
+}
+
+// The log may reach back to before the old folder's newest file, to its start, or to within it.
+TEST_F(ArchiveFiles, AC2ThoseOfANewFolderAreNamedAfterAllTheOldOnes) {
+  append(0, 10);
+  const CommitNumber newest = archived_files(directory()).back();
+  const TempFolder old;
+  fs::rename(directory().path(), old.path() / "files");
+  fs::remove(old.path() / "files" / archive_end_name);
+  source.epochs.push_back({.id = 101, .after = 10});
+  for (const auto remembered : {std::optional(newest), std::optional<CommitNumber>()}) {
+    for (CommitNumber log = 0; log <= 10; ++log) {
+      SCOPED_TRACE(log);
+      fs::remove_all(directory().path());
+      source.newest_file = remembered;
+      append(log, 11);
+      append(log, 20);
+      ASSERT_GT(archived_files(directory()).front(), newest);
+      EXPECT_THAT(verify(), prints(HasSubstr(fmt::format("from commit {} to commit 20", log))));
+      const CommitNumber live = archived_files(directory()).back();
+      ArchiveSurvey survey(directory(), history);
+      EXPECT_EQ(survey.last_gap(0, live).value_or(0), log);
+
+      fs::copy(old.path() / "files", directory().path());
+      EXPECT_EQ(survey.last_gap(0, live), std::nullopt);
+      EXPECT_THAT(verify(), prints(HasSubstr("from commit 0 to commit 20")));
+    }
+  }
+}
+
+TEST_F(ArchiveFiles, AC2NorIsTheNameOfOneThatIsMissingUsedAgain) {
+  append(0, 10);
+  const fs::path newest = files().back();
+  const std::string bytes = read_file(newest);
+  fs::remove(newest);
+  append(0, 20);
+  EXPECT_FALSE(fs::exists(newest));
+  EXPECT_THAT(verify(), prints(HasSubstr("from commit 0 to commit 20")));
+  write_file(newest, bytes);
+  EXPECT_THAT(verify(), prints(HasSubstr("from commit 0 to commit 20")));
+}
+
+TEST_F(ArchiveFiles, AC1AServerNoticesOneThatIsNamedAfterItsOwn) {
+  append(0, 20);
+  ArchiveSurvey survey(directory(), history);
+  EXPECT_THROW(std::ignore = survey.last_gap(0, archived_files(directory()).at(1)), Error);
+}
+
+TEST_F(ArchiveFiles, AC4NoCopyThatWasCutShortVerifies) {
+  append(0, 10);
+  fs::remove(directory().path() / archive_end_name);
+  for (const std::vector<fs::path> all = files(); const fs::path& last : std::views::reverse(all)) {
+    for (const std::size_t size : {fs::file_size(last), block_size, std::size_t{40}}) {
+      fs::resize_file(last, size);
+      EXPECT_THAT(verify(), fails(corrupt, "is missing")) << last << ' ' << size;
+    }
+    fs::remove(last);
+  }
 }
 
 // E47. The archive reads what is forced, which may be more than the store has made readable.

@@ -121,6 +121,8 @@ TEST_F(Credentials, AG1AChangeSaysSoUntilTheServerHasReachedItsArchive) {
   restart_with({"--archive", blocked});
   EXPECT_THAT(add("after-another-archive"), warns);
   restart_with({});
+  EXPECT_THAT(add("while-it-is-left-out"), warns);
+  fs::remove(server.folder() / "archive-link");
   EXPECT_EQ(add("with-no-archive").err, "");
   restart_with({"--archive", blocked});
   EXPECT_THAT(add("after-no-archive"), warns);
@@ -177,6 +179,100 @@ TEST_F(Credentials, AF3AServerMendsTheAccountsInItsArchiveOrReportsThem) {
   EXPECT_TRUE(read_file(file) == sound);
   ASSERT_THAT(restore(), succeeds());
   EXPECT_THAT(run_strake({"user", "list", target}), prints(testing::Not(HasSubstr("leaver"))));
+}
+
+// The backup has two more accounts than the last good copy of their file.
+class OlderAccounts : public Credentials {
+ public:
+  OlderAccounts() {
+    std::ignore = server.add_user("leaver", "read-write");
+    older = read_file(accounts);
+    for (const char* name : {"ann", "bob"}) std::ignore = server.add_user(name, "read-write");
+    back_up_again();
+  }
+
+  [[nodiscard]] Ran restored_accounts() const {
+    EXPECT_THAT(restore(), succeeds());
+    return run_strake({"user", "list", target});
+  }
+
+  const fs::path accounts = server.folder() / "accounts.json";
+  std::string older;
+};
+
+TEST_F(OlderAccounts, AC5UndoNoLaterRevocation) {
+  server.stop();
+  write_file(accounts, older);
+  EXPECT_EQ(run_strake({"user", "revoke", server.folder(), "leaver"}).err, "");
+  const auto only_admin = prints(testing::MatchesRegex("admin[^\n]*\n"));
+  EXPECT_THAT(restored_accounts(), only_admin);
+  server.start();
+  write("later");
+  server.stop();
+  EXPECT_THAT(restored_accounts(), only_admin);
+}
+
+TEST_F(OlderAccounts, AC5AreRestoredOnceAServerHasUsedThem) {
+  write_file(accounts, older);
+  write("later");
+  server.stop();
+  EXPECT_THAT(restored_accounts(), prints(testing::MatchesRegex("admin[^\n]*\nleaver[^\n]*\n")));
+}
+
+// As if the whole volume had been rolled back.
+TEST_F(OlderAccounts, AC5OfAnOlderFolderAreLeftToItsServer) {
+  server.stop();
+  write_file(accounts, older);
+  fs::remove(server.folder() / "archive-state");
+  EXPECT_THAT(run_strake({"user", "revoke", server.folder(), "leaver"}),
+              fails(Exit{}, "is it an old copy?"));
+  server.start();
+  server.stop();
+  EXPECT_THAT(restored_accounts(), prints(testing::MatchesRegex("admin[^\n]*\n")));
+}
+
+TEST_F(Credentials, AC6ARunWithoutTheArchiveKeepsNoRevocationFromIt) {
+  std::ignore = server.add_user("leaver", "read-write");
+  server.stop();
+  server.set_flags({});
+  server.start();
+  server.stop();
+  ASSERT_THAT(run_strake({"user", "revoke", server.folder(), "leaver"}), succeeds());
+  ASSERT_THAT(restore(), succeeds());
+  EXPECT_THAT(run_strake({"user", "list", target}), prints(testing::Not(HasSubstr("leaver"))));
+}
+
+// The folder stands for a snapshot of its volume, which has the same fingerprint.
+TEST_F(Credentials, AC8ASnapshotLeavesTheOriginalsArchiveAlone) {
+  const Directory folder(history_folder());
+  server.stop();
+  const auto add = [](const fs::path& database, const char* name) {
+    return run_strake({"user", "add", database, name});
+  };
+  {
+    const PrivateFile original_server = lock_file(folder, archive_end_name);
+    EXPECT_THAT(add(server.folder(), "contractor-1"), fails(Exit{}, "another copy"));
+  }
+  const fs::path beside = scratch.path() / "beside";
+  fs::rename(server.folder(), beside);
+  fs::copy(beside, server.folder(), fs::copy_options::recursive);
+  EXPECT_THAT(add(beside, "contractor-2"), fails(Exit{}, "was copied"));
+  ASSERT_THAT(restore(), succeeds());
+  EXPECT_THAT(run_strake({"user", "list", target}), prints(testing::Not(HasSubstr("contractor"))));
+
+  fs::remove_all(server.folder());
+  EXPECT_EQ(add(beside, "after-a-rename").err, "");
+}
+
+TEST_F(Credentials, AC8AServerOverridesWhatAnotherCopyHasArchived) {
+  server.stop();
+  const std::string own = read_file(server.folder() / "accounts.json");
+  std::ignore = server.add_user("contractor", "read-write");
+  write_file(server.folder() / "accounts.json", own);
+  server.start();
+  server.stop();
+  ASSERT_THAT(restore(), succeeds());
+  EXPECT_THAT(run_strake({"user", "list", target}), prints(testing::Not(HasSubstr("contractor"))));
 }
 
 TEST_F(Credentials, E19ACopyHoldsNoSecretOfTheLiveServer) {

@@ -1,4 +1,5 @@
 #pragma once
+#include <fstream>
 #include <map>
 
 #include <nlohmann/json.hpp>
@@ -35,10 +36,11 @@ inline Contents contents_of(Database& db) {
   });
 }
 
+// In place, so that a server which is using the file sees no other change.
 inline void flip_byte(const fs::path& path, std::size_t offset) {
-  std::string bytes = read_file(path);
-  bytes.at(offset) ^= 1;
-  write_file(path, bytes);
+  const auto flipped = static_cast<char>(read_file(path).at(offset) ^ 1);
+  std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+  EXPECT_TRUE(file.seekp(static_cast<std::streamoff>(offset)).put(flipped).flush());
 }
 
 // A server whose database has something of every kind.
