@@ -17,6 +17,9 @@ using namespace std::chrono_literals;
 using asio::ip::tcp;
 using boost::system::error_code;
 
+// Dating bytes takes a system call, so those that follow others this closely go undated.
+constexpr Duration dating_step = 20ms;
+
 }  // namespace
 
 struct Line::Call {
@@ -265,7 +268,9 @@ std::optional<Buffer> Line::receive(const CallPointer& call) {
   while (true) {
     const std::uint64_t before = channel.bytes_read();
     auto frame = channel.receive_frame(limits::server_frame);
-    if (channel.bytes_read() != before) call->uplink.hear(LeaseClock::now());
+    if (channel.bytes_read() != before && LeaseClock::now() - call->uplink.heard() > dating_step) {
+      call->uplink.hear(channel.last_arrival());
+    }
     if (!frame) {
       if (const Time now = LeaseClock::now(); channel.trickled(now)) call->trickled = now;
       // The next tick reports these, and a timeout may be shorter than a rest.

@@ -1,4 +1,5 @@
 #pragma once
+#include <algorithm>
 #include <deque>
 
 #include "protocol/heartbeat.hpp"
@@ -17,8 +18,8 @@ class Uplink {
   // Call it until it gives nothing: after each of the other calls, and about once a second.
   [[nodiscard]] std::optional<protocol::Frame> next(Time now);
 
-  // Some bytes have come from the server.
-  void hear(Time now) { heard_ = now; }
+  // Some bytes came from the server at that time.
+  void hear(Time when) { heard_ = std::max(heard_, when); }
   [[nodiscard]] Time heard() const { return heard_; }
   // Throws Malformed.
   void take(const protocol::Receipt& receipt, Time now);

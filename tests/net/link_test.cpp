@@ -85,7 +85,9 @@ class Recorder final : public client::Link::Listener {
     reader = std::this_thread::get_id();
     ++received;
     link->wake();
+    const std::scoped_lock wait(pause);
   }
+  void on_heard(client::Link::Attempt /*attempt*/, Time when) override { heard = when; }
   void on_closed(client::Link::Attempt attempt, const protocol::Failure& why) override {
     failure = why;
     closed = attempt;
@@ -105,6 +107,8 @@ class Recorder final : public client::Link::Listener {
   std::deque<Buffer> frames;
   protocol::Failure failure;
   std::atomic<std::uint64_t> connected = 0, closed = 0, received = 0, ticks = 0;
+  std::atomic<Time> heard;
+  std::mutex pause;  // Whoever holds it stops the link after its next frame.
   std::unique_ptr<client::Link> link;
 };
 
@@ -181,6 +185,28 @@ TEST(Link, TicksOnlyOnceItsRestIsOver) {
 
   resting.link->rest_until(resting.link->now());
   EXPECT_TRUE(eventually([&] { return resting.ticks > ticks; }));
+}
+
+TEST(Link, AA6DatesBytesByWhenTheyCame) {
+  constexpr std::chrono::milliseconds span(200);
+  const EchoServer server;
+  Recorder client(server.url());
+  ASSERT_TRUE(eventually([&] { return client.connected == 1; }));
+  std::uint64_t sent = 0;
+  // A stall may spoil a round. Dating by the read would spoil all of them.
+  EXPECT_TRUE(eventually([&] {
+    std::unique_lock paused(client.pause);
+    client.link->send(patterned(1));
+    EXPECT_TRUE(eventually([&, wanted = ++sent] { return client.received == wanted; }));
+    std::this_thread::sleep_for(span);
+    const Time came = LeaseClock::now();
+    client.link->send(patterned(1));
+    std::this_thread::sleep_for(span);
+    paused.unlock();
+    EXPECT_TRUE(eventually([&, wanted = ++sent] { return client.received == wanted; }));
+    EXPECT_TRUE(eventually([&, ticks = client.ticks + 2] { return client.ticks >= ticks; }));
+    return std::chrono::abs(client.heard.load() - came) < span / 2;
+  }));
 }
 
 TEST(Link, DeniesAServerWithAnotherKey) {
