@@ -52,6 +52,13 @@ PyObject* interruptions() {
   return variable;
 }
 
+// That list, or null outside any such function.
+py::object interruptions_here() {
+  PyObject* list = nullptr;
+  if (PyContextVar_Get(interruptions(), nullptr, &list) != 0) PyErr_Clear();
+  return py::reinterpret_steal<py::object>(list);
+}
+
 }  // namespace
 
 unsigned forks() { return fork_count; }
@@ -63,6 +70,24 @@ py::object steal(PyObject* result) {
 
 void run_signal_handlers() {
   if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+}
+
+bool raise_soon(const py::object& exception) {
+  struct Pending {
+    py::object exception;
+    py::object within;
+  };
+  const auto raise = [](void* argument) {
+    const std::unique_ptr<Pending> due(static_cast<Pending*>(argument));
+    // If the function that it came in has ended, the call that ran that has raised it.
+    if (due->within && !due->within.is(interruptions_here())) return 0;
+    PyErr_SetObject(py::type::handle_of(due->exception).ptr(), due->exception.ptr());
+    return -1;
+  };
+  auto pending = std::make_unique<Pending>(exception, interruptions_here());
+  if (Py_AddPendingCall(raise, pending.get()) != 0) return false;
+  std::ignore = pending.release();
+  return true;
 }
 
 bool ends_the_program(py::handle type) {
@@ -110,9 +135,7 @@ bool Call::is_giving_up() const {
 
 void Call::interrupt(const py::object& exception) {
   end_with(exception);
-  PyObject* around = nullptr;
-  if (PyContextVar_Get(interruptions(), nullptr, &around) != 0) PyErr_Clear();
-  if (around != nullptr) py::reinterpret_steal<py::list>(around).append(exception);
+  if (const py::object around = interruptions_here()) py::list(around).append(exception);
 }
 
 PyObject* Call::run_script(py::handle function, py::handle argument) {

@@ -40,6 +40,10 @@ auto or_hang(F f) {
 // result, so a call whose result cannot be had again does this last.
 void run_signal_handlers();
 
+// For what a handler has raised within a finalizer, which cannot pass it on: the script gets it at
+// one of its next steps. False if Python has no room to keep it.
+[[nodiscard]] bool raise_soon(const py::object& exception);
+
 // Whether an exception of this class is meant to end the program, as Ctrl-C's is.
 [[nodiscard]] bool ends_the_program(py::handle type);
 

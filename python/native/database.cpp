@@ -56,7 +56,8 @@ class Body {
     Call& call = Call::current();
     call.rejoin();
     if (call.interrupted()) throw Raised();  // As it paused between runs, or reconnected.
-    const auto wrapper = std::make_shared<Wrapper>(std::make_shared<Lent>(std::move(lent)));
+    const auto wrapper =
+        database_.adopt(std::make_shared<Wrapper>(std::make_shared<Lent>(std::move(lent))));
     if constexpr (updating) id_ = wrapper->id;
     const py::object argument = py::cast(wrapper);
     PyObject* result = call.run_script(function_, argument);
@@ -80,10 +81,10 @@ class Body {
       throw Misuse(
           "a generator or coroutine would run after its transaction: pass a plain function");
     }
+    database_.check();
     if (abandoned && updating) {
       throw Misuse("the function closed its transaction: to abort an update, raise an exception");
     }
-    if (updating || born_ != forks()) database_.check();
   }
 
  private:
@@ -103,7 +104,6 @@ class Body {
   py::handle function_;
   py::object outcome_;
   std::optional<TransactionId> id_;  // Of an update's latest attempt.
-  unsigned born_ = forks();
 };
 
 std::shared_ptr<PyDatabase> connect(py::handle url, py::handle cache_bytes, py::handle timeout,

@@ -13,7 +13,10 @@ void Owner::close(bool hurry) {
   std::exception_ptr interruption;
   for (const auto& known : std::exchange(dependents_, {})) {
     try {
-      if (const auto dependent = known.lock()) dependent->close(hurry || interruption);
+      if (const auto dependent = known.lock()) {
+        dependent->orphan();
+        dependent->close(hurry || interruption);
+      }
     } catch (const py::error_already_set&) {
       interruption = std::current_exception();
     }
@@ -58,7 +61,7 @@ void Owner::discard() noexcept {
   try {
     call([value = std::move(value_)]() mutable { value.reset(); });
   } catch (py::error_already_set& interruption) {
-    interruption.discard_as_unraisable(noun_);
+    if (!raise_soon(interruption.value())) interruption.discard_as_unraisable(noun_);
   }
 }
 

@@ -52,6 +52,8 @@ class Owner {
  private:
   // close() cannot wait for the call that is using the value.
   virtual void abandon() {}
+  // It is about to be closed, because what adopted it has been.
+  virtual void orphan() {}
   void add_dependent(const std::shared_ptr<Owner>& dependent);
   void end_turn() noexcept;
   void discard() noexcept;

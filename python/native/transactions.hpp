@@ -12,8 +12,14 @@ struct Reading {
     std::shared_ptr<void> scan;
   };
 
+  struct Withdraw {
+    void operator()(const View* view) const { api::Attempt::withdraw(*view); }
+  };
+
   std::shared_ptr<View> view;
   std::vector<Cursor> cursors{};
+  // Set once its connection has closed, since that of a running function would outlast `view`.
+  std::unique_ptr<const View, Withdraw> orphaned{};
   bool abandoned = false;  // It was closed beneath a call. The interpreter's lock guards this.
 
   // An interrupted call drops its result. So it fails the transaction, even if what waited was
@@ -44,6 +50,11 @@ struct PyView : Handle<Reading> {
  private:
   void abandon() override {
     if (value()) static_cast<Reading*>(value().get())->abandoned = true;
+  }
+  void orphan() override {
+    if (auto* reading = static_cast<Reading*>(value().get())) {
+      reading->orphaned.reset(reading->view.get());
+    }
   }
 };
 

@@ -55,6 +55,14 @@ void Attempt::interrupt(const View& view) noexcept {
   if (view.attempt_ && view.attempt_->is_open()) view.attempt_->spoil("interrupted");
 }
 
+void Attempt::withdraw(const View& view) noexcept {
+  if (!view.attempt_ || !view.attempt_->is_open()) return;
+  view.attempt_->spoil("closed");
+  client::Participant& participant = view.attempt_->open_->work.participant();
+  const auto lock = participant.lock();
+  participant.finish(false);
+}
+
 void Attempt::fail_with(const Error& error) {
   using protocol::Cause;
   const bool full = dynamic_cast<const StorageFull*>(&error) != nullptr;

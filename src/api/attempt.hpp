@@ -81,6 +81,8 @@ class Attempt {
   [[nodiscard]] bool managed() const { return managed_; }
   // Fails the transaction, unless it has ended, because a call's result has been dropped.
   static void interrupt(const View& view) noexcept;
+  // Likewise, and frees its locks or snapshot at once. For one whose end is another thread's job.
+  static void withdraw(const View& view) noexcept;
 
   // Ends it, whatever happens.
   CommitNumber commit();
