@@ -16,4 +16,5 @@ then failed at the 18,933rd, where it had succeeded before. Each record takes lo
 indexes, and the next upload cannot list its record. That change was undone. Uploads of over 2 KB take that path
 already, so they have the same bound, which is also **open**. A fix would send many uploads ahead under one record.
 
-`R3_uploads_use_up_limits` shows both. Nothing is lost in any of these.
+AB1's fix raised the 8 MiB to 128, so both begin only there. `R3_uploads_use_up_limits` shows both.
+Nothing is lost in any of these.

@@ -19,8 +19,9 @@ inline constexpr std::size_t redo_part = 256 * kib;
 // A commit whose leading parts take no more than this need not wait behind a larger one.
 inline constexpr std::size_t small_commit = mib;
 inline constexpr std::size_t transaction_redo = 128 * mib;
-// Beside that, the ends of uploads that a transaction carries itself.
-inline constexpr std::size_t upload_tails = 8 * mib;
+// Beside that, the ends of uploads that a transaction carries itself. Any that would fit in a
+// transaction as plain writes must fit here: sending one ahead costs a commit, and can fail.
+inline constexpr std::size_t upload_tails = transaction_redo;
 
 inline constexpr std::size_t client_frame = 8 * mib;
 inline constexpr std::size_t pages_per_fetch = 128;

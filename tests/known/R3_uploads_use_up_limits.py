@@ -8,9 +8,9 @@ def publish(count, size, beside=0):
         file = tx.create_file("parts")
         for _ in range(2):
             tx.create(file, bytes(beside // 2))
-        for _ in range(count):
+        for length in [2 * MIB] * 64 + [size] * count:
             upload = db.upload()
-            upload.append(bytes(size))
+            upload.append(bytes(length))
             tx.create(file, upload)
 
     db = Server(folder=small_disk("2G") / "db").connect()  # In memory, since it commits so often.

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import itertools
+import json
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -105,7 +106,7 @@ class HiddenWaits(ServerTest):
         def give_up(*_):
             raise TimeoutError
 
-        uploads = [self.db.upload() for _ in range(5)]
+        uploads = [self.db.upload() for _ in range(65)]
         for upload in uploads:
             upload.append(bytes(2 << 20))
         tx = self.db.begin()
@@ -266,6 +267,50 @@ class Closing(ServerTest):
         db = self.connect()
         self.assertRaises(strake.Misuse, db.update, edit)
         self.assertEqual(self.read(self.bolt), b"bolt")
+
+    def test_ab6_a_connection_takes_the_transaction_of_a_running_function(self):
+        def transactions():
+            status = json.loads(self.db.status_json())
+            return status["counters"]["open_transactions"] + len(status["snapshots"])
+
+        def work(tx):
+            tx.read(self.bolt)
+            wait_until(lambda: transactions() == 1)
+            with ThreadPoolExecutor(1) as pool:
+                pool.submit(db.close).result(HANG_TIME)
+            self.assertRaises(strake.Misuse, tx.read, self.bolt)
+            wait_until(lambda: transactions() == 0)
+            ran.append(way)
+
+        ran = []
+        for way in ("view", "update"):
+            db = self.connect()
+            self.assertRaises(strake.Misuse, getattr(db, way), work)
+        self.assertEqual(ran, ["view", "update"])
+
+    def test_ab6_ctrl_c_in_a_finalizers_wait_is_raised_once(self):
+        def drop(_):
+            with signal_at_first_wait(signal.default_int_handler):
+                uploads.clear()
+                went_on()
+
+        def went_on():
+            for _ in range(100):
+                pass
+            ran.append(True)
+
+        def drop_last(_):
+            stack.enter_context(signal_at_first_wait(signal.default_int_handler))
+            _unclosed = uploads.pop()
+
+        ran = []
+        for function in (None, drop, drop_last):
+            db = self.connect(timeout=1e9)
+            uploads = [db.upload()]
+            uploads[0].append(bytes(3 << 20))
+            with self.server.frozen(), contextlib.ExitStack() as stack:
+                self.assertRaises(KeyboardInterrupt, db.update if function else drop, function)
+        self.assertEqual(ran, [])
 
 
 class AtExit(ServerTest):

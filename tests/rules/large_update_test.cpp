@@ -35,6 +35,19 @@ class LargeUpdate : public Stage {
   }
 };
 
+TEST_F(LargeUpdate, AB1PublishesUploadsAfterLockingTheDatabase) {
+  const std::vector<ObjectId> parts = make(80 * most_locks, 1800);
+  std::vector<Upload> uploads;
+  for (int i = 0; i < 6; ++i) {
+    uploads.emplace_back(a.db.upload()).append(bytes_of(std::string(2'000'000, 'u')));
+  }
+  update_once([&](Transaction& txn) {
+    for (const ObjectId id : parts) std::ignore = txn.read_for_update(id);
+    for (const Upload& upload : uploads) txn.write(q, upload);
+  });
+  EXPECT_EQ(truth(q).size(), 2'000'000U);
+}
+
 TEST_F(LargeUpdate, E32DoesNotLoseToItsOwnUpload) {
   make(1500, 3000);
   update_once([&](Transaction& txn) {

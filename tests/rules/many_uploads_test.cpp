@@ -42,6 +42,42 @@ TEST_F(ManyUploads, AE3TheLastToBePublishedCostNoMoreThanTheFirst) {
   EXPECT_NO_THROW(txn.commit());
 }
 
+TEST_F(ManyUploads, E42MoreThanACommitCarriesLeaveRoomForAllItsWrites) {
+  const std::string half((limits::transaction_redo - limits::mib) / 2, 'w');
+  Transaction txn = a.db.begin();
+  for (std::size_t ends = 0; ends < limits::upload_tails; ends += batch) {
+    txn.create(file, uploaded(a, batch));
+  }
+  txn.write(p, uploaded(a, batch));
+  for (int i = 0; i < 2; ++i) txn.create(file, bytes_of(half));
+  txn.commit();
+  EXPECT_EQ(truth(p).size(), batch);
+}
+
+TEST_F(ManyUploads, AB3SmallOnesThatFitOneCommitNeedNoOther) {
+  const auto commit_with = [&](int uploads) {
+    Transaction txn = a.db.begin();
+    for (int i = 0; i < uploads; ++i) txn.create(file, uploaded(a, 50'000));
+    return txn.commit();
+  };
+  const CommitNumber before = commit_with(1);
+  EXPECT_EQ(commit_with(600), before + 1);
+}
+
+TEST_F(ManyUploads, AB4SmallOnesOutlastTheirSessionAndASweep) {
+  std::vector<Upload> uploads;
+  std::generate_n(std::back_inserter(uploads), 6, [&] { return uploaded(a, batch); });
+  int runs = 0;
+  a.db.update([&](Transaction& txn) {
+    for (const Upload& upload : uploads) txn.write(p, upload);
+    if (++runs > 1) return;
+    restart_server();
+    std::ignore = uploaded(b, batch + 1);
+  });
+  EXPECT_GT(runs, 1);
+  EXPECT_EQ(truth(p).size(), batch);
+}
+
 TEST_F(ManyUploads, R3NeedNoneOfTheClaimsThatAConnectionMayTake) {
   std::vector<ObjectId> scattered(limits::claimed_objects + 1);
   a.db.update([&](Transaction& txn) {
