@@ -11,8 +11,8 @@ though all of its leaves were sound.
 page that no tree leads to is tried as that seed, against the leaves that no tree leads to. One that fits is rebuilt and
 named `lost index N`. If such pages remain, the command says that an index may have lost all its keys.
 
-**Not done.** An index that keeps its name, but loses its root and its drawn id, is still reported and made anew, as in
-O2.
+**Not done.** An index that keeps its name, but loses its root and its drawn id, was still reported and made anew, until
+AJ2.
 
 **Tests.** `Catalogue.AF1*`, which failed before. The first script failed before the fix, and holds.
 

@@ -30,8 +30,8 @@ class CatalogueMender {
     }
   }
 
-  void mend_indexes() {
-    const auto named = items(roots::indexes);  // From here on, no index comes or goes.
+  void mend_indexes(bool names_lost) {
+    auto named = items(roots::indexes);  // From here on, no index comes or goes.
     std::map<PageId, Value> drawn;
     for (const auto& [key, root] : items(roots::index_ids)) {
       drawn[static_cast<PageId>(root)] = api::number_in(key);
@@ -48,8 +48,13 @@ class CatalogueMender {
       stored.insert(id);
     });
 
+    std::erase_if(named, [&](const auto& entry) { return stored.erase(entry.second) > 0; });
+    // A tree that has lost its drawn id goes by its page. Its name is certain only if no other
+    // fits.
+    if (!names_lost && named.size() == 1 && stored.size() == 1) {
+      return record(named.front().second, static_cast<PageId>(*stored.begin()));
+    }
     for (const auto& [name, id] : named) {
-      if (stored.erase(id) > 0) continue;
       record(id, editor_.create(update_).root());
       news_.push_back(fmt::format("index {}: all keys", api::quoted(name)));
     }
@@ -89,10 +94,10 @@ class CatalogueMender {
 }  // namespace
 
 std::vector<std::string> mend_catalogue(const Wreck& wreck, client::Work& update,
-                                        const std::set<FileId>& filled) {
+                                        const std::set<FileId>& filled, bool names_lost) {
   CatalogueMender mender(wreck, update);
   mender.mend_files(filled);
-  mender.mend_indexes();
+  mender.mend_indexes(names_lost);
   return mender.news();
 }
 

@@ -109,9 +109,9 @@ class Eraser {
       if (erase_if_broken(id, upload) && upload) uploads.push_back(id);
     }
     bool files = false;
+    TreeMender mender(wreck_, update_);
     if (trees) {
       index_names_ = surviving_indexes(wreck_);
-      TreeMender mender(wreck_, update_);
       for (const auto& hole : mender.mend()) {
         name_hole(hole);
         files |= hole.root == api::roots::file_ids;
@@ -121,12 +121,14 @@ class Eraser {
       }
     }
     for (const PageId page : damaged) update_.erase_lost(page, wreck_.page(page));
+    mender.recover_bequests();
     for (const ObjectId id : uploads) {
       tree::Editor().erase({update_, api::roots::uploads}, api::key_of(fmt::underlying(id)));
     }
     if (trees) {
       // The survey is older, and may list a file that has been dropped since.
-      std::ranges::copy(mend_catalogue(wreck_, update_, files ? survey.filled : std::set<FileId>()),
+      std::ranges::copy(mend_catalogue(wreck_, update_, files ? survey.filled : std::set<FileId>(),
+                                       mender.may_have_lost_a_name()),
                         std::back_inserter(losses_));
     }
     if (losses_.empty()) losses_.emplace_back("pages whose loss costs no object and no key");

@@ -1,9 +1,13 @@
 #include "lost/tree_mender.hpp"
 
+#include <ranges>
+
 #include <strake/text.hpp>
 
 #include "api/catalogue.hpp"
 #include "api/index_ids.hpp"
+#include "tree/editor.hpp"
+#include "tree/reshape.hpp"
 
 namespace strake::lost {
 namespace {
@@ -23,8 +27,17 @@ bool is_of_tree(const Page& page, const tree::Item& item, PageId root) {
          key <= bucket->bytes.data() + bucket->bytes.size();
 }
 
-bool cuts_index_names(std::span<const TreeMender::Hole> holes) {
-  return std::ranges::count(holes, api::roots::indexes, &TreeMender::Hole::root) > 0;
+std::optional<tree::Leaf> leaf_in(PageId id, const Page& page) {
+  return tree::Leaf::parse(id, page.find(tree::header_serial));
+}
+
+bool has_damaged_donor(const Wreck& wreck, const tree::Leaf& leaf) {
+  return leaf.donor != 0 && wreck.damaged().contains(leaf.donor);
+}
+
+// A system tree's first leaf stays its first.
+bool is_first_system_leaf(PageId page) {
+  return page % 2 == 1 && page > api::roots::names && page <= api::roots::index_ids + 1;
 }
 
 // They point into the page.
@@ -82,151 +95,251 @@ std::map<tree::Value, std::string> surviving_indexes(const Wreck& wreck) {
 }
 
 std::vector<TreeMender::Hole> TreeMender::mend() {
-  for (PageId root = api::roots::names; root <= api::roots::index_ids; root += 2)
-    roots_.insert(root);
-  for (const auto& [root, name] : surviving_indexes(wreck_))
-    roots_.insert(static_cast<PageId>(root));
+  for (const PageId page : wreck_.damaged()) {
+    if (wreck_.file_of(page) == tree_file) unplaced_.insert(page);
+  }
+  for (const PageId root : known_roots()) {
+    if (has_all_branches(root)) {
+      fit_tree(root);
+    } else {
+      take_apart(root, broken_[root]);
+    }
+  }
+  if (broken_.empty() && unplaced_.empty()) return holes_;
+
+  for (Node& piece : take_strays()) place(std::move(piece));
+  for (auto& [root, pieces] : broken_) {
+    build(root, std::move(pieces));
+    fit_tree(root);
+  }
+  if (!unplaced_.empty() || unplaced_heir_) std::ranges::move(gaps_, std::back_inserter(holes_));
+  return holes_;
+}
+
+bool TreeMender::may_have_lost_a_name() const {
+  return std::ranges::count(holes_, api::roots::indexes, &Hole::root) > 0;
+}
+
+// That takes a root and a leaf.
+bool TreeMender::may_have_lost_an_index() const {
+  return may_have_lost_a_name() && unplaced_.size() >= 2;
+}
+
+void TreeMender::recover_bequests() {
+  tree::Editor editor(/*beside_others=*/false);
+  for (const auto& [root, donor, key, value] : bequests_) {
+    const tree::Tree tree(update_, root);
+    if (tree.find(key)) continue;
+    tree::Bucket(update_, donor, tree::Bucket::serial_for(root, key))
+        .save(update_, key, std::nullopt);
+    editor.assign(tree, key, value);
+  }
+}
+
+std::set<PageId> TreeMender::known_roots() const {
+  std::set<PageId> roots;
+  for (PageId root = api::roots::names; root <= api::roots::index_ids; root += 2) {
+    roots.insert(root);
+  }
+  for (const auto& [root, name] : surviving_indexes(wreck_)) {
+    roots.insert(static_cast<PageId>(root));
+  }
   // An index whose name is lost can still be used by its id.
   wreck_.for_each_tree_page([&](PageId id) {
     const Page page = wreck_.page(id);
-    if (const auto branch = branch_in(page); branch && branch->root()) roots_.insert(id);
+    if (const auto branch = branch_in(page); branch && branch->root()) roots.insert(id);
   });
-  for (const PageId root : roots_) walk({root, root});
-  if (cuts_index_names(lost_leaves_) || cuts_index_names(lost_branches_)) walk_nameless_roots();
-  if (lost_branches_.empty()) return lost_leaves_;
+  return roots;
+}
 
-  const std::vector<Stray> strays = find_strays();
-  while (!lost_branches_.empty()) {
-    for (Hole& hole : std::exchange(lost_branches_, {})) rebuild(std::move(hole), strays);
+bool TreeMender::has_all_branches(PageId page) const {
+  const Page image = wreck_.page(page);
+  const auto branch = branch_in(image);
+  if (!branch) return !wreck_.damaged().contains(page);
+  return branch->level() == 1 || std::ranges::all_of(branch->children(), [&](const auto& child) {
+           return has_all_branches(child.page);
+         });
+}
+
+std::vector<TreeMender::Node> TreeMender::nodes_of(const Node& piece) const {
+  std::vector<Node> nodes{piece};
+  for (std::size_t i = 0; i < nodes.size() && nodes[i].level > 0; ++i) {
+    const Page page = wreck_.page(nodes[i].page);
+    const auto branch = branch_in(page);
+    if (!branch) tree::damaged();
+    for (const auto& child : branch->children()) nodes.push_back({child.page, branch->level() - 1});
   }
-  // A client's outdated branch may still lead to an empty leaf that was not found again.
-  for (const Stray& stray : strays) {
-    if (reached_.contains(stray.page)) continue;
-    update_.erase(
-        object_id(stray.page, stray.level == 0 ? tree::header_serial : tree::branch_serial));
+  return nodes;
+}
+
+// Erases the branches that are above a lost one, and adds what hung from them.
+void TreeMender::take_apart(PageId page, Pieces& pieces) {
+  seen_.insert(page);
+  unplaced_.erase(page);
+  const Page image = wreck_.page(page);
+  const auto branch = branch_in(image);
+  if (!branch) return;
+  if (has_all_branches(page)) {
+    pieces.push_back({page, branch->level(), std::string(branch->low(0))});
+    for (const Node& node : nodes_of(pieces.back())) seen_.insert(node.page);
+    return;
   }
-  return lost_leaves_;
+  for (const auto& child : branch->children()) take_apart(child.page, pieces);
+  update_.erase(object_id(page, tree::branch_serial));
 }
 
-bool TreeMender::may_have_lost_an_index() const {
-  return cuts_index_names(lost_leaves_) && !astray().empty();
-}
-
-std::vector<PageId> TreeMender::astray() const {
-  std::vector<PageId> pages;
-  std::ranges::copy_if(wreck_.damaged(), std::back_inserter(pages), [&](PageId page) {
-    return wreck_.file_of(page) == tree_file && !reached_.contains(page);
-  });
-  return pages;
-}
-
-// A damaged page that nothing leads to was a root if its number is the seed of some key's hash.
-void TreeMender::walk_nameless_roots() {
-  const std::vector<PageId> suspects = astray();
-  if (suspects.empty()) return;
-  for (const Stray& stray : find_strays()) {
-    const Page page = wreck_.page(stray.page);
-    std::vector<tree::Item> items;
-    tree::collect(page, {}, items);
-    if (items.empty()) continue;
-    for (const PageId root : suspects) {
-      if (is_of_tree(page, items.front(), root) && roots_.insert(root).second) walk({root, root});
-    }
-  }
-}
-
-void TreeMender::walk(const Hole& node) {
-  reached_.insert(node.page);
-  if (node.level == 0) return fit_leaf(node);
-  const Page page = wreck_.page(node.page);
-  if (const auto branch = branch_in(page)) {
-    walk_children(node, *branch);
-  } else if (wreck_.damaged().contains(node.page)) {
-    lost_branches_.push_back(node);
-  } else if (node.page < system_pages) {
-    walk({node.root, node.page + 1, 0});
-  }
-}
-
-void TreeMender::walk_children(const Hole& node, const Branch& branch) {
-  auto children = branch.children();
-  const bool widened = std::exchange(children.front().low, node.low) != node.low;
-  if (widened) {
-    update_.put(object_id(node.page, tree::branch_serial), Kind::internal,
-                Branch::build(branch.level(), branch.root(), children).bytes());
-  }
-  for (std::size_t i = 0; i < children.size(); ++i) {
-    const tree::Key high = i + 1 < children.size() ? children[i + 1].low : tree::Key(node.high);
-    walk({node.root, children[i].page, branch.level() - 1, std::string(children[i].low),
-          std::string(high)});
-  }
-}
-
-void TreeMender::fit_leaf(const Hole& node) {
-  if (wreck_.damaged().contains(node.page)) lost_leaves_.push_back(node);
-  const Page page = wreck_.page(node.page);
-  const auto found = tree::Leaf::parse(node.page, page.find(tree::header_serial));
-  const tree::Leaf fitted{node.page, found ? found->donor : 0, {node.low, node.high}};
-  if (found != fitted) fitted.save(update_);
-}
-
-std::vector<TreeMender::Stray> TreeMender::find_strays() const {
-  std::vector<Stray> strays;
+// What no known root leads to.
+TreeMender::Pieces TreeMender::take_strays() {
+  std::vector<Node> strays;
   wreck_.for_each_tree_page([&](PageId id) {
-    if (reached_.contains(id)) return;
+    if (seen_.contains(id) || (id < system_pages && !is_first_system_leaf(id))) return;
     const Page page = wreck_.page(id);
-    const auto leaf = tree::Leaf::parse(id, page.find(tree::header_serial));
     if (const auto branch = branch_in(page)) {
-      strays.push_back({id, branch->level(), std::string(branch->low(0))});
-    } else if (leaf && page.count() > 0) {
+      strays.push_back({id, branch->level()});
+    } else if (const auto leaf = leaf_in(id, page)) {
       strays.push_back({id, 0, std::string(leaf->bounds.low)});
     }
   });
-  std::ranges::sort(strays, {}, &Stray::low);
-  return strays;
-}
-
-bool TreeMender::belongs(PageId page, PageId root) const {
-  std::map<tree::Value, std::string> keys;
-  gather_keys(wreck_, root, page, keys);
-  return !keys.empty();
-}
-
-void TreeMender::rebuild(Hole hole, std::span<const Stray> strays) {
-  std::vector<Stray> below;
-  std::ranges::copy_if(strays, std::back_inserter(below), [&](const Stray& stray) {
-    return tree::Bounds{hole.low, hole.high}.covers(stray.low) && !reached_.contains(stray.page) &&
-           belongs(stray.page, hole.root);
-  });
-  if (!hole.level)
-    hole.level = below.empty() ? 1 : std::ranges::max(below, {}, &Stray::level).level + 1;
-  const unsigned level = hole.level.value();
-
-  std::vector<Branch::Child> children;
-  for (const Stray& stray : below) {
-    if (stray.level + 1 == level) children.push_back({stray.low, stray.page});
+  std::ranges::stable_sort(strays, std::greater(), &Node::level);
+  Pieces pieces;
+  for (Node& stray : strays) {
+    if (seen_.contains(stray.page)) continue;
+    if (stray.level == 0) {
+      pieces.push_back(std::move(stray));
+    } else {
+      take_apart(stray.page, pieces);
+    }
   }
-  const bool found_again = !children.empty();
-  if (!found_again) children.push_back({.page = empty_subtree(hole, level - 1)});
-  children.front().low = hole.low;
-  const Buffer branch = Branch::build(level, hole.page == hole.root, children);
-  update_.put(object_id(hole.page, tree::branch_serial), Kind::internal, branch.bytes());
-  if (found_again) walk_children(hole, Branch(branch.bytes()));
-
-  // Where a lower node is lost too, nothing may be left to say what it covered.
-  if (!astray().empty()) lost_leaves_.push_back(std::move(hole));
+  return pieces;
 }
 
-PageId TreeMender::empty_subtree(const Hole& hole, unsigned level) {
-  const PageId page = update_.fresh_page(tree_file);
-  if (level == 0) {
-    tree::Leaf{page, 0, {hole.low, hole.high}}.save(update_);
-  } else {
-    const std::array child{Branch::Child{hole.low, empty_subtree(hole, level - 1)}};
+// The seed of a key's hash is the page of its root. That is a broken tree's, or else a damaged
+// page that nothing leads to.
+void TreeMender::place(Node piece) {
+  const std::vector<Node> nodes = nodes_of(piece);
+  const auto give_to = [&](PageId root) {
+    broken_[root].push_back(std::move(piece));
+    unplaced_.erase(root);
+  };
+  for (const Node& node : nodes) {
+    if (node.level > 0) continue;
+    if (is_first_system_leaf(node.page)) return give_to(node.page - 1);
+    const Page page = wreck_.page(node.page);
+    std::vector<tree::Item> items;
+    tree::collect(page, {}, items);
+    if (items.empty()) continue;
+    const auto fits = [&](PageId root) {
+      return std::ranges::all_of(items,
+                                 [&](const auto& item) { return is_of_tree(page, item, root); });
+    };
+    const auto roots = std::views::keys(broken_);
+    if (const auto root = std::ranges::find_if(roots, fits); root != roots.end()) {
+      give_to(*root);
+    } else if (const auto lost = std::ranges::find_if(unplaced_, fits); lost != unplaced_.end()) {
+      give_to(*lost);
+    }
+    return;
+  }
+  discard(nodes);
+}
+
+// They hold no key. A client's outdated branch may still lead to them, so they must not stay.
+void TreeMender::discard(std::span<const Node> nodes) {
+  for (const Node& node : nodes) {
+    if (node.level > 0) {
+      update_.erase(object_id(node.page, tree::branch_serial));
+      continue;
+    }
+    const Page page = wreck_.page(node.page);
+    if (const auto leaf = leaf_in(node.page, page)) {
+      unplaced_heir_ |= has_damaged_donor(wreck_, *leaf);
+      update_.erase(leaf->header());
+    }
+  }
+}
+
+// Level by level, each run of the lowest pieces gets branches above it.
+void TreeMender::build(PageId root, Pieces pieces) {
+  if (pieces.empty()) {
+    pieces.push_back({.page = update_.fresh_page(tree_file)});
+    tree::Leaf{.page = pieces.front().page}.save(update_);
+    gaps_.push_back({root});
+  }
+  std::ranges::sort(pieces, {}, &Node::low);
+  const auto children_of = [](std::span<const Node> run) {
+    std::vector<Branch::Child> children;
+    for (const Node& node : run) children.push_back({node.low, node.page});
+    return children;
+  };
+  const tree::Tree tree(update_, root);
+  const unsigned top = std::ranges::max(pieces, {}, &Node::level).level;
+  for (unsigned level = 0; level < top; ++level) {
+    Pieces raised;
+    for (auto next = pieces.begin(); next != pieces.end();) {
+      const auto end =
+          std::find_if(next, pieces.end(), [&](const Node& node) { return node.level > level; });
+      if (end == next) {
+        raised.push_back(*next++);
+        continue;
+      }
+      const PageId page = update_.fresh_page(tree_file);
+      raised.push_back({page, level + 1, next->low});
+      for (const auto& more :
+           tree::spread(tree, page, level + 1, children_of({next, end}), false)) {
+        raised.push_back({more.page, level + 1, std::string(more.low)});
+      }
+      next = end;
+    }
+    pieces = std::move(raised);
+  }
+  tree::spread(tree, root, top + 1, children_of(pieces), /*ascending=*/false);
+}
+
+// Makes its nodes' bounds agree, and cover every key.
+void TreeMender::fit_tree(PageId root) {
+  fit_branch(root, {root});
+  if (root < system_pages && !seen_.contains(root + 1)) fit_leaf(root + 1, {root});
+}
+
+void TreeMender::fit_branch(PageId page, const Hole& range) {
+  seen_.insert(page);
+  unplaced_.erase(page);
+  const Page image = wreck_.page(page);
+  const auto branch = branch_in(image);
+  if (!branch) return;  // A system tree's root is empty until its first leaf splits.
+  auto children = branch->children();
+  if (std::exchange(children.front().low, range.low) != range.low) {
     update_.put(object_id(page, tree::branch_serial), Kind::internal,
-                Branch::build(level, false, child).bytes());
+                Branch::build(branch->level(), branch->root(), children).bytes());
   }
-  return page;
+  for (std::size_t i = 0; i < children.size(); ++i) {
+    const tree::Key high = i + 1 < children.size() ? children[i + 1].low : tree::Key(range.high);
+    const Hole part{range.root, std::string(children[i].low), std::string(high)};
+    branch->level() == 1 ? fit_leaf(children[i].page, part) : fit_branch(children[i].page, part);
+  }
+}
+
+void TreeMender::fit_leaf(PageId page, const Hole& range) {
+  seen_.insert(page);
+  unplaced_.erase(page);
+  const Page image = wreck_.page(page);
+  const auto found = leaf_in(page, image);
+  const tree::Leaf fitted{page, found ? found->donor : 0, {range.low, range.high}};
+  if (!found || wreck_.damaged().contains(page) || has_damaged_donor(wreck_, *found)) {
+    holes_.push_back(range);
+  } else {
+    const auto [low, high] = found->bounds;
+    if (low != range.low) gaps_.push_back({range.root, range.low, std::string(low)});
+    if (high != range.high) gaps_.push_back({range.root, std::string(high), range.high});
+  }
+  if (!range.high.empty()) {
+    std::vector<tree::Item> left;
+    tree::collect(image, {range.high, {}}, left);
+    for (const auto& [key, value] : left) {
+      bequests_.push_back({range.root, page, std::string(key), value});
+    }
+  }
+  if (found != fitted) fitted.save(update_);
 }
 
 }  // namespace strake::lost

@@ -41,7 +41,21 @@ void save_branch(const Tree& tree, PageId page, unsigned level, std::span<const 
                   Branch::build(level, page == tree.root(), children).bytes());
 }
 
-// Stores a branch, in several pages if need be, and returns those that its parent must add.
+// Adds neighbouring leaves to the branches above them.
+void graft(const Tree& tree, std::vector<Child> added) {
+  const Key key = added.front().low;
+  for (auto path = tree.path(key); !added.empty(); path.pop_back()) {
+    const auto& [page, branch] = path.back();
+    std::vector<Child> children = branch.children();
+    const auto after = children.begin() + static_cast<std::ptrdiff_t>(branch.index_for(key)) + 1;
+    const bool ascending = after == children.end();
+    children.insert(after, added.begin(), added.end());
+    added = spread(tree, page, branch.level(), std::move(children), ascending);
+  }
+}
+
+}  // namespace
+
 std::vector<Child> spread(const Tree& tree, PageId page, unsigned level,
                           std::vector<Child> children, bool ascending) {
   for (;; ++level) {
@@ -58,21 +72,6 @@ std::vector<Child> spread(const Tree& tree, PageId page, unsigned level,
     children = std::move(added);
   }
 }
-
-// Adds neighbouring leaves to the branches above them.
-void graft(const Tree& tree, std::vector<Child> added) {
-  const Key key = added.front().low;
-  for (auto path = tree.path(key); !added.empty(); path.pop_back()) {
-    const auto& [page, branch] = path.back();
-    std::vector<Child> children = branch.children();
-    const auto after = children.begin() + static_cast<std::ptrdiff_t>(branch.index_for(key)) + 1;
-    const bool ascending = after == children.end();
-    children.insert(after, added.begin(), added.end());
-    added = spread(tree, page, branch.level(), std::move(children), ascending);
-  }
-}
-
-}  // namespace
 
 std::vector<Key> choose_cuts(std::span<const Item> items, Key newest) {
   if (items.empty()) return {};

@@ -2,8 +2,13 @@
 #include "tree/tree.hpp"
 
 // The steps that change a tree's shape. Each keeps the tree's rules, so each can commit alone.
-// Each takes a leaf whose header the transaction has locked.
+// The transaction must have locked the header of any leaf that it passes.
 namespace strake::tree {
+
+// Stores a branch, in several pages if need be, and returns those that its parent must add. A root
+// gains levels instead. The one step that is only part of a change.
+std::vector<Branch::Child> spread(const Tree& tree, PageId page, unsigned level,
+                                  std::vector<Branch::Child> children, bool ascending);
 
 // Where to cut the sorted items of a leaf so that the pieces fit their pages with room to grow.
 // `newest` is the key that overfilled it. Points into the items; empty if they fit already.

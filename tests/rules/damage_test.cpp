@@ -1,10 +1,14 @@
 // What users and operators can do about a damaged page.
+#include <random>
+
 #include "api/catalogue.hpp"
 #include "api/chunks.hpp"
 #include "api/index_ids.hpp"
 #include "client/page_scan.hpp"
 #include "lost/losses.hpp"
 #include "rules/stage.hpp"
+#include "tree/cursor.hpp"
+#include "tree/reshape.hpp"
 
 namespace strake::sim {
 namespace {
@@ -492,11 +496,181 @@ TEST_F(Catalogue, X1AnIndexThatIsMadeAfterTheSurveyIsLeftAlone) {
             p);
 }
 
-TEST_F(Catalogue, O2AnIndexThatLosesBothIsNamedAndEmptied) {
+TEST_F(Catalogue, AJ2AnIndexThatLosesItsRootAndItsDrawnIdKeepsItsKeys) {
   for (const PageId page : {drawn_root, api::roots::index_ids + 1}) damage(page);
+  EXPECT_THAT(losses(true), ElementsAre(HasSubstr("no key")));
+  expect_all_usable(p);
+}
+
+TEST_F(Catalogue, O2OneThatLosesItsLeafTooIsNamedAndEmptied) {
+  const PageId leaf = page_with("keel");
+  for (const PageId page : {leaf, drawn_root, api::roots::index_ids + 1}) damage(page);
   EXPECT_THAT(losses(true), ElementsAre("index \"drawn\": all keys"));
   expect_all_usable(std::nullopt);
 }
+
+TEST_F(Catalogue, AJ2TreesThatFitSeveralNamesGetNewOnes) {
+  api::Attempt attempt(connect(), client::Lineage{});
+  const IndexId other{api::least_drawn_index + 9};
+  api::make_index_at(attempt.open(), other);
+  api::assign_key(attempt.open(), api::roots::indexes, "other", fmt::underlying(other));
+  const PageId other_root = api::root_of(attempt.open().work, other);
+  attempt.commit();
+  a.db.update([&](Transaction& txn) { txn.bind(other, "keel", q); });
+  clean();
+  for (const PageId page : {other_root, drawn_root, api::roots::index_ids + 1}) damage(page);
+  EXPECT_THAT(losses(true), ElementsAre(HasSubstr("all keys"), HasSubstr("all keys"),
+                                        HasSubstr("lost index"), HasSubstr("lost index")));
+  b.db.view([&](View& view) {
+    const auto keel_of = [&](PageId root) {
+      return view.lookup(view.index(fmt::format("lost index {}", root)).value(), "keel");
+    };
+    EXPECT_EQ(keel_of(drawn_root), p);
+    EXPECT_EQ(keel_of(other_root), q);
+  });
+}
+
+// Two indexes and the names of objects, with the same keys. Those are so long that each tree has
+// four levels. Some leaves are empty, and some still have their keys in their donors.
+class LostNodes : public W5, public testing::WithParamInterface<int> {
+ protected:
+  struct Node {
+    PageId page = 0;
+    unsigned level = 0;
+  };
+  using Keys = std::set<std::string>;
+  static constexpr int keys = 500;
+  static std::string key(int n) { return fmt::format("{:x>1000}{:04}", "", n); }
+
+  LostNodes() {
+    for (const PageId root : roots) {
+      change(root, [&](const tree::Tree& tree, tree::Editor& editor) {
+        for (int n = 0; n < keys; ++n) editor.assign(tree, key(n), root);
+        for (int n = 200; n < 270; ++n) editor.erase(tree, key(n));
+      });
+      change(root, [&](const tree::Tree& tree, tree::Editor&) {
+        for (int n = 3; n < keys; n += 37) {
+          const std::array cuts{key(n), key(n + 1)};
+          const auto whole = tree.whole_leaf(cuts[0]);
+          if (whole.leaf.bounds.low == cuts[0] || !whole.leaf.bounds.covers(cuts[1])) continue;
+          tree::divide(tree, whole.leaf, std::array<tree::Key, 2>{cuts[0], cuts[1]});
+        }
+      });
+    }
+    clean();
+  }
+
+  void change(PageId root, auto how) {
+    const auto client = connect();
+    client::Work update(*client, client::Lineage{});
+    tree::Editor editor(/*beside_others=*/false);
+    how(tree::Tree(update, root), editor);
+    update.commit();
+  }
+
+  static std::vector<Node> nodes_of(client::Work& view, PageId root) {
+    std::vector<Node> nodes{{root, 1}};
+    for (std::size_t i = 0; i < nodes.size() && nodes[i].level > 0; ++i) {
+      const tree::Branch branch(
+          view.find(object_id(nodes[i].page, tree::branch_serial)).value().bytes);
+      nodes[i].level = branch.level();
+      for (const auto& child : branch.children()) nodes.push_back({child.page, branch.level() - 1});
+    }
+    return nodes;
+  }
+
+  static Keys keys_on(client::Work& view, PageId id) {
+    const Page page = view.read_page(id);
+    std::vector<tree::Item> items;
+    tree::collect(page, {}, items);
+    Keys all;
+    for (const tree::Item& item : items) all.emplace(item.key);
+    return all;
+  }
+
+  // A scan and lookups agree, and no key is stored twice or out of reach.
+  void expect_keys(PageId root, const Keys& expected) {
+    const auto client = connect();
+    client::Work view(*client);
+    const tree::Tree tree(view, root);
+    Keys scanned;
+    tree::Cursor cursor(tree, {}, std::nullopt);
+    while (const tree::Item* item = cursor.next()) scanned.emplace(item->key);
+    EXPECT_TRUE(scanned == expected) << scanned.size() << " keys of " << expected.size();
+    for (int n = 0; n < keys; ++n) {
+      ASSERT_EQ(tree.find(key(n)).value_or(0), expected.contains(key(n)) ? root : 0) << n;
+    }
+    std::size_t stored = 0;
+    for (const Node& node : nodes_of(view, root)) stored += keys_on(view, node.page).size();
+    EXPECT_EQ(stored, expected.size());
+  }
+
+  bool is_reported(PageId root, const std::string& key, std::span<const std::string> report) {
+    const char* title = root == roots[0] ? "index \"one\"" : "index \"two\"";
+    if (root == api::roots::names) title = "the names of objects";
+    return std::ranges::any_of(report, [&](std::string_view line) {
+      if (!line.starts_with(title) && !line.starts_with(fmt::format("index {}:", root)))
+        return false;
+      const std::size_t from = line.find("keys from ");
+      if (from == std::string_view::npos) return false;
+      const std::size_t to = line.find(" to ", from);
+      const auto bound = [](std::string_view text) {
+        return text.starts_with('"') ? text.substr(1, text.size() - 2) : std::string_view();
+      };
+      return tree::Bounds{bound(line.substr(from + 10, to - from - 10)), bound(line.substr(to + 4))}
+          .covers(key);
+    });
+  }
+
+  PageId make_index(const char* name) {
+    return fmt::underlying(a.db.update([&](Transaction& txn) { return txn.create_index(name); }));
+  }
+
+  const std::array<PageId, 3> roots{make_index("one"), make_index("two"), api::roots::names};
+};
+
+// The digits of the parameter choose what share of each level is lost, and whether the names are.
+TEST_P(LostNodes, AJ1AJ5CostOnlyTheKeysOnTheirOwnPages) {
+  const int digits = GetParam();
+  const std::array<int, 4> percent{digits % 2 * 15, digits / 2 % 3 * 50, digits / 6 % 3 * 50,
+                                   digits / 18 % 2 * 100};
+  std::mt19937 random(digits);
+  std::vector<PageId> doomed;
+  if (digits % 5 < 2) doomed.push_back(api::roots::indexes + 1);
+  std::map<PageId, Keys> kept;
+  std::map<PageId, Keys> lost;
+  {
+    const auto client = connect();
+    client::Work view(*client);
+    for (const PageId root : roots) {
+      const std::vector<Node> nodes = nodes_of(view, root);
+      ASSERT_EQ(nodes.front().level, 3U);
+      for (const Node& node : nodes) {
+        const bool dooms = std::cmp_less(random() % 100, percent.at(node.level));
+        if (dooms) doomed.push_back(node.page);
+        (dooms ? lost : kept)[root].merge(keys_on(view, node.page));
+      }
+    }
+  }
+  server.stop(Crash::kill);
+  for (const PageId page : doomed) flip(page);
+  start_server();
+
+  const std::vector<std::string> report = losses(true);
+  EXPECT_THAT(losses(false), IsEmpty());
+  for (const PageId root : roots) {
+    for (const std::string& key : lost[root]) {
+      EXPECT_TRUE(is_reported(root, key, report)) << root << ": " << key.substr(1000);
+    }
+    expect_keys(root, kept[root]);
+    change(root, [&](const tree::Tree& tree, tree::Editor& editor) {
+      for (int n = 0; n < keys; ++n) editor.assign(tree, *kept[root].insert(key(n)).first, root);
+    });
+    expect_keys(root, kept[root]);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Mixes, LostNodes, testing::Range(1, 36));
 
 }  // namespace
 }  // namespace strake::sim
