@@ -18,4 +18,4 @@ were still refused after the snapshot had gone: the page file held the free room
 snapshot. The first script failed before the fix, and holds.
 
 **Cost.** That commit waits for compaction. A backup on such a disk copies changed pages again, and may give up. Views
-of the very same commit expire with it.
+of the very same commit expired with it, until AJ6.

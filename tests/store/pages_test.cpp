@@ -165,6 +165,30 @@ TEST(StoreSnapshots, AF5ABackupOutlastsACommitThatCouldNeverFit) {
   rig.verify(backup);
 }
 
+TEST(StoreSnapshots, AJ6ABackupYieldsOnlyOnceNoViewSharesItsState) {
+  constexpr PageId pages = 200;
+  Rig rig(pages, roomy());
+  rig.disk.set_capacity(3 << 20);
+  for (PageId page = 0; page < pages; ++page) ASSERT_NO_FATAL_FAILURE(rewrite(rig, page));
+  std::optional view = rig.store->newest();
+  const Snapshot backup = view->for_backup().for_backup();
+  const std::string value(6000, 'x');
+  Admission last = Admission::granted;
+  for (PageId page = 0; page < pages && last == Admission::granted; ++page) {
+    RedoBuilder redo;
+    redo.put(object_id(page, 0), Kind::plain, std::as_bytes(std::span(value)));
+    last = rig.commit({{redo.finish()}});
+  }
+  EXPECT_EQ(last, Admission::disk_full);
+  ASSERT_FALSE(view->expired());
+  rig.verify(*view);
+
+  view.reset();
+  rig.idle();
+  for (PageId page = 0; page < pages; ++page) ASSERT_NO_FATAL_FAILURE(rewrite(rig, page));
+  EXPECT_TRUE(backup.expired());
+}
+
 TEST(StoreSnapshots, N2AnOlderViewKeepsWhatItSharesWithAnotherUsersViews) {
   for (const PageId scale : {1, 10}) {
     StoreOptions options = StoreOptions::tiny();

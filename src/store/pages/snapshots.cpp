@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <atomic>
 #include <ranges>
+#include <utility>
 
 #include "base/probe.hpp"
 
 namespace strake {
 
-struct Snapshot::Pin {
+struct Snapshot::Pin : std::enable_shared_from_this<Pin> {
   Pin(std::shared_ptr<storage::Snapshots> snapshots, CommitNumber pinned)
       : owner(std::move(snapshots)), commit(pinned) {}
   Pin(const Pin&) = delete;
@@ -45,7 +46,8 @@ class storage::Snapshots::BackupHold {
 };
 
 Snapshot Snapshot::for_backup() const {
-  return {commit_, {std::make_shared<storage::Snapshots::BackupHold>(pin_), pin_.get()}};
+  const auto hold = std::make_shared<storage::Snapshots::BackupHold>(pin_->shared_from_this());
+  return {commit_, {hold, pin_.get()}};
 }
 
 bool Snapshot::expired() const { return pin_ && pin_->expired; }
@@ -187,13 +189,18 @@ bool Snapshots::expire_oldest(bool spare_backups) {
   return true;
 }
 
-bool Snapshots::backup_is_expendable() const {
-  return !backups_.empty() && *backups_.begin() < current_;
+// A state ends for all who view it. Each hold owns its pin once, so any other owner is a view.
+std::optional<CommitNumber> Snapshots::expendable_backup() const {
+  for (const CommitNumber commit : backups_) {
+    const long owners = live_.at(commit).pin->weak_from_this().use_count();
+    if (commit < current_ && std::cmp_equal(owners, backups_.count(commit))) return commit;
+  }
+  return std::nullopt;
 }
 
 bool Snapshots::can_expire_backup() const {
   const std::lock_guard lock(mutex_);
-  return backup_is_expendable();
+  return expendable_backup().has_value();
 }
 
 bool Snapshots::has_released() const {
@@ -203,8 +210,9 @@ bool Snapshots::has_released() const {
 
 bool Snapshots::expire_backup() {
   const std::lock_guard lock(mutex_);
-  if (!released_.empty() || !backup_is_expendable()) return false;
-  const auto state = live_.find(*backups_.begin());
+  const auto backup = expendable_backup();
+  if (!released_.empty() || !backup) return false;
+  const auto state = live_.find(*backup);
   state->second.pin->expired = true;
   release(state);
   return true;

@@ -34,7 +34,8 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
   bool expire_oldest(bool spare_backups);
   // Whether either of the last two has anything to give.
   [[nodiscard]] bool can_release() const;
-  // Ends the oldest backup's snapshot, unless take_released() has yet to give what another left.
+  // Ends the oldest state that only backups hold, unless take_released() has yet to give what
+  // another left.
   bool expire_backup();
   [[nodiscard]] bool can_expire_backup() const;
   [[nodiscard]] bool has_released() const;
@@ -57,7 +58,7 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
   // so.
   [[nodiscard]] States sparing_the_modest(States states, std::span<const States> users) const;
   [[nodiscard]] bool oldest_is_expendable() const;
-  [[nodiscard]] bool backup_is_expendable() const;
+  [[nodiscard]] std::optional<CommitNumber> expendable_backup() const;
   void unpin(CommitNumber commit);
   void release(std::map<CommitNumber, Live>::iterator snapshot);
 
