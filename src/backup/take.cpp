@@ -172,10 +172,14 @@ Manifest take_in(client::Work& view, Copier& copier, NewFolder& folder) {
   copier.copy(view, manifest.inventory);
   manifest.page_files = copier.finish();
 
-  RecordWriter file = folder.make_file(manifest_name, manifest_kind);
+  RecordWriter file = folder.make_file(draft_of(manifest_name), manifest_kind);
   file.add(manifest);
   file.add(date.epoch);
   file.seal();
+  // The name marks a whole backup, which no later one clears away.
+  folder.expect(manifest_name);
+  folder.directory().rename(draft_of(manifest_name), manifest_name);
+  folder.directory().force();
   folder.keep();
   try {
     view.note_backup(protocol::BackupStage::finished);

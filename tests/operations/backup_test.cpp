@@ -206,6 +206,19 @@ TEST_F(StalledRestore, AF6WhatWasFinishedIsNeverClearedAway) {
   }
 }
 
+TEST_F(Backup, AJ7OneThatDiesAtItsManifestBlocksNoOther) {
+  const Faults faults;
+  faults.turn_on("dies-at-manifest");
+  Command dying = faults.wrapper();
+  std::ranges::copy(strake_command({"backup", backup, "--url", server.url()}),
+                    std::back_inserter(dying));
+  ASSERT_EQ(Process(dying).wait(), EXIT_FAILURE);
+  ASSERT_TRUE(fs::exists(backup / "unfinished"));
+  EXPECT_THAT(run_strake({"verify", backup}), fails(corrupt, "never finished"));
+  ASSERT_THAT(ask({"backup", backup}), succeeds());
+  EXPECT_THAT(run_strake({"verify", backup}), prints(StartsWith("ok: a backup")));
+}
+
 TEST_F(Backup, AF6AUsersFileIsNotTakenForAListOfLeftovers) {
   fs::create_directory(backup);
   write_file(backup / "unfinished", "unfinished\n");

@@ -13,6 +13,7 @@ namespace strake::test {
 //   unwritten      Turns itself off when, after that, the file is written at or before this offset.
 //   vanish         The next lookup of it finds nothing. Turns itself off.
 //   clock          The time of day is ahead by this many seconds.
+//   dies-at-manifest  The program ends at its first write to a backup's manifest, as if killed.
 class Faults {
  public:
   [[nodiscard]] Command wrapper() const {

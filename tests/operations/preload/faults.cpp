@@ -26,9 +26,12 @@ std::string switch_of(const char* fault) {
 bool is_on(const char* fault) { return !link_text(switch_of(fault)).empty(); }
 bool happens_once(const char* fault) { return unlink(switch_of(fault).c_str()) == 0; }
 
-bool is_archived(int file) {
-  return link_text("/proc/self/fd/" + std::to_string(file)).ends_with(".log");
+std::string name_of(int file) {
+  const std::string path = link_text("/proc/self/fd/" + std::to_string(file));
+  return path.substr(path.rfind('/') + 1);
 }
+
+bool is_archived(int file) { return name_of(file).ends_with(".log"); }
 
 long refuse(int error) {
   errno = error;
@@ -59,6 +62,7 @@ long read_at(int file, void* into, std::size_t size, off_t offset) {
 }
 
 long write_at(int file, const void* from, std::size_t size, off_t offset) {
+  if (is_on("dies-at-manifest") && name_of(file).starts_with("manifest")) _exit(EXIT_FAILURE);
   const std::string unwritten = link_text(switch_of("unwritten"));
   if (!unwritten.empty() && size > 0 && is_archived(file) && offset <= std::stol(unwritten) &&
       !is_on("failed-force")) {
