@@ -7,10 +7,10 @@
 
 **Cause.** C3's fix needs the file `end`, which format 1 lacks.
 
-**Fix.** With no `end`, a record that runs into sectors of zeros, up to the newest file's end, is its end. That accepts
-no more than a short file, which was accepted already.
+**Fix.** With no `end`, zeros from a record's boundary up to the newest file's end are its end. At first zeros within a
+record counted too, which hid rot (AJ3).
 
-**What cannot be had.** A tear that leaves other bytes, or a hole before later blocks, looks just like rot in forced
+**What cannot be had.** A tear within a record, or one that leaves other bytes, or a hole before later blocks, looks just like rot in forced
 records. It is still reported, with the `--until` that restores all before it.
 
 **Tests.** `OldArchive.AF7*`, which failed before. The first script failed before the fix, and holds.

@@ -36,13 +36,10 @@ PrivateFile open_to_read(const Directory& folder, const std::string& name) {
 }  // namespace
 
 bool ends_unwritten(const PrivateFile& file, std::uint64_t offset) {
-  constexpr std::uint64_t sector = 512;
-  FrameHeader header;
-  std::ignore = file.read(std::as_writable_bytes(std::span(&header, 1)), offset);
-  const std::uint64_t frame_end = std::min<std::uint64_t>(
-      offset + sizeof header + (header.size == ~header.complement ? header.size : 0), file.size());
+  // The stamp is forced before anything follows it.
+  if (offset == 0 && file.size() > record_header + encoded_size(Stamp{})) return false;
   std::vector<std::byte> bytes(write_bytes);
-  for (std::uint64_t at = std::max(offset, (frame_end - 1) / sector * sector);;) {
+  for (std::uint64_t at = offset;;) {
     const auto piece = std::span(bytes).first(file.read(bytes, at));
     if (piece.empty()) return true;
     if (std::ranges::count(piece, std::byte{}) != std::ssize(piece)) return false;

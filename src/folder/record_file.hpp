@@ -39,8 +39,8 @@ class Damage : public Corrupt {
   RecordPoint frame_;
 };
 
-// Whether the bad frame at `offset` runs into zeros that last from its start, or from the start of
-// a sector, to the file's end. A power cut leaves that if the size was stored before the bytes.
+// Whether the file is zeros from the frame at `offset` on. A power cut leaves that if the size was
+// stored before the bytes. Zeros that begin within a frame prove nothing, as they may be its own.
 [[nodiscard]] bool ends_unwritten(const PrivateFile& file, std::uint64_t offset);
 
 // Throws DiskError.

@@ -75,17 +75,22 @@ TEST_F(OldArchive, AF7BlocksThatWereNeverWrittenAreItsEndAndRotIsNot) {
   EXPECT_THAT(run_strake({"verify", archive}), prints(HasSubstr("to commit 4")));
   EXPECT_THAT(restore(), prints(HasSubstr("commit 4 ")));
 
-  const std::string torn = sound.substr(0, sound.size() / 2 / block_size * block_size);
-  write_file(file, torn);
-  const Ran cut_short = run_strake({"verify", archive});
-  ASSERT_THAT(cut_short, succeeds());
-  write_file(file, torn + std::string(sound.size() - torn.size(), '\0'));
-  EXPECT_THAT(run_strake({"verify", archive}), prints(cut_short.out));
-
   for (const std::size_t rotten : {sound.size() / 2, sound.size() - 1}) {
     write_file(file, sound + std::string(5000, '\0'));
     flip_byte(file, rotten);
     EXPECT_THAT(run_strake({"verify", archive}), fails(corrupt, file));
+  }
+}
+
+// A record may end in zeros by right, so they do not show that it was never forced.
+TEST_F(OldArchive, AJ3ZerosWithinARecordOrFromTheStartAreDamage) {
+  const Directory folder(fs::directory_iterator(archive)->path());
+  const fs::path file = folder.path() / archive_file_name(archived_files(folder).back());
+  const std::string sound = read_file(file);
+  for (const std::size_t kept : {sound.size() / 2 / block_size * block_size, std::size_t{0}}) {
+    write_file(file, sound.substr(0, kept) + std::string(sound.size() - kept, '\0'));
+    EXPECT_THAT(run_strake({"verify", archive}), fails(corrupt, file));
+    EXPECT_THAT(restore(), fails(corrupt, "--until"));
   }
 }
 
