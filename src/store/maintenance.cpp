@@ -125,6 +125,7 @@ bool Maintenance::write_pages(bool eager, Tally& tally) {
   if (overgrown && checkpointing_.taken()) return false;
   const bool compacted =
       tally.note(compacting_.take([&] { return cleaner_.compact(eager, 2 * write); }));
+  if (eager && !compacted && !contents_.snapshots->has_released()) space_.note_compacted();
   if (overgrown && (compacted || compacting_.taken())) return false;
   return (due || eager) && tally.note(cleaner_.fold(eager ? options_.batch_bytes : write));
 }

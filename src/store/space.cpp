@@ -34,7 +34,7 @@ Admission Space::check(const Demand& demand) {
   if (admission == Admission::granted) {
     admission = check_log(demand.log + LogWriter::room_for(0), grows);
   }
-  if (admission == Admission::disk_full && backup_may_yield(demand.pages)) {
+  if (admission == Admission::disk_full && backup_may_yield(demand)) {
     backup_in_the_way = true;
     scarce = true;
     return Admission::later;
@@ -47,9 +47,22 @@ Admission Space::check(const Demand& demand) {
   return admission;
 }
 
-bool Space::backup_may_yield(std::uint64_t growth) const {
+// A backup keeps room only on the pages' disk, which the log and the journal may or may not share.
+// If that has enough for all three, it is not what the commit lacks.
+bool Space::backup_may_yield(const Demand& demand) const {
   const std::uint64_t kept = kept_for_backups_;
-  return kept > 0 && growth + margin_ <= free_for_pages_ + reclaimable_ + kept;
+  const std::uint64_t free = excess(free_for_pages_, free_slab_bytes_);
+  const std::uint64_t pages = demand.pages + margin_;
+  const std::uint64_t log =
+      demand.log + restart_reserve_ + (demand.pages > 0 ? erase_reserve_.load() : 0);
+  const std::uint64_t most_needed =
+      pages + contents_.page_limit.admitted_growth() + contents_.backlog.growth() +
+      excess(log_.promised() + log + 2 * segments_.size(), segments_.writable_end()) +
+      excess(wanted_state_room(), checkpoints_.room());
+  // What the log would still lack, once it had recycled all that it has.
+  const std::uint64_t log_lacks =
+      excess(log + segments_.begin(), segments_.writable_end() + excess(free_for_log_, free));
+  return kept > 0 && free < most_needed && pages + log_lacks <= attainable() + kept;
 }
 
 Admission Space::check_small_record() {
@@ -68,7 +81,7 @@ Admission Space::check_pages(std::uint64_t growth) {
   if (promised + growth + margin_ <= room) return Admission::granted;
   growth_refused_.note(growth);
   scarce = true;
-  const bool hopeless = stuck || growth + margin_ > room + reclaimable_;
+  const bool hopeless = stuck || growth + margin_ > attainable();
   return hopeless ? Admission::disk_full : Admission::later;
 }
 
@@ -96,7 +109,7 @@ Admission Space::check_log(std::uint64_t bytes, bool grows) {
 
 bool Space::full() const {
   return stuck || disk_.overwrites_lack_room() ||
-         free_for_pages_ + reclaimable_ + kept_for_backups_ < margin_ + limits::page ||
+         attainable() + kept_for_backups_ < margin_ + limits::page ||
          free_for_log_ + free_for_pages_ < room_wanted_ || (state_full && state_short());
 }
 
@@ -110,6 +123,8 @@ void Space::survey(std::uint64_t expendable) {
   // A backup's versions reach the shelves only as the backlog is folded, and leave them some time
   // after it has ended.
   const std::uint64_t shelved = contents_.index.shelved().old_disk;
+  const std::uint64_t left = left_by_backups_ + excess(shelved_.exchange(shelved), shelved);
+  left_by_backups_ = std::min(left, excess(slabs.file, slabs.live + slabs.dead + slabs.free));
   if (contents_.snapshots->can_expire_backup()) {
     kept_for_backups_ = shelved + contents_.backlog.growth();
   } else {

@@ -44,6 +44,8 @@ class Space {
   // The rest is for maintenance. This asks the disk what is free. `expendable` is what
   // expiring snapshots would add.
   void survey(std::uint64_t expendable = 0);
+  // Compaction has done what it can, so commits wait no longer for the room that backups left.
+  void note_compacted() { left_by_backups_ = 0; }
   // Call it now and then, so that no room is kept for a commit that has given up.
   void age_refusals();
   // How far the log's files should reach, and how much of that is to be in hand.
@@ -86,7 +88,11 @@ class Space {
   [[nodiscard]] Admission check_log(std::uint64_t bytes, bool grows);
   [[nodiscard]] Admission check_state(std::uint64_t bytes, bool grows);
   [[nodiscard]] Admission check_pages(std::uint64_t growth);
-  [[nodiscard]] bool backup_may_yield(std::uint64_t growth) const;
+  [[nodiscard]] bool backup_may_yield(const Demand& demand) const;
+  // The room for pages that there is, or that maintenance is about to make.
+  [[nodiscard]] std::uint64_t attainable() const {
+    return free_for_pages_ + reclaimable_ + left_by_backups_;
+  }
   // By a segment and `log_bytes`, with room left for `page_bytes` if they share its disk.
   [[nodiscard]] bool log_can_grow_by(std::uint64_t log_bytes, std::uint64_t page_bytes) const;
   [[nodiscard]] std::uint64_t log_room(bool grows) const;
@@ -112,6 +118,9 @@ class Space {
   std::atomic<std::uint64_t> free_for_pages_ = 0;
   std::atomic<std::uint64_t> reclaimable_ = 0;
   std::atomic<std::uint64_t> kept_for_backups_ = 0;
+  std::atomic<std::uint64_t> shelved_ = 0;  // At the last survey.
+  // What has left the shelves, but still lies among live images.
+  std::atomic<std::uint64_t> left_by_backups_ = 0;
   std::atomic<std::uint64_t> room_wanted_ = 0;
   RecentDemand log_refused_;
   RecentDemand state_refused_;

@@ -165,6 +165,41 @@ TEST(StoreSnapshots, AF5ABackupOutlastsACommitThatCouldNeverFit) {
   rig.verify(backup);
 }
 
+TEST(StoreSnapshots, AJ4ABackupOutlastsACommitThatAnotherDiskRefuses) {
+  Rig rig(1, roomy());
+  for (PageId page = 0; page < 20; ++page) rewrite(rig, page);
+  const Snapshot backup = rig.store->newest().for_backup();
+  for (PageId page = 0; page < 10; ++page) rewrite(rig, page);
+  rig.idle();
+  rig.disk.set_capacity(rig.disk.used_bytes("log") + 200'000, "log");
+  RedoBuilder huge;
+  const std::string value(6000, 'x');
+  for (PageId page = 200; page < 600; ++page) {
+    huge.put(object_id(page, 0), Kind::plain, std::as_bytes(std::span(value)));
+  }
+  EXPECT_EQ(rig.commit({{huge.finish()}}), Admission::disk_full);
+  rig.idle();
+  ASSERT_FALSE(backup.expired());
+  rig.verify(backup);
+}
+
+// Its versions lie scattered among live ones, so their room comes back only with compaction.
+// With no backup, this disk is too small to rewrite 220 pages.
+TEST(StoreSnapshots, AJ8NoCommitIsRefusedWhileABackupsRoomComesBack) {
+  for (const PageId pages : {150, 200, 210}) {
+    for (const PageId seed : {1, 2, 3}) {
+      SCOPED_TRACE(testing::Message() << pages << " pages, seed " << seed);
+      Rig rig(seed, roomy());
+      rig.disk.set_capacity(2 << 20, "pages");
+      for (PageId page = 0; page < pages; ++page) ASSERT_NO_FATAL_FAILURE(rewrite(rig, page));
+      for (int round = 0; round < 8; ++round) {
+        const Snapshot backup = rig.store->newest().for_backup();
+        for (PageId i = 0; i < pages; ++i) ASSERT_NO_FATAL_FAILURE(rewrite(rig, rig.draw(pages)));
+      }
+    }
+  }
+}
+
 TEST(StoreSnapshots, AJ6ABackupYieldsOnlyOnceNoViewSharesItsState) {
   constexpr PageId pages = 200;
   Rig rig(pages, roomy());
