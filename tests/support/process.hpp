@@ -11,8 +11,12 @@
 
 namespace strake::test {
 
-// Only a hang takes this long, even under a sanitizer on a busy machine.
+// Only a hang takes this long, even on a busy machine. A sanitizer slows some work tenfold.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+inline constexpr std::chrono::seconds hang_time{300};
+#else
 inline constexpr std::chrono::seconds hang_time{60};
+#endif
 
 using Command = std::vector<std::string>;
 
