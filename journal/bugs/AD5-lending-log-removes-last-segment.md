@@ -18,3 +18,6 @@ it when the log next grows.
 
 **Cost.** Format 3 allows an empty last segment. If `state` has a full disk of its own, or the first checkpoint takes more
 than the log can lend, space must still be freed by hand.
+
+**Suspected since, and not shown.** That a copy whose last file was cut to nothing would pass for a lent segment, and lose
+commits. In 26 such copies of crashed folders, each either had the last commit or was refused.
