@@ -12,4 +12,4 @@ say that nothing was saved.
 
 **Tests.** `Closing.test_ae1_*`. `test_r4...` expected the closed transaction's read to return, and now expects `Misuse`.
 
-**Cost.** None. Closing a connection still does not end the function of `view(f)` or `update(f)`.
+**Cost.** None. It left out `view(f)` and `update(f)`, and caused AK1.

@@ -123,7 +123,7 @@ void Call::handle_signals() {
   if (raised) {
     interrupt(take_exception());
   } else if (abandoned_ != nullptr && *abandoned_) {
-    end_with(to_exception(Misuse("a signal handler closed this transaction: begin another")));
+    end_with(to_exception(Misuse("this transaction was closed while it waited: begin another")));
   }
 }
 

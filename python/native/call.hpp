@@ -90,7 +90,7 @@ class Call {
   [[nodiscard]] const py::object& interruption() const { return interruption_; }
   // Makes this call, and no other, give up and raise the exception.
   void end_with(const py::object& exception) { interruption_ = exception; }
-  // Makes it give up and raise Misuse, once a signal handler has set the flag, if any.
+  // Makes it give up and raise Misuse, once the flag, if any, is set.
   void end_if(const bool* abandoned) { abandoned_ = abandoned; }
   // Gives its waits a moment more, which is enough for a server that is well.
   void hurry();

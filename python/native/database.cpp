@@ -43,6 +43,7 @@ class Body {
   py::object run(Loop loop) {
     try {
       database_.share([&](Database& database) {
+        Call::current().end_if(&database_.closed());
         loop(database, *this);
         if (id_) Call::current().note_commit(*id_);
       });
@@ -55,6 +56,7 @@ class Body {
   void operator()(Lent& lent) {
     Call& call = Call::current();
     call.rejoin();
+    call.end_if(&database_.closed());
     if (call.interrupted()) throw Raised();  // As it paused between runs, or reconnected.
     const auto wrapper =
         database_.adopt(std::make_shared<Wrapper>(std::make_shared<Lent>(std::move(lent))));
@@ -66,7 +68,10 @@ class Body {
     if (result == nullptr && PyErr_GivenExceptionMatches(outcome_.ptr(), PyExc_Exception) == 0) {
       call.end_with(outcome_);
     }
-    const bool abandoned = wrapper->closed();
+    // The library would rerun one that has also failed, unless the call is ended. A view's function
+    // may close it when it has finished.
+    const bool cancelled =
+        database_.closed() || (updating ? wrapper->closed() : wrapper->closed_beneath_a_call());
     try {
       // No other thread may be using it when the library goes on.
       wrapper->close(call.interrupted());
@@ -75,16 +80,25 @@ class Body {
     }
     if (result == nullptr || call.interrupted()) {
       if (id_) hide_inner_ids(call.interruption(), *id_);
+      if (cancelled && !call.interrupted()) call.end_with(outcome_);
       throw Raised();
     }
     if (PyCoro_CheckExact(result) || PyGen_Check(result) || PyAsyncGen_CheckExact(result)) {
       throw Misuse(
           "a generator or coroutine would run after its transaction: pass a plain function");
     }
-    database_.check();
-    if (abandoned && updating) {
-      throw Misuse("the function closed its transaction: to abort an update, raise an exception");
+    try {
+      database_.check();
+      if (cancelled) {
+        throw Misuse(
+            updating ? "the function closed its transaction: to abort an update, raise an exception"
+                     : "this view was closed while it waited: begin another");
+      }
+    } catch (const Misuse& refusal) {
+      call.end_with(to_exception(refusal));
+      throw;
     }
+    if (updating) call.end_if(nullptr);  // From here on, Misuse would say that nothing was saved.
   }
 
  private:

@@ -10,13 +10,18 @@ namespace strake::python {
 void Owner::close(bool hurry) {
   closed_ = true;
   if (born_ != forks()) return;
+  const auto dependents = std::exchange(dependents_, {});
+  // All at once, since closing one may wait: no commit may begin without the claims that guard it.
+  for (const auto& known : dependents) {
+    if (const auto dependent = known.lock()) {
+      dependent->closed_ = true;
+      dependent->orphan();
+    }
+  }
   std::exception_ptr interruption;
-  for (const auto& known : std::exchange(dependents_, {})) {
+  for (const auto& known : dependents) {
     try {
-      if (const auto dependent = known.lock()) {
-        dependent->orphan();
-        dependent->close(hurry || interruption);
-      }
+      if (const auto dependent = known.lock()) dependent->close(hurry || interruption);
     } catch (const py::error_already_set&) {
       interruption = std::current_exception();
     }

@@ -14,7 +14,7 @@ class Owner {
   Owner& operator=(const Owner&) = delete;
   virtual ~Owner();
 
-  [[nodiscard]] bool closed() const { return closed_; }
+  [[nodiscard]] const bool& closed() const { return closed_; }
   // Lets another thread's call finish first, unless it is in a `hurry` or is interrupted. A call
   // that a signal handler has broken into finishes the closing as it returns.
   void close(bool hurry = false);

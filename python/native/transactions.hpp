@@ -46,9 +46,11 @@ struct PyView : Handle<Reading> {
     const Held open = hold();
     return open->call([&] { return f(*open.value); });
   }
+  [[nodiscard]] bool closed_beneath_a_call() const { return closed_beneath_a_call_; }
 
  private:
   void abandon() override {
+    closed_beneath_a_call_ = true;
     if (value()) static_cast<Reading*>(value().get())->abandoned = true;
   }
   void orphan() override {
@@ -56,6 +58,8 @@ struct PyView : Handle<Reading> {
       reading->orphaned.reset(reading->view.get());
     }
   }
+
+  bool closed_beneath_a_call_ = false;
 };
 
 struct PyTransaction : PyView {

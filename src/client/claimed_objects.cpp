@@ -152,10 +152,11 @@ std::vector<ObjectId> ClaimedObjects::unprotected(std::span<const Redo> parts,
 }
 
 bool ClaimedObjects::changed(ObjectId id, const Digest& found) const {
-  return std::ranges::any_of(entries_of(known_, id), [&](const auto& entry) {
-    const auto& [expected, sightings] = entry.second;
-    return expected && (expected->digest != found || sightings.differ_after(*expected));
-  });
+  const auto entries = entries_of(known_, id);
+  return entries.empty() || std::ranges::any_of(entries, [&](const auto& entry) {
+           const auto& [expected, sightings] = entry.second;
+           return expected && (expected->digest != found || sightings.differ_after(*expected));
+         });
 }
 
 }  // namespace strake::client

@@ -58,7 +58,8 @@ class ClaimedObjects {
   // The objects that the parts change, and that a lost claim covers.
   [[nodiscard]] std::vector<ObjectId> unprotected(std::span<const Redo> parts,
                                                   const IsHeld& is_held) const;
-  // Whether someone else has changed a claimed object, given what it holds now.
+  // Whether someone else has changed a claimed object, given what it holds now. One whose claim
+  // has been removed since unprotected() named it counts as changed.
   [[nodiscard]] bool changed(ObjectId id, const Digest& found) const;
 
  private:

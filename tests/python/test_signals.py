@@ -211,6 +211,85 @@ class Closing(ServerTest):
             tx.commit()
         self.assertEqual(self.read(self.bolt), b"saved")
 
+    def test_ak1_a_function_whose_wait_it_ends_is_not_rerun(self):
+        def work(tx):
+            runs.append(tx)
+            if len(runs) == 1:
+                target = tx if what == "transaction" else db
+                with (
+                    contextlib.suppress(*caught),
+                    self.server.frozen(),
+                    signal_at_first_wait(lambda *_: target.close()),
+                ):
+                    tx.read(self.bolt)
+            elif way == "update":
+                tx.erase(self.bolt)
+
+        for case in itertools.product(
+            ("transaction", "connection"), ("view", "update"), ([], [strake.Misuse])
+        ):
+            what, way, caught = case
+            db, runs = self.connect(), []
+            self.assertRaises(strake.Misuse, getattr(db, way), work)
+            self.assertEqual(len(runs), 1, case)
+        self.assertEqual(self.read(self.bolt), b"bolt")
+
+    def test_ak1_nor_is_an_update_that_is_closed_after_it_has_failed(self):
+        def edit(tx):
+            runs.append(tx)
+            if len(runs) == 1:
+                self.server.kill()
+                self.assertRaises(strake.Unavailable, tx.read, self.bolt)
+                self.server.start()
+                tx.close()
+
+        runs = []
+        self.assertRaises(strake.Misuse, self.connect(timeout=1e9).update, edit)
+        self.assertEqual(len(runs), 1)
+
+    def test_ak1_a_handler_ends_a_functions_wait_for_a_session(self):
+        connections = {way: self.connect(timeout=1e9) for way in ("view", "update")}
+        open_views = [db.begin_view() for db in connections.values()]
+        self.server.kill()
+        for (way, db), view in zip(connections.items(), open_views, strict=True):
+            self.assertRaises(strake.Unavailable, view.read, self.bolt)
+            with signal_at_first_wait(lambda *_, db=db: db.close()):
+                self.assertRaises(strake.Misuse, getattr(db, way), self.fail)
+
+    def test_ak1_but_lets_an_updates_commit_finish(self):
+        def close(*_):
+            self.server.thaw()
+            db.close()
+
+        def edit(tx):
+            tx.write(self.bolt, b"saved")
+            self.server.freeze()
+            stack.enter_context(signal_at_first_wait(close))
+
+        db = self.connect()
+        with contextlib.ExitStack() as stack:
+            db.update(edit)
+        self.assertEqual(self.read(self.bolt), b"saved")
+
+    def test_am1_no_commit_begins_once_a_connection_has_let_go_of_a_lost_claim(self):
+        def save(*_):
+            self.server.thaw()
+            self.assertRaises(strake.Misuse, tx.commit)
+
+        db = self.connect()
+        claims = [db.claim(self.bolt)]
+        self.server.kill()
+        self.server.start()
+        nut = self.connect().update(lambda tx: tx.create_near(self.bolt, b"nut"))
+        self.connect().update(lambda tx: tx.write(self.bolt, b"theirs"))
+        claims.append(db.claim(nut))  # Releasing this one waits for the server.
+        tx = db.begin()
+        tx.write(self.bolt, b"draft")
+        self.server.freeze()
+        with signal_at_first_wait(save):
+            db.close()
+        self.assertEqual(self.read(self.bolt), b"theirs")
+
     def test_e36_every_follower_of_a_watch_ends(self):
         watch = self.db.watch(self.bolt)
         with ThreadPoolExecutor(4) as pool:

@@ -91,6 +91,22 @@ TEST_F(LostClaim, W2KnowsTheHoldersUnansweredCommitsFromOthers) {
   EXPECT_THROW(a.write({p}, "4"), ClaimLost);
 }
 
+TEST_F(LostClaim, AM1StopsASaveThatItsReleaseOvertakes) {
+  Claim claim = a.db.claim(p);
+  write_unanswered(to_client, "1");
+  pass(10s);
+  b.write({p}, "B");
+  Transaction txn = a.db.begin();
+  set(txn, p, "A");
+  a.hold(to_client);
+  auto commit = a.start_commit(txn);  // It asks what became of the first.
+  ASSERT_FALSE(commit.done());
+  claim.release();
+  a.rejoin();
+  EXPECT_THROW(commit.get(), ClaimLost);
+  EXPECT_EQ(truth(p), "B");
+}
+
 TEST_F(LostClaim, W2CountsACommitThatWasOnItsWayAsTheHoldersOwn) {
   b.retain({p});
   b.isolate();
