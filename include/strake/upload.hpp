@@ -15,8 +15,8 @@ class Staging;
 // is small, and the transaction can be rerun. An upload is good for one commit.
 //
 // Ownership  Move-only. It keeps the connection open. Unless it was published, it is discarded
-//            once it and the transactions given it are gone or, if its session ends, when anyone
-//            next uploads.
+//            once it and the transactions given it are gone or, if its session ends, when some
+//            later upload first sends bytes.
 // Threads    One at a time.
 // Failures   append() throws Unavailable, StorageFull or Denied, after which every call is Misuse.
 //            Using an upload that has been discarded throws NotFound, and one from before a restore

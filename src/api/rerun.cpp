@@ -6,9 +6,7 @@ namespace strake::api {
 namespace {
 
 using client::Client;
-
-// Work that outlasts every session must fail in the end.
-constexpr unsigned most_breaks = 3;
+using client::most_breaks;
 
 // Decides whether a failed attempt gets another, and remembers what the next should know.
 class Reruns {

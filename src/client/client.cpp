@@ -394,20 +394,26 @@ bool Client::await(Lock& lock, const Call& call, Time& deadline) {
   return call.reply.has_value();
 }
 
+bool Client::await(Lock& lock, const Call& call, Patience& patience) {
+  const bool answered = await(lock, call, patience.deadline);
+  if (call.lost) patience.note_lost();
+  return answered;
+}
+
 bool Client::await(Lock& lock, const Call& call) {
   Time until = deadline();
   return await(lock, call, until);
 }
 
-protocol::Reply Client::insist(Lock& lock, const protocol::Request& request, Time& deadline) {
+protocol::Reply Client::insist(Lock& lock, const protocol::Request& request, Patience& patience) {
   for (;;) {
-    await_session(lock, deadline);
+    await_session(lock, patience.deadline);
     const std::uint64_t session = counters_.sessions;
     const std::shared_ptr<Call> call = ask(request);
-    if (await(lock, *call, deadline) && current_ && counters_.sessions == session) {
+    if (await(lock, *call, patience) && current_ && counters_.sessions == session) {
       return std::move(*call->reply);
     }
-    if (over(deadline)) throw Unavailable("the server did not answer in time; try again");
+    if (over(patience.deadline)) throw Unavailable("the server did not answer in time; try again");
   }
 }
 

@@ -137,12 +137,13 @@ class Client final : private Link::Listener {
   void ask(protocol::Request request, const std::shared_ptr<Call>& call, Footprint* asker);
   // Every wait for a reply. Says whether it has come. It puts off `deadline` as Headway says.
   [[nodiscard]] bool await(Lock& lock, const Call& call, Time& deadline);
+  [[nodiscard]] bool await(Lock& lock, const Call& call, Patience& patience);
   [[nodiscard]] bool await(Lock& lock, const Call& call);
   // Says whether an answer came.
   [[nodiscard]] bool ping(Lock& lock) noexcept;
   // For requests that are safe to repeat in the next session. The reply is the present session's.
   [[nodiscard]] protocol::Reply insist(Lock& lock, const protocol::Request& request,
-                                       Time& deadline);
+                                       Patience& patience);
   template <class Reply>
   [[nodiscard]] Reply insist(Lock& lock, const protocol::Request& request);
 
@@ -188,8 +189,8 @@ template <class Wanted>
 
 template <class Reply>
 Reply Client::insist(Lock& lock, const protocol::Request& request) {
-  Time until = deadline();
-  protocol::Reply reply = insist(lock, request, until);
+  Patience patience(deadline());
+  protocol::Reply reply = insist(lock, request, patience);
   return std::move(expect<Reply>(reply));
 }
 

@@ -20,12 +20,13 @@ protocol::Key Client::claim(std::span<const ObjectId> objects, const std::string
     if (current_) identify();
   }
   try {
-    Time until = deadline();
+    Patience patience(deadline());
     for (unsigned retries = 0;; back_off(lock, retries++)) {
-      protocol::Reply reply = insist(lock, protocol::TakeClaim{key, label, pages}, until);
+      protocol::Reply reply = insist(lock, protocol::TakeClaim{key, label, pages}, patience);
       // For a read lease, someone may still believe in a claim that has ended.
       const auto* failure = std::get_if<protocol::Failure>(&reply);
-      if (failure != nullptr && failure->cause == protocol::Cause::unavailable && !over(until)) {
+      if (failure != nullptr && failure->cause == protocol::Cause::unavailable &&
+          !over(patience.deadline)) {
         continue;
       }
       std::ignore = expect<protocol::Done>(reply);

@@ -10,6 +10,9 @@ namespace strake::client {
   return span < never - time ? time + span : never;
 }
 
+// Work that outlasts every session must fail in the end.
+inline constexpr unsigned most_breaks = 3;
+
 // What the link has done for one request, and so the rule for every wait for a reply: its timeout
 // does not run while the link is carrying the request, its reply, or what is ahead of either.
 //
@@ -36,6 +39,22 @@ class Headway {
   Time moved_ = Time::min();
   Time receiving_ = Time::min();
   Time passed_ = Time::min();
+};
+
+// The deadline of a request that is repeated in each new session. A try that is lost leaves the
+// next one the time that the link took, but only the first few do.
+class Patience {
+ public:
+  explicit Patience(Time due) : deadline(due), due_(due) {}
+  void note_lost() {
+    if (++breaks_ > most_breaks) deadline = due_;
+  }
+
+  Time deadline;
+
+ private:
+  Time due_;
+  unsigned breaks_ = 0;
 };
 
 }  // namespace strake::client

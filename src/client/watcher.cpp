@@ -25,11 +25,11 @@ Watcher::~Watcher() { unsubscribe(); }
 
 bool Watcher::subscribe() {
   Client::Lock lock(client_->mutex_);
-  for (Time until = client_->deadline();;
-       std::ignore = client_->await(lock, *subscribing_, until)) {
-    client_->await_session(lock, until);
+  for (Patience patience(client_->deadline());;
+       std::ignore = client_->await(lock, *subscribing_, patience)) {
+    client_->await_session(lock, patience.deadline);
     if (poll().reread) return true;
-    if (client_->over(until)) return false;
+    if (client_->over(patience.deadline)) return false;
   }
 }
 

@@ -1,6 +1,5 @@
 #include "net/channel.hpp"
 
-#include <netinet/tcp.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -144,14 +143,6 @@ std::optional<protocol::Frame> Channel::receive_frame(std::size_t limit) {
   filled_ = 0;
   const Bytes body(body_.get(), size);
   return protocol::Frame{{std::exchange(body_, nullptr), body}, kind};
-}
-
-Time Channel::last_arrival() const {
-  const Time now = LeaseClock::now();  // First, so that a pause here makes it early, not late.
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return now - std::chrono::milliseconds(info.tcpi_last_data_recv);
 }
 
 bool Channel::trickled(Time now) {

@@ -57,8 +57,6 @@ class Channel {
   [[nodiscard]] std::optional<Buffer> receive(std::size_t limit);
   // All that has been read from the socket, whether or not it has made a frame yet.
   [[nodiscard]] std::uint64_t bytes_read() const { return bytes_read_; }
-  // When the last byte reached this machine, which may be long before it was read.
-  [[nodiscard]] Time last_arrival() const;
   // Call it when there is no frame. Says whether a slow link has just delivered more of one.
   [[nodiscard]] bool trickled(Time now);
 

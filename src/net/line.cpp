@@ -7,6 +7,7 @@
 
 #include "base/codec.hpp"
 #include "model/limits.hpp"
+#include "net/arrivals.hpp"
 #include "net/dialer.hpp"
 #include "net/uplink.hpp"
 
@@ -25,12 +26,24 @@ constexpr Duration dating_step = 20ms;
 struct Line::Call {
   explicit Call(client::Link::Attempt number) : attempt(number) {}
 
+  // Packets that wait behind a lost one show the link at work as others do. The kernel does not
+  // date them, so they count from the look before this.
+  void look_for_held_packets() {
+    const Time before = std::exchange(looked, LeaseClock::now());
+    const std::uint32_t count = arrivals_at(descriptor).out_of_order;
+    if (std::exchange(out_of_order, count) == count) return;
+    uplink.hear(before);
+    trickled = std::max(trickled.value_or(before), before);
+  }
+
   const client::Link::Attempt attempt;
   std::shared_ptr<Dialer> dialer;  // Until it has given the channel.
   std::unique_ptr<Channel> channel;
   Uplink uplink;
   // When a slow link last delivered part of a frame, if the listener has yet to hear of it.
   std::optional<Time> trickled;
+  Time looked;
+  std::uint32_t out_of_order = 0;
   int descriptor = -1;   // Once it is open.
   bool open = false;     // The server has proved itself.
   bool reading = false;  // Some thread is.
@@ -148,6 +161,7 @@ Line::CallPointer Line::current() {
 bool Line::tick() noexcept {
   std::unique_lock lock(mutex_);
   const CallPointer call = call_ && call_->open ? call_ : nullptr;
+  if (call) call->look_for_held_packets();
   const Time heard = call ? call->uplink.heard() : Time{};
   const auto headway = call ? call->uplink.take_headway() : std::nullopt;
   const auto trickled = call ? std::exchange(call->trickled, {}) : std::nullopt;
@@ -269,7 +283,7 @@ std::optional<Buffer> Line::receive(const CallPointer& call) {
     const std::uint64_t before = channel.bytes_read();
     auto frame = channel.receive_frame(limits::server_frame);
     if (channel.bytes_read() != before && LeaseClock::now() - call->uplink.heard() > dating_step) {
-      call->uplink.hear(channel.last_arrival());
+      call->uplink.hear(arrivals_at(call->descriptor).last);
     }
     if (!frame) {
       if (const Time now = LeaseClock::now(); channel.trickled(now)) call->trickled = now;

@@ -1,5 +1,8 @@
+#include <linux/filter.h>
+
 #include <atomic>
 #include <deque>
+#include <filesystem>
 #include <numeric>
 
 #include <gmock/gmock.h>
@@ -88,6 +91,7 @@ class Recorder final : public client::Link::Listener {
     const std::scoped_lock wait(pause);
   }
   void on_heard(client::Link::Attempt /*attempt*/, Time when) override { heard = when; }
+  void on_receiving(client::Link::Attempt /*attempt*/, Time when) override { receiving = when; }
   void on_closed(client::Link::Attempt attempt, const protocol::Failure& why) override {
     failure = why;
     closed = attempt;
@@ -107,7 +111,7 @@ class Recorder final : public client::Link::Listener {
   std::deque<Buffer> frames;
   protocol::Failure failure;
   std::atomic<std::uint64_t> connected = 0, closed = 0, received = 0, ticks = 0;
-  std::atomic<Time> heard;
+  std::atomic<Time> heard, receiving;
   std::mutex pause;  // Whoever holds it stops the link after its next frame.
   std::unique_ptr<client::Link> link;
 };
@@ -207,6 +211,53 @@ TEST(Link, AA6DatesBytesByWhenTheyCame) {
     EXPECT_TRUE(eventually([&, ticks = client.ticks + 2] { return client.ticks >= ticks; }));
     return std::chrono::abs(client.heard.load() - came) < span / 2;
   }));
+}
+
+// From now on, this process's sockets drop the packets from `port` that are longer than `size`.
+bool drop_long_packets(std::uint16_t port, std::uint32_t size) {
+  std::array<sock_filter, 4> rules{{BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
+                                    BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, size, 0, 1),
+                                    BPF_STMT(BPF_RET | BPF_K, 0), BPF_STMT(BPF_RET | BPF_K, size)}};
+  const sock_fprog filter{rules.size(), rules.data()};
+  bool attached = false;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int socket = std::stoi(entry.path().filename());
+    tcp::endpoint peer;
+    auto length = static_cast<socklen_t>(peer.capacity());
+    if (getpeername(socket, peer.data(), &length) != 0 || peer.port() != port) continue;
+    attached |= setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) == 0;
+  }
+  return attached;
+}
+
+TEST(Link, AK3HearsPacketsThatWaitBehindALostOne) {
+  constexpr std::chrono::milliseconds span(20);
+  const EchoServer server;
+  bool permitted = true;
+  // A stall may spoil a round, by letting the two echoes share a packet.
+  EXPECT_TRUE(eventually([&] {
+    Recorder client(server.url());
+    const auto tick = [&] {
+      EXPECT_TRUE(eventually([&, ticks = client.ticks + 2] { return client.ticks >= ticks; }));
+    };
+    EXPECT_TRUE(eventually([&] { return client.connected == 1; }));
+    client.link->send(patterned(1));
+    EXPECT_TRUE(eventually([&] { return client.received == 1; }));
+    const Time delivered = LeaseClock::now();
+    tick();
+    permitted = drop_long_packets(server.url().address.port, 400);
+    if (!permitted) return true;
+    client.link->send(patterned(500));
+    std::this_thread::sleep_for(span);
+    client.link->send(patterned(1));
+    std::this_thread::sleep_for(span);
+    const Time came = LeaseClock::now();
+    tick();
+    EXPECT_EQ(client.received, 1U);
+    const Time heard = client.heard;
+    return heard > delivered + span && heard < came && client.receiving.load() == heard;
+  }));
+  if (!permitted) GTEST_SKIP() << "this process may not filter packets";
 }
 
 TEST(Link, DeniesAServerWithAnotherKey) {

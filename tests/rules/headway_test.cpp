@@ -60,6 +60,36 @@ TEST_F(SlowLink, T1ARepeatedRequestHasTheTimeThatTheLinkTook) {
   EXPECT_EQ(hasty.counters().sessions, 2U);
 }
 
+TEST_F(SlowLink, AM2ButNotForGoodOnALinkThatKeepsBreaking) {
+  const std::vector<Action> calls{[&] { std::ignore = hasty.watch(p); },
+                                  [&] { std::ignore = hasty.claim(q); },
+                                  [&] { std::ignore = hasty.status_json(); }};
+  for (const Action& call : calls) {
+    hasty.view([&](View& view) { std::ignore = get(view, q); });  // A claim reads it first.
+    bool waiting = true;
+    int breaks = 0;
+    station.route.hold(to_server);
+    scheduler.spawn(station.machine, [&] {
+      while (waiting && breaks < 20) {
+        station.route.hold(to_server);
+        station.trickling[to_server] = true;
+        pass(crossing);
+        station.trickling[to_server] = false;
+        const std::uint64_t sessions = hasty.counters().sessions;
+        ++breaks;
+        station.route.connection()->sever(to_server, true);
+        station.route.connection()->sever(to_client, true);
+        station.route.release(to_server);
+        while (hasty.counters().sessions == sessions) pass(station.route.least_delay / 2);
+      }
+    });
+    EXPECT_THROW(call(), Unavailable);
+    EXPECT_EQ(breaks, 4);
+    waiting = false;
+    pass(2 * crossing);
+  }
+}
+
 TEST_F(SlowLink, T1SoHasAClaimThatIsToldToTryAgain) {
   const Claim ending = a.db.claim(p);
   hasty.view([&](View& view) { std::ignore = get(view, p); });
