@@ -21,6 +21,8 @@ about half a CPU busy.
 
 **Test.** `StoreFullDisk.O7*` failed without the fix.
 
+AC7 found the second case only partly fixed.
+
 **Cost.** A database of under 144 MiB keeps up to 40 MiB more log, and up to 72 MiB more while it is rewritten fast.
 Commits resume about 0.1 s later once there is room. The second fix needs an unused segment on the journal's disk,
 and no other program taking the space first. Otherwise, space must be freed by hand.

@@ -52,11 +52,12 @@ std::vector<Recipe> Cleaner::recipes_for(const Backlog::Batch& batch, CommitNumb
   return recipes;
 }
 
-Progress Cleaner::fold(std::uint64_t bytes) {
+Progress Cleaner::fold(std::uint64_t bytes, Slabs::Index spare) {
   auto batch =
       contents_.backlog.take(std::min(bytes / bytes_per_change_ + 1, most_changes_per_fold));
   if (!batch) return Progress::none;
   Output output = begin_output();
+  output.spare = spare;
   auto recipes = recipes_for(*batch, horizon(batch->changes.back().commit));
   prunes_earned_ += prunes_per_folded_page * recipes.size();
   const bool written = build_and_write(std::move(recipes), output);
@@ -67,13 +68,18 @@ Progress Cleaner::fold(std::uint64_t bytes) {
   return Progress::some;
 }
 
+Backlog::Batch Cleaner::peek(std::uint64_t from) const {
+  return contents_.backlog.peek(from, options_.batch_bytes / limits::page + 1);
+}
+
 // What these pages give up may be the very room that the oldest redo is waiting for.
 Progress Cleaner::fold_without_growing() {
-  const auto batch =
-      contents_.backlog.peek(folded_out_of_turn_, options_.batch_bytes / limits::page + 1);
+  const auto batch = peek(folded_out_of_turn_);
   if (batch.changes.empty()) return Progress::none;
   Output output = begin_output();
-  output.may_grow = false;
+  output.skips = [&](const Image& image) {
+    return PageFile::stored_size(image) > contents_.index.base_address(image.id).location.size();
+  };
   output.spare = Slabs::reserve / 2;
   const bool written = build_and_write(recipes_for(batch, contents_.newest().commit()), output);
   const Slabs& slabs = contents_.file.slabs();
@@ -82,6 +88,21 @@ Progress Cleaner::fold_without_growing() {
     return output.bytes > 0 ? Progress::some : output.last_write;
   }
   folded_out_of_turn_ = batch.first + batch.changes.size();
+  return Progress::some;
+}
+
+Progress Cleaner::fold_without_room() {
+  const auto batch = peek(std::max(folded_out_of_turn_, folded_without_room_));
+  if (batch.changes.empty()) return Progress::none;
+  Output output = begin_output();
+  output.skips = [&](const Image& image) {
+    const std::uint64_t size = PageFile::stored_size(image);
+    const Location base = contents_.index.base_address(image.id).location;
+    if (size > 0) contents_.file.slabs().expect_loss(base, excess(base.size(), size));
+    return size > 0;
+  };
+  std::ignore = build_and_write(recipes_for(batch, contents_.newest().commit()), output);
+  folded_without_room_ = batch.first + batch.changes.size();
   return Progress::some;
 }
 
@@ -95,10 +116,7 @@ bool Cleaner::build_and_write(std::vector<Recipe> recipes, Output& output) {
       some.push_back(std::move(*next));
     }
     auto images = contents_.builder.build(std::move(some));
-    std::erase_if(images, [&](const Image& image) {
-      return !output.may_grow &&
-             PageFile::stored_size(image) > contents_.index.base_address(image.id).location.size();
-    });
+    if (output.skips) std::erase_if(images, output.skips);
     if (!write(Stream::cleaned, images, 2 * options_.batch_bytes, output)) return false;
   }
   return true;
@@ -180,15 +198,30 @@ Progress Cleaner::compact_any(std::uint64_t least_loss) {
   return victim ? empty_slab(*victim, true, options_.batch_bytes) : Progress::none;
 }
 
+Progress Cleaner::compact_set_aside(bool eager) {
+  const auto victim = contents_.file.slabs().pick_set_aside();
+  if (!victim) return Progress::none;
+  const Output output = begin_output();
+  auto images = scan(*victim, usual_scan_read);
+  return images.empty() ? Progress::none
+                        : move_out(std::move(images), eager, options_.batch_bytes, output);
+}
+
 Progress Cleaner::empty_slab(Slabs::Index slab, bool eager, std::uint64_t bytes_per_write) {
-  Output output = begin_output();
+  const Output output = begin_output();
+  return move_out(images_in(slab, std::max(usual_scan_read, bytes_per_write)), eager,
+                  bytes_per_write, output);
+}
+
+Progress Cleaner::move_out(std::vector<Image> images, bool eager, std::uint64_t bytes_per_write,
+                           Output output) {
   // It gives back all that it takes, so long as no page grows on the way.
   if (eager) output.spare = 0;
 
   // An image that has redo waiting would soon be written again, so it is folded, not copied.
   std::vector<Image> copies;
   std::vector<Image> folded;
-  for (Image& image : images_in(slab, std::max(usual_scan_read, bytes_per_write))) {
+  for (Image& image : images) {
     auto later = successor(image);
     if (later && (!eager || later->page.size() <= image.page.size())) {
       folded.push_back(std::move(*later));
@@ -196,8 +229,11 @@ Progress Cleaner::empty_slab(Slabs::Index slab, bool eager, std::uint64_t bytes_
       copies.push_back(std::move(image));
     }
   }
+  // Each stream may need a slab.
+  const Slabs& slabs = contents_.file.slabs();
+  const bool apart = !eager || slabs.usage().free >= 2 * slabs.slab_bytes();
   if (!write(Stream::cleaned, folded, bytes_per_write, output) ||
-      !write(Stream::compacted, copies, bytes_per_write, output)) {
+      !write(apart ? Stream::compacted : Stream::cleaned, copies, bytes_per_write, output)) {
     return output.last_write;
   }
   if (output.all_placed) contents_.file.slabs().finish_compacting();
@@ -257,6 +293,7 @@ Progress Cleaner::mend() {
   if (!page) return Progress::none;
   last_tried_ = *page;
   Output output = begin_output();
+  output.spare = Slabs::least_reserve;  // It gives back the damaged image's place.
   auto recipe = contents_.index.recipe(*page, contents_.newest().commit(), Use::no);
   const auto images = recipe ? contents_.builder.build({std::move(*recipe)}) : std::vector<Image>();
   if (images.empty() || !images.front().page.whole()) return Progress::none;

@@ -10,8 +10,9 @@ class Cleaner {
  public:
   Cleaner(Contents& contents, const StoreOptions& options);
 
-  // Folds the oldest redo into about `bytes` of new base images.
-  Progress fold(std::uint64_t bytes);
+  // Folds the oldest redo into about `bytes` of new base images. `spare` is as in
+  // PageFile::write().
+  Progress fold(std::uint64_t bytes, Slabs::Index spare = Slabs::reserve);
   [[nodiscard]] std::uint64_t bytes_folded() const { return bytes_folded_; }
   // Moves the images out of one slab that is largely dead. Where writes are large, so are reads.
   Progress compact(bool eager, std::uint64_t bytes_per_write);
@@ -19,6 +20,11 @@ class Cleaner {
   // grown. The second moves the images out of the slab that has lost most, however little.
   Progress fold_without_growing();
   Progress compact_any(std::uint64_t least_loss);
+  // For when the first of those finds no room either. It folds pages that have become empty, and
+  // tells the slabs of those that have shrunk, which compaction then folds a slab at a time.
+  Progress fold_without_room();
+  // Tries again to empty a slab that had unreadable images. It is no progress if they still are.
+  Progress compact_set_aside(bool eager);
   // Drops the old versions that ended snapshots kept, and holds the rest within their limits.
   Progress tend_old_versions(bool folding, bool disk_short);
   // Tries the next damaged page again, and stores it anew if it is whole.
@@ -31,17 +37,21 @@ class Cleaner {
   // For the page as of a commit, and first for any earlier version that snapshots need stored.
   void add_recipes(PageId page, CommitNumber as_of, std::vector<Recipe>& recipes);
   [[nodiscard]] std::vector<Recipe> recipes_for(const Backlog::Batch& batch, CommitNumber as_of);
+  [[nodiscard]] Backlog::Batch peek(std::uint64_t from) const;
   [[nodiscard]] Progress empty_slab(Slabs::Index slab, bool eager, std::uint64_t bytes_per_write);
   // One job's writing.
   struct Output {
     std::uint64_t mends = 0;  // The damage's count when the job began.
     std::uint64_t bytes = 0;
     bool all_placed = true;
-    bool may_grow = true;  // Whether an image may be larger than the one that it replaces.
+    // If it is set, it says which images to leave out.
+    std::function<bool(const Image&)> skips;
     Slabs::Index spare = Slabs::reserve;  // As in PageFile::write().
     Progress last_write = Progress::none;
   };
   [[nodiscard]] Output begin_output() const { return {contents_.index.damage().mends()}; }
+  [[nodiscard]] Progress move_out(std::vector<Image> images, bool eager,
+                                  std::uint64_t bytes_per_write, Output output);
   // These fail if the page file has no room, and `last_write` then says why.
   [[nodiscard]] bool build_and_write(std::vector<Recipe> recipes, Output& output);
   [[nodiscard]] bool write(Stream stream, std::span<const Image> images,
@@ -65,8 +75,9 @@ class Cleaner {
   std::atomic<std::uint64_t> bytes_per_change_ = limits::page;  // A moving average.
   std::atomic<std::uint64_t> bytes_folded_ = 0;
   std::atomic<std::size_t> prunes_earned_ = 0;
-  std::uint64_t folded_out_of_turn_ = 0;  // A position in the backlog.
-  PageId last_tried_ = 0;                 // Of the damaged pages.
+  std::uint64_t folded_out_of_turn_ = 0;  // Both are positions in the backlog.
+  std::uint64_t folded_without_room_ = 0;
+  PageId last_tried_ = 0;  // Of the damaged pages.
   std::optional<Slabs::Index> next_to_warm_ = 0;
 };
 

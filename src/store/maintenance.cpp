@@ -6,6 +6,7 @@ namespace {
 // A store forgets the peak of its live bytes over a minute or two of idle steps, or once quiet.
 constexpr std::uint64_t quiet_spells_per_peak = 40;
 constexpr std::uint64_t tries_per_quiet_spell = 16;
+constexpr std::uint64_t quiet_spells_per_retry = 16;  // Unless space is short.
 constexpr auto log_end_period = std::chrono::seconds(1);
 constexpr auto retirement_period = std::chrono::minutes(1);
 
@@ -76,6 +77,8 @@ bool Maintenance::do_jobs(bool eager) {
   checkpointing_.take([&] { return record_log_end(); });
   disk_.restore_room_for_overwrites();
   if (disk_.overwrites_lack_room()) return tally.progressed;  // Any write would take more.
+  ++steps_since_mending_;
+  ++steps_since_retrying_;
   // Jobs that found no room are costly to try, and would most likely fail again.
   const std::uint64_t steps_per_try = 1 + options_.quiet_steps / tries_per_quiet_spell;
   if (space_.stuck && ++stuck_steps_ % steps_per_try != 0) return tally.progressed;
@@ -91,6 +94,7 @@ bool Maintenance::do_jobs(bool eager) {
   if (space_.backup_in_the_way.exchange(false))
     tally.progressed |= contents_.snapshots->expire_backup();
   tally.note(mending_.take([&] { return mend(); }));
+  tally.note(compacting_.take([&] { return compact_set_aside(cramped); }));
   tally.note(warming_.take([&] { return cleaner_.warm(); }));
 
   const auto [progressed, out_of_room] = tally;
@@ -111,8 +115,9 @@ void Maintenance::resize_files(bool eager, Tally& tally) {
     return extended != Progress::some && giving_back && remove_spare(eager) ? Progress::some
                                                                             : extended;
   }));
-  tally.note(checkpointing_.take([&] { return reserve_state(); }));
+  contents_.file.slabs().keep_at_most(space_.slabs_to_keep());
   tally.progressed |= giving_back && contents_.file.shrink();
+  tally.note(checkpointing_.take([&] { return reserve_state(); }));
 }
 
 // Folding could outrun compaction, and both could outrun the checkpoint that frees their slabs. So
@@ -134,10 +139,32 @@ bool Maintenance::write_pages(bool eager, Tally& tally) {
 void Maintenance::make_room(Tally& tally) {
   const Slabs& slabs = contents_.file.slabs();
   const bool blocked = contents_.backlog.weight() > 0 && tally.out_of_room;
-  if (blocked && tally.note(cleaner_.fold_without_growing())) return;
+  if (blocked &&
+      (tally.note(cleaner_.fold_without_growing()) || tally.note(cleaner_.fold_without_room())))
+    return;
   if (slabs.usage().dead > 0 || tally.progressed || !(blocked || space_.pages_short())) return;
-  const std::uint64_t least_loss = blocked ? 0 : slabs.slab_bytes() / 32;
-  tally.note(compacting_.take([&] { return cleaner_.compact_any(least_loss); }));
+  const auto compact = [&](std::uint64_t least_loss) {
+    const auto job = [&] { return cleaner_.compact_any(least_loss); };
+    return tally.note(with_a_slab([&] { return compacting_.take(job); }));
+  };
+  const auto fold = [&](Slabs::Index spare) {
+    return tally.note(with_a_slab([&] { return cleaner_.fold(options_.batch_bytes, spare); }));
+  };
+  const bool log_short = blocked && space_.erasing_short();
+  if (compact(slabs.slab_bytes() / (log_short ? 8 : 32)) || !blocked) return;
+  // The reserve is of no use once erasing has no log, and only folding in turn frees that.
+  if (log_short && fold(Slabs::least_reserve)) return;
+  if (!compact(0) && space_.erasing_stopped()) fold(0);
+}
+
+// Tries a job again in room that the log lends, if the pages have no free slab at all.
+Progress Maintenance::with_a_slab(const std::function<Progress()>& job) {
+  const Progress progress = job();
+  if (progress != Progress::no_room || contents_.file.slabs().usage().free > 0) return progress;
+  const auto borrow = [&] {
+    return lend_log_to(PageFile::folder) ? Progress::some : Progress::none;
+  };
+  return checkpointing_.take(borrow) == Progress::some ? job() : progress;
 }
 
 Progress Maintenance::reserve_state() {
@@ -147,11 +174,18 @@ Progress Maintenance::reserve_state() {
   }
   const std::uint64_t before = checkpoints_.room();
   const std::uint64_t wanted = space_.wanted_state_room();
-  space_.state_full = before < wanted && !checkpoints_.reserve(wanted);
+  // The journal can grow a little at a time, whereas the log grows by whole segments.
+  const bool log_first = space_.state_unreserved() && space_.erasing_short();
+  space_.state_full =
+      before < wanted && (!checkpoints_.reserve(log_first ? 0 : wanted) || log_first);
+  if (space_.journal_running_out()) reserve_for_changes();
   // On a disk that it shares, the log or the pages may have room to give.
   if (space_.state_full && space_.state_short()) space_.scarce = true;
   return checkpoints_.room() > before ? Progress::some : Progress::none;
 }
+
+// The pages would take all that is free, and their slabs come back only by checkpoints.
+void Maintenance::reserve_for_changes() { checkpoints_.reserve_for_changes(segments_.size() / 4); }
 
 void Maintenance::note_idle_step() {
   pacer_.note_idle_step();
@@ -162,9 +196,17 @@ void Maintenance::note_idle_step() {
 // A read of a bad sector is slow, and wears the disk.
 Progress Maintenance::mend() {
   if (contents_.index.damage().empty()) steps_since_mending_ = 0;
-  if (++steps_since_mending_ < options_.quiet_steps) return Progress::none;
+  if (steps_since_mending_ < options_.quiet_steps) return Progress::none;
   const Progress progress = cleaner_.mend();
   if (progress != Progress::some) steps_since_mending_ = 0;
+  return progress;
+}
+
+Progress Maintenance::compact_set_aside(bool eager) {
+  const std::uint64_t spells = eager ? 1 : quiet_spells_per_retry;
+  if (steps_since_retrying_ < spells * options_.quiet_steps) return Progress::none;
+  const Progress progress = cleaner_.compact_set_aside(eager);
+  if (progress == Progress::none) steps_since_retrying_ = 0;
   return progress;
 }
 
@@ -174,7 +216,10 @@ Progress Maintenance::extend_log() {
   const std::uint64_t wanted = space_.wanted_log_end();
   // A spare costs no space to reuse, and several can share one force of the folder.
   const std::uint64_t ample = wanted + segments_.size();
+  const bool was_lent = segments_.last_is_empty();
   if (segments_.end() < ample && segments_.reuse_spares(ample + space_.wanted_spare() / 4)) {
+    // Erasing cannot wait for a second segment to be freed.
+    if (was_lent && space_.erasing_short()) segments_.add_empty();
     return Progress::some;
   }
   if (segments_.end() >= wanted) return retired.empty() ? Progress::none : Progress::some;
@@ -223,17 +268,23 @@ Progress Maintenance::record_log_end() {
   return Progress::none;
 }
 
-// For a database that came to a full disk before its journal had room. Says whether that gained
-// any.
-bool Maintenance::lend_log_to_state() {
-  if (checkpoints_.room() >= checkpoints_.whole_size() || lending_failed_) return false;
-  return changing_segments_.take([&] {
-    const std::uint64_t before = disk_.free_bytes(state_folder);
-    const auto least_end = [&] { return space_.least_log_end() + segments_.size(); };
-    if (!shorten_log(least_end) && !segments_.empty_last()) return Progress::none;
-    lending_failed_ = disk_.free_bytes(state_folder) <= before;  // It may be another disk.
-    return lending_failed_ ? Progress::none : Progress::some;
-  }) == Progress::some;
+// For a database that came to a full disk before it had room in each folder. Says whether the
+// folder gained any. Call it with the turn for checkpoints.
+bool Maintenance::lend_log_to(const std::string& folder) {
+  const auto lend = [&] {
+    if (lent_in_vain_.contains(folder)) return Progress::none;
+    const std::uint64_t before = disk_.free_bytes(folder);
+    // Nothing goes on without checkpoints, so they may take the room for erasing too.
+    if (segments_.last_is_empty() && folder == state_folder)
+      shorten_log([&] { return space_.least_log_end(); });
+    if (!segments_.empty_last()) return Progress::none;
+    if (disk_.free_bytes(folder) > before) return Progress::some;
+    lent_in_vain_.insert(folder);  // It may be another disk.
+    return Progress::none;
+  };
+  if (changing_segments_.take(lend) != Progress::some) return false;
+  reserve_for_changes();
+  return true;
 }
 
 Progress Maintenance::checkpoint(bool eager) {
@@ -255,9 +306,9 @@ Progress Maintenance::checkpoint(bool eager) {
     return Progress::none;
   checkpointed_ = now;
   const auto write = [&] { return checkpoints_.write(replay, log_, options_.receipts_per_file); };
-  const bool repays = freed >= segments_.size() || dead > contents_.file.slabs().usage().file / 2;
   bool written = write();
-  while (!written && repays && lend_log_to_state()) written = write();
+  while (!written && frees_space && space_.state_unreserved() && lend_log_to(state_folder))
+    written = write();
   checkpoint_failed_ = !written;
   if (checkpoint_failed_) return Progress::no_room;
   cleaned_at_checkpoint_ = cleaned.resume.address;

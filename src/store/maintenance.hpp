@@ -1,5 +1,6 @@
 #pragma once
 #include <functional>
+#include <set>
 
 #include "store/cleaner.hpp"
 #include "store/log_tail.hpp"
@@ -49,14 +50,17 @@ class Maintenance {
   // Says whether it folded.
   bool write_pages(bool eager, Tally& tally);
   void make_room(Tally& tally);
+  Progress with_a_slab(const std::function<Progress()>& job);
   Progress reserve_state();
+  void reserve_for_changes();
   void note_idle_step();
   Progress mend();
+  Progress compact_set_aside(bool eager);
   Progress extend_log();
   bool remove_spare(bool eager);
   // By a segment, unless it would then end too soon.
   bool shorten_log(const std::function<std::uint64_t()>& least_end);
-  bool lend_log_to_state();
+  bool lend_log_to(const std::string& folder);
   Progress checkpoint(bool eager);
   Progress record_log_end();
 
@@ -77,8 +81,9 @@ class Maintenance {
   Time checkpointed_ = disk_.steady_now();
   std::atomic<bool> checkpoint_failed_ = false;
   std::atomic<unsigned> stepping_ = 0;  // How many threads are in step().
-  std::uint64_t steps_since_mending_ = 0;
-  bool lending_failed_ = false;
+  std::atomic<std::uint64_t> steps_since_mending_ = 0;
+  std::atomic<std::uint64_t> steps_since_retrying_ = 0;  // A slab that is set aside.
+  std::set<std::string> lent_in_vain_;                   // Folders.
   std::atomic<std::uint64_t> steps_ = 0;
   std::atomic<std::uint64_t> stuck_steps_ = 0;
   std::atomic<std::uint64_t> backlog_limit_ = 0;

@@ -88,7 +88,8 @@ Admission Space::check_pages(std::uint64_t growth) {
 Admission Space::check_state(std::uint64_t bytes, bool grows) {
   const std::uint64_t room = checkpoints_.room();
   // A database that came to a full disk before it had this room must still be able to erase.
-  if (state_needed(grows) + bytes <= room || (!grows && room == 0)) return Admission::granted;
+  if (state_needed(grows) + bytes <= room || (!grows && state_unreserved()))
+    return Admission::granted;
   const bool tried = state_refused_.largest() >= bytes;
   state_refused_.note(bytes);
   return tried && state_full ? Admission::disk_full : Admission::later;
@@ -158,7 +159,13 @@ bool Space::pages_short() const {
 
 bool Space::log_can_grow_by(std::uint64_t log_bytes, std::uint64_t page_bytes) const {
   const std::uint64_t bytes = segments_.size() + log_bytes;
-  return free_for_log_ >= bytes + excess(page_bytes + margin_, free_slab_bytes_);
+  return free_for_log_ >= bytes + excess(page_bytes + margin_beside_log(), free_slab_bytes_);
+}
+
+// If erasing is short of log though all is folded, the log is too short, and comes first.
+std::uint64_t Space::margin_beside_log() const {
+  if (contents_.backlog.weight() > 0 || !erasing_short()) return margin_;
+  return Slabs::least_reserve * contents_.file.slabs().slab_bytes();
 }
 
 std::uint64_t Space::log_room(bool grows) const {
@@ -180,6 +187,28 @@ std::uint64_t Space::wanted_state_room() const {
 
 bool Space::state_short() const {
   return checkpoints_.room() < state_needed(true) + state_refused_.largest();
+}
+
+bool Space::state_unreserved() const {
+  return checkpoints_.room() <
+         std::max<std::uint64_t>(state_reserve_, state_offset_ + state_admitted_);
+}
+
+bool Space::journal_running_out() const {
+  return state_full && state_unreserved() && checkpoints_.room_for_changes() < segments_.size() / 8;
+}
+
+bool Space::erasing_short() const {
+  return log_room(false) < std::max(erase_reserve_ / 2, segments_.size() / 4);
+}
+
+std::optional<std::size_t> Space::slabs_to_keep() const {
+  if (journal_running_out()) return Slabs::least_reserve;
+  const bool log_waits = (log_room(true) == 0 || erasing_short()) && !log_may_grow();
+  if (!log_waits && !(state_full && state_short())) return std::nullopt;
+  const std::uint64_t slab = contents_.file.slabs().slab_bytes();
+  return round_up((log_waits ? margin_beside_log() : margin_) + contents_.backlog.growth(), slab) /
+         slab;
 }
 
 // A busier log is longer, and keeps more in hand.

@@ -68,6 +68,18 @@ class Space {
   [[nodiscard]] bool short_after(std::uint64_t bytes) const;
   // Whether commits will soon wait for the log to grow.
   [[nodiscard]] bool log_nearly_full() const;
+  // Whether the log has less than half of its room for erasing, and whether it has next to none.
+  [[nodiscard]] bool erasing_short() const;
+  [[nodiscard]] bool erasing_stopped() const {
+    return log_room(false) < 4 * LogWriter::room_for(0);
+  }
+  // Whether the journal's files have yet to get their room, as after an upgrade on a full disk.
+  [[nodiscard]] bool state_unreserved() const;
+  // Whether that is so, and the checkpoints that could make the room will soon have none.
+  [[nodiscard]] bool journal_running_out() const;
+  // If commits wait for the log or the journal, and those for the disk: how many free slabs the
+  // pages need themselves.
+  [[nodiscard]] std::optional<std::size_t> slabs_to_keep() const;
   // Whether there is no room for a page, or was none for the last commit and is little more now.
   [[nodiscard]] bool full() const;
 
@@ -95,6 +107,7 @@ class Space {
   }
   // By a segment and `log_bytes`, with room left for `page_bytes` if they share its disk.
   [[nodiscard]] bool log_can_grow_by(std::uint64_t log_bytes, std::uint64_t page_bytes) const;
+  [[nodiscard]] std::uint64_t margin_beside_log() const;
   [[nodiscard]] std::uint64_t log_room(bool grows) const;
   [[nodiscard]] std::uint64_t state_needed(bool grows) const;
 

@@ -177,22 +177,30 @@ struct Store::State {
   }
 
   // Holds commits back while the log's disk or the cleaner is behind. A large transaction takes
-  // a while to log and to fold, so it counts against another, but hardly against a small one. If
-  // the cleaner is out of room, only erasing can help it, so that may go further.
-  [[nodiscard]] Admission throttle(bool large, bool grows) const {
-    const std::uint64_t limit =
-        maintenance.backlog_limit() + (space.stuck && !grows ? options.erase_log_bytes : 0);
+  // a while to log and to fold, so it counts against another, but hardly against a small one.
+  [[nodiscard]] Admission throttle(bool large, bool grows) {
+    const std::uint64_t limit = maintenance.backlog_limit();
     const std::uint64_t coming = log.reserved() + contents.unfinished_bytes();
     const std::uint64_t backlog = contents.backlog.weight();
     const std::uint64_t with_small = backlog + contents.small_leading_bytes;
     const bool fits = large ? backlog + coming < limit
                             : with_small < limit ||
                                   excess(with_small, contents.backlog.large_weight()) < limit / 8;
-    if (fits && log.queued_bytes() < most_groups_queued * options.group_bytes) {
+    if (fits) erasing_from.reset();
+    if ((fits || (space.stuck && !grows && may_erase_beyond(backlog + coming))) &&
+        log.queued_bytes() < most_groups_queued * options.group_bytes) {
       return Admission::granted;
     }
     probe<"commit waits for the store">();
     return space.stuck ? Admission::disk_full : Admission::later;
+  }
+
+  // If the cleaner is out of room, only erasing can help it. That has an allowance on top of what
+  // was `held` before it, which a restart, a large commit or a fall of the limit may have left far
+  // above the limit.
+  [[nodiscard]] bool may_erase_beyond(std::uint64_t held) {
+    erasing_from = std::min(erasing_from.value_or(held), held);
+    return held < *erasing_from + options.erase_log_bytes;
   }
 
   // After a failure nothing says what is on disk, so only recovery may go on (S4). Later calls
@@ -234,6 +242,7 @@ struct Store::State {
   const std::uint64_t log_begin;
   std::vector<Epoch> epochs;
   CommitNumber appended_commit = 0;
+  std::optional<std::uint64_t> erasing_from;  // Guarded by `space.admitting`.
   LogPosition forced = 0;
   LogPosition capped = 0;
   LogPosition indexed = 0;

@@ -3,7 +3,7 @@
 if(STRAKE_SANITIZE OR NOT STRAKE_PYTHON)
   return()
 endif()
-file(GLOB bugs CONFIGURE_DEPENDS [A-Z][0-9]*.py)
+file(GLOB bugs CONFIGURE_DEPENDS [A-Z]*[0-9]_*.py)
 strake_harness_tests(Known ${bugs})
 
 add_library(known_faults MODULE faults.cpp)

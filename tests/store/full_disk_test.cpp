@@ -188,15 +188,21 @@ void restart_full_with_no_room_for_state(Rig& rig) {
   rig.restart(false);
 }
 
-Rig::Transaction drop_all(std::size_t count) {
+template <class Chosen>
+Rig::Transaction erase_where(std::size_t count, Chosen chosen) {
   Rig::Transaction drop;
   RedoBuilder erases;
   for (std::size_t n = 0; n < count; ++n) {
+    if (!chosen(n)) continue;
     erases.erase(nth_object(n));
     drop.writes[nth_object(n)] = std::nullopt;
   }
   drop.parts.push_back(erases.finish());
   return drop;
+}
+
+Rig::Transaction drop_all(std::size_t count) {
+  return erase_where(count, [](std::size_t) { return true; });
 }
 
 TEST(StoreFullDisk, O7ErasingEndsAFullDiskThatTheJournalHadNoRoomOn) {
@@ -252,6 +258,247 @@ TEST(StoreFullDisk, AD5ItRecoversWithNoSegmentToSpareAndOpensAtEveryStep) {
     }
     rig.restart();
   }
+}
+
+// As format 1 left a disk that it filled: no free slab, `unfolded` objects in the log alone, and
+// little log to spare. Page 1 stands for the catalog, and has an entry for each file.
+class StoreUpgradedFull : public testing::TestWithParam<std::size_t> {
+ protected:
+  static constexpr std::size_t files = 32;
+  static constexpr std::size_t per_file = 96;
+  static constexpr std::size_t count = files * per_file;
+
+  void SetUp() override {
+    for (std::size_t file = 0; file < files; ++file) rig.commit(Rig::put(entry_of(file), "name"));
+    const std::size_t folded = count - GetParam();
+    ASSERT_EQ(fill(rig, folded), folded);
+    rig.idle();
+    rig.restart();
+    for (std::size_t n = folded; n < count; ++n) {
+      ASSERT_EQ(rig.commit(creation(n)), Admission::granted);
+    }
+    keep_log_for(2);
+    keep_no_free_slab();
+    restart_full_with_no_room_for_state(rig);
+  }
+
+  static ObjectId entry_of(std::size_t file) { return object_id(1, file); }
+
+  void keep_no_free_slab() {
+    std::uint64_t size = rig.disk.contents("pages/images").size();
+    while (is_unused(size - rig.options.slab_bytes)) size -= rig.options.slab_bytes;
+    rig.disk.open("pages/images")->truncate(size);
+  }
+
+  [[nodiscard]] bool is_unused(std::uint64_t offset) const {
+    const auto copy = rig.disk.clone();
+    copy->open("pages/images")->truncate(offset);
+    try {
+      return Store::verify(*copy, [](auto...) {}) > 0;
+    } catch (const Corrupt&) {
+      return false;
+    }
+  }
+
+  void keep_log_for(std::uint64_t segments) {
+    const storage::Root root = storage::read_root(rig.disk);
+    const storage::Segments log(rig.disk, root.identity, root.replay.resume.address);
+    const std::uint64_t end = root.replay.resume.address + rig.store->status().log_bytes;
+    const std::string last = log.name(end + segments * log.size());
+    for (const std::string& name : rig.disk.list("log")) {
+      if (name.starts_with(storage::segment_prefix) &&
+          (name < log.name(log.begin()) || name > last)) {
+        rig.disk.remove(name);
+      }
+    }
+  }
+
+  // One commit for each file, which erases its entry and the chosen ones of its objects.
+  template <class Chosen>
+  void erase_in_each_file(Chosen chosen) {
+    for (std::size_t file = 0; file < files; ++file) {
+      auto drop =
+          erase_where(count, [&](std::size_t n) { return n / per_file == file && chosen(n); });
+      drop.parts.insert(drop.parts.begin(), Rig::erase(entry_of(file)).parts[0]);
+      drop.writes[entry_of(file)] = std::nullopt;
+      ASSERT_EQ(commit_soon(rig, drop), Admission::granted) << "file " << file;
+      if (file % 8 == 2) rig.restart();
+    }
+  }
+
+  void expect_room() {
+    for (std::size_t n = 0; n < count / 8; ++n) {
+      ASSERT_EQ(commit_soon(rig, creation(count + n)), Admission::granted) << n;
+    }
+    rig.restart();
+  }
+
+  static StoreOptions options() {
+    StoreOptions options = StoreOptions::tiny();
+    options.memory_bytes = 16 << 20;
+    options.min_tail_bytes = options.max_tail_bytes = 4 << 20;
+    // A checkpoint takes a block at least, of which a segment must hold many.
+    options.segment_bytes *= 4;
+    options.slab_bytes *= 4;
+    options.batch_bytes *= 4;
+    return options;
+  }
+
+  Rig rig{1, options()};
+};
+
+TEST_P(StoreUpgradedFull, AC7DroppingOneFileAfterAnotherEndsIt) {
+  ASSERT_NO_FATAL_FAILURE(erase_in_each_file([](std::size_t) { return true; }));
+  expect_room();
+}
+
+TEST_P(StoreUpgradedFull, AC7ErasesThatEmptyNoPageEndIt) {
+  ASSERT_NO_FATAL_FAILURE(erase_in_each_file([](std::size_t n) { return n % 4 != 0; }));
+  expect_room();
+}
+
+// As with empty objects. The log's files change often then, and the power may fail at any time.
+TEST_P(StoreUpgradedFull, AC7ErasesThatLogAsMuchAsTheyFreeEndIt) {
+  int crashes = 0;
+  rig.disk.before = [&](const SimDisk::Operation& operation) {
+    using enum SimDisk::Operation::Kind;
+    const bool forces =
+        operation.kind == force_folder || operation.kind == create || operation.kind == resize;
+    if (!forces || !operation.name.starts_with("log") || crashes++ >= 24) return false;
+    const auto copy = rig.disk.clone();
+    copy->crash();
+    EXPECT_NO_THROW(EXPECT_EQ(Store::verify(*copy, [](auto...) {}), rig.acknowledged()));
+    return false;
+  };
+  for (std::size_t page = 0; page < count / objects_per_page / 2; ++page) {
+    const auto drop =
+        erase_where(count, [&](std::size_t n) { return n / objects_per_page == page; });
+    ASSERT_EQ(commit_soon(rig, drop), Admission::granted) << "page " << page;
+  }
+  rig.disk.before = nullptr;
+  expect_room();
+}
+
+TEST_P(StoreUpgradedFull, AC7TheLogGetsTheRoomThatErasingHasFreed) {
+  constexpr std::size_t dropped = 600;
+  rig.options.erase_log_bytes = 1 << 20;
+  rig.restart();
+  ASSERT_EQ(commit_soon(rig, drop_all(dropped)), Admission::granted);
+  rig.idle();
+  // Each part takes room for a group of its own.
+  Rig::Transaction rest;
+  for (std::size_t n = dropped; n < dropped + 48 * objects_per_page; n += objects_per_page) {
+    rest.parts.push_back(Rig::erase(nth_object(n)).parts[0]);
+    rest.writes[nth_object(n)] = std::nullopt;
+  }
+  ASSERT_EQ(commit_soon(rig, rest), Admission::granted);
+  rig.restart();
+}
+
+INSTANTIATE_TEST_SUITE_P(Store, StoreUpgradedFull, testing::Values(0, 14, 49, 63, 250));
+
+// Leaves them unfolded, and the pages with no room for them.
+void create_with_no_room_to_fold(Rig& rig, std::size_t count) {
+  for (std::size_t n = 0; n < count; ++n) {
+    ASSERT_EQ(rig.commit(creation(n)), Admission::granted);
+  }
+  rig.disk.set_capacity(rig.disk.used_bytes("pages"), "pages");
+}
+
+StoreOptions with_a_long_backlog() {
+  StoreOptions options = StoreOptions::tiny();
+  options.memory_bytes = 64 << 20;
+  options.min_tail_bytes = options.max_tail_bytes = 16 << 20;
+  options.quiet_steps = 100;
+  return options;
+}
+
+TEST(StoreFullDisk, AA4ErasesGoOnAfterARestartWithLessMemory) {
+  constexpr std::size_t count = 400;
+  Rig rig(1, with_a_long_backlog());
+  create_with_no_room_to_fold(rig, count);
+  rig.options = StoreOptions::tiny();
+  rig.restart();
+  rig.idle();
+  const StoreStatus status = rig.store->status();
+  ASSERT_GT(status.backlog_bytes, 4 * (status.backlog_limit + rig.options.erase_log_bytes));
+  ASSERT_EQ(commit_soon(rig, drop_all(count)), Admission::granted);
+  rig.idle();
+  EXPECT_EQ(rig.store->status().backlog_bytes, 0);
+  rig.restart();
+}
+
+TEST(StoreFullDisk, AA4CommitsThatFreeNothingStillHaveABound) {
+  Rig rig(1, with_a_long_backlog());
+  create_with_no_room_to_fold(rig, 400);
+  rig.options = StoreOptions::tiny();
+  rig.restart();
+  rig.idle();
+  const std::uint64_t before = rig.store->status().backlog_bytes;
+  for (std::size_t n = 0; n < 100; ++n) commit_soon(rig, Rig::erase(nth_object(1000 + n)));
+  EXPECT_LT(rig.store->status().backlog_bytes, before + 2 * rig.options.erase_log_bytes);
+}
+
+// Two objects of every three, so that no page is emptied.
+Rig::Transaction thin_out(std::size_t count) {
+  return erase_where(count, [](std::size_t n) { return n % 3 != 0; });
+}
+
+// Two pages of every three, so that no slab is emptied.
+Rig::Transaction empty_most_pages(std::size_t count) {
+  return erase_where(count, [](std::size_t n) { return n / objects_per_page % 3 != 0; });
+}
+
+void idle_while_reads_fail(Rig& rig) {
+  int failed = 0;
+  rig.disk.before = [&](const SimDisk::Operation& operation) {
+    const bool fails =
+        operation.kind == SimDisk::Operation::Kind::read && operation.name == "pages/images";
+    failed += fails ? 1 : 0;
+    return fails;
+  };
+  rig.idle();
+  rig.disk.before = nullptr;
+  EXPECT_GT(failed, 0);
+}
+
+TEST(StoreFullDisk, AA2ErasingEndsItThoughReadsFailedMeanwhile) {
+  for (const auto erase : {empty_most_pages, thin_out}) {
+    for (const bool folded : {false, true}) {
+      SCOPED_TRACE(testing::Message() << (erase == thin_out) << folded);
+      Rig rig(1);
+      rig.disk.set_capacity(2'000'000, "pages");
+      const std::size_t count = fill(rig, 10'000);
+      rig.idle();
+      rig.reopen();
+      rig.disk.set_capacity(rig.disk.used_bytes("pages"), "pages");
+      ASSERT_EQ(commit_soon(rig, erase(count)), Admission::granted);
+      for (int i = 0; folded && i < 30; ++i) rig.store->maintain();
+      std::vector<Redo> save;
+      save.reserve(count / 3);
+      for (std::size_t n = 0; n < count / 3; ++n) save.push_back(creation(count + n).parts[0]);
+      ASSERT_NE(rig.store->admit(save), Admission::granted);
+      idle_while_reads_fail(rig);
+      for (std::size_t n = 0; n < count / 3; ++n) {
+        ASSERT_EQ(commit_soon(rig, creation(count + n)), Admission::granted) << n;
+      }
+      rig.restart();
+    }
+  }
+}
+
+TEST(StoreFullDisk, AA2WithRoomTooASlabIsCompactedOnceItCanBeRead) {
+  Rig rig(1);
+  const std::size_t count = fill(rig, 900);
+  rig.idle();
+  rig.reopen();
+  const std::uint64_t before = rig.disk.used_bytes("pages");
+  ASSERT_EQ(rig.commit(empty_most_pages(count)), Admission::granted);
+  while (rig.store->status().backlog_bytes > 0) rig.store->maintain();
+  idle_while_reads_fail(rig);
+  for (int i = 0; i < 20; ++i) rig.idle();
+  EXPECT_LT(rig.disk.used_bytes("pages"), before * 3 / 4);
+  rig.restart();
 }
 
 TEST(StoreFullDisk, O7ACleanerThatHasNoRoomSeldomTriesAgain) {

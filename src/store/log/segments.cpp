@@ -138,6 +138,17 @@ bool Segments::empty_last() {
   return true;
 }
 
+bool Segments::add_empty() {
+  if (last_is_empty_) return false;
+  const auto file = disk_.create(name(end()));
+  if (!file) return false;
+  file->force();
+  disk_.force_folder(folder);
+  ++end_;
+  last_is_empty_ = true;
+  return true;
+}
+
 bool Segments::remove_spare(std::uint64_t allowed) {
   if (spare_bytes_ <= allowed) return false;
   disk_.remove(take_spare());

@@ -58,6 +58,8 @@ class Segments {
   void remove_past_end();
   // Gives up the space of the last file, and says whether it had any.
   bool empty_last();
+  // Lets the last file be written, by adding an empty one. Fails if there is no room for its name.
+  bool add_empty();
 
  private:
   [[nodiscard]] std::string take_spare();

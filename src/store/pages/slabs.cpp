@@ -145,6 +145,14 @@ void Slabs::release(Location location) {
   ++released_since_ranking_;
 }
 
+void Slabs::expect_loss(Location location, std::uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  const std::uint64_t index = location.offset() / slab_bytes_;
+  if (index >= slabs_.size()) return;  // The image has moved, and the file has shrunk.
+  Slab& slab = slabs_[index];
+  slab.expected_loss = std::min<std::uint64_t>(slab.expected_loss + bytes, slab.live);
+}
+
 void Slabs::bury_if_empty(Index slab) {
   if (slabs_[slab].live != 0 || slabs_[slab].state == State::open) return;
   slabs_[slab].state = State::dead;
@@ -181,12 +189,20 @@ void Slabs::end_growing(std::uint64_t file_bytes) {
   --growing_;
 }
 
-bool Slabs::mostly_free() const { return free_.size() > slabs_.size() / 4 + 2 * slack_slabs; }
+void Slabs::keep_at_most(std::optional<std::size_t> free_slabs) {
+  const std::lock_guard lock(mutex_);
+  most_kept_ = free_slabs;
+}
+
+bool Slabs::has_surplus() const {
+  return free_.size() > slabs_.size() / 4 + 2 * slack_slabs ||
+         (most_kept_ && free_.size() > *most_kept_);
+}
 
 std::optional<std::uint64_t> Slabs::begin_shrinking() {
   const std::lock_guard lock(mutex_);
   if (growing_ > 0 || shrinking_) return std::nullopt;
-  for (int left = slabs_per_shrink; left > 0 && mostly_free() && slabs_.back().state == State::free;
+  for (int left = slabs_per_shrink; left > 0 && has_surplus() && slabs_.back().state == State::free;
        --left) {
     slabs_.pop_back();
     free_.erase(static_cast<Index>(slabs_.size()));
@@ -235,6 +251,7 @@ void Slabs::forget_peak(double share) {
 
 std::optional<Slabs::Index> Slabs::pick_victim(bool eager) {
   const std::lock_guard lock(mutex_);
+  if (const auto last = most_kept_ ? pick_from_end() : std::nullopt) return compacting_ = last;
   if (eager || in_use(dead_slabs_ + slack_slabs) > peak_ * space_target) {
     while (!victims_.empty() && !worth_compacting(victims_.back())) victims_.pop_back();
     if (victims_.empty() && released_since_ranking_ > 0) rank_victims();
@@ -247,8 +264,9 @@ std::optional<Slabs::Index> Slabs::pick_any_victim(std::uint64_t least_loss) {
   const std::lock_guard lock(mutex_);
   compacting_.reset();
   for (Index index = 0; const Slab& slab : slabs_) {
-    if (slab.state == State::closed && slab.filled - slab.live > least_loss) {
-      least_loss = slab.filled - slab.live;
+    const std::uint64_t loss = slab.filled - slab.live + slab.expected_loss;
+    if (slab.state == State::closed && loss > least_loss) {
+      least_loss = loss;
       compacting_ = index;
     }
     ++index;
@@ -256,10 +274,22 @@ std::optional<Slabs::Index> Slabs::pick_any_victim(std::uint64_t least_loss) {
   return compacting_;
 }
 
-// Images at the end of a file that is largely free keep it from shrinking.
+std::optional<Slabs::Index> Slabs::pick_set_aside() {
+  const std::lock_guard lock(mutex_);
+  for (std::size_t left = slabs_.size(); left > 0; --left) {
+    last_retried_ = static_cast<Index>((last_retried_ + 1) % slabs_.size());
+    if (slabs_[last_retried_].state == State::set_aside) return compacting_ = last_retried_;
+  }
+  return std::nullopt;
+}
+
+// Images at the end of a file that has slabs to give up keep it from shrinking.
 std::optional<Slabs::Index> Slabs::pick_from_end() {
-  if (free_.size() <= slabs_.size() / 3 + 2 * slack_slabs) return std::nullopt;
-  const std::size_t boundary = slabs_.size() * 3 / 4;
+  std::size_t boundary = slabs_.size() * 3 / 4;
+  if (free_.size() <= slabs_.size() / 3 + 2 * slack_slabs) {
+    if (!most_kept_ || free_.size() <= *most_kept_) return std::nullopt;
+    boundary = slabs_.size() - std::min<std::size_t>(free_.size() - *most_kept_, slabs_per_shrink);
+  }
   for (auto& rooms : open_) {
     std::erase_if(rooms, [&](const Room& room) {
       if (room.first >= boundary) close(room);
@@ -280,7 +310,7 @@ std::optional<std::vector<PageId>> Slabs::pages_in(Index slab) const {
 
 void Slabs::finish_compacting() {
   const std::lock_guard lock(mutex_);
-  if (compacting_) slabs_[*compacting_].state = State::immovable;
+  if (compacting_) slabs_[*compacting_].state = State::set_aside;
 }
 
 std::optional<Slabs::Index> Slabs::next_in_use(Index from) const {

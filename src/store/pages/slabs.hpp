@@ -44,6 +44,9 @@ class Slabs {
   // Free slabs that folding leaves alone, so that room can be made though the file cannot grow.
   static constexpr Index reserve = 6;
 
+  // What compaction cannot do without.
+  static constexpr Index least_reserve = 1;
+
   // For up to `most_listed` slabs it remembers which pages were written there.
   Slabs(std::uint64_t slab_bytes, std::uint64_t file_bytes, std::size_t most_listed);
   // During recovery: counts each image of the checkpoint, then sorts the slabs.
@@ -59,6 +62,8 @@ class Slabs {
   void retain(Location location);
   // Notes that nothing in memory refers to the image any more.
   void release(Location location);
+  // Notes that an image would be this much smaller if its redo were folded.
+  void expect_loss(Location location, std::uint64_t bytes);
 
   [[nodiscard]] std::vector<Index> take_dead();
   void free(const std::vector<Index>& dead);
@@ -69,27 +74,34 @@ class Slabs {
   [[nodiscard]] std::optional<std::uint64_t> begin_shrinking();
   void end_shrinking();
 
+  // While this is set, the file gives up all its free slabs but so many, and not only if it is
+  // mostly free.
+  void keep_at_most(std::optional<std::size_t> free_slabs);
+
   // Whether slabs are freed so slowly that the file would outgrow the most that has been live.
   [[nodiscard]] bool overgrown() const;
   // Lowers the peak by this share of its lead over the live bytes.
   void forget_peak(double share);
   // A closed slab whose images are worth moving, if there is one. `eager` lowers the bar.
   [[nodiscard]] std::optional<Index> pick_victim(bool eager);
-  // The closed slab that has lost most, if that is more than `least_loss` bytes.
+  // The closed slab that has lost most or is expected to, if that is more than `least_loss` bytes.
   [[nodiscard]] std::optional<Index> pick_any_victim(std::uint64_t least_loss);
+  // Each slab that is set aside, in turn. The other two pass these over.
+  [[nodiscard]] std::optional<Index> pick_set_aside();
   // The pages that were written to a slab, if that is remembered.
   [[nodiscard]] std::optional<std::vector<PageId>> pages_in(Index slab) const;
-  // After the victim's images have moved. If one was unreadable, it is not picked again.
+  // After the victim's images have moved. If one was unreadable, the slab is set aside.
   void finish_compacting();
   [[nodiscard]] std::optional<Index> next_in_use(Index from) const;
   [[nodiscard]] Usage usage() const;
   [[nodiscard]] std::uint64_t slab_bytes() const { return slab_bytes_; }
 
  private:
-  enum class State : std::uint8_t { free, open, closed, immovable, dead };
+  enum class State : std::uint8_t { free, open, closed, set_aside, immovable, dead };
   struct Slab {
     std::uint32_t live = 0;
     std::uint32_t filled = 0;  // The most that `live` has been.
+    std::uint32_t expected_loss = 0;
     State state = State::free;
   };
 
@@ -103,7 +115,7 @@ class Slabs {
   void bury_if_empty(Index slab);
   void rank_victims();
   [[nodiscard]] bool worth_compacting(Index index) const;
-  [[nodiscard]] bool mostly_free() const;
+  [[nodiscard]] bool has_surplus() const;
   [[nodiscard]] std::optional<Index> pick_from_end();
 
   const std::uint64_t slab_bytes_;
@@ -116,6 +128,8 @@ class Slabs {
   std::vector<Index> newly_dead_;
   std::vector<Index> victims_;       // The emptiest last.
   std::optional<Index> compacting_;  // Until it dies.
+  std::optional<std::size_t> most_kept_;
+  Index last_retried_ = 0;
   std::uint64_t live_bytes_ = 0;
   double peak_ = 0;  // Of the live bytes.
   // For the slabs in use. It falls only as the file shrinks, and stays above compaction's aim.

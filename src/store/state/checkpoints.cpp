@@ -149,8 +149,18 @@ bool Checkpoints::reserve(std::uint64_t bytes) {
       if (file->size() < bytes && file->reserve(bytes)) file->force();
     }
   }
-  room_ = std::min(journal->size(), spare->size());
+  journal_size_ = journal->size();
+  room_ = std::min(journal_size_.load(), spare->size());
   return room_ >= bytes;
+}
+
+void Checkpoints::reserve_for_changes(std::uint64_t bytes) {
+  const Root current = root();
+  const auto journal = open_existing(disk_, journal_name(current.journal));
+  const std::uint64_t size = current.journal_bytes + bytes;
+  if (size <= journal->size() + disk_.free_bytes(state_folder) && journal->reserve(size))
+    journal->force();
+  journal_size_ = journal->size();
 }
 
 std::uint64_t Checkpoints::whole_size() const {

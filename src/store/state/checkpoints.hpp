@@ -35,10 +35,16 @@ class Checkpoints {
 
   // Grows both files to `bytes`, or says that there is no room.
   bool reserve(std::uint64_t bytes);
+  // Gives the journal alone room for this much more than it holds, if the disk has that.
+  void reserve_for_changes(std::uint64_t bytes);
 
   [[nodiscard]] Root root() const;
   // The size of the smaller file, once reserve() has been called.
   [[nodiscard]] std::uint64_t room() const { return room_; }
+  // What the journal's file has left, as of then too.
+  [[nodiscard]] std::uint64_t room_for_changes() const {
+    return excess(journal_size_, root().journal_bytes);
+  }
   // The most that a whole checkpoint would take now.
   [[nodiscard]] std::uint64_t whole_size() const;
   // What a page of an extent that has no rows yet adds to that.
@@ -69,6 +75,7 @@ class Checkpoints {
   std::size_t epochs_ = 0;
 
   std::atomic<std::uint64_t> room_ = 0;
+  std::atomic<std::uint64_t> journal_size_ = 0;
   std::uint64_t whole_bytes_ = 0;  // About the size of the journal's first checkpoint.
 };
 
