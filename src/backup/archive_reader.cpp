@@ -123,11 +123,14 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
     }
   }
   check_end(reader ? &*reader : nullptr, reached);
-  if (needs_end && !has_end_file_) {
-    throw Corrupt(fmt::format(
-        "{} is missing, so the archive may have been cut short after commit {}. Use a whole copy",
-        (folder_.path() / archive_end_name).string(), reached.number));
-  }
+  if (needs_end) require_end_file(reached.number);
+}
+
+void ArchiveReader::require_end_file(CommitNumber reached) const {
+  if (has_end_file_) return;
+  throw Corrupt(fmt::format(
+      "{} is missing, so the archive may have been cut short after commit {}. Use a whole copy",
+      (folder_.path() / archive_end_name).string(), reached));
 }
 
 // The gap lies before the last of the files.

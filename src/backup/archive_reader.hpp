@@ -43,6 +43,7 @@ class ArchiveReader {
                                CommitNumber through) const;
   // `last` has read the newest file, unless that was torn before its first record.
   void check_end(const ArchiveFileReader* last, CommitId reached) const;
+  void require_end_file(CommitNumber reached) const;
   [[nodiscard]] std::string path_of(CommitNumber file) const;
 
   Directory folder_;
