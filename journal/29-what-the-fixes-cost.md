@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each file in `bugs/` has its own fix's cost. This is the sum, for the main job. Only the last table has the second force
+Each file in `bugs/` has its own fix's cost. This is the sum, for the main job. Only the last section has the second force
 of each commit (W11).
 
 Both builds ran in turn, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else:
@@ -34,16 +34,28 @@ This is the price of E51: a commit waits for two forces of the archive. The peak
 In the same series, `storm` had an edit p99 of 4.19, 4.98 and 520 against 4.00, 4.46 and 1,208. The host withheld CPUs
 during the third pair.
 
-## With the second force, 20 million objects
+## With the second force
 
-The same command, in turn, on the development machine while it was otherwise idle.
+The same command and machine, in turn, on 20 million objects.
 
-| | `1af5ea3` | `ba2ce5b` |
+| | `1af5ea3` | `c372057` |
 |---|---|---|
-| Edit p50 | 1.15, 1.28, 1.18 | 1.51, 2.03, 1.67 |
-| Edit p99 | 3.93, 4.33, 3.21 | 4.06, 7.21, 4.59 |
-| Server CPU for each transaction, µs | 67.0, 73.2, 68.1 | 66.9, 74.4, 65.1 |
+| Edit p50 | 1.41, 1.25, 1.25 | 2.23, 2.16, 2.10 |
+| Edit p99 | 3.67, 2.75, 2.88 | 4.98, 4.98, 4.85 |
+| Cached view p99 | 0.43, 0.38, 0.39 | 0.44, 0.43, 0.42 |
+| Server CPU for each transaction, µs | 72.4, 66.7, 66.0 | 73.3, 72.9, 72.5 |
+| Client CPU, µs | 155, 146, 148 | 158, 157, 155 |
 
-With an archive, three runs of `ba2ce5b` alone gave a p50 of 38, 6.4 and 5.8, and a p99 of 1,376, 25 and 12. Nothing failed.
-The first came just after 10 GB had been deleted on that disk, which may or may not explain it. The disk that is held to
-500 writes a second was not run again. [H5](bugs/H5-checks-starve.md) has a database larger than memory.
+So in all an edit takes about 70% longer, at the median and at p99.
+
+| Edit p50, p99, max | `1af5ea3` | Later | Which |
+|---|---|---|---|
+| With an archive, 5 million objects, two runs of 20 s on one server | 1.3, 6.0, 72; 1.3, 5.8, 71 | 7.9, 17, 71; 7.7, 17, 83 | `6ced341` |
+| 500 writes and 200 MB a second for the server, one run of 120 s | 5.9, 49, 214 | 7.6, 75, 352 | `40e2654` |
+| The same cap for the whole device, one run of 120 s | 29, 11,000, 27,000 | 176, 54,000, 95,000 | `6ced341` |
+
+[The last cap](../docs/performance.md#on-a-capped-disk) also counts the file system's journal, which each forced rename writes. Under it
+`1af5ea3` fell behind for 74 s and caught up. `6ced341` never caught up, and 7.5% of its edits failed or were unfinished. It forced 24-41 groups
+a second, where the hottest object alone needs 23 turns. The second force is the likely cause, but was not timed alone.
+
+Headroom was not measured again. [Q7](bugs/Q7-stalls-and-lost-sessions.md) has stalls, and [H5](bugs/H5-checks-starve.md) a database larger than memory.

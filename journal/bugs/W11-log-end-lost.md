@@ -28,4 +28,4 @@ without the record. Both first cases were rerun on the real programs, and exit w
 **Cost.** Each group waits for a second force, and a stalled disk of `state` holds commits up at once. On ext4 in a
 busy virtual machine, a forced write took 0.17 ms at the median and a forced rename 0.25 ms. At 1,000 edits a second,
 three pairs of runs of 6 s had medians of 2.5, 3.1 and 11.0 ms before, and 3.4, 8.0 and 12.6 ms after; other work
-on the machine varied widely. At peak, an edit's median went from about 1.45 to 1.7 ms ([the figures](../29-what-the-fixes-cost.md)).
+on the machine varied widely. At peak, an edit's median went from about 1.45 to 2.2 ms, with the other fixes of that span ([the figures](../29-what-the-fixes-cost.md)).
