@@ -19,3 +19,5 @@ Skipping damage while reading: the bad record may be a grant of ids, and the nex
 backup, so that its bad sector is still in a file that the restore needs.
 
 **Cost.** One file and four forces for each backup, which waits up to 3 s for them. `NoteBackup` has a third stage.
+
+**Still open.** The slow archive: `Known.AC3*`. One stall did not show it. The archive must also have over 8 MiB to catch up.

@@ -13,3 +13,5 @@
 **Tests.** `ArchiveFiles.AC4*` and `Archive.AC4*`. The first script holds.
 
 **Cost.** Restoring an archive that has lost only `end` needs `--until`.
+
+**Still open.** A copy that lacks only `accounts` still verifies, and its restore undoes a revocation: `Known.AC4*`.

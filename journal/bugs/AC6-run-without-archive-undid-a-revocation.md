@@ -14,3 +14,5 @@ are silent until a run has it.
 **Test.** `Credentials.AC6*`. The first script holds.
 
 **Cost.** To stop archiving for good, the operator removes that file.
+
+**Still open.** That case, which AN1 found again: `Known.AC4*`.

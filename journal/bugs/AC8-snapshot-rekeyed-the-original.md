@@ -16,3 +16,5 @@ told from the original (W7). Its change holds until the original next starts.
 **Tests.** `Credentials.AC8*` and `OldArchive.RefusesAnOlderCopyThatHasPassedItsEnd`. The first script holds.
 
 **Cost.** None.
+
+**Still open.** The snapshot on another machine: `Known.AC4*`.

@@ -21,3 +21,5 @@ than the log can lend, space must still be freed by hand.
 
 **Suspected since, and not shown.** That a copy whose last file was cut to nothing would pass for a lent segment, and lose
 commits. In 26 such copies of crashed folders, each either had the last commit or was refused.
+
+**Still open.** `state` on a full disk of its own: `Known.AD5*`.

@@ -17,3 +17,5 @@ the command.
 fix, and holds.
 
 **Cost.** `--erase` reads the database once more.
+
+**Still open.** The chunks that `drop_file` leaves: `Known.AF2*`.

@@ -16,3 +16,5 @@ first script failed before the fix, and holds.
 
 **Cost.** A small write for each file and each force. The list is not forced, so after a power cut the folder may still
 be refused, as it is on a file system without locks.
+
+**Still open.** The power cut, which a copy of an ext4 image shows: `Known.AF6*`.
