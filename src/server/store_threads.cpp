@@ -13,6 +13,8 @@ namespace {
 constexpr int maintainers = 4;
 // They give way to the log, but not so far that they starve while holding a lock.
 constexpr int maintainer_niceness = 8;
+// Twice as many as the store lets one commit keep.
+constexpr int readers = 8;
 constexpr auto maintainer_rest = std::chrono::milliseconds(10);
 constexpr std::uint64_t steps_per_report = 64;
 
@@ -30,6 +32,7 @@ StoreThreads::StoreThreads(Store& store, Signal& flush_wanted, CoreRunner& core,
   start("strake-log", &StoreThreads::force);
   start("strake-index", &StoreThreads::index_when_asked);
   for (int i = 0; i < maintainers; ++i) start("strake-clean", &StoreThreads::maintain);
+  for (int i = 0; i < readers; ++i) start("strake-fetch", &StoreThreads::read_for_commits);
 }
 
 StoreThreads::~StoreThreads() {
@@ -80,8 +83,17 @@ void StoreThreads::cap_log() {
 void StoreThreads::maintain() {
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + maintainer_niceness);
   for (std::uint64_t steps = 0; !stopping_ && !alarm_.sounded(); ++steps) {
-    if (!store_.maintain()) std::this_thread::sleep_for(maintainer_rest);
+    if (!store_.clean()) std::this_thread::sleep_for(maintainer_rest);
     if (steps % steps_per_report == 0) log_damage();
+  }
+}
+
+void StoreThreads::read_for_commits() {
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + maintainer_niceness);
+  while (!stopping_ && !alarm_.sounded()) {
+    if (store_.read_for_commits()) continue;
+    const std::scoped_lock lock(resting_);
+    if (!stopping_) std::this_thread::sleep_for(maintainer_rest / maintainers);
   }
 }
 

@@ -8,8 +8,8 @@
 
 namespace strake::server {
 
-// The threads that the store lacks: one forces the log, one indexes it, and others clean and
-// checkpoint.
+// The threads that the store lacks: one forces the log, one indexes it, some clean and
+// checkpoint, and others read the pages that commits wait for.
 class StoreThreads {
  public:
   StoreThreads(Store& store, Signal& flush_wanted, CoreRunner& core, Vitals& vitals, Alarm& alarm,
@@ -25,6 +25,7 @@ class StoreThreads {
   void index();
   void cap_log();
   void maintain();
+  void read_for_commits();
   void log_damage();
 
   Store& store_;
@@ -34,6 +35,7 @@ class StoreThreads {
   Alarm& alarm_;
   Signal index_wanted_;
   std::mutex indexing_;  // Keeps the forced states in order on their way to the core.
+  std::mutex resting_;   // Idle readers take turns to look for work.
   std::mutex logging_;   // Guards the next.
   std::string logged_damage_;
   std::atomic<bool> stopping_ = false;

@@ -26,7 +26,7 @@ Contents::Contents(Disk& disk, const Root& root, const Segments& segments,
 
 void Contents::apply(Group& group, bool serving) {
   Backlog::Entry entry;
-  reassembler_.read(group, [&]<class Item>(const Item& item) {
+  const std::uint64_t copied = reassembler_.read(group, [&]<class Item>(const Item& item) {
     if constexpr (std::is_same_v<Item, Reassembled>) {
       commit(item, entry, serving);
     } else {
@@ -36,7 +36,8 @@ void Contents::apply(Group& group, bool serving) {
 
   entry.after = {last_commit_, reassembler_.resume(group.end)};
   const std::uint64_t unfinished = reassembler_.unfinished_bytes();
-  entry.weight += group.bytes.size() + unfinished_bytes_ - unfinished;
+  entry.weight += group.bytes.size() + unfinished_bytes_ + copied - unfinished;
+  entry.large_weight += copied;
   // The cleaner may fold whatever is in the backlog, so a snapshot must never be taken before it.
   if (serving) publish();
   backlog.add(entry);

@@ -72,8 +72,7 @@ bool Maintenance::do_jobs(bool eager) {
   space_.survey(excess(old, options_.old_version_bytes_when_short()));
   share_memory();
 
-  Tally tally{.progressed = contents_.builder.refresh_postponed()};
-  tally.progressed |= contents_.page_limit.run_trials();
+  Tally tally;
   checkpointing_.take([&] { return record_log_end(); });
   disk_.restore_room_for_overwrites();
   if (disk_.overwrites_lack_room()) return tally.progressed;  // Any write would take more.

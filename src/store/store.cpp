@@ -477,7 +477,19 @@ void Store::close() {
   });
 }
 
+bool Store::read_for_commits() {
+  return state_->unless_failed([&] {
+    const bool refreshed = state_->contents.builder.refresh_postponed();
+    return state_->contents.page_limit.run_trials() || refreshed;
+  });
+}
+
 bool Store::maintain() {
+  const bool has_read = read_for_commits();
+  return clean() || has_read;
+}
+
+bool Store::clean() {
   return state_->unless_failed([&] { return state_->maintenance.step(); });
 }
 

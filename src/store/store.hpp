@@ -124,7 +124,7 @@ class Store {
   // Whether leading parts of this size make a transaction one that others are admitted past.
   [[nodiscard]] bool is_large(std::uint64_t leading_bytes) const;
   // Whether what the part writes could be read. It may have to read a page first, which it leaves
-  // to maintain(). So it is best asked early, and again before admit().
+  // to read_for_commits(). So it is best asked early, and again before admit().
   [[nodiscard]] Admission vouch_for(const Redo& part, Vouchers& vouchers);
   // The part's pages that admit() waits to have measured. Any commit to one begins that anew.
   [[nodiscard]] std::vector<PageId> unmeasured(const Redo& part);
@@ -153,6 +153,11 @@ class Store {
   void close();
   // Does one bounded step of cleaning, compaction or checkpointing, and says whether it found
   // any. After it throws, stop the server.
+  bool clean();
+  // Likewise, makes some of the reads that commits wait for. These may be slow, so they are best
+  // kept off the threads that clean, which every commit needs.
+  bool read_for_commits();
+  // A step of each.
   bool maintain();
   // Maintenance suits the size and pace of its writes to this.
   void note_disk(DiskState state);

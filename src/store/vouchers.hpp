@@ -19,6 +19,9 @@ using Voucher = std::shared_ptr<std::atomic<Finding>>;
 
 // The reads that the store makes for one commit, of pages that it lacks in memory. The cache might
 // not keep those. They end with that commit, since a page may rot before the next.
-using Vouchers = HashMap<PageId, Voucher>;
+struct Vouchers {
+  HashMap<PageId, Voucher> of_pages;
+  std::uint64_t queue = 0;  // Where its reads take their turns, once it has ordered any.
+};
 
 }  // namespace strake

@@ -10,7 +10,8 @@ using protocol::Cause;
 // The page of p is too large to stay in the server's memory.
 class ColdPage : public Stage {
  protected:
-  explicit ColdPage(Serial chunks = 8) : Stage({.maintainers = 2}) {
+  explicit ColdPage(Serial chunks = 8, const ServerOptions& options = {.maintainers = 2})
+      : Stage(options) {
     for (Serial i = 0; i < chunks; ++i) {
       EXPECT_EQ(commit(editor, put(nth(i), chunk)), std::nullopt);
       neighbour.send(protocol::Ping{});
@@ -92,6 +93,31 @@ TEST_F(ColdPage, AA3NorByItsOwnOnceThePageIsFoundDamaged) {
 TEST_F(ColdPage, AA7ASlowReadHoldsUpNoOtherCommit) {
   EXPECT_TRUE(commits_aside(patch()));
   EXPECT_EQ(truth(p), "!" + chunk.substr(1));
+}
+
+class ColdPageAndReader : public ColdPage {
+ protected:
+  ColdPageAndReader() : ColdPage(8, {.maintainers = 1, .readers = 1}) {}
+};
+
+TEST_F(ColdPageAndReader, AL2CleaningGoesOnWhileEveryReaderWaits) {
+  bool stalled = false;
+  stall_disk([&](const SimDisk::Operation& operation) {
+    return operation.kind == SimDisk::Operation::Kind::read && operation.name == "pages/images" &&
+           !std::exchange(stalled, true);
+  });
+  auto waiting = a.start([&] { return commit(editor, patch()); });
+  pass(500ms);
+  // Many times what the log and the backlog have room for.
+  auto edits = b.start([&] {
+    for (int i = 0; i < 20; ++i) ASSERT_EQ(commit(neighbour, put(r, chunk)), std::nullopt);
+  });
+  for (int i = 0; i < 20 && !edits.done_within(500ms); ++i) editor.send(protocol::Ping{});
+  EXPECT_TRUE(edits.done());
+  EXPECT_FALSE(waiting.done());
+  resume_disk();
+  edits.get();
+  EXPECT_EQ(waiting.get(), std::nullopt);
 }
 
 // A chunk is then tried on the page, before it is admitted.

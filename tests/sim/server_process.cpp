@@ -86,6 +86,7 @@ void ServerProcess::recover(Disk& disk) {
   arm_timer();
   thread([this] { write_log(); });
   for (Duration& last_step : last_steps_) thread([this, &last_step] { maintain(last_step); });
+  for (unsigned i = 0; i < options_.readers; ++i) thread([this] { read_for_commits(); });
 }
 
 void ServerProcess::flush() {
@@ -130,10 +131,14 @@ void ServerProcess::maintain(Duration& last_step) {
     const Duration began = scheduler_.now();
     constexpr std::array states{DiskState::quick, DiskState::slow, DiskState::saturated};
     store_->note_disk(states.at((store_->epochs().back().id + began / 5s) % states.size()));
-    const bool found_work = store_->maintain();
+    const bool found_work = options_.readers > 0 ? store_->clean() : store_->maintain();
     last_step = began;
     rest(found_work ? latency() : scheduler_.dice().scale(interval / 2, interval));
   }
+}
+
+void ServerProcess::read_for_commits() {
+  while (true) rest(store_->read_for_commits() ? latency() : options_.maintenance_interval);
 }
 
 bool ServerProcess::maintained_since(Duration time) const {

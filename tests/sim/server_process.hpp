@@ -11,6 +11,7 @@ struct ServerOptions {
   core::Settings core{.signing_key = "simulated"};
   StoreOptions store = StoreOptions::tiny();
   unsigned maintainers = 1;
+  unsigned readers = 0;                   // For commits. If there are none, the maintainers read.
   Duration maintenance_interval = 100ms;  // The longest rest after a step that found no work.
   Duration thread_latency = 10us;         // The longest that work waits to change threads.
   Duration longest_indexing = 10us;  // From a force to its indexing, and from that to the core.
@@ -72,6 +73,7 @@ class ServerProcess final : public core::Host, public std::enable_shared_from_th
   void write_log();
   void index();
   void maintain(Duration& last_step);
+  void read_for_commits();
   void receive(core::ConnectionId id, const Packet& packet);
   void take_frame(core::ConnectionId id, Socket& socket, Bytes frame);
   void start_sending(Socket& socket);

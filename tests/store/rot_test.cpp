@@ -98,7 +98,7 @@ TEST_F(StoreBadImage, W5APatchIsNotVouchedFor) {
   EXPECT_EQ(rig.store->vouch_for(patch, vouchers), Admission::page_damaged);
 
   set_bad(false);
-  vouchers.clear();
+  vouchers = {};
   EXPECT_EQ(rig.store->vouch_for(patch, vouchers), Admission::page_awaited);
   rig.store->maintain();
   EXPECT_EQ(rig.store->vouch_for(patch, vouchers), Admission::granted);

@@ -3,6 +3,7 @@
 
 #include "base/codec.hpp"
 #include "base/containers.hpp"
+#include "model/limits.hpp"
 #include "store/log/records.hpp"
 
 namespace strake::storage {
@@ -11,7 +12,7 @@ namespace strake::storage {
 struct Reassembled {
   struct Part {
     Redo redo;
-    Buffer logged;  // The same bytes, within their group's.
+    Buffer logged;  // The same bytes, within their group's unless they are a copy.
     std::uint64_t address = 0;
   };
 
@@ -24,9 +25,11 @@ struct Reassembled {
 class Reassembler {
  public:
   // Takes the group's redo, and calls `visit` with each Reassembled, ExtentRecord and EpochRecord.
-  // Each PartRecord is left with redo that lies in the group's bytes.
+  // Each PartRecord is left with the redo that is kept here. Returns how many bytes of that it has
+  // copied out of the group.
   template <class Visit>
-  void read(Group& group, Visit visit) {
+  std::uint64_t read(Group& group, Visit visit) {
+    std::uint64_t copied = 0;
     std::uint64_t end = group_header + encoded_size(std::vector<LogRecord>());
     for (LogRecord& record : group.records) {
       end += encoded_size(record);
@@ -38,6 +41,10 @@ class Reassembler {
       if (auto* part = std::get_if<PartRecord>(&record)) {
         const auto found = unfinished_.try_emplace(part->id, Unfinished{group.begin}).first;
         Reassembled::Part& taken = found->second.parts.emplace_back(take(part->redo));
+        if (would_keep_too_much(found->second, taken)) {
+          taken.logged = Buffer::copy(taken.logged.bytes());
+          copied += taken.logged.size();
+        }
         if (taken.redo.encoded().data() != taken.logged.data()) {
           taken.redo = Redo::parse(taken.logged);
         }
@@ -55,6 +62,7 @@ class Reassembler {
         visit(std::get<EpochRecord>(record));
       }
     }
+    return copied;
   }
 
   [[nodiscard]] std::uint64_t unfinished_bytes() const {
@@ -78,6 +86,15 @@ class Reassembler {
     LogPoint first_group;
     decltype(Reassembled::parts) parts;
   };
+
+  // A part keeps the log around it in memory until its transaction ends, however long ago that was
+  // folded. That is no loss for a short transaction, or where the log is mostly such parts.
+  [[nodiscard]] bool would_keep_too_much(const Unfinished& transaction,
+                                         const Reassembled::Part& newest) const {
+    if (transaction.parts.size() <= limits::small_commit / limits::redo_part) return false;
+    const std::uint64_t spanned = newest.address - transaction.first_group.address;
+    return spanned - spanned / 5 > unfinished_bytes();
+  }
 
   std::map<TransactionId, Unfinished> unfinished_;
 };

@@ -185,36 +185,15 @@ void PageBuilder::refresh(PageId id) {
   if (recipe->start) {
     index_.remember(cook(*recipe));
   } else {
-    postpone_refresh(id);
+    orders_.order(id, ReadOrders::refreshes);
   }
 }
 
-void PageBuilder::postpone_refresh(PageId id) { order_read(id); }
-
-Voucher PageBuilder::order_read(PageId id) {
-  const std::lock_guard lock(mutex_);
-  Voucher& voucher = postponed_[id];
-  if (!voucher) voucher = std::make_shared<std::atomic<Finding>>(Finding::none_yet);
-  return voucher;
-}
-
-std::map<PageId, Voucher> PageBuilder::begin_reads() {
-  constexpr std::size_t pages_per_step = 32;
-  std::map<PageId, Voucher> begun;
-  const std::lock_guard lock(mutex_);
-  auto next = postponed_.upper_bound(last_begun_);
-  for (auto left = postponed_.size(); left > 0 && begun.size() < pages_per_step; --left) {
-    if (next == postponed_.end()) next = postponed_.begin();
-    const auto page = next++;
-    if (!reading_.insert(page->first).second) continue;
-    last_begun_ = page->first;
-    begun.insert(postponed_.extract(page));
-  }
-  return begun;
-}
+void PageBuilder::postpone_refresh(PageId id) { orders_.order(id, ReadOrders::measurements); }
 
 bool PageBuilder::refresh_postponed() {
-  const std::map<PageId, Voucher> pages = begin_reads();
+  const ReadOrders::Batch batch = orders_.begin();
+  const std::map<PageId, Voucher>& pages = batch.pages;
   if (pages.empty()) return false;
   std::vector<Recipe> recipes;
   std::set<PageId> listed;
@@ -228,18 +207,15 @@ bool PageBuilder::refresh_postponed() {
     const Finding if_whole = listed.contains(image.id) ? Finding::healed : Finding::whole;
     *pages.at(image.id) = image.page.whole() ? if_whole : Finding::damaged;
   }
-  const std::lock_guard lock(mutex_);
-  for (const auto& [id, voucher] : pages) {
-    reading_.erase(id);
-    if (*voucher == Finding::none_yet) *voucher = Finding::replaced;
-  }
+  orders_.end(batch);
   return true;
 }
 
 Admission PageBuilder::vouch_for(PageId id, Vouchers& vouchers) {
   if (index_.in_memory(id)) return Admission::granted;
-  Voucher& voucher = vouchers[id];
-  if (!voucher || *voucher == Finding::replaced) voucher = order_read(id);
+  if (vouchers.queue == 0) vouchers.queue = orders_.new_queue();
+  Voucher& voucher = vouchers.of_pages[id];
+  if (!voucher || *voucher == Finding::replaced) voucher = orders_.order(id, vouchers.queue);
   const Finding finding = *voucher;
   if (finding == Finding::none_yet || finding == Finding::replaced) return Admission::page_awaited;
   const bool damaged =

@@ -1,8 +1,6 @@
 #pragma once
-#include <map>
-#include <set>
-
 #include "store/pages/page_index.hpp"
+#include "store/pages/read_orders.hpp"
 
 namespace strake::storage {
 
@@ -28,6 +26,7 @@ class PageBuilder {
   // Builds a page's newest version, so that the index learns its size and readers find it ready.
   // Never waits for the disk: what needs that is left for refresh_postponed().
   void refresh(PageId id);
+  // The same, for a commit that waits to have the page measured.
   void postpone_refresh(PageId id);
   bool refresh_postponed();
   // Whether the page's newest version is in memory, or has been read whole for this commit and not
@@ -49,19 +48,12 @@ class PageBuilder {
   // As much of the page as can be had now that its damaged image has been tried again.
   [[nodiscard]] Page try_to_mend(PageId id, Page page);
   [[nodiscard]] std::optional<Recipe> newest_recipe(PageId id);
-  // Says what a read that has yet to begin will show.
-  Voucher order_read(PageId id);
-  // Pages take turns, and one that is being read waits, so that a slow read keeps only one thread.
-  [[nodiscard]] std::map<PageId, Voucher> begin_reads();
 
   PageIndex& index_;
   PageFile& file_;
   const KeptLog& log_;
   const FileOf file_of_;
-  std::mutex mutex_;  // Guards the next three.
-  std::map<PageId, Voucher> postponed_;
-  std::set<PageId> reading_;
-  PageId last_begun_ = 0;
+  ReadOrders orders_;
 };
 
 }  // namespace strake::storage

@@ -1,0 +1,51 @@
+#pragma once
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "store/vouchers.hpp"
+
+namespace strake::storage {
+
+// The pages that wait to be read, in a queue for each commit. Queues take turns, and so do the
+// pages of each. Slow reads keep few threads: one for a page, and four for a queue. Thread-safe.
+class ReadOrders {
+ public:
+  using QueueId = std::uint64_t;
+  // For pages that no commit waits for, and for those that any waits to have measured.
+  static constexpr QueueId refreshes = 1;
+  static constexpr QueueId measurements = 2;
+
+  struct Batch {
+    std::map<PageId, Voucher> pages;
+    std::set<QueueId> queues;
+  };
+
+  [[nodiscard]] QueueId new_queue() { return ++last_queue_; }
+  // Says what a read that has yet to begin will show.
+  Voucher order(PageId id, QueueId queue);
+  // Each batch is to be ended, once it has been read.
+  [[nodiscard]] Batch begin();
+  void end(const Batch& batch);
+
+ private:
+  struct Queue {
+    std::set<PageId> pages;  // Some may have been begun for another queue.
+    PageId last_begun = 0;
+    unsigned batches = 0;  // Those that have yet to end.
+  };
+
+  [[nodiscard]] std::optional<PageId> take_next(Queue& queue);
+  // Says whether that added a page to the batch.
+  bool give_turn(QueueId id, Queue& queue, Batch& batch);
+
+  std::atomic<QueueId> last_queue_ = measurements;
+  std::mutex mutex_;  // Guards the rest.
+  std::map<PageId, Voucher> waiting_;
+  std::set<PageId> reading_;
+  std::map<QueueId, Queue> queues_;
+  QueueId last_turn_ = 0;
+};
+
+}  // namespace strake::storage
