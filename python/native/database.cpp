@@ -58,6 +58,7 @@ class Body {
     call.rejoin();
     call.end_if(&database_.closed());
     if (call.interrupted()) throw Raised();  // As it paused between runs, or reconnected.
+    if (closed_since_ && *closed_since_) refuse(Misuse("this update was closed: begin another"));
     const auto wrapper =
         database_.adopt(std::make_shared<Wrapper>(std::make_shared<Lent>(std::move(lent))));
     if constexpr (updating) id_ = wrapper->id;
@@ -78,6 +79,7 @@ class Body {
     } catch (const py::error_already_set& interruption) {
       call.end_with(interruption.value());
     }
+    if (updating) closed_since_ = wrapper->watch_for_close();
     if (result == nullptr || call.interrupted()) {
       if (id_) hide_inner_ids(call.interruption(), *id_);
       if (cancelled && !call.interrupted()) call.end_with(outcome_);
@@ -95,8 +97,7 @@ class Body {
                      : "this view was closed while it waited: begin another");
       }
     } catch (const Misuse& refusal) {
-      call.end_with(to_exception(refusal));
-      throw;
+      refuse(refusal);
     }
     if (updating) call.end_if(nullptr);  // From here on, Misuse would say that nothing was saved.
   }
@@ -106,6 +107,12 @@ class Body {
 
   // Stands for `outcome_` where the interpreter's lock may not be held.
   struct Raised : std::exception {};
+
+  // Ends the call too, or the library would rerun a transaction that has also failed.
+  [[noreturn]] static void refuse(const Misuse& refusal) {
+    Call::current().end_with(to_exception(refusal));
+    throw refusal;
+  }
 
   void hide_inner_ids(const py::object& interruption, const TransactionId& own) {
     outcome_ = as_doubt_within(own, outcome_);
@@ -117,7 +124,8 @@ class Body {
   PyDatabase& database_;
   py::handle function_;
   py::object outcome_;
-  std::optional<TransactionId> id_;  // Of an update's latest attempt.
+  std::optional<TransactionId> id_;           // Of an update's latest attempt.
+  std::shared_ptr<const bool> closed_since_;  // Whether the script closed that after its run.
 };
 
 std::shared_ptr<PyDatabase> connect(py::handle url, py::handle cache_bytes, py::handle timeout,

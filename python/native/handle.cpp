@@ -9,6 +9,7 @@ namespace strake::python {
 
 void Owner::close(bool hurry) {
   closed_ = true;
+  if (closed_again_) *closed_again_ = true;
   if (born_ != forks()) return;
   const auto dependents = std::exchange(dependents_, {});
   // All at once, since closing one may wait: no commit may begin without the claims that guard it.

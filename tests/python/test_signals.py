@@ -247,6 +247,25 @@ class Closing(ServerTest):
         self.assertRaises(strake.Misuse, self.connect(timeout=1e9).update, edit)
         self.assertEqual(len(runs), 1)
 
+    def test_ap1_nor_one_that_is_closed_between_runs(self):
+        def cancel(*_):
+            runs[0].close()
+            self.server.start()
+
+        def edit(tx):
+            runs.append(tx)
+            if len(runs) == 1:
+                self.server.kill()
+                self.assertRaises(strake.Unavailable, tx.read, self.bolt)
+                stack.enter_context(signal_at_first_wait(cancel))
+            tx.erase(self.bolt)
+
+        db, runs = self.connect(timeout=1e9), []
+        with contextlib.ExitStack() as stack:
+            self.assertRaises(strake.Misuse, db.update, edit)
+        self.assertEqual(len(runs), 1)
+        self.assertEqual(self.read(self.bolt), b"bolt")
+
     def test_ak1_a_handler_ends_a_functions_wait_for_a_session(self):
         connections = {way: self.connect(timeout=1e9) for way in ("view", "update")}
         open_views = [db.begin_view() for db in connections.values()]
