@@ -87,8 +87,8 @@ std::optional<Failure> Committer::refusal(const Transaction& transaction, const 
   return std::nullopt;
 }
 
-// S6. Room is taken back from uploads that have stalled, and from a session that has more than a
-// quarter of it. Others keep theirs, or large commits would keep aborting each other.
+// S6. Room is taken back from uploads that have stalled, and from a session whose several have more
+// than a quarter of it. Others keep theirs, or large commits would keep aborting each other.
 bool Committer::make_room(const Transaction& transaction, std::size_t bytes, Time now) {
   const std::size_t room = settings_.waiting_redo_bytes;
   const std::size_t leading = leading_bytes(transaction, bytes);
@@ -108,7 +108,7 @@ bool Committer::make_room(const Transaction& transaction, std::size_t bytes, Tim
   const std::size_t share = std::max(room / 4, uploaded.at(transaction.session));
   for (Transaction* upload : uploads) {
     std::size_t& total = uploaded.at(upload->session);
-    if (now <= upload->next_part_due && total <= share) continue;
+    if (now <= upload->next_part_due && total <= std::max(share, upload->redo_bytes)) continue;
     total -= upload->redo_bytes;
     transactions_.abort(*upload, {Cause::unavailable,
                                   "the server needed the room of this commit, which was slow to "

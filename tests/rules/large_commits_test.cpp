@@ -21,10 +21,10 @@ class Uploads : public Stage {
 
   Uploads() : Stage({.core = {.waiting_redo_bytes = room}, .store = {}}) {}
 
-  // Begins a commit that takes a quarter of the room.
-  void park(RawClient& client, protocol::Key key) {
+  // Begins a commit that takes so many bytes of the room.
+  void park(RawClient& client, protocol::Key key, std::size_t bytes = room / 4) {
     RedoBuilder redo;
-    const std::string text(room / 4 / objects.many.size() / 2 - 16, 'x');
+    const std::string text(bytes / objects.many.size() / 2 - 16, 'x');
     for (const ObjectId id : objects.many) {
       redo.put(id, Kind::plain, bytes_of(text));
       redo.put(ObjectId{fmt::underlying(id) + 1}, Kind::plain, bytes_of(text));
@@ -56,6 +56,13 @@ TEST_F(Uploads, U1KeepTheirRoomOnlyUntilTheyStall) {
   EXPECT_THROW(save(room / 8), Unavailable);
   pass(2s);
   EXPECT_NO_THROW(save(room / 8));
+}
+
+TEST_F(Uploads, AP2OneThatKeepsPaceIsNotAbortedForItsSize) {
+  std::deque<RawClient> clients;
+  for (int i = 0; i < 3; ++i) park(clients.emplace_back(world, std::to_string(i)), 1, room / 3);
+  EXPECT_THROW(save(room / 8), Unavailable);
+  EXPECT_EQ(cause_of(clients.front().ask(protocol::Commit{1, 1})), std::nullopt);
 }
 
 TEST_F(Uploads, AA1LeaveRoomForAnEditOfTwoParts) {
