@@ -20,7 +20,8 @@ set_target_properties(strake_shared PROPERTIES
   LINKER_LANGUAGE CXX
   LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib
   VERSION ${PROJECT_VERSION}
-  SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
+  # The oldest release whose programs run on this library without being linked again.
+  SOVERSION 0.1)
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/Strake)
 install(TARGETS strake_shared EXPORT Strake LIBRARY COMPONENT runtime NAMELINK_COMPONENT client)
@@ -29,7 +30,7 @@ install(EXPORT Strake NAMESPACE Strake:: FILE StrakeConfig.cmake
         DESTINATION ${package_folder} COMPONENT client)
 
 include(CMakePackageConfigHelpers)
-write_basic_package_version_file(StrakeConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(StrakeConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/StrakeConfigVersion.cmake
         DESTINATION ${package_folder} COMPONENT client)
 
