@@ -86,6 +86,8 @@ class Call {
   [[nodiscard]] PyObject* run_script(py::handle function, py::handle argument);
   // Runs signal handlers now and then. It has left, before and after.
   void mind_signals();
+  // Runs those that are pending, with the interpreter's lock.
+  void handle_signals();
   [[nodiscard]] bool interrupted() const { return static_cast<bool>(interruption_); }
   [[nodiscard]] const py::object& interruption() const { return interruption_; }
   // Makes this call, and no other, give up and raise the exception.
@@ -108,7 +110,6 @@ class Call {
   }
 
  private:
-  void handle_signals();
   void interrupt(const py::object& exception);
   [[noreturn]] void raise(const std::exception_ptr& error);
 

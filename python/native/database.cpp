@@ -57,11 +57,15 @@ class Body {
     Call& call = Call::current();
     call.rejoin();
     call.end_if(&database_.closed());
+    if (id_) call.handle_signals();          // One may be meant to prevent this rerun.
     if (call.interrupted()) throw Raised();  // As it paused between runs, or reconnected.
-    if (closed_since_ && *closed_since_) refuse(Misuse("this update was closed: begin another"));
+    if (updating && *closed_) refuse(Misuse("this update was closed: begin another"));
     const auto wrapper =
         database_.adopt(std::make_shared<Wrapper>(std::make_shared<Lent>(std::move(lent))));
-    if constexpr (updating) id_ = wrapper->id;
+    if constexpr (updating) {
+      id_ = wrapper->id;
+      wrapper->report_close_to(closed_);
+    }
     const py::object argument = py::cast(wrapper);
     PyObject* result = call.run_script(function_, argument);
     outcome_ = result != nullptr ? steal(result) : take_exception();
@@ -69,17 +73,16 @@ class Body {
     if (result == nullptr && PyErr_GivenExceptionMatches(outcome_.ptr(), PyExc_Exception) == 0) {
       call.end_with(outcome_);
     }
-    // The library would rerun one that has also failed, unless the call is ended. A view's function
-    // may close it when it has finished.
-    const bool cancelled =
-        database_.closed() || (updating ? wrapper->closed() : wrapper->closed_beneath_a_call());
+    // A view's function may close it when it has finished.
+    const bool view_closed = !updating && wrapper->closed_beneath_a_call();
     try {
       // No other thread may be using it when the library goes on.
-      wrapper->close(call.interrupted());
+      wrapper->end(call.interrupted());
     } catch (const py::error_already_set& interruption) {
       call.end_with(interruption.value());
     }
-    if (updating) closed_since_ = wrapper->watch_for_close();
+    // The library would rerun one that has also failed, unless the call is ended.
+    const bool cancelled = database_.closed() || (updating ? *closed_ : view_closed);
     if (result == nullptr || call.interrupted()) {
       if (id_) hide_inner_ids(call.interruption(), *id_);
       if (cancelled && !call.interrupted()) call.end_with(outcome_);
@@ -124,8 +127,9 @@ class Body {
   PyDatabase& database_;
   py::handle function_;
   py::object outcome_;
-  std::optional<TransactionId> id_;           // Of an update's latest attempt.
-  std::shared_ptr<const bool> closed_since_;  // Whether the script closed that after its run.
+  std::optional<TransactionId> id_;  // Of an update's latest attempt.
+  // Whether the script has closed any of an update's attempts.
+  std::shared_ptr<bool> closed_ = updating ? std::make_shared<bool>() : nullptr;
 };
 
 std::shared_ptr<PyDatabase> connect(py::handle url, py::handle cache_bytes, py::handle timeout,

@@ -8,8 +8,12 @@
 namespace strake::python {
 
 void Owner::close(bool hurry) {
+  if (close_report_) *close_report_ = true;
+  end(hurry);
+}
+
+void Owner::end(bool hurry) {
   closed_ = true;
-  if (closed_again_) *closed_again_ = true;
   if (born_ != forks()) return;
   const auto dependents = std::exchange(dependents_, {});
   // All at once, since closing one may wait: no commit may begin without the claims that guard it.

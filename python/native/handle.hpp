@@ -18,10 +18,10 @@ class Owner {
   // Lets another thread's call finish first, unless it is in a `hurry` or is interrupted. A call
   // that a signal handler has broken into finishes the closing as it returns.
   void close(bool hurry = false);
-  // A flag that any further close() sets.
-  [[nodiscard]] std::shared_ptr<const bool> watch_for_close() {
-    return closed_again_ = std::make_shared<bool>();
-  }
+  // Any close() sets the flag, even one that comes after end().
+  void report_close_to(std::shared_ptr<bool> flag) { close_report_ = std::move(flag); }
+  // The package's own close(), which is not reported.
+  void end(bool hurry);
   // Returns `made`, which will be closed with this.
   template <class T>
   std::shared_ptr<T> adopt(std::shared_ptr<T> made) {
@@ -68,7 +68,7 @@ class Owner {
   Turn turn_;
   std::vector<std::weak_ptr<Owner>> dependents_;
   bool closed_ = false;
-  std::shared_ptr<bool> closed_again_;
+  std::shared_ptr<bool> close_report_;
   unsigned born_ = forks();
 };
 

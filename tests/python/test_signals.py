@@ -266,6 +266,22 @@ class Closing(ServerTest):
         self.assertEqual(len(runs), 1)
         self.assertEqual(self.read(self.bolt), b"bolt")
 
+    def test_at1_a_close_that_comes_as_the_rerun_begins_saves_nothing(self):
+        def edit(tx):
+            runs.append(tx)
+            if len(runs) == 1:
+                self.server.kill()
+                self.assertRaises(strake.Unavailable, tx.read, self.bolt)
+                self.server.start()
+            else:
+                runs[0].close()  # As a handler does that Python runs on entering the function.
+            tx.erase(self.bolt)
+
+        runs = []
+        self.assertRaises(strake.Misuse, self.connect(timeout=1e9).update, edit)
+        self.assertEqual(len(runs), 2)
+        self.assertEqual(self.read(self.bolt), b"bolt")
+
     def test_ak1_a_handler_ends_a_functions_wait_for_a_session(self):
         connections = {way: self.connect(timeout=1e9) for way in ("view", "update")}
         open_views = [db.begin_view() for db in connections.values()]
