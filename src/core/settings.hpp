@@ -52,8 +52,9 @@ struct Settings {
   std::size_t tracked_runs = std::size_t{16} << 20;  // Of 64 pages, in all caches together.
   std::size_t remembered_changes = std::size_t{32} << 10;
   std::size_t waiting_redo_bytes = 512 * limits::mib;
-  // Past this much of that, large commits take turns to arrive.
-  std::size_t upload_room = 1024 * limits::mib;
+  // Past this much of that, large commits take turns to arrive. The rest holds the largest commit,
+  // and the parts that the others send ahead.
+  std::size_t upload_room = 224 * limits::mib;
   // An upload that takes longer than this for each part gives its room to those who need it.
   Duration upload_pace = 1s;
   // A try at admission looks at every page, so a wide commit waits longer between tries.

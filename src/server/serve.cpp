@@ -69,7 +69,7 @@ class Engine {
       : core_({.signing_key = folder.keys().signing,
                .session_pool = pool_bytes(options),
                .tracked_runs = std::min(core::Settings().tracked_runs, pool_bytes(options) / 64),
-               .upload_room = options.memory_bytes / 8},
+               .upload_room = std::min(core::Settings().upload_room, options.memory_bytes / 8)},
               store, flush_wanted_, alarm),
         readers_(store, vitals, alarm) {
     const CpuPlan plan(net::usable_cpus(), net::cpu_share());

@@ -181,6 +181,28 @@ TEST_F(UploadTurns, AE5ARerunKeepsItsPlace) {
   busy = false;
 }
 
+// The room of a server with much memory, and its commits, at an eighth of their size.
+class DefaultUploadTurns : public Stage {
+ protected:
+  DefaultUploadTurns()
+      : Stage({.core = {.waiting_redo_bytes = core::Settings().waiting_redo_bytes / 8,
+                        .upload_room = core::Settings().upload_room / 8},
+               .store = {}}) {}
+};
+
+TEST_F(DefaultUploadTurns, AT2BeginBeforeCommitsAreRefused) {
+  std::deque<Actor> importers;
+  std::deque<Transaction> imports;
+  for (int i = 0; i < 4; ++i) {
+    imports.push_back(importers.emplace_back(world, std::to_string(i)).db.begin());
+    create_chunks(imports.back(), file, 24 * limits::mib);
+  }
+  std::vector<Pending<CommitNumber>> commits;
+  commits.reserve(importers.size());
+  for (int i = 0; i < 4; ++i) commits.push_back(importers[i].start_commit(imports[i]));
+  for (auto& commit : commits) EXPECT_NO_THROW(commit.get());
+}
+
 class RoomyUploadTurns : public UploadTurns {
  protected:
   RoomyUploadTurns() : UploadTurns(size) {}
