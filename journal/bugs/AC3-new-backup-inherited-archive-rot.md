@@ -7,17 +7,18 @@ could be restored.
 
 **Cause.** The backup's commits followed the damage in one file, and a reader cannot pass a bad record.
 
-**Fix.** A backup announces itself before it takes its snapshot, and the archive begins a file. A file with no commit is
-read, and kept if it is sound. A restore does not open the file before.
+**Fix.** A backup announces itself before it takes its snapshot, and the archive begins a file. A restore needs no file before it.
 
 **What was rejected.** Beginning the file when the backup has its snapshot: under load the archive is past it by then.
 Skipping damage while reading: the bad record may be a grant of ids, and the next start would still cut the file there.
 
-**What is left.** If the archive stalls for over 3 s just then, the backup goes ahead, and may need the older file.
+**What that left.** The archiver looked for an announcement only between passes, and a slow pass went on until it had caught
+up, past the backup's state. One stall did not show it: the archive must also have over 8 MiB to catch up. It now looks
+after each read of the log and before the write. What it read before an announcement is older than that backup's
+state, so the file begins in time however slow the disk is, and also after a failure.
 
-**Tests.** `FaultyArchive.AC3*` and `Archive.AC3*`. The first script holds. `FaultyArchive.E4*` now writes 2 MiB after its
+**Tests.** `FaultyArchive.AC3*` and `Archive.AC3*`. `Machine.backup_beside_slow_archive*` failed without the second fix. The first
+script holds. `FaultyArchive.E4*` now writes 2 MiB after its
 backup, so that its bad sector is still in a file that the restore needs.
 
 **Cost.** One file and four forces for each backup, which waits up to 3 s for them. `NoteBackup` has a third stage.
-
-**Still open.** The slow archive: `Known.AC3*`. One stall did not show it. The archive must also have over 8 MiB to catch up.

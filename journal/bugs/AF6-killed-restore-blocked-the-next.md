@@ -14,7 +14,9 @@ manifest. A database that has been served has marks with new names, so it is saf
 **Tests.** `StalledRestore.AF6*` and `Backup.AF6*`. The first failed before, and the others show what must stay. The
 first script failed before the fix, and holds.
 
-**Cost.** A small write for each file and each force. The list is not forced, so after a power cut the folder may still
-be refused, as it is on a file system without locks.
+**What that left.** The list was not forced, so after a power cut the folder had files that it did not name. Each name is now
+forced before its file is made, and each removal before the list goes. `Machine.restore_power_cut*` shuts an
+ext4 down for the cut, and failed before. No test cuts the power during the removals.
 
-**Still open.** The power cut, which a copy of an ext4 image shows: `Known.AF6*`.
+**Cost.** A small write and a force for each file, and for each group of a restore's log. On a file system without locks the folder
+is still refused, since nothing says that the first command has ended.

@@ -72,10 +72,7 @@ std::optional<protocol::Credentials> ArchiveReader::accounts() const {
 }
 
 void ArchiveReader::read(CommitId from, const Visit& visit, const OnProgress& progress) const {
-  std::span<const CommitNumber> files = files_from(from.number);
-  // The file that a backup begins needs nothing of the one before, which may be unreadable.
-  if (files.size() > 1 && files[1] == from.number && header(files[1])) files = files.subspan(1);
-  walk(files, from, Tolerate::damage_that_loses_nothing, visit, progress);
+  walk(files_after(from.number), from, Tolerate::damage_that_loses_nothing, visit, progress);
 }
 
 void ArchiveReader::skim(CommitNumber from,
@@ -100,6 +97,22 @@ std::span<const CommitNumber> ArchiveReader::files_from(CommitNumber commit) con
   return {later == files_.begin() ? later : later - 1, files_.end()};
 }
 
+// A file that a backup began needs nothing of those before it, which may be unreadable.
+std::span<const CommitNumber> ArchiveReader::files_after(CommitNumber commit) const {
+  const std::span<const CommitNumber> files = files_from(commit);
+  std::size_t first = 0;
+  for (std::size_t i = 1; i < files.size(); ++i) {
+    try {
+      const auto own = header(files[i]);
+      if (!own) continue;
+      if (own->after.number > commit) break;
+      if (own->after.number == commit && (own->previous || files[i] == commit)) first = i;
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): walk() reports it, if it matters.
+    }
+  }
+  return files.subspan(first);
+}
+
 void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached, Tolerate tolerate,
                          const Visit& visit, const OnProgress& progress) const {
   std::optional<ArchiveFileReader> reader;
@@ -109,7 +122,7 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
     const auto own = header(files[i]);
     if (const CommitNumber start = start_of(files[i], own); start > reached.number) {
       reader.reset();
-      if (one_stands_alone(later, reached.number) || is_unborn(files[i])) continue;
+      if (one_stands_alone(later, reached.number) || is_unborn(files[i], own)) continue;
       report_gap(files.first(i + 1), reached.number, start);
     }
     if (tolerate == Tolerate::nothing && reader && own) require_whole(files[i - 1], *reader, *own);
@@ -143,9 +156,9 @@ void ArchiveReader::report_gap(std::span<const CommitNumber> files, CommitNumber
       path_of(files.back())));
 }
 
-// Whether a crash came before the file had its header.
-bool ArchiveReader::is_unborn(CommitNumber file) const {
-  return end_ && end_->is_torn_write(file, 0) && !header(file);
+// Whether the file is just beginning, or a crash came before it had its header.
+bool ArchiveReader::is_unborn(CommitNumber file, const std::optional<ArchiveHeader>& own) const {
+  return !own && end_ && end_->is_torn_write(file, 0);
 }
 
 std::optional<ArchiveHeader> ArchiveReader::header(CommitNumber file) const {
@@ -174,10 +187,9 @@ void ArchiveReader::check_end(const ArchiveFileReader* last, CommitId reached) c
         fmt::format("the archive's newest file, {}, is missing. Put it back", path_of(file)));
   };
   if (end_ && (files_.empty() || files_.back() < end_->file_after)) throw missing(end_->file_after);
-  // A file is sealed just before the next is begun.
-  const bool noted_as_newest = end_ && end_->file_after == files_.back();
-  if (last != nullptr && last->records().sealed() && !noted_as_newest)
+  if (last != nullptr && last->records().sealed() && lacks_a_later_file()) {
     throw missing(last->through().number);
+  }
   if (!end_) return;
   if (reached.number < end_->through.number) {
     throw Corrupt(fmt::format(
@@ -186,6 +198,13 @@ void ArchiveReader::check_end(const ArchiveFileReader* last, CommitId reached) c
         end_->through.number));
   }
   require_one_timeline(end_->through, reached, folder_.path() / archive_end_name);
+}
+
+// A file is sealed just before the next is begun, which a server may have done since the listing.
+bool ArchiveReader::lacks_a_later_file() const {
+  const ArchiveReader now(folder_, history_);
+  if (now.end_ && now.end_->file_after == files_.back()) return false;
+  return now.files_.empty() || now.files_.back() <= files_.back();
 }
 
 std::string ArchiveReader::path_of(CommitNumber file) const {

@@ -32,17 +32,19 @@ class ArchiveReader {
 
   ArchiveReader(Directory folder, std::uint64_t history);
   [[nodiscard]] std::span<const CommitNumber> files_from(CommitNumber commit) const;
+  [[nodiscard]] std::span<const CommitNumber> files_after(CommitNumber commit) const;
   void walk(std::span<const CommitNumber> files, CommitId& reached, Tolerate tolerate,
             const Visit& visit, const OnProgress& progress) const;
   [[nodiscard]] std::optional<ArchiveHeader> header(CommitNumber file) const;
   [[nodiscard]] bool is_torn_write(CommitNumber file, std::uint64_t offset) const;
-  [[nodiscard]] bool is_unborn(CommitNumber file) const;
+  [[nodiscard]] bool is_unborn(CommitNumber file, const std::optional<ArchiveHeader>& own) const;
   [[nodiscard]] bool one_stands_alone(std::span<const CommitNumber> files,
                                       CommitNumber reached) const;
   [[noreturn]] void report_gap(std::span<const CommitNumber> files, CommitNumber after,
                                CommitNumber through) const;
   // `last` has read the newest file, unless that was torn before its first record.
   void check_end(const ArchiveFileReader* last, CommitId reached) const;
+  [[nodiscard]] bool lacks_a_later_file() const;
   void require_end_file(CommitNumber reached) const;
   [[nodiscard]] std::string path_of(CommitNumber file) const;
 

@@ -96,7 +96,7 @@ void NewDatabase::finish(const protocol::Credentials& credentials) {
   flush();
   store_.draw_ids();
   store_.close();
-  for (const std::string& name : Folder::completing_files()) folder_.expect(name);
+  folder_.expect(Folder::completing_files());
   Folder::complete(disk_.directory(), credentials);
   folder_.keep();
 }

@@ -17,7 +17,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Its lock admits one command. After the heading, it lists each name before the command makes it.
+// Its lock admits one command. After the heading, it durably lists each name before it is made.
 constexpr const char* marker = "unfinished";
 constexpr std::string_view heading = "A command of strake has not finished making these:\n";
 constexpr auto walk =
@@ -62,7 +62,8 @@ PrivateFile lock_marker(const Directory& folder) {
 
 std::set<std::string> listed_in(const PrivateFile& list, const Directory& folder) {
   const std::string text = list.read();
-  if (text.empty()) return {};
+  // A power cut may leave the size of the first write without its bytes.
+  if (text.find_first_not_of('\0') == std::string::npos) return {};
   if (!text.starts_with(heading)) report_not_empty(folder, marker);
   // The list may outlast the last step.
   if (Folder::is_in(folder) || folder.contains(manifest_name)) return {};
@@ -72,12 +73,18 @@ std::set<std::string> listed_in(const PrivateFile& list, const Directory& folder
   return names;
 }
 
-// A folder sorts before what it holds, and stays if others have put anything in it.
+// A folder sorts before what it holds, and stays if others have put anything in it. The removals
+// are forced, so that no file outlasts the list that names it.
 void remove_each(const Directory& folder, const std::set<std::string>& names) {
+  std::set<std::string> parents;
   for (const std::string& name : std::views::reverse(names)) {
     if (unlinkat(folder.descriptor(), name.c_str(), 0) != 0) {
       unlinkat(folder.descriptor(), name.c_str(), AT_REMOVEDIR);
     }
+    parents.insert(fs::path(".") / fs::path(name).parent_path());
+  }
+  for (const std::string& parent : parents) {
+    if (const Descriptor opened = folder.try_open(parent, O_RDONLY)) fsync(opened.get());
   }
 }
 
@@ -93,18 +100,22 @@ NewFolder::NewFolder(const fs::path& path)
 }
 
 RecordWriter NewFolder::make_file(const std::string& name, FileKind kind) {
-  announce(name);
+  announce({name});
   RecordWriter file(directory_, name, kind);
   note(name);
   return file;
 }
 
-void NewFolder::announce(const std::string& name) {
+void NewFolder::announce(const std::vector<std::string>& names) {
   const std::scoped_lock lock(mutex_);
-  const std::string line = fmt::format("{}{}\n", listed_bytes_ == 0 ? heading : "", name);
+  const bool first = listed_bytes_ == 0;
+  std::string lines(first ? heading : "");
+  for (const std::string& name : names) lines += name + '\n';
   try {
-    marker_.write(line, listed_bytes_);
-    listed_bytes_ += line.size();
+    marker_.write(lines, listed_bytes_);
+    listed_bytes_ += lines.size();
+    marker_.force();
+    if (first) directory_.force();
   } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): what is not listed is not removed.
   }
 }
@@ -114,9 +125,9 @@ void NewFolder::note(const std::string& name) {
   made_.insert(name);
 }
 
-void NewFolder::expect(const std::string& name) {
-  announce(name);
-  note(name);
+void NewFolder::expect(const std::vector<std::string>& names) {
+  announce(names);
+  for (const std::string& name : names) note(name);
 }
 
 void NewFolder::keep() {
@@ -132,20 +143,22 @@ NewFolder::~NewFolder() {
 }
 
 void NewDisk::make_folder(const std::string& folder) {
-  if (!directory().contains(folder)) folder_.expect(folder);
-  for (const std::string& name : Ballast::names()) folder_.expect(fs::path(folder) / name);
+  std::vector<std::string> names;
+  if (!directory().contains(folder)) names.push_back(folder);
+  for (const std::string& name : Ballast::names()) names.push_back(fs::path(folder) / name);
+  folder_.expect(names);
   PosixDisk::make_folder(folder);
 }
 
 std::unique_ptr<File> NewDisk::create(const std::string& name) {
-  folder_.announce(name);
+  folder_.announce({name});
   auto file = PosixDisk::create(name);
   if (file) folder_.note(name);
   return file;
 }
 
 bool NewDisk::rename(const std::string& from, const std::string& to) {
-  folder_.announce(to);
+  folder_.announce({to});
   const bool renamed = PosixDisk::rename(from, to);
   if (renamed) folder_.note(to);
   return renamed;

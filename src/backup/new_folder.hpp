@@ -9,8 +9,8 @@
 namespace strake::backup {
 
 // A folder that a command is filling. Unless it is kept, what the command made there goes with
-// this object, or, if it is killed, with the next one for that folder. Nothing else does.
-// Thread-safe.
+// this object, or, after a kill or a power cut, with the next one for that folder. Nothing else
+// does. Thread-safe.
 class NewFolder {
  public:
   // Makes it if need be. Throws WrongFolder if it holds any other file, or another command is
@@ -23,12 +23,12 @@ class NewFolder {
   [[nodiscard]] const std::filesystem::path& path() const { return directory_.path(); }
   [[nodiscard]] const Directory& directory() const { return directory_; }
   [[nodiscard]] RecordWriter make_file(const std::string& name, FileKind kind);
-  // The command is about to make a file or a folder, whose `name` is relative to this one.
-  void announce(const std::string& name);
-  // It has made that.
+  // The command is about to make files or folders, whose `names` are relative to this one.
+  void announce(const std::vector<std::string>& names);
+  // It has made one.
   void note(const std::string& name);
-  // Both, for one that it may make without telling.
-  void expect(const std::string& name);
+  // Both, for those that it may make without telling.
+  void expect(const std::vector<std::string>& names);
   void keep();
 
  private:

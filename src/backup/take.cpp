@@ -177,7 +177,7 @@ Manifest take_in(client::Work& view, Copier& copier, NewFolder& folder) {
   file.add(date.epoch);
   file.seal();
   // The name marks a whole backup, which no later one clears away.
-  folder.expect(manifest_name);
+  folder.expect({manifest_name});
   folder.directory().rename(draft_of(manifest_name), manifest_name);
   folder.directory().force();
   folder.keep();

@@ -148,18 +148,25 @@ void ArchiveWriter::refuse(CommitNumber commit) const {
       folder_.path().string(), commit));
 }
 
-void ArchiveWriter::append(const LogExcerpt& excerpt,
-                           std::chrono::system_clock::time_point read_at) {
+std::optional<CommitNumber> ArchiveWriter::join(const LogExcerpt& excerpt) {
   for (const WholeCommit& commit : excerpt.commits) {
     if (through_checksum_ && commit.number == through_ &&
         checksum_of(commit) != *through_checksum_) {
       refuse(commit.number);
     }
   }
-  const CommitNumber last = excerpt.after + excerpt.commits.size();
   const CommitNumber start = std::max(through_.value_or(0), excerpt.after);
-  if (last < start) return;  // After a restart the log repeats.
+  if (excerpt.after + excerpt.commits.size() < start) return std::nullopt;
   through_checksum_.reset();
+  return start;
+}
+
+void ArchiveWriter::append(const LogExcerpt& excerpt,
+                           std::chrono::system_clock::time_point read_at) {
+  const auto joint = join(excerpt);
+  if (!joint) return;
+  const CommitNumber start = *joint;
+  const CommitNumber last = excerpt.after + excerpt.commits.size();
 
   if (!appendable_ || start != through_) begin_file(start);
   const RecordPoint before = file_->end();
@@ -187,19 +194,10 @@ void ArchiveWriter::append(const LogExcerpt& excerpt,
   require_in_place();
 }
 
-void ArchiveWriter::begin_afresh() {
-  if (current_ && (*through_ > file_start_ || !is_sound())) begin_file(*through_);
-}
-
-bool ArchiveWriter::is_sound() const {
-  try {
-    ArchiveFileReader reader(folder_, source_.history, file_after_);
-    while (reader.next()) {
-    }
-    return true;
-  } catch (const Error&) {
-    return false;
-  }
+bool ArchiveWriter::begin_afresh(const LogExcerpt& next) {
+  const auto start = join(next);
+  if (start) begin_file(*start);
+  return start.has_value();
 }
 
 void ArchiveWriter::begin_file(CommitNumber start) {

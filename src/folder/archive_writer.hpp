@@ -31,8 +31,9 @@ class ArchiveWriter {
   // Durably adds what it lacks. If commits are missing before the excerpt, it leaves a gap.
   // `read_at` is the time of day just before the excerpt was read.
   void append(const LogExcerpt& excerpt, std::chrono::system_clock::time_point read_at);
-  // Sees to it that what is appended from now on can be read without what was appended before.
-  void begin_afresh();
+  // Begins a file, so that `next` and all that follows can be read without any earlier one. Says
+  // whether it could, which is once the log has reached what the archive had.
+  [[nodiscard]] bool begin_afresh(const LogExcerpt& next);
   // Makes it durable that there was nothing to add, up to the time of the last append().
   void force_end() { end_file_.force(); }
 
@@ -50,7 +51,8 @@ class ArchiveWriter {
   [[nodiscard]] CommitId id_of(CommitNumber commit) const;
   void require_ours(CommitId commit) const;
   [[noreturn]] void refuse(CommitNumber commit) const;
-  [[nodiscard]] bool is_sound() const;
+  // The commit after which the excerpt has news. Nothing while the log repeats, after a restart.
+  [[nodiscard]] std::optional<CommitNumber> join(const LogExcerpt& excerpt);
   void begin_file(CommitNumber start);
   void add(ArchiveRecord record);
   void add_source(bool with_extents);

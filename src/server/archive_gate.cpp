@@ -98,14 +98,14 @@ bool ArchiveGate::wait_for_work(Duration rest, bool eager) {
   return !closed_;
 }
 
-std::optional<std::uint64_t> ArchiveGate::coming_backup() {
+std::uint64_t ArchiveGate::announced() {
   const std::scoped_lock lock(mutex_);
-  return prepared_ < announced_ ? std::optional(announced_) : std::nullopt;
+  return announced_;
 }
 
 void ArchiveGate::on_prepared(std::uint64_t backups) {
   const std::scoped_lock lock(mutex_);
-  prepared_ = backups;
+  prepared_ = std::max(prepared_, backups);
   changed_.notify_all();
 }
 

@@ -28,8 +28,9 @@ class ArchiveGate {
   // The rest is for the archiver. This waits for `rest` to pass, a backup, close() or, if it is
   // `eager`, a commit. Says whether to go on.
   [[nodiscard]] bool wait_for_work(Duration rest, bool eager);
-  // How many backups have been announced, if it has yet to prepare for the last.
-  [[nodiscard]] std::optional<std::uint64_t> coming_backup();
+  // How many backups have been announced.
+  [[nodiscard]] std::uint64_t announced();
+  // That many need wait no longer.
   void on_prepared(std::uint64_t backups);
   // The commit of the newest backup that it has not taken note of.
   [[nodiscard]] std::optional<CommitNumber> backup();

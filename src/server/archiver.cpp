@@ -38,9 +38,9 @@ void Archiver::run() {
   for (bool last = false, worked_before = false;;) {
     const auto backup = gate_.backup();
     if (backup) note_backup(*backup);
-    const auto coming = gate_.coming_backup();
-    const bool worked = try_to_catch_up(last, /*afresh=*/coming.has_value());
-    if (coming) gate_.on_prepared(*coming);
+    const std::uint64_t announced = gate_.announced();
+    const bool worked = try_to_catch_up(last);
+    if (!worked) gate_.on_prepared(announced);  // No backup waits for an archive that is stuck.
     if (backup) gate_.on_backup_noted(*backup);
     if (last) return;
     const bool failed_again = !std::exchange(worked_before, worked) && !worked;
@@ -48,10 +48,9 @@ void Archiver::run() {
   }
 }
 
-bool Archiver::try_to_catch_up(bool last, bool afresh) {
+bool Archiver::try_to_catch_up(bool last) {
   try {
     if (!writer_) open();  // This reads the newest file, and so finds any damage there.
-    if (afresh) writer_->begin_afresh();
     for (bool more = true; more;) {
       const Time began = LeaseClock::now();
       const bool stale = unwritten_.has_value();
@@ -70,7 +69,7 @@ bool Archiver::try_to_catch_up(bool last, bool afresh) {
       gate_.on_archived(*writer_->through(), !more && LeaseClock::now() - began < quick_write);
       if (surveying || last) writer_->force_end();
       // A backup is noted between passes, and under load the log may never end.
-      if ((gate_.backup() || gate_.coming_backup()) && !surveying && !last) break;
+      if (gate_.backup() && !surveying && !last) break;
     }
     return true;
   } catch (const std::exception& error) {
@@ -160,6 +159,12 @@ void Archiver::read_credentials(bool surely) {
 void Archiver::write(const Reading& reading) {
   if (const auto had = writer_->through(); had && *had < reading.excerpt.after) {
     gate_.on_gap(reading.excerpt.after);
+  }
+  // The excerpt was read before any later backup chose its state, however slow this write is.
+  const std::uint64_t announced = gate_.announced();
+  if (announced > afresh_for_ && writer_->begin_afresh(reading.excerpt)) {
+    afresh_for_ = announced;
+    gate_.on_prepared(announced);
   }
   writer_->append(reading.excerpt, reading.time);
   const auto file = writer_->current_file();

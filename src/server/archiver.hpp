@@ -28,7 +28,7 @@ class Archiver {
   };
 
   void run();
-  [[nodiscard]] bool try_to_catch_up(bool last, bool afresh);
+  [[nodiscard]] bool try_to_catch_up(bool last);
   void note_backup(CommitNumber commit);
   void load_state();
   void open();
@@ -58,6 +58,7 @@ class Archiver {
   std::optional<ArchiveSurvey> survey_;
   std::optional<CommitNumber> noted_file_;  // The writer's, as `state_` has it.
   std::optional<Reading> unwritten_;
+  std::uint64_t afresh_for_ = 0;  // How many backups had been announced when it began a file.
   Time survey_due_;
   std::jthread thread_;
 };

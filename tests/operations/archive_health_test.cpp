@@ -203,18 +203,37 @@ TEST_F(FaultyArchive, AC3ABackupNeedsNothingThatWasArchivedBeforeIt) {
   EXPECT_THAT(restore({}, faults.wrapper()), reaches(last));
 }
 
-TEST_F(Archive, AC3AFileWithNoCommitServesTheNextBackupOnlyIfItIsSound) {
+TEST_F(Archive, AC3AFileWithNoCommitDoesNotServeTheNextBackup) {
+  const fs::path empty = history_folder() / archive_file_name(write("earlier"));
   ASSERT_TRUE(caught_up());
   back_up_again();
-  const fs::path empty = history_folder() / archive_file_name(status().at("commit"));
   ASSERT_TRUE(eventually([&] { return fs::exists(empty) && fs::file_size(empty) > 0; }));
-  back_up_again();
-  EXPECT_EQ(newest_file_in(history_folder()), empty);
   flip_byte(empty, 50);
   back_up_again();
   const CommitNumber last = write("later");
   ASSERT_TRUE(caught_up());
   EXPECT_THAT(restore(), reaches(last));
+}
+
+TEST_F(Archive, AV1ABackupOfAnIdleServerNeedsNoEarlierFile) {
+  const Directory folder(history_folder());
+  const CommitNumber idle = write("earlier");
+  ASSERT_TRUE(caught_up());
+  back_up_again();
+  ASSERT_TRUE(eventually([&] { return archived_files(folder).back() == idle; }));
+  const std::vector<CommitNumber> earlier = archived_files(folder);
+  back_up_again();
+  ASSERT_TRUE(eventually([&] { return archived_files(folder) != earlier; }));
+  const CommitNumber last = write("later");
+  server.stop();
+  for (const CommitNumber after : earlier) {  // So that any read of it fails.
+    ASSERT_TRUE(folder.remove(archive_file_name(after)));
+    fs::create_directory(folder.path() / archive_file_name(after));
+  }
+  EXPECT_THAT(restore(), reaches(last));
+  for (const CommitNumber after : earlier) fs::remove(folder.path() / archive_file_name(after));
+  EXPECT_THAT(restore(), reaches(last));
+  EXPECT_THAT(run_strake({"verify", archive}), succeeds());
 }
 
 TEST_F(Archive, AC4WithoutItsEndRestoresOnlyToACommitThatIsNamed) {

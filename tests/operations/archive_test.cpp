@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "backup/archive_reader.hpp"
 #include "folder/archive_survey.hpp"
 #include "folder/archive_writer.hpp"
 #include "operations/archive_fixture.hpp"
@@ -194,6 +195,22 @@ TEST_F(ArchiveFiles, W15TheNewestIsMissedToo) {
   EXPECT_THAT(verify(), fails(corrupt, newest));
   fs::remove(directory().path() / archive_end_name);
   EXPECT_THAT(verify(), fails(corrupt, newest));
+}
+
+// It lists a file that `end` does not name yet, and the server seals that before it is read.
+TEST_F(ArchiveFiles, AV2AReaderMissesNoneThatAServerHasJustBegun) {
+  append(0, 2);
+  const fs::path end = directory().path() / archive_end_name;
+  const std::string earlier = read_file(end);
+  const std::size_t count = files().size();
+  CommitNumber last = 2;
+  for (; files().size() == count; ++last) append(last, last + 1);
+  const std::string later = read_file(end);
+  write_file(end, earlier);
+  const auto reader = backup::ArchiveReader::open(folder.path(), history).value();
+  write_file(end, later);
+  append(last, 20);
+  EXPECT_GT(reader.verify([](std::uint64_t, std::uint64_t) {}).second, last);
 }
 
 TEST_F(ArchiveFiles, AServerNoticesWhichAreMissingSinceItsBackup) {

@@ -219,6 +219,12 @@ TEST_F(Backup, AJ7OneThatDiesAtItsManifestBlocksNoOther) {
   EXPECT_THAT(run_strake({"verify", backup}), prints(StartsWith("ok: a backup")));
 }
 
+TEST_F(Backup, AF6AListThatAPowerCutLeftUnwrittenBlocksNothing) {
+  fs::create_directory(backup);
+  write_file(backup / "unfinished", std::string(70, '\0'));
+  EXPECT_THAT(ask({"backup", backup}), succeeds());
+}
+
 TEST_F(Backup, AF6AUsersFileIsNotTakenForAListOfLeftovers) {
   fs::create_directory(backup);
   write_file(backup / "unfinished", "unfinished\n");
