@@ -14,4 +14,18 @@
 
 **Cost.** Restoring an archive that has lost only `end` needs `--until`.
 
-**Still open.** A copy that lacks only `accounts` still verifies, and its restore undoes a revocation: `Known.AC4*`.
+**What that left.** A copy that lacked only `accounts` still verified, and its restore undid a revocation. That, AN1 and AC8
+were one mistake: a restore claimed to know the accounts whenever it saw nothing against it.
+
+**One rule.** A restore gives accounts that a server recorded for that commit and that are also the archive's newest. Otherwise
+it names the difference, or says that it cannot know. `AccountsTrail` holds the rule. A server now always writes `accounts`,
+and `end` notes that it has, so `verify` misses the file.
+
+**What cannot be had.** A copy with an older `accounts` is, byte for byte, a whole copy from before the change. Every restore
+says that it cannot know of changes that never reached its archive. An earlier archive's `end` has no note, so
+without `accounts` it verifies, and its restore says that it cannot know.
+
+**What was rejected.** Refusing that restore: every archive of 0.1 would need an option. Always taking the newest accounts:
+`--until` could then not undo a mistaken change.
+
+**Tests of the rule.** `Credentials.AC4*` and `Machine.restored_accounts*`, which failed before. It costs two forces, once for each archive.

@@ -11,10 +11,14 @@ the link is still at its path. A server overrules other accounts that it finds t
 from commands while it refuses the archive as another copy's.
 
 **What cannot be had.** A snapshot on another machine, with the same archive mounted and the original stopped, cannot be
-told from the original (W7). Its change holds until the original next starts.
+told from the original (W7): the command reads the same bytes at the same paths in both cases, so whatever stopped it would stop
+the original too. Its change holds until the original next starts. A restore therefore names every change that no server
+has confirmed (AC4).
 
 **Tests.** `Credentials.AC8*` and `OldArchive.RefusesAnOlderCopyThatHasPassedItsEnd`. The first script holds.
 
-**Cost.** None.
+**A second hole.** A command refused only a revision as high as its own, so a snapshot's second change overwrote the original's
+revocation. Accounts now list their ancestors, and a command replaces only one of those, or what its folder's server has seen.
+`Credentials.AC8NoNumber*`, `AC8ARestoreNames*` and `Machine.restored_accounts.snapshot*` failed before.
 
-**Still open.** The snapshot on another machine: `Known.AC4*`.
+**Cost.** Up to 1 KB in `accounts.json`. After over 32 changes in a row that missed the archive, commands may warn until a server has run.

@@ -63,13 +63,17 @@ std::pair<CommitNumber, CommitNumber> ArchiveReader::verify(const OnProgress& pr
   const CommitNumber begin = files_.empty() ? 0 : start_of(files_.front(), header(files_.front()));
   CommitId reached{begin};
   walk(files_, reached, Tolerate::nothing, [](const ArchiveRecord&) { return true; }, progress);
-  std::ignore = accounts();
+  if (!accounts() && end_ && end_->has_accounts) {
+    throw Corrupt(fmt::format("{} is missing. Use a whole copy", accounts_path()));
+  }
   return {begin, reached.number};
 }
 
 std::optional<protocol::Credentials> ArchiveReader::accounts() const {
   return archived_accounts(folder_);
 }
+
+std::string ArchiveReader::accounts_path() const { return folder_.path() / archive_accounts_name; }
 
 void ArchiveReader::read(CommitId from, const Visit& visit, const OnProgress& progress) const {
   walk(files_after(from.number), from, Tolerate::damage_that_loses_nothing, visit, progress);

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "backup/accounts_trail.hpp"
 #include "backup/new_database.hpp"
 #include "folder/accounts.hpp"
 #include "folder/errors.hpp"
@@ -19,7 +20,7 @@ class Restorer {
       : until_(until),
         backup_(manifest.inventory),
         reached_{backup_.commit, manifest.taken},
-        credentials_(backup_.credentials.value()),
+        accounts_(backup_.credentials.value()),
         database_(folder) {
     take(backup_.extents);
   }
@@ -46,10 +47,12 @@ class Restorer {
   // It reads on to the commit after the last one wanted, for the revocations between the two.
   void roll_forward(const ArchiveReader& archive, CommitId from, const OnProgress& progress) {
     bool taking = false;
-    bool stopped = false;
+    std::optional<WallTime> next;
     const auto visit = [&](const ArchiveRecord& record) {
-      stopped = arrived() && std::holds_alternative<WholeCommit>(record);
-      if (stopped) return false;
+      if (const auto* commit = std::get_if<WholeCommit>(&record); commit != nullptr && arrived()) {
+        next = commit->time;
+        return false;
+      }
       taking = true;
       std::visit([this](const auto& known) { this->take(known); }, record);
       taking = false;
@@ -66,17 +69,10 @@ class Restorer {
       if (taking) throw;
       if (!arrived()) throw DiskError(advised(error));
     }
-    if (!stopped) take_last_accounts(archive);
-  }
-
-  void take_last_accounts(const ArchiveReader& archive) {
-    try {
-      const auto last = archive.accounts();
-      if (last && revision_of(*last) > revision_of(credentials_)) credentials_ = *last;
-    } catch (const Corrupt& error) {
-      throw Corrupt(fmt::format(
-          "{}, or remove that file, restore, and check `strake user list` for revoked accounts",
-          error.what()));
+    if (next) {
+      accounts_.stop_before(*next, archive);
+    } else {
+      accounts_.end(archive);
     }
   }
 
@@ -85,7 +81,8 @@ class Restorer {
       throw Misuse(fmt::format("the archive ends at commit {}; give that or less to --until",
                                reached_.commit));
     }
-    database_.finish(import_credentials(credentials_));
+    database_.finish(import_credentials(accounts_.credentials()));
+    reached_.cautions = accounts_.cautions();
     return reached_;
   }
 
@@ -118,12 +115,8 @@ class Restorer {
     reached_ = {commit.number, commit.time};
   }
 
-  // Before the backup's next commit, only the revision tells which of the two is the newer.
-  void take(const protocol::Credentials& archived) {
-    const protocol::Credentials& own = backup_.credentials.value();
-    const bool newer =
-        reached_.commit > backup_.commit || revision_of(archived) >= revision_of(own);
-    credentials_ = newer ? archived : own;
+  void take(const protocol::Credentials& logged) {
+    accounts_.take(logged, reached_.commit > backup_.commit);
   }
 
   void take(const ArchiveHeader& /*header*/) {}
@@ -133,7 +126,7 @@ class Restorer {
   std::optional<CommitNumber> until_;
   const protocol::Inventory& backup_;
   Restored reached_;
-  protocol::Credentials credentials_;
+  AccountsTrail accounts_;
   std::vector<Extent> extents_;
   NewDatabase database_;
 };

@@ -19,6 +19,7 @@ struct RestoreOptions {
 struct Restored {
   CommitNumber commit = 0;
   WallTime time;
+  std::vector<std::string> cautions;  // About its accounts and keys.
 };
 
 // Makes a database with a new history, at which the URLs of the restored state work, in a new or

@@ -100,11 +100,14 @@ void restore(const std::string& source, const std::string& folder,
   backup::RestoreOptions options{source, folder, archive};
   if (until) options.until = parse_until(*until, options);
   const auto restored = backup::restore(options, ProgressBar("Restoring").listener());
-  write_output(
-      fmt::format("Restored commit {} of {} to {}, as a new history.\n"
-                  "Its accounts are those of {}: check them with `strake user list`.\n",
-                  restored.commit, backup::to_string(restored.time), printable(folder),
-                  archive ? "that point in the archive" : "the backup"));
+  for (const std::string& caution : restored.cautions) {
+    fmt::print(stderr, "strake: check the restored accounts: {}\n", printable(caution));
+  }
+  write_output(fmt::format(
+      "Restored commit {} of {} to {}, as a new history.\n"
+      "It cannot know of a change to the accounts that {}: check them with `strake user list`.\n",
+      restored.commit, backup::to_string(restored.time), printable(folder),
+      archive ? "never reached this archive" : "came after the backup"));
 }
 
 void verify(const std::string& path) {

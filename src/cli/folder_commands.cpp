@@ -44,16 +44,25 @@ net::Address address_for(const Folder& folder, const std::optional<std::string>&
   return address;
 }
 
-// The change holds whatever becomes of this, since a revocation must not wait for a repair.
-void archive_change(const std::string& folder) {
+// A change holds whatever becomes of this, since a revocation must not wait for a repair.
+void archive_or_warn(const Folder& database, std::string_view warning) {
   try {
-    archive_accounts(Directory(folder));
+    archive_accounts(database.directory());
   } catch (const Error& error) {
-    fmt::print(stderr,
-               "strake: the change is made, but a restore will undo it until a server has archived "
-               "it: {}\n",
-               printable(error.what()));
+    fmt::print(stderr, "strake: {}: {}\n", warning, printable(error.what()));
   }
+}
+
+// One that fails may have made its change, or may be repeating a command that was killed.
+void change_accounts(const Folder& database, const std::function<void()>& change) {
+  try {
+    change();
+  } catch (const std::exception&) {
+    archive_or_warn(database, "a restore may undo recent changes to the accounts");
+    throw;
+  }
+  archive_or_warn(database,
+                  "the change is made, but a restore will undo it until a server has archived it");
 }
 
 }  // namespace
@@ -101,8 +110,8 @@ void adopt(const std::string& folder, bool new_history) {
 }
 
 void rekey(const std::string& folder) {
-  Folder(folder).replace_keys();
-  archive_change(folder);
+  Folder database(folder);
+  change_accounts(database, [&] { database.replace_keys(); });
   fmt::print(stderr,
              "Replaced the keys. Hand out new URLs from `strake url {} --account NAME`, and take a "
              "new backup.\n",
@@ -119,9 +128,10 @@ void add_user(const std::string& folder, const std::string& account, const std::
               const std::optional<std::string>& address) {
   const Folder database(folder);
   const net::Address where = address_for(database, address);
-  database.add_account(account, role_named(role));
-  write_output(database.url(account, where).to_string() + '\n');
-  archive_change(folder);
+  change_accounts(database, [&] {
+    database.add_account(account, role_named(role));
+    write_output(database.url(account, where).to_string() + '\n');
+  });
 }
 
 void list_users(const std::string& folder) {
@@ -132,8 +142,8 @@ void list_users(const std::string& folder) {
 }
 
 void revoke_user(const std::string& folder, const std::string& account) {
-  Folder(folder).revoke_account(account);
-  archive_change(folder);
+  const Folder database(folder);
+  change_accounts(database, [&] { database.revoke_account(account); });
 }
 
 }  // namespace strake::cli

@@ -17,6 +17,7 @@ using Json = nlohmann::json;
 
 constexpr int first_accounts_format = 1;
 constexpr int accounts_format = 3;
+constexpr std::size_t most_ancestors = 32;
 
 std::string checksum_of_fields(const Json& fields) {
   return fmt::format("{:016x}", storage::checksum(bytes_of(fields.dump()), 0));
@@ -63,6 +64,10 @@ std::string hex_field(const Json& fields, const char* name, std::size_t bytes) {
 }
 
 std::string verifier_of(std::string_view secret) { return net::derive_secret("verifier", secret); }
+
+std::uint64_t checksum_of(const protocol::Credentials& credentials) {
+  return storage::checksum(encode(credentials).bytes(), 0);
+}
 
 }  // namespace
 
@@ -115,6 +120,19 @@ std::uint64_t revision_of(const protocol::Credentials& credentials) {
   return parse_accounts(credentials.accounts).revision;
 }
 
+void descend(Accounts& accounts, const protocol::Credentials& parent) {
+  accounts.changed = std::chrono::system_clock::now();
+  auto& ancestors = accounts.ancestors;
+  if (ancestors.size() >= most_ancestors) ancestors.erase(ancestors.begin());
+  ancestors.push_back(checksum_of(parent));
+}
+
+bool descends_from(const protocol::Credentials& credentials,
+                   const protocol::Credentials& ancestor) {
+  return std::ranges::count(parse_accounts(credentials.accounts).ancestors, checksum_of(ancestor)) >
+         0;
+}
+
 bool has_first_format(std::string_view text) {
   return parse_with(
       text, [](const Json& fields) { return fields.at("format") == first_accounts_format; });
@@ -130,7 +148,12 @@ std::string to_text(const Accounts& accounts) {
     list[name] = {{"role", name_of(account.role)}, {"salt", account.salt}};
     if (!account.verifiers.empty()) list[name]["verifiers"] = account.verifiers;
   }
-  return with_version({{"accounts", list}, {"revision", accounts.revision}});
+  Json fields = {{"accounts", list}, {"revision", accounts.revision}};
+  if (!accounts.ancestors.empty()) {
+    fields["ancestors"] = accounts.ancestors;
+    fields["changed"] = accounts.changed.time_since_epoch() / std::chrono::nanoseconds(1);
+  }
+  return with_version(std::move(fields));
 }
 
 std::string to_first_format(const Accounts& accounts) {
@@ -150,7 +173,9 @@ Keys parse_keys(std::string_view text) {
 
 Accounts parse_accounts(std::string_view text) {
   return parse_with(text, [](const Json& fields) {
-    Accounts accounts{.revision = fields.value("revision", std::uint64_t{0})};
+    Accounts accounts{.revision = fields.value("revision", std::uint64_t{0}),
+                      .ancestors = fields.value("ancestors", std::vector<std::uint64_t>())};
+    accounts.changed += std::chrono::nanoseconds(fields.value("changed", std::int64_t{0}));
     for (const auto& [name, account] : fields.at("accounts").get_ref<const Json::object_t&>()) {
       if (!net::is_account_name(name)) throw Malformed("an account's name is malformed");
       accounts.by_name[name] = {role_named(account.at("role").get<std::string>()),

@@ -1,5 +1,6 @@
 #pragma once
 #include <array>
+#include <chrono>
 #include <map>
 #include <string>
 #include <string_view>
@@ -30,6 +31,8 @@ struct Account {
 struct Accounts {
   std::map<std::string, Account, std::less<>> by_name;
   std::uint64_t revision = 0;  // Rises with each change.
+  std::chrono::system_clock::time_point changed;
+  std::vector<std::uint64_t> ancestors;  // Checksums of the last few credentials that led to these.
 };
 
 inline constexpr std::string_view first_administrator = "admin";
@@ -55,6 +58,10 @@ inline constexpr std::array<std::string_view, 3> role_names = {"read-only", "rea
 // The files of a new database at which the same URLs work. Throws Malformed.
 [[nodiscard]] protocol::Credentials import_credentials(const protocol::Credentials& exported);
 [[nodiscard]] std::uint64_t revision_of(const protocol::Credentials& credentials);
+// Notes that `accounts` are now being made from `parent`.
+void descend(Accounts& accounts, const protocol::Credentials& parent);
+[[nodiscard]] bool descends_from(const protocol::Credentials& credentials,
+                                 const protocol::Credentials& ancestor);
 
 // The files' formats. The parsers throw Malformed, and never repeat the text.
 [[nodiscard]] std::string to_text(const Keys& keys);

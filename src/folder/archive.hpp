@@ -60,6 +60,7 @@ struct ArchiveEnd {
   std::uint64_t file_size = 0;
   CommitId through;
   std::chrono::system_clock::time_point time;  // No other commit had been confirmed by then.
+  bool has_accounts = false;                   // The folder has been given that file.
 
   // Whether damage to a file lies in a write that was never known to be forced.
   [[nodiscard]] bool is_torn_write(CommitNumber file, std::uint64_t offset) const;
@@ -67,6 +68,7 @@ struct ArchiveEnd {
 
 inline constexpr FileKind archive_kind = {'S', 'T', 'R', 'A', 'K', 'L', 'O', 'G'};
 inline constexpr const char* archive_end_name = "end";
+inline constexpr const char* archive_accounts_name = "accounts";
 
 [[nodiscard]] std::string history_folder_name(std::uint64_t history);
 [[nodiscard]] std::string archive_file_name(CommitNumber after);

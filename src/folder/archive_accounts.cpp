@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "folder/archive.hpp"
+#include "folder/archive_state.hpp"
 #include "store/fingerprint.hpp"
 
 namespace strake {
@@ -10,7 +11,6 @@ namespace {
 
 // The fingerprint of the database's folder, a space, the archive's path, a zero and its own path.
 constexpr const char* link_file = "archive-link";
-constexpr const char* accounts_name = "accounts";
 constexpr FileKind accounts_kind = {'S', 'T', 'R', 'A', 'K', 'A', 'C', 'C'};
 
 std::string link_prefix(const Directory& database) {
@@ -35,7 +35,11 @@ class Link {
       throw DiskError("this folder was copied, and has not been served with an archive since");
     }
     const std::string path = text_.substr(prefix.size(), zero - prefix.size());
-    if (path.empty()) throw DiskError("no server has reached the archive yet");
+    if (path.empty()) {
+      throw DiskError(
+          fmt::format("no server has reached the archive yet. If this database has none, remove {}",
+                      file_.path().string()));
+    }
     auto found = Directory::find(path);
     if (!found || !found->contains(archive_end_name)) {
       throw DiskError(fmt::format("{} no longer has its files", path));
@@ -63,20 +67,22 @@ std::optional<protocol::Credentials> sound_accounts(const Directory& folder) {
   }
 }
 
-// Of the folder's accounts, if they are others.
-std::optional<std::uint64_t> rival_revision(const Directory& folder,
-                                            const protocol::Credentials& present) {
-  const auto archived = sound_accounts(folder);
-  return archived && archived != present ? std::optional(revision_of(*archived)) : std::nullopt;
+// Only what led to the present accounts, or what a server has had its say on. Two copies of a
+// folder count revisions apart, so a higher one alone proves nothing.
+bool may_replace(const Directory& database, const protocol::Credentials& present,
+                 const protocol::Credentials& archived) {
+  if (archived == present || descends_from(present, archived)) return true;
+  const std::uint64_t revision = revision_of(archived);
+  return revision < revision_of(present) && revision <= ArchiveState::revision_in(database);
 }
 
 void write_accounts(const Directory& folder, const protocol::Credentials& credentials) {
-  const std::string draft = draft_of(accounts_name);
+  const std::string draft = draft_of(archive_accounts_name);
   folder.remove(draft);  // A crash may have left one.
   RecordWriter file(folder, draft, accounts_kind);
   file.add(credentials);
   file.seal();
-  folder.rename(draft, accounts_name);
+  folder.rename(draft, archive_accounts_name);
   folder.force();
 }
 
@@ -112,9 +118,9 @@ void archive_accounts(const Directory& database) {
     throw DiskError("the server of another copy of this folder is writing the archive");
   }
   const protocol::Credentials present = own.credentials();
-  const auto rival = rival_revision(folder, present);
-  if (rival >= revision_of(present)) {
-    throw DiskError("the archive has later accounts than this folder had: is it an old copy?");
+  const auto archived = sound_accounts(folder);
+  if (archived && !may_replace(database, present, *archived)) {
+    throw DiskError("the archive has accounts that this folder never had: is it an old copy?");
   }
   write_accounts(folder, present);
 }
@@ -124,17 +130,19 @@ void impose_accounts(const Directory& database, const Directory& folder, std::ui
   const Folder own(database);
   protocol::Credentials present = own.credentials();
   const std::uint64_t revision = revision_of(present);
-  const auto rival = rival_revision(folder, present);
+  const auto archived = sound_accounts(folder);
+  const auto rival =
+      archived && archived != present ? std::optional(revision_of(*archived)) : std::nullopt;
   if (rival >= revision || highest > revision) {
     own.raise_revision_past(std::max(rival.value_or(0), highest));
     present = own.credentials();
   }
-  if (sound_accounts(folder) != present) write_accounts(folder, present);
+  if (archived != present) write_accounts(folder, present);
 }
 
 std::optional<protocol::Credentials> archived_accounts(const Directory& folder) {
-  if (!folder.contains(accounts_name)) return std::nullopt;
-  RecordReader file(folder, accounts_name, accounts_kind);
+  if (!folder.contains(archive_accounts_name)) return std::nullopt;
+  RecordReader file(folder, archive_accounts_name, accounts_kind);
   auto credentials = file.next<protocol::Credentials>();
   if (!credentials || file.next<protocol::Credentials>()) {
     file.report_damage("it is not one set of accounts");

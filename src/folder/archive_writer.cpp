@@ -200,6 +200,13 @@ bool ArchiveWriter::begin_afresh(const LogExcerpt& next) {
   return start.has_value();
 }
 
+void ArchiveWriter::note_accounts() {
+  if (end_.has_accounts) return;
+  folder_.force();
+  end_.has_accounts = true;
+  note_end();
+}
+
 void ArchiveWriter::begin_file(CommitNumber start) {
   ArchiveHeader header{id_of(start)};
   const CommitNumber after = std::max(start, next_file_);

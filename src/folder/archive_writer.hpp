@@ -34,6 +34,8 @@ class ArchiveWriter {
   // Begins a file, so that `next` and all that follows can be read without any earlier one. Says
   // whether it could, which is once the log has reached what the archive had.
   [[nodiscard]] bool begin_afresh(const LogExcerpt& next);
+  // From the next force on, no copy of the folder is whole without the accounts that it now has.
+  void note_accounts();
   // Makes it durable that there was nothing to add, up to the time of the last append().
   void force_end() { end_file_.force(); }
 

@@ -201,17 +201,23 @@ void Folder::change_accounts(Change change, const std::optional<Keys>& keys) con
         (path() / keys_file).string()));
   }
   Accounts changed = accounts();
+  descend(changed, export_credentials(keys_, changed));
   change(changed);
   // The file may be an older copy that was put back.
   changed.revision = std::max(changed.revision, ArchiveState::revision_in(directory_)) + 1;
   if (keys && is_unmigrated()) {
+    // So far, only the keys' format has said that there may be an archive.
+    expect_archive(directory_, std::nullopt);
     PrivateFile(directory_, upgraded_file, O_WRONLY | O_CREAT).force();
     directory_.force();
   }
+  if (keys) {
+    replace_file(directory_, keys_file, to_text(*keys),
+                 [&] { write_accounts(directory_, to_text(changed)); });
+    return;
+  }
   // Until a server of this release has started, an earlier one may be reading the file.
-  write_accounts(directory_,
-                 !keys && is_unmigrated() ? to_first_format(changed) : to_text(changed));
-  if (keys) replace_file(directory_, keys_file, to_text(*keys));
+  write_accounts(directory_, is_unmigrated() ? to_first_format(changed) : to_text(changed));
 }
 
 bool Folder::lacks_checksum(const char* file) const {
@@ -233,8 +239,6 @@ void Folder::add_checksums() const {
 
 void Folder::replace_keys() {
   const PosixDisk no_server(directory_);
-  // So far, only the keys' format has told commands that there may be an archive.
-  if (is_unmigrated()) expect_archive(directory_, std::nullopt);
   const Keys keys = new_keys();
   const auto forget_secrets = [](Accounts& accounts) {
     for (auto& [name, account] : accounts.by_name) account.verifiers.clear();
@@ -304,8 +308,8 @@ void Folder::adopt(bool new_history) const {
     PrivateFile(directory_, file, O_RDONLY).force();
   directory_.force();
   directory_.force_path();
-  if (new_history) link_archive(directory_, std::nullopt);  // That is the old one's.
   Store::adopt(disk, new_history ? std::optional(net::random_number()) : std::nullopt);
+  if (new_history) link_archive(directory_, std::nullopt);  // That is the old one's.
   if (noted_behind()) {
     const PrivateFile file(directory_, address_file, O_WRONLY);
     file.truncate(behind_offset);

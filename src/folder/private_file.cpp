@@ -144,13 +144,15 @@ FileVersion version_of(const Directory& folder, const std::string& name) {
           found->st_ctim.tv_nsec};
 }
 
-void replace_file(const Directory& folder, const std::string& name, std::string_view text) {
+void replace_file(const Directory& folder, const std::string& name, std::string_view text,
+                  const std::function<void()>& once_there_is_room) {
   const auto replace_with = [&](const std::string& draft, int flags) {
     const PrivateFile file(folder, draft, O_WRONLY | flags);
     file.copy_access(folder, name);
     file.write(text);
     file.truncate(text.size());
     file.force();
+    if (once_there_is_room) once_there_is_room();
     folder.rename(draft, name);
   };
   folder.remove(draft_of(name));  // A crash may have left one.

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -63,7 +64,9 @@ using FileVersion = std::array<std::int64_t, 4>;
 [[nodiscard]] inline std::string draft_of(const std::string& name) { return name + ".new"; }
 // Durably gives the file this text. A reader, or a crash, finds all of the old or all of the new.
 // Whoever could read the old file can read the new one, or else nothing is changed.
-void replace_file(const Directory& folder, const std::string& name, std::string_view text);
+// `once_there_is_room` is called just before the new text takes effect.
+void replace_file(const Directory& folder, const std::string& name, std::string_view text,
+                  const std::function<void()>& once_there_is_room = {});
 
 // Sets room aside, if there is any, so that replace_file() can give the file a text of `size` bytes
 // on a full disk.

@@ -9,13 +9,18 @@ namespace strake {
 // value. Calls throw DiskError.
 class SlotFile {
  public:
-  // Nothing if there is no such file. Throws Corrupt if neither block is whole.
+  // Nothing if there is no such file. Throws Corrupt if neither block is whole. Fields that
+  // were added at the end of T since it was written are zero.
   template <class T>
   [[nodiscard]] static std::optional<T> read(const Directory& folder, const std::string& name) {
     if (!folder.contains(name)) return std::nullopt;
     const auto slot = newest_slot(PrivateFile(folder, name, O_RDONLY));
     try {
-      if (slot) return decode<T>(slot->value.bytes());
+      if (slot) {
+        std::vector<std::byte> bytes(std::max(slot->value.size(), encoded_size(T{})));
+        copy_bytes(slot->value.bytes(), bytes.data());
+        return decode<T>(bytes);
+      }
     } catch (const Malformed&) {  // NOLINT(bugprone-empty-catch): reported below.
     }
     report_damage(folder.path() / name);

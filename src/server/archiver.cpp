@@ -179,6 +179,7 @@ void Archiver::survey() {
   survey_due_ = LeaseClock::now() + survey_interval;
   std::optional<std::string> problem = try_to_save();
   if (!problem) problem = check_accounts();
+  if (!problem) writer_->note_accounts();
   try {
     const auto gap =
         survey_->last_gap(state_->needed_from.value(), writer_->current_file().value());
@@ -201,8 +202,8 @@ std::optional<std::string> Archiver::check_accounts() {
   std::optional<std::string> damage;
   try {
     const auto archived = archived_accounts(writer_->folder());
-    const bool same = archived ? archived == source_.credentials : revision_ == 0;
-    if (same && revision_ == state_->revision) return std::nullopt;
+    if (archived && archived == source_.credentials && revision_ == state_->revision)
+      return std::nullopt;
   } catch (const Error& error) {
     damage = error.what();
   }

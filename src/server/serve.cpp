@@ -153,8 +153,6 @@ void serve(const ServeOptions& options) {
     if (options.archive) {
       expect_archive(folder.directory(), std::filesystem::absolute(*options.archive) /
                                              history_folder_name(store.history()));
-    } else if (!ArchiveState::is_in(folder.directory())) {  // Or else it may be only this once.
-      link_archive(folder.directory(), std::nullopt);
     }
   } catch (const DiskError& error) {
     spdlog::warn("commands that change accounts are not told of the archive: {}", error.what());

@@ -114,6 +114,19 @@ TEST_F(OldArchive, AF8ARevocationSaysSoUntilAServerHasReachedTheArchive) {
               prints(testing::MatchesRegex("admin[^\n]*\n")));
 }
 
+TEST_F(OldArchive, AN1AChangeSaysSoAfterRunsWithoutTheArchive) {
+  server.set_flags({});
+  serve("database");
+  server.restart();
+  server.stop();
+  const fs::path link = server.folder() / "archive-link";
+  EXPECT_THAT(run_strake({"user", "revoke", server.folder(), "admin"}), fails(Exit{}, link));
+  EXPECT_THAT(restore(), fails(Exit{}, "cannot know of later changes"));
+  fs::remove(link);
+  server.start();
+  EXPECT_EQ(run_strake({"user", "add", server.folder(), "ann"}).err, "");
+}
+
 TEST_F(OldArchive, CatchesUpAndCarriesOnAcrossTheUpgrade) {
   serve("database");
   put("upgraded");

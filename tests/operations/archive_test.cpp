@@ -275,6 +275,16 @@ TEST_F(ArchiveFiles, AC1AServerNoticesOneThatIsNamedAfterItsOwn) {
   EXPECT_THROW(std::ignore = survey.last_gap(0, archived_files(directory()).at(1)), Error);
 }
 
+TEST_F(ArchiveFiles, AnEndThatSaysNothingOfAccountsIsRead) {
+  append(0, 10);
+  const Buffer whole = encode(SlotFile::read<ArchiveEnd>(directory(), archive_end_name).value());
+  fs::remove(directory().path() / archive_end_name);
+  std::ignore = SlotFile(directory(), archive_end_name, whole.part(0, 40)).file();
+  EXPECT_THAT(verify(), prints(HasSubstr("to commit 10")));
+  append(10, 12);
+  EXPECT_THAT(verify(), prints(HasSubstr("to commit 12")));
+}
+
 TEST_F(ArchiveFiles, AC4NoCopyThatWasCutShortVerifies) {
   append(0, 10);
   fs::remove(directory().path() / archive_end_name);

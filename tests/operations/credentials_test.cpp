@@ -275,6 +275,118 @@ TEST_F(Credentials, AC8AServerOverridesWhatAnotherCopyHasArchived) {
   EXPECT_THAT(run_strake({"user", "list", target}), prints(testing::Not(HasSubstr("contractor"))));
 }
 
+// Two changes take the snapshot's revision past the original's.
+TEST_F(Credentials, AC8NoNumberOfChangesLetsASnapshotUndoTheOriginals) {
+  std::ignore = server.add_user("leaver", "read-write");
+  server.stop();
+  const std::string snapshot = read_file(server.folder() / "accounts.json");
+  EXPECT_EQ(run_strake({"user", "add", server.folder(), "joiner"}).err, "");
+  EXPECT_EQ(run_strake({"user", "revoke", server.folder(), "leaver"}).err, "");
+  write_file(server.folder() / "accounts.json", snapshot);
+  for (const char* name : {"ann", "bob", "cy", "di"}) {
+    EXPECT_THAT(run_strake({"user", "add", server.folder(), name}), fails(Exit{}, "old copy"));
+  }
+  ASSERT_THAT(restore(), succeeds());
+  EXPECT_THAT(run_strake({"user", "list", target}),
+              prints(testing::MatchesRegex("admin[^\n]*\njoiner[^\n]*\n")));
+}
+
+TEST_F(Credentials, AC8ARestoreNamesTheChangesThatNoServerHasConfirmed) {
+  std::ignore = server.add_user("leaver", "read-write");
+  server.stop();
+  EXPECT_EQ(restore().err, "");
+  ASSERT_THAT(run_strake({"user", "revoke", server.folder(), "leaver"}), succeeds());
+  std::ignore = server.add_user("stranger", "read-write");
+  ASSERT_THAT(run_strake({"rekey", server.folder()}), succeeds());
+  EXPECT_THAT(
+      restore(),
+      fails(Exit{},
+            "snapshot of it: leaver was revoked, stranger was added, the keys were replaced\n"));
+  server.start();
+  ASSERT_TRUE(eventually([&] { return restore().err.empty(); }));
+}
+
+TEST_F(Credentials, AC4ACopyThatLacksThemDoesNotVerifyAndItsRestoreSaysSo) {
+  const fs::path file = history_folder() / archive_accounts_name;
+  server.stop();
+  EXPECT_THAT(run_strake({"verify", archive}), succeeds());
+  ASSERT_THAT(run_strake({"user", "revoke", server.folder(), "admin"}), succeeds());
+  fs::remove(file);
+  EXPECT_THAT(run_strake({"verify", archive}), fails(corrupt, file.string() + " is missing"));
+  EXPECT_THAT(restore(), fails(Exit{}, file.string() + ", so it cannot know"));
+}
+
+TEST_F(Credentials, AC4ARestoreToAnEarlierCommitNamesWhatItUndoes) {
+  std::ignore = server.add_user("leaver", "read-write");
+  const CommitNumber earlier = write("earlier");
+  write("later");
+  const fs::path file = history_folder() / archive_accounts_name;
+  server.stop();
+  ASSERT_THAT(run_strake({"user", "revoke", server.folder(), "leaver"}), succeeds());
+  const std::string until = std::to_string(earlier);
+  EXPECT_THAT(restore_until(until), fails(Exit{}, "are undone: leaver was revoked\n"));
+  flip_byte(file, 100);
+  EXPECT_THAT(restore_until(until), fails(Exit{}, "cannot know which later changes"));
+}
+
+// A command that is killed after its change leaves the folder as the call here does.
+TEST_F(Credentials, AV3ACommandThatIsRepeatedArchivesWhatTheFirstDid) {
+  std::ignore = server.add_user("leaver", "read-write");
+  server.stop();
+  Folder(server.folder()).revoke_account("leaver");
+  EXPECT_THAT(run_strake({"user", "revoke", server.folder(), "leaver"}),
+              fails(not_found, "leaver"));
+  ASSERT_THAT(restore(), succeeds());
+  EXPECT_THAT(run_strake({"user", "list", target}), prints(testing::Not(HasSubstr("leaver"))));
+
+  Folder(server.folder()).add_account("joiner", Role::read_only);
+  EXPECT_THAT(run_strake({"user", "add", server.folder(), "joiner"}),
+              fails(already_exists, "joiner"));
+  ASSERT_THAT(restore(), succeeds());
+  EXPECT_THAT(run_strake({"user", "list", target}), prints(HasSubstr("joiner")));
+}
+
+TEST_F(Credentials, AV4AnAdoptionThatFailsKeepsTheArchive) {
+  std::ignore = server.add_user("leaver", "read-write");
+  server.stop();
+  fs::create_hard_link(server.folder() / "state/root", scratch.path() / "link");
+  ASSERT_THAT(run_strake({"adopt", server.folder(), "--new-history"}),
+              fails(copied_folder, "link"));
+  EXPECT_EQ(run_strake({"user", "revoke", server.folder(), "leaver"}).err, "");
+  ASSERT_THAT(restore(), succeeds());
+  EXPECT_THAT(run_strake({"user", "list", target}), prints(testing::Not(HasSubstr("leaver"))));
+}
+
+TEST_F(Credentials, AV5ARekeyThatCannotWriteTheKeysEndsNoUrl) {
+  replace_database({"restore", backup});
+  server.stop();
+  const fs::path obstacle = server.folder() / draft_of("keys.json");
+  fs::create_directory(obstacle);
+  EXPECT_THAT(run_strake({"rekey", server.folder()}), fails(disk_error, obstacle));
+  fs::remove(obstacle);
+  server.start();
+  EXPECT_THAT(ask({"status"}), succeeds());
+}
+
+TEST_F(Credentials, AV6ARestoreNamesChangesThatAStuckArchiveTookEarly) {
+  const fs::path away = scratch.path() / "away";
+  server.stop();
+  fs::rename(archive, away);
+  server.start();
+  const CommitNumber earlier = write("earlier");
+  write("later");
+  std::ignore = server.add_user("joiner", "read-write");
+  const CommitNumber joined = write("joined");
+  write("last");
+  fs::rename(away, archive);
+  ASSERT_TRUE(caught_up());
+  EXPECT_THAT(restore_until(std::to_string(earlier)),
+              fails(Exit{}, "later than that commit: joiner was added\n"));
+  const Ran timely = restore_until(std::to_string(joined));
+  EXPECT_THAT(timely, succeeds());
+  EXPECT_EQ(timely.err, "");
+}
+
 TEST_F(Credentials, E19ACopyHoldsNoSecretOfTheLiveServer) {
   server.stop();
   const Keys live = Folder(server.folder()).keys();

@@ -1,0 +1,34 @@
+#pragma once
+#include "backup/archive_reader.hpp"
+#include "backup/format.hpp"
+
+namespace strake::backup {
+
+// Follows the keys and accounts through a restore, by one rule: what it gives is what a server
+// recorded for that point and is also the archive's newest, or else a caution says how it differs,
+// or that it cannot know.
+class AccountsTrail {
+ public:
+  explicit AccountsTrail(protocol::Credentials of_backup) : trail_{std::move(of_backup)} {}
+
+  // From the log. `past_backup` says whether a commit lies between the backup and them.
+  void take(const protocol::Credentials& logged, bool past_backup);
+  // The restore has stopped before a commit that was made at `next`.
+  void stop_before(WallTime next, const ArchiveReader& archive);
+  // It has read all of the log that can be read. Throws Corrupt or DiskError.
+  void end(const ArchiveReader& archive);
+
+  [[nodiscard]] const protocol::Credentials& credentials() const { return trail_.back(); }
+  [[nodiscard]] const std::vector<std::string>& cautions() const { return cautions_; }
+
+ private:
+  // The archive's newest, if they are later than credentials().
+  [[nodiscard]] std::optional<protocol::Credentials> later_in(const ArchiveReader& archive);
+  void caution(std::string_view what, const protocol::Credentials& from,
+               const protocol::Credentials& to);
+
+  std::vector<protocol::Credentials> trail_;  // The backup's come first.
+  std::vector<std::string> cautions_;
+};
+
+}  // namespace strake::backup
