@@ -55,7 +55,8 @@ Committer::Committer(const Settings& settings, Store& store, Host& host, Session
       space_(space),
       watches_(watches),
       opens_at_(store.epochs().size() > 1 ? now + settings.read_lease_with_margin() : now),
-      last_commit_(caches.visible().commit()) {}
+      last_commit_(caches.visible().commit()),
+      aside_(transactions, admission_retry) {}
 
 // S2: all that could keep redo from applying is checked before the log.
 std::optional<Failure> Committer::refusal(const Transaction& transaction, const Redo& part,
@@ -189,7 +190,7 @@ void Committer::certify(Transaction& transaction, Time now) {
   Queue& queue = large ? large_ : small_;
   if (queue.empty() && (large || small_may_pass(now)) && enter_log(transaction, now)) return;
   probe<"commit throttled">();
-  if (next_timer() == never) next_admission_ = now + admission_retry;
+  if (queues_due() == never) next_admission_ = now + admission_retry;
   transaction.throttled = true;
   queue.push_back({transaction.id(), now});
 }
@@ -263,7 +264,7 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
     if (admission == Admission::later) return false;
     if (admission == Admission::page_awaited) {
       probe<"commit waits for its page">();
-      transactions_.wake_at(transaction.id(), now + admission_retry + pause_for(transaction));
+      aside_.add(transaction, pause_for(transaction), now);
       return true;
     }
     if (admission != Admission::granted) failure = failure_for(admission);
@@ -366,7 +367,8 @@ void Committer::publish(Transaction& transaction, CommitNumber commit, Time now)
 }
 
 void Committer::on_timer(Time now) {
-  if (next_timer() <= now) admit_throttled(now);
+  if (queues_due() <= now) admit_throttled(now);
+  aside_.on_timer(now);
 }
 
 }  // namespace strake::core

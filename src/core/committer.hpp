@@ -1,8 +1,10 @@
 #pragma once
+#include <algorithm>
 #include <deque>
 
 #include "core/claim_table.hpp"
 #include "core/deferred_replies.hpp"
+#include "core/polling.hpp"
 #include "core/transactions.hpp"
 #include "core/watch_table.hpp"
 
@@ -44,9 +46,7 @@ class Committer {
 
   void on_forced(Forced forced, Time now);
   void on_timer(Time now);
-  [[nodiscard]] Time next_timer() const {
-    return small_.empty() && large_.empty() ? never : next_admission_;
-  }
+  [[nodiscard]] Time next_timer() const { return std::min(queues_due(), aside_.next_timer()); }
   [[nodiscard]] std::uint64_t commits() const { return commits_; }
 
  private:
@@ -66,6 +66,9 @@ class Committer {
                                                Time now) const;
   // Says whether `bytes` more of its redo may wait for the log. It may abort others' uploads.
   [[nodiscard]] bool make_room(const Transaction& transaction, std::size_t bytes, Time now);
+  [[nodiscard]] Time queues_due() const {
+    return small_.empty() && large_.empty() ? never : next_admission_;
+  }
   [[nodiscard]] bool small_may_pass(Time now) const;
   [[nodiscard]] bool ready(Transaction& transaction, Time now);
   // Between two tries at admission.
@@ -96,6 +99,7 @@ class Committer {
   DeferredReplies deferred_{sessions_};
   Queue small_;
   Queue large_;
+  Polling aside_;  // Those that wait for their pages.
   // The oldest commit that waits for each nearly full page to be measured. Younger ones do not pass
   // it there, or the measurement might never hold.
   HashMap<PageId, std::uint64_t> measured_for_;

@@ -1,4 +1,5 @@
 // Commits that wait for the store to read or measure a page of theirs.
+#include "base/probe.hpp"
 #include "rules/raw_client.hpp"
 #include "rules/stage.hpp"
 
@@ -93,6 +94,33 @@ TEST_F(ColdPage, AA3NorByItsOwnOnceThePageIsFoundDamaged) {
 TEST_F(ColdPage, AA7ASlowReadHoldsUpNoOtherCommit) {
   EXPECT_TRUE(commits_aside(patch()));
   EXPECT_EQ(truth(p), "!" + chunk.substr(1));
+}
+
+TEST_F(ColdPage, AX1ACrowdThatWaitsDoesNotKeepTheCoreBusy) {
+  constexpr Serial crowd = 1000;
+  RedoBuilder parts;
+  for (Serial i = 0; i < crowd; ++i) parts.put(nth(8 + i), Kind::plain, bytes_of("0"));
+  ASSERT_EQ(commit(editor, parts.finish()), std::nullopt);
+  pass(3s);
+  const std::uint64_t commits = counter("commits");
+  stall_disk([](const SimDisk::Operation& operation) {
+    return operation.kind == SimDisk::Operation::Kind::read && operation.name == "pages/images";
+  });
+  for (Serial i = 0; i < crowd; ++i) {
+    RedoBuilder redo;
+    redo.patch(nth(8 + i), 0, bytes_of("1"));
+    const protocol::Key key = ++last_key;
+    editor.send(protocol::Commit{key, key, redo.finish()}, {.begun = {{key}}});
+  }
+  pass(1s);
+  const auto& tries = probes().at("commit waits for its page");
+  const std::uint64_t before = tries;
+  pass(100ms);
+  EXPECT_GT(tries - before, crowd);
+  EXPECT_LT(tries - before, 10 * crowd);
+  resume_disk();
+  pass(1s);
+  EXPECT_EQ(counter("commits"), commits + crowd);
 }
 
 class ColdPageAndReader : public ColdPage {
