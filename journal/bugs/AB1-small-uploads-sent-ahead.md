@@ -20,8 +20,8 @@ were rerun, and hold: AB3's takes 1.4 s. The tests that fill the allowance now f
 **Cost.** The server accepts commits of 256 MiB, not 136, and holds each in memory. An update with many uploads is as
 large a commit as in the earlier release.
 
-**Open.** Past 128 MiB of ends, which the earlier release refused, uploads are still sent ahead with all three effects.
-That is R3's known issue.
+**Open.** Past 128 MiB of ends, which the earlier release refused, uploads are still sent ahead. R3 removed AB1's
+failure there. Each still takes a commit, and can be swept away as in AB4.
 
 **Not taken.** Counting the ends against the update's own 128 MiB while there is room needs no larger commits. But a
 write that came after them would be refused, which is E42 again.

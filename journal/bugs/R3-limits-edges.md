@@ -10,11 +10,27 @@
 4. An upload claims its record, so it failed on a connection that had claimed 200,000 scattered objects. The server now
    knows such a claim by its file, and counts it apart (`ManyUploads.R3*`, `BoundedTables.R3*`). Both counts have the
    same limit, and both weigh on the sessions' pool. The cost is that one session may hold twice as many in all.
+5. `roll_back` kept what uploads had taken of the allowance, so later ones were sent ahead and plain writes could pass
+   128 MiB. An upload that was given twice counted as a write. A mark now holds the allowance too
+   (`ManyUploads.R3Those*`, `R3NorDoes*`). Found by reading.
+6. Past the allowance, which AB1 raised to 128 MiB, an upload of over 2 KB is sent ahead under a record. That failed after
+   about 13,000. The publisher erased each key from the list of uploads at once, so every split of that leaf gave way to
+   it. At 256 KB the next batch had to split the leaf itself, and could not. The publisher also kept each version of the
+   leaf, 2 GB in all. It now unlists its records as it commits, and sets 40 bytes of its limit aside for each
+   (`ManyUploads.R3TheirList*`). 70,000 such uploads commit, in 91 s.
+7. If the publisher's locks were in a batch's way, the call threw `LimitExceeded`, or `Conflict` in a transaction from
+   `begin`. The publisher now carries that upload's end as a write (`FullOfUploads.R3*`).
 
-**What failed.** Small uploads past the 8 MiB were sent ahead, as larger ones are. With 30,000 of 2 KB, the transaction
-then failed at the 18,933rd, where it had succeeded before. Each record takes locks, the transaction comes to lock all
-indexes, and the next upload cannot list its record. That change was undone. Uploads of over 2 KB take that path
-already, so they have the same bound, which is also **open**. A fix would send many uploads ahead under one record.
+The tests of 5 to 7 failed without their fixes. **Their cost:** damage to the list of uploads, or a conflict there, now
+shows in `commit` and not in the call that publishes.
 
-AB1's fix raised the 8 MiB to 128, so both begin only there. `R3_uploads_use_up_limits` shows both.
-Nothing is lost in any of these.
+**Wrong guess.** 6 was put down to the publisher locking every index. With only the fix of 7, each upload after the
+13,000th took 27 ms, and a profile showed the split being tried again.
+
+**What failed.** Small uploads past the allowance were sent ahead, as larger ones are. With 30,000 of 2 KB, the
+transaction then failed at the 18,933rd, where it had succeeded before, and that was undone. It would no longer fail.
+But each would take a commit, a page and a lock, and a transaction with 65,000 would lock the database.
+
+**Open** (`R3_uploads_use_up_limits`). Past the allowance, ends count as writes if they are of up to 2 KB, or as in 7. A
+fix would send many uploads ahead under one record, and move their chunks out of the publisher's writes, savepoints
+and reruns. That is a new way to upload, and was not built. Nothing is lost in any of these.

@@ -4,6 +4,8 @@
 
 #include <strake/errors.hpp>
 
+#include "api/staging.hpp"
+
 namespace strake::api {
 
 Attempt::Attempt(std::shared_ptr<client::Client> client, bool managed) : managed_(managed) {
@@ -46,6 +48,7 @@ void Attempt::restore(Mark mark) {
     throw;
   }
   open_->erased.resize(mark.erased);
+  open_->published.resize(mark.published);
   open_->objects.outdate_all();
   open_->editor.gaps().clear();
   open_->known_file.reset();
@@ -90,9 +93,10 @@ CommitNumber Attempt::commit() {
   std::vector<tree::Chore> chores;
   CommitNumber number = 0;
   try {
-    chores = state.editor.chores();
     // One that was begun by hand may have been passed into another's function since.
     if (!managed_) state.work.participant().enclose(false);
+    unlist_published(state);
+    chores = state.editor.chores();
     number = state.work.commit();
   } catch (const OutcomeUnknown&) {
     may_have_committed_ = true;

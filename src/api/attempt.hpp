@@ -27,6 +27,7 @@ class Attempt {
     KeyErrors key_errors{};
     std::optional<FileId> known_file{};  // The last one that was found to exist.
     std::vector<ObjectId> erased{};      // One at a time, not with their file.
+    std::vector<ObjectId> published{};   // The records of uploads, which are still listed.
     std::list<std::shared_ptr<void>> cursors{};
 
     explicit Open(std::shared_ptr<client::Client> owner)
@@ -96,11 +97,14 @@ class Attempt {
 
  private:
   struct Mark {
-    std::size_t writes = 0;
+    client::WriteSet::Mark writes;
     std::size_t erased = 0;
+    std::size_t published = 0;
   };
 
-  [[nodiscard]] Mark mark() const { return {open_->work.mark(), open_->erased.size()}; }
+  [[nodiscard]] Mark mark() const {
+    return {open_->work.mark(), open_->erased.size(), open_->published.size()};
+  }
   void restore(Mark mark);
   // Throws the transaction's failure, which is `error` unless it has another.
   void fail_with(const Error& error);

@@ -16,12 +16,13 @@ using ClientPointer = std::shared_ptr<client::Client>;
 // Large enough to use the network and the log well, and small enough for commits to pass.
 constexpr std::size_t batch = 32 * Chunks::chunk_size;
 constexpr const char* label = "upload";
+// What erasing a record's key writes, even from a bucket that it shares.
+constexpr std::size_t bytes_to_unlist = 40;
 
 std::string key_for(ObjectId record) { return key_of(static_cast<std::uint64_t>(record)); }
 
-void erase_record(Attempt::Open& open, ObjectId record) {
-  open.work.erase(record);
-  remove_key(open, roots::uploads, key_for(record), "upload");
+void unlist(Attempt::Open& open, ObjectId record) {
+  open.editor.erase({open.work, roots::uploads}, key_for(record));
 }
 
 [[noreturn]] void gone() {
@@ -38,7 +39,8 @@ void discard(const ClientPointer& client, ObjectId record, std::uint64_t history
           open.work.id().history == history ? open.work.find_for_update(record) : std::nullopt;
       if (!stub) gone();  // Even an update that writes nothing would wait for the disk.
       Chunks(open.work, stub->bytes).erase();
-      erase_record(open, record);
+      open.work.erase(record);
+      unlist(open, record);
     };
     run_update(client, body, {.label = label});
   } catch (const std::exception&) {
@@ -69,6 +71,11 @@ void sweep(const ClientPointer& client) {
 }
 
 }  // namespace
+
+void unlist_published(Attempt::Open& open) {
+  open.work.use_what_is_set_aside();
+  for (const ObjectId record : open.published) unlist(open, record);
+}
 
 Staging::~Staging() {
   let_go();
@@ -118,6 +125,14 @@ void Staging::flush() {
   tail_.clear();
 }
 
+void Staging::send_ahead_of(client::Participant& publisher) {
+  try {
+    publisher.enclose_during([this] { flush(); });
+  } catch (const LimitExceeded&) {
+    return;  // The tail is still here, and counts as a write.
+  }
+}
+
 void Staging::begin_record(Attempt::Open& open) {
   const ObjectId record = object_id(open.work.fresh_page(chunk_file), record_serial);
   client_->uploads().add(record);
@@ -157,15 +172,15 @@ void Staging::publish(Attempt::Open& open, ObjectId id, const std::optional<Obje
   offered_ = true;
   open.uploads.push_back(shared_from_this());
   // Sending the tail first takes a commit, so the transaction carries as many as it may. Past
-  // that, a small one counts as a write: thousands of records would lock the list of uploads.
+  // that, a small one counts as a write: its record would take a commit, a page and a lock.
   // One that has carried it before, and rolled back, still holds the record that a batch would
   // need.
-  const protocol::Key publisher = open.work.participant().footprint().key;
-  if (carrier_ != publisher && !open.work.exempt(tail_.size()) &&
-      tail_.size() > Objects::largest_plain) {
-    flush();
+  client::Participant& publisher = open.work.participant();
+  if (!open.work.exempt(tail_.size()) && tail_.size() > Objects::largest_plain &&
+      carrier_ != publisher.footprint().key) {
+    send_ahead_of(publisher);
   }
-  carrier_ = publisher;
+  carrier_ = publisher.footprint().key;
   if (staged_ == 0) {
     open.objects.put(id, old, tail_);
     return;
@@ -173,7 +188,9 @@ void Staging::publish(Attempt::Open& open, ObjectId id, const std::optional<Obje
   Chunks chunks = gather(open);
   open.work.check_chunks(chunks.pages());
   open.objects.put(id, old, std::move(chunks));
-  erase_record(open, record_.value());
+  open.work.erase(record_.value());
+  open.work.set_aside(bytes_to_unlist);
+  open.published.push_back(record_.value());
 }
 
 void Staging::check_intact() const {

@@ -9,6 +9,10 @@ inline constexpr Serial record_serial = 3;
   return file == chunk_file && object.serial == record_serial;
 }
 
+// Takes the records that a transaction has published off the list, as its last writes. If it locked
+// the list sooner, no leaf there could be split for the records that come meanwhile.
+void unlist_published(Attempt::Open& open);
+
 // An Upload. Its bytes are committed in batches under a record: a stub that users cannot see.
 //
 // 1. A record is listed in the tree of uploads from the commit that makes it to the one that
@@ -31,6 +35,8 @@ class Staging : public std::enable_shared_from_this<Staging> {
 
  private:
   void flush();
+  // Flushes, unless the publisher's locks or a limit are in the way.
+  void send_ahead_of(client::Participant& publisher);
   void begin_record(Attempt::Open& open);
   void let_go() noexcept;
   void extend_record(Attempt::Open& open);

@@ -28,7 +28,7 @@ struct Footprint {
   bool locking = false;
   bool known = false;  // To the server, as an anchored view or a begun update.
   bool wrote = false;
-  const void* thread = nullptr;      // That runs its function, if Database::update began it.
+  const void* thread = nullptr;      // Whose other updates it encloses, if any.
   const WriteSet* writes = nullptr;  // An update's, for that thread to look into.
   std::optional<protocol::Failure> failure;
   std::optional<protocol::Failure> overruled;

@@ -103,6 +103,21 @@ void Participant::enclose(bool encloses_others) {
   std::ignore = ask(protocol::Enclose{footprint_.key, std::move(outer)});
 }
 
+void Participant::enclose_during(const std::function<void()>& inner) {
+  const auto run_by = [this](const void* thread) {
+    const Lock lock(client_.mutex_);
+    return std::exchange(footprint_.thread, thread);
+  };
+  const void* const before = run_by(client_.link_->thread());
+  try {
+    inner();
+  } catch (...) {
+    run_by(before);
+    throw;
+  }
+  run_by(before);
+}
+
 protocol::SnapshotName Participant::share() {
   Lock lock(client_.mutex_);
   raise_failure();

@@ -32,6 +32,8 @@ class Participant {
   // Tells the server of the updates whose functions this thread is in, which this one must not
   // defeat. With `encloses_others`, this one is among them from now on.
   void enclose(bool encloses_others);
+  // Calls `inner`, whose updates must not defeat this one, however it was begun.
+  void enclose_during(const std::function<void()>& inner);
   // For views. share() anchors it, and join() anchors one that has read nothing at another's state.
   [[nodiscard]] protocol::SnapshotName share();
   void join(const protocol::SnapshotName& name);

@@ -198,7 +198,7 @@ ObjectId Work::reserve(FileId file, std::size_t size) {
   return id;
 }
 
-void Work::roll_back(std::size_t mark) {
+void Work::roll_back(WriteSet::Mark mark) {
   writes_.roll_back(mark);
   while (!taken_.empty() && writes_.find(taken_.back()) == nullptr) taken_.pop_back();
 }

@@ -74,13 +74,16 @@ class Work {
   void erase_lost(PageId page, const Page& known);
   // The next `bytes` that it writes do not count against its limit. False if too many have not.
   [[nodiscard]] bool exempt(std::size_t bytes) { return writes_.exempt(bytes); }
+  // As in WriteSet.
+  void set_aside(std::size_t bytes) { writes_.set_aside(bytes); }
+  void use_what_is_set_aside() { writes_.use_what_is_set_aside(); }
   // About how large the page is with this transaction's changes. Locks nothing.
   [[nodiscard]] std::size_t page_size(PageId page);
 
   // roll_back() undoes the writes made since a mark, unless forget_marks() has come between.
   // Locks stay, and so do the bytes returned.
-  [[nodiscard]] std::size_t mark() const { return writes_.mark(); }
-  void roll_back(std::size_t mark);
+  [[nodiscard]] WriteSet::Mark mark() const { return writes_.mark(); }
+  void roll_back(WriteSet::Mark mark);
   void forget_marks() { writes_.forget_marks(); }
   [[nodiscard]] Baseline baseline() { return Baseline(writes_); }
 

@@ -106,10 +106,7 @@ bool WriteSet::set(PageId page, Write write, const std::optional<Object>& commit
   if (earlier == &absent) earlier = nullptr;
   const std::size_t total =
       redo_bytes_ + logged_size(write) - (earlier != nullptr ? logged_size(*earlier) : 0);
-  if (total > limits::transaction_redo + exempt_) {
-    throw LimitExceeded(fmt::format("a transaction may write {} MiB; split it up",
-                                    limits::transaction_redo / limits::mib));
-  }
+  check_limit(total);
   tell_baselines(object_id(page, write.serial), earlier);
   auto& [writes, growth, is_private, cleared] = pages_[page];
   undo_.push_back(
@@ -131,12 +128,25 @@ bool WriteSet::exempt(std::size_t bytes) {
   return true;
 }
 
+void WriteSet::set_aside(std::size_t bytes) {
+  check_limit(redo_bytes_ + bytes);
+  set_aside_ += bytes;
+}
+
+void WriteSet::check_limit(std::size_t total) const {
+  if (total + set_aside_ <= limits::transaction_redo + exempt_) return;
+  throw LimitExceeded(fmt::format("a transaction may write {} MiB; split it up",
+                                  limits::transaction_redo / limits::mib));
+}
+
 void WriteSet::tell_baselines(ObjectId id, const Write* replaced) {
   replaced_.note(id, [&] { return replaced != nullptr ? std::optional(*replaced) : std::nullopt; });
 }
 
-void WriteSet::roll_back(std::size_t mark) {
-  for (; undo_.size() > mark; undo_.pop_back()) {
+void WriteSet::roll_back(Mark mark) {
+  exempt_ = mark.exempt;
+  set_aside_ = mark.set_aside;
+  for (; undo_.size() > mark.writes; undo_.pop_back()) {
     Undo& undo = undo_.back();
     auto& [writes, growth, is_private, cleared] = pages_.at(page_of(undo.id));
     const auto place = std::ranges::lower_bound(writes, serial_of(undo.id), {}, &Write::serial);

@@ -48,13 +48,24 @@ class WriteSet {
   bool set(PageId page, Write write, const std::optional<Object>& committed);
   // Raises the limit by `bytes`, unless that takes it past what the server allows for uploads.
   [[nodiscard]] bool exempt(std::size_t bytes);
+  // Keeps part of the limit for its last writes. Throws LimitExceeded, changing nothing.
+  void set_aside(std::size_t bytes);
+  void use_what_is_set_aside() { set_aside_ = 0; }
   // The commit will erase all of the page that has not been written. It is undone with the last
   // write, which must be a whole one to this page.
   void clear_beneath(PageId page) { pages_.at(page).cleared = may_cover_ = true; }
 
-  // roll_back() undoes the writes made since a mark, unless forget_marks() has come between.
-  [[nodiscard]] std::size_t mark() const { return undo_.size(); }
-  void roll_back(std::size_t mark);
+  // roll_back() undoes the writes and the changes to the limit since a mark, unless forget_marks()
+  // has come between.
+  struct Mark {
+    std::size_t writes = 0;
+    std::size_t exempt = 0;
+    std::size_t set_aside = 0;
+
+    bool operator==(const Mark&) const = default;
+  };
+  [[nodiscard]] Mark mark() const { return {undo_.size(), exempt_, set_aside_}; }
+  void roll_back(Mark mark);
   void forget_marks() { undo_.clear(); }
 
   [[nodiscard]] bool empty() const { return pages_.empty() && !reading_at_; }
@@ -86,6 +97,7 @@ class WriteSet {
   using Replaced = Replacements<std::optional<Write>>;  // Nothing for the committed version.
   using Moment = Replaced::Moment;
 
+  void check_limit(std::size_t total) const;
   void tell_baselines(ObjectId id, const Write* replaced);
 
   HashMap<PageId, PageWrites> pages_;
@@ -94,6 +106,7 @@ class WriteSet {
   std::vector<Undo> undo_;
   std::size_t redo_bytes_ = 0;  // At most.
   std::size_t exempt_ = 0;
+  std::size_t set_aside_ = 0;
   bool may_cover_ = false;
 };
 

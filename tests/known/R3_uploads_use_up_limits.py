@@ -3,11 +3,12 @@
 from harness import MIB, Server, small_disk
 
 
-def publish(count, size, beside=0):
+def publish(count, size, before=lambda tx: None):
     def edit(tx):
         file = tx.create_file("parts")
+        before(tx)
         for _ in range(2):
-            tx.create(file, bytes(beside // 2))
+            tx.create(file, bytes(63 * MIB))
         for length in [2 * MIB] * 64 + [size] * count:
             upload = db.upload()
             upload.append(bytes(length))
@@ -18,8 +19,12 @@ def publish(count, size, beside=0):
 
 
 def test_small_uploads():
-    publish(6000, 2048, beside=126 * MIB)
+    publish(6000, 2048)
 
 
 def test_larger_uploads():
-    publish(20_000, 2049)
+    def lock_the_database(tx):
+        for page in range(100, 70_000):
+            tx.contains(page << 32)
+
+    publish(6000, 2049, lock_the_database)

@@ -45,7 +45,7 @@ TEST_F(Appends, G5KeepFewCopiesOfAChunkHoweverManyVersionsAreKept) {
     copies.insert(writes.find(p)->bytes.data());
   }
   EXPECT_LT(copies.size(), 12U);
-  writes.roll_back(3);
+  writes.roll_back({.writes = 3});
   EXPECT_EQ(text_of(writes.find(p)->bytes.bytes()), line + line + line);
 }
 

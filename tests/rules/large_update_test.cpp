@@ -17,6 +17,11 @@ class LargeUpdate : public Stage {
       return made;
     });
   }
+  [[nodiscard]] Upload uploaded(std::size_t size) {
+    Upload upload = a.db.upload();
+    upload.append(bytes_of(std::string(size, 'u')));
+    return upload;
+  }
   // Commits `body` in its first run.
   void update_once(const std::function<void(Transaction&)>& body) {
     int runs = 0;
@@ -46,6 +51,53 @@ TEST_F(LargeUpdate, AB1PublishesUploadsAfterLockingTheDatabase) {
     for (const Upload& upload : uploads) txn.write(q, upload);
   });
   EXPECT_EQ(truth(q).size(), 2'000'000U);
+}
+
+TEST_F(LargeUpdate, AK4PublishesALargerUploadAfterThousandsOfSmallOnes) {
+  const std::vector<ObjectId> parts = make(80 * most_locks, 1800);
+  const CommitNumber before = a.db.begin().commit();
+  update_once([&](Transaction& txn) {
+    for (const ObjectId id : parts) std::ignore = txn.read_for_update(id);
+    for (int i = 0; i < 4097; ++i) txn.create(file, uploaded(2048));
+    txn.write(q, uploaded(3000));
+  });
+  EXPECT_EQ(a.db.begin().commit(), before + 2);
+  EXPECT_EQ(truth(q), std::string(3000, 'u'));
+}
+
+// It has locked the database, and has been given all the ends of uploads that a commit carries.
+class FullOfUploads : public LargeUpdate {
+ protected:
+  void publish_more(Transaction& txn) {
+    for (const ObjectId id : parts_) std::ignore = txn.read_for_update(id);
+    for (std::size_t ends = 0; ends < limits::upload_tails; ends += batch) {
+      txn.create(file, uploaded(batch));
+    }
+    txn.write(q, uploaded(3000));
+    txn.write(r, begun_);
+  }
+  void expect_published() {
+    EXPECT_EQ(truth(q), std::string(3000, 'u'));
+    EXPECT_TRUE(truth(r) == std::string(batch + 3000, 'u'));
+  }
+
+ private:
+  static constexpr std::size_t batch = 2 * limits::mib;
+
+  const std::vector<ObjectId> parts_ = make(80 * most_locks, 1800);
+  const Upload begun_ = uploaded(batch + 3000);
+};
+
+TEST_F(FullOfUploads, R3AnUpdateCarriesWhatCannotBeSentAhead) {
+  update_once([&](Transaction& txn) { publish_more(txn); });
+  expect_published();
+}
+
+TEST_F(FullOfUploads, R3OneBegunByHandDoesNotLoseToItsOwn) {
+  Transaction txn = a.db.begin();
+  publish_more(txn);
+  txn.commit();
+  expect_published();
 }
 
 TEST_F(LargeUpdate, E32DoesNotLoseToItsOwnUpload) {

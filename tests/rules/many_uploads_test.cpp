@@ -1,6 +1,8 @@
 // What each of many uploads costs its connection and its transaction.
+#include "api/catalogue.hpp"
 #include "base/steps.hpp"
 #include "rules/stage.hpp"
+#include "tree/cursor.hpp"
 
 namespace strake::sim {
 namespace {
@@ -11,6 +13,24 @@ class ManyUploads : public Stage {
     Upload upload = actor.db.upload();
     upload.append(bytes_of(std::string(size, 'u')));
     return upload;
+  }
+
+  struct Listed {
+    std::size_t records = 0;
+    std::size_t widest_leaf = 0;
+  };
+  [[nodiscard]] Listed listed() {
+    Listed found;
+    client::Client client(std::make_unique<Link>(scheduler, world.add_workstation("lister")),
+                          {.cache_bytes = limits::mib, .timeout = 60s});
+    client::Work view(client);
+    const tree::Tree list(view, api::roots::uploads);
+    tree::Cursor cursor(list, {}, std::nullopt);
+    while (const tree::Item* item = cursor.next()) {
+      ++found.records;
+      found.widest_leaf = std::max(found.widest_leaf, list.whole_leaf(item->key).page.size());
+    }
+    return found;
   }
 
   static constexpr std::size_t batch = 2 * limits::mib;
@@ -52,6 +72,80 @@ TEST_F(ManyUploads, E42MoreThanACommitCarriesLeaveRoomForAllItsWrites) {
   for (int i = 0; i < 2; ++i) txn.create(file, bytes_of(half));
   txn.commit();
   EXPECT_EQ(truth(p).size(), batch);
+}
+
+TEST_F(ManyUploads, R3ThoseThatAreRolledBackLeaveTheLimitsAsTheyWere) {
+  const CommitNumber before = a.db.begin().commit();
+  Transaction txn = a.db.begin();
+  const Savepoint start = txn.savepoint();
+  for (std::size_t ends = 0; ends < limits::upload_tails; ends += batch) {
+    txn.create(file, uploaded(a, batch));
+  }
+  txn.roll_back(start);
+  pass(1s);  // The tiny log gets room for more grants of pages.
+  const std::string half(limits::transaction_redo / 2, 'w');
+  txn.create(file, bytes_of(half));
+  EXPECT_THROW(txn.create(file, bytes_of(half)), LimitExceeded);
+  txn.roll_back(start);
+  txn.write(p, uploaded(a, batch));
+  EXPECT_EQ(txn.commit(), before + 1) << "nothing was sent ahead";
+}
+
+TEST_F(ManyUploads, R3NorDoesOneThatIsGivenAgainCountAsAWrite) {
+  const std::string half((limits::transaction_redo - limits::mib) / 2, 'w');
+  const Upload upload = uploaded(a, batch);
+  Transaction txn = a.db.begin();
+  for (int i = 0; i < 2; ++i) txn.create(file, bytes_of(half));
+  const Savepoint start = txn.savepoint();
+  txn.write(p, upload);
+  txn.roll_back(start);
+  EXPECT_NO_THROW(txn.write(p, upload));
+  EXPECT_NO_THROW(txn.write(q, upload));
+}
+
+TEST_F(ManyUploads, R3TheirListIsSplitWhileOneTransactionPublishesThem) {
+  Transaction txn = a.db.begin();
+  for (std::size_t ends = 0; ends < limits::upload_tails; ends += batch) {
+    txn.create(file, uploaded(a, batch));
+  }
+  for (int i = 0; i < 2000; ++i) txn.create(file, uploaded(a, 3000));
+  const Listed before = listed();
+  EXPECT_EQ(before.records, 2000U);
+  EXPECT_LT(before.widest_leaf, 2 * limits::page);
+  txn.commit();
+  EXPECT_EQ(listed().records, 0U);
+}
+
+TEST_F(ManyUploads, OneThatIsRolledBackStaysListed) {
+  const std::array uploads{uploaded(a, batch + 1), uploaded(a, batch + 1)};
+  a.db.update([&](Transaction& txn) {
+    txn.write(p, uploads[0]);
+    const Savepoint between = txn.savepoint();
+    txn.write(q, uploads[1]);
+    txn.roll_back(between);
+  });
+  EXPECT_EQ(listed().records, 1U);
+  a.db.update([&](Transaction& txn) { txn.write(q, uploads[1]); });
+  EXPECT_EQ(listed().records, 0U);
+}
+
+TEST_F(ManyUploads, APublisherThatWritesAllThatItMayCanCommit) {
+  Transaction txn = a.db.begin();
+  txn.write(p, uploaded(a, batch + 1));
+  for (std::size_t size = limits::transaction_redo / 2; size > 0; size /= 2) {
+    pass(100ms);  // As above.
+    try {
+      txn.create(file, bytes_of(std::string(size, 'w')));
+    } catch (const LimitExceeded&) {
+      continue;
+    }
+  }
+  const auto fill_up = [&] {
+    for (std::string bytes;; bytes += 'w') txn.write(q, bytes_of(bytes));
+  };
+  EXPECT_THROW(fill_up(), LimitExceeded);
+  txn.commit();
+  EXPECT_EQ(truth(p).size(), batch + 1);
 }
 
 TEST_F(ManyUploads, AB3SmallOnesThatFitOneCommitNeedNoOther) {
