@@ -1,6 +1,7 @@
 # AV2: `verify` and `restore` could miss a file that a server had just begun
 
-**Found by** reading, by a model. It was shown on the reader and the writer in one process, not on the real programs.
+**Found by** reading, by a model. An independent test of the operator's tools, by a model, showed it on the real programs
+(AU2): in 3 of 183 restores, with a file begun ten times a second.
 
 **How it showed.** A sound archive was refused with "the archive's newest file is missing".
 

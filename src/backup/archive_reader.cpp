@@ -81,6 +81,7 @@ void ArchiveReader::read(CommitId from, const Visit& visit, const OnProgress& pr
 
 void ArchiveReader::skim(CommitNumber from,
                          const std::function<void(const WholeCommit&)>& each) const {
+  const std::span<const CommitNumber> needed = files_after(from);
   for (const CommitNumber file : files_from(from)) {
     try {
       ArchiveFileReader reader(folder_, history_, file);
@@ -91,6 +92,8 @@ void ArchiveReader::skim(CommitNumber from,
         from = commit->number + 1;
       }
     } catch (const Damage&) {  // NOLINT(bugprone-empty-catch): read() reports it, if it matters.
+    } catch (const DiskError&) {
+      if (file >= needed.front()) throw;  // It may pass, and leave read() nothing to report.
     }
   }
 }
@@ -110,7 +113,7 @@ std::span<const CommitNumber> ArchiveReader::files_after(CommitNumber commit) co
       const auto own = header(files[i]);
       if (!own) continue;
       if (own->after.number > commit) break;
-      if (own->after.number == commit && (own->previous || files[i] == commit)) first = i;
+      if (own->previous || files[i] == commit) first = i;
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): walk() reports it, if it matters.
     }
   }
@@ -197,7 +200,8 @@ void ArchiveReader::check_end(const ArchiveFileReader* last, CommitId reached) c
   if (!end_) return;
   if (reached.number < end_->through.number) {
     throw Corrupt(fmt::format(
-        "{} is damaged at byte {}: it ends too soon, and lacks commits {} to {}. Use another copy",
+        "{} is damaged at byte {}: it ends too soon, and lacks commits {} to {}. Use another copy, "
+        "for which a running server's `end` was copied before its other files",
         path_of(files_.back()), last != nullptr ? last->records().size() : 0, reached.number + 1,
         end_->through.number));
   }

@@ -28,7 +28,7 @@ void copy_range(const PrivateFile& from, std::uint64_t begin, std::uint64_t end,
 }  // namespace
 
 ArchiveWriter::ArchiveWriter(Directory folder, const ArchiveSource& source,
-                             std::uint64_t file_bytes)
+                             std::uint64_t file_bytes, bool for_backup)
     : folder_(std::move(folder)),
       source_(source),
       file_bytes_(file_bytes),
@@ -37,7 +37,13 @@ ArchiveWriter::ArchiveWriter(Directory folder, const ArchiveSource& source,
   require_ours(end_.through);
   const std::vector<CommitNumber> files = archived_files(folder_);
   for (const CommitNumber after : std::views::reverse(files)) {
-    if (resume(after)) break;
+    try {
+      if (resume(after)) break;
+    } catch (const DiskError&) {
+      if (!for_backup || after != end_.file_after || end_.file_size == 0) throw;
+      resume_unread();
+      break;
+    }
     if (!blank_file_) blank_file_ = after;
   }
 
@@ -105,6 +111,14 @@ bool ArchiveWriter::resume(CommitNumber after) {
   appendable_ = headed && !blank_file_;
   epoch_ = through.epoch;
   return true;
+}
+
+// Leaves the newest file as it is, and takes the word of `end` for what it holds.
+void ArchiveWriter::resume_unread() {
+  file_.reset();
+  through_checksum_.reset();
+  through_ = end_.through.number;
+  file_after_ = end_.file_after;
 }
 
 // Keeps the bytes that are about to be cut off. What the log no longer has will show as a gap.
@@ -216,6 +230,8 @@ void ArchiveWriter::begin_file(CommitNumber start) {
     if (file_->end().offset % block_size == 0) file_->seal();
     require_in_place();
     if (start == through_) header.previous = {file_after_, file_->end().offset};
+  } else if (start == through_) {
+    header.previous = {file_after_, 0};  // With no size, a survey that needs that file reads it.
   }
   const std::string name = archive_file_name(after);
   const auto blank = std::exchange(blank_file_, std::nullopt);

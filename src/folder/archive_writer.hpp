@@ -26,7 +26,9 @@ class ForeignArchive : public Error {
 class ArchiveWriter {
  public:
   // Carries on after the last whole record that is there. Refuses the log of another copy.
-  ArchiveWriter(Directory folder, const ArchiveSource& source, std::uint64_t file_bytes);
+  // `for_backup` lets it pass a newest file that the disk will not give, since a backup needs none.
+  ArchiveWriter(Directory folder, const ArchiveSource& source, std::uint64_t file_bytes,
+                bool for_backup = false);
 
   // Durably adds what it lacks. If commits are missing before the excerpt, it leaves a gap.
   // `read_at` is the time of day just before the excerpt was read.
@@ -49,6 +51,7 @@ class ArchiveWriter {
 
  private:
   [[nodiscard]] bool resume(CommitNumber after);
+  void resume_unread();
   void save_damaged(CommitNumber after, std::uint64_t from, const Damage& damage) const;
   [[nodiscard]] CommitId id_of(CommitNumber commit) const;
   void require_ours(CommitId commit) const;

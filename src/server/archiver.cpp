@@ -118,7 +118,7 @@ void Archiver::open() {
   // Not the folders above, whose absence may mean that a disk is not mounted.
   if (fs::create_directory(archive_)) Directory(archive_ / "..").force();
   const Directory folder = Directory(archive_).make_child(name);
-  writer_.emplace(folder, source_, file_bytes);
+  writer_.emplace(folder, source_, file_bytes, /*for_backup=*/gate_.announced() > afresh_for_);
   survey_.emplace(folder, source_.history);
   if (const auto files = archived_files(folder); !state_->needed_from && !files.empty()) {
     state_->needed_from =

@@ -203,6 +203,60 @@ TEST_F(FaultyArchive, AC3ABackupNeedsNothingThatWasArchivedBeforeIt) {
   EXPECT_THAT(restore({}, faults.wrapper()), reaches(last));
 }
 
+TEST_F(FaultyArchive, AU3ABadSectorFromBeforeTheBackupStopsNoRestoreByTime) {
+  write(noise(2 << 20));
+  ASSERT_TRUE(caught_up());
+  back_up_again();
+  const CommitNumber good = write("good");
+  ASSERT_TRUE(caught_up());
+  const std::string said = restore().out;
+  const std::size_t time = said.find(" of ") + 4;
+  write("a mistake");
+  ASSERT_TRUE(caught_up());
+  faults.turn_on("bad-sector");
+  EXPECT_THAT(
+      restore({"--until", said.substr(time, said.find(' ', time) - time)}, faults.wrapper()),
+      reaches(good));
+}
+
+TEST_F(FaultyArchive, AU3ABackupGetsItPastABadSectorThatAStartHasMet) {
+  write(noise(2 << 20));
+  ASSERT_TRUE(caught_up());
+  const fs::path unreadable = newest_file_in(history_folder());
+  server.stop();
+  const std::string bytes = read_file(unreadable);
+  faults.turn_on("bad-sector");
+  server.start();
+  write("before the backup");
+  ASSERT_TRUE(reports("is stuck"));
+  back_up_again();
+  const CommitNumber last = write("later");
+  ASSERT_TRUE(caught_up());
+  EXPECT_TRUE(healthy());
+  EXPECT_THAT(restore({}, faults.wrapper()), reaches(last));
+  EXPECT_TRUE(read_file(unreadable) == bytes);
+  EXPECT_THAT(run_strake({"verify", archive}), succeeds());
+}
+
+TEST_F(Archive, AU1ACopyWhileItRunsIsWholeIfItsEndIsCopiedFirst) {
+  const fs::path folder = history_folder();
+  const fs::path copy = scratch.path() / "copy" / folder.filename();
+  fs::create_directories(copy);
+  fs::copy(folder / archive_end_name, copy);
+  write("meanwhile");
+  back_up_again();
+  write("in a later file");
+  ASSERT_TRUE(caught_up());
+  fs::copy(folder, copy, fs::copy_options::recursive | fs::copy_options::skip_existing);
+  EXPECT_THAT(run_strake({"verify", copy.parent_path()}), succeeds());
+
+  write("after the files");
+  ASSERT_TRUE(caught_up());
+  fs::copy(folder / archive_end_name, copy, fs::copy_options::overwrite_existing);
+  EXPECT_THAT(run_strake({"verify", copy.parent_path()}),
+              fails(corrupt, "`end` was copied before"));
+}
+
 TEST_F(Archive, AC3AFileWithNoCommitDoesNotServeTheNextBackup) {
   const fs::path empty = history_folder() / archive_file_name(write("earlier"));
   ASSERT_TRUE(caught_up());
