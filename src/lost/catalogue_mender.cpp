@@ -24,7 +24,11 @@ class CatalogueMender {
     for (const FileId file : filled) nameless.insert(fmt::underlying(file));
     for (const auto& [name, file] : items(roots::files)) nameless.erase(file);
 
-    for (const Value file : nameless) give_name(roots::files, "file", file);
+    for (const Value file : nameless) {
+      const bool dropped =
+          !listed.contains(file) && !wreck_.has_objects_now(static_cast<FileId>(file));
+      if (!dropped) give_name(roots::files, "file", file);
+    }
     for (const auto& [name, file] : items(roots::files)) {
       if (!listed.contains(file)) assign(roots::file_ids, api::key_of(file), 0);
     }

@@ -126,7 +126,6 @@ class Eraser {
       tree::Editor().erase({update_, api::roots::uploads}, api::key_of(fmt::underlying(id)));
     }
     if (trees) {
-      // The survey is older, and may list a file that has been dropped since.
       std::ranges::copy(mend_catalogue(wreck_, update_, files ? survey.filled : std::set<FileId>(),
                                        mender.may_have_lost_a_name()),
                         std::back_inserter(losses_));

@@ -40,6 +40,19 @@ class Wreck {
     }
   }
 
+  [[nodiscard]] bool has_objects_now(FileId file) const {
+    client::Work view(update_.client());
+    const auto now = view.inventory(/*credentials=*/false);
+    for (PageId first = 0; const Extent& extent : now.extents) {
+      for (PageId i = 0; extent.file == file && i < extent.pages; ++i) {
+        if (Remnant::known_part(view.read_page(first + i)).count() > 0) return true;
+        view.release();
+      }
+      first += extent_pages;
+    }
+    return false;
+  }
+
  private:
   client::Work& update_;
   const std::vector<Extent> extents_;

@@ -428,6 +428,23 @@ TEST_F(Catalogue, O1TheListOfFilesIsRebuilt) {
   expect_all_usable(p);
 }
 
+TEST_F(Catalogue, AU4AFileThatIsDroppedDuringTheSurveyStaysDropped) {
+  for (int i = 0; i < 800; ++i) {  // So that its id is on another leaf.
+    a.db.update([&](Transaction& txn) { txn.create_file(fmt::format("empty {}", i)); });
+  }
+  const FileId last = a.db.update([&](Transaction& txn) {
+    const FileId made = txn.create_file("dropped");
+    txn.create(made, {});
+    return made;
+  });
+  clean();
+  damage(api::roots::file_ids + 1);
+  const auto drop = [&] { a.db.update([](Transaction& txn) { txn.drop_file("dropped"); }); };
+  EXPECT_THAT(losses(true, 1, drop), ElementsAre(HasSubstr("no key")));
+  EXPECT_EQ(a.db.view([&](View& view) { return name_of(view.files(), last); }), "");
+  expect_all_usable(p);
+}
+
 TEST_F(Catalogue, O1WhatLosesItsNameIsGivenOne) {
   for (const PageId root : {api::roots::files, api::roots::indexes}) damage(root + 1);
   const std::vector<std::string> foreseen = losses(false);
