@@ -275,6 +275,27 @@ TEST_F(ArchiveFiles, AC1AServerNoticesOneThatIsNamedAfterItsOwn) {
   EXPECT_THROW(std::ignore = survey.last_gap(0, archived_files(directory()).at(1)), Error);
 }
 
+TEST_F(ArchiveFiles, AC1ARestorePassesAGapThatAnyLaterOneCovers) {
+  append(0, 20);
+  ASSERT_GT(files().size(), 3);
+  fs::remove(files().at(1));
+  fs::remove(directory().path() / archive_end_name);
+  const TempFolder old;
+  fs::rename(directory().path(), old.path() / "files");
+  source.epochs.push_back({.id = 101, .after = 20});
+  append(1, 25);
+  fs::copy(old.path() / "files", directory().path());
+
+  CommitNumber reached = 0;
+  const auto count = [&](const ArchiveRecord& record) {
+    reached += std::holds_alternative<WholeCommit>(record) ? 1 : 0;
+    return true;
+  };
+  const auto reader = backup::ArchiveReader::open(folder.path(), history).value();
+  reader.read({}, count, [](std::uint64_t, std::uint64_t) {});
+  EXPECT_EQ(reached, 25);
+}
+
 TEST_F(ArchiveFiles, AnEndThatSaysNothingOfAccountsIsRead) {
   append(0, 10);
   const Buffer whole = encode(SlotFile::read<ArchiveEnd>(directory(), archive_end_name).value());
