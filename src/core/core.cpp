@@ -64,10 +64,8 @@ struct Core::State : Parts {
     const auto ousted =
         who_gives_way(sessions, {&peer, 1, 1, 1, [](const Session&) { return std::size_t{1}; }});
     for (Session* session : ousted) {
-      expel(*session,
-            {Cause::unavailable,
-             "the server is full, and this account has more than its share of the connections"},
-            now);
+      oust(*session,
+           "the server is full, and this account has more than its share of the connections", now);
     }
     return !ousted.empty();
   }
@@ -80,6 +78,11 @@ struct Core::State : Parts {
   void expel(Session& session, Failure failure, Time now) {
     end(session, now);
     refuse(session.connection, std::move(failure));
+  }
+
+  void oust(Session& session, std::string reason, Time now) {
+    host.note_ousted(session.peer, reason);
+    expel(session, {Cause::unavailable, std::move(reason)}, now);
   }
 
   // P4. Its retained locks and claims stay until its read lease ends (C12), and what is in the log
@@ -106,13 +109,40 @@ struct Core::State : Parts {
     drawn += beyond - std::exchange(session.drawn, beyond);
   }
 
-  // S6: the limits on one session would add up to too much. The sizes are estimates.
-  void weigh(Session& session, Time now) {
+  // The sizes are estimates.
+  [[nodiscard]] std::size_t weight_of(const Session& session) const {
     const std::size_t entries =
         claims.ranges_of(session.id) + session.own_fences + session.logged.iterative_size();
     const std::size_t records =
         session.transactions.size() + session.readers.size() + session.unanswered;
-    set_weight(session, session.lock_weight + entries * 64 + records * 2048);
+    return session.lock_weight + entries * 64 + records * 2048;
+  }
+
+  // No other session's end would make room for such a commit, and its own would leave it in doubt.
+  void abort_what_cannot_fit(const Session& session) {
+    const std::size_t room = settings.session_share + settings.session_pool;
+    const std::size_t bytes = weight_of(session);
+    if (bytes <= room) return;
+    Transaction* largest = nullptr;
+    std::size_t most = bytes - room;
+    for (const auto& [key, transaction] : session.transactions) {
+      if (transaction->commit_request == 0 || transaction->phase == Transaction::Phase::logged ||
+          transaction->counted.weight < most) {
+        continue;
+      }
+      largest = transaction;
+      most = transaction->counted.weight;
+    }
+    if (largest == nullptr) return;
+    transactions.abort(*largest, {Cause::limit_exceeded,
+                                  "the server has no room for so many locks; split the "
+                                  "transaction, or give the server more --memory"});
+  }
+
+  // S6: the limits on one session would add up to too much.
+  void weigh(Session& session, Time now) {
+    abort_what_cannot_fit(session);
+    set_weight(session, weight_of(session));
     keep_within(session, drawn, settings.session_pool, &Session::drawn, now);
     // Nor may the shares add up to more than a second pool.
     keep_within(session, weight, 2 * settings.session_pool, &Session::weight, now);
@@ -124,10 +154,8 @@ struct Core::State : Parts {
     auto ousted = who_gives_way(sessions, {&asker.peer, asker.*use, 0, total - limit, use});
     if (ousted.empty()) ousted.push_back(&asker);
     for (Session* session : ousted) {
-      expel(*session,
-            {Cause::unavailable,
-             "the server has no room for more locks, claims or requests; hold fewer at once"},
-            now);
+      oust(*session,
+           "the server has no room for more locks, claims or requests; hold fewer at once", now);
     }
   }
 

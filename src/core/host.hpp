@@ -25,6 +25,8 @@ class Host {
   virtual void send(ConnectionId connection, Outgoing&& outgoing) = 0;
   // Closes it after a brief attempt to send what is queued. The core has already forgotten it.
   virtual void close(ConnectionId connection) = 0;
+  // For the operator: a session has been ended to make room.
+  virtual void note_ousted(const Peer& /*peer*/, const std::string& /*reason*/) {}
   // The log has records that Store::flush() should force.
   virtual void flush() = 0;
   // The server must stop serving and exit with `reason`.

@@ -3,6 +3,7 @@
 #include <sys/prctl.h>
 
 #include "folder/errors.hpp"
+#include "server/complaints.hpp"
 
 namespace strake::server {
 namespace {
@@ -193,6 +194,10 @@ void CoreRunner::send(ConnectionId connection, core::Outgoing&& outgoing) {
 }
 
 void CoreRunner::close(ConnectionId connection) { deliver(connection, Close{}); }
+
+void CoreRunner::note_ousted(const core::Peer& peer, const std::string& reason) {
+  complain(peer.address, reason);
+}
 
 void CoreRunner::flush() { must_flush_ = true; }
 

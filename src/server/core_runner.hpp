@@ -50,6 +50,7 @@ class CoreRunner final : private core::Host {
   void send(ConnectionId connection, core::Outgoing&& outgoing) override;
   void close(ConnectionId connection) override;
   void flush() override;
+  void note_ousted(const core::Peer& peer, const std::string& reason) override;
   void halt(const std::string& reason) override;
 
   void run();

@@ -50,6 +50,21 @@ TEST_F(SharedPool, S6BoundsWhatAllSessionsKeep) {
   EXPECT_TRUE(claim_scattered(c).held());
 }
 
+TEST_F(SharedPool, AW2RefusesACommitThatCouldNeverFitAndKeepsItsSession) {
+  const Claim claim = a.db.claim(q);
+  const auto create_pages = [&](int pages) {
+    a.db.update([&](Transaction& tx) {
+      set(tx, p, std::to_string(pages));
+      for (int i = 0; i < 3 * pages; ++i) tx.create(file, bytes_of(std::string(2000, 'x')));
+    });
+  };
+  create_pages(200);
+  EXPECT_THROW(create_pages(600), LimitExceeded);
+  EXPECT_EQ(truth(p), "200");
+  EXPECT_TRUE(claim.held());
+  EXPECT_EQ(a.db.counters().sessions, 1U);
+}
+
 class Prefetch : public Stage {
  protected:
   static constexpr Duration round_trip = 40ms;
