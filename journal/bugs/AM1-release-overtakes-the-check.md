@@ -16,4 +16,4 @@ before it waits for any of them.
 
 **Tests.** `LostClaim.AM1...` and `Closing.test_am1_...` failed before the fix.
 
-**Cost.** A save that such a release overtakes throws `ClaimLost` even if nobody has changed the object.
+**Cost.** A save that such a release overtakes throws `ClaimLost` even if nobody has changed the object. AW1's fix ended that.

@@ -54,12 +54,12 @@ void ClaimedObjects::fill(protocol::Key claim, const Reading& reading, const IsH
   for (std::size_t i = 0; i < objects.size(); ++i) {
     const auto entries = entries_of(known_, objects[i]);
     for (auto next = entries.begin(); next != entries.end();) {
-      auto& [entry, known] = *next;
+      auto& [entry, known] = *next++;
       if (entry.second == claim && !known.expected) {
         known.expected = {reading.state, reading.digests[i]};
       }
       // A later claim is not superseded by this one, whichever of them is read first.
-      next = entry.second < claim && !is_held(entry.second) ? known_.erase(next) : std::next(next);
+      if (entry.second < claim && !is_held(entry.second)) end(entry);
     }
   }
 }
@@ -67,12 +67,19 @@ void ClaimedObjects::fill(protocol::Key claim, const Reading& reading, const IsH
 void ClaimedObjects::remove(protocol::Key claim) {
   const auto found = claims_.find(claim);
   if (found == claims_.end()) return;
-  for (const ObjectId id : found->second) known_.erase({id, claim});
+  for (const ObjectId id : found->second) end({id, claim});
   claims_.erase(found);
   std::erase_if(unanswered_, [&](const OwnCommit& commit) {
     return std::ranges::none_of(commit.changes,
                                 [&](const auto& change) { return known_.contains(change.first); });
   });
+}
+
+void ClaimedObjects::end(Entry entry) {
+  auto* known = find_in(known_, entry);
+  if (known == nullptr) return;
+  known->ended = true;
+  if (known->checks == 0) known_.erase(entry);
 }
 
 template <class Each>
@@ -142,21 +149,26 @@ void ClaimedObjects::apply(const OwnCommit& commit, const std::optional<Verdict>
   }
 }
 
-std::vector<ObjectId> ClaimedObjects::unprotected(std::span<const Redo> parts,
-                                                  const IsHeld& is_held) const {
-  std::vector<ObjectId> ids;
-  for_each_changed(parts, [&](const Entry& entry) {
-    if (!is_held(entry.second)) ids.push_back(entry.first);
+ClaimedObjects::Check::Check(ClaimedObjects& claimed, std::span<const Redo> parts,
+                             const IsHeld& is_held)
+    : claimed_(claimed) {
+  claimed_.for_each_changed(parts, [&](const Entry& entry) {
+    if (!is_held(entry.second) && !claimed_.known_.at(entry).ended) entries_.push_back(entry);
   });
-  return ids;
+  for (const Entry& entry : entries_) ++claimed_.known_.at(entry).checks;
 }
 
-bool ClaimedObjects::changed(ObjectId id, const Digest& found) const {
-  const auto entries = entries_of(known_, id);
-  return entries.empty() || std::ranges::any_of(entries, [&](const auto& entry) {
-           const auto& [expected, sightings] = entry.second;
-           return expected && (expected->digest != found || sightings.differ_after(*expected));
-         });
+ClaimedObjects::Check::~Check() {
+  for (const Entry& entry : entries_) {
+    const auto found = claimed_.known_.find(entry);
+    if (--found->second.checks == 0 && found->second.ended) claimed_.known_.erase(found);
+  }
+}
+
+bool ClaimedObjects::Check::changed(const Entry& entry, const Digest& found) const {
+  const Known& known = claimed_.known_.at(entry);
+  return known.expected &&
+         (known.expected->digest != found || known.sightings.differ_after(*known.expected));
 }
 
 }  // namespace strake::client

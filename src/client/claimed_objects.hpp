@@ -36,7 +36,7 @@ class ClaimedObjects {
 
   [[nodiscard]] static Digest digest_of(const std::optional<Object>& object, std::uint64_t history);
 
-  [[nodiscard]] bool empty() const { return claims_.empty(); }
+  [[nodiscard]] bool empty() const { return known_.empty(); }
   // Call once the claim is granted. From then on it follows this connection's commits.
   void add(protocol::Key claim, std::span<const ObjectId> objects);
   // Gives what was read after add(). Lost claims no longer cover these objects.
@@ -55,15 +55,26 @@ class ClaimedObjects {
   // With no verdict to be had, its objects count as changed by someone else.
   void settle(const TransactionId& id, const std::optional<Verdict>& verdict);
 
-  // The objects that the parts change, and that a lost claim covers.
-  [[nodiscard]] std::vector<ObjectId> unprotected(std::span<const Redo> parts,
-                                                  const IsHeld& is_held) const;
-  // Whether someone else has changed a claimed object, given what it holds now. One whose claim
-  // has been removed since unprotected() named it counts as changed.
-  [[nodiscard]] bool changed(ObjectId id, const Digest& found) const;
+  using Entry = std::pair<ObjectId, protocol::Key>;
+  // The objects that some parts change, each with a lost claim that covers it. What is known of
+  // them is kept up while this lives, even if the claim goes. It is made and ended under the mutex.
+  class Check {
+   public:
+    Check(ClaimedObjects& claimed, std::span<const Redo> parts, const IsHeld& is_held);
+    Check(const Check&) = delete;
+    Check& operator=(const Check&) = delete;
+    ~Check();
+
+    [[nodiscard]] std::span<const Entry> entries() const { return entries_; }
+    // Whether someone else has changed the object, given what it holds now.
+    [[nodiscard]] bool changed(const Entry& entry, const Digest& found) const;
+
+   private:
+    ClaimedObjects& claimed_;
+    std::vector<Entry> entries_;
+  };
 
  private:
-  using Entry = std::pair<ObjectId, protocol::Key>;
   struct Version {
     State state;
     Digest digest{};
@@ -82,6 +93,8 @@ class ClaimedObjects {
   struct Known {
     std::optional<Version> expected;  // Nothing until the object has been read.
     Sightings sightings;
+    unsigned checks = 0;
+    bool ended = false;  // Only those checks keep it.
   };
   struct OwnCommit {
     TransactionId id;
@@ -92,6 +105,8 @@ class ClaimedObjects {
 
   template <class Each>
   void for_each_changed(std::span<const Redo> parts, Each each) const;
+  // Its claim no longer covers the object.
+  void end(Entry entry);
   void apply(const OwnCommit& commit, const std::optional<Verdict>& verdict);
 
   HashMap<protocol::Key, std::vector<ObjectId>> claims_;

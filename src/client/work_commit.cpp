@@ -62,15 +62,22 @@ void Work::foresee(Lock& lock, Call& commit) {
 
 // The transaction locks what it compares, so nobody can change that before it commits.
 void Work::check_lost_claims(Lock& lock, std::span<const Redo> parts) {
-  const std::vector<ObjectId> ids =
-      client_.claimed_.unprotected(parts, std::bind_front(&Client::has_claim, &client_));
-  if (!ids.empty()) client_.settle_claimed(lock);
-  for (const ObjectId id : ids) {
+  const ClaimedObjects::Check check(client_.claimed_, parts,
+                                    std::bind_front(&Client::has_claim, &client_));
+  if (!check.entries().empty()) client_.settle_claimed(lock);
+  for (const ClaimedObjects::Entry& entry : check.entries()) {
+    const ObjectId id = entry.first;
+    ClaimedObjects::Digest found;
     lock.unlock();
-    const ClaimedObjects::Digest found = ClaimedObjects::digest_of(reader_.find(id), id_.history);
+    try {
+      found = ClaimedObjects::digest_of(reader_.find(id), id_.history);
+    } catch (...) {
+      lock.lock();  // For the end of the check.
+      throw;
+    }
     lock.lock();
     participant_.raise_failure();
-    if (!client_.claimed_.changed(id, found)) continue;
+    if (!check.changed(entry, found)) continue;
     probe<"save under a lost claim refused">();
     throw ClaimLost(fmt::format("the claim on object {} was lost, and someone else has changed it; "
                                 "claim it again, and merge their change",

@@ -210,6 +210,7 @@ class Checker {
     }
     report_.commits = writers_.size();
     if (report_.breaches.size() != earlier_breaches) return false;
+    check_refusals();
     each<Telling>([&](const Telling& telling) {
       if (const auto fault = fault_in(telling, writers_, options_.clock_error)) {
         breach(Anomaly::mistold, "a watch of process {} from {:.6f} s {}", telling.process,
@@ -217,6 +218,35 @@ class Checker {
       }
     });
     return true;
+  }
+
+  void check_refusals() {
+    boost::unordered_flat_map<TransactionId, Duration, IdHash> first_known;
+    each<Answer>([&](const Answer& answer) {
+      Duration& first = first_known.emplace(answer.id, answer.at).first->second;
+      first = std::min(first, answer.at);
+    });
+    each<Refusal>([&](const Refusal& refusal) {
+      Duration claimed = Duration::min();
+      each<Holding>([&](const Holding& it) {
+        if (it.process == refusal.process && it.object == refusal.object &&
+            it.granted < refusal.from) {
+          claimed = std::max(claimed, it.asked);
+        }
+      });
+      const Key key{Key::Space::object, fmt::underlying(refusal.object)};
+      const auto changes_it = [&](const Operation& it) { return it.key == key && !is_read(it); };
+      const auto explains = [&](const auto& writer) {
+        const Attempt& other = *writer.second;
+        return other.process != refusal.process &&
+               other.end - options_.clock_error <= refusal.until &&
+               first_known.at(*other.id) + options_.clock_error >= claimed &&
+               std::ranges::any_of(other.operations, changes_it);
+      };
+      if (std::ranges::any_of(writers_, explains)) return;
+      breach(Anomaly::false_loss, "process {} was wrongly told at {:.6f} s that o{:x} had changed",
+             refusal.process, seconds(refusal.until), key.index);
+    });
   }
 
   void learn(Machine machine, Knowledge::Fact fact) {

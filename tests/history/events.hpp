@@ -93,6 +93,15 @@ struct Holding {
   Duration confirmed{};
 };
 
+// An update that ran in this span threw ClaimLost. A process claims an object once at a time.
+struct Refusal {
+  Machine machine = 0;
+  Process process = 0;
+  ObjectId object{};
+  Duration from{};
+  Duration until{};
+};
+
 // The changes to some objects that a watch has told of since it began or last said "reread".
 struct Telling {
   Machine machine = 0;
@@ -107,7 +116,8 @@ struct Complaint {
   std::string text;
 };
 
-using Event = std::variant<Attempt, Answer, Silence, Obstruction, Holding, Telling, Complaint>;
+using Event =
+    std::variant<Attempt, Answer, Silence, Obstruction, Holding, Refusal, Telling, Complaint>;
 // In any order, so histories merge by concatenation.
 using History = std::vector<Event>;
 

@@ -47,6 +47,11 @@ std::string line_of(const Holding& holding) {
                      holding.granted.count(), holding.confirmed.count());
 }
 
+std::string line_of(const Refusal& refusal) {
+  return fmt::format("refusal {} {} {:x} {} {}", refusal.machine, refusal.process,
+                     fmt::underlying(refusal.object), refusal.from.count(), refusal.until.count());
+}
+
 std::string line_of(const Telling& telling) {
   std::string line =
       fmt::format("telling {} {} {}", telling.machine, telling.process, telling.begin.count());
@@ -162,6 +167,11 @@ Event parse_line(std::string_view line) {
     return Holding{
         words.number(), words.number(), ObjectId{to_number<std::uint64_t>(words.next(), 16)},
         words.time(),   words.time(),   words.time()};
+  }
+  if (type == "refusal") {
+    return Refusal{words.number(), words.number(),
+                   ObjectId{to_number<std::uint64_t>(words.next(), 16)}, words.time(),
+                   words.time()};
   }
   require(type == "complaint", "an event");
   return Complaint{std::string(words.rest())};

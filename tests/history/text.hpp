@@ -14,6 +14,7 @@
 //   silence MACHINE PROCESS FROM UNTIL
 //   obstruction MACHINE HOLDER FROM UNTIL
 //   holding MACHINE PROCESS OBJECT ASKED GRANTED CONFIRMED
+//   refusal MACHINE PROCESS OBJECT FROM UNTIL
 //   telling MACHINE PROCESS BEGIN OBJECT... OBJECT@COMMIT...
 //   complaint TEXT
 namespace strake::history {

@@ -268,6 +268,17 @@ TEST_F(Checker, CatchesAClaimWithTwoHolders) {
   EXPECT_THAT(found(), ElementsAre(Anomaly::two_holders));
 }
 
+TEST_F(Checker, CatchesAClaimLostThatNoEditExplains) {
+  const ObjectId part{x.index};
+  history.insert(history.end(), {Holding{0, 2, part, 2s, 3s, 3s}, Refusal{0, 2, part, 6s, 7s}});
+  commit(2, 4, 5, {write(y, 2)});
+  commit(3, 4, 5, {write(x, 2)});
+  EXPECT_THAT(found(), IsEmpty());
+  std::get<Attempt>(history.end()[-2]).process = 2;
+  commit(4, 8, 9, {write(x, 3)});
+  EXPECT_THAT(found(), ElementsAre(Anomaly::false_loss));
+}
+
 TEST_F(Checker, FindsOneStaleReadAmongAMillionTransactions) {
   constexpr int rounds = 500'000;
   Dice dice(1);
@@ -286,7 +297,8 @@ TEST_F(Checker, ReadsBackWhatWasWrittenUpToATornLine) {
   answer(4, offer(3, {}), std::nullopt);
   view(4, 5, {});
   history.insert(history.end(), {Silence{1, 2, 3s}, Obstruction{1, 2, 4s, 5s},
-                                 Holding{1, 2, ObjectId{0xab}, 4s, 5s, 6s}, Complaint{"a\nb"}});
+                                 Holding{1, 2, ObjectId{0xab}, 4s, 5s, 6s},
+                                 Refusal{1, 2, ObjectId{0xab}, 6s, 7s}, Complaint{"a\nb"}});
   const auto path =
       std::filesystem::temp_directory_path() / ("history-" + std::to_string(getpid()));
   FileWriter writer(path);

@@ -33,8 +33,8 @@ bool Worker::step() {
     if (const auto holder = process_in(error.holder())) {
       world_.record(Obstruction{world_.machine, *holder, begin, world_.now()});
     }
-  } catch (const ClaimLost&) {
-    return false;  // Any of the process's threads may meet it. The claim's own checks it.
+  } catch (const ClaimLost& error) {
+    world_.record(Refusal{world_.machine, world_.process, error.object(), begin, world_.now()});
   } catch (const OutcomeUnknown& error) {
     if (error.id() != offered_) {
       world_.record(Complaint{fmt::format("process {} was given the id {}, which is not its own",
