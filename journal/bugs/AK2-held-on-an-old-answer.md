@@ -11,7 +11,7 @@ object. A's `held()` then returned true.
 
 **Test.** `LostClaim.AK2*` fails without the fix. Its first draft did not: the connection's close arrived with the answer.
 
-**Cost.** While every round trip takes over 5 s, `held()` keeps waiting.
+**Cost.** While every round trip takes over 5 s, `held()` cannot say true. At first it waited without end: see AP3.
 
 **What cannot be had.** Where a round trip is longer than the read lease, every answer is older than the server's promise
 to keep the claim. True then means that it was held during the call, within the last 5 s. The guide now says so.

@@ -1,11 +1,22 @@
-# AP3: `held()` does not return while other threads keep a slow link busy
+# AP3: `held()` did not return while other threads kept a slow link busy
 
-**Found by** an independent test of recent fixes, by a model. It is open, and no fix has been tried.
+**Found by** an independent test of recent fixes, by a model. AK2's fix caused it.
 
 **How it showed.** On a link of 512 kbit/s, four threads read objects of 400 KB and a fifth called `held()`. It had not returned
-after 90 s, with a timeout of 10 s and one healthy session. It came in with the fix of AK2.
+after 90 s, with a timeout of 10 s and one healthy session.
 
-**Cause,** as the tester read it from the code. In `Client::holds`, an answer that took over 5 s resets `answers` to 0, even
-past `until`. While over 5 s of replies are queued, every ping is that old, so the loop has no end.
+**Cause.** An answer that took over 5 s was asked for again, even past the timeout. While over 5 s of replies are queued,
+every answer is that old.
 
-**Test.** `Known.AP3_held_never_returns`.
+**Fix.** The first question waits its turn, as any request does. Past the timeout, a later one is awaited only for the
+5 s in which its answer could count. Then `held()` throws `Unavailable`, and the claim stays. True would be AK2 again,
+and false would give a healthy claim away, as in F5 and R5.
+
+**What failed.** That alone made `held()` throw during the connection's own long save, which R5's test caught. There the
+question waits in the client, and its answer is recent. An answer's age now counts from when its question was last seen there.
+
+**Tests.** `LostClaim.AP3*` fails without the fix, and takes the place of the known test. `Heartbeats.AP3*` and
+`OnAVerySlowLink.R5*` cover the second part.
+
+**Cost.** `held()` can throw. As for every call, the timeout does not run while the link carries what is ahead of the first
+question, so the error can come later than that: after 31 s in the first case, whose queue held 25 s.

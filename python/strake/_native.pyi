@@ -129,7 +129,8 @@ class Transaction(View):
 class Claim(_Closable):
     """Keeps other connections from writing some objects until it is released."""
 
-    def held(self) -> bool: ...
+    def held(self) -> bool:
+        """Raises Unavailable if the link is too busy to tell. The claim then stays."""
     def release(self) -> None: ...
 
 class Upload(_Closable):

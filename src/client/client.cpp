@@ -236,6 +236,11 @@ void Client::on_sending(Link::Attempt attempt, std::uint64_t message, Time when)
   if (attempt == attempt_ && current_) current_->session.note_sending(message, when);
 }
 
+void Client::on_waiting(Link::Attempt attempt, std::uint64_t message, Time when) {
+  const Lock lock(mutex_);
+  if (attempt == attempt_ && current_) current_->session.note_waiting(message, when);
+}
+
 void Client::on_receiving(Link::Attempt attempt, Time when) {
   const Lock lock(mutex_);
   if (attempt == attempt_ && current_) current_->session.note_receiving(when);
@@ -383,12 +388,13 @@ void Client::ask(protocol::Request request, const std::shared_ptr<Call>& call, F
   }
 }
 
-bool Client::await(Lock& lock, const Call& call, Time& deadline) {
+bool Client::await(Lock& lock, const Call& call, Time& deadline, Time latest) {
   const Time began = now();
-  for (const Time due = deadline;; wait(lock, deadline)) {
+  for (const Time due = deadline;; wait(lock, std::min(deadline, latest))) {
     drop_if_broken();
     deadline = call.headway.put_off(due, began);
     if (call.done() || over(deadline)) break;
+    if (now() >= latest) return false;
   }
   timed_out_ |= !call.done();
   return call.reply.has_value();

@@ -54,7 +54,7 @@ class Client final : private Link::Listener {
   // Whether the claim's session is the present one, for all that the client has heard.
   [[nodiscard]] bool was_granted(protocol::Key claim);
   // Whether the server honours the claim, which it asks if it is unsure. With no answer, the claim
-  // is lost.
+  // is lost. Throws Unavailable, and keeps it, if answers are too slow to prove anything.
   [[nodiscard]] bool holds(protocol::Key claim);
   void release(protocol::Key claim) noexcept;
 
@@ -96,6 +96,7 @@ class Client final : private Link::Listener {
   void on_closed(Link::Attempt attempt, const protocol::Failure& why) override;
   void on_heard(Link::Attempt attempt, Time when) override;
   void on_sending(Link::Attempt attempt, std::uint64_t message, Time when) override;
+  void on_waiting(Link::Attempt attempt, std::uint64_t message, Time when) override;
   void on_receiving(Link::Attempt attempt, Time when) override;
   void on_tick() override;
   void take(protocol::ServerFrame frame);
@@ -135,12 +136,15 @@ class Client final : private Link::Listener {
   [[nodiscard]] std::shared_ptr<Call> ask(protocol::Request request, Footprint* asker = nullptr);
   // If it throws, the request may or may not arrive.
   void ask(protocol::Request request, const std::shared_ptr<Call>& call, Footprint* asker);
-  // Every wait for a reply. Says whether it has come. It puts off `deadline` as Headway says.
-  [[nodiscard]] bool await(Lock& lock, const Call& call, Time& deadline);
+  // Every wait for a reply. Says whether it has come. It puts off `deadline` as Headway says, and
+  // ends at `latest` all the same.
+  [[nodiscard]] bool await(Lock& lock, const Call& call, Time& deadline, Time latest = never);
   [[nodiscard]] bool await(Lock& lock, const Call& call, Patience& patience);
   [[nodiscard]] bool await(Lock& lock, const Call& call);
-  // Says whether an answer came.
-  [[nodiscard]] bool ping(Lock& lock) noexcept;
+  // A stale answer took most of the session's lease, and so proves nothing.
+  enum class Echo : std::uint8_t { recent, stale, on_its_way, missing };
+  // Needs a session. Past `enough`, it does not wait for an answer that would be stale.
+  [[nodiscard]] Echo ping(Lock& lock, Time enough = never) noexcept;
   // For requests that are safe to repeat in the next session. The reply is the present session's.
   [[nodiscard]] protocol::Reply insist(Lock& lock, const protocol::Request& request,
                                        Patience& patience);

@@ -71,21 +71,24 @@ bool Client::holds(protocol::Key claim) {
   Lock lock(mutex_);
   const Time until = deadline();
   // An answer that outlasts the lease that it brings may be old news, so it is asked for again. A
-  // second such shows a slow link, on which no fresher one can be had. One that took most of the
-  // session's lease proves nothing.
-  for (int answers = 0; has_claim(claim);) {
+  // second such shows a slow link, on which no fresher one can be had.
+  Time enough = never;  // The first question waits its turn, as any request does.
+  for (int answers = 0; has_claim(claim); enough = until) {
     if (current_->session.use_lease(now()) || answers == 2) {
       contain([&] { plan_ticks(); });
       return true;
     }
-    const Time stale = now() + current_->session.lease() * 5 / 8;
-    if (ping(lock)) {
-      answers = now() < until ? answers + 1 : 2;
-      if (now() >= stale) answers = 0;
-      continue;
+    switch (ping(lock, enough)) {
+      case Echo::recent: answers = now() < until ? answers + 1 : 2; break;
+      case Echo::stale: answers = 0; break;
+      case Echo::on_its_way:
+        throw Unavailable(
+            "the link is too busy to tell whether the claim is still held; it has not been given "
+            "up, so ask again");
+      case Echo::missing:
+        if (link_->interrupted()) return false;  // The caller raises, and so tells nobody.
+        give_up(claim);
     }
-    if (link_->interrupted()) return false;  // The caller raises, and so tells nobody.
-    give_up(claim);
   }
   return false;
 }
@@ -104,10 +107,21 @@ bool Client::give_up(protocol::Key claim) noexcept {
   return true;
 }
 
-bool Client::ping(Lock& lock) noexcept {
-  bool answered = false;
-  contain([&] { answered = await(lock, *ask(protocol::Ping{})); });
-  return answered;
+Client::Echo Client::ping(Lock& lock, Time enough) noexcept {
+  Echo echo = Echo::missing;
+  contain([&] {
+    const Duration useful = current_->session.lease() * 5 / 8;
+    const std::shared_ptr<Call> call = ask(protocol::Ping{});
+    const auto stale = [&] { return std::max(call->sent, call->still_here) + useful; };
+    for (Time due = deadline(); !await(lock, *call, due, std::max(enough, stale()));) {
+      if (call->lost || over(due)) return;
+      if (now() < stale()) continue;
+      echo = Echo::on_its_way;
+      return;
+    }
+    echo = now() < stale() ? Echo::recent : Echo::stale;
+  });
+  return echo;
 }
 
 void Client::identify() {

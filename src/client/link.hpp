@@ -27,6 +27,8 @@ class Link {
     // When the server last got more of the messages that are on their way to it. The first of them
     // has this number, counting from 1 after the Hello.
     virtual void on_sending(Attempt /*attempt*/, std::uint64_t /*message*/, Time /*when*/) {}
+    // At that time this message, and so the later ones, had yet to leave this process.
+    virtual void on_waiting(Attempt /*attempt*/, std::uint64_t /*message*/, Time /*when*/) {}
     // When a slow link last delivered part of a frame.
     virtual void on_receiving(Attempt /*attempt*/, Time /*when*/) {}
     // About every 50 ms.

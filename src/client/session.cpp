@@ -83,6 +83,12 @@ void Session::note_sending(MessageNumber message, Time when) {
   }
 }
 
+void Session::note_waiting(MessageNumber message, Time when) {
+  for (const auto& [number, call] : calls_) {
+    if (number >= message) call->still_here = when;
+  }
+}
+
 void Session::note_receiving(Time when) {
   for (const auto& [number, call] : calls_) call->headway.note_receiving(when);
 }

@@ -11,6 +11,7 @@ namespace strake::client {
 // A request and, once it has come, its reply.
 struct Call {
   Time sent;
+  Time still_here;  // When it was last seen waiting for the link, so the answer is no older.
   Headway headway;
   Time answered;
   std::size_t expected = 0;  // The kind of Reply, unless that is a Failure.
@@ -100,6 +101,8 @@ class Session {
   void hear(Time when) { heard_ = std::max(heard_, when); }
   // The link has carried more of this message, behind which the later ones wait.
   void note_sending(protocol::MessageNumber message, Time when);
+  // This message and the later ones had yet to leave.
+  void note_waiting(protocol::MessageNumber message, Time when);
   // The link has carried more of a message from the server, which may be any call's reply.
   void note_receiving(Time when);
   [[nodiscard]] bool silent(Time now) const { return now - heard_ >= patience(); }

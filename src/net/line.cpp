@@ -165,11 +165,14 @@ bool Line::tick() noexcept {
   const Time heard = call ? call->uplink.heard() : Time{};
   const auto headway = call ? call->uplink.take_headway() : std::nullopt;
   const auto trickled = call ? std::exchange(call->trickled, {}) : std::nullopt;
+  const auto waiting = call ? call->uplink.first_waiting() : std::nullopt;
+  const Time looked = call ? call->looked : Time{};
   lock.unlock();
   bool listened = false;
   tell([&](Listener& listener) {
     if (call) listener.on_heard(call->attempt, heard);
     if (headway) listener.on_sending(call->attempt, headway->message, headway->time);
+    if (waiting) listener.on_waiting(call->attempt, *waiting, looked);
     if (trickled) listener.on_receiving(call->attempt, *trickled);
     listener.on_tick();
     listened = true;
@@ -282,6 +285,7 @@ std::optional<Buffer> Line::receive(const CallPointer& call) {
   while (true) {
     const std::uint64_t before = channel.bytes_read();
     auto frame = channel.receive_frame(limits::server_frame);
+    call->uplink.note_read(channel.bytes_read());
     if (channel.bytes_read() != before && LeaseClock::now() - call->uplink.heard() > dating_step) {
       call->uplink.hear(arrivals_at(call->descriptor).last);
     }

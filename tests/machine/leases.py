@@ -1,5 +1,6 @@
 """A client that is alive and hears keeps its session, and any other loses it within 10 s."""
 
+import contextlib
 import os
 import time
 
@@ -12,6 +13,8 @@ from harness import (
     background,
     make_objects,
     read,
+    repeat,
+    skip_without,
     within,
     write,
 )
@@ -112,6 +115,56 @@ def test_e27_one_way_cut_that_spreads():
     relay.cut.add("up")
     watch.wait_for(10)
     assert other.claim(parts).held()
+    assert not claim.held()
+
+
+class Queueing(Relay):
+    """Holds what comes from the server for `queue` seconds, and drops it once `severed`."""
+
+    queue, severed = 0, False
+
+    def _take(self, source, on_the_way):
+        if source.getpeername() != self._target:
+            super()._take(source, on_the_way)
+            return
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 13):
+                if not self.severed:
+                    on_the_way.put((time.monotonic() + self.queue, data))
+
+    def expect_claim_to_end_with_a_cut(self, server, other, part):
+        Stopwatch().wait_for(5)
+        skip_without(server.status()["claims"], "a machine that does not stall for seconds")
+        self.severed = True
+        Stopwatch().wait_for(10)
+        assert other.claim(part).held()
+
+
+def test_ak3_cut_ahead_of_a_queue():
+    server = Server()
+    other = server.connect()
+    part, news = make_objects(other, 2)
+    relay = Queueing(server)
+    db = strake.connect(relay.url)
+    claim, watch = db.claim(part), db.watch(news)
+    repeat(write, other, news, b"news", pause=0.1)
+    repeat(watch.next, 1)
+    relay.queue = 4
+    relay.expect_claim_to_end_with_a_cut(server, other, part)
+    assert not claim.held()
+
+
+def test_ak3_cut_ahead_of_a_relay_that_would_take_minutes_of_a_reply():
+    server = Server()
+    other = server.connect()
+    [part] = make_objects(other, 1, os.urandom(4_000_000))
+    relay = Queueing(server)
+    db = strake.connect(relay.url)
+    claim = db.claim(part)
+    time.sleep(2)
+    relay.rate["down"] = 25_000
+    repeat(read, db, part, pause=0.1)
+    relay.expect_claim_to_end_with_a_cut(server, other, part)
     assert not claim.held()
 
 

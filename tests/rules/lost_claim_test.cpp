@@ -107,6 +107,22 @@ TEST_F(LostClaim, AM1StopsASaveThatItsReleaseOvertakes) {
   EXPECT_EQ(truth(p), "B");
 }
 
+TEST_F(LostClaim, AW1LetsASaveThatItsReleaseOvertakesThroughIfNobodyHasChangedTheObject) {
+  Claim claim = a.db.claim(p);
+  write_unanswered(to_client, "1");
+  Transaction txn = a.db.begin();
+  set(txn, p, "A");
+  a.hold(to_client);
+  auto commit = a.start_commit(txn);
+  ASSERT_FALSE(commit.done());
+  claim.release();
+  a.rejoin();
+  EXPECT_NO_THROW(commit.get());
+  EXPECT_EQ(truth(p), "A");
+  b.write({p}, "B");
+  EXPECT_NO_THROW(a.write({p}, "unchecked"));
+}
+
 TEST_F(LostClaim, W2CountsACommitThatWasOnItsWayAsTheHoldersOwn) {
   b.retain({p});
   b.isolate();
@@ -266,6 +282,25 @@ TEST_F(LostClaim, AK2IsNotHeldOnTheWordOfAnOldAnswer) {
   while (!held.done_within(moment)) station.route.pass(to_client, 1);
   EXPECT_FALSE(held.get());
   EXPECT_TRUE(others.held());
+}
+
+TEST_F(LostClaim, AP3SaysThatItCannotTellWhileEveryAnswerIsOld) {
+  constexpr Duration timeout = 10s;
+  Workstation& station = world.add_workstation("busy");
+  Database busy = world.connect(station, {.cache_bytes = limits::mib, .timeout = timeout});
+  const Claim claim = busy.claim(p);
+  const auto take_each_way = [&](Duration delay) {
+    station.route.least_delay = station.route.most_delay = delay;
+    pass(10s);
+  };
+  take_each_way(1s);
+  take_each_way(3s);
+  auto held = a.start([&] { return claim.held(); });
+  EXPECT_TRUE(held.done_within(timeout + 5s));
+  take_each_way(1ms);
+  EXPECT_THROW(held.get(), Unavailable);
+  EXPECT_TRUE(claim.held());
+  EXPECT_THROW(b.write({p}, "B"), Claimed);
 }
 
 TEST_F(LostClaim, E43DoesNotStopItsOwnHolder) {
