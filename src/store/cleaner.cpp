@@ -53,11 +53,21 @@ std::vector<Recipe> Cleaner::recipes_for(const Backlog::Batch& batch, CommitNumb
 }
 
 Progress Cleaner::fold(std::uint64_t bytes, Slabs::Index spare) {
+  Output output = begin_output();
+  output.spare = spare;
+  return fold_oldest(bytes, output);
+}
+
+Progress Cleaner::fold_within_bound(std::uint64_t bytes) {
+  Output output = begin_output();
+  output.heeds_bound = true;
+  return fold_oldest(bytes, output);
+}
+
+Progress Cleaner::fold_oldest(std::uint64_t bytes, Output output) {
   auto batch =
       contents_.backlog.take(std::min(bytes / bytes_per_change_ + 1, most_changes_per_fold));
   if (!batch) return Progress::none;
-  Output output = begin_output();
-  output.spare = spare;
   auto recipes = recipes_for(*batch, horizon(batch->changes.back().commit));
   prunes_earned_ += prunes_per_folded_page * recipes.size();
   const bool written = build_and_write(std::move(recipes), output);
@@ -108,6 +118,10 @@ Progress Cleaner::fold_without_room() {
 
 bool Cleaner::build_and_write(std::vector<Recipe> recipes, Output& output) {
   for (auto next = recipes.begin(); next != recipes.end();) {
+    if (output.heeds_bound && output.bytes > 0 && contents_.file.slabs().overgrown()) {
+      output.all_placed = false;
+      break;
+    }
     std::vector<Recipe> some;
     for (std::uint64_t size = 0; next != recipes.end() && size < options_.batch_bytes * 3 / 2;
          ++next) {

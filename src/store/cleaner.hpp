@@ -13,6 +13,8 @@ class Cleaner {
   // Folds the oldest redo into about `bytes` of new base images. `spare` is as in
   // PageFile::write().
   Progress fold(std::uint64_t bytes, Slabs::Index spare = Slabs::reserve);
+  // A fold can come to far more than that. This one leaves the rest once the file is overgrown.
+  Progress fold_within_bound(std::uint64_t bytes);
   [[nodiscard]] std::uint64_t bytes_folded() const { return bytes_folded_; }
   // Moves the images out of one slab that is largely dead. Where writes are large, so are reads.
   Progress compact(bool eager, std::uint64_t bytes_per_write);
@@ -44,12 +46,14 @@ class Cleaner {
     std::uint64_t mends = 0;  // The damage's count when the job began.
     std::uint64_t bytes = 0;
     bool all_placed = true;
+    bool heeds_bound = false;
     // If it is set, it says which images to leave out.
     std::function<bool(const Image&)> skips;
     Slabs::Index spare = Slabs::reserve;  // As in PageFile::write().
     Progress last_write = Progress::none;
   };
   [[nodiscard]] Output begin_output() const { return {contents_.index.damage().mends()}; }
+  [[nodiscard]] Progress fold_oldest(std::uint64_t bytes, Output output);
   [[nodiscard]] Progress move_out(std::vector<Image> images, bool eager,
                                   std::uint64_t bytes_per_write, Output output);
   // These fail if the page file has no room, and `last_write` then says why.

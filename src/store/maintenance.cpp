@@ -131,7 +131,8 @@ bool Maintenance::write_pages(bool eager, Tally& tally) {
       tally.note(compacting_.take([&] { return cleaner_.compact(eager, 2 * write); }));
   if (eager && !compacted && !contents_.snapshots->has_released()) space_.note_compacted();
   if (overgrown && (compacted || compacting_.taken())) return false;
-  return (due || eager) && tally.note(cleaner_.fold(eager ? options_.batch_bytes : write));
+  if (eager) return tally.note(cleaner_.fold(options_.batch_bytes));
+  return due && tally.note(cleaner_.fold_within_bound(write));
 }
 
 // For when the usual jobs find no room, or free too little of it.
@@ -286,6 +287,14 @@ bool Maintenance::lend_log_to(const std::string& folder) {
   return true;
 }
 
+// Whether the file is growing past its bound for want of a checkpoint.
+bool Maintenance::slabs_awaited() const {
+  const Slabs& slabs = contents_.file.slabs();
+  const Slabs::Usage usage = slabs.usage();
+  const std::uint64_t worth_it = std::max(usage.live / 64, 4 * slabs.slab_bytes());
+  return usage.dead >= worth_it && slabs.overgrown();
+}
+
 Progress Maintenance::checkpoint(bool eager) {
   const ReplayPoint cleaned = contents_.backlog.cleaned();
   const ReplayPoint replay = tail_.releasable(cleaned, space_.scarce);
@@ -296,7 +305,7 @@ Progress Maintenance::checkpoint(bool eager) {
   const std::uint64_t distance = std::min(options_.checkpoint_bytes, backlog_limit_ / 4);
   const bool due =
       std::max(advanced, cleaned.resume.address - cleaned_at_checkpoint_) >= distance ||
-      dead >= 2 * distance || contents_.index.damage().changed();
+      dead >= 2 * distance || slabs_awaited() || contents_.index.damage().changed();
   const bool frees_space = dead > 0 || (advanced > 0 && freed >= segments_.size());
   // Old receipts go at a checkpoint, and may be what fills the journal's disk.
   const Time now = disk_.steady_now();

@@ -61,6 +61,7 @@ class Maintenance {
   // By a segment, unless it would then end too soon.
   bool shorten_log(const std::function<std::uint64_t()>& least_end);
   bool lend_log_to(const std::string& folder);
+  [[nodiscard]] bool slabs_awaited() const;
   Progress checkpoint(bool eager);
   Progress record_log_end();
 

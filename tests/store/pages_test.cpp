@@ -691,6 +691,30 @@ TEST(StorePages, FoldingWaitsIfItWritesMoreThanCompactionFrees) {
   expect_bounded_file_under_overload(options, DiskState::slow, 5000);
 }
 
+// Little log changes many pages, so checkpoints are rare and one fold may rewrite most of the file.
+TEST(StorePages, AH1WideCommitsLeaveTheFileWithinItsBound) {
+  for (const PageId pages : {1300, 1340, 1380, 1420}) {
+    StoreOptions options = with_backlog_of(4 << 20);
+    options.checkpoint_bytes = options.max_tail_bytes;
+    options.batch_bytes = 2 * options.slab_bytes;
+    options.steps_per_giving_back = StoreOptions().steps_per_giving_back;
+    Rig rig(1, options);
+    for (PageId page = 0; page < pages; ++page) {
+      rig.commit(Rig::put(object_id(page, 0), std::string(4000, 'x')));
+    }
+    rig.idle();
+    for (int commit = 0; commit < 600; ++commit) {
+      RedoBuilder redo;
+      for (PageId page = rig.draw(20); page < pages; page += 1 + rig.draw(20)) {
+        redo.put(object_id(page, 1), Kind::plain, {});
+      }
+      rig.commit({{redo.finish()}});
+    }
+    EXPECT_LE(rig.disk.contents("pages/images").size(), rig.store->status().live_bytes * 3 / 2)
+        << "with " << pages << " pages";
+  }
+}
+
 TEST(StorePages, RewritingOvergrowsTheFileButLettingGoDoesNot) {
   constexpr std::uint64_t slab = 64 << 10;
   storage::Slabs slabs(slab, 400 * slab, 0);

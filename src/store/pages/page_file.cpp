@@ -186,8 +186,9 @@ Progress PageFile::grow(std::uint64_t size) {
   }
   const std::uint64_t slab = identity_.slab_bytes;
   const std::uint64_t before = slabs_.usage().file;
-  const std::uint64_t ahead = std::min(round_down(before / 32, slab), most_slabs_per_growth * slab);
   const std::uint64_t needed = before + round_up(size, slab);
+  const std::uint64_t ahead = round_down(
+      std::min({before / 32, most_slabs_per_growth * slab, excess(slabs_.bound(), needed)}), slab);
   // A reservation that fails may keep what it got, so none is tried that clearly cannot succeed.
   const std::uint64_t most = file_->size() + disk_.free_bytes(folder);
   const auto reserve = [&](std::uint64_t end) { return end <= most && file_->reserve(end); };

@@ -244,6 +244,11 @@ bool Slabs::overgrown() const {
   return in_use(slack_slabs) > bound_;
 }
 
+std::uint64_t Slabs::bound() const {
+  const std::lock_guard lock(mutex_);
+  return static_cast<std::uint64_t>(bound_);
+}
+
 void Slabs::forget_peak(double share) {
   const std::lock_guard lock(mutex_);
   peak_ -= (peak_ - live_bytes_) * share;

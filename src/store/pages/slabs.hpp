@@ -80,6 +80,8 @@ class Slabs {
 
   // Whether slabs are freed so slowly that the file would outgrow the most that has been live.
   [[nodiscard]] bool overgrown() const;
+  // Past this many bytes, the file grows only as far as it must.
+  [[nodiscard]] std::uint64_t bound() const;
   // Lowers the peak by this share of its lead over the live bytes.
   void forget_peak(double share);
   // A closed slab whose images are worth moving, if there is one. `eager` lowers the bar.
