@@ -9,5 +9,5 @@ file, and was not refused.
 
 **Fix.** Claims, like locks, are checked against all that the redo changes.
 
-**Test.** `W5.D5ALostObjectThatIsClaimedIsNotDropped`, which was not run without the fix. The first script, which
+**Test.** `W5.D5ALostObjectThatIsClaimedIsNotDropped`, which fails without the fix. The first script, which
 failed, now holds. **Cost.** None.

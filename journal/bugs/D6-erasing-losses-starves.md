@@ -8,5 +8,5 @@
 
 **Fix.** It erases 16 pages to a commit, and runs each again after a conflict, keeping its age and its survey.
 
-**Test.** `W5.D6ErasingGetsPastAnEditor`, which was not run without the fix. The first script, which failed, now
+**Test.** `W5.D6ErasingGetsPastAnEditor`, which fails without the fix. The first script, which failed, now
 holds. **Cost.** The erasing is no longer one commit.

@@ -13,6 +13,6 @@ result does not depend on what the page held. Two tests that used such an erase 
 **Left.** Those two still cannot free the chunks of a large object whose stub is lost, as `docs/storage.md` says. A sweep
 for chunks that no stub lists would free them, and would destroy live data if it overlooked one holder.
 
-**Test.** `W5.N4AnObjectThatMayBeGoneIsNotErasedAgain`.
+**Test.** `W5.N4AnObjectThatMayBeGoneIsNotErasedAgain`, which fails without the fix.
 
 **Cost.** None.

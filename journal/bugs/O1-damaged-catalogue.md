@@ -14,6 +14,6 @@ one, and a file that is in neither tree is found by its objects. For this, a tra
 **What was weighed.** A second commit would have needed no change to reads, but a kill between the two would have left
 the bug.
 
-**Tests.** `Catalogue.O1*`. The first script failed before the fix and holds now, in both modes.
+**Tests.** `Catalogue.O1*`, which all fail if the catalogue is not mended. The first script failed before the fix and holds now, in both modes.
 
 **Cost.** None, unless a tree is damaged.

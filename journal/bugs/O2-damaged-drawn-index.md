@@ -15,6 +15,9 @@ the index is reported and made anew.
 hashes, and keys of up to three bytes often share a hash with another key of another tree. A key must now be in the very
 bucket that its hash names.
 
-**Tests.** `Catalogue.O2*`. The first script failed before the fix and holds now, in both modes.
+**Tests.** `Catalogue.O2*`. The first script failed before the fix and holds now, in both modes. Taking the fix out
+piece by piece showed that the first tests missed some. The one of short keys used keys of one byte, which shared no hash. It
+now uses three bytes, and checks that they do. Two more tests cover the note and the name in the report. Each fails without
+its piece.
 
 **Cost.** Eight bytes for each such index.

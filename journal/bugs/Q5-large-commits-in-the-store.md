@@ -15,7 +15,7 @@ seconds of its last try, and the log's unwritten files beyond what is wanted are
 
 **Tests.** `StoreBacklog.Q5LeadingPartsCountUntilTheirCommitIsFolded` and
 `StoreFullDisk.Q5NoLogIsKeptForACommitThatHasGivenUp`. The second failed until the log could be shortened; the first
-was not run without its fix. Both cases of the first script hold, with `strake adopt` added where it moves a folder.
+fails without either half of its fix. Both cases of the first script hold, with `strake adopt` added where it moves a folder.
 
 **What failed on the way.** Forgetting after a number of the cleaner's steps let a busy cleaner forget between two
 tries of one commit, which then waited for ever in the simulator.

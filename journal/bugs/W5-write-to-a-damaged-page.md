@@ -23,8 +23,9 @@ remembered only in the process that met it.
 
 Damage that comes after a patch is acknowledged still costs that chunk, as it would cost any other.
 
-**Tests.** `W5*` in `tests/rules/damage_test.cpp`, and `StoreBadImage.W5*`. They use the new calls, so they were not
-run on the old code. The first case was run on the real programs instead: it fails on 1af5ea3, and passes now.
+**Tests.** `W5*` in `tests/rules/damage_test.cpp`, and `StoreBadImage.W5*`. All fail if a blank takes a damaged
+image's place. Some fail without each of these: redo on a remnant, the read before a patch, the checkpoint's list, and the
+clear. On the real programs the first case fails on 1af5ea3, and passes now.
 
 **Why the simulator missed it.** It never damaged a page while clients held copies.
 

@@ -385,15 +385,19 @@ TEST_F(W5Index, ALostBranchCostsNoKey) {
 // Beside the index, one with a drawn id, as after a restore.
 class Catalogue : public W5Index {
  protected:
-  Catalogue() {
+  // Returns its root.
+  PageId make_drawn(IndexId id, const char* name, ObjectId keel) {
     api::Attempt attempt(connect(), client::Lineage{});
-    api::make_index_at(attempt.open(), drawn);
-    api::assign_key(attempt.open(), api::roots::indexes, "drawn", fmt::underlying(drawn));
-    drawn_root = api::root_of(attempt.open().work, drawn);
+    api::make_index_at(attempt.open(), id);
+    api::assign_key(attempt.open(), api::roots::indexes, name, fmt::underlying(id));
+    const PageId root = api::root_of(attempt.open().work, id);
     attempt.commit();
-    a.db.update([&](Transaction& txn) { txn.bind(drawn, "keel", p); });
+    a.db.update([&](Transaction& txn) { txn.bind(id, "keel", keel); });
     clean();
+    return root;
   }
+
+  PageId make_other() { return make_drawn(other, "other", q); }
 
   static std::string name_of(auto listing, auto id) {
     for (const auto& named : listing) {
@@ -419,7 +423,8 @@ class Catalogue : public W5Index {
   }
 
   const IndexId drawn{api::least_drawn_index + 7};
-  PageId drawn_root = 0;
+  const IndexId other{api::least_drawn_index + 9};
+  const PageId drawn_root = make_drawn(drawn, "drawn", p);
 };
 
 TEST_F(Catalogue, O1TheListOfFilesIsRebuilt) {
@@ -491,10 +496,39 @@ TEST_F(Catalogue, O2TheTableOfDrawnIdsIsRebuilt) {
   expect_all_usable(p);
 }
 
+// With two, no name is left over that only one tree could have.
+TEST_F(Catalogue, O2TheNotesAndTheTableEachRestoreTheOther) {
+  const PageId other_root = make_other();
+  const auto expect_mended = [&] {
+    EXPECT_THAT(losses(true), ElementsAre(HasSubstr("no key")));
+    Actor(world, "reader").db.view([&](View& view) {
+      EXPECT_EQ(view.lookup(drawn, "keel"), p);
+      EXPECT_EQ(view.lookup(other, "keel"), q);
+    });
+    clean();
+  };
+  for (const PageId page : {drawn_root, other_root}) damage(page);
+  expect_mended();
+  damage(api::roots::index_ids + 1);
+  expect_mended();
+}
+
+TEST_F(Catalogue, O2LostKeysAreReportedUnderTheNameOfTheirIndex) {
+  damage(page_with("keel"));
+  EXPECT_THAT(losses(true), ElementsAre("index \"drawn\": keys from the start to the end"));
+  expect_all_usable(std::nullopt);
+}
+
 TEST_F(Catalogue, O2ShortKeysOfOtherTreesAreNotTakenForItsOwn) {
+  std::set<Serial> buckets;
   a.db.update([&](Transaction& txn) {
-    for (int key = 0; key < 256; ++key) txn.bind(drawn, std::string(1, static_cast<char>(key)), p);
+    for (int last = 0; last < 256; ++last) {
+      const std::string key{'a', 'b', static_cast<char>(last)};
+      txn.bind(drawn, key, p);
+      buckets.insert(tree::Bucket::serial_for(drawn_root, key));
+    }
   });
+  ASSERT_THAT(buckets, Contains(tree::Bucket::serial_for(api::roots::index_ids, "abc")));
   clean();
   damage(api::roots::index_ids + 1);
   EXPECT_THAT(losses(true), ElementsAre(HasSubstr("no key")));
@@ -527,14 +561,7 @@ TEST_F(Catalogue, O2OneThatLosesItsLeafTooIsNamedAndEmptied) {
 }
 
 TEST_F(Catalogue, AJ2TreesThatFitSeveralNamesGetNewOnes) {
-  api::Attempt attempt(connect(), client::Lineage{});
-  const IndexId other{api::least_drawn_index + 9};
-  api::make_index_at(attempt.open(), other);
-  api::assign_key(attempt.open(), api::roots::indexes, "other", fmt::underlying(other));
-  const PageId other_root = api::root_of(attempt.open().work, other);
-  attempt.commit();
-  a.db.update([&](Transaction& txn) { txn.bind(other, "keel", q); });
-  clean();
+  const PageId other_root = make_other();
   for (const PageId page : {other_root, drawn_root, api::roots::index_ids + 1}) damage(page);
   EXPECT_THAT(losses(true), ElementsAre(HasSubstr("all keys"), HasSubstr("all keys"),
                                         HasSubstr("lost index"), HasSubstr("lost index")));
