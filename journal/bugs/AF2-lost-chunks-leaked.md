@@ -18,4 +18,6 @@ fix, and holds.
 
 **Cost.** `--erase` reads the database once more.
 
-**Still open.** The chunks that `drop_file` leaves: `Known.AF2*`.
+**Still open.** The chunks that `drop_file` leaves: `Known.AF2*`. A chunk does not name its object or its file, so only a read of
+the whole database shows that it has no owner. A note in each chunk would change the format, and miss those already stored. A sweep
+that the server began by itself would erase data with nobody asking, to save only space. So no fix was attempted.

@@ -19,7 +19,8 @@ percent over, so the cache also yields at once to a large commit, and freed memo
 two cases now peak at 245 and 250 MiB, and a restart under 128 MiB at 123.
 
 **Tests.** `Machine.memory.*` failed without the fix, at 354 to 483 MiB. There are also
-`UploadTurns.U4*`, `EveryOperation.U4*` and `StoreFullDisk.U4*`. The seeds reach
+`UploadTurns.U4*`, `EveryOperation.U4*` and `StoreFullDisk.U4*`. The first two fail without turns, and without folding
+during recovery. The last guards against a risk of the fix, and fails if a start that cannot fold gives up. The seeds reach
 both held uploads and recoveries that fold.
 
 **Cost.** Large commits that take turns no longer share forces: on a busy shared disk the 24 took 15 to 95 s,
@@ -33,9 +34,16 @@ Without thread caches the 300 clients were no slower, on a busy machine; peak th
   took 64 MiB to 113.
 - A commit is held whole, when it is made and when it is recovered. One of more than about half the bound
   exceeds it. That would need commits that wait on disk.
-- From reading: commits that arrive at under 8 MB a second do not keep their turn, so together they may still
+- Each commit that waits for its turn has sent about 2 MiB: 200 of 4 MiB took 128 MiB to 464. Nothing tells the server that a
+  commit is large before its first MiB has come, so a smaller window would only halve that. It would take leave to send, which
+  older clients do not ask for, or parts that wait on disk.
+- A restart with less memory and no room for pages holds all unfolded redo: 278 MiB under 128. The bound could hold only if
+  the start were refused, and then nothing could be erased, or if current pages were built from the log on disk.
+- From reading, and with no test: commits that arrive at under 8 MB a second do not keep their turn, so together they may still
   take 512 MiB. Holding the rest behind them would let one slow link stop every large commit. The pools for
   locks and messages are still at least 256 MiB, since a smaller one would end sessions that work today.
+
+None of these was attempted, since each changes how commits arrive or are recovered, and none loses data.
 
 **The margin of `large_commits`.** Its peak depends on scheduling, and reached 136 MiB in 180 runs. It allows 160, as the
 test of a restart does. The code before the fix took over 350.

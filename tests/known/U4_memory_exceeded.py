@@ -2,7 +2,7 @@
 
 import os
 
-from harness import MIB, Server, make_objects, write
+from harness import HANG_TIME, MIB, Server, background, fill, make_objects, small_disk, write
 
 
 def test_smallest():
@@ -21,3 +21,31 @@ def test_restart_with_little_more_than_a_commit():
     server.memory = "64MiB"
     server.start()
     assert server.peak_memory() < 70, f"{server.peak_memory():.0f} MiB under a bound of 64"
+
+
+def save_at_once(connections, size):
+    data = bytes(size)
+    saves = [
+        background(make_objects, db, 1, data, str(name)) for name, db in enumerate(connections)
+    ]
+    for save in saves:
+        save.join()
+
+
+def test_hundreds_of_large_commits():
+    server = Server(memory="128MiB")
+    save_at_once([server.connect(timeout=100) for _ in range(200)], 4 * MIB)
+    assert server.peak_memory() < 160, f"{server.peak_memory():.0f} MiB under a bound of 128"
+
+
+def test_restart_on_a_full_disk():
+    disk = small_disk("1500M")
+    server = Server(folder=disk / "db", memory="4GiB")
+    db = server.connect(timeout=HANG_TIME)
+    for name in range(40):
+        make_objects(db, data=bytes(10 * MIB), file=str(name))
+    server.kill()
+    fill(disk)
+    server.memory = "128MiB"
+    server.start()
+    assert server.peak_memory() < 160, f"{server.peak_memory():.0f} MiB under a bound of 128"
