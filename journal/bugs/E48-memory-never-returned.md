@@ -24,3 +24,7 @@ that has committed about 150. These ways to reach zero were worked through, and 
 - Leave old verdicts in the journal alone. One rotten block would then take answers away for good (P5), where
   now the next whole checkpoint writes them again from memory.
 - Have a rerun reuse its id. `Transaction::id()` answers after the end, so that id must stay aborted.
+
+A last review before the release changed nothing. What is left is what keeps two promises: P5 answers for any id of a
+history, and an id is never given out twice. Each way above trades one of those, or a read with no lock, for memory:
+a million sessions keep 150 MB, and a million dropped files under 500.

@@ -44,3 +44,6 @@ pages the longest wait fell from 0.36 s to between 0.1 and 0.2 s, on a busy mach
 **Open.** Listing the locks, admission to the log, marking the locks as certified, freeing the S locks and publishing are
 each still one pass. 1.5 million pages held others for 0.9 s, which `Q6_wide_commit_holds_core` shows. Slicing those
 was not tried: admission, marking and publishing must each seem to happen at once, or a reader could see half a commit.
+
+Measured again before the release, on a busy machine, such a commit made four pauses of 0.2 s or more: 0.8, 0.3, 0.4 and
+0.2 s. So slicing any one pass would not meet the test's 0.25 s, and it was left. Nobody gets a wrong answer from a pause.

@@ -27,3 +27,6 @@ collide, and a page holds only 4 MiB, so that only moves the limit. It was taken
 Keeping the keys aside until the commit was not built: the import would still have to lock the header, or its lookups
 would not be serializable. A cure needs a lock on a key's absence that does not depend on its leaf. That is a new format
 of tree, which released libraries would not honour.
+
+A last review before the release found no smaller cure, and changed nothing. An import that wrote no header would have to
+leave all of its keys in one leaf, which is the limit of 4 MiB above.
