@@ -9,8 +9,13 @@
 the refusal always came first. [AP2](AP2-large-saves-abort-each-other.md)'s fix had only changed who lost; its script was taken to
 hold although the saves needed up to four runs.
 
-**Fix.** Turns begin at 224 MiB at the latest, which leaves room for the largest commit and for parts sent ahead.
+**Fix.** Commits are refused at a quarter of the memory, and at 512 MiB at least. So turns always begin first. A turn
+goes to one commit for each 2 GiB.
+
+**Wrong guess.** Beginning turns at 224 MiB passed AP2's script. But turns are taken one at a time, so saves on links of
+100 Mbit/s then queued until they timed out, where five had fitted side by side: 5 of 24 were saved.
 
 **Test.** `DefaultUploadTurns.AT2*` fails without the fix. AP2's script holds, with each save at its first run.
 
-**Cost.** Past 224 MiB large commits arrive one at a time, so one can wait where it did not.
+**Cost.** Commits on their way may take more of the memory, from the cache. Past an eighth of it they arrive in turns,
+and those that wait for longer than their timeout get `Unavailable`.

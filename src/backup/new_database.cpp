@@ -51,6 +51,7 @@ void NewDatabase::admit(std::span<const Redo> parts) {
       case Admission::later:
       case Admission::page_awaited: continue;
       case Admission::page_too_large: throw LimitExceeded("a page is larger than any can be");
+      case Admission::disk_failing:
       case Admission::page_damaged: throw Corrupt(store_.status().damage);
       case Admission::disk_full:
         throw StorageFull(fmt::format("{} has too little room; free some space and try again",

@@ -26,6 +26,9 @@ Failure failure_for(Admission admission) {
     return {Cause::limit_exceeded,
             "a page would outgrow its limit; create objects near fewer others"};
   }
+  if (admission == Admission::disk_failing) {
+    return {Cause::unavailable, "the server's disk fails to read; try again shortly"};
+  }
   if (admission == Admission::page_damaged) {
     return {Cause::corrupt,
             "it changes part of an object or index that is damaged on the server's disk; see "

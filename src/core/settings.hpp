@@ -52,9 +52,8 @@ struct Settings {
   std::size_t tracked_runs = std::size_t{16} << 20;  // Of 64 pages, in all caches together.
   std::size_t remembered_changes = std::size_t{32} << 10;
   std::size_t waiting_redo_bytes = 512 * limits::mib;
-  // Past this much of that, large commits take turns to arrive. The rest holds the largest commit,
-  // and the parts that the others send ahead.
-  std::size_t upload_room = 224 * limits::mib;
+  // Past this much of that, large commits take turns to arrive.
+  std::size_t upload_room = 256 * limits::mib;
   // An upload that takes longer than this for each part gives its room to those who need it.
   Duration upload_pace = 1s;
   // A try at admission looks at every page, so a wide commit waits longer between tries.
@@ -65,5 +64,12 @@ struct Settings {
   // How long the server honours a read lease, allowing for clocks that differ in rate.
   [[nodiscard]] Duration read_lease_with_margin() const { return read_lease + read_lease / 20; }
 };
+
+// Turns begin at half of the room or sooner, so that the commit whose turn it is has room to end.
+[[nodiscard]] inline Settings with_room_for_commits(Settings settings, std::size_t memory_bytes) {
+  settings.upload_room = memory_bytes / 8;
+  settings.waiting_redo_bytes = std::max(settings.waiting_redo_bytes, 2 * settings.upload_room);
+  return settings;
+}
 
 }  // namespace strake::core

@@ -13,6 +13,7 @@ constexpr Duration time_per_byte = 125ns;
 constexpr Duration longest_pause = 1s;
 // A commit is not small once it has taken more than this share of the room.
 constexpr std::size_t small_share = 16;
+constexpr std::size_t largest_commit = limits::transaction_redo + limits::upload_tails;
 
 }  // namespace
 
@@ -60,7 +61,8 @@ void UploadTurns::on_timer(Time now) {
   const bool crowded = transactions_.redo_bytes() > settings_.upload_room;
   if (crowded && !turn_is_over(now)) return;
   const bool overtaken = crowded && leader_ && transactions_.find(*leader_) != nullptr;
-  per_turn_ = overtaken ? std::min(2 * per_turn_, held_.size()) : 1;
+  const std::size_t fitting = std::max<std::size_t>(1, settings_.upload_room / largest_commit);
+  per_turn_ = overtaken ? std::min(2 * per_turn_, held_.size()) : fitting;
   for (std::size_t turns = 0; !held_.empty() && turns < per_turn_; held_.pop_front()) {
     Transaction* next = transactions_.find(held_.front());
     if (next == nullptr || next->held_uploads.empty()) continue;

@@ -5,8 +5,9 @@
 
 namespace strake::core {
 
-// Has large commits arrive one at a time, once those on their way fill their room in memory. It
-// holds the replies to their parts, of which a client sends only a few ahead.
+// Has large commits arrive in turns, once those on their way fill their room in memory. A turn goes
+// to one, or to as many of the largest size as would fill that room again. It holds the replies to
+// their parts, of which a client sends only a few ahead.
 //
 // 1. A commit that has had its turn is never held again.
 // 2. The next turn comes when that commit has ended, and the cleaner has made room for another.

@@ -11,6 +11,7 @@ namespace {
 
 // These threads mostly wait, so there are enough to fill a disk's queue.
 constexpr unsigned urgent_threads = 32;
+constexpr unsigned inquiry_threads = 16;
 constexpr unsigned old_view_threads = 16;
 constexpr Duration between_samples = std::chrono::seconds(1);
 constexpr unsigned fewest_bulk_threads = 4;
@@ -27,6 +28,7 @@ Readers::Readers(Store& store, core::Premises& premises, Alarm& alarm)
       premises_(premises),
       alarm_(alarm),
       urgent_("strake-read", urgent_threads),
+      inquiries_("strake-ask", inquiry_threads),
       old_("strake-view", old_view_threads),
       bulk_("strake-scan", std::max<unsigned>(fewest_bulk_threads, net::cpu_share() / 2)) {}
 
@@ -40,7 +42,8 @@ void Readers::build(core::Outgoing outgoing, std::function<void(Buffer)> done) {
     backing_up_ = backup->stage == protocol::BackupStage::finished ? no_backup : backup->commit;
   }
   const bool for_view = outgoing.pages_from && (is_old(*outgoing.pages_from) || outgoing.bulk);
-  Pool& pool = outgoing.bulk ? bulk_ : for_view ? old_ : urgent_;
+  const bool inquiry = outgoing.verdict_of || outgoing.status;
+  Pool& pool = inquiry ? inquiries_ : outgoing.bulk ? bulk_ : for_view ? old_ : urgent_;
   const Time due = for_view ? ViewPace::due_for(pages_of(outgoing).size(), outgoing.bulk) : Time();
   pool.post(
       [this, for_view, due, outgoing = std::move(outgoing), done = std::move(done)]() mutable {
@@ -85,6 +88,7 @@ void Readers::complete_for_view(core::Outgoing& outgoing, Time due) {
 void Readers::stop() {
   pace_.stop();
   urgent_.stop();
+  inquiries_.stop();
   old_.stop();
   bulk_.stop();
 }

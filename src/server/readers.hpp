@@ -58,6 +58,7 @@ class Readers {
   CommitNumber newest_then_ = 0;
   CommitNumber newest_before_ = 0;  // At the sample before that.
   Pool urgent_;
+  Pool inquiries_;  // For verdicts and the status, which must not wait for a sick page file.
   Pool old_;
   Pool bulk_;
 };

@@ -66,10 +66,11 @@ class Engine {
  public:
   Engine(const Folder& folder, Store& store, const StoreOptions& options, Vitals& vitals,
          Alarm& alarm)
-      : core_({.signing_key = folder.keys().signing,
-               .session_pool = pool_bytes(options),
-               .tracked_runs = std::min(core::Settings().tracked_runs, pool_bytes(options) / 64),
-               .upload_room = std::min(core::Settings().upload_room, options.memory_bytes / 8)},
+      : core_(core::with_room_for_commits({.signing_key = folder.keys().signing,
+                                           .session_pool = pool_bytes(options),
+                                           .tracked_runs = std::min(core::Settings().tracked_runs,
+                                                                    pool_bytes(options) / 64)},
+                                          options.memory_bytes),
               store, flush_wanted_, alarm),
         readers_(store, vitals, alarm) {
     const CpuPlan plan(net::usable_cpus(), net::cpu_share());

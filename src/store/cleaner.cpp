@@ -129,7 +129,7 @@ bool Cleaner::build_and_write(std::vector<Recipe> recipes, Output& output) {
       size += next->changes.empty() ? 0 : next->changes.front().place.size;
       some.push_back(std::move(*next));
     }
-    auto images = contents_.builder.build(std::move(some));
+    auto images = contents_.builder.build(std::move(some), Retry::no);  // That is left to mend().
     if (output.skips) std::erase_if(images, output.skips);
     if (!write(Stream::cleaned, images, 2 * options_.batch_bytes, output)) return false;
   }
@@ -273,7 +273,7 @@ std::vector<Image> Cleaner::images_in(Slabs::Index slab, std::uint64_t bytes_per
   auto recipes = contents_.index.recipes_in(slab, *pages);
   const auto uncached = std::ranges::count_if(recipes, [](const Recipe& r) { return !r.start; });
   return uncached > reads_worth_a_scan ? scan(slab, bytes_per_read)
-                                       : contents_.builder.build(std::move(recipes));
+                                       : contents_.builder.build(std::move(recipes), Retry::no);
 }
 
 std::vector<Image> Cleaner::scan(Slabs::Index slab, std::uint64_t bytes_per_read) {

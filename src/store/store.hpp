@@ -67,6 +67,7 @@ enum class Admission : std::uint8_t {
   page_awaited,  // A page of its own must first be read or measured. Other commits need not wait.
   disk_full,
   page_too_large,  // A page might outgrow limits::spilled_page.
+  disk_failing,    // A page of its own must first be read, and the whole disk fails to.
   page_damaged,    // What it writes could not be read.
 };
 

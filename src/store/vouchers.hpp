@@ -14,6 +14,7 @@ enum class Finding : std::uint8_t {
   whole,
   healed,  // Whole, though it was listed as damaged.
   damaged,
+  disk_failed,  // Nothing, since the whole disk fails to read.
 };
 using Voucher = std::shared_ptr<std::atomic<Finding>>;
 

@@ -15,6 +15,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
 #include <mutex>
 #include <string>
 #include <thread>
@@ -65,14 +66,24 @@ void wait_for_reads(int file, long count) {
   std::this_thread::sleep_until(done);
 }
 
-}  // namespace
+// The first place that is read holds up each read of it, and each of those leaves a file.
+void wait_for_a_stuck_sector(int file, off_t offset) {
+  static std::atomic<off_t> stuck = -1;
+  static std::atomic<int> readers = 0;
+  if (!strikes("stuck-sector", file)) return;
+  if (off_t known = -1; !stuck.compare_exchange_strong(known, offset) && known != offset) return;
+  std::ofstream(setting("FAULT_SWITCH") + "." + std::to_string(++readers)).close();
+  while (strikes("stuck-sector")) std::this_thread::sleep_for(20ms);
+}
 
+}  // namespace
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's are reserved.
 #pragma GCC visibility push(default)
 extern "C" {
 
 ssize_t pread(int file, void* into, size_t size, off_t offset) {
   wait_for_reads(file, 1);
+  wait_for_a_stuck_sector(file, offset);
   if (strikes("bad-read", file)) {
     errno = EIO;
     return -1;

@@ -1,10 +1,12 @@
 """Reads of the page file that fail for a while cost nothing once they succeed again."""
 
 import contextlib
+import json
 import os
 
 import strake
 from harness import HANG_TIME, MIB, Fault, Server, make_objects, read, within
+from stuck_sector import crowd_at_a_stuck_sector
 
 
 def cleaned(server):
@@ -55,3 +57,10 @@ def test_h4_many_patches_in_the_log():
     server.kill()
     server.start()
     assert read(server.connect(timeout=HANG_TIME), large) == data
+
+
+def test_as3_status_and_outcome_do_not_wait_for_the_page_file():
+    server, _ = crowd_at_a_stuck_sector()
+    db = server.connect(timeout=HANG_TIME)
+    assert db.outcome(db.new_transaction_id()).outcome == strake.Outcome.aborted
+    assert json.loads(db.status_json())["commit"] > 0

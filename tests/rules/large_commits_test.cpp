@@ -181,25 +181,26 @@ TEST_F(UploadTurns, AE5ARerunKeepsItsPlace) {
   busy = false;
 }
 
-// The room of a server with much memory, and its commits, at an eighth of their size.
+// The room of a server with 8 GiB, and its commits, at a sixteenth of their size.
 class DefaultUploadTurns : public Stage {
  protected:
-  DefaultUploadTurns()
-      : Stage({.core = {.waiting_redo_bytes = core::Settings().waiting_redo_bytes / 8,
-                        .upload_room = core::Settings().upload_room / 8},
+  explicit DefaultUploadTurns(
+      const core::Settings& whole = core::with_room_for_commits({}, 8192 * limits::mib))
+      : Stage({.core = {.waiting_redo_bytes = whole.waiting_redo_bytes / 16,
+                        .upload_room = whole.upload_room / 16},
                .store = {}}) {}
 };
 
 TEST_F(DefaultUploadTurns, AT2BeginBeforeCommitsAreRefused) {
   std::deque<Actor> importers;
   std::deque<Transaction> imports;
-  for (int i = 0; i < 4; ++i) {
+  for (int i = 0; i < 10; ++i) {
     imports.push_back(importers.emplace_back(world, std::to_string(i)).db.begin());
-    create_chunks(imports.back(), file, 24 * limits::mib);
+    create_chunks(imports.back(), file, 14 * limits::mib);
   }
   std::vector<Pending<CommitNumber>> commits;
   commits.reserve(importers.size());
-  for (int i = 0; i < 4; ++i) commits.push_back(importers[i].start_commit(imports[i]));
+  for (int i = 0; i < 10; ++i) commits.push_back(importers[i].start_commit(imports[i]));
   for (auto& commit : commits) EXPECT_NO_THROW(commit.get());
 }
 

@@ -91,6 +91,16 @@ TEST_F(ColdPage, AA3NorByItsOwnOnceThePageIsFoundDamaged) {
   EXPECT_EQ(cause_of(editor.ask(protocol::Commit{key, key})), Cause::corrupt);
 }
 
+TEST_F(ColdPage, AS4APatchMayBeRerunWhileTheWholeDiskFails) {
+  server.before_disk = [](const SimDisk::Operation& operation) {
+    return operation.kind == SimDisk::Operation::Kind::read && operation.name == "pages/images";
+  };
+  EXPECT_EQ(commit(editor, patch()), Cause::unavailable);
+  server.before_disk = nullptr;
+  EXPECT_EQ(commit(editor, patch()), std::nullopt);
+  EXPECT_EQ(truth(p), "!" + chunk.substr(1));
+}
+
 TEST_F(ColdPage, AA7ASlowReadHoldsUpNoOtherCommit) {
   EXPECT_TRUE(commits_aside(patch()));
   EXPECT_EQ(truth(p), "!" + chunk.substr(1));

@@ -1,6 +1,8 @@
 // Images that are damaged, or that the disk fails to read.
 #include <gmock/gmock.h>
 
+#include "base/probe.hpp"
+#include "store/frame.hpp"
 #include "store/rig.hpp"
 
 namespace strake::test {
@@ -56,6 +58,92 @@ class StoreBadImage : public testing::Test {
   Rig rig{1};
   const std::string doomed = "!doomed";
 };
+
+// The page's sector takes seconds to fail, as on a disk that retries, and has done so already.
+class StoreSlowBadSector : public StoreBadImage {
+ protected:
+  StoreSlowBadSector() {
+    set_bad(false);
+    auto& images = rig.disk.contents("pages/images");
+    const Bytes text = std::as_bytes(std::span(doomed));
+    for (Bytes rest = images; const auto found = std::ranges::search(rest, text);) {
+      rig.disk.make_unreadable("pages/images",
+                               static_cast<std::uint64_t>(found.data() - images.data()));
+      rest = {found.end(), rest.end()};
+    }
+    rig.disk.before = [this](const SimDisk::Operation& operation) {
+      if (operation.kind == SimDisk::Operation::Kind::read && operation.name == "pages/images") {
+        if (const auto other = std::exchange(meanwhile, nullptr)) other();
+        rig.disk.set_now(rig.disk.now() + std::chrono::seconds(7));
+      }
+      return false;
+    };
+    EXPECT_FALSE(read().whole());
+  }
+  ~StoreSlowBadSector() override { rig.disk.before = nullptr; }
+
+  static std::uint64_t failed_reads() { return *probe_count<"page file unreadable">; }
+
+  std::function<void()> meanwhile;  // What another thread does during the next read.
+};
+
+TEST_F(StoreSlowBadSector, AS3OneReaderAtATimeTriesItAgain) {
+  std::optional<std::uint64_t> waits;
+  meanwhile = [&] {
+    const std::uint64_t before = failed_reads();
+    EXPECT_THROW(std::ignore = read(second), Corrupt);
+    waits = failed_reads() - before;
+  };
+  EXPECT_THROW(std::ignore = read(second), Corrupt);
+  EXPECT_EQ(waits, 0);
+}
+
+TEST_F(StoreSlowBadSector, AS2FoldingDoesNotTryItAgain) {
+  rig.options.quiet_steps = 1'000'000;  // The store's own tries come after a quiet spell.
+  reopen();
+  EXPECT_FALSE(read().whole());
+  const std::uint64_t before = failed_reads();
+  const std::uint64_t folded = rig.store->status().page_bytes_written;
+  for (int i = 0; i < 100; ++i) {
+    ASSERT_EQ(rig.commit(Rig::put(first, std::string(1500, 'a' + i % 26))), Admission::granted);
+    rig.settle();
+  }
+  EXPECT_GT(rig.store->status().page_bytes_written, folded);
+  EXPECT_LE(failed_reads(), before + 1) << "only compaction, which reads whole slabs, may meet it";
+}
+
+TEST_F(StoreSlowBadSector, AS2WhatWasFoldedMeanwhileIsMendedOnceItCanBeRead) {
+  rig.commit(Rig::put(first, "rewritten"));
+  carry_on();
+  ASSERT_NE(rig.store->status().damage, "");
+  const std::vector<std::byte>& images = rig.disk.contents("pages/images");
+  storage::Blocks memory;
+  const auto copy = memory.get(images.size());
+  std::ranges::copy(images, copy.begin());
+  rig.disk.open("pages/images")->write(0, copy);  // Which makes its sectors readable.
+  for (int i = 0; i < 10; ++i) rig.idle();
+  EXPECT_EQ(rig.store->status().damage, "");
+  rig.verify_page(page, rig.store->newest());
+}
+
+TEST_F(StoreBadImage, AS3ASlowOutageOfTheWholeDiskTurnsNoReaderAway) {
+  set_bad(false);
+  rig.disk.before = [this](const SimDisk::Operation& operation) {
+    rig.disk.set_now(rig.disk.now() + std::chrono::seconds(7));
+    return operation.kind == SimDisk::Operation::Kind::read;
+  };
+  EXPECT_THROW(std::ignore = read(), DiskError);
+  bool joined = false;
+  rig.disk.before = [&](const SimDisk::Operation& /*operation*/) {
+    if (!std::exchange(joined, true)) {
+      EXPECT_EQ(read(second), "neighbour");
+    }
+    return false;
+  };
+  EXPECT_EQ(read(second), "neighbour");
+  EXPECT_TRUE(joined);
+  rig.disk.before = nullptr;
+}
 
 TEST_F(StoreBadImage, W5WholeWritesAndErasesStayReadable) {
   ASSERT_EQ(rig.commit(Rig::put(first, "rewritten")), Admission::granted);

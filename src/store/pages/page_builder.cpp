@@ -36,12 +36,12 @@ std::vector<Page> PageBuilder::read(std::span<const PageId> ids, const Snapshot&
   std::vector<Recipe> recipes;
   recipes.reserve(ids.size());
   for (const PageId id : ids) recipes.push_back(recipe_in(state, id, bulk ? Use::no : Use::yes));
-  fetch_starts(recipes);
+  fetch_starts(recipes, Retry::yes);
 
   std::vector<Page> pages;
   pages.reserve(ids.size());
   for (Recipe& recipe : recipes) {
-    if (!fetch(recipe, /*for_reader=*/true)) report_expiry();
+    if (!fetch(recipe, /*for_reader=*/true, Retry::yes)) report_expiry();
     if (!bulk && recipe.source.commit != 0) {
       index_.remember({recipe.id, recipe.source.commit, *recipe.start});
     }
@@ -71,20 +71,20 @@ Page PageBuilder::serve(Recipe recipe) {
   return std::move(image.page);
 }
 
-void PageBuilder::fetch_starts(std::span<Recipe> recipes) {
+void PageBuilder::fetch_starts(std::span<Recipe> recipes, Retry retry) {
   std::vector<ImageAddress> sources;
   for (const Recipe& recipe : recipes) {
     if (!recipe.start) sources.push_back(recipe.source);
   }
   if (sources.empty()) return;
-  auto starts = file_.read(sources);
+  auto starts = file_.read(sources, retry);
   for (auto start = starts.begin(); Recipe & recipe : recipes) {
     if (recipe.start) continue;
-    if (auto& page = *start++) recipe.start = try_to_mend(recipe.id, std::move(*page));
+    if (auto& page = *start++) recipe.start = try_to_mend(recipe.id, std::move(*page), retry);
   }
 }
 
-bool PageBuilder::fetch(Recipe& recipe, bool for_reader) {
+bool PageBuilder::fetch(Recipe& recipe, bool for_reader, Retry retry) {
   // What it reads may move, and its place be reused, meanwhile. What stays put is damaged.
   for (int misses_here = 0;;) {
     if (!for_reader && std::ranges::any_of(recipe.changes, &Change::only_in_log)) return false;
@@ -103,7 +103,7 @@ bool PageBuilder::fetch(Recipe& recipe, bool for_reader) {
       misses_here = 0;
     }
     recipe = std::move(*again);
-    fetch_starts({&recipe, 1});
+    fetch_starts({&recipe, 1}, retry);
   }
 }
 
@@ -127,7 +127,7 @@ std::optional<Page> PageBuilder::remnant_for(const Recipe& recipe) {
   return left.as_page();
 }
 
-Page PageBuilder::try_to_mend(PageId id, Page page) {
+Page PageBuilder::try_to_mend(PageId id, Page page, Retry retry) {
   if (page.whole()) return page;
   // Each of these rests on the next, and the last on `bottom`.
   std::vector<Remnant> layers;
@@ -135,7 +135,8 @@ Page PageBuilder::try_to_mend(PageId id, Page page) {
   for (std::set<std::uint64_t> tried{0}; bottom && !bottom->whole();) {
     const Remnant::Loss& loss = layers.emplace_back(Remnant::parse(bottom->encoded())).loss;
     const ImageAddress address{id, loss.commit, Location(loss.location)};
-    bottom = tried.insert(loss.location).second ? file_.read({&address, 1}).front() : std::nullopt;
+    bottom = tried.insert(loss.location).second ? file_.read({&address, 1}, retry).front()
+                                                : std::nullopt;
   }
   if (!bottom) {
     // Layers that hold only records are of no use yet, and stay as they are.
@@ -152,12 +153,12 @@ Page PageBuilder::try_to_mend(PageId id, Page page) {
   return *bottom;
 }
 
-std::vector<Image> PageBuilder::build(std::vector<Recipe> recipes) {
-  fetch_starts(recipes);
+std::vector<Image> PageBuilder::build(std::vector<Recipe> recipes, Retry retry) {
+  fetch_starts(recipes, retry);
   std::vector<Image> images;
   images.reserve(recipes.size());
   for (Recipe& recipe : recipes) {
-    if (fetch(recipe, /*for_reader=*/false)) images.push_back(cook(recipe));
+    if (fetch(recipe, /*for_reader=*/false, retry)) images.push_back(cook(recipe));
   }
   return images;
 }
@@ -169,7 +170,7 @@ void PageBuilder::check_images(std::span<const PageId> ids) {
     if (base.location.size() > 0 && index_.in_memory(id)) addresses.push_back(base);
   }
   if (addresses.empty()) return;
-  const auto pages = file_.read(addresses);
+  const auto pages = file_.read(addresses, Retry::yes);
   for (auto page = pages.begin(); const ImageAddress& base : addresses) {
     // One that has moved meanwhile is not noted.
     if (!*page++) std::ignore = remnant_for({.id = base.id, .commit = base.commit, .source = base});
@@ -202,10 +203,13 @@ bool PageBuilder::refresh_postponed() {
     if (index_.damage().has(id)) listed.insert(id);
     recipes.push_back(*newest_recipe(id));
   }
-  for (const Image& image : build(std::move(recipes))) {
+  const std::vector<Image> images = build(std::move(recipes));
+  const bool all_whole = std::ranges::all_of(images, [](const Image& i) { return i.page.whole(); });
+  const Finding if_not = all_whole || file_.disk_works() ? Finding::damaged : Finding::disk_failed;
+  for (const Image& image : images) {
     index_.remember(image);
     const Finding if_whole = listed.contains(image.id) ? Finding::healed : Finding::whole;
-    *pages.at(image.id) = image.page.whole() ? if_whole : Finding::damaged;
+    *pages.at(image.id) = image.page.whole() ? if_whole : if_not;
   }
   orders_.end(batch);
   return true;
@@ -218,6 +222,7 @@ Admission PageBuilder::vouch_for(PageId id, Vouchers& vouchers) {
   if (!voucher || *voucher == Finding::replaced) voucher = orders_.order(id, vouchers.queue);
   const Finding finding = *voucher;
   if (finding == Finding::none_yet || finding == Finding::replaced) return Admission::page_awaited;
+  if (finding == Finding::disk_failed) return Admission::disk_failing;
   const bool damaged =
       finding == Finding::damaged || (finding == Finding::whole && index_.damage().has(id));
   return damaged ? Admission::page_damaged : Admission::granted;

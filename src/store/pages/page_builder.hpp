@@ -19,7 +19,7 @@ class PageBuilder {
                                        bool bulk);
   [[nodiscard]] std::optional<Page> try_read(PageId id, const Snapshot& state, bool bulk);
   // Leaves out the versions that have been dropped meanwhile, or folded past and left in the log.
-  [[nodiscard]] std::vector<Image> build(std::vector<Recipe> recipes);
+  [[nodiscard]] std::vector<Image> build(std::vector<Recipe> recipes, Retry retry = Retry::yes);
   // As in Store.
   void check_images(std::span<const PageId> ids);
 
@@ -37,16 +37,16 @@ class PageBuilder {
   [[nodiscard]] Recipe recipe_in(const Snapshot& state, PageId id, Use use);
   [[nodiscard]] Page serve(Recipe recipe);
   // Tries, in one batch, to read the starts that the recipes lack.
-  void fetch_starts(std::span<Recipe> recipes);
+  void fetch_starts(std::span<Recipe> recipes, Retry retry);
   // Reads what a recipe lacks after that. Fails if the version has been dropped. Only a reader has
   // old redo read from the log, and gets DiskError if the whole disk fails.
-  [[nodiscard]] bool fetch(Recipe& recipe, bool for_reader);
+  [[nodiscard]] bool fetch(Recipe& recipe, bool for_reader, Retry retry);
   // Says whether the recipe is then all in memory.
   [[nodiscard]] bool fetch_changes(Recipe& recipe);
   // To stand in for its source. Nothing if that has moved.
   [[nodiscard]] std::optional<Page> remnant_for(const Recipe& recipe);
   // As much of the page as can be had now that its damaged image has been tried again.
-  [[nodiscard]] Page try_to_mend(PageId id, Page page);
+  [[nodiscard]] Page try_to_mend(PageId id, Page page, Retry retry);
   [[nodiscard]] std::optional<Recipe> newest_recipe(PageId id);
 
   PageIndex& index_;

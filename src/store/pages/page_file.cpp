@@ -1,6 +1,7 @@
 #include "store/pages/page_file.hpp"
 
 #include <array>
+#include <deque>
 
 #include <fmt/format.h>
 
@@ -58,38 +59,54 @@ void PageFile::restore(Location location) {
   slabs_.restore(location);
 }
 
-std::vector<std::optional<Page>> PageFile::read(std::span<const ImageAddress> addresses) {
+std::vector<std::optional<Page>> PageFile::read(std::span<const ImageAddress> addresses,
+                                                Retry retry) {
   std::uint64_t total = 0;
   for (const ImageAddress& address : addresses) total += blocks_spanned(address.location);
   Blocks memory;
   auto rest = memory.get(total);
   std::vector<File::Read> reads;
-  for (const ImageAddress& address : addresses) {
-    const std::uint64_t size = blocks_spanned(address.location);
-    reads.push_back({round_down(address.location.offset()), rest.first(size)});
+  std::vector<std::size_t> asked;  // For each of those, its address and its turn.
+  std::deque<SlowFailures::Turn> turns;
+  for (const auto& [id, commit, location] : addresses) {
+    if (!turns.emplace_back(slow_failures_, std::pair(location.bits(), commit), retry).granted()) {
+      continue;
+    }
+    const std::uint64_t size = blocks_spanned(location);
+    reads.push_back({round_down(location.offset()), rest.first(size)});
+    asked.push_back(turns.size() - 1);
     rest = rest.subspan(size);
   }
+  if (reads.empty()) return std::vector<std::optional<Page>>(addresses.size());
   const Time began = disk_.steady_now();
-  read_or_zero(reads);
+  read_or_zero(reads, [&](const File::Read& read, Duration took) {
+    if (took < SlowFailures::slow) return;
+    turns[asked[static_cast<std::size_t>(&read - reads.data())]].failed_slowly(disk_works());
+  });
   read_delay_.note(disk_.steady_now() - began, reads.size());
 
   std::vector<std::optional<Page>> pages(addresses.size());
-  for (std::size_t i = 0; i < addresses.size(); ++i) {
-    const auto& [id, commit, location] = addresses[i];
+  for (std::size_t i = 0; i < reads.size(); ++i) {
+    const auto& [id, commit, location] = addresses[asked[i]];
     const auto frame = reads[i].into.subspan(location.offset() % block_size, location.size());
     const auto image = decode_image(frame, identity_.salt);
-    if (image && image->id == id && image->commit == commit) pages[i] = image->page();
+    if (image && image->id == id && image->commit == commit) pages[asked[i]] = image->page();
   }
   return pages;
 }
 
-void PageFile::read_or_zero(std::span<const File::Read> reads) {
+void PageFile::read_or_zero(std::span<const File::Read> reads,
+                            const std::function<void(const File::Read&, Duration)>& failed) {
+  const Time began = disk_.steady_now();
   try {
     file_->read(reads);
   } catch (const DiskError&) {
     probe<"page file unreadable">();
-    if (reads.size() == 1) return void(std::ranges::fill(reads.front().into, std::byte{}));
-    for (const File::Read& one : reads) read_or_zero({&one, 1});
+    if (reads.size() == 1) {
+      if (failed) failed(reads.front(), disk_.steady_now() - began);
+      return void(std::ranges::fill(reads.front().into, std::byte{}));
+    }
+    for (const File::Read& one : reads) read_or_zero({&one, 1}, failed);
   }
 }
 
@@ -99,6 +116,15 @@ void PageFile::require_working_disk() {
     std::ignore = memory.read(*file_, 0, block_size);
   } catch (const DiskError&) {
     std::ignore = memory.read(*file_, excess(slabs_.usage().file, block_size), block_size);
+  }
+}
+
+bool PageFile::disk_works() {
+  try {
+    require_working_disk();
+    return true;
+  } catch (const DiskError&) {
+    return false;
   }
 }
 

@@ -6,6 +6,7 @@
 #include "store/identity.hpp"
 #include "store/pages/read_delay.hpp"
 #include "store/pages/slabs.hpp"
+#include "store/pages/slow_failures.hpp"
 #include "store/progress.hpp"
 
 namespace strake::storage {
@@ -41,10 +42,13 @@ class PageFile {
   void force();
 
   // Nothing for an image that is not there: it has moved, is damaged, or the disk fails to read it.
-  [[nodiscard]] std::vector<std::optional<Page>> read(std::span<const ImageAddress> addresses);
+  // If it is known to be slow to fail, that stands while another thread tries it again.
+  [[nodiscard]] std::vector<std::optional<Page>> read(std::span<const ImageAddress> addresses,
+                                                      Retry retry);
   [[nodiscard]] Duration read_delay() const { return read_delay_.mean(); }
   // Throws DiskError if the disk fails to read either end of the file, and so presumably all of it.
   void require_working_disk();
+  [[nodiscard]] bool disk_works();
   [[nodiscard]] std::string describe_damage(const ImageAddress& address) const;
   // The intact and readable images in a slab for which `wanted` holds.
   [[nodiscard]] std::vector<Image> scan(Slabs::Index slab, std::uint64_t bytes_per_read,
@@ -64,8 +68,9 @@ class PageFile {
   [[nodiscard]] std::uint64_t bytes_written() const { return bytes_written_; }
 
  private:
-  // Leaves zeros for each read that fails.
-  void read_or_zero(std::span<const File::Read> reads);
+  // Leaves zeros for each read that fails, and tells `failed` of it, and of how long it took.
+  void read_or_zero(std::span<const File::Read> reads,
+                    const std::function<void(const File::Read&, Duration)>& failed = {});
   void force_size();
   [[nodiscard]] Progress grow(std::uint64_t size);
   // Returns how many of the images fitted.
@@ -77,6 +82,7 @@ class PageFile {
   const std::uint64_t size_found_;
   Slabs slabs_;
   ReadDelay read_delay_;
+  SlowFailures slow_failures_;
   std::atomic<std::uint64_t> bytes_written_ = 0;
   std::atomic<bool> lacked_room_ = false;
   std::atomic<bool> force_failed_ = false;

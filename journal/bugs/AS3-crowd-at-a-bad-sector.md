@@ -1,0 +1,21 @@
+# AS3: readers of one slow bad sector blocked every other read, `outcome` and the status
+
+**Found by** an independent test of the core, by a model. **Open in part.**
+
+**How it showed.** One sector took 7 s to fail, and 64 clients read its page. Other reads and `outcome` took 27 s, and
+`strake status` failed. It recurred whenever 32 were at it.
+
+**Cause.** One pool of 32 threads served all three, and each reader tried the sector itself, three times.
+
+**Fix.** Verdicts and the status have their own threads. Once an image has failed slowly both before and after a read
+elsewhere that worked, one thread at a time tries it, and the others get `Corrupt` at once.
+
+**Wrong guess.** The first version did so after one failure. A slow outage of the whole disk would then have given
+`Corrupt` for a sound page, to all but one of those who retried together. `AS3ASlowOutage*` guards that.
+
+**Tests.** `StoreSlowBadSector.AS3*` fails without the fix. `Machine.passing_read_errors.as3_*` has the verdict and the status.
+
+**Open.** Until the second failure, 32 readers of the page still take every thread (`AS3_crowd_at_a_bad_sector`). Ending that
+needs reads that wait without a thread, which was not tried.
+
+**Cost.** 16 more threads, and a read of the file's first block after each slow failure.
