@@ -12,4 +12,7 @@ The periodic try, which one cleaner makes, still mends the page if the error pas
 
 **Test.** `StoreSlowBadSector.AS2FoldingDoesNotTryItAgain`: 100 folds made 102 failing reads without the fix, and make one.
 
-**Cost.** The first two failures still hold up whichever cleaners meet them, and compaction still reads the slab.
+**Open in part.** The first two failures still hold up the cleaners that meet them: the first script now shows one stall of 12 s.
+The README lists that with [AS3](AS3-crowd-at-a-bad-sector.md). Compaction still reads the slab.
+
+**Cost.** None was measured.

@@ -15,7 +15,7 @@ goes to one commit for each 2 GiB.
 **Wrong guess.** Beginning turns at 224 MiB passed AP2's script. But turns are taken one at a time, so saves on links of
 100 Mbit/s then queued until they timed out, where five had fitted side by side: 5 of 24 were saved.
 
-**Test.** `DefaultUploadTurns.AT2*` fails without the fix. AP2's script holds, with each save at its first run.
+**Test.** `DefaultUploadTurns.AT2*` fails without the fix. With 24 clients on links of 100 Mbit/s, each is saved at its first run.
 
 **Cost.** Commits on their way may take more of the memory, from the cache. Past an eighth of it they arrive in turns,
 and those that wait for longer than their timeout get `Unavailable`.
