@@ -226,11 +226,16 @@ void append(PyUpload& self, py::handle data) {
   }
 }
 
+bool held(PyClaim& self) {
+  if (self.closed()) return false;
+  const auto claim = self.try_hold();
+  return claim.value != nullptr && call([&] { return claim->held(); });
+}
+
 void define_holdings(py::module_& module) {
-  closable<PyClaim>(module, "Claim")
-      .def("held",
-           [](PyClaim& self) { return !self.closed() && self.use(std::mem_fn(&Claim::held)); })
-      .def("release", [](PyClaim& self) { self.close(); });
+  closable<PyClaim>(module, "Claim").def("held", held).def("release", [](PyClaim& self) {
+    self.close();
+  });
 
   closable<PyUpload>(module, "Upload")
       .def("append", append, "data"_a)

@@ -55,6 +55,8 @@ class Link {
   virtual void wake() = 0;
   // Whether the calling thread is to give up as though its time had run out, as after Ctrl-C.
   [[nodiscard]] virtual bool interrupted() { return false; }
+  // Brings interrupted() up to date, before a call's last step. The client's mutex is not held.
+  virtual void look_for_interruption() {}
   // Tells the calling thread from every other.
   [[nodiscard]] virtual const void* thread() {
     static thread_local const char token = 0;

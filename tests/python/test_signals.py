@@ -5,6 +5,7 @@ import functools
 import itertools
 import json
 import signal
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import strake
@@ -69,6 +70,25 @@ class LateSignals(ServerTest):
         with self.assertRaises(TimeoutError):
             list(map(functools.partial.__call__, calls))
         self.assertRaises(strake.Misuse, upload.append, data)
+
+    def test_ay1_a_claim_that_raises_leaves_a_lost_one_on_guard(self):
+        def give_up(*_):
+            raise TimeoutError
+
+        db = self.connect()
+        lost = db.claim(self.bolt)
+        self.server.kill()
+        self.server.start()
+        self.connect().update(lambda tx: tx.write(self.bolt, b"theirs"))
+        self.assertEqual(db.view(lambda view: view.read(self.bolt)), b"theirs")
+        steps = [(signal.setitimer, signal.ITIMER_REAL, 1e-6), (sum, range(1_000_000))]
+        calls = [functools.partial(*step) for step in [*steps, (db.claim, self.bolt)]]
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, give_up))
+        for _ in range(10):  # Few of these wait for long enough to run the handler meanwhile.
+            with self.assertRaises(TimeoutError):
+                list(map(functools.partial.__call__, calls))
+        self.assertRaises(strake.ClaimLost, db.update, lambda tx: tx.write(self.bolt, b"draft"))
+        self.assertFalse(lost.held())
 
     def test_r9_an_inner_commits_id_does_not_pass_for_the_outer_ones(self):
         def give_up(*_):
@@ -324,6 +344,25 @@ class Closing(ServerTest):
         with signal_at_first_wait(save):
             db.close()
         self.assertEqual(self.read(self.bolt), b"theirs")
+
+    def test_ay2_held_is_false_if_the_claim_is_released_while_it_waits_its_turn(self):
+        def release(*_):
+            claim.release()
+            self.server.thaw()
+
+        def ask():
+            while claim.held():
+                pass
+
+        claim = self.db.claim(self.bolt)
+        self.addCleanup(sys.setswitchinterval, sys.getswitchinterval())
+        sys.setswitchinterval(HANG_TIME)  # So this thread goes on only once the other waits.
+        self.server.freeze()
+        with ThreadPoolExecutor(1) as pool:
+            other = pool.submit(ask)
+            with signal_at_first_wait(release):
+                ask()
+            other.result(HANG_TIME)
 
     def test_e36_every_follower_of_a_watch_ends(self):
         watch = self.db.watch(self.bolt)
