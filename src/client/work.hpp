@@ -25,7 +25,7 @@ struct Lineage {
 // page, writes or commits throws the same error again.
 class Work {
  public:
-  explicit Work(Client& client);          // A view.
+  explicit Work(Client& client);          // A view. It may try writes out, but not commit.
   Work(Client& client, Lineage lineage);  // An update. Throws Unavailable if the id is dead.
   ~Work();                                // Aborts.
 

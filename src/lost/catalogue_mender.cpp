@@ -36,7 +36,7 @@ class CatalogueMender {
 
   void mend_indexes(bool names_lost) {
     auto named = items(roots::indexes);  // From here on, no index comes or goes.
-    std::map<PageId, Value> drawn;
+    auto& drawn = result_.drawn;
     for (const auto& [key, root] : items(roots::index_ids)) {
       drawn[static_cast<PageId>(root)] = api::number_in(key);
     }
@@ -60,12 +60,12 @@ class CatalogueMender {
     }
     for (const auto& [name, id] : named) {
       record(id, editor_.create(update_).root());
-      news_.push_back(fmt::format("index {}: all keys", api::quoted(name)));
+      result_.news.push_back(fmt::format("index {}: all keys", api::quoted(name)));
     }
     for (const Value id : stored) give_name(roots::indexes, "index", id);
   }
 
-  [[nodiscard]] const std::vector<std::string>& news() const { return news_; }
+  [[nodiscard]] const MendedCatalogue& result() const { return result_; }
 
  private:
   std::vector<std::pair<std::string, Value>> items(PageId root) {
@@ -81,28 +81,30 @@ class CatalogueMender {
 
   void record(Value id, PageId root) {
     api::record_drawn_id(update_, editor_, static_cast<std::uint32_t>(id), root);
+    result_.drawn[root] = id;
   }
 
   void give_name(PageId root, const char* noun, Value id) {
     std::string name = fmt::format("lost {} {}", noun, id);
     while (!editor_.insert({update_, root}, name, id)) name += '+';
-    news_.push_back(fmt::format("{} {}: its name, which becomes {}", noun, id, api::quoted(name)));
+    result_.news.push_back(
+        fmt::format("{} {}: its name, which becomes {}", noun, id, api::quoted(name)));
   }
 
   const Wreck& wreck_;
   client::Work& update_;
   tree::Editor editor_{/*beside_others=*/false};
-  std::vector<std::string> news_;
+  MendedCatalogue result_;
 };
 
 }  // namespace
 
-std::vector<std::string> mend_catalogue(const Wreck& wreck, client::Work& update,
-                                        const std::set<FileId>& filled, bool names_lost) {
+MendedCatalogue mend_catalogue(const Wreck& wreck, client::Work& update,
+                               const std::set<FileId>& filled, bool names_lost) {
   CatalogueMender mender(wreck, update);
   mender.mend_files(filled);
   mender.mend_indexes(names_lost);
-  return mender.news();
+  return mender.result();
 }
 
 }  // namespace strake::lost

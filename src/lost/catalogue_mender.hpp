@@ -1,14 +1,25 @@
 #pragma once
+#include <map>
+
 #include "lost/wreck.hpp"
+#include "tree/leaf.hpp"
 
 namespace strake::lost {
+
+struct MendedCatalogue {
+  std::vector<std::string> news;        // What users should know of it.
+  std::map<PageId, tree::Value> drawn;  // The ids of indexes that do not go by their roots' pages.
+
+  [[nodiscard]] tree::Value index_at(PageId root) const {
+    const auto found = drawn.find(root);
+    return found != drawn.end() ? found->second : root;
+  }
+};
 
 // Makes the catalogue's trees agree again with each other and with what is stored, after the update
 // has erased what they lost. A file or index whose name is lost is given one. `filled` are the
 // files that had objects a while ago, and `names_lost` is whether an index may have lost its name.
-// Returns what users should know of it.
-[[nodiscard]] std::vector<std::string> mend_catalogue(const Wreck& wreck, client::Work& update,
-                                                      const std::set<FileId>& filled,
-                                                      bool names_lost);
+[[nodiscard]] MendedCatalogue mend_catalogue(const Wreck& wreck, client::Work& update,
+                                             const std::set<FileId>& filled, bool names_lost);
 
 }  // namespace strake::lost

@@ -108,17 +108,11 @@ class Eraser {
       const bool upload = survey.uploads.contains(id);
       if (erase_if_broken(id, upload) && upload) uploads.push_back(id);
     }
-    bool files = false;
     TreeMender mender(wreck_, update_);
+    std::vector<TreeMender::Hole> holes;
     if (trees) {
-      index_names_ = surviving_indexes(wreck_);
-      for (const auto& hole : mender.mend()) {
-        name_hole(hole);
-        files |= hole.root == api::roots::file_ids;
-      }
-      if (mender.may_have_lost_an_index()) {
-        losses_.emplace_back("perhaps all keys of an index whose name is lost");
-      }
+      index_names_ = surviving_keys(wreck_, api::roots::indexes);
+      holes = mender.mend();
     }
     for (const PageId page : damaged) update_.erase_lost(page, wreck_.page(page));
     mender.recover_bequests();
@@ -126,9 +120,16 @@ class Eraser {
       tree::Editor().erase({update_, api::roots::uploads}, api::key_of(fmt::underlying(id)));
     }
     if (trees) {
-      std::ranges::copy(mend_catalogue(wreck_, update_, files ? survey.filled : std::set<FileId>(),
-                                       mender.may_have_lost_a_name()),
-                        std::back_inserter(losses_));
+      const bool files =
+          std::ranges::count(holes, api::roots::file_ids, &TreeMender::Hole::root) > 0;
+      const MendedCatalogue catalogue =
+          mend_catalogue(wreck_, update_, files ? survey.filled : std::set<FileId>(),
+                         mender.may_have_lost_a_name());
+      for (const auto& hole : holes) name_hole(hole, catalogue);
+      if (mender.may_have_lost_an_index()) {
+        losses_.emplace_back("perhaps all keys of an index whose name is lost");
+      }
+      std::ranges::copy(catalogue.news, std::back_inserter(losses_));
     }
     if (losses_.empty()) losses_.emplace_back("pages whose loss costs no object and no key");
   }
@@ -143,14 +144,14 @@ class Eraser {
     return title("file", fmt::underlying(wreck_.file_of(page)), file_names_);
   }
 
-  [[nodiscard]] std::string tree_title(PageId root) const {
+  [[nodiscard]] std::string tree_title(PageId root, const MendedCatalogue& catalogue) const {
     switch (root) {
       case api::roots::names: return "the names of objects";
       case api::roots::files: return "the names of files";
       case api::roots::indexes: return "the names of indexes";
       default:
         return root < system_pages ? "the library's own records"
-                                   : title("index", root, index_names_);
+                                   : title("index", catalogue.index_at(root), index_names_);
     }
   }
 
@@ -162,13 +163,13 @@ class Eraser {
                     wreck_.page(page).count()));
   }
 
-  void name_hole(const TreeMender::Hole& hole) {
+  void name_hole(const TreeMender::Hole& hole, const MendedCatalogue& catalogue) {
     if (hole.root == api::roots::file_ids || hole.root == api::roots::index_ids)
       return;  // Rebuilt.
     const auto bound = [](const std::string& key, const char* otherwise) {
       return key.empty() ? otherwise : fmt::format("\"{}\"", key);
     };
-    losses_.push_back(fmt::format("{}: keys from {} to {}", tree_title(hole.root),
+    losses_.push_back(fmt::format("{}: keys from {} to {}", tree_title(hole.root, catalogue),
                                   bound(hole.low, "the start"), bound(hole.high, "the end")));
   }
 
@@ -195,11 +196,10 @@ class Eraser {
 
 std::vector<std::string> settle(client::Client& client, const Survey& survey,
                                 const std::set<PageId>& pages, bool erase) {
-  return run_update(client, [&](client::Work& update) {
-    const Eraser eraser(update, survey, pages);
-    if (erase) update.commit();
-    return eraser.losses();
-  });
+  std::vector<std::string> losses;
+  run_update(client, /*trial=*/!erase,
+             [&](client::Work& update) { losses = Eraser(update, survey, pages).losses(); });
+  return losses;
 }
 
 void settle_all(client::Client& client, const Survey& survey, bool erase,

@@ -52,12 +52,11 @@ void erase_orphans(client::Client& client, const Progress& progress) {
   }
   for (std::span left(orphans); !left.empty();) {
     const auto batch = left.first(std::min(left.size(), chunks_per_commit));
-    run_update(client, [&](client::Work& update) {
+    run_update(client, /*trial=*/false, [&](client::Work& update) {
       if (update.id().history != history) {
         throw HistoryDiscarded("the database was replaced meanwhile; run the command again");
       }
       for (const PageId page : batch) update.erase(object_id(page, chunk_serial));
-      update.commit();
     });
     left = left.subspan(batch.size());
   }

@@ -22,14 +22,17 @@ void for_each_page(client::Work& view, std::span<const Extent> extents, const Pr
   }
 }
 
-// Runs `body` again after a conflict. It commits for itself, or not at all.
+// Runs `body` again after a conflict, and commits what it wrote. A `trial` runs in a view instead,
+// which locks nothing and so cannot lose to a writer.
 template <class Body>
-auto run_update(client::Client& client, Body body) {
+void run_update(client::Client& client, bool trial, Body body) {
   constexpr unsigned most_runs = 30;
   for (client::Lineage lineage{.label = "strake lost", .born = client.now()};; ++lineage.retries) {
     try {
-      client::Work update(client, lineage);
-      return body(update);
+      client::Work work = trial ? client::Work(client) : client::Work(client, lineage);
+      body(work);
+      if (!trial) work.commit();
+      return;
     } catch (const Conflict&) {
       if (lineage.retries == most_runs) throw;
     }

@@ -63,6 +63,26 @@ bool gather_keys(const Wreck& wreck, PageId root, PageId id,
   return sound;
 }
 
+// Of the indexes whose names are left.
+std::set<PageId> named_roots(const Wreck& wreck) {
+  std::map<tree::Value, PageId> drawn;
+  for (const auto& [root, key] : surviving_keys(wreck, api::roots::index_ids)) {
+    drawn[api::number_in(key)] = static_cast<PageId>(root);
+  }
+  wreck.for_each_tree_page([&](PageId root) {
+    if (const auto id = api::noted_id(wreck.page(root))) drawn[*id] = root;
+  });
+  std::set<PageId> roots;
+  for (const auto& [id, name] : surviving_keys(wreck, api::roots::indexes)) {
+    if (drawn.contains(id)) {
+      roots.insert(drawn[id]);
+    } else if (id < api::least_drawn_index) {
+      roots.insert(static_cast<PageId>(id));
+    }
+  }
+  return roots;
+}
+
 }  // namespace
 
 std::map<tree::Value, std::string> surviving_keys(const Wreck& wreck, PageId root) {
@@ -73,25 +93,6 @@ std::map<tree::Value, std::string> surviving_keys(const Wreck& wreck, PageId roo
     for (const tree::Item& item : items_of(page, root)) keys[item.value] = item.key;
   });
   return keys;
-}
-
-std::map<tree::Value, std::string> surviving_indexes(const Wreck& wreck) {
-  std::map<tree::Value, tree::Value> drawn;
-  for (const auto& [root, key] : surviving_keys(wreck, api::roots::index_ids)) {
-    drawn[api::number_in(key)] = root;
-  }
-  wreck.for_each_tree_page([&](PageId root) {
-    if (const auto id = api::noted_id(wreck.page(root))) drawn[*id] = root;
-  });
-  std::map<tree::Value, std::string> names;
-  for (const auto& [id, name] : surviving_keys(wreck, api::roots::indexes)) {
-    if (drawn.contains(id)) {
-      names[drawn[id]] = name;
-    } else if (id < api::least_drawn_index) {
-      names[id] = name;
-    }
-  }
-  return names;
 }
 
 std::vector<TreeMender::Hole> TreeMender::mend() {
@@ -137,12 +138,9 @@ void TreeMender::recover_bequests() {
 }
 
 std::set<PageId> TreeMender::known_roots() const {
-  std::set<PageId> roots;
+  std::set<PageId> roots = named_roots(wreck_);
   for (PageId root = api::roots::names; root <= api::roots::index_ids; root += 2) {
     roots.insert(root);
-  }
-  for (const auto& [root, name] : surviving_indexes(wreck_)) {
-    roots.insert(static_cast<PageId>(root));
   }
   // An index whose name is lost can still be used by its id.
   wreck_.for_each_tree_page([&](PageId id) {

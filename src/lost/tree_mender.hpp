@@ -71,7 +71,5 @@ class TreeMender {
 
 // The keys of a tree's leaves that are left, by their values, even below a lost branch.
 [[nodiscard]] std::map<tree::Value, std::string> surviving_keys(const Wreck& wreck, PageId root);
-// The names of indexes, by the pages of their roots.
-[[nodiscard]] std::map<tree::Value, std::string> surviving_indexes(const Wreck& wreck);
 
 }  // namespace strake::lost

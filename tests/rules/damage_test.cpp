@@ -54,20 +54,27 @@ class W5 : public Stage {
   }
 
   std::shared_ptr<client::Client> connect() {
+    Workstation& station = world.add_workstation("operator");
+    if (distance) station.route.least_delay = station.route.most_delay = *distance;
     return std::make_shared<client::Client>(
-        std::make_unique<Link>(scheduler, world.add_workstation("operator")),
+        std::make_unique<Link>(scheduler, station),
         client::Settings{.account = "operator", .cache_bytes = limits::mib, .timeout = 60s});
   }
 
   // `meanwhile` runs once, after the survey has read all pages that often.
   std::vector<std::string> losses(bool erase, int passes = 0, const Action& meanwhile = {}) {
     std::vector<std::string> all;
+    const bool foreseeable = erase && !meanwhile;
+    const std::vector<std::string> foreseen = foreseeable ? losses(false) : all;
     lost::find_losses(
         *connect(), erase,
         [&](auto done, auto total) {
           if (done == total && --passes == 0) meanwhile();
         },
         [&](auto& loss) { all.push_back(loss); });
+    if (foreseeable) {
+      EXPECT_EQ(all, foreseen);
+    }
     return all;
   }
 
@@ -79,6 +86,7 @@ class W5 : public Stage {
   }
 
   const std::string text = std::string(200, 'a');
+  std::optional<Duration> distance;  // Of the operator from the server.
 };
 
 TEST_F(W5, AWriteFromACachedCopyCanBeRead) {
@@ -374,6 +382,26 @@ TEST_F(W5Index, ALostLeafCostsOnlyItsKeys) {
   expect_all_well();
 }
 
+TEST_F(W5Index, AY3LossesAreListedWhileItIsWritten) {
+  damage(page_with(key(keys - 1)));
+  distance = 100ms;
+  bool listed = false;
+  auto writer = b.start([&] {
+    Duration longest{};
+    for (int n = 0; !listed; ++n, pass(100ms)) {
+      const auto bind = [&](Transaction& txn) { txn.bind(index, key(0) + std::to_string(n), q); };
+      const Duration took = timed([&] { b.db.update(bind); });
+      if (n > 0) longest = std::max(longest, took);  // The first has to connect.
+    }
+    return longest;
+  });
+  std::vector<std::string> found;
+  EXPECT_NO_THROW(found = losses(false));
+  listed = true;
+  EXPECT_LT(writer.get(), lease);
+  EXPECT_THAT(found, ElementsAre(HasSubstr("index \"parts\": keys from \"key-")));
+}
+
 TEST_F(W5Index, ALostBranchCostsNoKey) {
   damage(static_cast<PageId>(index));
   EXPECT_THROW(keys_found(), Corrupt);
@@ -550,6 +578,25 @@ TEST_F(Catalogue, X1AnIndexThatIsMadeAfterTheSurveyIsLeftAlone) {
 TEST_F(Catalogue, AJ2AnIndexThatLosesItsRootAndItsDrawnIdKeepsItsKeys) {
   for (const PageId page : {drawn_root, api::roots::index_ids + 1}) damage(page);
   EXPECT_THAT(losses(true), ElementsAre(HasSubstr("no key")));
+  expect_all_usable(p);
+}
+
+TEST_F(Catalogue, AU5LostKeysOfAnIndexWithNoNameGoByItsId) {
+  for (const PageId page : {page_with("keel"), api::roots::indexes + 1}) damage(page);
+  EXPECT_THAT(losses(true), Contains(fmt::format("index {}: keys from the start to the end",
+                                                 fmt::underlying(drawn))));
+  expect_all_usable(std::nullopt);
+}
+
+TEST_F(Catalogue, AU5ThoseOfOneThatFindsItsNameAgainGoByThat) {
+  a.db.update([&](Transaction& txn) {
+    for (int n = 0; n < 1000; ++n) txn.bind(drawn, fmt::format("plank-{:04}", n), p);
+  });
+  clean();
+  for (const PageId page : {page_with("plank-0999"), drawn_root, api::roots::index_ids + 1}) {
+    damage(page);
+  }
+  EXPECT_THAT(losses(true), ElementsAre(HasSubstr("index \"drawn\": keys from \"plank-")));
   expect_all_usable(p);
 }
 
