@@ -1,6 +1,6 @@
 # AC7: after an upgrade on a full disk, erasing did not end it
 
-**Found by** an independent test of the operator's tools, by a model. Part of it is open.
+**Found by** an independent test of the operator's tools, by a model.
 
 **How it showed.** Release 0.1.1 filled a disk, and another program took the rest. After the upgrade, files were dropped one
 by one. Commits stayed refused, and with small objects so were the drops, after a few.
@@ -25,8 +25,9 @@ by one. Commits stayed refused, and with small objects so were the drops, after 
 **Wrong guesses.** That lending sooner would do: with cause 1 there was nothing for a checkpoint to free. That the journal
 could wait for its full room: it ran out first, so it now grows a little at a time, before the pages do.
 
-**Cost.** While erasing is short of log, the pages' reserve can fall from six slabs to one, and to none once no erase fits.
+**Cost.** While erasing is short of log, the pages' reserve can fall from six slabs to one.
 
-**What is open.** A `drop_file` that needs more log than 0.1 left is refused. With files of 800,000 empty objects, that was so
-on 3 of 12 disks. Erasing 50,000 objects at a time then ended each. Giving the log all free slabs did not suffice, since it
-grows by 8 MiB, and a drop frees no more than it logs. The test is `Known.AC7_large_drop_after_upgrade`.
+**A very large drop** needed more log than 0.1 had left, at 8 bytes an object: with files of 800,000 empty objects, on 3 of 12 disks.
+Giving the log all free slabs did not suffice, since it grows by 8 MiB, and such a drop freed no more than it logged. `drop_file` now
+sends a clear for each page of several objects. The erases still follow it, for watchers, but the log leaves them out. The tests are
+`DroppedFile.AC7*`. The cost: a clear changes every id of its page, so a claim on an object that its holder has erased there refuses the drop.

@@ -16,10 +16,11 @@ it when the log next grows.
 
 **A wrong guess.** That the fix for O7 did nothing without a spare segment. The test at first let the log keep one, and passed.
 
-**Cost.** Format 3 allows an empty last segment. If `state` has a full disk of its own, or the first checkpoint takes more
-than the log can lend, space must still be freed by hand.
+**Cost.** Format 3 allows an empty last segment. If the first checkpoint takes more than the log can lend,
+space must still be freed by hand.
 
 **Suspected since, and not shown.** That a copy whose last file was cut to nothing would pass for a lent segment, and lose
 commits. In 26 such copies of crashed folders, each either had the last commit or was refused.
 
-**Still open.** `state` on a full disk of its own: `Known.AD5*`.
+**With `state` on a full disk of its own,** no checkpoint could be written, so the log filled its disk too. The journal now lodges
+in the log's folder (see AR5). `StoreFullDisk.AD5UpgradedWithState*` failed without that.

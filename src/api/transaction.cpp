@@ -46,7 +46,11 @@ void erase_objects(Open& open, FileId file) {
     for (const Object& object : known.objects()) {
       open.objects.erase(object_id(step->id, object.serial), object);
     }
-    if (!step->page.whole()) open.work.erase_lost(step->id, Page());
+    if (!step->page.whole()) {
+      open.work.erase_lost(step->id, Page());
+    } else if (known.count() > 0) {
+      open.work.note_emptied(step->id);
+    }
   }
 }
 

@@ -72,6 +72,8 @@ class Work {
   // Erases all but the `known` objects of a page that was found damaged, even if it can be read by
   // now. The commit leaves it whole.
   void erase_lost(PageId page, const Page& known);
+  // Follows the erase of the last object of a page that a scan has given, and so locked.
+  void note_emptied(PageId page) { writes_.note_emptied(page); }
   // The next `bytes` that it writes do not count against its limit. False if too many have not.
   [[nodiscard]] bool exempt(std::size_t bytes) { return writes_.exempt(bytes); }
   // As in WriteSet.

@@ -108,9 +108,9 @@ bool WriteSet::set(PageId page, Write write, const std::optional<Object>& commit
       redo_bytes_ + logged_size(write) - (earlier != nullptr ? logged_size(*earlier) : 0);
   check_limit(total);
   tell_baselines(object_id(page, write.serial), earlier);
-  auto& [writes, growth, is_private, cleared] = pages_[page];
+  auto& [writes, growth, is_private, cleared, emptied] = pages_[page];
   undo_.push_back(
-      {object_id(page, write.serial), growth, std::exchange(redo_bytes_, total), cleared});
+      {object_id(page, write.serial), growth, std::exchange(redo_bytes_, total), cleared, emptied});
   growth +=
       footprint(write.object()) - footprint(earlier != nullptr ? earlier->object() : committed);
   const auto place = std::ranges::lower_bound(writes, write.serial, {}, &Write::serial);
@@ -139,6 +139,12 @@ void WriteSet::check_limit(std::size_t total) const {
                                   limits::transaction_redo / limits::mib));
 }
 
+void WriteSet::note_emptied(PageId page) {
+  PageWrites& changes = pages_.at(page);
+  // With fewer, `record_overhead` would not cover the clear.
+  changes.emptied = !changes.is_private && changes.writes.size() >= 2;
+}
+
 void WriteSet::tell_baselines(ObjectId id, const Write* replaced) {
   replaced_.note(id, [&] { return replaced != nullptr ? std::optional(*replaced) : std::nullopt; });
 }
@@ -148,7 +154,7 @@ void WriteSet::roll_back(Mark mark) {
   set_aside_ = mark.set_aside;
   for (; undo_.size() > mark.writes; undo_.pop_back()) {
     Undo& undo = undo_.back();
-    auto& [writes, growth, is_private, cleared] = pages_.at(page_of(undo.id));
+    auto& [writes, growth, is_private, cleared, emptied] = pages_.at(page_of(undo.id));
     const auto place = std::ranges::lower_bound(writes, serial_of(undo.id), {}, &Write::serial);
     tell_baselines(undo.id, &*place);
     if (undo.earlier) {
@@ -158,6 +164,7 @@ void WriteSet::roll_back(Mark mark) {
     }
     growth = undo.growth;
     cleared = undo.cleared;
+    emptied = undo.emptied;
     redo_bytes_ = undo.redo_bytes;
     if (writes.empty() && !is_private) pages_.erase(page_of(undo.id));
   }
@@ -220,7 +227,7 @@ std::vector<Redo> WriteSet::redo() const {
       parts.push_back(builder.finish());
     }
     if (builder.size() == 0) builder.reserve(std::min(left, limits::redo_part + limits::page));
-    if (changes.cleared) builder.clear(page);
+    if (changes.cleared || changes.emptied) builder.clear(page);
     for (const Write& write : changes.writes) {
       const ObjectId id = object_id(page, write.serial);
       if (write.offset) {

@@ -54,6 +54,8 @@ class WriteSet {
   // The commit will erase all of the page that has not been written. It is undone with the last
   // write, which must be a whole one to this page.
   void clear_beneath(PageId page) { pages_.at(page).cleared = may_cover_ = true; }
+  // Every object of the page has been erased, so the log need not name them. It is undone alike.
+  void note_emptied(PageId page);
 
   // roll_back() undoes the writes and the changes to the limit since a mark, unless forget_marks()
   // has come between.
@@ -83,6 +85,7 @@ class WriteSet {
     std::ptrdiff_t growth = 0;
     bool is_private = false;
     bool cleared = false;
+    bool emptied = false;
   };
 
   // How things stood before a write.
@@ -91,6 +94,7 @@ class WriteSet {
     std::ptrdiff_t growth = 0;
     std::size_t redo_bytes = 0;
     bool cleared = false;
+    bool emptied = false;
     std::optional<Write> earlier;
   };
 

@@ -345,7 +345,9 @@ void Committer::on_forced(Forced forced, Time now) {
     } else {
       if (part.transaction->large) large_logged_ = now;
       check(logged != forced.leading_parts.end(), "the store gives back each leading part");
-      part.transaction->parts[part.index] = std::move(*logged++);
+      Redo& own = part.transaction->parts[part.index];
+      if (own.size_for_log() == own.size()) own = std::move(*logged);
+      ++logged;
       append(*part.transaction, part.index + 1);
     }
   }

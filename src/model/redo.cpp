@@ -14,6 +14,7 @@ enum class Operation : std::uint8_t { put, patch, erase, clear };
 constexpr int operation_shift = 30;
 constexpr int kind_shift = 28;
 constexpr std::size_t section_header = 8;
+constexpr std::size_t record_header = 8;
 constexpr Kind extending{1};  // In a patch, which has no other use for the field.
 
 struct Record {
@@ -53,12 +54,14 @@ PageRedo next_section(Decoder& redo) {
     const Record record = next_record(records);
     const auto& [operation, offset, object] = record;
     const bool clears = operation == Operation::clear;
-    if (clears ? !section.objects.empty() || object.serial != 0 : object.serial < least_serial) {
+    const bool first = !section.clears && section.objects.empty();
+    if (clears ? !first || object.serial != 0 : object.serial < least_serial) {
       throw Malformed("redo records are out of order");
     }
     if (!clears) least_serial = std::uint64_t{object.serial} + 1;
     section.clears |= clears;
-    section.objects.add(object.serial);
+    section.empties = clears || (section.empties && operation == Operation::erase);
+    if (!clears || records.done()) section.objects.add(object.serial);
     if (operation == Operation::put || record.extends())
       section.growth += Page::footprint(object.bytes.size());
     section.needs_image |=
@@ -153,18 +156,35 @@ Page apply_to_remnant(Remnant left, std::span<const Bytes> changes) {
 Redo Redo::parse(Buffer bytes) {
   std::vector<PageRedo> pages;
   pages.reserve(std::min<std::size_t>(bytes.size() / 1024, 16));
+  Redo redo;
   for (Decoder decoder(bytes.bytes()); !decoder.done();) {
     PageRedo section = next_section(decoder);
     if (!pages.empty() && section.page <= pages.back().page) {
       throw Malformed("redo pages are out of order");
     }
+    if (section.empties) redo.needless_bytes_ += section.records.size() - record_header;
     pages.push_back(std::move(section));
   }
-  Redo redo;
   redo.bytes_ = std::move(bytes);
   redo.pages_ = std::make_shared<std::vector<PageRedo>>(std::move(pages));
   return redo;
 }
+
+Redo Redo::for_log() const {
+  if (needless_bytes_ == 0) return *this;
+  RedoBuilder builder;
+  builder.reserve(size_for_log());
+  for (const PageRedo& page : pages()) {
+    if (page.empties) {
+      builder.clear(page.page);
+    } else {
+      builder.copy(page);
+    }
+  }
+  return builder.finish();
+}
+
+void RedoBuilder::copy(const PageRedo& page) { add(object_id(page.page, 0), {}, page.records); }
 
 void RedoBuilder::put(ObjectId id, Kind kind, Bytes bytes) {
   add(id, std::array{serial_of(id), describe(Operation::put, kind, bytes.size())}, bytes);

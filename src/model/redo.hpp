@@ -12,6 +12,7 @@ struct PageRedo {
   ObjectSet objects;       // The serials that the records name.
   std::size_t growth = 0;  // The most that the records can add to the page's image.
   bool clears = false;     // They begin by erasing every object.
+  bool empties = false;    // They clear, and then only erase.
   // What they write is of no use without the page's image: they patch, or belong to a tree.
   bool needs_image = false;
 
@@ -34,12 +35,17 @@ class Redo {
   [[nodiscard]] static Redo parse(Buffer bytes);  // Throws Malformed.
   [[nodiscard]] const Buffer& encoded() const { return bytes_; }
   [[nodiscard]] std::size_t size() const { return bytes_.size(); }
+  // Erases that follow a clear tell watchers what it took, and the log needs none of them. These
+  // give the redo without them, and its size.
+  [[nodiscard]] Redo for_log() const;
+  [[nodiscard]] std::size_t size_for_log() const { return size() - needless_bytes_; }
   [[nodiscard]] std::span<const PageRedo> pages() const {
     return pages_ ? std::span(*pages_) : std::span<const PageRedo>();
   }
 
  private:
   Buffer bytes_;
+  std::size_t needless_bytes_ = 0;
   std::shared_ptr<const std::vector<PageRedo>> pages_;  // Shared, so that copies are cheap.
 };
 
@@ -50,6 +56,7 @@ class RedoBuilder {
   void patch(ObjectId id, std::uint32_t offset, Bytes bytes, bool extends = false);
   void erase(ObjectId id);
   void clear(PageId page);
+  void copy(const PageRedo& page);
   void reserve(std::size_t size) { bytes_.reserve(size); }
   [[nodiscard]] std::size_t size() const { return bytes_.size(); }
   // Leaves the builder empty.

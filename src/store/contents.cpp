@@ -41,6 +41,7 @@ void Contents::apply(Group& group, bool serving) {
   // The cleaner may fold whatever is in the backlog, so a snapshot must never be taken before it.
   if (serving) publish();
   backlog.add(entry);
+  if (serving) admitted_growth -= entry.growth;
   unfinished_bytes_ = unfinished;
 }
 

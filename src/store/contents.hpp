@@ -26,6 +26,11 @@ class Contents {
   [[nodiscard]] bool is_large(std::uint64_t leading_bytes) const {
     return leading_bytes > small_commit_bytes_;
   }
+  // The most that all admitted and unfolded redo adds to the live pages.
+  [[nodiscard]] std::uint64_t promised_growth() const {
+    const std::uint64_t admitted = admitted_growth;  // First, as apply() releases it last.
+    return admitted + backlog.growth();
+  }
   // What snapshots keep, in memory and on disk.
   [[nodiscard]] std::uint64_t old_version_bytes() const;
 
@@ -39,6 +44,8 @@ class Contents {
   PageLimit page_limit;
   // The leading parts of small commits, from when they are admitted until they join the backlog.
   std::atomic<std::uint64_t> small_leading_bytes = 0;
+  // The most that commits add to the pages, for just as long.
+  std::atomic<std::uint64_t> admitted_growth = 0;
 
  private:
   void commit(const Reassembled& whole, Backlog::Entry& entry, bool serving);

@@ -38,7 +38,11 @@ void Maintenance::share_memory() {
 
   // A longer backlog saves page writes until it is about as large as the pages themselves. It also
   // takes memory, disk and time to replay.
-  const std::uint64_t useful = 2 * contents_.file.slabs().usage().live;
+  std::uint64_t useful = 2 * contents_.file.slabs().usage().live;
+  if (const std::uint64_t growth = contents_.backlog.growth(); growth > 0) {
+    const double weight_per_growth = std::max(static_cast<double>(backlog) / growth, 1.0);
+    useful = std::min<double>(useful, space_.most_growth() * weight_per_growth);
+  }
   const std::uint64_t affordable = contents_.index.budget().for_backlog();
   backlog_limit_ =
       std::min(std::clamp(useful, options_.min_tail_bytes, options_.max_tail_bytes), affordable);
@@ -69,7 +73,8 @@ bool Maintenance::step() {
 
 bool Maintenance::do_jobs(bool eager) {
   const std::uint64_t old = contents_.snapshots->can_release() ? contents_.old_version_bytes() : 0;
-  space_.survey(excess(old, options_.old_version_bytes_when_short()));
+  space_.survey(excess(old, options_.old_version_bytes_when_short()),
+                [&] { return stepping_ == 1; });
   share_memory();
 
   Tally tally;
@@ -115,8 +120,25 @@ void Maintenance::resize_files(bool eager, Tally& tally) {
                                                                             : extended;
   }));
   contents_.file.slabs().keep_at_most(space_.slabs_to_keep());
-  tally.progressed |= giving_back && contents_.file.shrink();
+  tally.progressed |= giving_back && shrink_pages();
   tally.note(checkpointing_.take([&] { return reserve_state(); }));
+  tally.note(resizing_pages_.take([&] { return reserve_pages(); }));
+}
+
+Progress Maintenance::reserve_pages() {
+  const Slabs& slabs = contents_.file.slabs();
+  const std::uint64_t lacking = excess(space_.wanted_page_file(), slabs.usage().file);
+  if (lacking == 0) return Progress::none;
+  const std::uint64_t free = round_down(disk_.free_bytes(PageFile::folder), slabs.slab_bytes());
+  return free == 0 ? Progress::none : contents_.file.grow(std::min(lacking, free));
+}
+
+bool Maintenance::shrink_pages() {
+  std::unique_lock lock(space_.admitting);
+  const auto size = contents_.file.slabs().begin_shrinking(space_.least_page_file());
+  lock.unlock();
+  if (size) contents_.file.shrink(*size);
+  return size.has_value();
 }
 
 // Folding could outrun compaction, and both could outrun the checkpoint that frees their slabs. So
@@ -127,9 +149,12 @@ bool Maintenance::write_pages(bool eager, Tally& tally) {
       pacer_.allows(backlog_limit_, {cleaner_.bytes_folded(), contents_.file.bytes_written()});
   const bool overgrown = !eager && contents_.file.slabs().overgrown();
   if (overgrown && checkpointing_.taken()) return false;
-  const bool compacted =
-      tally.note(compacting_.take([&] { return cleaner_.compact(eager, 2 * write); }));
-  if (eager && !compacted && !contents_.snapshots->has_released()) space_.note_compacted();
+  const bool compacted = tally.note(compacting_.take([&] {
+    const Progress progress = cleaner_.compact(eager, 2 * write);
+    if (eager && progress == Progress::none && !contents_.snapshots->has_released())
+      space_.note_compacted();
+    return progress;
+  }));
   if (overgrown && (compacted || compacting_.taken())) return false;
   if (eager) return tally.note(cleaner_.fold(options_.batch_bytes));
   return due && tally.note(cleaner_.fold_within_bound(write));
@@ -144,17 +169,19 @@ void Maintenance::make_room(Tally& tally) {
     return;
   if (slabs.usage().dead > 0 || tally.progressed || !(blocked || space_.pages_short())) return;
   const auto compact = [&](std::uint64_t least_loss) {
+    // Images may pack worse than they did, and must not overflow the last free slab.
+    if (slabs.usage().free <= slabs.slab_bytes()) least_loss = slabs.slab_bytes() / 8;
     const auto job = [&] { return cleaner_.compact_any(least_loss); };
     return tally.note(with_a_slab([&] { return compacting_.take(job); }));
   };
-  const auto fold = [&](Slabs::Index spare) {
-    return tally.note(with_a_slab([&] { return cleaner_.fold(options_.batch_bytes, spare); }));
-  };
   const bool log_short = blocked && space_.erasing_short();
   if (compact(slabs.slab_bytes() / (log_short ? 8 : 32)) || !blocked) return;
-  // The reserve is of no use once erasing has no log, and only folding in turn frees that.
-  if (log_short && fold(Slabs::least_reserve)) return;
-  if (!compact(0) && space_.erasing_stopped()) fold(0);
+  // The reserve is of no use once erasing has no log, and only folding in turn frees that. But what
+  // snapshots keep comes back once they end, by compaction.
+  const auto fold = [&] { return cleaner_.fold(options_.batch_bytes, Slabs::least_reserve); };
+  if (log_short && contents_.index.footprint().old_disk == 0 && tally.note(with_a_slab(fold)))
+    return;
+  compact(0);
 }
 
 // Tries a job again in room that the log lends, if the pages have no free slab at all.
@@ -178,10 +205,48 @@ Progress Maintenance::reserve_state() {
   const bool log_first = space_.state_unreserved() && space_.erasing_short();
   space_.state_full =
       before < wanted && (!checkpoints_.reserve(log_first ? 0 : wanted) || log_first);
+  const bool moved = (space_.state_full || checkpoints_.lodges()) && find_room_for_state();
+  if (moved) space_.state_full = false;  // Until the next step has tried again.
   if (space_.journal_running_out()) reserve_for_changes();
   // On a disk that it shares, the log or the pages may have room to give.
   if (space_.state_full && space_.state_short()) space_.scarce = true;
-  return checkpoints_.room() > before ? Progress::some : Progress::none;
+  return moved || checkpoints_.room() > before ? Progress::some : Progress::none;
+}
+
+// For when the journal cannot have all the room that it wants, or lodges. Says whether it gained.
+bool Maintenance::find_room_for_state() {
+  const std::uint64_t ample = space_.ample_state_room();
+  const std::uint64_t free = disk_.free_bytes(state_folder);
+  if (checkpoints_.lodges() && free >= 3 * ample)
+    return checkpoints_.move(false, ample, from_free_space(disk_), log_);
+  if (!space_.state_starved()) return false;
+  const std::uint64_t modest = space_.modest_state_room();
+  if (checkpoints_.reserve(modest)) return true;
+  const bool log_has_more = disk_.free_bytes(Segments::folder) >= free + modest;
+  if (log_has_more && checkpoints_.move(true, modest, from_free_space(disk_), log_)) return true;
+
+  // Without room of its own yet, it borrows only for a checkpoint that frees some.
+  if (space_.state_unreserved()) return false;
+  const RoomMaker from_log = [&](const std::string& name, std::uint64_t /*bytes*/) {
+    return hand_over_segment(name);
+  };
+  if (space_.least_state_room() <= segments_.size())
+    return checkpoints_.move(true, segments_.size(), from_log, log_);
+  return checkpoints_.lodge_receipts(options_.state_room_bytes / 4, segments_.size(), from_log,
+                                     log_);
+}
+
+bool Maintenance::hand_over_segment(const std::string& name) {
+  const auto least_end = [&] {
+    return std::max(space_.least_log_end(), segments_.least_round_end()) + segments_.size();
+  };
+  const auto hand_over = [&] {
+    const bool done =
+        (segments_.end() >= least_end() && segments_.rename_spare(name)) ||
+        (!segments_.last_is_empty() && shorten_log(least_end) && segments_.rename_past_end(name));
+    return done ? Progress::some : Progress::none;
+  };
+  return changing_segments_.take(hand_over) == Progress::some;
 }
 
 // The pages would take all that is free, and their slabs come back only by checkpoints.
@@ -226,7 +291,10 @@ Progress Maintenance::extend_log() {
   if (checkpoint_failed_) return Progress::no_room;  // More log would only lengthen a restart.
   if (!space_.log_may_grow()) {
     if (space_.log_nearly_full()) space_.scarce = true;
-    return Progress::none;
+    // The last segment is all that there is to lend, so checkpoints must have their room first.
+    const bool needs_last =
+        segments_.writable_end() < segments_.least_round_end() && !space_.state_starved();
+    return needs_last && segments_.add_empty() ? Progress::some : Progress::none;
   }
   const bool worth_filling = pacer_.disk_is_quick() && !space_.log_nearly_full();
   return segments_.extend(worth_filling) ? Progress::some : Progress::no_room;
@@ -237,16 +305,16 @@ bool Maintenance::remove_spare(bool eager) {
   const bool in_demand = !eager && contents_.backlog.weight() > 0;
   if (segments_.remove_spare(in_demand ? backlog_limit() : 0)) return true;
   // The log may have been lengthened for a commit that never came.
-  return !in_demand && shorten_log([&] { return space_.wanted_log_end() + 2 * segments_.size(); });
+  if (in_demand || !shorten_log([&] { return space_.wanted_log_end() + 2 * segments_.size(); }))
+    return false;
+  segments_.remove_past_end();
+  return true;
 }
 
 bool Maintenance::shorten_log(const std::function<std::uint64_t()>& least_end) {
-  {
-    const std::lock_guard lock(space_.admitting);
-    if (segments_.end() < least_end() + segments_.size()) return false;
-    segments_.shorten();
-  }
-  segments_.remove_past_end();
+  const std::lock_guard lock(space_.admitting);
+  if (segments_.end() < least_end() + segments_.size()) return false;
+  segments_.shorten();
   return true;
 }
 
@@ -274,16 +342,23 @@ bool Maintenance::lend_log_to(const std::string& folder) {
   const auto lend = [&] {
     if (lent_in_vain_.contains(folder)) return Progress::none;
     const std::uint64_t before = disk_.free_bytes(folder);
+    const std::uint64_t log_before = disk_.free_bytes(Segments::folder);
     // Nothing goes on without checkpoints, so they may take the room for erasing too.
-    if (segments_.last_is_empty() && folder == state_folder)
-      shorten_log([&] { return space_.least_log_end(); });
+    if (segments_.last_is_empty() && folder == state_folder &&
+        shorten_log([&] { return space_.least_log_end(); })) {
+      segments_.remove_past_end();
+    }
     if (!segments_.empty_last()) return Progress::none;
     if (disk_.free_bytes(folder) > before) return Progress::some;
+    // The journal can follow the room to the log's disk.
+    if (folder == state_folder && disk_.free_bytes(Segments::folder) > log_before)
+      return Progress::some;
     lent_in_vain_.insert(folder);  // It may be another disk.
     return Progress::none;
   };
   if (changing_segments_.take(lend) != Progress::some) return false;
-  reserve_for_changes();
+  find_room_for_state();
+  if (space_.state_starved()) reserve_for_changes();
   return true;
 }
 

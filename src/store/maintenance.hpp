@@ -21,6 +21,8 @@ class Maintenance {
   bool step();
   // Notes in the root how far the log is forced, unless a checkpoint is under way.
   [[nodiscard]] bool try_record_log_end();
+  // Grows the page file towards the room that it should keep.
+  Progress reserve_pages();
   void note_disk(DiskState state) { pacer_.note_disk(state); }
   // Commits wait while the backlog weighs more than this.
   [[nodiscard]] std::uint64_t backlog_limit() const { return backlog_limit_; }
@@ -51,14 +53,18 @@ class Maintenance {
   bool write_pages(bool eager, Tally& tally);
   void make_room(Tally& tally);
   Progress with_a_slab(const std::function<Progress()>& job);
+  bool shrink_pages();
   Progress reserve_state();
+  bool find_room_for_state();
+  // Renames a file that the log can do without. Call it with the turn for checkpoints.
+  bool hand_over_segment(const std::string& name);
   void reserve_for_changes();
   void note_idle_step();
   Progress mend();
   Progress compact_set_aside(bool eager);
   Progress extend_log();
   bool remove_spare(bool eager);
-  // By a segment, unless it would then end too soon.
+  // By a segment, unless it would then end too soon. The file past its end is then the caller's.
   bool shorten_log(const std::function<std::uint64_t()>& least_end);
   bool lend_log_to(const std::string& folder);
   [[nodiscard]] bool slabs_awaited() const;
@@ -90,6 +96,7 @@ class Maintenance {
   std::atomic<std::uint64_t> backlog_limit_ = 0;
   Turn changing_segments_;
   Turn checkpointing_;
+  Turn resizing_pages_;
   Turn tending_;
   Turn compacting_;
   Turn mending_;

@@ -7,6 +7,14 @@ namespace {
 
 constexpr std::uint64_t most_spare_segments = 32;
 
+// With the images' frames, and the unused ends of slabs.
+std::uint64_t as_stored(std::uint64_t growth) { return growth + growth / 32; }
+
+// What the live images take, or would after compaction that is not too costly.
+std::uint64_t packed(const Slabs::Usage& slabs) {
+  return std::min(slabs.file - slabs.free - slabs.dead, slabs.live + slabs.live / 8);
+}
+
 }  // namespace
 
 Space::Space(Disk& disk, const StoreOptions& options, const Contents& contents,
@@ -28,11 +36,22 @@ std::uint64_t Space::state_bytes(const Demand& demand) {
 
 Admission Space::check(const Demand& demand) {
   if (disk_.overwrites_lack_room()) return Admission::disk_full;
+  const std::uint64_t survey = exact_survey_;
   const bool grows = demand.pages > 0;
   Admission admission = check_pages(demand.pages);
-  if (admission == Admission::granted) admission = check_state(state_bytes(demand), grows);
+  if (admission == Admission::granted)
+    admission = check_state(state_bytes(demand), demand.effect());
   if (admission == Admission::granted) {
-    admission = check_log(demand.log + LogWriter::room_for(0), grows);
+    admission = check_log(demand.log + LogWriter::room_for(0), demand.effect());
+  }
+  if (admission == Admission::granted && grows) {
+    admission = check_page_file(demand.pages);
+  } else if (admission == Admission::later && !short_after(demand.log + demand.pages)) {
+    growth_awaited_.note(demand.pages);  // With room for all, the files may grow side by side.
+  }
+  if (admission == Admission::disk_full && (survey == 0 || survey != exact_survey_)) {
+    scarce = true;  // The next is made alone.
+    return Admission::later;
   }
   if (admission == Admission::disk_full && backup_may_yield(demand)) {
     backup_in_the_way = true;
@@ -56,7 +75,7 @@ bool Space::backup_may_yield(const Demand& demand) const {
   const std::uint64_t log =
       demand.log + restart_reserve_ + (demand.pages > 0 ? erase_reserve_.load() : 0);
   const std::uint64_t most_needed =
-      pages + contents_.page_limit.admitted_growth() + contents_.backlog.growth() +
+      page_room_needed(demand.pages) +
       excess(log_.promised() + log + 2 * segments_.size(), segments_.writable_end()) +
       excess(wanted_state_room(), checkpoints_.room());
   // What the log would still lack, once it had recycled all that it has.
@@ -69,36 +88,62 @@ Admission Space::check_small_record() {
   if (disk_.overwrites_lack_room()) return Admission::disk_full;
   const std::uint64_t room = LogWriter::room_for(0);
   const bool fits = least_log_end() + room <= segments_.writable_end();
-  return fits ? Admission::granted : check_log(room, false);
+  return fits ? Admission::granted : check_log(room, Effect::erases);
 }
 
 Admission Space::check_pages(std::uint64_t growth) {
   // Erasing takes no more than it gives back, and is how a user makes room.
   if (growth == 0) return Admission::granted;
-  const std::uint64_t promised =
-      contents_.page_limit.admitted_growth() + contents_.backlog.growth();
-  const std::uint64_t room = free_for_pages_;
-  if (promised + growth + margin_ <= room) return Admission::granted;
+  if (page_room_needed(growth) <= free_for_pages_) return Admission::granted;
   growth_refused_.note(growth);
   scarce = true;
-  const bool hopeless = stuck || growth + margin_ > attainable();
+  const bool hopeless = stuck || as_stored(growth) + margin_ > attainable();
   return hopeless ? Admission::disk_full : Admission::later;
 }
 
-Admission Space::check_state(std::uint64_t bytes, bool grows) {
-  const std::uint64_t room = checkpoints_.room();
-  // A database that came to a full disk before it had this room must still be able to erase.
-  if (state_needed(grows) + bytes <= room || (!grows && state_unreserved()))
+Admission Space::check_page_file(std::uint64_t growth) {
+  const std::uint64_t needed = page_room_needed(growth);  // First, as folding releases it last.
+  const Slabs::Usage slabs = contents_.file.slabs().usage();
+  if (packed(slabs) + needed <= slabs.file) return Admission::granted;
+  growth_awaited_.note(growth);
+  return stuck ? Admission::disk_full : Admission::later;
+}
+
+std::uint64_t Space::page_room_needed(std::uint64_t growth) const {
+  return as_stored(contents_.promised_growth() + growth) + margin_;
+}
+
+std::uint64_t Space::page_file_with(bool more_in_hand) const {
+  if (reserve_yields()) return 0;
+  const std::uint64_t needed = page_room_needed(growth_awaited_.largest());
+  const bool others_first = log_short() || state_short();
+  return packed(contents_.file.slabs().usage()) + needed +
+         (more_in_hand && !others_first ? needed / 4 : 0);
+}
+
+std::uint64_t Space::wanted_page_file() const {
+  return page_file_with(!short_after(page_room_needed(0) / 2));
+}
+
+std::uint64_t Space::most_growth() const {
+  return excess(contents_.file.slabs().usage().live / 5, margin_);
+}
+
+Admission Space::check_state(std::uint64_t bytes, Effect effect) {
+  if (state_needed(effect) + bytes <= checkpoints_.room()) return Admission::granted;
+  // A database that came to a full disk before it had this room must still be able to erase. The
+  // last that it can get is for the checkpoints that follow drops.
+  const bool at_the_last = journal_running_out() && segments_.last_is_empty();
+  if (state_unreserved() && (effect == Effect::drops || (effect == Effect::erases && !at_the_last)))
     return Admission::granted;
   const bool tried = state_refused_.largest() >= bytes;
   state_refused_.note(bytes);
   return tried && state_full ? Admission::disk_full : Admission::later;
 }
 
-Admission Space::check_log(std::uint64_t bytes, bool grows) {
-  if (bytes <= log_room(grows)) return Admission::granted;
-  const std::uint64_t end =
-      log_.promised() + bytes + restart_reserve_ + (grows ? erase_reserve_.load() : 0);
+Admission Space::check_log(std::uint64_t bytes, Effect effect) {
+  const std::uint64_t end = log_end_needed(bytes, effect);
+  if (end <= segments_.writable_end()) return Admission::granted;
   const std::uint64_t lacking = round_up(excess(end, segments_.writable_end()), segments_.size());
   const bool can_grow = log_can_grow_by(excess(lacking, segments_.size()), 0);
   if (can_grow) log_refused_.note(bytes);
@@ -114,12 +159,14 @@ bool Space::full() const {
          free_for_log_ + free_for_pages_ < room_wanted_ || (state_full && state_short());
 }
 
-void Space::survey(std::uint64_t expendable) {
+void Space::survey(std::uint64_t expendable, const std::function<bool()>& alone) {
+  const bool began_alone = alone();
+  exact_survey_ = 0;
   free_for_log_ = disk_.free_bytes(Segments::folder) + segments_.spare_bytes();
   const std::uint64_t free = disk_.free_bytes(PageFile::folder);
   const Slabs::Usage slabs = contents_.file.slabs().usage();
   free_slab_bytes_ = slabs.free;
-  free_for_pages_ = free + slabs.free;
+  free_for_pages_ = round_down(free, contents_.file.slabs().slab_bytes()) + slabs.free;
   reclaimable_ = slabs.dead + expendable;
   // A backup's versions reach the shelves only as the backlog is folded, and leave them some time
   // after it has ended.
@@ -138,10 +185,12 @@ void Space::survey(std::uint64_t expendable) {
                             std::min(held / 128, 2 * most_erase_reserve_));
   const std::uint64_t admitted = state_admitted_;
   state_offset_ = checkpoints_.whole_size() - admitted;
+  exact_survey_ = began_alone && alone() ? ++surveys_ : 0;
 }
 
 void Space::age_refusals() {
-  for (RecentDemand* demand : {&log_refused_, &state_refused_, &growth_refused_}) demand->age();
+  for (RecentDemand* demand : {&log_refused_, &state_refused_, &growth_refused_, &growth_awaited_})
+    demand->age();
 }
 
 bool Space::has_room_for(std::uint64_t backlog) const {
@@ -154,39 +203,53 @@ bool Space::short_after(std::uint64_t bytes) const {
 }
 
 bool Space::pages_short() const {
-  return free_for_pages_ + reclaimable_ < margin_ + growth_refused_.largest();
+  return free_for_pages_ + reclaimable_ < margin_ + as_stored(growth_refused_.largest());
 }
 
 bool Space::log_can_grow_by(std::uint64_t log_bytes, std::uint64_t page_bytes) const {
   const std::uint64_t bytes = segments_.size() + log_bytes;
-  return free_for_log_ >= bytes + excess(page_bytes + margin_beside_log(), free_slab_bytes_);
+  const std::uint64_t margin =
+      reserve_yields() ? Slabs::least_reserve * contents_.file.slabs().slab_bytes() : margin_;
+  // What the pages' disk does not have, the log cannot take from them.
+  const std::uint64_t for_pages = std::min(page_bytes + margin, free_for_pages_.load());
+  return free_for_log_ >= bytes + excess(for_pages, free_slab_bytes_);
 }
 
-// If erasing is short of log though all is folded, the log is too short, and comes first.
-std::uint64_t Space::margin_beside_log() const {
-  if (contents_.backlog.weight() > 0 || !erasing_short()) return margin_;
-  return Slabs::least_reserve * contents_.file.slabs().slab_bytes();
+std::uint64_t Space::log_end_needed(std::uint64_t bytes, Effect effect) const {
+  if (effect == Effect::drops) return least_log_end() + bytes;
+  const std::uint64_t end = log_.promised() + bytes;
+  if (effect == Effect::erases) return end + restart_reserve_;
+  return std::max(end, segments_.begin() + segments_.size()) + restart_reserve_ + erase_reserve_;
 }
 
-std::uint64_t Space::log_room(bool grows) const {
-  return excess(segments_.writable_end(),
-                log_.promised() + restart_reserve_ + (grows ? erase_reserve_.load() : 0));
+std::uint64_t Space::log_room(Effect effect) const {
+  const std::uint64_t kept =
+      restart_reserve_ + (effect == Effect::grows ? erase_reserve_.load() : 0);
+  if (log_end_needed(0, effect) > segments_.writable_end()) return 0;
+  return excess(segments_.writable_end(), log_.promised() + kept);
 }
 
-// A quarter of the reserve is for what was on its way at the last survey, and for restarts.
-std::uint64_t Space::state_needed(bool grows) const {
+// An eighth of the reserve is for what was on its way at the last survey, and for restarts.
+std::uint64_t Space::state_needed(Effect effect) const {
   const std::uint64_t offset = state_offset_;
-  return offset + state_admitted_ + (grows ? state_reserve_ : state_reserve_ / 4);
+  const std::uint64_t whole = offset + state_admitted_;
+  if (effect == Effect::grows) return whole + state_reserve_;
+  return whole + state_reserve_ / (effect == Effect::erases ? 4 : 8);
 }
 
 std::uint64_t Space::wanted_state_room() const {
-  const std::uint64_t needed = state_needed(true) + state_refused_.largest();
+  const std::uint64_t needed = state_needed(Effect::grows) + state_refused_.largest();
   const bool ample = checkpoints_.room() >= needed + needed / 16 + state_reserve_ / 4;
-  return ample ? checkpoints_.room() : round_up(needed + needed / 8 + state_reserve_ / 2);
+  return ample ? checkpoints_.room() : ample_state_room();
+}
+
+std::uint64_t Space::ample_state_room() const {
+  const std::uint64_t needed = state_needed(Effect::grows) + state_refused_.largest();
+  return round_up(needed + needed / 8 + state_reserve_ / 2);
 }
 
 bool Space::state_short() const {
-  return checkpoints_.room() < state_needed(true) + state_refused_.largest();
+  return checkpoints_.room() < state_needed(Effect::grows) + state_refused_.largest();
 }
 
 bool Space::state_unreserved() const {
@@ -195,20 +258,32 @@ bool Space::state_unreserved() const {
 }
 
 bool Space::journal_running_out() const {
-  return state_full && state_unreserved() && checkpoints_.room_for_changes() < segments_.size() / 8;
+  return state_full && state_unreserved() && state_starved() &&
+         checkpoints_.room_for_changes() < segments_.size() / 8;
 }
 
 bool Space::erasing_short() const {
-  return log_room(false) < std::max(erase_reserve_ / 2, segments_.size() / 4);
+  return log_room(Effect::erases) < std::max(erase_reserve_ / 2, segments_.size() / 4);
+}
+
+bool Space::log_short() const { return log_room(Effect::grows) == 0 || erasing_short(); }
+
+// It is of no use while erasing has no log or no journal, and nothing is left to fold.
+bool Space::reserve_yields() const {
+  if (journal_running_out()) return true;
+  if (contents_.backlog.weight() > 0) return false;
+  const std::uint64_t log_once_reused = segments_.writable_end() + segments_.spare_bytes();
+  return log_once_reused <
+             segments_.begin() + segments_.size() + restart_reserve_ + erase_reserve_ / 2 ||
+         (state_full && checkpoints_.room() < state_needed(Effect::erases) + state_bytes({}));
 }
 
 std::optional<std::size_t> Space::slabs_to_keep() const {
-  if (journal_running_out()) return Slabs::least_reserve;
-  const bool log_waits = (log_room(true) == 0 || erasing_short()) && !log_may_grow();
+  const bool log_waits = log_short() && !log_may_grow();
   if (!log_waits && !(state_full && state_short())) return std::nullopt;
+  if (reserve_yields()) return Slabs::least_reserve;
   const std::uint64_t slab = contents_.file.slabs().slab_bytes();
-  return round_up((log_waits ? margin_beside_log() : margin_) + contents_.backlog.growth(), slab) /
-         slab;
+  return round_up(page_room_needed(growth_awaited_.largest()), slab) / slab;
 }
 
 // A busier log is longer, and keeps more in hand.
@@ -218,12 +293,11 @@ std::uint64_t Space::wanted_spare() const {
 }
 
 std::uint64_t Space::wanted_log_end() const {
-  return log_.promised() + log_refused_.largest() + wanted_spare() + restart_reserve_ +
-         erase_reserve_ + segments_.size();
+  return log_end_needed(log_refused_.largest() + wanted_spare(), Effect::grows) + segments_.size();
 }
 
 bool Space::log_nearly_full() const {
-  return log_room(true) < log_refused_.largest() + wanted_spare() / 2;
+  return log_room(Effect::grows) < log_refused_.largest() + wanted_spare() / 2;
 }
 
 }  // namespace strake::storage

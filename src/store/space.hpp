@@ -17,12 +17,25 @@ class RecentDemand {
   std::atomic<std::uint64_t> newer_ = 0;
 };
 
-// Reserves disk space before a transaction enters the log: room in the log's files for its
-// records, in the journal's for the checkpoint that will hold it, and for the cleaner to write what
-// it adds to the pages. Thread-safe.
+// What a transaction does to the pages. Each must leave the room that is kept for the next.
+enum class Effect : std::uint8_t {
+  grows,
+  erases,  // It adds no bytes, but may log more than it frees.
+  drops,   // It adds none, and empties whole pages.
+};
+
+// Reserves disk space before a transaction enters the log. Thread-safe.
 //
-// One that adds bytes must also leave room in each for erasing. That room lies in files, so no
-// other program can take it.
+// All that has been admitted can be folded and checkpointed, and its log reused, in room that lies
+// inside the store's files, where no other program can take it:
+//
+// 1. The page file holds the live pages, all that admitted redo may add, and its reserve of slabs.
+// 2. The journal and the spare each hold a whole checkpoint.
+// 3. The log reaches past the end of its first segment, by the room for erasing and for restarts.
+//
+// So erasing, which adds nothing to 1, can go round the log for as long as 2 holds. What it adds to
+// 2 comes from the log, if need be (see state/lodging.hpp). A database that an older release left
+// on a full disk lacks this room, and gets it as erasing frees some.
 class Space {
  public:
   Space(Disk& disk, const StoreOptions& options, const Contents& contents, const Segments& segments,
@@ -33,6 +46,12 @@ class Space {
     std::uint64_t log = 0;
     std::uint64_t pages = 0;
     std::uint64_t new_extents = 0;  // That the page table has no rows for.
+    bool empties = false;
+
+    [[nodiscard]] Effect effect() const {
+      if (pages > 0) return Effect::grows;
+      return empties ? Effect::drops : Effect::erases;
+    }
   };
   // `later` if maintenance can still make the room. Never waits for the disk.
   [[nodiscard]] Admission check(const Demand& demand);
@@ -42,8 +61,10 @@ class Space {
   [[nodiscard]] Admission check_small_record();
 
   // The rest is for maintenance. This asks the disk what is free. `expendable` is what
-  // expiring snapshots would add.
-  void survey(std::uint64_t expendable = 0);
+  // expiring snapshots would add. `alone` says whether no other thread is at a job: the room that
+  // one is moving counts nowhere, so no commit is refused on such figures.
+  void survey(
+      std::uint64_t expendable = 0, const std::function<bool()>& alone = [] { return true; });
   // Compaction has done what it can, so commits wait no longer for the room that backups left.
   void note_compacted() { left_by_backups_ = 0; }
   // Call it now and then, so that no room is kept for a commit that has given up.
@@ -56,10 +77,25 @@ class Space {
     return log_.promised() + restart_reserve_ / 2;
   }
   [[nodiscard]] bool log_may_grow() const { return log_can_grow_by(0, contents_.backlog.growth()); }
+  // How far the page file should grow, and how far it may shrink.
+  [[nodiscard]] std::uint64_t wanted_page_file() const;
+  [[nodiscard]] std::uint64_t least_page_file() const { return page_file_with(true); }
+  // The most that unfolded redo should add to the pages, so that their file keeps to its bound.
+  [[nodiscard]] std::uint64_t most_growth() const;
   // How large the journal's files should be.
   [[nodiscard]] std::uint64_t wanted_state_room() const;
+  // What they grow to, when they do.
+  [[nodiscard]] std::uint64_t ample_state_room() const;
   // Whether commits wait for them to grow.
   [[nodiscard]] bool state_short() const;
+  // Below this size erasing will soon wait too. They then grow to the second, if not to the full.
+  [[nodiscard]] std::uint64_t least_state_room() const {
+    return state_needed(Effect::erases) + state_reserve_ / 8;
+  }
+  [[nodiscard]] std::uint64_t modest_state_room() const {
+    return round_up(least_state_room() + state_reserve_ / 4);
+  }
+  [[nodiscard]] bool state_starved() const { return checkpoints_.room() < least_state_room(); }
   // Whether commits that add bytes are refused for want of room for pages.
   [[nodiscard]] bool pages_short() const;
   // Whether a backlog of this size would fit, in the log and then in the pages.
@@ -68,11 +104,8 @@ class Space {
   [[nodiscard]] bool short_after(std::uint64_t bytes) const;
   // Whether commits will soon wait for the log to grow.
   [[nodiscard]] bool log_nearly_full() const;
-  // Whether the log has less than half of its room for erasing, and whether it has next to none.
+  // Whether the log has less than half of its room for erasing.
   [[nodiscard]] bool erasing_short() const;
-  [[nodiscard]] bool erasing_stopped() const {
-    return log_room(false) < 4 * LogWriter::room_for(0);
-  }
   // Whether the journal's files have yet to get their room, as after an upgrade on a full disk.
   [[nodiscard]] bool state_unreserved() const;
   // Whether that is so, and the checkpoints that could make the room will soon have none.
@@ -96,10 +129,11 @@ class Space {
 
  private:
   [[nodiscard]] static std::uint64_t state_bytes(const Demand& demand);
-  // Each leaves the room for erasing, if the transaction `grows`.
-  [[nodiscard]] Admission check_log(std::uint64_t bytes, bool grows);
-  [[nodiscard]] Admission check_state(std::uint64_t bytes, bool grows);
+  [[nodiscard]] Admission check_log(std::uint64_t bytes, Effect effect);
+  [[nodiscard]] Admission check_state(std::uint64_t bytes, Effect effect);
   [[nodiscard]] Admission check_pages(std::uint64_t growth);
+  // Whether the room that the disk has for pages is in their file yet.
+  [[nodiscard]] Admission check_page_file(std::uint64_t growth);
   [[nodiscard]] bool backup_may_yield(const Demand& demand) const;
   // The room for pages that there is, or that maintenance is about to make.
   [[nodiscard]] std::uint64_t attainable() const {
@@ -107,9 +141,17 @@ class Space {
   }
   // By a segment and `log_bytes`, with room left for `page_bytes` if they share its disk.
   [[nodiscard]] bool log_can_grow_by(std::uint64_t log_bytes, std::uint64_t page_bytes) const;
-  [[nodiscard]] std::uint64_t margin_beside_log() const;
-  [[nodiscard]] std::uint64_t log_room(bool grows) const;
-  [[nodiscard]] std::uint64_t state_needed(bool grows) const;
+  [[nodiscard]] bool log_short() const;
+  // Whether the log and the journal come before the page file's reserve of slabs.
+  [[nodiscard]] bool reserve_yields() const;
+  // It keeps more in hand so that commits need not wait, unless the others are short.
+  [[nodiscard]] std::uint64_t page_file_with(bool more_in_hand) const;
+  // How far the log's writable files must reach for a transaction of `bytes`.
+  [[nodiscard]] std::uint64_t log_end_needed(std::uint64_t bytes, Effect effect) const;
+  [[nodiscard]] std::uint64_t log_room(Effect effect) const;
+  // For all that is promised, and `growth` more.
+  [[nodiscard]] std::uint64_t page_room_needed(std::uint64_t growth) const;
+  [[nodiscard]] std::uint64_t state_needed(Effect effect) const;
 
   Disk& disk_;
   const Contents& contents_;
@@ -122,6 +164,8 @@ class Space {
   const std::uint64_t restart_reserve_;
   // The page file's reserve of slabs, and a little for those that are open.
   const std::uint64_t margin_;
+  std::atomic<std::uint64_t> surveys_ = 0;
+  std::atomic<std::uint64_t> exact_survey_ = 0;   // Its number, or zero if the last was not exact.
   std::atomic<std::uint64_t> erase_reserve_ = 0;  // Of the log.
   // The size of a whole checkpoint is the sum of these, which wraps around.
   std::atomic<std::uint64_t> state_admitted_ = 0;
@@ -138,6 +182,7 @@ class Space {
   RecentDemand log_refused_;
   RecentDemand state_refused_;
   RecentDemand growth_refused_;
+  RecentDemand growth_awaited_;  // By commits that the disk has room for.
 };
 
 }  // namespace strake::storage

@@ -163,6 +163,7 @@ struct Store::State {
     checkpoints.reserve(space.wanted_state_room());
     disk.restore_room_for_overwrites();
     space.survey();
+    maintenance.reserve_pages();
   }
 
   void force(std::vector<LogRecord> records) {
@@ -178,7 +179,7 @@ struct Store::State {
 
   // Holds commits back while the log's disk or the cleaner is behind. A large transaction takes
   // a while to log and to fold, so it counts against another, but hardly against a small one.
-  [[nodiscard]] Admission throttle(bool large, bool grows) {
+  [[nodiscard]] Admission throttle(bool large, Effect effect) {
     const std::uint64_t limit = maintenance.backlog_limit();
     const std::uint64_t coming = log.reserved() + contents.unfinished_bytes();
     const std::uint64_t backlog = contents.backlog.weight();
@@ -187,7 +188,7 @@ struct Store::State {
                             : with_small < limit ||
                                   excess(with_small, contents.backlog.large_weight()) < limit / 8;
     if (fits) erasing_from.reset();
-    if ((fits || (space.stuck && !grows && may_erase_beyond(backlog + coming))) &&
+    if ((fits || (space.stuck && may_erase_beyond(backlog + coming, effect))) &&
         log.queued_bytes() < most_groups_queued * options.group_bytes) {
       return Admission::granted;
     }
@@ -197,10 +198,11 @@ struct Store::State {
 
   // If the cleaner is out of room, only erasing can help it. That has an allowance on top of what
   // was `held` before it, which a restart, a large commit or a fall of the limit may have left far
-  // above the limit.
-  [[nodiscard]] bool may_erase_beyond(std::uint64_t held) {
+  // above the limit. Small erases cannot use up what is allowed for dropping.
+  [[nodiscard]] bool may_erase_beyond(std::uint64_t held, Effect effect) {
+    if (effect == Effect::grows) return false;
     erasing_from = std::min(erasing_from.value_or(held), held);
-    return held < *erasing_from + options.erase_log_bytes;
+    return held < *erasing_from + options.erase_log_bytes * (effect == Effect::drops ? 2 : 1);
   }
 
   // After a failure nothing says what is on disk, so only recovery may go on (S4). Later calls
@@ -272,7 +274,9 @@ void Store::create(Disk& disk, std::uint64_t history, const StoreOptions& option
                   .log_has_parity = true,
                   .parts_marked = true};
   Segments segments(disk, root.identity, 0);
-  if (!segments.extend(true) || !segments.extend(true)) report_no_room(disk, Segments::folder);
+  while (segments.writable_end() < segments.least_round_end()) {
+    if (!segments.extend(true)) report_no_room(disk, Segments::folder);
+  }
   make(PageFile::name, PageFile::folder, 0);
   make(journal_name(root.journal), state_folder, 0);
   if (!mark_parts(disk)) report_no_room(disk, state_folder);
@@ -350,9 +354,10 @@ Admission Store::admit(std::span<const Redo> parts) {
   std::optional<ExtentIndex> extent;
   Admission admission = Admission::granted;
   for (const Redo& part : parts) {
-    if (part.size() > 0) demand.log += LogWriter::room_for(part.size());
+    if (part.size() > 0) demand.log += LogWriter::room_for(part.size_for_log());
     for (const PageRedo& redo : part.pages()) {
       demand.pages += redo.growth;
+      demand.empties |= redo.empties;
       if (std::exchange(extent, extent_of(redo.page)) != extent_of(redo.page)) {
         demand.new_extents += state.contents.index.has_rows(*extent) ? 0 : 1;
       }
@@ -360,17 +365,18 @@ Admission Store::admit(std::span<const Redo> parts) {
     }
   }
   std::uint64_t leading = 0;
-  for (const Redo& part : parts.first(parts.size() - 1)) leading += part.size();
+  for (const Redo& part : parts.first(parts.size() - 1)) leading += part.size_for_log();
   const std::lock_guard lock(state.space.admitting);
   if (admission == Admission::granted) admission = state.space.check(demand);
   if (admission == Admission::granted) {
-    admission = state.throttle(is_large(leading), demand.pages > 0);
+    admission = state.throttle(is_large(leading), demand.effect());
   }
   if (admission != Admission::granted) return admission;
 
   state.space.admit(demand);
   state.log.reserve(demand.log);
   for (const Redo& part : parts) state.contents.page_limit.admit(part);
+  state.contents.admitted_growth += demand.pages;
   if (!is_large(leading)) state.contents.small_leading_bytes += leading;
   return Admission::granted;
 }
@@ -398,13 +404,14 @@ std::vector<PageId> Store::unmeasured(const Redo& part) {
   return pages;
 }
 
-LogPosition Store::append_part(const TransactionId& id, Redo part) {
-  return state_->log.append(PartRecord{id, std::move(part)});
+LogPosition Store::append_part(const TransactionId& id, const Redo& part) {
+  return state_->log.append(PartRecord{id, part.for_log()});
 }
 
-LogPosition Store::append_commit(const TransactionId& id, CommitNumber commit, Redo last_part) {
+LogPosition Store::append_commit(const TransactionId& id, CommitNumber commit,
+                                 const Redo& last_part) {
   check(commit == ++state_->appended_commit, "commit numbers count up by one");
-  return state_->log.append(CommitRecord{id, commit, std::move(last_part)});
+  return state_->log.append(CommitRecord{id, commit, last_part.for_log()});
 }
 
 LogPosition Store::append_extent(ExtentIndex index, const Extent& extent) {

@@ -131,8 +131,8 @@ class Store {
   [[nodiscard]] std::vector<PageId> unmeasured(const Redo& part);
   // As far as is known. No I/O.
   [[nodiscard]] bool is_damaged(PageId page) const;
-  LogPosition append_part(const TransactionId& id, Redo part);
-  LogPosition append_commit(const TransactionId& id, CommitNumber commit, Redo last_part);
+  LogPosition append_part(const TransactionId& id, const Redo& part);
+  LogPosition append_commit(const TransactionId& id, CommitNumber commit, const Redo& last_part);
   // Needs an admit({}) that was granted. New extents come in the order of their indexes.
   LogPosition append_extent(ExtentIndex index, const Extent& extent);
 

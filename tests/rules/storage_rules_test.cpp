@@ -163,6 +163,63 @@ TEST_F(S4, AFullDiskRefusesCommitsUntilThereIsRoom) {
   EXPECT_EQ(truth(q), std::to_string(saved));
 }
 
+class DroppedFile : public Stage {
+ protected:
+  void SetUp() override {
+    parts = a.db.update([](Transaction& txn) { return txn.create_file("parts"); });
+    // Enough for a commit in several parts.
+    a.db.update([&](Transaction& txn) {
+      ids.clear();
+      while (ids.size() < limits::redo_part / 4) ids.push_back(txn.create(parts, Bytes()));
+    });
+    a.db.update([&](Transaction& txn) { txn.erase(ids.front()); });
+    ids.erase(ids.begin());
+    std::ranges::sort(ids);
+  }
+
+  void drop() {
+    b.db.update([](Transaction& txn) { txn.drop_file("parts"); });
+  }
+  [[nodiscard]] std::uint64_t logged() { return status().at("store").at("log_bytes_written"); }
+  [[nodiscard]] std::ptrdiff_t left() {
+    return c.db.view([&](View& view) {
+      return std::ranges::count_if(ids, [&](ObjectId id) { return view.contains(id); });
+    });
+  }
+
+  FileId parts{};
+  std::vector<ObjectId> ids;
+};
+
+// So it fits into the log that any release has left on a full disk.
+TEST_F(DroppedFile, AC7TakesLogForItsPagesAndNotForItsObjects) {
+  const std::uint64_t before = logged();
+  drop();
+  EXPECT_LT(logged() - before, ids.size());
+  restart_server();
+  EXPECT_EQ(left(), 0);
+}
+
+TEST_F(DroppedFile, AC7AWatchStillHearsOfEachObjectAndOfNoOther) {
+  Watch watch = c.db.watch(parts);
+  drop();
+  const News news = watch.next(10s);
+  EXPECT_TRUE(std::ranges::equal(news.changes, ids, {}, &Change::object)) << news.changes.size();
+}
+
+TEST_F(DroppedFile, AC7ADropThatIsRolledBackErasesNothing) {
+  b.db.update([&](Transaction& txn) {
+    txn.erase(ids[0]);
+    txn.erase(ids[1]);
+    const auto drop_and_throw = [](Transaction& inner) {
+      inner.drop_file("parts");
+      throw std::runtime_error("undo");
+    };
+    EXPECT_THROW(b.db.update(drop_and_throw), std::runtime_error);
+  });
+  EXPECT_EQ(left(), std::ssize(ids) - 2);
+}
+
 TEST_F(S4, AFailedForceStopsTheServerWithNothingAcknowledged) {
   a.write({p}, "1");
   Transaction txn = a.db.begin();

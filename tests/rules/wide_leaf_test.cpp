@@ -6,6 +6,14 @@ namespace {
 
 class WideLeaf : public Stage {
  protected:
+  // A split takes fresh pages many times in a row, and gives up if the log has no room for that.
+  WideLeaf() : Stage(with_a_longer_log()) {}
+  static ServerOptions with_a_longer_log() {
+    ServerOptions options;
+    options.store.segment_bytes *= 16;
+    return options;
+  }
+
   static std::string key(int number) { return fmt::format("P-{:05}", number); }
 
   void import() {

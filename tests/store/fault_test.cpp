@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "store/rig.hpp"
+#include "store/older_release.hpp"
 
 namespace strake::test {
 namespace {
@@ -113,7 +113,7 @@ TEST(StoreFullDisk, Y1StopsTryingToFoldDuringSuchAStart) {
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
     Rig rig(seed);
     outgrow_memory(rig);
-    rig.disk.set_capacity(rig.disk.used_bytes("pages"), "pages");
+    leave_no_room_to_fold(rig);
     int operations = 0;
     rig.disk.before = [&](const SimDisk::Operation& operation) {
       operations += operation.name == "pages/images" ? 1 : 0;
@@ -154,6 +154,14 @@ TEST(StoreFaults, AD1NoCleanerWaitsForAnotherToShrinkThePageFile) {
     shrinking = true;
     for (PageId page = pages; page < 3 * pages; ++page) {
       rig.try_append(put(page));
+      rig.flush();
+      operations = 0;
+      rig.store->maintain();
+    }
+    // The file has room for those that were admitted, but not for a second version of each.
+    const Snapshot view = rig.store->newest();
+    for (PageId page = pages; page < 3 * pages; ++page) {
+      rig.try_append(Rig::erase(object_id(page, 1)));
       rig.flush();
       operations = 0;
       rig.store->maintain();

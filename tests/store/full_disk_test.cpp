@@ -4,8 +4,8 @@
 #include <gmock/gmock.h>
 
 #include "store/log/segments.hpp"
-#include "store/rig.hpp"
-#include "store/state/journal.hpp"
+#include "store/older_release.hpp"
+#include "store/state/root.hpp"
 
 namespace strake::test {
 namespace {
@@ -180,10 +180,7 @@ TEST(StoreFullDisk, O7EmptyObjectsCanBeErasedInOneCommitFoldedOrNot) {
 
 // As format 1 left it, with no room in the journal's files.
 void restart_full_with_no_room_for_state(Rig& rig) {
-  rig.store.reset();
-  const storage::Root root = storage::read_root(rig.disk);
-  rig.disk.open(storage::journal_name(root.journal))->truncate(root.journal_bytes);
-  rig.disk.remove(storage::spare_journal);
+  keep_no_room_for_state(rig);
   rig.disk.set_capacity(rig.disk.used_bytes());
   rig.restart(false);
 }
@@ -277,41 +274,12 @@ class StoreUpgradedFull : public testing::TestWithParam<std::size_t> {
     for (std::size_t n = folded; n < count; ++n) {
       ASSERT_EQ(rig.commit(creation(n)), Admission::granted);
     }
-    keep_log_for(2);
-    keep_no_free_slab();
+    keep_log_for(rig, 2);
+    keep_no_free_slab(rig);
     restart_full_with_no_room_for_state(rig);
   }
 
   static ObjectId entry_of(std::size_t file) { return object_id(1, file); }
-
-  void keep_no_free_slab() {
-    std::uint64_t size = rig.disk.contents("pages/images").size();
-    while (is_unused(size - rig.options.slab_bytes)) size -= rig.options.slab_bytes;
-    rig.disk.open("pages/images")->truncate(size);
-  }
-
-  [[nodiscard]] bool is_unused(std::uint64_t offset) const {
-    const auto copy = rig.disk.clone();
-    copy->open("pages/images")->truncate(offset);
-    try {
-      return Store::verify(*copy, [](auto...) {}) > 0;
-    } catch (const Corrupt&) {
-      return false;
-    }
-  }
-
-  void keep_log_for(std::uint64_t segments) {
-    const storage::Root root = storage::read_root(rig.disk);
-    const storage::Segments log(rig.disk, root.identity, root.replay.resume.address);
-    const std::uint64_t end = root.replay.resume.address + rig.store->status().log_bytes;
-    const std::string last = log.name(end + segments * log.size());
-    for (const std::string& name : rig.disk.list("log")) {
-      if (name.starts_with(storage::segment_prefix) &&
-          (name < log.name(log.begin()) || name > last)) {
-        rig.disk.remove(name);
-      }
-    }
-  }
 
   // One commit for each file, which erases its entry and the chosen ones of its objects.
   template <class Chosen>
@@ -402,7 +370,7 @@ void create_with_no_room_to_fold(Rig& rig, std::size_t count) {
   for (std::size_t n = 0; n < count; ++n) {
     ASSERT_EQ(rig.commit(creation(n)), Admission::granted);
   }
-  rig.disk.set_capacity(rig.disk.used_bytes("pages"), "pages");
+  leave_no_room_to_fold(rig);
 }
 
 StoreOptions with_a_long_backlog() {
@@ -507,7 +475,8 @@ TEST(StoreFullDisk, O7ACleanerThatHasNoRoomSeldomTriesAgain) {
   Rig rig(1, options);
   rig.idle();
   rig.commit(Rig::put(nth_object(0), std::string(60'000, 'x')));
-  rig.disk.set_capacity(0, "pages");
+  leave_no_room_to_fold(rig);
+  rig.restart();
   rig.idle();
   int tries = 0;
   rig.disk.before = [&](const SimDisk::Operation& operation) {
@@ -538,7 +507,8 @@ TEST(StoreFullDisk, M5ACleanerThatFindsEveryJobTakenChangesNoVerdict) {
   Rig rig(1, options);
   rig.idle();
   rig.commit(Rig::put(nth_object(0), std::string(60'000, 'x')));
-  rig.disk.set_capacity(0, "pages");
+  leave_no_room_to_fold(rig);
+  rig.restart();
   rig.idle();
   const auto erase = Rig::erase(nth_object(9));
   ASSERT_EQ(rig.store->admit(erase.parts), Admission::disk_full);

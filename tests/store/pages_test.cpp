@@ -200,6 +200,38 @@ TEST(StoreSnapshots, AJ8NoCommitIsRefusedWhileABackupsRoomComesBack) {
   }
 }
 
+// Slabs that are on their way back to the disk count neither there nor in the file.
+TEST(StoreFullDisk, AP4NoCommitIsRefusedForRoomThatACleanerIsMoving) {
+  constexpr PageId pages = 200;
+  Rig rig(1, roomy());
+  for (PageId page = 0; page < pages; ++page) rewrite(rig, page);
+  rig.idle();
+  const std::uint64_t capacity = rig.disk.used_bytes("pages");
+  rig.disk.set_capacity(capacity, "pages");
+  RedoBuilder puts;
+  const std::string value(6000, 'x');
+  for (PageId page = 0; puts.size() + 12 * rig.options.slab_bytes < capacity; ++page) {
+    puts.put(object_id(page, 0), Kind::plain, std::as_bytes(std::span(value)));
+  }
+  const Rig::Transaction nearly_all{{puts.finish()}};
+  RedoBuilder erases;
+  for (PageId page = 0; page < pages; ++page) erases.erase(object_id(page, 0));
+  ASSERT_EQ(rig.commit({{erases.finish()}}), Admission::granted);
+
+  int moves = 0;
+  rig.disk.before = [&](const SimDisk::Operation& operation) {
+    if (operation.kind != Call::resize || operation.name != "pages/images") return false;
+    if (rig.store->status().live_bytes > 0 || moves++ > 0) return false;
+    rig.store->maintain();  // A second cleaner looks meanwhile.
+    EXPECT_EQ(rig.store->admit(nearly_all.parts), Admission::later);
+    return false;
+  };
+  rig.idle();
+  rig.disk.before = nullptr;
+  EXPECT_GT(moves, 0);
+  EXPECT_EQ(rig.commit(nearly_all), Admission::granted);
+}
+
 TEST(StoreSnapshots, AJ6ABackupYieldsOnlyOnceNoViewSharesItsState) {
   constexpr PageId pages = 200;
   Rig rig(pages, roomy());
@@ -366,7 +398,7 @@ class StoreKeptLog : public testing::Test {
   static StoreOptions options() {
     StoreOptions options = roomy();
     options.memory_bytes = 4 << 20;
-    options.max_tail_bytes = 1 << 20;
+    options.min_tail_bytes = options.max_tail_bytes = 1 << 20;
     return options;
   }
 

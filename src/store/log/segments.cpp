@@ -129,6 +129,22 @@ void Segments::remove_past_end() {
   disk_.force_folder(folder);
 }
 
+bool Segments::rename_past_end(const std::string& to) {
+  if (!disk_.rename(name(end()), to)) {
+    note_whole_until(end() + size_);
+    return false;
+  }
+  disk_.force_folder(folder);
+  return true;
+}
+
+bool Segments::rename_spare(const std::string& to) {
+  if (spares_.empty() || !disk_.rename(name(spares_.back() * size_), to)) return false;
+  std::ignore = take_spare();
+  disk_.force_folder(folder);
+  return true;
+}
+
 bool Segments::empty_last() {
   if (last_is_empty_) return false;
   const auto file = open(writable_end());

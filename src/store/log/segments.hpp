@@ -30,6 +30,8 @@ class Segments {
   [[nodiscard]] std::uint64_t begin() const { return first_ * size_; }
   [[nodiscard]] std::uint64_t end() const { return (end_ - (last_is_empty_ ? 1 : 0)) * size_; }
   [[nodiscard]] std::uint64_t writable_end() const { return excess(end_ * size_, size_); }
+  // Unless it can be written this far, its first segment might never be left and reused.
+  [[nodiscard]] std::uint64_t least_round_end() const { return begin() + 2 * size_; }
   [[nodiscard]] bool last_is_empty() const { return last_is_empty_; }
   [[nodiscard]] std::uint64_t spare_bytes() const { return spare_bytes_; }
   // Null if there is no such file.
@@ -56,6 +58,10 @@ class Segments {
   // Ends the log one segment sooner, and then removes that file. It must be far from any promise.
   void shorten() { note_whole_until(writable_end()); }
   void remove_past_end();
+  // These hand a file over under another name in the same folder, if there is room for that name:
+  // the one past the end instead of removing it, or a spare if there is one.
+  bool rename_past_end(const std::string& to);
+  bool rename_spare(const std::string& to);
   // Gives up the space of the last file, and says whether it had any.
   bool empty_last();
   // Lets the last file be written, by adding an empty one. Fails if there is no room for its name.

@@ -259,13 +259,10 @@ std::size_t PageFile::append(Slabs::Room& room, std::span<const Image> images,
   return count;
 }
 
-bool PageFile::shrink() {
-  const auto size = slabs_.begin_shrinking();
-  if (!size) return false;
-  file_->truncate(*size);
+void PageFile::shrink(std::uint64_t size) {
+  file_->truncate(size);
   force_size();
   slabs_.end_shrinking();
-  return true;
 }
 
 }  // namespace strake::storage

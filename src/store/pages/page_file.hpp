@@ -63,8 +63,10 @@ class PageFile {
   // Whether a write has ever stopped with `no_room`.
   [[nodiscard]] bool has_lacked_room() const { return lacked_room_; }
 
-  // Gives some surplus space at the end of the file back, and says whether there was any.
-  bool shrink();
+  // Adds free slabs for at least `size` bytes. It is no progress while the file shrinks.
+  [[nodiscard]] Progress grow(std::uint64_t size);
+  // Completes what Slabs::begin_shrinking() began.
+  void shrink(std::uint64_t size);
   [[nodiscard]] std::uint64_t bytes_written() const { return bytes_written_; }
 
  private:
@@ -72,7 +74,6 @@ class PageFile {
   void read_or_zero(std::span<const File::Read> reads,
                     const std::function<void(const File::Read&, Duration)>& failed = {});
   void force_size();
-  [[nodiscard]] Progress grow(std::uint64_t size);
   // Returns how many of the images fitted.
   std::size_t append(Slabs::Room& room, std::span<const Image> images, const Written& written);
 

@@ -83,21 +83,11 @@ void PageLimit::forget_trials(const Redo& part) {
 
 void PageLimit::admit(const Redo& part) {
   if (has_trials_) forget_trials(part);
-  std::uint64_t sum = 0;
-  for (const PageRedo& redo : part.pages()) {
-    admitted(redo.page) += redo.growth;
-    sum += redo.growth;
-  }
-  total_ += sum;
+  for (const PageRedo& redo : part.pages()) admitted(redo.page) += redo.growth;
 }
 
 void PageLimit::indexed(const Redo& part) {
-  std::uint64_t sum = 0;
-  for (const PageRedo& redo : part.pages()) {
-    admitted(redo.page) -= redo.growth;
-    sum += redo.growth;
-  }
-  total_ -= sum;
+  for (const PageRedo& redo : part.pages()) admitted(redo.page) -= redo.growth;
 }
 
 }  // namespace strake::storage

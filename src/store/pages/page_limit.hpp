@@ -19,7 +19,6 @@ class PageLimit {
   void indexed(const Redo& part);
   // Makes the trials that check() waits for, which reads the disk. Says whether there were any.
   bool run_trials();
-  [[nodiscard]] std::uint64_t admitted_growth() const { return total_; }
 
  private:
   // A page, and a hash of some records for it.
@@ -40,7 +39,6 @@ class PageLimit {
   PageIndex& index_;
   PageBuilder& builder_;
   std::array<std::atomic<std::uint64_t>, 4093> admitted_{};
-  std::atomic<std::uint64_t> total_ = 0;
   std::mutex mutex_;           // Guards the next three.
   std::set<PageId> on_trial_;  // So that a slow read keeps only one thread.
   std::map<TrialKey, Buffer> wanted_;

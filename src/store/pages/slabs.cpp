@@ -199,11 +199,12 @@ bool Slabs::has_surplus() const {
          (most_kept_ && free_.size() > *most_kept_);
 }
 
-std::optional<std::uint64_t> Slabs::begin_shrinking() {
+std::optional<std::uint64_t> Slabs::begin_shrinking(std::uint64_t least_file_bytes) {
   const std::lock_guard lock(mutex_);
   if (growing_ > 0 || shrinking_) return std::nullopt;
   for (int left = slabs_per_shrink; left > 0 && has_surplus() && slabs_.back().state == State::free;
        --left) {
+    if ((slabs_.size() - 1) * slab_bytes_ < least_file_bytes) break;
     slabs_.pop_back();
     free_.erase(static_cast<Index>(slabs_.size()));
     shrinking_ = true;

@@ -71,7 +71,7 @@ class Slabs {
   // Growing and shrinking the file exclude each other. The begin calls say whether to go ahead.
   [[nodiscard]] bool begin_growing();
   void end_growing(std::uint64_t file_bytes);
-  [[nodiscard]] std::optional<std::uint64_t> begin_shrinking();
+  [[nodiscard]] std::optional<std::uint64_t> begin_shrinking(std::uint64_t least_file_bytes = 0);
   void end_shrinking();
 
   // While this is set, the file gives up all its free slabs but so many, and not only if it is

@@ -90,6 +90,11 @@ void Checkpoints::confirm(std::uint64_t log_end, bool parts_marked) {
   file_.force();  // The last run may have died between growing it and forcing it.
   retire_other_journals(disk_, root_);
   ledger_.receipts().remove_strays();
+  lodges_ = is_lodged(journal_file());
+}
+
+std::string Checkpoints::journal_file() const {
+  return present_name(disk_, journal_name(root().journal));
 }
 
 void Checkpoints::record_log_end(std::uint64_t log_end, std::uint64_t followed) {
@@ -108,16 +113,21 @@ void Checkpoints::publish(const Root& next) {
 
 bool Checkpoints::write(const ReplayPoint& replay, const LogWriter& log,
                         std::size_t receipts_per_file) {
-  gather_changes();
-  while (ledger_.receipts().file(receipts_per_file, receipts_through_)) {
+  while (ledger_.receipts().file(receipts_per_file, receipts_through_, lodges_,
+                                 from_free_space(disk_))) {
   }
+  const bool overgrown = root().journal_bytes > whole_bytes_ * 3 / 2 + whole_journal_slack;
+  return write_either(replay, log, overgrown);
+}
+
+bool Checkpoints::write_either(const ReplayPoint& replay, const LogWriter& log, bool whole_first) {
+  gather_changes();
   ledger_.receipts().retire_files();
 
   Root next = root();
-  const bool overgrown = next.journal_bytes > whole_bytes_ * 3 / 2 + whole_journal_slack;
-  bool whole = overgrown && write_whole(next);
+  bool whole = whole_first && write_whole(next);
   if (!whole && !write_changes(next)) {
-    whole = !overgrown && write_whole(next);
+    whole = !whole_first && write_whole(next);
     if (!whole) return false;
   }
   file_.force();  // After the rows are copied, so that it covers every image that they name.
@@ -129,22 +139,24 @@ bool Checkpoints::write(const ReplayPoint& replay, const LogWriter& log,
   changed_pages_.clear();
   changed_extents_.clear();
   file_.slabs().free(std::exchange(dead_slabs_, {}));
-  if (whole) retire_other_journals(disk_, next);
+  if (whole) {
+    retire_other_journals(disk_, next);
+    lodges_ = is_lodged(journal_file());
+  }
   ledger_.receipts().remove_strays();
   return true;
 }
 
 bool Checkpoints::reserve(std::uint64_t bytes) {
-  const auto journal = open_existing(disk_, journal_name(root().journal));
-  auto spare = disk_.open(spare_journal);
+  const auto journal = open_existing(disk_, journal_file());
+  auto spare = disk_.open(present_name(disk_, spare_journal));
   if (!spare) {
     spare = disk_.create(spare_journal);
     disk_.force_folder(state_folder);
   }
   if (!spare) return false;
   // A reservation that fails may keep what it got, so none is tried that clearly cannot succeed.
-  if (excess(bytes, journal->size()) + excess(bytes, spare->size()) <=
-      disk_.free_bytes(state_folder)) {
+  if (excess(bytes, journal->size()) + excess(bytes, spare->size()) <= free_bytes()) {
     for (File* file : {journal.get(), spare.get()}) {
       if (file->size() < bytes && file->reserve(bytes)) file->force();
     }
@@ -154,13 +166,54 @@ bool Checkpoints::reserve(std::uint64_t bytes) {
   return room_ >= bytes;
 }
 
+std::uint64_t Checkpoints::free_bytes() const {
+  return disk_.free_bytes(lodges_ ? Segments::folder : state_folder);
+}
+
 void Checkpoints::reserve_for_changes(std::uint64_t bytes) {
-  const Root current = root();
-  const auto journal = open_existing(disk_, journal_name(current.journal));
-  const std::uint64_t size = current.journal_bytes + bytes;
-  if (size <= journal->size() + disk_.free_bytes(state_folder) && journal->reserve(size))
-    journal->force();
+  const auto journal = open_existing(disk_, journal_file());
+  const std::uint64_t size = root().journal_bytes + bytes;
+  if (size <= journal->size() + free_bytes() && journal->reserve(size)) journal->force();
   journal_size_ = journal->size();
+}
+
+bool Checkpoints::move(bool lodge, std::uint64_t bytes, const RoomMaker& make,
+                       const LogWriter& log) {
+  const auto suits = [&](const std::string& name) {
+    const auto file = disk_.open(name);
+    return file && is_lodged(name) == lodge && file->size() >= bytes;
+  };
+  const auto prepare_spare = [&] {
+    const std::string former = present_name(disk_, spare_journal);
+    const std::string spare = lodge ? lodged_name(spare_journal) : spare_journal;
+    if (suits(former)) return true;
+    if (!make(spare, bytes)) return false;
+    if (former != spare && disk_.open(former)) {
+      disk_.remove(former);
+      force_folder_of(disk_, former);
+    }
+    return true;
+  };
+  bool moved = false;
+  if (prepare_spare() && !suits(journal_file())) {
+    moved = write_either(root().replay, log, true) && suits(journal_file());
+    if (moved) prepare_spare();
+  }
+  const std::uint64_t before = room_;
+  reserve(0);
+  return moved || room_ > before;
+}
+
+bool Checkpoints::lodge_receipts(std::uint64_t least, std::uint64_t most, const RoomMaker& make,
+                                 const LogWriter& log) {
+  Receipts& receipts = ledger_.receipts();
+  const std::size_t count =
+      std::min<std::size_t>(receipts.newest() - receipts.filed_through(), Receipts::fitting(most));
+  if (count * sizeof(Receipt) < least) return false;
+  // A file takes only what a checkpoint has had, and counts only once another lists it.
+  const auto checkpoint = [&] { return write_either(root().replay, log, false); };
+  return (receipts_through_ >= receipts.filed_through() + count || checkpoint()) &&
+         receipts.file(count, receipts_through_, true, make) && checkpoint();
 }
 
 std::uint64_t Checkpoints::whole_size() const {
@@ -187,8 +240,10 @@ bool Checkpoints::write_whole(Root& root) {
   Root fresh = root;
   ++fresh.journal;
   fresh.journal_bytes = 0;
-  const std::string name = journal_name(fresh.journal);
-  const bool reused = disk_.open(spare_journal) && disk_.rename(spare_journal, name);
+  const std::string spare = present_name(disk_, spare_journal);
+  const std::string home = journal_name(fresh.journal);
+  const std::string name = is_lodged(spare) ? lodged_name(home) : home;
+  const bool reused = disk_.open(spare) && disk_.rename(spare, name);
   const auto file = reused ? disk_.open(name) : disk_.create(name);
   if (!file) return false;
   JournalWriter journal(*file, fresh);
@@ -211,7 +266,8 @@ bool Checkpoints::write_whole(Root& root) {
     retire_other_journals(disk_, root);
     return false;
   }
-  disk_.force_folder(state_folder);
+  disk_.force_folder(state_folder);  // Even for a lodger, which a stray there would hide.
+  if (is_lodged(name)) force_folder_of(disk_, name);
   probe<"whole checkpoint">();
   whole_bytes_ = fresh.journal_bytes;
   root = fresh;
@@ -219,7 +275,7 @@ bool Checkpoints::write_whole(Root& root) {
 }
 
 bool Checkpoints::write_changes(Root& root) {
-  const auto file = open_existing(disk_, journal_name(root.journal));
+  const auto file = open_existing(disk_, journal_file());
   JournalWriter journal(*file, root);
   add_pages(journal, runs_of(changed_pages_));
   std::vector<ExtentRecord> extents;

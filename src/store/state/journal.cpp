@@ -23,18 +23,28 @@ std::string journal_name(std::uint64_t number) {
 }
 
 void retire_other_journals(Disk& disk, const Root& root) {
-  const auto names = disk.list(state_folder);
-  bool has_spare = std::ranges::count(names, spare_journal) > 0;
-  for (const std::string& name : names) {
-    if (!name.starts_with(journal_prefix) || name == journal_name(root.journal)) continue;
-    if (has_spare || !disk.rename(name, spare_journal)) disk.remove(name);
-    has_spare = true;
-    disk.force_folder(state_folder);
+  const std::string current = present_name(disk, journal_name(root.journal));
+  std::vector<std::string> others = state_files(disk);
+  std::erase_if(others, [&](const std::string& name) {
+    const std::string home = home_name(name);
+    return name == current || (home != spare_journal && !home.starts_with(journal_prefix));
+  });
+  if (others.empty()) return;
+  const std::string largest = std::ranges::max(
+      others, {}, [&](const std::string& name) { return open_existing(disk, name)->size(); });
+  const std::string spare = is_lodged(largest) ? lodged_name(spare_journal) : spare_journal;
+  for (const std::string& name : others) {
+    if (name == largest) continue;
+    disk.remove(name);
+    force_folder_of(disk, name);
   }
+  if (largest == spare) return;
+  if (!disk.rename(largest, spare)) disk.remove(largest);
+  force_folder_of(disk, largest);
 }
 
 void read_journal(Disk& disk, const Root& root, const std::function<void(JournalEntry)>& load) {
-  const std::string name = journal_name(root.journal);
+  const std::string name = present_name(disk, journal_name(root.journal));
   if (const std::uint64_t size = open_existing(disk, name)->size(); size < root.journal_bytes) {
     report_damage(disk, name, size, "it ends too soon");
   }

@@ -3,6 +3,7 @@
 
 #include "store/pages/page_index.hpp"
 #include "store/state/ledger.hpp"
+#include "store/state/lodging.hpp"
 #include "store/state/root.hpp"
 
 // A journal file holds a whole checkpoint, then what each later one changed.
@@ -25,7 +26,7 @@ using JournalEntry = std::variant<PageRuns, std::vector<ExtentRecord>, std::vect
 [[nodiscard]] std::string journal_name(std::uint64_t number);
 // Keeps room for the next journal. What it holds is of no account.
 inline constexpr const char* spare_journal = "state/spare";
-// One of them becomes the spare, if there is none. The rest are removed.
+// The largest of them and the spares becomes the one spare. The rest are removed.
 void retire_other_journals(Disk& disk, const Root& root);
 // Hands each entry that `root` covers to `load`, which may throw Malformed. Throws Corrupt.
 void read_journal(Disk& disk, const Root& root, const std::function<void(JournalEntry)>& load);

@@ -49,6 +49,14 @@ void write_blocks(File& file, std::span<const Receipt> receipts, std::uint64_t s
 
 }  // namespace
 
+std::size_t Receipts::fitting(std::uint64_t bytes) {
+  return bytes / block_size * receipts_per_block;
+}
+
+std::string Receipts::find_name(const ReceiptFile& file) const {
+  return present_name(disk_, name_of(file));
+}
+
 void Receipts::add(const Receipt& receipt) {
   const std::lock_guard lock(mutex_);
   if (receipt.commit == filed_through_ + recent_.size() + 1) recent_.push_back(receipt);
@@ -87,7 +95,7 @@ std::optional<CommitNumber> Receipts::find(SessionKey session, std::uint64_t seq
 }
 
 std::optional<CommitNumber> Receipts::search(const ReceiptFile& file, const Receipt& wanted) {
-  const auto opened = disk_.open(name_of(file));
+  const auto opened = disk_.open(find_name(file));
   for (std::uint64_t low = 0, high = opened ? blocks_in(file) : 0; low < high;) {
     const std::uint64_t middle = (low + high) / 2;
     const auto block = read_block(*opened, file, middle);
@@ -109,23 +117,23 @@ std::vector<Receipt> Receipts::read_block(File& opened, const ReceiptFile& file,
   const std::uint64_t offset = index * block_size;
   const auto payload =
       unseal(memory.read(opened, offset, block_size), (salt_ ^ file.first) + offset);
-  if (!payload) report_damage(disk_, name_of(file), offset, "a block fails its checksum");
+  if (!payload) report_damage(disk_, find_name(file), offset, "a block fails its checksum");
   return decode<std::vector<Receipt>>(*payload);
 }
 
 void Receipts::verify_blocks() {
   for (const ReceiptFile& file : files()) {
-    const auto opened = open_existing(disk_, name_of(file));
+    const auto opened = open_existing(disk_, find_name(file));
     for (std::uint64_t i = 0; i < blocks_in(file); ++i) std::ignore = read_block(*opened, file, i);
   }
 }
 
-bool Receipts::file(std::size_t count, CommitNumber through) {
+bool Receipts::file(std::size_t count, CommitNumber through, bool lodge, const RoomMaker& make) {
   const CommitNumber before = filed_through();
   if (before + count > through) return false;
   const ReceiptFile added{before + 1, before + count};
-  const auto created = create_reserved(disk_, name_of(added), blocks_in(added) * block_size);
-  if (!created) return false;
+  const std::string name = lodge ? lodged_name(name_of(added)) : name_of(added);
+  if (!make(name, blocks_in(added) * block_size)) return false;
 
   std::vector<Receipt> receipts;
   receipts.reserve(count);
@@ -134,8 +142,8 @@ bool Receipts::file(std::size_t count, CommitNumber through) {
     receipts.insert(receipts.end(), some.begin(), some.end());
   }
   std::ranges::sort(receipts, {}, transaction_of);
-  write_blocks(*created, receipts, salt_ ^ added.first);
-  disk_.force_folder(state_folder);
+  write_blocks(*open_existing(disk_, name), receipts, salt_ ^ added.first);
+  if (lodge) disk_.force_folder(state_folder);  // A stray that came back there would hide it.
 
   probe<"commit numbers filed">();
   const std::lock_guard lock(mutex_);
@@ -174,9 +182,10 @@ CommitNumber Receipts::filed_through() const {
 
 void Receipts::remove_strays() {
   const auto in_use = files();
-  for (const std::string& name : disk_.list(state_folder)) {
-    if (name.starts_with(receipts_prefix) &&
-        !std::ranges::binary_search(in_use, name, {}, name_of)) {
+  for (const std::string& name : state_files(disk_)) {
+    const std::string home = home_name(name);
+    if (home.starts_with(receipts_prefix) &&
+        !std::ranges::binary_search(in_use, home, {}, name_of)) {
       disk_.remove(name);
     }
   }
@@ -194,9 +203,9 @@ void Receipts::restore(std::vector<ReceiptFile> files, CommitNumber filed_throug
 
 void Receipts::verify_files() {
   for (const ReceiptFile& file : files()) {
-    const std::uint64_t size = open_existing(disk_, name_of(file))->size();
+    const std::uint64_t size = open_existing(disk_, find_name(file))->size();
     if (size < blocks_in(file) * block_size) {
-      report_damage(disk_, name_of(file), size, "it ends too soon");
+      report_damage(disk_, find_name(file), size, "it ends too soon");
     }
   }
 }

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "store/frame.hpp"
+#include "store/state/lodging.hpp"
 
 namespace strake::storage {
 
@@ -44,7 +45,9 @@ class Receipts {
   [[nodiscard]] std::vector<Receipt> after(CommitNumber commit, std::size_t limit) const;
 
   // Moves `count` receipts to a file, if there are that many up to `through` and there is room.
-  bool file(std::size_t count, CommitNumber through);
+  bool file(std::size_t count, CommitNumber through, bool lodge, const RoomMaker& make);
+  // How many a file of this size holds.
+  [[nodiscard]] static std::size_t fitting(std::uint64_t bytes);
   // Stops using the files that are over a day old.
   void retire_files();
   [[nodiscard]] std::vector<ReceiptFile> files() const;
@@ -59,6 +62,7 @@ class Receipts {
   void verify_blocks();
 
  private:
+  [[nodiscard]] std::string find_name(const ReceiptFile& file) const;
   [[nodiscard]] std::optional<CommitNumber> search(const ReceiptFile& file, const Receipt& wanted);
   [[nodiscard]] std::vector<Receipt> read_block(File& opened, const ReceiptFile& file,
                                                 std::uint64_t index) const;
