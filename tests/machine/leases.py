@@ -137,6 +137,7 @@ class Queueing(Relay):
         skip_without(server.status()["claims"], "a machine that does not stall for seconds")
         self.severed = True
         Stopwatch().wait_for(10)
+        other.status_json()  # A server that has stalled takes requests before its timers.
         assert other.claim(part).held()
 
 
