@@ -7,12 +7,15 @@
 
 **Cause.** `end` was copied last, so it named commits that the copied files lacked.
 
-**What cannot be had.** Such a copy is, byte for byte, a whole copy whose newest file was cut short, which must not verify (AC4).
-Another name for `end` would help only tools that copy in the order of names.
+**Fix.** The file is now `00000000000000000000.end`, which sorts before the log in any locale, so it is copied first. An
+archive that has only `end` reads as before, and its server renames the file. No check of the reader was loosened.
 
-**What was done.** The manual, the changelog and the error say to copy `end` first. The first script, which copies it last, still
-gets the error.
+**What failed.** At first the manual said to copy `end` first, which left every plain copy failing. A reader that accepts
+a newer `end` was rejected: that copy is, byte for byte, a whole copy whose newest file was cut short (AC4).
 
-**Test.** `Archive.AU1*` shows both orders.
+**What cannot be had.** For that reason a tool that copies in the folder's own order, as plain `tar` does, can still make a copy
+that is refused. So can any, if the server begins a file between its listing and its first read.
 
-**Cost.** A script that copies a live archive takes two steps.
+**Tests.** `Archive.AU1ACopyInTheOrderOfNames*` fails with the earlier name. `ArchiveFiles.AU1*` reads that name. The first script holds.
+
+**Cost.** A file of the unreleased format 3 has a new name.

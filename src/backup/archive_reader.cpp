@@ -44,7 +44,7 @@ bool read_file(ArchiveFileReader& reader, CommitId& reached, const ArchiveReader
 ArchiveReader::ArchiveReader(Directory folder, std::uint64_t history)
     : folder_(std::move(folder)),
       history_(history),
-      end_(SlotFile::read<ArchiveEnd>(folder_, archive_end_name)),
+      end_(SlotFile::read<ArchiveEnd>(folder_, end_name_in(folder_))),
       has_end_file_(end_.has_value()),
       files_(archived_files(folder_)) {
   if (end_ && end_->file_size == 0) end_.reset();  // Nothing has been noted in it yet.
@@ -200,12 +200,12 @@ void ArchiveReader::check_end(const ArchiveFileReader* last, CommitId reached) c
   if (!end_) return;
   if (reached.number < end_->through.number) {
     throw Corrupt(fmt::format(
-        "{} is damaged at byte {}: it ends too soon, and lacks commits {} to {}. Use another copy, "
-        "for which a running server's `end` was copied before its other files",
+        "{} is damaged at byte {}: it ends too soon, and lacks commits {} to {}. Use another copy. "
+        "A running server's files must be copied in the order of their names",
         path_of(files_.back()), last != nullptr ? last->records().size() : 0, reached.number + 1,
         end_->through.number));
   }
-  require_one_timeline(end_->through, reached, folder_.path() / archive_end_name);
+  require_one_timeline(end_->through, reached, folder_.path() / end_name_in(folder_));
 }
 
 // A file is sealed just before the next is begun, which a server may have done since the listing.

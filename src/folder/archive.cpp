@@ -27,6 +27,12 @@ std::vector<std::uint64_t> numbers_in(const Directory& folder, int base,
 std::string history_folder_name(std::uint64_t history) { return fmt::format("{:016x}", history); }
 std::string archive_file_name(CommitNumber after) { return file_of_first(after + 1); }
 
+std::string end_name_in(const Directory& folder) {
+  constexpr const char* earlier = "end";
+  return !folder.contains(archive_end_name) && folder.contains(earlier) ? earlier
+                                                                        : archive_end_name;
+}
+
 std::vector<std::uint64_t> archived_histories(const Directory& archive) {
   return numbers_in(archive, 16, history_folder_name);
 }

@@ -67,11 +67,14 @@ struct ArchiveEnd {
 };
 
 inline constexpr FileKind archive_kind = {'S', 'T', 'R', 'A', 'K', 'L', 'O', 'G'};
-inline constexpr const char* archive_end_name = "end";
+// It sorts before the files in any locale, so a copy in that order has all that it speaks of.
+inline constexpr const char* archive_end_name = "00000000000000000000.end";
 inline constexpr const char* archive_accounts_name = "accounts";
 
 [[nodiscard]] std::string history_folder_name(std::uint64_t history);
 [[nodiscard]] std::string archive_file_name(CommitNumber after);
+// The name under which a history's folder has its end, or would have it.
+[[nodiscard]] std::string end_name_in(const Directory& folder);
 
 // The histories of which `archive` holds a part.
 [[nodiscard]] std::vector<std::uint64_t> archived_histories(const Directory& archive);

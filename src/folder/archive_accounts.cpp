@@ -41,7 +41,7 @@ class Link {
                       file_.path().string()));
     }
     auto found = Directory::find(path);
-    if (!found || !found->contains(archive_end_name)) {
+    if (!found || !found->contains(end_name_in(*found))) {
       throw DiskError(fmt::format("{} no longer has its files", path));
     }
     return *std::move(found);
@@ -112,7 +112,7 @@ void archive_accounts(const Directory& database) {
   const Link link(database);
   const Directory folder = link.folder();
   const Folder own(database);
-  const PrivateFile end(folder, archive_end_name, O_RDONLY);
+  const PrivateFile end(folder, end_name_in(folder), O_RDONLY);
   // Asked twice, since the folder's own server may be stopping.
   if (end.locked_elsewhere() && !own.announced() && end.locked_elsewhere()) {
     throw DiskError("the server of another copy of this folder is writing the archive");

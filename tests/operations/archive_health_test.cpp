@@ -238,7 +238,27 @@ TEST_F(FaultyArchive, AU3ABackupGetsItPastABadSectorThatAStartHasMet) {
   EXPECT_THAT(run_strake({"verify", archive}), succeeds());
 }
 
-TEST_F(Archive, AU1ACopyWhileItRunsIsWholeIfItsEndIsCopiedFirst) {
+TEST_F(Archive, AU1ACopyInTheOrderOfNamesIsWholeWhileOthersCommit) {
+  back_up_again();
+  write("in a later file");
+  ASSERT_TRUE(caught_up());
+  const fs::path folder = history_folder();
+  const fs::path copy = scratch.path() / "copy" / folder.filename();
+  fs::create_directories(copy);
+  ASSERT_TRUE(eventually([&] { return fs::exists(folder / archive_accounts_name); }));
+  for (const fs::path& file : std::set<fs::path>(fs::directory_iterator(folder), {})) {
+    fs::copy(file, copy);
+    write("meanwhile");
+    ASSERT_TRUE(caught_up());
+  }
+  EXPECT_THAT(run_strake({"verify", copy.parent_path()}), succeeds());
+  EXPECT_THAT(run_strake({"restore", backup, target, "--archive", copy.parent_path()}), succeeds());
+
+  fs::copy(folder / archive_end_name, copy, fs::copy_options::overwrite_existing);
+  EXPECT_THAT(run_strake({"verify", copy.parent_path()}), fails(corrupt, "order of their names"));
+}
+
+TEST_F(Archive, AU1ACopyWhoseEndCameFirstMayHaveLaterFiles) {
   const fs::path folder = history_folder();
   const fs::path copy = scratch.path() / "copy" / folder.filename();
   fs::create_directories(copy);
@@ -247,14 +267,9 @@ TEST_F(Archive, AU1ACopyWhileItRunsIsWholeIfItsEndIsCopiedFirst) {
   back_up_again();
   write("in a later file");
   ASSERT_TRUE(caught_up());
+  server.stop();
   fs::copy(folder, copy, fs::copy_options::recursive | fs::copy_options::skip_existing);
   EXPECT_THAT(run_strake({"verify", copy.parent_path()}), succeeds());
-
-  write("after the files");
-  ASSERT_TRUE(caught_up());
-  fs::copy(folder / archive_end_name, copy, fs::copy_options::overwrite_existing);
-  EXPECT_THAT(run_strake({"verify", copy.parent_path()}),
-              fails(corrupt, "`end` was copied before"));
 }
 
 TEST_F(Archive, AC3AFileWithNoCommitDoesNotServeTheNextBackup) {

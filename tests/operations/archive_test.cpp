@@ -306,6 +306,26 @@ TEST_F(ArchiveFiles, AnEndThatSaysNothingOfAccountsIsRead) {
   EXPECT_THAT(verify(), prints(HasSubstr("to commit 12")));
 }
 
+TEST_F(ArchiveFiles, AU1AnEndUnderItsEarlierNameCountsAndIsRenamed) {
+  append(0, 10);
+  const fs::path earlier = directory().path() / "end";
+  fs::rename(directory().path() / archive_end_name, earlier);
+  EXPECT_THAT(verify(), prints(HasSubstr("to commit 10")));
+  const fs::path newest = files().back();
+  const std::string bytes = read_file(newest);
+  fs::remove(newest);
+  EXPECT_THAT(verify(), fails(corrupt, newest));
+  write_file(newest, bytes);
+
+  const std::string stale = read_file(earlier);
+  append(10, 22);
+  EXPECT_FALSE(fs::exists(earlier));
+  write_file(earlier, stale);  // As in a copy that is brought up to date, and never loses a file.
+  EXPECT_THAT(verify(), prints(HasSubstr("to commit 22")));
+  fs::resize_file(files().back(), block_size);
+  EXPECT_THAT(verify(), fails(corrupt, "it ends too soon"));
+}
+
 TEST_F(ArchiveFiles, AC4NoCopyThatWasCutShortVerifies) {
   append(0, 10);
   fs::remove(directory().path() / archive_end_name);
