@@ -12,6 +12,6 @@ restore had the account.
 **What was rejected.** Archiving first: a revocation would wait for an archive that hangs. So if the killed command is not run
 again, its change reaches the archive at the next start.
 
-**Test.** `Credentials.AV3*`, which failed before.
+**Test.** `Credentials.AV3*`, which failed before. That last case is open: `Known.AV6_restore_has_other_accounts.av3_*`.
 
 **Cost.** None.

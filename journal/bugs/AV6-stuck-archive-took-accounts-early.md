@@ -12,6 +12,6 @@ before (AC4).
 **What is left.** It still keeps them. A command cannot know the commit, and versions between the first and the last are gone.
 Leaving a change out by its time was rejected: a step of the clock could then undo a revocation that came before the commit.
 
-**Test.** `Credentials.AV6*`, which failed before.
+**Test.** `Credentials.AV6*`, which failed before. What is left is open: `Known.AV6_restore_has_other_accounts`.
 
 **Cost.** None.

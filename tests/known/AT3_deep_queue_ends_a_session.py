@@ -1,0 +1,59 @@
+"""A reader keeps its session behind a slow router, however long that router's queue is."""
+
+import ctypes
+import shutil
+
+from harness import Server, ending, make_objects, prepare_machine, require, skip_without
+
+NEW_NETWORK = 0x40000000
+READERS, BYTES_A_SECOND, QUEUED_SECONDS = 48, 16_000, 6
+READER = """
+print()
+os.system(input())
+db = strake.connect(url)
+db.begin_view().read(int(sys.argv[1]))
+"""
+
+
+def shell(*commands):
+    prepare_machine("sh", "-ec", "; ".join(commands))
+
+
+def server_on_a_bridge():
+    skip_without(shutil.which("tc"), "tc")
+    skip_without(ctypes.CDLL(None).unshare(NEW_NETWORK) == 0, "a network of its own")
+    shell(
+        "ip link set lo up",
+        "ip link add name br0 type bridge",
+        "ip addr add 10.9.0.1/24 dev br0",
+        "ip link set br0 address 02:00:00:00:00:01 up",
+    )
+    server = Server()
+    server.stop()
+    server.address = server.address.replace("127.0.0.1", "10.9.0.1")
+    server.url = server.url.replace("127.0.0.1", "10.9.0.1")
+    server.start()
+    return server
+
+
+def reader_behind_a_router(server, number, part):
+    reader = server.python(READER, part, launcher=("unshare", "--net"))
+    require(reader.stdout.readline() == "\n", "a reader to start")
+    link, queue = f"to{number}", BYTES_A_SECOND * QUEUED_SECONDS
+    shell(
+        f"ip link add name {link} type veth peer name eth0 netns {reader.pid}",
+        f"ip link set {link} master br0 gso_max_segs 1 up",
+        f"tc qdisc add dev {link} root tbf rate {BYTES_A_SECOND}bps burst 3k limit {queue}",
+    )
+    setup = f"ip addr add 10.9.0.{number + 2}/24 dev eth0; ip link set eth0 up"
+    print(setup, file=reader.stdin, flush=True)
+    return reader
+
+
+def test_readers_without_claims():
+    server = server_on_a_bridge()
+    [part] = make_objects(server.connect(), 1, bytes(60 * BYTES_A_SECOND))
+    readers = [reader_behind_a_router(server, number, part) for number in range(READERS)]
+    for reader in readers:
+        code, output = ending(reader, 100)
+        assert code == 0, output[-200:]
