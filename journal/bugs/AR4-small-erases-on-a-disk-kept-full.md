@@ -24,7 +24,8 @@ inside the store's own files.
   for unfolded redo is for commits that empty pages.
 
 **Tests.** `StoreFullDisk.AR4*` failed without the fix. `Store/StoreRoom.ErasingMakesProgress` draws the disks' layout, who fills
-them, an upgrade, a view, restarts, power cuts and the size of erases. About one seed in six failed before.
+them, an upgrade, a view, restarts, power cuts and the size of erases. Of its 24 seeds, 9 failed before. Of 9,000, one still fails: in
+seed 7021 an upgraded `state` and log stay full on disks of their own, and the room that is kept for drops ends after 14.
 
 Six older tests needed redo that cannot fold, which commits can no longer leave. `StoreFullDisk.Y1*`, `AA4*`, `O7ACleaner*` and `M5*`
 now cut the page file as an earlier release leaves it, and `StoreFaults.AD1*` holds a view. Their demands are the same.
@@ -35,4 +36,5 @@ log's wait depended on the very slab.
 
 **Cost.** An empty database takes 40 MiB of page file and a third segment from its start. To keep the file within its bound,
 unfolded redo may add only a fifth of the live pages, so a database of under 15 GB folds whole-object writes sooner and writes
-more for them. Scattered erases on a full disk still make compaction write far more than they free.
+more for them: 3.6 bytes of pages for each of log instead of 1.1, in one run of scattered rewrites of 240 MB.
+Scattered erases on a full disk still make compaction write far more than they free.
