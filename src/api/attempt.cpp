@@ -95,9 +95,12 @@ CommitNumber Attempt::commit() {
   try {
     // One that was begun by hand may have been passed into another's function since.
     if (!managed_) state.work.participant().enclose(false);
-    unlist_published(state);
     chores = state.editor.chores();
-    number = state.work.commit();
+    const auto unlist = [&] {
+      unlist_published(state);
+      chores = state.editor.chores();
+    };
+    number = state.published.empty() ? state.work.commit() : state.work.commit(unlist);
   } catch (const OutcomeUnknown&) {
     may_have_committed_ = true;
     end();

@@ -156,6 +156,7 @@ Chunks Staging::gather(Attempt::Open& open) const {
   if (staged_ != 0) {
     check_history(open);
     const auto stub = open.work.find(record_.value());
+    open.work.check_writable();  // One that is overruled reads an earlier state.
     if (!stub) gone();
     chunks = Chunks(open.work, stub->bytes);
     if (chunks.size() != staged_ && chunks.size() != size()) {

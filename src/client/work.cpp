@@ -171,6 +171,11 @@ IdPool& Work::writable() {
   return client_.current_->ids;
 }
 
+void Work::check_writable() {
+  const Lock lock = participant_.lock();
+  std::ignore = writable();
+}
+
 std::size_t Work::page_size(PageId page) {
   const Lock lock = participant_.lock();
   return std::max<std::ptrdiff_t>(

@@ -107,7 +107,11 @@ class Work {
   [[nodiscard]] TransactionId id() const { return id_; }
   // Throws OutcomeUnknown if the commit may have been sent, and was not answered. After any other
   // exception, it has not committed.
-  CommitNumber commit();
+  // `last_writes` may wait, so it runs after the check of lost claims, which a release would end.
+  // It must write nothing that can be claimed.
+  CommitNumber commit(const std::function<void()>& last_writes = {});
+  // Throws unless the transaction may still write.
+  void check_writable();
   // The object that it failed over, if it had written that.
   [[nodiscard]] std::optional<ObjectId> lost_write();
   [[nodiscard]] Participant& participant() { return participant_; }

@@ -103,11 +103,19 @@ bool Work::send_commit(Lock& lock, protocol::Commit request,
   return call->reply.has_value();
 }
 
-CommitNumber Work::commit() {
+CommitNumber Work::commit(const std::function<void()>& last_writes) {
   std::vector<Redo> parts = writes_.redo();
   Lock lock = participant_.lock();
   participant_.raise_failure();
   if (!client_.claimed_.empty()) check_lost_claims(lock, parts);
+  if (last_writes) {
+    lock.unlock();
+    parts.clear();
+    last_writes();
+    parts = writes_.redo();
+    lock.lock();
+    participant_.raise_failure();
+  }
   Footprint& footprint = participant_.footprint();
   // An overruled reader was a view after all. It commits only to make its id's outcome true.
   if (footprint.overruled) participant_.start_afresh();

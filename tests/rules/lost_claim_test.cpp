@@ -107,6 +107,27 @@ TEST_F(LostClaim, AM1StopsASaveThatItsReleaseOvertakes) {
   EXPECT_EQ(truth(p), "B");
 }
 
+TEST_F(LostClaim, BB3StopsASaveWithAnUploadThatItsReleaseOvertakes) {
+  const std::string mesh(3 * limits::mib, 'm');
+  Claim claim = a.db.claim(p);
+  lose_session(a);
+  pass(10s);
+  b.write({p}, "B");
+  Upload upload = a.db.upload();
+  upload.append(bytes_of(mesh));
+  Upload others = b.db.upload();  // So that the list of uploads must be fetched again.
+  others.append(bytes_of(mesh));
+  Transaction txn = a.db.begin();
+  set(txn, p, "A");
+  txn.write(q, upload);
+  a.hold(to_client);
+  auto commit = a.start_commit(txn);
+  claim.release();
+  a.rejoin();
+  EXPECT_THROW(commit.get(), ClaimLost);
+  EXPECT_EQ(truth(p), "B");
+}
+
 TEST_F(LostClaim, AW1LetsASaveThatItsReleaseOvertakesThroughIfNobodyHasChangedTheObject) {
   Claim claim = a.db.claim(p);
   write_unanswered(to_client, "1");

@@ -58,6 +58,22 @@ TEST_F(UploadFault, R7ABatchThatFailsWithinAWriteFailsItsTransaction) {
   EXPECT_EQ(hasty.counters().sessions, 1U);
 }
 
+TEST_F(UploadFault, BB1AnUpdateThatIsOverruledWhileItUploadsIsRerun) {
+  for (const bool batch_before : {false, true}) {
+    int runs = 0;
+    a.db.update([&](Transaction& txn) {
+      std::ignore = txn.read(q);
+      Upload upload = a.db.upload();
+      if (batch_before) upload.append(bytes_of(mesh));
+      if (++runs == 1) b.start_write(q, "B").get();
+      upload.append(bytes_of(mesh + mesh));
+      txn.write(p, upload);
+    });
+    EXPECT_EQ(runs, 2);
+    EXPECT_EQ(truth(p).size(), (batch_before ? 3 : 2) * mesh.size());
+  }
+}
+
 TEST_F(UploadFault, E43ItCarriesOnAfterAResetThatOnlyTheClientSees) {
   Upload upload = uploaded(a.db);
   a.reset(to_client);

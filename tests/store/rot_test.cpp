@@ -80,7 +80,7 @@ class StoreSlowBadSector : public StoreBadImage {
     };
     EXPECT_FALSE(read().whole());
   }
-  ~StoreSlowBadSector() override { rig.disk.before = nullptr; }
+  void TearDown() override { rig.disk.before = nullptr; }
 
   static std::uint64_t failed_reads() { return *probe_count<"page file unreadable">; }
 
@@ -143,6 +143,38 @@ TEST_F(StoreBadImage, AS3ASlowOutageOfTheWholeDiskTurnsNoReaderAway) {
   EXPECT_EQ(read(second), "neighbour");
   EXPECT_TRUE(joined);
   rig.disk.before = nullptr;
+}
+
+TEST_F(StoreBadImage, BB2NoOutageOfTheWholeDiskMakesAPagePassForDamaged) {
+  set_bad(false);
+  RedoBuilder redo;
+  redo.patch(second, 0, std::as_bytes(std::span(doomed)).first(2));
+  const Redo patch = redo.finish();
+  for (int length = 1; length <= 8; ++length) {
+    int left = 0;
+    const auto begin_outage = [&] {
+      left = 0;
+      reopen();
+      left = length;
+    };
+    rig.disk.before = [&](const SimDisk::Operation& operation) {
+      return operation.kind == SimDisk::Operation::Kind::read && operation.name == "pages/images" &&
+             left-- > 0;
+    };
+    begin_outage();
+    try {
+      EXPECT_TRUE(read().whole()) << length;
+    } catch (const DiskError&) {
+      EXPECT_GT(length, 2);
+    }
+
+    begin_outage();
+    Vouchers vouchers;
+    ASSERT_EQ(rig.store->vouch_for(patch, vouchers), Admission::page_awaited);
+    rig.store->maintain();
+    EXPECT_NE(rig.store->vouch_for(patch, vouchers), Admission::page_damaged) << length;
+    rig.disk.before = nullptr;
+  }
 }
 
 TEST_F(StoreBadImage, W5WholeWritesAndErasesStayReadable) {

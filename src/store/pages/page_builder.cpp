@@ -94,6 +94,8 @@ bool PageBuilder::fetch(Recipe& recipe, bool for_reader, Retry retry) {
     const bool same = again->source.location == recipe.source.location &&
                       again->changes.size() == recipe.changes.size();
     misses_here = same ? misses_here + 1 : 0;
+    // An image is damaged only if it fails both before and after a read elsewhere that works.
+    if (misses_here == 1 && for_reader && !recipe.start) file_.require_working_disk();
     if (misses_here == 2) {
       if (recipe.start) {
         log_.report_damage(std::ranges::find_if(recipe.changes, &Change::only_in_log)->place);
@@ -205,11 +207,17 @@ bool PageBuilder::refresh_postponed() {
   }
   const std::vector<Image> images = build(std::move(recipes));
   const bool all_whole = std::ranges::all_of(images, [](const Image& i) { return i.page.whole(); });
-  const Finding if_not = all_whole || file_.disk_works() ? Finding::damaged : Finding::disk_failed;
+  const bool disk_works = all_whole || file_.disk_works();
   for (const Image& image : images) {
     index_.remember(image);
     const Finding if_whole = listed.contains(image.id) ? Finding::healed : Finding::whole;
-    *pages.at(image.id) = image.page.whole() ? if_whole : if_not;
+    // As in fetch(), or the end of an outage would pass for damage.
+    const auto is_damaged = [&] {
+      return disk_works && !try_to_mend(image.id, image.page, Retry::yes).whole();
+    };
+    *pages.at(image.id) = image.page.whole() ? if_whole
+                          : is_damaged()     ? Finding::damaged
+                                             : Finding::disk_failed;
   }
   orders_.end(batch);
   return true;
