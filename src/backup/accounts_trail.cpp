@@ -1,11 +1,30 @@
 #include "backup/accounts_trail.hpp"
 
+#include <algorithm>
+
 #include <fmt/format.h>
 
 #include "folder/accounts.hpp"
 
 namespace strake::backup {
 namespace {
+
+constexpr const char* undone = "these later changes are undone";
+
+std::string tls_key_of(const protocol::Credentials& credentials) {
+  return parse_keys(import_credentials(credentials).keys).tls;
+}
+
+// Databases may share an archive. Only those with one origin share a key or a salt.
+bool are_related(const protocol::Credentials& one, const protocol::Credentials& other) {
+  const auto others = parse_accounts(other.accounts).by_name;
+  const auto is_shared = [&](const auto& entry) {
+    const auto found = others.find(entry.first);
+    return found != others.end() && found->second.salt == entry.second.salt;
+  };
+  return tls_key_of(one) == tls_key_of(other) ||
+         std::ranges::any_of(parse_accounts(one.accounts).by_name, is_shared);
+}
 
 std::vector<std::string> changes(const protocol::Credentials& from,
                                  const protocol::Credentials& to) {
@@ -22,10 +41,7 @@ std::vector<std::string> changes(const protocol::Credentials& from,
   };
   name_extras(before, after, "revoked");
   name_extras(after, before, "added");
-  if (parse_keys(import_credentials(from).keys).tls !=
-      parse_keys(import_credentials(to).keys).tls) {
-    found.emplace_back("the keys were replaced");
-  }
+  if (tls_key_of(from) != tls_key_of(to)) found.emplace_back("the keys were replaced");
   return found;
 }
 
@@ -46,12 +62,9 @@ void AccountsTrail::stop_before(WallTime next, const ArchiveReader& archive) {
   caution("the archive was behind, so these changes are kept but may be later than that commit",
           trail_[timely], credentials());
   try {
-    if (const auto later = later_in(archive)) {
-      caution("these later changes are undone", credentials(), *later);
-    }
+    if (const auto later = later_in(archive)) caution(undone, credentials(), *later);
   } catch (const Error& error) {
-    cautions_.push_back(fmt::format(
-        "it cannot know which later changes to the accounts are undone: {}", error.what()));
+    caution_of_unknown(error);
   }
 }
 
@@ -71,9 +84,68 @@ void AccountsTrail::end(const ArchiveReader& archive) {
   }
 }
 
+// A copy of a live archive may have taken `accounts` before the log.
+void AccountsTrail::look_at_the_rest(const ArchiveReader& archive) {
+  try {
+    const auto logged = archive.last_logged_accounts();
+    if (logged && revision_of(*logged) > std::max(revision_in_file_, revision_of(credentials()))) {
+      caution(undone, credentials(), *logged);
+    }
+  } catch (const Error& error) {
+    caution_of_unknown(error);
+  }
+}
+
+void AccountsTrail::look_at_other_histories(const std::filesystem::path& archive,
+                                            std::uint64_t own) {
+  std::vector<std::uint64_t> histories;
+  try {
+    histories = archived_histories(Directory(archive));
+  } catch (const Error& error) {
+    caution_of_unknown(error);
+  }
+  for (const std::uint64_t history : histories) {
+    try {
+      if (history != own) look_at(archive, history);
+    } catch (const std::runtime_error& error) {
+      caution_of_unknown(error);
+    }
+  }
+}
+
+void AccountsTrail::look_at(const std::filesystem::path& archive, std::uint64_t history) {
+  const auto other = ArchiveReader::open(archive, history);
+  if (!other) return;
+  auto newest = other->accounts();
+  if (newest && !are_related(credentials(), *newest)) return;
+  try {
+    auto logged = other->last_logged_accounts();
+    if (logged && (!newest || revision_of(*logged) > revision_of(*newest))) {
+      newest = std::move(logged);
+    }
+  } catch (const Error& error) {
+    caution_of_unknown(error);
+  }
+  if (!newest || !are_related(credentials(), *newest)) return;
+  // Two histories count revisions apart, and a clock may be set back, so either sign is enough.
+  const Accounts ours = parse_accounts(credentials().accounts);
+  const Accounts theirs = parse_accounts(newest->accounts);
+  if (theirs.revision <= ours.revision && theirs.changed <= ours.changed) return;
+  caution(fmt::format("these changes in another history, {}, are left out",
+                      history_folder_name(history)),
+          credentials(), *newest);
+}
+
+void AccountsTrail::caution_of_unknown(const std::exception& error) {
+  cautions_.push_back(fmt::format(
+      "it cannot know which later changes to the accounts are undone: {}", error.what()));
+}
+
 std::optional<protocol::Credentials> AccountsTrail::later_in(const ArchiveReader& archive) {
   auto newest = archive.accounts();
-  if (!newest) {
+  if (newest) {
+    revision_in_file_ = revision_of(*newest);
+  } else {
     cautions_.push_back(
         fmt::format("there is no {}, so it cannot know of later changes to the accounts and keys, "
                     "and undoes any",

@@ -17,6 +17,10 @@ class AccountsTrail {
   void stop_before(WallTime next, const ArchiveReader& archive);
   // It has read all of the log that can be read. Throws Corrupt or DiskError.
   void end(const ArchiveReader& archive);
+  // After either of those, if the restore may have left some of the log unread.
+  void look_at_the_rest(const ArchiveReader& archive);
+  // Last of all. A restore or an adoption may have carried the database on under another history.
+  void look_at_other_histories(const std::filesystem::path& archive, std::uint64_t own);
 
   [[nodiscard]] const protocol::Credentials& credentials() const { return trail_.back(); }
   [[nodiscard]] const std::vector<std::string>& cautions() const { return cautions_; }
@@ -24,10 +28,13 @@ class AccountsTrail {
  private:
   // The archive's newest, if they are later than credentials().
   [[nodiscard]] std::optional<protocol::Credentials> later_in(const ArchiveReader& archive);
+  void look_at(const std::filesystem::path& archive, std::uint64_t history);
+  void caution_of_unknown(const std::exception& error);
   void caution(std::string_view what, const protocol::Credentials& from,
                const protocol::Credentials& to);
 
   std::vector<protocol::Credentials> trail_;  // The backup's come first.
+  std::uint64_t revision_in_file_ = 0;        // Of the archive's `accounts`, once that is read.
   std::vector<std::string> cautions_;
 };
 

@@ -1,6 +1,7 @@
 #include "backup/archive_reader.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include <fmt/core.h>
 
@@ -42,11 +43,14 @@ bool read_file(ArchiveFileReader& reader, CommitId& reached, const ArchiveReader
 }  // namespace
 
 ArchiveReader::ArchiveReader(Directory folder, std::uint64_t history)
-    : folder_(std::move(folder)),
-      history_(history),
-      end_(SlotFile::read<ArchiveEnd>(folder_, end_name_in(folder_))),
-      has_end_file_(end_.has_value()),
-      files_(archived_files(folder_)) {
+    : folder_(std::move(folder)), history_(history) {
+  try {
+    end_ = SlotFile::read<ArchiveEnd>(folder_, end_name_in(folder_));
+  } catch (const DiskError& error) {
+    end_error_ = error.what();  // Its other block may be the older, so neither counts.
+  }
+  has_end_file_ = end_.has_value();
+  files_ = archived_files(folder_);
   if (end_ && end_->file_size == 0) end_.reset();  // Nothing has been noted in it yet.
 }
 
@@ -55,7 +59,7 @@ std::optional<ArchiveReader> ArchiveReader::open(const std::filesystem::path& ar
   const std::filesystem::path path = archive / history_folder_name(history);
   if (!std::filesystem::is_directory(path)) return std::nullopt;
   ArchiveReader reader(Directory(path), history);
-  if (reader.files_.empty() && !reader.end_) return std::nullopt;
+  if (reader.files_.empty() && !reader.end_ && !reader.end_error_) return std::nullopt;
   return reader;
 }
 
@@ -71,6 +75,24 @@ std::pair<CommitNumber, CommitNumber> ArchiveReader::verify(const OnProgress& pr
 
 std::optional<protocol::Credentials> ArchiveReader::accounts() const {
   return archived_accounts(folder_);
+}
+
+// Each file has them ahead of its first commit, so the newest that has any is enough.
+std::optional<protocol::Credentials> ArchiveReader::last_logged_accounts() const {
+  std::optional<protocol::Credentials> last;
+  for (const CommitNumber file : std::views::reverse(files_)) {
+    try {
+      ArchiveFileReader reader(folder_, history_, file);
+      if (!reader.header()) continue;
+      while (const auto record = reader.next()) {
+        if (const auto* logged = std::get_if<protocol::Credentials>(&*record)) last = *logged;
+      }
+    } catch (const Damage& damage) {
+      if (!is_torn_write(file, damage.frame().offset)) throw;
+    }
+    if (last) break;
+  }
+  return last;
 }
 
 std::string ArchiveReader::accounts_path() const { return folder_.path() / archive_accounts_name; }
@@ -189,6 +211,7 @@ bool ArchiveReader::one_stands_alone(std::span<const CommitNumber> files,
 }
 
 void ArchiveReader::check_end(const ArchiveFileReader* last, CommitId reached) const {
+  if (end_error_) throw DiskError(*end_error_);
   const auto missing = [&](CommitNumber file) {
     return Corrupt(
         fmt::format("the archive's newest file, {}, is missing. Put it back", path_of(file)));

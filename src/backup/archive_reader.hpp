@@ -25,6 +25,7 @@ class ArchiveReader {
 
   // What a command last wrote. The log may have older accounts, or newer ones.
   [[nodiscard]] std::optional<protocol::Credentials> accounts() const;
+  [[nodiscard]] std::optional<protocol::Credentials> last_logged_accounts() const;
   [[nodiscard]] std::string accounts_path() const;
   [[nodiscard]] const std::optional<ArchiveEnd>& end() const { return end_; }
 
@@ -52,7 +53,8 @@ class ArchiveReader {
   Directory folder_;
   std::uint64_t history_;
   std::optional<ArchiveEnd> end_;  // Read before the files are listed, as a server may be adding.
-  bool has_end_file_;
+  bool has_end_file_ = false;
+  std::optional<std::string> end_error_;  // Why the disk would not give that file.
   std::vector<CommitNumber> files_;
 };
 

@@ -74,6 +74,11 @@ class Restorer {
     } else {
       accounts_.end(archive);
     }
+    if (until_) accounts_.look_at_the_rest(archive);
+  }
+
+  void compare_accounts(const std::filesystem::path& archive) {
+    accounts_.look_at_other_histories(archive, backup_.history);
   }
 
   Restored finish() {
@@ -167,6 +172,7 @@ Restored restore(const RestoreOptions& options, const OnProgress& progress) {
   Restorer restorer(options.folder, backup.manifest(), until);
   restorer.copy_pages(backup, progress);
   if (archive) restorer.roll_forward(*archive, backup.commit(), progress);
+  if (options.archive) restorer.compare_accounts(*options.archive);
   return restorer.finish();
 }
 

@@ -10,6 +10,8 @@ namespace {
 
 // Commits wait while it reads, and an archive of format 1 has no links at all.
 constexpr std::uint64_t most_unlinked_bytes = std::uint64_t{512} << 20;
+// So a read that fails is not repeated for this many times as long as it took.
+constexpr int rest_after_failure = 100;
 
 }  // namespace
 
@@ -34,16 +36,34 @@ std::optional<CommitNumber> ArchiveSurvey::last_gap(CommitNumber from, CommitNum
   return reaches(later) ? std::nullopt : std::optional(header(later).after.number);
 }
 
+void ArchiveSurvey::read_sparingly(CommitNumber file, const std::function<void()>& read) {
+  const Time began = LeaseClock::now();
+  if (const auto last = failures_.find(file); last != failures_.end()) {
+    if (began < last->second.retry) throw DiskError(last->second.message);
+    failures_.erase(last);
+  }
+  try {
+    read();
+  } catch (const DiskError& error) {
+    const Time now = LeaseClock::now();
+    failures_[file] = {error.what(), now + (now - began) * rest_after_failure};
+    throw;
+  }
+}
+
 const ArchiveHeader& ArchiveSurvey::header(CommitNumber file) {
   if (!headers_.contains(file)) {
-    const ArchiveFileReader reader(folder_, history_, file);
-    headers_[file] = reader.header().value_or(ArchiveHeader{{file}});
+    read_sparingly(file, [&] {
+      const ArchiveFileReader reader(folder_, history_, file);
+      headers_[file] = reader.header().value_or(ArchiveHeader{{file}});
+    });
   }
   return headers_[file];
 }
 
 bool ArchiveSurvey::joins(CommitNumber earlier, CommitNumber later, std::uint64_t& unlinked_bytes) {
-  const auto [start, previous] = header(later);
+  const CommitId start = header(later).after;
+  const auto previous = header(later).previous;
   const std::uint64_t size = PrivateFile(folder_, archive_file_name(earlier), O_RDONLY).size();
   if (previous && previous->after == earlier && previous->size == size) return true;
 
@@ -53,7 +73,8 @@ bool ArchiveSurvey::joins(CommitNumber earlier, CommitNumber later, std::uint64_
   }
   unlinked_bytes += size;
   const std::array key{earlier, size, later};
-  if (!joints_.contains(key)) {
+  if (joints_.contains(key)) return joints_[key];
+  read_sparingly(earlier, [&] {
     ArchiveFileReader reader(folder_, history_, earlier);
     try {
       while (reader.through().number < start.number && reader.next()) {
@@ -61,7 +82,7 @@ bool ArchiveSurvey::joins(CommitNumber earlier, CommitNumber later, std::uint64_
     } catch (const Damage&) {  // NOLINT(bugprone-empty-catch): a restore stops there too.
     }
     joints_[key] = reader.through().number >= start.number && !reader.through().contradicts(start);
-  }
+  });
   return joints_[key];
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 #include <map>
 
+#include "base/time.hpp"
 #include "folder/archive.hpp"
 
 namespace strake {
@@ -16,6 +17,13 @@ class ArchiveSurvey {
   [[nodiscard]] std::optional<CommitNumber> last_gap(CommitNumber from, CommitNumber newest);
 
  private:
+  struct Failure {
+    std::string message;
+    Time retry;
+  };
+
+  // Calls `read`, unless the disk has lately refused that file. Then it throws the same error.
+  void read_sparingly(CommitNumber file, const std::function<void()>& read);
   [[nodiscard]] const ArchiveHeader& header(CommitNumber file);
   [[nodiscard]] bool joins(CommitNumber earlier, CommitNumber later, std::uint64_t& unlinked_bytes);
 
@@ -24,6 +32,7 @@ class ArchiveSurvey {
   // What it has read, by each file's `after`.
   std::map<CommitNumber, ArchiveHeader> headers_;
   std::map<std::array<std::uint64_t, 3>, bool> joints_;  // Also by its size, and the next file's.
+  std::map<CommitNumber, Failure> failures_;
 };
 
 }  // namespace strake

@@ -25,11 +25,13 @@ void copy_range(const PrivateFile& from, std::uint64_t begin, std::uint64_t end,
   }
 }
 
-SlotFile open_end(const Directory& folder) {
+SlotFile open_end(const Directory& folder, bool for_backup) {
   if (const std::string name = end_name_in(folder); name != archive_end_name) {
     folder.rename(name, archive_end_name);
   }
-  return {folder, archive_end_name, encode(ArchiveEnd{})};
+  const Buffer initial = encode(ArchiveEnd{});
+  if (for_backup) SlotFile::replace_if_unreadable(folder, archive_end_name, initial);
+  return {folder, archive_end_name, initial};
 }
 
 }  // namespace
@@ -39,7 +41,7 @@ ArchiveWriter::ArchiveWriter(Directory folder, const ArchiveSource& source,
     : folder_(std::move(folder)),
       source_(source),
       file_bytes_(file_bytes),
-      end_file_(open_end(folder_)),
+      end_file_(open_end(folder_, for_backup)),
       end_(SlotFile::read<ArchiveEnd>(folder_, archive_end_name).value_or(ArchiveEnd{})) {
   require_ours(end_.through);
   const std::vector<CommitNumber> files = archived_files(folder_);

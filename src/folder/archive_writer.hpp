@@ -26,7 +26,8 @@ class ForeignArchive : public Error {
 class ArchiveWriter {
  public:
   // Carries on after the last whole record that is there. Refuses the log of another copy.
-  // `for_backup` lets it pass a newest file that the disk will not give, since a backup needs none.
+  // `for_backup` lets it pass an end or a newest file that the disk will not give, since a backup
+  // needs neither.
   ArchiveWriter(Directory folder, const ArchiveSource& source, std::uint64_t file_bytes,
                 bool for_backup = false);
 

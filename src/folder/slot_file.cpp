@@ -12,9 +12,7 @@ constexpr std::uint64_t slot_seed = 3;  // The format, so that no other is misre
 
 SlotFile::SlotFile(const Directory& folder, const std::string& name, const Buffer& initial)
     : file_(open(folder, name, initial)) {
-  if (!file_.try_lock()) {
-    throw FolderInUse(fmt::format("another server is writing {}", file_.path().string()));
-  }
+  lock(file_);
   file_.force();
   const auto slot = newest_slot(file_);
   if (!slot) report_damage(file_.path());
@@ -24,9 +22,28 @@ SlotFile::SlotFile(const Directory& folder, const std::string& name, const Buffe
 PrivateFile SlotFile::open(const Directory& folder, const std::string& name,
                            const Buffer& initial) {
   if (!folder.contains(name) || !newest_slot(PrivateFile(folder, name, O_RDONLY))) {
-    replace_file(folder, name, block_of({0, initial}) + block_of({1, initial}));
+    replace(folder, name, initial);
   }
   return {folder, name, O_RDWR};
+}
+
+void SlotFile::replace_if_unreadable(const Directory& folder, const std::string& name,
+                                     const Buffer& initial) {
+  if (!folder.contains(name)) return;
+  const PrivateFile file(folder, name, O_RDWR);
+  lock(file);
+  bool unreadable = false;
+  const auto slot = newest_slot(file, &unreadable);
+  if (unreadable) replace(folder, name, slot ? slot->value : initial);
+}
+
+void SlotFile::lock(const PrivateFile& file) {
+  if (file.try_lock()) return;
+  throw FolderInUse(fmt::format("another server is writing {}", file.path().string()));
+}
+
+void SlotFile::replace(const Directory& folder, const std::string& name, const Buffer& value) {
+  replace_file(folder, name, block_of({0, value}) + block_of({1, value}));
 }
 
 void SlotFile::write(const Buffer& value) {
@@ -47,11 +64,17 @@ std::string SlotFile::block_of(const Slot& slot) {
   return std::string(text_of(storage::seal(memory, slot, slot_seed)));
 }
 
-std::optional<SlotFile::Slot> SlotFile::newest_slot(const PrivateFile& file) {
+std::optional<SlotFile::Slot> SlotFile::newest_slot(const PrivateFile& file, bool* unreadable) {
   std::optional<Slot> newest;
   for (const std::uint64_t offset : {std::size_t{0}, block_size}) {
     std::array<std::byte, block_size> block{};
-    std::ignore = file.read(block, offset);
+    try {
+      std::ignore = file.read(block, offset);
+    } catch (const DiskError&) {
+      if (unreadable == nullptr) throw;
+      *unreadable = true;
+      continue;
+    }
     const auto payload = storage::unseal(block, slot_seed);
     if (!payload) continue;
     auto slot = decode<Slot>(*payload);

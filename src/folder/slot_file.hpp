@@ -26,6 +26,11 @@ class SlotFile {
     report_damage(folder.path() / name);
   }
 
+  // If the disk will not give a block, puts a new file in its place, with the other block's value
+  // or else `initial`. That may undo the last write. Throws FolderInUse if it has a writer.
+  static void replace_if_unreadable(const Directory& folder, const std::string& name,
+                                    const Buffer& initial);
+
   // Makes it, with `initial`, if it is missing or damaged. Throws FolderInUse if it has a writer.
   SlotFile(const Directory& folder, const std::string& name, const Buffer& initial);
 
@@ -40,7 +45,11 @@ class SlotFile {
     Buffer value;
   };
 
-  [[nodiscard]] static std::optional<Slot> newest_slot(const PrivateFile& file);
+  // Given `unreadable`, it passes a block that the disk will not give, and says so there.
+  [[nodiscard]] static std::optional<Slot> newest_slot(const PrivateFile& file,
+                                                       bool* unreadable = nullptr);
+  static void lock(const PrivateFile& file);
+  static void replace(const Directory& folder, const std::string& name, const Buffer& value);
   [[nodiscard]] static std::string block_of(const Slot& slot);
   [[nodiscard]] static PrivateFile open(const Directory& folder, const std::string& name,
                                         const Buffer& initial);

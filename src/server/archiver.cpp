@@ -176,7 +176,6 @@ void Archiver::write(const Reading& reading) {
 }
 
 void Archiver::survey() {
-  survey_due_ = LeaseClock::now() + survey_interval;
   std::optional<std::string> problem = try_to_save();
   if (!problem) problem = check_accounts();
   if (!problem) writer_->note_accounts();
@@ -194,6 +193,7 @@ void Archiver::survey() {
     problem = fmt::format("the archive may have a gap, as {}; take a new backup", error.what());
   }
   gate_.on_survey(std::move(problem));
+  survey_due_ = LeaseClock::now() + survey_interval;  // From its end, however long it took.
 }
 
 // Commands write that file, but it may be damaged or out of date, or another copy's. Returns the

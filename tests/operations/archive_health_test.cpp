@@ -1,4 +1,6 @@
 // While health is ok, a restore reaches every confirmed commit.
+#include <sys/stat.h>
+
 #include "operations/archive_fixture.hpp"
 
 namespace strake::test {
@@ -236,6 +238,54 @@ TEST_F(FaultyArchive, AU3ABackupGetsItPastABadSectorThatAStartHasMet) {
   EXPECT_THAT(restore({}, faults.wrapper()), reaches(last));
   EXPECT_TRUE(read_file(unreadable) == bytes);
   EXPECT_THAT(run_strake({"verify", archive}), succeeds());
+}
+
+TEST_F(FaultyArchive, BC1ASlowBadSectorIsLeftAloneUntilABackupHasFinished) {
+  write(noise(2 << 20));
+  ASSERT_TRUE(caught_up());
+  const fs::path accounts = history_folder() / archive_accounts_name;
+  server.stop();
+  faults.turn_on("bad-sector");
+  faults.turn_on("slow-sector");
+  server.start();
+  ASSERT_TRUE(reports("byte 1048576"));
+  Command unfinished = strake_command({"backup", target, "--url", server.url()});
+  unfinished.insert(unfinished.begin(), {"prlimit", "--fsize=4096"});
+  ASSERT_NE(run(unfinished).code, 0);
+  ASSERT_TRUE(reports("may have a gap"));
+
+  faults.turn_on("sector-unread");
+  for (int surveys = 0; surveys < 2; ++surveys) {  // Each writes that file again.
+    fs::remove(accounts);
+    ASSERT_TRUE(eventually([&] { return fs::exists(accounts); }));
+  }
+  EXPECT_TRUE(faults.is_on("sector-unread"));
+  EXPECT_TRUE(reports("may have a gap"));
+  back_up_again();
+  const CommitNumber last = write("later");
+  ASSERT_TRUE(caught_up());
+  EXPECT_TRUE(healthy());
+  EXPECT_THAT(restore({}, faults.wrapper()), reaches(last));
+}
+
+TEST_F(FaultyArchive, BC3ABadSectorInItsEndStopsNeitherANamedCommitNorABackup) {
+  const CommitNumber good = write("good");
+  const fs::path end = history_folder() / archive_end_name;
+  server.stop();
+  fs::create_hard_link(end, scratch.path() / "kept");  // So that no other file gets its inode.
+  struct stat status{};
+  ASSERT_EQ(stat(end.c_str(), &status), 0);
+  faults.turn_on("bad-start", static_cast<std::int64_t>(status.st_ino));
+  EXPECT_THAT(restore({}, faults.wrapper()), fails(disk_error, end));
+  EXPECT_THAT(restore({"--until", std::to_string(good)}, faults.wrapper()), reaches(good));
+
+  server.start();
+  ASSERT_TRUE(reports(end));
+  back_up_again();
+  const CommitNumber last = write("later");
+  ASSERT_TRUE(caught_up());
+  EXPECT_TRUE(healthy());
+  EXPECT_THAT(restore({}, faults.wrapper()), reaches(last));
 }
 
 TEST_F(Archive, AU1ACopyInTheOrderOfNamesIsWholeWhileOthersCommit) {

@@ -329,6 +329,53 @@ TEST_F(Credentials, AC4ARestoreToAnEarlierCommitNamesWhatItUndoes) {
   EXPECT_THAT(restore_until(until), fails(Exit{}, "cannot know which later changes"));
 }
 
+TEST_F(Credentials, BC2ARestoreNamesWhatItUndoesThoughOnlyTheLogHasIt) {
+  std::ignore = server.add_user("leaver", "read-write");
+  const CommitNumber earlier = write("earlier");
+  write("later");
+  ASSERT_TRUE(caught_up());
+  const fs::path file = history_folder() / archive_accounts_name;
+  const std::string copied_first = read_file(file);
+  ASSERT_THAT(run_strake({"user", "revoke", server.folder(), "leaver"}), succeeds());
+  write("last");
+  server.stop();
+  write_file(file, copied_first);
+  EXPECT_THAT(restore_until(std::to_string(earlier)),
+              fails(Exit{}, "are undone: leaver was revoked\n"));
+}
+
+TEST_F(Credentials, BC2ASecondRestoreNamesWhatWasChangedAfterTheFirst) {
+  std::ignore = server.add_user("leaver", "read-write");
+  const CommitNumber earlier = write("earlier");
+  write("later");
+  ASSERT_TRUE(caught_up());
+  replace_database({"restore", "--archive", archive, backup});
+  ASSERT_TRUE(caught_up());
+  EXPECT_EQ(restore().err, "");
+  ASSERT_THAT(run_strake({"user", "revoke", server.folder(), "leaver"}), succeeds());
+  ASSERT_TRUE(healthy());
+  const std::string history = history_folder().filename();
+  const auto names_it = fails(Exit{}, history + ", are left out: leaver was revoked\n");
+  server.stop();
+  EXPECT_THAT(restore(), names_it);
+  EXPECT_THAT(restore_until(std::to_string(earlier)), names_it);
+}
+
+TEST_F(Credentials, BC2ARestoreSaysNothingOfAnEarlierHistoryOrAnotherDatabase) {
+  replace_database({"restore", "--archive", archive, backup});
+  std::ignore = server.add_user("joiner", "read-write");
+  back_up_again();
+  ASSERT_TRUE(caught_up());
+  server.stop();
+  ServerProcess other;
+  other.set_flags({"--archive", archive});
+  for (const char* name : {"ann", "bob"}) std::ignore = other.add_user(name, "read-write");
+  other.restart();
+  other.stop();
+  ASSERT_EQ(archived_histories(Directory(archive)).size(), 3);
+  EXPECT_EQ(restore().err, "");
+}
+
 // A command that is killed after its change leaves the folder as the call here does.
 TEST_F(Credentials, AV3ACommandThatIsRepeatedArchivesWhatTheFirstDid) {
   std::ignore = server.add_user("leaver", "read-write");

@@ -8,7 +8,10 @@ namespace strake::test {
 // Switches for the programs that run under wrapper():
 //
 //   bad-sector     The byte at 1 MiB of an archive's file cannot be read.
-//   stall          Its forces wait.
+//   slow-sector    That read takes 2 s to fail.
+//   sector-unread  Turns itself off when that read is tried.
+//   bad-start      The first byte of the file with this inode cannot be read.
+//   stall          The forces of an archive's file wait.
 //   failed-force   Its next force fails. Turns itself off.
 //   unwritten      Turns itself off when, after that, the file is written at or before this offset.
 //   vanish         The next lookup of it finds nothing. Turns itself off.

@@ -1,5 +1,6 @@
 // Preloaded into `strake`, it fails the archive's files and shifts the clock. See ../faults.hpp.
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -55,8 +56,16 @@ long read_clock(clockid_t clock, timespec* time) asm("clock_gettime");
 long read_at(int file, void* into, std::size_t size, off_t offset) {
   if (offset <= bad_sector && offset + static_cast<off_t>(size) > bad_sector &&
       is_on("bad-sector") && is_archived(file)) {
-    if (offset == bad_sector) return refuse(EIO);
+    if (offset == bad_sector) {
+      happens_once("sector-unread");
+      if (is_on("slow-sector")) usleep(2'000'000);
+      return refuse(EIO);
+    }
     size = bad_sector - offset;
+  }
+  if (const std::string inode = link_text(switch_of("bad-start")); offset == 0 && !inode.empty()) {
+    struct stat status{};
+    if (fstat(file, &status) == 0 && status.st_ino == std::stoull(inode)) return refuse(EIO);
   }
   return syscall(SYS_pread64, file, into, size, offset);
 }

@@ -1,0 +1,22 @@
+# BC3: two bad sectors that no backup got the archive past (one is open)
+
+**Found by** an independent test of the archive's fixes, by a model.
+
+**How it showed.** The archive stayed stuck after two backups, with a bad sector (a) in the newest file of an archive of 0.1, or (b) in
+one block of the `.end` file. In (b) every restore failed too.
+
+**Cause.** (a) A writer passes an unreadable file on the word of the `.end` file, and 0.1 has none. (b) A block of that file was passed
+if it was wrong, but not if it was unreadable.
+
+**Fix of (b).** Once a backup is announced, the writer replaces the file, with the value of the other block. A restore treats the file
+as lost, so it needs `--until`, and `verify` still names the sector.
+
+**What was rejected.** Letting a restore trust the other block. It may be the older, and rot in the last write would pass for a tear.
+
+**(a) is open,** and no fix was built. In format 1, only the last commit of that file shows that the archive is this copy's. A writer
+that passed it could add an older copy's commits, which a restore would join to the others if the error passed. Moving the file away
+and taking a backup ends the problem.
+
+**Tests.** `FaultyArchive.BC3*`, which failed before, and the known test `BC3_bad_sector_at_the_upgrade`.
+
+**Cost.** None.
