@@ -45,7 +45,7 @@ class Host {
     }
   }
 
-  void commit(Redo redo, Clock::time_point due) {
+  void commit(const Redo& redo, Clock::time_point due) {
     for (;;) {
       const Admission admission = store_.admit({&redo, 1});
       if (admission == Admission::granted) break;
@@ -57,7 +57,7 @@ class Host {
     const std::lock_guard lock(mutex_);
     const TransactionId id{store_.history(), store_.epochs().back().id, commit_ % 2000,
                            commit_ / 2000};
-    store_.append_commit(id, commit_, std::move(redo));
+    store_.append_commit(id, commit_, redo);
     due_.push_back(due);
     appended_.notify_one();
   }
