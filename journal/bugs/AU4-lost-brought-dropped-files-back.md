@@ -13,3 +13,7 @@ which is older.
 **Test.** `Catalogue.AU4*`, which failed before.
 
 **Cost.** The command reads the pages of such a file again.
+
+**A fault of that fix**, found by a model's reading. A page that could not be read just then counted as empty, so its file stayed
+without a name. A damaged page now counts as having objects (`Catalogue.AU4AFileThatCannot*`, which failed before). At worst, a dropped
+file comes back empty.

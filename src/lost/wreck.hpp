@@ -40,12 +40,14 @@ class Wreck {
     }
   }
 
+  // A damaged page counts as having some, since it may be read again.
   [[nodiscard]] bool has_objects_now(FileId file) const {
     client::Work view(update_.client());
     const auto now = view.inventory(/*credentials=*/false);
     for (PageId first = 0; const Extent& extent : now.extents) {
       for (PageId i = 0; extent.file == file && i < extent.pages; ++i) {
-        if (Remnant::known_part(view.read_page(first + i)).count() > 0) return true;
+        const Page page = view.read_page(first + i);
+        if (!page.whole() || page.count() > 0) return true;
         view.release();
       }
       first += extent_pages;

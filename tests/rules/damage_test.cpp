@@ -478,6 +478,15 @@ TEST_F(Catalogue, AU4AFileThatIsDroppedDuringTheSurveyStaysDropped) {
   expect_all_usable(p);
 }
 
+TEST_F(Catalogue, AU4AFileThatCannotBeReadForAWhileIsNotTakenAsDropped) {
+  const FileId its = a.db.view([&](View& view) { return view.file("q").value(); });
+  for (const PageId root : {api::roots::files, api::roots::file_ids}) damage(root + 1);
+  std::ignore = losses(true, 1, [&] { damage(page_of(q)); });
+  damage(page_of(q));  // Flips the bit back.
+  EXPECT_EQ(truth(q), "0");
+  EXPECT_NE(a.db.view([&](View& view) { return name_of(view.files(), its); }), "");
+}
+
 TEST_F(Catalogue, O1WhatLosesItsNameIsGivenOne) {
   for (const PageId root : {api::roots::files, api::roots::indexes}) damage(root + 1);
   const std::vector<std::string> foreseen = losses(false);
