@@ -58,7 +58,7 @@ struct Transaction : Locker {
   Load counted;  // In its session's totals.
   HashSet<Granule> escalated;
   bool wrote = false;               // An X lock alone does not say so.
-  std::size_t late_tree_reads = 0;  // Since it has had enough locks to take whole files.
+  std::size_t late_tree_pages = 0;  // Since it has had enough locks to take whole files.
   bool runnable = false;
   bool search_for_deadlock = false;
   Time waiting_since;

@@ -76,10 +76,11 @@ void Transactions::lock_reads(Transaction& transaction, std::span<protocol::Page
         !locks_.being_certified(read.page, ObjectSet::all())) {
       lock = Lock::of(Mode::s);
     }
+    const bool first = transaction.lock_on(page) == nullptr;
     for (const Granule parent : above(page))
       locks_.impose(transaction, parent, lock.intention(), now);
     locks_.impose(transaction, page, lock, now);
-    escalate(transaction, page);
+    escalate(transaction, page, first);
   }
   if (transaction.waiting() && !reads.empty()) {  // C14: others may now wait for a waiter.
     transaction.search_for_deadlock = true;
@@ -153,6 +154,7 @@ bool Transactions::acquire(Transaction& transaction, Time now) {
     const Transaction::Wanted& wanted = step.wanted[step.granted];
     const bool covered =
         !transaction.waiting() && covered_from_above(transaction, wanted.granule, wanted.lock);
+    const bool first = transaction.lock_on(wanted.granule) == nullptr;
     if (!covered && !acquire_one(transaction, wanted, now)) {
       recount(transaction);
       review(transaction, now);
@@ -160,7 +162,7 @@ bool Transactions::acquire(Transaction& transaction, Time now) {
     }
     transaction.pending.runs -= wanted.lock.runs();
     transaction.pending.weight -= wanted.lock.weight();
-    if (!covered && wanted.lock.write.empty()) escalate(transaction, wanted.granule);
+    if (!covered && wanted.lock.write.empty()) escalate(transaction, wanted.granule, first);
   }
   transaction.pending.weight -= weight_of(step);
   recount(transaction);
@@ -217,7 +219,7 @@ bool Transactions::covered_from_above(const Transaction& transaction, Granule gr
          });
 }
 
-void Transactions::escalate(Transaction& transaction, Granule page) {
+void Transactions::escalate(Transaction& transaction, Granule page, bool first_lock) {
   if (transaction.lock_count() < settings_.locks_before_files || page.level != Level::page ||
       transaction.phase != Phase::running) {
     return;
@@ -227,10 +229,14 @@ void Transactions::escalate(Transaction& transaction, Granule page) {
       transaction.lock_count() < settings_.locks_before_database ? parents.back() : parents.front();
   // Every large object is in this file, and is locked by its own id.
   if (wider == Granule::of(chunk_file)) return;
-  // Every name and index is in this file, so a few lookups must not lock it.
-  if (wider == Granule::of(tree_file) &&
-      ++transaction.late_tree_reads < settings_.locks_before_files) {
-    return;
+  // Every name and index is in this file, so lookups in a few pages must not lock it, unless they
+  // would soon be refused for their ranges.
+  if (wider == Granule::of(tree_file)) {
+    if (first_lock) ++transaction.late_tree_pages;
+    if (transaction.late_tree_pages < settings_.locks_before_files &&
+        transaction.runs() < settings_.locked_ranges / 4) {
+      return;
+    }
   }
   ++steps_taken;
   if (!transaction.escalated.insert(wider).second) return;

@@ -96,7 +96,7 @@ class Transactions {
   void recount(Transaction& transaction);
   // Frees a turn's worth of what an ended transaction held, and says whether that was all.
   bool clear_away(Transaction& transaction);
-  void escalate(Transaction& transaction, Granule page);
+  void escalate(Transaction& transaction, Granule page, bool first_lock);
   void lose(Transaction& transaction, const Failure& failure, std::optional<CommitNumber> snapshot);
 
   // These are in transactions_waits.cpp.

@@ -122,6 +122,17 @@ TEST_F(LargeUpdate, E32NorDoesALookupAfterManyReadsLockEveryIndex) {
   });
 }
 
+TEST_F(LargeUpdate, BB4NorDoManyRequestsForOneLeaf) {
+  const std::vector<ObjectId> ids = make(8 * most_locks, 2000);
+  Actor uncached(world, "uncached", 0);
+  Transaction txn = uncached.db.begin();
+  for (const ObjectId id : ids) txn.read(id);
+  for (std::size_t i = 0; i < 2 * most_locks; ++i) std::ignore = txn.lookup(std::to_string(i));
+  b.db.update([&](Transaction& other) { other.create_index("unrelated"); });
+  set(txn, q, "A");
+  EXPECT_NO_THROW(txn.commit());
+}
+
 TEST_F(LargeUpdate, F2NorDoesPublishingAnUploadLockEveryLargeObject) {
   const std::vector<ObjectId> ids = make(8 * most_locks, 2000);
   update_once([&](Transaction& txn) {
