@@ -8,5 +8,5 @@
 
 **Test.** `ManyUploads.AE3*` counts steps. A first version counted page hits, and passed without the fix.
 
-**Cost.** On such a connection, an orphan may last for some more uploads. A sweep still tries each record that other
-connections have open.
+**Cost.** On such a connection, an orphan may last for some more uploads. BB5 bounds what the records of other
+connections cost.

@@ -18,6 +18,8 @@ constexpr std::size_t batch = 32 * Chunks::chunk_size;
 constexpr const char* label = "upload";
 // What erasing a record's key writes, even from a bucket that it shares.
 constexpr std::size_t bytes_to_unlist = 40;
+// A sweep ends after trying so many records that it could not discard.
+constexpr std::size_t vain_tries = 8;
 
 std::string key_for(ObjectId record) { return key_of(static_cast<std::uint64_t>(record)); }
 
@@ -29,9 +31,9 @@ void unlist(Attempt::Open& open, ObjectId record) {
   throw NotFound("this upload has been published or discarded: start another", {});
 }
 
-// It does not wait for a server that has already kept the caller waiting.
-void discard(const ClientPointer& client, ObjectId record, std::uint64_t history) noexcept {
-  if (!client->in_touch()) return;
+// Says whether it did. It does not wait for a server that has already kept the caller waiting.
+bool discard(const ClientPointer& client, ObjectId record, std::uint64_t history) noexcept {
+  if (!client->in_touch()) return false;
   try {
     const auto body = [&](const auto& attempt) {
       Attempt::Open& open = attempt->open();
@@ -43,8 +45,9 @@ void discard(const ClientPointer& client, ObjectId record, std::uint64_t history
       unlist(open, record);
     };
     run_update(client, body, {.label = label});
+    return true;
   } catch (const std::exception&) {
-    return;  // It is gone, or still in use, or is left for the next sweep.
+    return false;  // It is gone, or still in use, or is left for the next sweep.
   }
 }
 
@@ -61,8 +64,13 @@ void sweep(const ClientPointer& client) {
     }
   });
   steps_taken += records.size();
-  for (const ObjectId record : records) {
-    if (!client->uploads().contains(record)) discard(client, record, history);
+  if (records.size() > vain_tries) {  // So that those in use cannot hide an orphan for good.
+    std::ranges::rotate(
+        records, records.begin() + static_cast<std::ptrdiff_t>(client->random() % records.size()));
+  }
+  for (std::size_t in_vain = 0; const ObjectId record : records) {
+    if (client->uploads().contains(record) || discard(client, record, history)) continue;
+    if (++in_vain == vain_tries) return;
   }
 }
 

@@ -128,6 +128,11 @@ Counters Client::counters() {
   return counters_;
 }
 
+std::uint64_t Client::random() {
+  const Lock lock(mutex_);
+  return link_->random();
+}
+
 void Client::back_off(unsigned retries) {
   Lock lock(mutex_);
   back_off(lock, retries);

@@ -66,6 +66,7 @@ class Client final : private Link::Listener {
   [[nodiscard]] Time now() { return link_->now(); }
   // Whether it is time to stop waiting or rerunning.
   [[nodiscard]] bool over(Time deadline) { return now() >= deadline || link_->interrupted(); }
+  [[nodiscard]] std::uint64_t random();
   // Waits a random time that grows with `retries`.
   void back_off(unsigned retries);
   // Whether a wait has been given up, and nothing has come from the server since.

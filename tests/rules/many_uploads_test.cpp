@@ -15,6 +15,14 @@ class ManyUploads : public Stage {
     return upload;
   }
 
+  // Gives a transaction of `a` all the ends that it carries, and then uploads that need records.
+  void give_records(Transaction& txn, int records) {
+    for (std::size_t ends = 0; ends < limits::upload_tails; ends += batch) {
+      txn.create(file, uploaded(a, batch));
+    }
+    for (int i = 0; i < records; ++i) txn.create(file, uploaded(a, 3000));
+  }
+
   struct Listed {
     std::size_t records = 0;
     std::size_t widest_leaf = 0;
@@ -62,6 +70,44 @@ TEST_F(ManyUploads, AE3TheLastToBePublishedCostNoMoreThanTheFirst) {
   EXPECT_NO_THROW(txn.commit());
 }
 
+TEST_F(ManyUploads, BB5ThoseOfOthersCostAnUploadFewRoundTrips) {
+  b.station.route.least_delay = b.station.route.most_delay = 5ms;
+  const auto time_for_one = [&] { return timed([&] { std::ignore = uploaded(b, batch + 1); }); };
+  std::ignore = time_for_one();
+  const Duration alone = time_for_one();
+  Transaction txn = a.db.begin();
+  give_records(txn, 300);
+  EXPECT_LT(time_for_one(), alone + (30 * 10ms));
+  txn.commit();
+}
+
+TEST_F(ManyUploads, BB5NewConnectionsFindOrphansAmongThoseInUse) {
+  Transaction txn = a.db.begin();
+  give_records(txn, 20);
+  const Upload orphan = uploaded(b, batch + 1);
+  for (int i = 0; i < 20; ++i) txn.create(file, uploaded(a, 3000));
+  ASSERT_EQ(listed().records, 41U);
+  b.isolate();
+  pass(5min);
+  for (int i = 0; i < 50 && listed().records > 40; ++i) {
+    Actor passing(world, "passing");
+    std::ignore = uploaded(passing, batch + 1);
+  }
+  EXPECT_EQ(listed().records, 40U);
+  b.rejoin();
+  EXPECT_NO_THROW(txn.commit());
+}
+
+TEST_F(ManyUploads, BB5OneSweepTakesAnyNumberOfOrphans) {
+  std::vector<Upload> orphans;
+  std::generate_n(std::back_inserter(orphans), 12, [&] { return uploaded(b, batch + 1); });
+  b.isolate();
+  pass(5min);
+  std::ignore = uploaded(a, batch + 1);
+  EXPECT_EQ(listed().records, 0U);
+  b.rejoin();
+}
+
 TEST_F(ManyUploads, E42MoreThanACommitCarriesLeaveRoomForAllItsWrites) {
   const std::string half((limits::transaction_redo - limits::mib) / 2, 'w');
   Transaction txn = a.db.begin();
@@ -105,10 +151,7 @@ TEST_F(ManyUploads, R3NorDoesOneThatIsGivenAgainCountAsAWrite) {
 
 TEST_F(ManyUploads, R3TheirListIsSplitWhileOneTransactionPublishesThem) {
   Transaction txn = a.db.begin();
-  for (std::size_t ends = 0; ends < limits::upload_tails; ends += batch) {
-    txn.create(file, uploaded(a, batch));
-  }
-  for (int i = 0; i < 2000; ++i) txn.create(file, uploaded(a, 3000));
+  give_records(txn, 2000);
   const Listed before = listed();
   EXPECT_EQ(before.records, 2000U);
   EXPECT_LT(before.widest_leaf, 2 * limits::page);
