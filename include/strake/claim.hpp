@@ -15,7 +15,7 @@ class Client;
 // Threads    One at a time.
 // Failures   It is lost with its session. While a lost Claim lives, a commit on its connection that
 //            would overwrite another's change to one of its objects throws ClaimLost. Claiming that
-//            object again ends this, and so does release(). Only held() throws.
+//            object again ends this, and so does release(). Nothing here throws.
 class Claim {
  public:
   Claim() = default;  // Holds nothing.
@@ -24,9 +24,9 @@ class Claim {
   ~Claim();
 
   // False for good once it has been released, moved from or lost. It asks the server unless that
-  // has vouched for the session within half a second. If that answers nothing for the
-  // timeout, the claim is lost. If the link stays so busy that every answer takes over 5 s, it
-  // throws Unavailable, and the claim stays.
+  // has vouched for the session within half a second. If that answers nothing for the timeout, or
+  // every answer takes over 5 s, the claim is lost. The timeout does not run while a slow link
+  // carries what is ahead of the question, so this can wait for longer.
   [[nodiscard]] bool held() const;
   void release() noexcept;
 

@@ -15,5 +15,4 @@ Its claim was free after 13 s, where 10 are promised.
 20 ms sooner.
 
 **What it cannot see.** Bytes that a relay, or the host of a paused virtual machine, holds back count from when they are
-delivered, as on any slow link. The kernel's clock for this also stops while the machine is suspended. A session with claims
-[no longer depends on either](AK3-claim-outlasts-a-queue.md).
+delivered, as on any slow link. The kernel's clock for this also stops while the machine is suspended.

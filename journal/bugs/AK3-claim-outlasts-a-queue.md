@@ -1,33 +1,36 @@
-# AK3, second part: a client that was cut off ahead of a queue kept its claim past 10 s
+# AK3, second part: a client that is cut off ahead of a queue keeps its claim past 10 s
 
-**Found by** the check of AK3's first fix, by a model.
+**Found by** the check of AK3's first fix, by a model. **Open:** a fix was tried, and undone.
 
-**How it showed.** A relay held 4 s of bytes for a client, and the path into it was cut. The claim lasted 12 s. Behind a
-slow relay that had taken in a large reply, it would last for minutes.
+**How it shows.** A relay held 4 s of bytes for a client, and the path into it was cut. The claim lasted 12 s. Behind a
+slow relay that has taken in a large reply, it can last for minutes. Others wait that long. Nothing is lost or wrong.
 
-**Cause.** The lease ran from when the client last received a byte, however old. E26 had chosen that, since the server
-filled the network's buffers, and a healthy client on a slow link also received only old bytes.
+**Cause.** The lease runs from when the client last received a byte, however old. E26 chose that, since the server
+fills the network's buffers, and a healthy client on a slow link also receives only old bytes.
 
-**Fix.** `net::Downlink` does for replies what `Uplink` does for requests. From a session's first claim, the server sends
-only a window ahead of what the client reports having read, and knows when it wrote each byte. The lease ends at most
-9 s after the last reported byte was written. That needs no clock of the client's, so it also covers what AA6 left: a
-pause of a relay, of the server or of the client's machine. The first claim waits until earlier bytes have drained.
+**The attempt** (`6bf5f8b`). From a session's first claim, the server sent only a window ahead of what the client reported having
+read: what it had read in 1.5 s, from 8 KiB to 1 MiB. The lease ended at most 9 s after the last reported byte was written. That
+needed a new field in `Heartbeat` and in `Receipt`, and so a version 5 of the protocol.
 
-**Tests.** `Machine.leases.ak3_*`, of which the first was the known test, fail without the fix. `CutAheadOfAQueue.*` and
-`*Heartbeats.AK3*` check both sides of the rule in simulated time.
+**What it gained.** The claim ended within 10 s of such a cut, with no help from the client's clock. And sessions with claims no
+longer filled a router's queue, which spared them [AT3](AT3-deep-queue-ends-a-session.md).
 
-**Cost.** Only sessions that have claimed or uploaded pay. Their first claim takes another round trip. After a quiet 1.5 s, a large
-read takes several while the window opens: 4 MB over a round trip of 50 ms took about 1 s where it had taken 0.5, on a busy machine.
-Where a round trip takes over 1.5 s, the window stays near 8 KiB.
-`Heartbeat` and `Receipt` each gain a field, within the unreleased version 4.
+**What it broke.** Healthy editors on a shared line [lost their claims](BA1-pacing-ended-healthy-claims.md), in 13 of 20 runs. One claim
+[slowed every later read](BA2-pacing-slowed-reads.md) by up to 7 times.
 
-**What cannot be had.** Take a link that keeps bytes in order, with `W` on their way to the client when its rate falls to `r`.
+**Why it was undone.** Those need no fault, only plain use. This bug needs a cut ahead of a deep queue, and costs only a wait.
+The protocol is at version 4 again.
+
+**Not tried.** Much of the window waited in the server's own socket, yet counted as sent. `TCP_NOTSENT_LOWAT` would keep
+bytes out of the socket until they can leave, so that they are dated truly, and the window could be larger. A relay on the
+server's side would still hold a window.
+
+**What no fix can have.** Take a link that keeps bytes in order, with `W` on their way to the client when its rate falls to `r`.
 In one run the client is healthy. In another the path into that queue is cut at that moment. For `W / r` seconds both
-clients receive the same bytes at the same times, and so send the same. The second must lose its claims within 10 s, so
-if `W / r` is longer, the first does too. As for uploads (K5), the 10 s come first, and only `W` can be chosen. It is 8 KiB
-after a quiet 1.5 s, and at most 128 KiB on a LAN. Before this fix such a client kept its session. Now it loses its claims,
-and its read is rerun. The same holds if others' traffic delays its packets by 8 s, or TCP takes that long to repair a loss.
+clients receive the same bytes at the same times, and so send the same. If the second loses its claims within 10 s and
+`W / r` is longer, the first does too. Only `W` can be chosen, and a small one slows reads.
 
-**Ideas that were dropped.** Backdating the lease by the queue's delay needs no window, but serves only queues of a few
-seconds, and takes the same seconds from every healthy client on a slow link. Pacing every session would slow scans and
-backups and put them at that risk, though without claims they keep nobody waiting.
+**An idea that was dropped.** Backdating the lease by the queue's delay needs no window, but serves only queues of a few
+seconds, and takes the same seconds from every healthy client on a slow link.
+
+**Test.** `Known.AK3_claim_outlasts_a_queue`.

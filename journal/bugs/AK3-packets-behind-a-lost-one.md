@@ -21,4 +21,4 @@ a client that was killed, stopped, or cut off in either direction in mid-read lo
 that direction's queue short, and the script's saves held. A client that is cut off *ahead* of a queue hears what is
 in it, so with a queue of 4 s its claim lasts up to 12 s from the cut. It did so before too: 11.3 s was seen.
 
-[A second fix](AK3-claim-outlasts-a-queue.md) covers that last case.
+**Still open.** `Known.AK3_claim_outlasts_a_queue` shows that last case. [A fix was tried and undone](AK3-claim-outlasts-a-queue.md).

@@ -9,14 +9,18 @@ after 90 s, with a timeout of 10 s and one healthy session.
 every answer is that old.
 
 **Fix.** The first question waits its turn, as any request does. Past the timeout, a later one is awaited only for the
-5 s in which its answer could count. Then `held()` throws `Unavailable`, and the claim stays. True would be AK2 again,
-and false would give a healthy claim away, as in F5 and R5.
+5 s in which its answer could count. Then `held()` gives the claim up and says false, as when the server answers nothing. True
+would be AK2 again.
 
-**What failed.** That alone made `held()` throw during the connection's own long save, which R5's test caught. There the
+**What failed.** At first it threw `Unavailable` and kept the claim. But the release promised that no call of `Claim` throws, so
+programs that rely on that would crash.
+
+The bound alone also struck during the connection's own long save, which R5's test caught. There the
 question waits in the client, and its answer is recent. An answer's age now counts from when its question was last seen there.
 
 **Tests.** `LostClaim.AP3*` fails without the fix, and takes the place of the known test. `Heartbeats.AP3*` and
 `OnAVerySlowLink.R5*` cover the second part.
 
-**Cost.** `held()` can throw. As for every call, the timeout does not run while the link carries what is ahead of the first
-question, so the error can come later than that: after 31 s in the first case, whose queue held 25 s.
+**Cost.** Asking on so busy a link loses a healthy claim. `ClaimLost` still guards the save. As for every call, the timeout does not run
+while the link carries what is ahead of the first question, so the answer can come later than that. A tester saw 60 to 90 s
+after a cut, while a router's queue drained.

@@ -130,7 +130,7 @@ class Claim(_Closable):
     """Keeps other connections from writing some objects until it is released."""
 
     def held(self) -> bool:
-        """Raises Unavailable if the link is too busy to tell. The claim then stays."""
+        """May wait for the server. If no timely answer comes, the claim is lost: False."""
     def release(self) -> None: ...
 
 class Upload(_Closable):

@@ -53,8 +53,8 @@ class Client final : private Link::Listener {
              const std::function<ClaimedObjects::Reading()>& read);
   // Whether the claim's session is the present one, for all that the client has heard.
   [[nodiscard]] bool was_granted(protocol::Key claim);
-  // Whether the server honours the claim, which it asks if it is unsure. With no answer, the claim
-  // is lost. Throws Unavailable, and keeps it, if answers are too slow to prove anything.
+  // Whether the server honours the claim, which it asks if it is unsure. With no answer, or none
+  // recent enough to prove anything, the claim is lost.
   [[nodiscard]] bool holds(protocol::Key claim);
   void release(protocol::Key claim) noexcept;
 
@@ -143,7 +143,7 @@ class Client final : private Link::Listener {
   [[nodiscard]] bool await(Lock& lock, const Call& call, Patience& patience);
   [[nodiscard]] bool await(Lock& lock, const Call& call);
   // A stale answer took most of the session's lease, and so proves nothing.
-  enum class Echo : std::uint8_t { recent, stale, on_its_way, missing };
+  enum class Echo : std::uint8_t { recent, stale, missing };
   // Needs a session. Past `enough`, it does not wait for an answer that would be stale.
   [[nodiscard]] Echo ping(Lock& lock, Time enough = never) noexcept;
   // For requests that are safe to repeat in the next session. The reply is the present session's.

@@ -84,10 +84,6 @@ bool Client::holds(protocol::Key claim) {
     switch (ping(lock, enough)) {
       case Echo::recent: answers = now() < until ? answers + 1 : 2; break;
       case Echo::stale: answers = 0; break;
-      case Echo::on_its_way:
-        throw Unavailable(
-            "the link is too busy to tell whether the claim is still held; it has not been given "
-            "up, so ask again");
       case Echo::missing:
         if (link_->interrupted()) return false;  // The caller raises, and so tells nobody.
         give_up(claim);
@@ -117,10 +113,7 @@ Client::Echo Client::ping(Lock& lock, Time enough) noexcept {
     const std::shared_ptr<Call> call = ask(protocol::Ping{});
     const auto stale = [&] { return std::max(call->sent, call->still_here) + useful; };
     for (Time due = deadline(); !await(lock, *call, due, std::max(enough, stale()));) {
-      if (call->lost || over(due)) return;
-      if (now() < stale()) continue;
-      echo = Echo::on_its_way;
-      return;
+      if (call->lost || over(due) || now() >= stale()) return;
     }
     echo = now() < stale() ? Echo::recent : Echo::stale;
   });

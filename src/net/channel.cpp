@@ -189,25 +189,22 @@ void Channel::queue(protocol::Frame frame) {
   queued_.push_back(std::move(frame));
 }
 
-Channel::Flow Channel::flush(std::size_t allowed) noexcept {
+Channel::Flow Channel::flush() noexcept {
   try {
     if (sealed_.empty() && !queued_.empty()) seal();
   } catch (const std::bad_alloc&) {
     abandon_output();
   }
   if (sealed_.empty() || !can_send_) return Flow::idle;
-  if (allowed == 0) return Flow::spent;
 
-  const ssize_t size = send(descriptor_, sealed_.data() + sent_,
-                            std::min(sealed_.size() - sent_, allowed), MSG_DONTWAIT | MSG_NOSIGNAL);
+  const ssize_t size = send(descriptor_, sealed_.data() + sent_, sealed_.size() - sent_,
+                            MSG_DONTWAIT | MSG_NOSIGNAL);
   if (size < 0 && errno != EAGAIN) {
     abandon_output();
     return Flow::idle;
   }
-  const std::size_t written = std::max<ssize_t>(size, 0);
-  sent_ += written;
-  bytes_written_ += written;
-  if (sent_ < sealed_.size()) return written == allowed ? Flow::spent : Flow::blocked;
+  sent_ += std::max<ssize_t>(size, 0);
+  if (sent_ < sealed_.size()) return Flow::blocked;
   sealed_ = std::vector<char>();
   sent_ = 0;
   return queued_.empty() ? Flow::idle : Flow::more;

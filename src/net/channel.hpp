@@ -1,6 +1,5 @@
 #pragma once
 #include <array>
-#include <limits>
 #include <optional>
 #include <stdexcept>
 #include <vector>
@@ -38,7 +37,6 @@ class Channel {
     idle,     // Everything is sent.
     more,     // Flush again.
     blocked,  // Flush again when it is writable.
-    spent,    // Flush again when more may be sent.
   };
 
   Channel(const TlsContext& tls, Socket socket);
@@ -65,10 +63,8 @@ class Channel {
   void queue(protocol::Frame frame);
   void queue(Buffer message) { queue(protocol::Frame{std::move(message)}); }
   // If the connection has failed, or memory has run out, the frames are dropped and receive()
-  // reports the end. It writes at most `allowed` bytes to the socket.
-  Flow flush(std::size_t allowed = std::numeric_limits<std::size_t>::max()) noexcept;
-  // All that has been written to the socket, which the other end counts as bytes_read().
-  [[nodiscard]] std::uint64_t bytes_written() const { return bytes_written_; }
+  // reports the end.
+  Flow flush() noexcept;
   // Bytes queued and not yet encrypted.
   [[nodiscard]] std::size_t backlog() const { return backlog_; }
   // The memory that a frame takes while it arrives.
@@ -128,7 +124,6 @@ class Channel {
   std::size_t backlog_ = 0;
   std::vector<char> sealed_;
   std::size_t sent_ = 0;  // Of `sealed_`.
-  std::uint64_t bytes_written_ = 0;
   bool can_send_ = true;
 };
 

@@ -32,19 +32,8 @@ void Intake::take(const protocol::Heartbeat& beat, Time now) {
     asked_for_ = taken_ + waiting_cost_;
   }
   // The first comes with the Hello.
-  Time heard = std::exchange(beating_, true) ? beat.heard.value_or(Time{}) : now;
-  if (downlink_) {
-    if (beat.read) downlink_->note_read(*beat.read, now);
-    heard = std::min(heard, downlink_->heard_by());
-  }
+  const Time heard = std::exchange(beating_, true) ? beat.heard.value_or(Time{}) : now;
   if (std::min(heard, now) >= heard_ + least_news) news_ = heard_ = std::min(heard, now);
-}
-
-bool Intake::pace(std::uint64_t written, Time now) {
-  if (!beating_ || downlink_) return false;
-  downlink_ = std::make_unique<Downlink>(written, now);
-  owed_ = true;
-  return true;
 }
 
 void Intake::note_arriving() {
@@ -75,7 +64,7 @@ std::optional<Frame> Intake::receipt(Time now, bool with_message) {
   const bool useful = taken_ - last_receipt_.taken >= bytes_per_receipt ||
                       now - last_receipt_.sent >= receipt_period;
   if (!beating_ || !(std::exchange(owed_, false) || (with_message && useful))) return std::nullopt;
-  last_receipt_ = {taken_, now, std::exchange(arriving_, false), downlink_ != nullptr};
+  last_receipt_ = {taken_, now, std::exchange(arriving_, false)};
   return Frame{encode(last_receipt_), Frame::Kind::heartbeat};
 }
 

@@ -1,9 +1,7 @@
 #pragma once
 #include <list>
-#include <memory>
 #include <vector>
 
-#include "net/downlink.hpp"
 #include "protocol/heartbeat.hpp"
 
 namespace strake::net {
@@ -28,12 +26,7 @@ class Intake {
   [[nodiscard]] bool waiting() const { return !waiting_.empty(); }
   [[nodiscard]] std::size_t memory() const { return waiting_cost_ + pieces_.capacity(); }
 
-  // Gives the connection a Downlink, unless it has one or its client sends no heartbeats. Says
-  // whether it did.
-  bool pace(std::uint64_t written, Time now);
-  [[nodiscard]] Downlink* downlink() const { return downlink_.get(); }
-
-  // When the client last heard from the server, if that is news. The lease runs from then.
+  // When the client last heard from the server, if that is news.
   [[nodiscard]] std::optional<Time> take_heard() { return std::exchange(news_, std::nullopt); }
   // A receipt, if one is due. They are due sooner if they can go `with_message`.
   [[nodiscard]] std::optional<protocol::Frame> receipt(Time now, bool with_message);
@@ -48,7 +41,6 @@ class Intake {
   bool beating_ = false;
   Time heard_;
   std::optional<Time> news_;
-  std::unique_ptr<Downlink> downlink_;
 
   std::uint64_t taken_ = 0;
   std::uint64_t asked_for_ = 0;  // Until this much is taken, the client waits for each receipt.

@@ -285,7 +285,6 @@ std::optional<Buffer> Line::receive(const CallPointer& call) {
   while (true) {
     const std::uint64_t before = channel.bytes_read();
     auto frame = channel.receive_frame(limits::server_frame);
-    call->uplink.note_read(channel.bytes_read());
     if (channel.bytes_read() != before && LeaseClock::now() - call->uplink.heard() > dating_step) {
       call->uplink.hear(arrivals_at(call->descriptor).last);
     }

@@ -23,6 +23,14 @@ constexpr std::size_t least_window = 2 * limits::kib;
 constexpr std::size_t unmeasured_window = 32 * limits::kib;
 constexpr Duration measure_lasts = 1s;
 
+// Whatever is on its way when a link slows down delays the heartbeats, so the window is no larger
+// than a fast link of that length can use.
+std::size_t useful_window(Duration round_trip) {
+  constexpr std::size_t bytes_per_microsecond = 32;
+  return std::clamp<std::size_t>(round_trip / 1us * bytes_per_microsecond, 128 * limits::kib,
+                                 protocol::largest_window);
+}
+
 }  // namespace
 
 std::optional<Frame> Uplink::next(Time now) {
@@ -41,9 +49,7 @@ std::optional<Frame> Uplink::next(Time now) {
     marks_.push_back({answer_due_ = sent_, now});
     return heartbeat(now, true);
   }
-  const bool much_read =
-      paced_ && (!read_reported_ || read_ - *read_reported_ >= protocol::bytes_per_heartbeat);
-  if (now - *last_beat_ >= heartbeat_period || heard_ - reported_ > long_silence || much_read) {
+  if (now - *last_beat_ >= heartbeat_period || heard_ - reported_ > long_silence) {
     return heartbeat(now, now - heard_ > long_silence);
   }
   if (full || messages_.empty()) return std::nullopt;
@@ -55,7 +61,6 @@ Frame Uplink::heartbeat(Time now, bool answer) {
   reported_ = heard_;
   protocol::Heartbeat beat{.answer = answer};
   if (clock_ahead_) beat.heard = heard_ + *clock_ahead_;
-  if (paced_) beat.read = read_reported_ = read_;
   return {encode(beat), Frame::Kind::heartbeat};
 }
 
@@ -80,7 +85,6 @@ void Uplink::take(const protocol::Receipt& receipt, Time now) {
   if (receipt.taken < taken_ || receipt.taken > sent_ || receipt.sent < Time{}) {
     throw Malformed("it sent a receipt that makes no sense");
   }
-  paced_ |= receipt.paced;
   // The receipt that was quickest to come tells most, until the clocks may have drifted.
   const Duration ahead = receipt.sent - now;
   const Duration drift = (now - std::exchange(last_receipt_, now)) / clock_tolerance;
@@ -106,7 +110,7 @@ void Uplink::resize_window(std::size_t taken, Duration delay) {
   least_delay_ = std::min(least_delay_, delay);
   const bool queueing = delay - least_delay_ > queueing_allowed;
   const std::size_t wanted = queueing ? window_ - std::min(window_, taken) / 2 : window_ + taken;
-  window_ = std::clamp(wanted, least_window, protocol::useful_window(least_delay_));
+  window_ = std::clamp(wanted, least_window, useful_window(least_delay_));
 }
 
 }  // namespace strake::net

@@ -21,8 +21,6 @@ class Uplink {
   // Some bytes came from the server at that time.
   void hear(Time when) { heard_ = std::max(heard_, when); }
   [[nodiscard]] Time heard() const { return heard_; }
-  // So many have been read from the socket in all.
-  void note_read(std::uint64_t bytes) { read_ = bytes; }
   // Throws Malformed.
   void take(const protocol::Receipt& receipt, Time now);
 
@@ -65,10 +63,6 @@ class Uplink {
   Time reported_;                        // `heard_`, as of that heartbeat.
   std::optional<Duration> clock_ahead_;  // The server's is at least this far ahead of ours.
   Time last_receipt_;
-
-  bool paced_ = false;  // By the server's Downlink.
-  std::uint64_t read_ = 0;
-  std::optional<std::uint64_t> read_reported_;
 
   std::size_t window_ = first_window;
   std::uint64_t sent_ = 0;  // These three count as Receipt::taken does.

@@ -67,11 +67,7 @@ void Connection::take(Oust /*unused*/) {
 }
 
 bool Connection::may_take_in() const {
-  return !closing_ && !paused_ && waiting_weight_ < most_waiting_weight && !claim_must_wait();
-}
-
-bool Connection::claim_must_wait() const {
-  return first_claim_ && !hung_up_ && !intake_.downlink()->settled();
+  return !closing_ && !paused_ && waiting_weight_ < most_waiting_weight;
 }
 
 bool Connection::may_read() const {
@@ -79,8 +75,7 @@ bool Connection::may_read() const {
 }
 
 void Connection::read_soon() {
-  const bool waiting = intake_.waiting() || first_claim_;
-  if (reading_ || !(may_read() || (may_take_in() && waiting))) return;
+  if (reading_ || !(may_read() || (may_take_in() && intake_.waiting()))) return;
   reading_ = true;
   asio::post(strand_, [self = shared_from_this()] {
     self->reading_ = false;
@@ -99,9 +94,7 @@ void Connection::read() {
     receive(events);
   } catch (const net::Disconnected&) {
     hung_up_ = true;
-    if (intake_.waiting()) {
-      read_soon();  // They may have waited for a claim.
-    } else {
+    if (!intake_.waiting()) {
       events.emplace_back(Closed{id_});
       finish();
     }
@@ -118,8 +111,7 @@ void Connection::read() {
     write();
   }
   if (!events.empty()) services_.core.submit(events);
-  if (finished_ || !weigh()) return;
-  if (queue_receipt(false) || (window_full_ && may_send() > 0)) write();
+  if (!finished_ && weigh() && queue_receipt(false)) write();
 }
 
 void Connection::receive(std::vector<Event>& events) {
@@ -137,9 +129,11 @@ void Connection::receive(std::vector<Event>& events) {
 
 void Connection::take_in(std::vector<Event>& events) {
   while (may_take_in()) {
-    auto received = next_message();
-    if (!received) return;
-    events.emplace_back(std::move(*received));
+    const auto frame = intake_.next();
+    if (!frame) return;
+    const Decoder decoder(*frame, frame->size() / 4 * 3);
+    events.emplace_back(Received{id_, decode<protocol::ClientMessage>(decoder)});
+    quota_used_ += std::max(frame->size(), least_message_cost);
     if (quota_used_ >= quota) {
       quota_used_ = 0;
       paused_ = true;
@@ -148,47 +142,14 @@ void Connection::take_in(std::vector<Event>& events) {
   }
 }
 
-std::optional<Received> Connection::next_message() {
-  if (first_claim_) return std::exchange(first_claim_, std::nullopt);
-  const auto frame = intake_.next();
-  if (!frame) return std::nullopt;
-  quota_used_ += std::max(frame->size(), least_message_cost);
-  const Decoder decoder(*frame, frame->size() / 4 * 3);
-  Received received{id_, decode<protocol::ClientMessage>(decoder)};
-  if (!std::holds_alternative<protocol::TakeClaim>(received.message.request) ||
-      !intake_.pace(guest_.channel->bytes_written(), LeaseClock::now())) {
-    return received;
-  }
-  first_claim_ = std::move(received);
-  first_claim_bytes_ = frame->size();
-  return std::nullopt;
-}
-
-// Once heartbeats are no longer read, nothing would open the window.
-std::size_t Connection::may_send() {
-  net::Downlink* downlink = closing_ || hung_up_ ? nullptr : intake_.downlink();
-  return downlink != nullptr ? downlink->room(LeaseClock::now()) : net::Downlink::unlimited;
-}
-
-net::Channel::Flow Connection::flush() {
-  net::Channel& channel = *guest_.channel;
-  net::Downlink* downlink = intake_.downlink();
-  if (downlink == nullptr) return channel.flush();
-  const Time before = LeaseClock::now();
-  const auto flow = channel.flush(may_send());
-  downlink->note_written(channel.bytes_written(), before);
-  window_full_ = flow == net::Channel::Flow::spent;
-  return flow;
-}
-
 // Sends one slice, and then lets other connections have their turn.
 void Connection::write() {
   if (finished_) return;
   queue_receipt(false);
   build_frames();
   read_soon();
-  const auto flow = writing_ ? net::Channel::Flow::blocked : flush();
-  if (!weigh() || writing_ || window_full_) return;
+  const auto flow = writing_ ? net::Channel::Flow::blocked : guest_.channel->flush();
+  if (!weigh() || writing_) return;
 
   const bool more = building_.empty() ? !waiting_.empty() : building_.front().has_value();
   if (flow == net::Channel::Flow::idle && !more) {
@@ -272,7 +233,7 @@ void Connection::take_built(std::uint64_t number, Buffer frame) {
 
 bool Connection::weigh() {
   std::size_t kept = guest_.channel->arriving() + guest_.channel->backlog() + waiting_weight_;
-  kept += intake_.memory() + (first_claim_ ? first_claim_bytes_ : 0);
+  kept += intake_.memory();
   for (const std::optional<Buffer>& frame : building_) kept += frame ? frame->size() : 0;
   if (memory_.cover(kept)) return true;
   take(Oust{});

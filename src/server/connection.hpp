@@ -25,9 +25,6 @@ namespace strake::server {
 // 3. Frames on their way in or out draw on a pool that all connections share. While that is tight,
 //    it builds one frame at a time. If that runs out, the greediest account's connections end.
 //
-// 4. From its first claim on, what it is sent is paced by a net::Downlink. That claim, and what
-//    follows it, waits until the network holds no more than a window.
-//
 // Heartbeats and their receipts wait for none of that, nor for the disk.
 // Scans take turns to send a slice, and other connections go between any two of them.
 class Connection : public std::enable_shared_from_this<Connection> {
@@ -74,11 +71,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] bool may_take_in() const;
   [[nodiscard]] bool may_read() const;
   void take_in(std::vector<Event>& events);
-  // The next message, unless that is a claim that must wait.
-  [[nodiscard]] std::optional<Received> next_message();
-  [[nodiscard]] bool claim_must_wait() const;
-  [[nodiscard]] std::size_t may_send();
-  [[nodiscard]] net::Channel::Flow flush();
   // Sends what it can, and reads whenever it may.
   void write();
   void write_after_delivery();
@@ -110,15 +102,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool hung_up_ = false;   // Only what waits in `intake_` is left.
   bool paused_ = false;    // For the core to catch up.
   std::size_t quota_used_ = 0;
-  std::optional<Received> first_claim_;  // While it waits.
-  std::size_t first_claim_bytes_ = 0;
 
   std::deque<Waiting> waiting_;
   std::size_t waiting_weight_ = 0;
   std::deque<std::optional<Buffer>> building_;  // In order. Those with a value are built.
   std::uint64_t frames_passed_ = 0;             // From `building_` to the channel.
   bool writing_ = false;                        // A call of write() is on its way.
-  bool window_full_ = false;                    // Another is due once the client has read more.
   bool scanning_ = false;                       // The core's latest frame is a bulk one.
 
   bool closing_ = false;

@@ -1,4 +1,4 @@
-"""A reader keeps its session behind a slow router, however long that router's queue is."""
+"""A reader keeps its session, and so any claims, behind a slow router with a long queue."""
 
 import ctypes
 import shutil
@@ -11,6 +11,7 @@ READER = """
 print()
 os.system(input())
 db = strake.connect(url)
+claims = [db.claim(int(each)) for each in sys.argv[2:]]
 db.begin_view().read(int(sys.argv[1]))
 """
 
@@ -36,8 +37,8 @@ def server_on_a_bridge():
     return server
 
 
-def reader_behind_a_router(server, number, part):
-    reader = server.python(READER, part, launcher=("unshare", "--net"))
+def reader_behind_a_router(server, number, part, claimed):
+    reader = server.python(READER, part, *claimed, launcher=("unshare", "--net"))
     require(reader.stdout.readline() == "\n", "a reader to start")
     link, queue = f"to{number}", BYTES_A_SECOND * QUEUED_SECONDS
     shell(
@@ -50,10 +51,14 @@ def reader_behind_a_router(server, number, part):
     return reader
 
 
-def test_readers_without_claims():
+def test_readers_with_and_without_claims():
     server = server_on_a_bridge()
     [part] = make_objects(server.connect(), 1, bytes(60 * BYTES_A_SECOND))
-    readers = [reader_behind_a_router(server, number, part) for number in range(READERS)]
+    own = make_objects(server.connect(), READERS, file="claimed")
+    readers = [
+        reader_behind_a_router(server, number, part, [own[number]] if number % 2 else [])
+        for number in range(READERS)
+    ]
     for reader in readers:
         code, output = ending(reader, 100)
         assert code == 0, output[-200:]

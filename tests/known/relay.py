@@ -34,6 +34,9 @@ class Relay:
             with contextlib.suppress(OSError):
                 end.shutdown(socket.SHUT_RDWR)
 
+    def is_holding(self):
+        return self._gone_down > self.hold_after
+
     def _accept(self):
         while True:
             near = self._listener.accept()[0]
@@ -59,7 +62,7 @@ class Relay:
                 time.sleep(max(sending, due - time.monotonic()))
                 if way == "down":
                     self._gone_down += len(data)
-                    while self._gone_down > self.hold_after:
+                    while self.is_holding():
                         time.sleep(0.02)
                 if way not in self.cut:
                     sink.sendall(data)

@@ -1,6 +1,6 @@
 """A client that is alive and hears keeps its session, and any other loses it within 10 s."""
 
-import contextlib
+import math
 import os
 import time
 
@@ -13,8 +13,6 @@ from harness import (
     background,
     make_objects,
     read,
-    repeat,
-    skip_without,
     within,
     write,
 )
@@ -56,6 +54,24 @@ def slowed(way, rate):
 def test_e26_read_at_200_kbit():
     server, drawing, db = slowed("down", 25_000)
     assert read(db, drawing) == read(server.connect(), drawing)
+    assert db.counters().sessions == 1
+
+
+def test_ba1_claim_outlives_a_fall_to_64_kbit_in_mid_reply():
+    server, drawing = Server(), os.urandom(8_000_000)
+    [part] = make_objects(server.connect(), 1, drawing)
+    relay = Relay(server)
+    db = strake.connect(relay.url, timeout=HANG_TIME)
+    claim, found = db.claim(part), []
+    relay.hold_after = len(drawing) // 2
+    reader = background(lambda: found.append(read(db, part)))
+    assert within(HANG_TIME, relay.is_holding)
+    relay.rate["down"], relay.hold_after = 8000, math.inf
+    time.sleep(13)
+    relay.rate["down"] = math.inf
+    reader.join()
+    assert found == [drawing]
+    assert claim.held()
     assert db.counters().sessions == 1
 
 
@@ -115,57 +131,6 @@ def test_e27_one_way_cut_that_spreads():
     relay.cut.add("up")
     watch.wait_for(10)
     assert other.claim(parts).held()
-    assert not claim.held()
-
-
-class Queueing(Relay):
-    """Holds what comes from the server for `queue` seconds, and drops it once `severed`."""
-
-    queue, severed = 0, False
-
-    def _take(self, source, on_the_way):
-        if source.getpeername() != self._target:
-            super()._take(source, on_the_way)
-            return
-        with contextlib.suppress(OSError):
-            while data := source.recv(1 << 13):
-                if not self.severed:
-                    on_the_way.put((time.monotonic() + self.queue, data))
-
-    def expect_claim_to_end_with_a_cut(self, server, other, part):
-        Stopwatch().wait_for(5)
-        skip_without(server.status()["claims"], "a machine that does not stall for seconds")
-        self.severed = True
-        Stopwatch().wait_for(10)
-        other.status_json()  # A server that has stalled takes requests before its timers.
-        assert other.claim(part).held()
-
-
-def test_ak3_cut_ahead_of_a_queue():
-    server = Server()
-    other = server.connect()
-    part, news = make_objects(other, 2)
-    relay = Queueing(server)
-    db = strake.connect(relay.url)
-    claim, watch = db.claim(part), db.watch(news)
-    repeat(write, other, news, b"news", pause=0.1)
-    repeat(watch.next, 1)
-    relay.queue = 4
-    relay.expect_claim_to_end_with_a_cut(server, other, part)
-    assert not claim.held()
-
-
-def test_ak3_cut_ahead_of_a_relay_that_would_take_minutes_of_a_reply():
-    server = Server()
-    other = server.connect()
-    [part] = make_objects(other, 1, os.urandom(4_000_000))
-    relay = Queueing(server)
-    db = strake.connect(relay.url)
-    claim = db.claim(part)
-    time.sleep(2)
-    relay.rate["down"] = 25_000
-    repeat(read, db, part, pause=0.1)
-    relay.expect_claim_to_end_with_a_cut(server, other, part)
     assert not claim.held()
 
 

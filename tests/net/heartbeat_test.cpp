@@ -22,7 +22,7 @@ class Heartbeats : public testing::Test {
   struct Pipe {
     void add(Frame frame, Time now) {
       free = std::max(free, now) + Duration(1s) * frame.bytes.size() / bytes_per_second;
-      if (!cut) frames.emplace_back(free + delay, std::move(frame));
+      if (!cut) frames.emplace_back(free + 10ms, std::move(frame));
     }
     std::optional<Frame> take(Time now) {
       if (frames.empty() || frames.front().first > now) return std::nullopt;
@@ -32,8 +32,7 @@ class Heartbeats : public testing::Test {
     }
 
     std::size_t bytes_per_second = 100'000'000;
-    Duration delay = 10ms;
-    bool cut = false;  // What is already on its way still arrives.
+    bool cut = false;
     Time free;
     std::deque<std::pair<Time, Frame>> frames;
   };
@@ -49,21 +48,10 @@ class Heartbeats : public testing::Test {
   }
   void send(std::size_t size) { uplink.add(Buffer::copy(bytes_of(std::string(size, 'x')))); }
 
-  [[nodiscard]] std::size_t room() const {
-    return intake.downlink() != nullptr ? intake.downlink()->room(now) : Downlink::unlimited;
-  }
-  void write(const Frame& frame) {
-    written += frame.bytes.size();
-    if (Downlink* downlink = intake.downlink()) downlink->note_written(written, now);
-    down.add(frame, now);
-  }
-
   void run(Duration span) {
     for (const Time end = now + span; now < end; now += 5ms) {
       while (const auto frame = down.take(now)) {
         uplink.hear(client_clock());
-        uplink.note_read(read += frame->bytes.size());
-        if (frame->kind != Frame::Kind::heartbeat) continue;
         uplink.take(decode<protocol::Receipt>(frame->bytes.bytes()), client_clock());
       }
       while (auto frame = alive ? uplink.next(client_clock()) : std::nullopt) up.add(*frame, now);
@@ -71,11 +59,7 @@ class Heartbeats : public testing::Test {
       while (const auto message = ready ? intake.next() : std::nullopt) {
         received.push_back(message->size());
       }
-      if (const auto receipt = intake.receipt(now, false)) write(*receipt);
-      while (const std::size_t size = std::min({unsent, room(), packet.size()})) {
-        write({packet.part(0, size)});
-        unsent -= size;
-      }
+      if (const auto receipt = intake.receipt(now, false)) down.add(*receipt, now);
       renewed = intake.take_heard().value_or(renewed);
       longest_silence = std::max(longest_silence, now - renewed);
     }
@@ -92,19 +76,6 @@ class Heartbeats : public testing::Test {
   std::vector<std::size_t> received;
   Time renewed = now;
   Duration longest_silence{};
-  const Buffer packet = Buffer::copy(bytes_of(std::string(1400, 'x')));
-  std::size_t unsent = 0;  // Of the server's replies.
-  std::uint64_t written = 0;
-  std::uint64_t read = 0;
-};
-
-// Of a client that has asked for a claim.
-class PacedHeartbeats : public Heartbeats {
- protected:
-  PacedHeartbeats() {
-    intake.pace(written, now);
-    run(100ms);
-  }
 };
 
 TEST_F(Heartbeats, KeepTheLeaseAt32KilobitsASecond) {
@@ -215,61 +186,6 @@ TEST_F(Heartbeats, N3NorWithAClockThatHasLongBeenFast) {
   const Time cut = now;
   run(20s);
   EXPECT_LE(renewed, cut + 50ms);
-}
-
-class CutAheadOfAQueue : public PacedHeartbeats,
-                         public testing::WithParamInterface<std::tuple<std::size_t, int>> {};
-
-TEST_P(CutAheadOfAQueue, AK3RenewsNothingThatWasOnItsWay) {
-  down.bytes_per_second = std::get<0>(GetParam());
-  down.delay = 1s * std::get<1>(GetParam());
-  unsent = 20'000'000;
-  run(30s);
-  EXPECT_LT(longest_silence, lease);
-  ASSERT_FALSE(down.frames.empty());
-  down.cut = true;
-  const Time cut = now;
-  run(60s);
-  EXPECT_LE(renewed, cut + 1s);
-}
-
-INSTANTIATE_TEST_SUITE_P(BytesASecondAndDelay, CutAheadOfAQueue,
-                         testing::Combine(testing::Values(4000, 25'000, 250'000),
-                                          testing::Values(0, 2, 4)));
-
-TEST_F(PacedHeartbeats, AK3KeepTheLeaseWhenALinkSlowsDownInMidReply) {
-  unsent = 100'000'000;
-  run(2s);
-  EXPECT_GT(read, 10'000'000);
-  down.bytes_per_second = 125'000;
-  run(60s);
-  unsent = 0;
-  run(4s);
-  EXPECT_LT(std::exchange(longest_silence, {}), lease);
-  down.bytes_per_second = 4000;
-  unsent = 400'000;
-  run(105s);
-  EXPECT_EQ(unsent, 0);
-  EXPECT_LT(longest_silence, lease - 4s);
-}
-
-TEST_F(Heartbeats, AK3AFirstClaimWaitsForWhatWasSentWithoutAWindow) {
-  down.bytes_per_second = 10'000;
-  unsent = 300'000;
-  run(1s);
-  intake.pace(written, now);
-  run(100ms);
-  unsent = 300'000;
-  run(50s);
-  EXPECT_FALSE(intake.downlink()->settled());
-  run(15s);
-  EXPECT_TRUE(intake.downlink()->settled());
-  EXPECT_LT(longest_silence, lease - 4s);
-}
-
-TEST_F(PacedHeartbeats, CannotReportWhatWasNeverSent) {
-  const protocol::Heartbeat beat{.read = written + 1};
-  EXPECT_THROW(intake.add({encode(beat), Frame::Kind::heartbeat}, now), Malformed);
 }
 
 TEST_F(Heartbeats, CannotRenewIntoTheFuture) {

@@ -305,7 +305,7 @@ TEST_F(LostClaim, AK2IsNotHeldOnTheWordOfAnOldAnswer) {
   EXPECT_TRUE(others.held());
 }
 
-TEST_F(LostClaim, AP3SaysThatItCannotTellWhileEveryAnswerIsOld) {
+TEST_F(LostClaim, AP3IsGivenUpIfEveryAnswerIsOldUntilTheTimeout) {
   constexpr Duration timeout = 10s;
   Workstation& station = world.add_workstation("busy");
   Database busy = world.connect(station, {.cache_bytes = limits::mib, .timeout = timeout});
@@ -319,9 +319,11 @@ TEST_F(LostClaim, AP3SaysThatItCannotTellWhileEveryAnswerIsOld) {
   auto held = a.start([&] { return claim.held(); });
   EXPECT_TRUE(held.done_within(timeout + 5s));
   take_each_way(1ms);
-  EXPECT_THROW(held.get(), Unavailable);
-  EXPECT_TRUE(claim.held());
-  EXPECT_THROW(b.write({p}, "B"), Claimed);
+  EXPECT_FALSE(held.get());
+  EXPECT_FALSE(claim.held());
+  b.write({p}, "B");
+  EXPECT_THROW(busy.update([&](Transaction& txn) { set(txn, p, "A"); }), ClaimLost);
+  EXPECT_EQ(truth(p), "B");
 }
 
 TEST_F(LostClaim, E43DoesNotStopItsOwnHolder) {
