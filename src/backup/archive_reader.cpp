@@ -160,7 +160,7 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
       needs_end |= records.end().offset > 0 && records.format() != first_record_format;
       if (!read_file(*reader, reached, visit)) return;
     } catch (const Damage& damage) {
-      if (is_torn_write(files[i], damage.frame().offset)) continue;
+      if (is_torn(files.subspan(i), reader, damage)) continue;
       if (!one_stands_alone(later, reached.number)) throw;
     }
   }
@@ -199,6 +199,18 @@ bool ArchiveReader::is_torn_write(CommitNumber file, std::uint64_t offset) const
   if (end_) return end_->is_torn_write(file, offset);
   return file == files_.back() &&
          ends_unwritten(PrivateFile(folder_, archive_file_name(file), O_RDONLY), offset);
+}
+
+// The damage is in the first of the files. A writer that passed it unread could not cut off what
+// was torn, but began the next after the last commit that had been forced.
+bool ArchiveReader::is_torn(std::span<const CommitNumber> files,
+                            const std::optional<ArchiveFileReader>& reader,
+                            const Damage& damage) const {
+  if (is_torn_write(files.front(), damage.frame().offset)) return true;
+  if (!reader || files.size() < 2) return false;
+  const auto next = header(files[1]);
+  return next && next->previous && next->previous->after == files.front() &&
+         next->previous->size == 0 && reader->through().number >= next->after.number;
 }
 
 // Whether one of them has all that follows commit `reached`, grants of ids included.

@@ -39,6 +39,9 @@ class ArchiveReader {
             const Visit& visit, const OnProgress& progress) const;
   [[nodiscard]] std::optional<ArchiveHeader> header(CommitNumber file) const;
   [[nodiscard]] bool is_torn_write(CommitNumber file, std::uint64_t offset) const;
+  [[nodiscard]] bool is_torn(std::span<const CommitNumber> files,
+                             const std::optional<ArchiveFileReader>& reader,
+                             const Damage& damage) const;
   [[nodiscard]] bool is_unborn(CommitNumber file, const std::optional<ArchiveHeader>& own) const;
   [[nodiscard]] bool one_stands_alone(std::span<const CommitNumber> files,
                                       CommitNumber reached) const;

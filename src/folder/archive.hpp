@@ -25,7 +25,7 @@ struct CommitId {
 struct ArchiveHeader {
   struct Previous {
     CommitNumber after = 0;
-    std::uint64_t size = 0;
+    std::uint64_t size = 0;  // Zero if the writer could not read it.
   };
 
   CommitId after;

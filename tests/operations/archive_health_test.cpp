@@ -268,6 +268,24 @@ TEST_F(FaultyArchive, BC1ASlowBadSectorIsLeftAloneUntilABackupHasFinished) {
   EXPECT_THAT(restore({}, faults.wrapper()), reaches(last));
 }
 
+TEST_F(FaultyArchive, BC4ATornEndIsNoDamageInAFileThatABackupHasPassed) {
+  write(noise(2 << 20));
+  ASSERT_TRUE(caught_up());
+  const fs::path torn = newest_file_in(history_folder());
+  server.stop();
+  write_file(torn, read_file(torn) + noise(block_size));
+  faults.turn_on("bad-sector");
+  server.start();
+  ASSERT_TRUE(reports("byte 1048576"));
+  back_up_again();
+  write("later");
+  ASSERT_TRUE(caught_up());
+  server.stop();
+  EXPECT_THAT(run_strake({"verify", archive}), succeeds());
+  flip_byte(torn, 1 << 20);
+  EXPECT_THAT(run_strake({"verify", archive}), fails(corrupt, torn.string() + " is damaged"));
+}
+
 TEST_F(FaultyArchive, BC3ABadSectorInItsEndStopsNeitherANamedCommitNorABackup) {
   const CommitNumber good = write("good");
   const fs::path end = history_folder() / archive_end_name;
