@@ -234,7 +234,7 @@ std::vector<Redo> WriteSet::redo() const {
         builder.patch(id, *write.offset, write.bytes.bytes(), write.extends);
       } else if (write.kind) {
         builder.put(id, *write.kind, write.bytes.bytes());
-      } else if (!changes.is_private) {
+      } else if (!changes.is_private && !changes.cleared) {
         builder.erase(id);
       }
     }

@@ -20,6 +20,7 @@ class Topic {
     PageId page = 0;
     ObjectSet::Range serials;
     std::uint32_t readers = 0;  // That are behind from here.
+    bool blind = false;         // Nobody knows what else it erased.
   };
 
   [[nodiscard]] bool unread() const { return waiting_.empty() && notes_.empty(); }
@@ -39,7 +40,8 @@ class Topic {
   void append(const PageRedo& redo, CommitNumber commit, FallBehind fall_behind) {
     const Position position = first_ + notes_.size();
     for (const ObjectSet::Range range : redo.objects.ranges()) {
-      notes_.push_back({commit, redo.page, range});
+      notes_.push_back(
+          {.commit = commit, .page = redo.page, .serials = range, .blind = redo.blind});
     }
     if (position == first_ + notes_.size()) return;
     notes_[position - first_].readers = static_cast<std::uint32_t>(waiting_.size());

@@ -197,6 +197,7 @@ bool WatchTable::catch_up(Watch& watch, std::vector<protocol::Touch>& touches) {
   std::size_t changes = 0;
   for (Interest* interest : std::exchange(watch.behind, {})) {
     for (const Changes::Note& note : interest->topic->since(*interest->behind_from)) {
+      if (note.blind) changes = limits::watch_backlog + 1;  // Only rereading can tell.
       if (changes > limits::watch_backlog) break;
       // The page may have joined one of the files since the watch began.
       if (interest->subject == note.page && is_in(watch.files, note.page, space_)) break;

@@ -61,6 +61,7 @@ PageRedo next_section(Decoder& redo) {
     if (!clears) least_serial = std::uint64_t{object.serial} + 1;
     section.clears |= clears;
     section.empties = clears || (section.empties && operation == Operation::erase);
+    section.blind = section.clears && (clears || !section.empties);
     if (!clears || records.done()) section.objects.add(object.serial);
     if (operation == Operation::put || record.extends())
       section.growth += Page::footprint(object.bytes.size());

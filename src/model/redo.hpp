@@ -13,6 +13,7 @@ struct PageRedo {
   std::size_t growth = 0;  // The most that the records can add to the page's image.
   bool clears = false;     // They begin by erasing every object.
   bool empties = false;    // They clear, and then only erase.
+  bool blind = false;      // They clear, and do not go on to name what that erases.
   // What they write is of no use without the page's image: they patch, or belong to a tree.
   bool needs_image = false;
 

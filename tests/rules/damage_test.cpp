@@ -134,6 +134,36 @@ TEST_F(W5, WhatIsLostCanBeErasedAndDropped) {
   expect_all_well();
 }
 
+TEST_F(W5, BE2AWatchRereadsWhenLostObjectsAreErased) {
+  for (const bool dropping : {true, false}) {
+    const std::string name = dropping ? "dropped" : "mended";
+    FileId watched{};
+    const ObjectId second = a.db.update([&](Transaction& txn) {
+      watched = txn.create_file(name);
+      std::ignore = txn.create(watched, bytes_of("0"));
+      return txn.create(watched, bytes_of("0"));
+    });
+    clean();
+    damage(page_of(second));
+    Actor watcher(world, "watcher of " + name);
+    std::array watches{watcher.db.watch(watched), watcher.db.watch(second)};
+    if (dropping) {
+      b.db.update([&](Transaction& txn) { txn.drop_file(name); });
+    } else {
+      std::ignore = losses(true);
+    }
+    for (Watch& watch : watches) EXPECT_TRUE(watch.next(1s).reread) << name;
+  }
+}
+
+TEST_F(W5, BE2ButIsToldOfEachObjectOfASoundPage) {
+  Watch watch = a.db.watch(file);
+  b.db.update([&](Transaction& txn) { txn.drop_file("p"); });
+  const News news = watch.next(1s);
+  EXPECT_FALSE(news.reread);
+  EXPECT_EQ(news.changes.size(), 2);
+}
+
 TEST_F(W5, H4AViewReadsOnOnceTheErrorHasPassed) {
   clean();
   const auto through_an_error = [&](auto read) {
