@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each file in `bugs/` has its own fix's cost. This is the sum, for the main job. Only the last section has the second force
+Each file in `bugs/` has its own fix's cost. This is the sum, for the main job. The first two sections lack the second force
 of each commit (W11).
 
 Both builds ran in turn, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else:
@@ -59,3 +59,21 @@ So in all an edit takes about 70% longer, at the median and at p99.
 a second, where the hottest object alone needs 23 turns. The second force is the likely cause, but was not timed alone.
 
 Headroom was not measured again. [Q7](bugs/Q7-stalls-and-lost-sessions.md) has stalls, and [H5](bugs/H5-checks-starve.md) a database larger than memory.
+
+## Towards 0.2.0
+
+The same command and machine, in two series.
+
+| | `1af5ea3` | `86f8d39` | `1af5ea3` | `593be06` |
+|---|---|---|---|---|
+| Edit p50 | 1.34, 1.25, 1.18 | 2.36, 2.16, 2.06 | 1.25, 1.28, 1.25 | 2.29, 2.03, 2.42 |
+| Edit p99 | 3.28, 2.82, 2.69 | 5.24, 4.72, 4.59 | 3.08, 3.08, 3.01 | 5.37, 4.85, 6.03 |
+| Server CPU for each transaction, µs | 70.7, 65.3, 63.7 | 74.7, 69.6, 69.9 | 67.2, 68.5, 69.2 | 76.6, 71.1, 76.5 |
+
+A third series set the two later builds against each other, for 45 s. [AR4](bugs/AR4-small-erases-on-a-disk-kept-full.md)'s fix lies between them.
+
+| | `86f8d39` | `593be06` |
+|---|---|---|
+| Edit p50 | 2.42, 2.23, 2.23 | 2.23, 2.29, 2.42 |
+| Edit p99 | 23.07, 5.11, 4.98 | 5.11, 5.24, 6.16 |
+| GiB written to the disk, with the loading and the warm-up | 24.2, 25.0, 25.0 | 26.5, 26.7, 26.4 |
