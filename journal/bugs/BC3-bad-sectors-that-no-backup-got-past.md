@@ -20,3 +20,14 @@ and taking a backup ends the problem.
 **Tests.** `FaultyArchive.BC3*`, which failed before, and the known test `BC3_bad_sector_at_the_upgrade`.
 
 **Cost.** None.
+
+## BF2: the same in a file that `.end` does not name yet (open)
+
+**Found by** a second independent test of the archive's fixes, by a model.
+
+**How it showed.** The archive's disk failed after a file was made and before `.end` named it, and then that file's first sector could
+not be read. The archive stayed stuck after two backups, and said so. A restore of the newest backup with that archive failed.
+
+**Cause.** As in (a): `ArchiveWriter` passes only the file that `.end` names. From the code, a lost `.end` has the same effect.
+
+**It is open,** and no fix was tried. Its known test is in the file of (a).

@@ -84,7 +84,9 @@ extern "C" {
 ssize_t pread(int file, void* into, size_t size, off_t offset) {
   wait_for_reads(file, 1);
   wait_for_a_stuck_sector(file, offset);
-  if (strikes("bad-read", file)) {
+  const bool slow = strikes("slow-bad-read", file);
+  if (slow) std::this_thread::sleep_for(2s);
+  if (slow || strikes("bad-read", file)) {
     errno = EIO;
     return -1;
   }
