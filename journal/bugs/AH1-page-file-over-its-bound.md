@@ -1,6 +1,6 @@
 # AH1: under lasting overload the page file passed 1.5 times its live bytes
 
-**Found by** an independent test under load, by a model. It is fixed from about 700 MB of live bytes, and open below that.
+**Found by** an independent test under load, by a model. It is fixed from about 12 GB of live bytes, and open below that.
 
 **How it showed.** Eight clients patched scattered objects with `--memory 256MiB`. The file was level at 1.508 times 1,143 MB
 of live bytes, where 0.1.1 gave 1.460. With 304 MB it reached 1.67, and 1.92 under `--memory 2GiB`.
@@ -28,3 +28,7 @@ the smallest files fold, and a snapshot in `StoreKeptLog.H16*` then kept less lo
 that are being written or await a checkpoint. A tenth of the live bytes covers those only from about 700 MB. So 304 MB give
 1.60, and 49 MB give a file of up to 143 MB. Under 48 MiB the six slabs alone pass the bound, and without them a full disk could
 stay full. Smaller slabs for a small database would change the file's format.
+
+**Since AR4 and BD1** the file also keeps room for unfolded redo, whose limit is twice the live bytes, up to 3 GiB. It can reach 9/8
+of the live bytes, plus 70 MB, plus 1.3 times the sum of that limit and the largest commit. That is 3.7 times the live bytes up to 1.6 GB of them, and 1.5
+times from about 12 GB. These figures come from the code. Those above were measured before, and still apply to redo that adds nothing.

@@ -35,6 +35,6 @@ Either left a file that was half dead and could not be compacted. It also grew a
 log's wait depended on the very slab.
 
 **Cost.** An empty database takes 40 MiB of page file and a third segment from its start. To keep the file within its bound,
-unfolded redo may add only a fifth of the live pages, so a database of under 15 GB folds whole-object writes sooner and writes
-more for them: 3.6 bytes of pages for each of log instead of 1.1, in one run of scattered rewrites of 240 MB.
+unfolded redo could at first add only a fifth of the live pages. That caused BD1 and BD2 and was taken back, so under about 12 GB the
+file can pass its bound (AH1). Commits wait for the file to grow (BD3).
 Scattered erases on a full disk still make compaction write far more than they free.

@@ -38,11 +38,7 @@ void Maintenance::share_memory() {
 
   // A longer backlog saves page writes until it is about as large as the pages themselves. It also
   // takes memory, disk and time to replay.
-  std::uint64_t useful = 2 * contents_.file.slabs().usage().live;
-  if (const std::uint64_t growth = contents_.backlog.growth(); growth > 0) {
-    const double weight_per_growth = std::max(static_cast<double>(backlog) / growth, 1.0);
-    useful = std::min<double>(useful, space_.most_growth() * weight_per_growth);
-  }
+  const std::uint64_t useful = 2 * contents_.file.slabs().usage().live;
   const std::uint64_t affordable = contents_.index.budget().for_backlog();
   backlog_limit_ =
       std::min(std::clamp(useful, options_.min_tail_bytes, options_.max_tail_bytes), affordable);
@@ -127,7 +123,7 @@ void Maintenance::resize_files(bool eager, Tally& tally) {
 
 Progress Maintenance::reserve_pages() {
   const Slabs& slabs = contents_.file.slabs();
-  const std::uint64_t lacking = excess(space_.wanted_page_file(), slabs.usage().file);
+  const std::uint64_t lacking = excess(space_.wanted_page_file(backlog_limit_), slabs.usage().file);
   if (lacking == 0) return Progress::none;
   const std::uint64_t free = round_down(disk_.free_bytes(PageFile::folder), slabs.slab_bytes());
   return free == 0 ? Progress::none : contents_.file.grow(std::min(lacking, free));
@@ -135,7 +131,7 @@ Progress Maintenance::reserve_pages() {
 
 bool Maintenance::shrink_pages() {
   std::unique_lock lock(space_.admitting);
-  const auto size = contents_.file.slabs().begin_shrinking(space_.least_page_file());
+  const auto size = contents_.file.slabs().begin_shrinking(space_.least_page_file(backlog_limit_));
   lock.unlock();
   if (size) contents_.file.shrink(*size);
   return size.has_value();

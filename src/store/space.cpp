@@ -113,20 +113,24 @@ std::uint64_t Space::page_room_needed(std::uint64_t growth) const {
   return as_stored(contents_.promised_growth() + growth) + margin_;
 }
 
-std::uint64_t Space::page_file_with(bool more_in_hand) const {
+std::uint64_t Space::page_file_with(bool more_in_hand, std::uint64_t backlog_limit) const {
   if (reserve_yields()) return 0;
   const std::uint64_t needed = page_room_needed(growth_awaited_.largest());
-  const bool others_first = log_short() || state_short();
-  return packed(contents_.file.slabs().usage()) + needed +
-         (more_in_hand && !others_first ? needed / 4 : 0);
+  const Slabs::Usage slabs = contents_.file.slabs().usage();
+  const std::uint64_t least = packed(slabs) + needed;
+  if (!more_in_hand || log_short() || state_short()) return least;
+
+  // The file cannot grow while its disk pauses. It keeps more for a busier backlog, and at least
+  // reaches the size that rewriting would soon give it.
+  const std::uint64_t for_a_pause = std::clamp(
+      3 * contents_.backlog.growth(), excess(slabs.live + slabs.live / 3, least), 2 * slabs.live);
+  const std::uint64_t admissible = as_stored(excess(backlog_limit, contents_.backlog.weight()));
+  const std::uint64_t affordable = excess(free_for_pages_, needed + 2 * backlog_limit) / 4;
+  return least + std::max(needed / 4, std::min({for_a_pause, admissible, affordable}));
 }
 
-std::uint64_t Space::wanted_page_file() const {
-  return page_file_with(!short_after(page_room_needed(0) / 2));
-}
-
-std::uint64_t Space::most_growth() const {
-  return excess(contents_.file.slabs().usage().live / 5, margin_);
+std::uint64_t Space::wanted_page_file(std::uint64_t backlog_limit) const {
+  return page_file_with(!short_after(page_room_needed(0) / 2), backlog_limit);
 }
 
 Admission Space::check_state(std::uint64_t bytes, Effect effect) {

@@ -78,10 +78,10 @@ class Space {
   }
   [[nodiscard]] bool log_may_grow() const { return log_can_grow_by(0, contents_.backlog.growth()); }
   // How far the page file should grow, and how far it may shrink.
-  [[nodiscard]] std::uint64_t wanted_page_file() const;
-  [[nodiscard]] std::uint64_t least_page_file() const { return page_file_with(true); }
-  // The most that unfolded redo should add to the pages, so that their file keeps to its bound.
-  [[nodiscard]] std::uint64_t most_growth() const;
+  [[nodiscard]] std::uint64_t wanted_page_file(std::uint64_t backlog_limit) const;
+  [[nodiscard]] std::uint64_t least_page_file(std::uint64_t backlog_limit) const {
+    return page_file_with(true, backlog_limit);
+  }
   // How large the journal's files should be.
   [[nodiscard]] std::uint64_t wanted_state_room() const;
   // What they grow to, when they do.
@@ -145,7 +145,7 @@ class Space {
   // Whether the log and the journal come before the page file's reserve of slabs.
   [[nodiscard]] bool reserve_yields() const;
   // It keeps more in hand so that commits need not wait, unless the others are short.
-  [[nodiscard]] std::uint64_t page_file_with(bool more_in_hand) const;
+  [[nodiscard]] std::uint64_t page_file_with(bool more_in_hand, std::uint64_t backlog_limit) const;
   // How far the log's writable files must reach for a transaction of `bytes`.
   [[nodiscard]] std::uint64_t log_end_needed(std::uint64_t bytes, Effect effect) const;
   [[nodiscard]] std::uint64_t log_room(Effect effect) const;

@@ -52,6 +52,10 @@ void wait_out_a_stall(int file) {
   while (strikes("stall", file)) std::this_thread::sleep_for(20ms);
 }
 
+void wait_out_a_pause(int file) {
+  while (strikes("pause", file)) std::this_thread::sleep_for(20ms);
+}
+
 // Holds reads up on a disk that is slow but takes any number at once, or on one that takes 200 a
 // second in the order of their arrival.
 void wait_for_reads(int file, long count) {
@@ -95,6 +99,7 @@ ssize_t pread(int file, void* into, size_t size, off_t offset) {
 
 ssize_t pwritev2(int file, const iovec* pieces, int count, off_t offset, int flags) {
   wait_out_a_stall(file);
+  wait_out_a_pause(file);
   return real(pwritev2, "pwritev2")(file, pieces, count, offset, flags);
 }
 
@@ -102,6 +107,7 @@ int fsync(int file) {
   static std::atomic<int> forces = 0;  // Here $FAULT_DETAIL is how many it lives through.
   if (strikes("killed") && std::to_string(forces++) == setting("FAULT_DETAIL"))
     kill(getpid(), SIGKILL);
+  wait_out_a_pause(file);
   if (strikes("slow-force", file)) std::this_thread::sleep_for(3s);
   if ((strikes("no-room-to-force", file) || strikes("lost-write", file)) && !synced) {
     errno = ENOSPC;

@@ -352,7 +352,11 @@ TEST_F(StoreQueuedStates, CommitsDoNotWaitForAStateThatCannotExpire) {
   rig.idle();
   rig.disk.set_capacity(rig.disk.used_bytes());
   rig.settle();
-  EXPECT_EQ(rig.commit(Rig::put(object_id(2, 0), std::string(20'000, 'x'))), Admission::disk_full);
+  // The page file may have room in hand, up to the limit on unfolded redo.
+  Admission admission = Admission::granted;
+  for (PageId page = 2; page < 7 && admission == Admission::granted; ++page)
+    admission = rig.commit(Rig::put(object_id(page, 0), std::string(20'000, 'x')));
+  EXPECT_EQ(admission, Admission::disk_full);
 }
 
 TEST(StoreSnapshots, OldRedoStaysOnDiskWhenMemoryIsShort) {
@@ -745,6 +749,55 @@ TEST(StorePages, AH1WideCommitsLeaveTheFileWithinItsBound) {
     EXPECT_LE(rig.disk.contents("pages/images").size(), rig.store->status().live_bytes * 3 / 2)
         << "with " << pages << " pages";
   }
+}
+
+// Pages of 4,000 bytes, all folded, whose backlog may be twice as large as they are.
+class StoreRoomyDisk : public testing::Test {
+ protected:
+  static constexpr PageId pages = 2000;
+
+  static StoreOptions options() {
+    StoreOptions options = with_backlog_of(16 << 20);
+    options.min_tail_bytes = 256 << 10;
+    return options;
+  }
+  static Rig::Transaction rewrite(PageId page) {
+    return Rig::put(object_id(page, 0), std::string(4000, 'x'));
+  }
+  StoreRoomyDisk() {
+    for (PageId page = 0; page < pages; ++page) rig.commit(rewrite(page));
+    rig.idle();
+  }
+
+  Rig rig{1, options()};
+};
+
+TEST_F(StoreRoomyDisk, BD1ALargeSaveDoesNotLowerTheLimitForOthers) {
+  const std::uint64_t limit = rig.store->status().backlog_limit;
+  Rig::Transaction save;
+  for (PageId page = pages; page < pages + pages / 4; ++page)
+    save.parts.push_back(rewrite(page).parts.front());
+  ASSERT_EQ(rig.commit(save), Admission::granted);
+  rig.store->maintain();
+  EXPECT_GE(rig.store->status().backlog_limit, limit);
+}
+
+TEST_F(StoreRoomyDisk, BD2RewritesMayLagAsFarAsAnyRedo) {
+  for (PageId page = 0; page < pages; ++page) {
+    ASSERT_EQ(rig.commit(rewrite(page)), Admission::granted);
+    const StoreStatus status = rig.store->status();
+    ASSERT_GT(status.backlog_limit, status.live_bytes);
+  }
+}
+
+TEST_F(StoreRoomyDisk, BD3ThePageFileKeepsRoomInHandAfterALoad) {
+  const auto room_in_hand = [&] {
+    return rig.disk.contents("pages/images").size() - rig.store->status().live_bytes;
+  };
+  EXPECT_GE(room_in_hand(), rig.store->status().live_bytes / 3);
+  for (PageId page = 0; page < pages / 2; ++page) rig.commit(rewrite(page));
+  rig.store->maintain();
+  EXPECT_GE(room_in_hand(), rig.store->status().live_bytes);  // Twice what those may add.
 }
 
 TEST(StorePages, RewritingOvergrowsTheFileButLettingGoDoesNot) {
