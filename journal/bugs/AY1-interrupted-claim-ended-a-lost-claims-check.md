@@ -15,5 +15,4 @@ handlers and keeps the lock, so nothing waits between there and the return.
 
 **Cost.** None.
 
-**What is left.** A signal that comes during the last step itself is handled once `claim()` has returned, like one that comes at the
-script's next line. The step takes time in proportion to the objects, and waits for no server.
+**What was left** is [BF1](BF1-interrupt-late-in-a-large-claim.md).

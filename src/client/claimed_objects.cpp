@@ -59,7 +59,9 @@ void ClaimedObjects::fill(protocol::Key claim, const Reading& reading, const IsH
         known.expected = {reading.state, reading.digests[i]};
       }
       // A later claim is not superseded by this one, whichever of them is read first.
-      if (entry.second < claim && !is_held(entry.second)) end(entry);
+      if (entry.second < claim && !is_held(entry.second) && !is_superseded(known)) {
+        known.successor = claim;
+      }
     }
   }
 }
@@ -67,7 +69,14 @@ void ClaimedObjects::fill(protocol::Key claim, const Reading& reading, const IsH
 void ClaimedObjects::remove(protocol::Key claim) {
   const auto found = claims_.find(claim);
   if (found == claims_.end()) return;
-  for (const ObjectId id : found->second) end({id, claim});
+  const bool took_over = taken_over_.erase(claim) > 0;
+  for (const ObjectId id : found->second) {
+    const auto entries = entries_of(known_, id);
+    for (auto next = entries.begin(); next != entries.end();) {
+      const auto& [entry, known] = *next++;
+      if (entry.second == claim || (took_over && known.successor == claim)) end(entry);
+    }
+  }
   claims_.erase(found);
   std::erase_if(unanswered_, [&](const OwnCommit& commit) {
     return std::ranges::none_of(commit.changes,
@@ -153,7 +162,10 @@ ClaimedObjects::Check::Check(ClaimedObjects& claimed, std::span<const Redo> part
                              const IsHeld& is_held)
     : claimed_(claimed) {
   claimed_.for_each_changed(parts, [&](const Entry& entry) {
-    if (!is_held(entry.second) && !claimed_.known_.at(entry).ended) entries_.push_back(entry);
+    const Known& known = claimed_.known_.at(entry);
+    if (!is_held(entry.second) && !known.ended && !claimed_.is_superseded(known)) {
+      entries_.push_back(entry);
+    }
   });
   for (const Entry& entry : entries_) ++claimed_.known_.at(entry).checks;
 }

@@ -39,8 +39,10 @@ class ClaimedObjects {
   [[nodiscard]] bool empty() const { return known_.empty(); }
   // Call once the claim is granted. From then on it follows this connection's commits.
   void add(protocol::Key claim, std::span<const ObjectId> objects);
-  // Gives what was read after add(). Lost claims no longer cover these objects.
+  // Gives what was read after add().
   void fill(protocol::Key claim, const Reading& reading, const IsHeld& is_held);
+  // After fill(), in one quick step: the lost claims that it found no longer cover its objects.
+  void take_over(protocol::Key claim) { taken_over_.insert(claim); }
   void remove(protocol::Key claim);
 
   // Call for every reply to a Fetch.
@@ -93,6 +95,7 @@ class ClaimedObjects {
   struct Known {
     std::optional<Version> expected;  // Nothing until the object has been read.
     Sightings sightings;
+    std::optional<protocol::Key> successor;  // A later claim of the object, once this one is lost.
     unsigned checks = 0;
     bool ended = false;  // Only those checks keep it.
   };
@@ -105,11 +108,15 @@ class ClaimedObjects {
 
   template <class Each>
   void for_each_changed(std::span<const Redo> parts, Each each) const;
+  [[nodiscard]] bool is_superseded(const Known& known) const {
+    return known.successor && taken_over_.contains(*known.successor);
+  }
   // Its claim no longer covers the object.
   void end(Entry entry);
   void apply(const OwnCommit& commit, const std::optional<Verdict>& verdict);
 
   HashMap<protocol::Key, std::vector<ObjectId>> claims_;
+  HashSet<protocol::Key> taken_over_;
   std::map<Entry, Known> known_;
   std::vector<OwnCommit> unanswered_;
 };

@@ -54,11 +54,14 @@ void Client::guard(protocol::Key claim, std::span<const ObjectId> objects,
   }
   lock.unlock();
   const ClaimedObjects::Reading reading = read();
+  lock.lock();
+  claimed_.fill(claim, reading, std::bind_front(&Client::has_claim, this));
+  lock.unlock();
   // An interrupted caller drops this claim, so it must not take over from a lost one.
   link_->look_for_interruption();
   if (link_->interrupted()) throw Unavailable("the claim was interrupted; try again");
   lock.lock();
-  claimed_.fill(claim, reading, std::bind_front(&Client::has_claim, this));
+  claimed_.take_over(claim);
 }
 
 bool Client::has_claim(protocol::Key claim) const {

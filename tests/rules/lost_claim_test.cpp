@@ -1,3 +1,4 @@
+#include "client/claimed_objects.hpp"
 #include "rules/stage.hpp"
 
 namespace strake::sim {
@@ -126,6 +127,32 @@ TEST_F(LostClaim, BB3StopsASaveWithAnUploadThatItsReleaseOvertakes) {
   a.rejoin();
   EXPECT_THROW(commit.get(), ClaimLost);
   EXPECT_EQ(truth(p), "B");
+}
+
+TEST_F(LostClaim, BF1IsCheckedUntilTheVeryLastStepOfAnotherClaim) {
+  using client::ClaimedObjects;
+  ClaimedObjects claimed;
+  const auto claim = [&](protocol::Key key) {
+    claimed.add(key, std::array{p});
+    claimed.fill(key, {.digests = {{}}}, [&](protocol::Key other) { return other == key; });
+  };
+  RedoBuilder redo;
+  redo.erase(p);
+  const std::array parts{redo.finish()};
+  const auto checked = [&] {
+    return ClaimedObjects::Check(claimed, parts, [](protocol::Key key) { return key != 1; })
+        .entries()
+        .size();
+  };
+  claim(1);
+  claim(2);
+  claimed.remove(2);  // It was interrupted.
+  EXPECT_EQ(checked(), 1);
+  claim(3);
+  claimed.take_over(3);
+  EXPECT_EQ(checked(), 0);
+  claimed.remove(3);
+  EXPECT_EQ(checked(), 0);
 }
 
 TEST_F(LostClaim, AW1LetsASaveThatItsReleaseOvertakesThroughIfNobodyHasChangedTheObject) {

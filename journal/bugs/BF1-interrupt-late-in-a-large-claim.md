@@ -1,0 +1,15 @@
+# BF1: an interrupt late in a large `claim()` still ended a lost claim's check
+
+**Found by** an independent test of AY1's fix, by a model.
+
+**How it showed.** A signal came in the last two fifths of a Python claim of 100,000 objects. The call raised, and the next save
+overwrote another's change, 10 times of 11.
+
+**Cause.** The client looked for an interruption before its last step, which walked every object.
+
+**Fix.** That walk only notes which lost claims the new one will replace. It looks after that, and then takes over in one step.
+
+**Test.** `LostClaim.BF1*` has the two steps; it does not compile without them.
+
+**Cost.** A replaced claim's digests stay in memory until either claim is released. A signal in the microseconds between that step
+and the return still comes as if at the script's next line.
