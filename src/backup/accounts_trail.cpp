@@ -116,8 +116,14 @@ void AccountsTrail::look_at_other_histories(const std::filesystem::path& archive
 void AccountsTrail::look_at(const std::filesystem::path& archive, std::uint64_t history) {
   const auto other = ArchiveReader::open(archive, history);
   if (!other) return;
+  // It may have replaced every key and account that it began with.
+  const auto is_kin = [&](const protocol::Credentials& latest) {
+    if (are_related(credentials(), latest)) return true;
+    const auto first = other->first_logged_accounts();
+    return first && are_related(credentials(), *first);
+  };
   auto newest = other->accounts();
-  if (newest && !are_related(credentials(), *newest)) return;
+  if (newest && !is_kin(*newest)) return;
   try {
     auto logged = other->last_logged_accounts();
     if (logged && (!newest || revision_of(*logged) > revision_of(*newest))) {
@@ -126,7 +132,7 @@ void AccountsTrail::look_at(const std::filesystem::path& archive, std::uint64_t 
   } catch (const Error& error) {
     caution_of_unknown(error);
   }
-  if (!newest || !are_related(credentials(), *newest)) return;
+  if (!newest || !is_kin(*newest)) return;
   // Two histories count revisions apart, and a clock may be set back, so either sign is enough.
   const Accounts ours = parse_accounts(credentials().accounts);
   const Accounts theirs = parse_accounts(newest->accounts);

@@ -78,6 +78,21 @@ std::optional<protocol::Credentials> ArchiveReader::accounts() const {
 }
 
 // Each file has them ahead of its first commit, so the newest that has any is enough.
+std::optional<protocol::Credentials> ArchiveReader::first_logged_accounts() const {
+  for (const CommitNumber file : files_) {
+    try {
+      ArchiveFileReader reader(folder_, history_, file);
+      if (!reader.header()) continue;
+      while (const auto record = reader.next()) {
+        if (const auto* logged = std::get_if<protocol::Credentials>(&*record)) return *logged;
+      }
+    } catch (const Damage& damage) {
+      if (!is_torn_write(file, damage.frame().offset)) throw;
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<protocol::Credentials> ArchiveReader::last_logged_accounts() const {
   std::optional<protocol::Credentials> last;
   for (const CommitNumber file : std::views::reverse(files_)) {

@@ -25,6 +25,7 @@ class ArchiveReader {
 
   // What a command last wrote. The log may have older accounts, or newer ones.
   [[nodiscard]] std::optional<protocol::Credentials> accounts() const;
+  [[nodiscard]] std::optional<protocol::Credentials> first_logged_accounts() const;
   [[nodiscard]] std::optional<protocol::Credentials> last_logged_accounts() const;
   [[nodiscard]] std::string accounts_path() const;
   [[nodiscard]] const std::optional<ArchiveEnd>& end() const { return end_; }

@@ -361,6 +361,19 @@ TEST_F(Credentials, BC2ASecondRestoreNamesWhatWasChangedAfterTheFirst) {
   EXPECT_THAT(restore_until(std::to_string(earlier)), names_it);
 }
 
+TEST_F(Credentials, BF3ASecondRestoreKnowsAHistoryThatHasReplacedEverything) {
+  replace_database({"restore", "--archive", archive, backup});
+  write("served");
+  ASSERT_TRUE(caught_up());
+  std::ignore = server.add_user("chief", "administrator");
+  server.stop();
+  ASSERT_THAT(run_strake({"user", "revoke", server.folder(), "admin"}), succeeds());
+  ASSERT_THAT(run_strake({"rekey", server.folder()}), succeeds());
+  EXPECT_THAT(
+      restore(),
+      fails(Exit{}, "left out: admin was revoked, chief was added, the keys were replaced"));
+}
+
 TEST_F(Credentials, BC2ARestoreSaysNothingOfAnEarlierHistoryOrAnotherDatabase) {
   replace_database({"restore", "--archive", archive, backup});
   std::ignore = server.add_user("joiner", "read-write");
