@@ -1,6 +1,6 @@
 # A1: creates, claims and verdicts waited for a whole large commit
 
-**Found by** an independent test of this round, by a model.
+**Found by** an independent test, by a model.
 
 **How it showed.** While another client committed 120 MiB, each waited 435 to 574 forces.
 

@@ -22,5 +22,5 @@ question waits in the client, and its answer is recent. An answer's age now coun
 `OnAVerySlowLink.R5*` cover the second part.
 
 **Cost.** Asking on so busy a link loses a healthy claim. `ClaimLost` still guards the save. As for every call, the timeout does not run
-while the link carries what is ahead of the first question, so the answer can come later than that. A tester saw 60 to 90 s
+while the link carries what is ahead of the first question, so the answer can come later than that. An independent test saw 60 to 90 s
 after a cut, while a router's queue drained.

@@ -9,6 +9,6 @@ an archive they took 146 and 180.
 one frame. The plan for memory counts neither.
 
 **What a fix needs.** A commit is one record of the archive, under one checksum. It would have to be read from the log and
-written in parts. That was not tried, for lack of time.
+written in parts. That was not tried.
 
 **Test.** `Known.AS5_archive_triples_a_commit`.

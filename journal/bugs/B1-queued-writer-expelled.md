@@ -1,6 +1,6 @@
 # B1: an update that wrote on while it waited was expelled
 
-**Found by** an independent test of this round, by a model.
+**Found by** an independent test, by a model.
 
 **How it showed.** At its 8,192nd write behind one that was queued: "the client broke the protocol". An update
 over 14,000 files met the same limit.

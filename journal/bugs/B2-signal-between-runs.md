@@ -1,6 +1,6 @@
 # B2: a signal between two runs did not stop the next
 
-**Found by** an independent test of the clients, by a model, in this round.
+**Found by** an independent test of the clients, by a model.
 
 **How it showed.** Ctrl-C during the pause before a rerun came as late as the whole next run was long.
 

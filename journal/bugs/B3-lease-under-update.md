@@ -1,6 +1,6 @@
 # B3: an update that dwelt on cached pages let its read lease lapse
 
-**Found by** an independent test of the clients, by a model, in this round.
+**Found by** an independent test of the clients, by a model.
 
 **How it showed.** An update that read one cached page for 1.5 s got `Conflict` when another client wrote an
 object there that it never read.

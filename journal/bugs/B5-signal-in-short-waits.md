@@ -1,6 +1,6 @@
 # B5: `list(view.scan(file))` ignored Ctrl-C
 
-**Found by** an independent test of the clients, by a model, in this round.
+**Found by** an independent test of the clients, by a model.
 
 **Cause.** Handlers ran only once a single call had waited 50 ms. A scan makes many calls with short waits,
 and Python runs no handlers inside `list()`.

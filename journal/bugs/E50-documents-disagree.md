@@ -1,6 +1,6 @@
 # E50: the documents disagreed
 
-**Found by** a comparison of the brief, the manual and the headers, by a model.
+**Found by** a comparison of the requirements, the manual and the headers, by a model.
 
 **How it showed.** In 20 places one page stated without exception what another qualified.
 
