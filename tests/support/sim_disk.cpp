@@ -49,7 +49,7 @@ class SimDisk::SimFile final : public File {
 
   void read(std::span<const Read> reads) override {
     if (reads.empty()) return;
-    const auto lock = begin(Kind::read);
+    const auto lock = begin(Kind::read, reads);
     for (const auto& [offset, into] : reads) {
       check_aligned(offset, into);
       const auto bad = node_->unreadable.lower_bound(offset);
@@ -90,8 +90,8 @@ class SimDisk::SimFile final : public File {
     return lock;
   }
 
-  std::unique_lock<std::mutex> begin(Kind kind) {
-    if (disk_.fails(kind, name_)) report_failure(name_);
+  std::unique_lock<std::mutex> begin(Kind kind, std::span<const Read> reads = {}) {
+    if (disk_.fails(kind, name_, reads)) report_failure(name_);
     return lock_unless_crashed();
   }
 
@@ -234,8 +234,8 @@ std::vector<std::byte>& SimDisk::contents(const std::string& name) {
   return names_.at(name)->bytes;
 }
 
-bool SimDisk::fails(Kind kind, const std::string& name) const {
-  return before && before({kind, name});
+bool SimDisk::fails(Kind kind, const std::string& name, std::span<const File::Read> reads) const {
+  return before && before({kind, name, reads});
 }
 
 std::unique_lock<std::mutex> SimDisk::begin(Kind kind, const std::string& name) {

@@ -26,6 +26,7 @@ class SimDisk final : public Disk {
     };
     Kind kind;
     const std::string& name;
+    std::span<const File::Read> reads{};
   };
 
   explicit SimDisk(std::uint64_t seed) : random_(seed) {}
@@ -89,7 +90,8 @@ class SimDisk final : public Disk {
     void apply(Names& names) const;
   };
 
-  [[nodiscard]] bool fails(Operation::Kind kind, const std::string& name) const;
+  [[nodiscard]] bool fails(Operation::Kind kind, const std::string& name,
+                           std::span<const File::Read> reads = {}) const;
   // Throws if the hook says so.
   [[nodiscard]] std::unique_lock<std::mutex> begin(Operation::Kind kind, const std::string& name);
   void change_name(NameChange change);

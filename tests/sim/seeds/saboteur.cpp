@@ -150,16 +150,20 @@ bool Saboteur::before_disk(const SimDisk::Operation& operation) {
     return strikes(fail_in_);
   }
   if (read_faults_ > 0) return failed_page_reads_ = true;
-  // Single failures of a read and of its retry are a spell too.
+  // Single failures of a read and of its retry are a spell too. A batch is first read one by one.
   const bool fails = strikes(fail_in_);
-  if (std::exchange(last_page_read_failed_, fails) && fails) failed_page_reads_ = true;
+  if (!fails) {
+    for (const File::Read& read : operation.reads) last_failed_.erase(read.offset);
+  } else if (operation.reads.size() == 1) {
+    failed_page_reads_ |= !last_failed_.insert(operation.reads.front().offset).second;
+  }
   return fails;
 }
 
 void Saboteur::restart_if_down() {
   Server& server = world_.server();
   if (server.running()) return;
-  last_page_read_failed_ = false;
+  last_failed_.clear();
   // The power may also fail after the process has.
   server.stop(dice_.percent(30) ? Crash::power_loss : Crash::kill);
   world_.scheduler().sleep(dice_.scale(100us, 1s));

@@ -1,4 +1,6 @@
 #pragma once
+#include <set>
+
 #include "sim/seeds/crew.hpp"
 
 namespace strake::sim {
@@ -35,7 +37,7 @@ class Saboteur {
   unsigned read_faults_ = 0;   // In force.
   bool stall_resize_ = false;  // The next of the page file, as on a disk that discards slowly.
   bool failed_page_reads_ = false;
-  bool last_page_read_failed_ = false;
+  std::set<std::uint64_t> last_failed_;  // Places in the page file whose latest read failed.
   Duration disk_stalled_until_{};
   // Each counts disk operations down, and strikes at 1.
   std::uint64_t crash_in_ = 0;
