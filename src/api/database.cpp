@@ -1,4 +1,5 @@
 #include <strake/database.hpp>
+#include <strake/errors.hpp>
 
 #include "api/arguments.hpp"
 #include "api/catalogue.hpp"
@@ -70,9 +71,12 @@ Claim Database::claim(std::span<const ObjectId> objects, std::string_view label)
     return reading;
   };
   read();  // Nobody may claim what the library needs to write, even for a moment.
-  Claim claim(client(), client()->claim(objects, std::string(label)));
-  client()->guard(claim.key_, objects, read);  // One of them may have been erased meanwhile.
-  return claim;
+  for (unsigned breaks = 0; breaks <= client::most_breaks; ++breaks) {
+    Claim claim(client(), client()->claim(objects, std::string(label)));
+    // It reads again, since one of them may have been erased meanwhile.
+    if (client()->guard(claim.key_, objects, read)) return claim;
+  }
+  throw Unavailable("the connection broke each time that the claim was granted; try again");
 }
 
 Claim Database::claim(ObjectId object, std::string_view label) {

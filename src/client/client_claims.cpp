@@ -41,7 +41,7 @@ protocol::Key Client::claim(std::span<const ObjectId> objects, const std::string
   }
 }
 
-void Client::guard(protocol::Key claim, std::span<const ObjectId> objects,
+bool Client::guard(protocol::Key claim, std::span<const ObjectId> objects,
                    const std::function<ClaimedObjects::Reading()>& read) {
   Lock lock(mutex_);
   claimed_.add(claim, objects);
@@ -52,6 +52,7 @@ void Client::guard(protocol::Key claim, std::span<const ObjectId> objects,
       throw Unavailable("the server did not answer in time; try again");
     }
   }
+  if (!has_claim(claim)) return false;  // Such a commit may be in doubt, and come after the read.
   lock.unlock();
   const ClaimedObjects::Reading reading = read();
   lock.lock();
@@ -62,6 +63,7 @@ void Client::guard(protocol::Key claim, std::span<const ObjectId> objects,
   if (link_->interrupted()) throw Unavailable("the claim was interrupted; try again");
   lock.lock();
   claimed_.take_over(claim);
+  return true;
 }
 
 bool Client::has_claim(protocol::Key claim) const {

@@ -182,6 +182,23 @@ TEST_F(LostClaim, W2CountsACommitThatWasOnItsWayAsTheHoldersOwn) {
   a.write({p}, "2");
 }
 
+TEST_F(LostClaim, BG1CountsItSoEvenIfTheSessionEndsBeforeItsAnswer) {
+  b.retain({p});
+  b.isolate();
+  auto write = a.start_write(p, "1");
+  auto claiming = a.start([&] { return a.db.claim(p); });
+  stall_disk();
+  pass(2 * lease);  // The write enters the log, after the claim was granted.
+  ASSERT_FALSE(write.done() || claiming.done());
+  lose_session(a);
+  resume_disk();
+  const Claim claim = claiming.get();
+  write.get();
+  restart_server();
+  a.write({p}, "2");
+  EXPECT_EQ(truth(p), "2");
+}
+
 TEST_F(LostClaim, AB2StopsASaveOverTheUndoOfAnEditThatItHasRead) {
   const auto scan = [&](View& view) { std::ignore = std::ranges::distance(view.scan(file)); };
   const std::array<Action, 5> reads{
