@@ -4,8 +4,6 @@
 #include <strake/errors.hpp>
 #include <strake/text.hpp>
 
-#include "store/frame.hpp"
-
 namespace strake {
 namespace {
 
@@ -63,25 +61,29 @@ RecordWriter::RecordWriter(Directory folder, const std::string& name, FileKind k
   if (end.offset == 0) add(Stamp{std::bit_cast<std::uint64_t>(kind)});
 }
 
-std::byte* RecordWriter::begin_frame(std::size_t size) {
-  buffer_.resize(std::max(buffer_.size(), buffered_ + sizeof(FrameHeader) + size));
-  return buffer_.data() + buffered_ + sizeof(FrameHeader);
+void RecordWriter::add_frame(std::size_t size, const storage::Pieces& payload) {
+  const auto narrow = static_cast<std::uint32_t>(size);
+  const FrameHeader header{storage::checksum_of_pieces(payload, end_.chain), narrow, ~narrow};
+  append(std::as_bytes(std::span(&header, 1)));
+  payload([&](Bytes piece) { append(piece); });
+  end_.chain = header.checksum;
 }
 
-void RecordWriter::end_frame(std::size_t size) {
-  const auto frame = std::span(buffer_).subspan(buffered_, sizeof(FrameHeader) + size);
-  const auto narrow = static_cast<std::uint32_t>(size);
-  end_ = {end_.offset + frame.size(), storage::checksum(frame.last(size), end_.chain)};
-  store(frame.data(), FrameHeader{end_.chain, narrow, ~narrow});
-  buffered_ += frame.size();
-  if (buffered_ >= write_bytes) write();
+void RecordWriter::append(Bytes bytes) {
+  while (!bytes.empty()) {
+    if (buffer_.size() == write_bytes) write();
+    const Bytes some = bytes.first(std::min(bytes.size(), write_bytes - buffer_.size()));
+    buffer_.insert(buffer_.end(), some.begin(), some.end());
+    end_.offset += some.size();
+    bytes = bytes.subspan(some.size());
+  }
 }
 
 void RecordWriter::write() {
-  const std::uint64_t offset = end_.offset - buffered_;
-  file_.write(text_of(std::span(buffer_).first(buffered_)), offset);
+  const std::uint64_t offset = end_.offset - buffer_.size();
+  file_.write(text_of(std::span(buffer_)), offset);
   file_.write_behind(offset);
-  buffered_ = 0;
+  buffer_.clear();
 }
 
 void RecordWriter::force() {
@@ -91,8 +93,7 @@ void RecordWriter::force() {
 }
 
 void RecordWriter::seal() {
-  std::ignore = begin_frame(0);
-  end_frame(0);
+  add_frame(0, [](const auto& /*sink*/) {});
   force();
 }
 

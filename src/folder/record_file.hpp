@@ -4,6 +4,7 @@
 
 #include "base/codec.hpp"
 #include "folder/private_file.hpp"
+#include "store/frame.hpp"
 
 // The files of backups and archives: a stamp, any number of records, and a seal. Each is a frame:
 //
@@ -51,11 +52,10 @@ class RecordWriter {
   // Cuts an existing file off at `end`, and carries on from there.
   RecordWriter(Directory folder, const std::string& name, FileKind kind, RecordPoint end);
 
+  // However large the record is, it makes no copy of the whole.
   template <class T>
   void add(const T& record) {
-    const std::size_t size = encoded_size(record);
-    encode_into(begin_frame(size), record);
-    end_frame(size);
+    add_frame(encoded_size(record), [&](const auto& sink) { Encoder(sink).put(record); });
   }
   // What adding `record` would make of end().offset.
   template <class T>
@@ -70,15 +70,14 @@ class RecordWriter {
   [[nodiscard]] RecordPoint end() const { return end_; }
 
  private:
-  [[nodiscard]] std::byte* begin_frame(std::size_t size);
-  void end_frame(std::size_t size);
+  void add_frame(std::size_t size, const storage::Pieces& payload);
+  void append(Bytes bytes);
   void write();
 
   Directory folder_;
   PrivateFile file_;
   RecordPoint end_;
   std::vector<std::byte> buffer_;
-  std::size_t buffered_ = 0;
   bool named_ = false;
 };
 

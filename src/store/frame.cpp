@@ -29,6 +29,15 @@ std::uint64_t checksum(Bytes bytes, std::uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
+std::uint64_t checksum_of_pieces(const Pieces& pieces, std::uint64_t seed) {
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
+                                                                       XXH3_freeState);
+  if (!state) throw std::bad_alloc();
+  XXH3_64bits_reset_withSeed(state.get(), seed);
+  pieces([&](Bytes piece) { XXH3_64bits_update(state.get(), piece.data(), piece.size()); });
+  return XXH3_64bits_digest(state.get());
+}
+
 void seal(std::span<std::byte> frame, std::size_t payload_size, std::uint64_t seed) {
   const std::size_t end = frame_header + payload_size;
   std::ranges::fill(frame.subspan(end), std::byte{});

@@ -1,4 +1,5 @@
 #pragma once
+#include <functional>
 #include <memory>
 #include <new>
 #include <optional>
@@ -43,6 +44,11 @@ class Blocks {
 };
 
 [[nodiscard]] std::uint64_t checksum(Bytes bytes, std::uint64_t seed);
+
+// Hands some bytes to its argument, piece by piece and in order, each time that it is called.
+using Pieces = std::function<void(const std::function<void(Bytes)>&)>;
+// The same as if they lay together.
+[[nodiscard]] std::uint64_t checksum_of_pieces(const Pieces& pieces, std::uint64_t seed);
 
 // Completes the header of a frame whose payload is in place, and zeroes the rest of `frame`.
 void seal(std::span<std::byte> frame, std::size_t payload_size, std::uint64_t seed);

@@ -3,6 +3,7 @@
 import os
 import zlib
 
+from AS5_archive_doubles_a_commit import archive_one_save
 from E48_memory_never_returned import growth_over_dropped_files
 from harness import BIN, MIB, Server, attempt, expect_good_end, make_objects, read, write
 
@@ -23,6 +24,10 @@ def test_large_commits():
     for client in [server.python(LARGE_COMMIT, name) for name in range(6)]:
         expect_good_end(client)
     expect_within(server, 160)
+
+
+def test_archived_commit():
+    expect_within(archive_one_save(80), 290)
 
 
 def test_busy_clients():

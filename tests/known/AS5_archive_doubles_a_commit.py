@@ -5,10 +5,15 @@ from pathlib import Path
 from harness import HANG_TIME, MIB, Server, make_objects, require, within
 
 
-def test_one_large_save():
+def archive_one_save(mebibytes):
     server = Server("--archive", Path("archive").resolve(), memory="256MiB")
-    make_objects(server.connect(timeout=HANG_TIME), 110, bytes(MIB))
+    make_objects(server.connect(timeout=HANG_TIME), mebibytes, bytes(MIB))
     commit = server.status()["commit"]
     archived = within(HANG_TIME, lambda: server.status()["archive"]["commit"] >= commit)
     require(archived, "the archive to catch up")
+    return server
+
+
+def test_one_large_save():
+    server = archive_one_save(110)
     assert server.peak_memory() < 290, f"{server.peak_memory():.0f} MiB under a bound of 256"
