@@ -25,7 +25,7 @@ inside the store's own files.
 
 **Tests.** `StoreFullDisk.AR4*` failed without the fix. `Store/StoreRoom.ErasingMakesProgress` draws the disks' layout, who fills
 them, an upgrade, a view, restarts, power cuts and the size of erases. Of its 24 seeds, 9 failed before. Of 9,000, one still fails: in
-seed 7021 an upgraded `state` and log stay full on disks of their own, and the room that is kept for drops ends after 14.
+seed 7021 an upgraded `state` and log stay full on disks of their own, and the drop of an empty file is refused (AR6).
 
 Six older tests needed redo that cannot fold, which commits can no longer leave. `StoreFullDisk.Y1*`, `AA4*`, `O7ACleaner*` and `M5*`
 now cut the page file as an earlier release leaves it, and `StoreFaults.AD1*` holds a view. Their demands are the same.

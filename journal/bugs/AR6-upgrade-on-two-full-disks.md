@@ -6,6 +6,22 @@ shown on the real programs.
 **How it showed.** An earlier release had left `state` and `log` each on a full disk of its own, and another program kept them full.
 The fifteenth `drop_file` got `StorageFull`. Nothing was lost.
 
-**Cause.** Such a database has only a little room for drops, and dropping frees none on those two disks. No fix has been tried.
+**Cause,** from a trace of each refusal. The file was empty: the scene's own writes had filled the disk before it got any pages.
+
+1. The journal and its spare lodged in the two halves of the log's last segment, 128 KiB each. The log was then down to two
+   segments and an empty one, and had no more to give.
+2. The small erases left receipts, until a whole checkpoint took 116 KiB. `Space::check_state` keeps the last 12 KiB from them.
+   That is the end that [AR5](AR5-state-runs-out-on-a-shared-disk.md) describes.
+3. Half of those 12 KiB is for `Effect::drops`, which the store knows by a page that is cleared. Fourteen drops cleared pages, and
+   were admitted. The fifteenth only erased the file's name, so it was judged as `Effect::erases`.
+
+From reading, the same holds for a file with one object on each page, since `WriteSet::note_emptied` clears only pages of two or
+more. The upgrade only makes step 2 come sooner.
+
+**Wrong guess.** The room for drops was thought to have run out. It had not.
+
+**Why it stays.** No fix was built. To the store, such a drop looks like any small erase. Telling them apart takes a change to the
+protocol, or a clear that the client adds for this alone. An empty file frees no page, so its drop would also spend the last room
+of those that do. Filing receipts early, in the 92 KiB that `state` had free, would put the end off but not remove it.
 
 **Test.** `AR6_upgrade_on_two_full_disks`.
