@@ -33,7 +33,8 @@ But each would take a commit, a page and a lock, and a transaction with 65,000 w
 
 **Open** (`R3_uploads_use_up_limits`). Past the allowance, ends count as writes if they are of up to 2 KB, or as in 7. A
 fix would send many uploads ahead under one record, and move their chunks out of the publisher's writes, savepoints
-and reruns. That is a new way to upload, and was not built. Nothing is lost in any of these.
+and reruns. That is a new way to upload, and was not built. Nothing is lost in any of these. A second reading of
+`Staging::publish` found no smaller fix: a larger allowance only moves the limit, and makes the largest commit larger (U4).
 
 An update of 67,000 uploads of 3 KB locks the database. Beside a client that wrote an unrelated object ten times a second, it
 lost all five of its runs and threw `Conflict`. Alone, it was saved at the first. The known test does not show this, which

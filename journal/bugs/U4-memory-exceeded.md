@@ -43,7 +43,8 @@ Without thread caches the 300 clients were no slower, on a busy machine; peak th
   take 512 MiB. Holding the rest behind them would let one slow link stop every large commit. The pools for
   locks and messages are still at least 256 MiB, since a smaller one would end sessions that work today.
 
-None of these was attempted, since each changes how commits arrive or are recovered, and none loses data.
+None of these was attempted, since each changes how commits arrive or are recovered, and none loses data. A second reading of
+`UploadTurns` and of recovery found no part with a small fix.
 
 **The margin of `large_commits`.** Its peak depends on scheduling, and reached 136 MiB in 180 runs. It allows 160, as the
 test of a restart does. The code before the fix took over 350.
