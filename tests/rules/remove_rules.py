@@ -16,7 +16,7 @@ from pathlib import Path
 import tomllib
 
 HERE = Path(__file__).resolve().parent
-RULES = [f"S{n}" for n in range(1, 7)] + [f"C{n}" for n in range(1, 15)]
+RULES = [f"S{n}" for n in range(1, 8)] + [f"C{n}" for n in range(1, 15)]
 
 
 def without(removal, source):
