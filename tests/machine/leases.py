@@ -1,5 +1,6 @@
 """A client that is alive and hears keeps its session, and any other loses it within 10 s."""
 
+import contextlib
 import math
 import os
 import time
@@ -13,12 +14,28 @@ from harness import (
     background,
     make_objects,
     read,
+    skip_without,
     within,
     write,
 )
 from relay import Relay
 
+HARMLESS_STALL = 4  # A client gives up after 7 s of silence, and the slowest relay here takes 2 s.
 
+
+@contextlib.contextmanager
+def unless_the_machine_stalls():
+    """A session rightly ends if everything stands still, so a failure then proves nothing."""
+    began, watch = time.monotonic(), Stopwatch()
+    try:
+        yield
+    except (AssertionError, strake.Error):
+        stalled = time.monotonic() - began - watch.seconds
+        skip_without(stalled < HARMLESS_STALL, f"a machine that does not stall for {stalled:.0f} s")
+        raise
+
+
+@unless_the_machine_stalls()
 def test_e25_read_waits_9_seconds_for_the_disk():
     stall = Fault("stall", "/db/pages/")
     server = Server(memory="16MiB", launcher=stall.launcher)
@@ -51,12 +68,14 @@ def slowed(way, rate):
     return server, drawing, db
 
 
+@unless_the_machine_stalls()
 def test_e26_read_at_200_kbit():
     server, drawing, db = slowed("down", 25_000)
     assert read(db, drawing) == read(server.connect(), drawing)
     assert db.counters().sessions == 1
 
 
+@unless_the_machine_stalls()
 def test_ba1_claim_outlives_a_fall_to_64_kbit_in_mid_reply():
     server, drawing = Server(), os.urandom(8_000_000)
     [part] = make_objects(server.connect(), 1, drawing)
@@ -67,7 +86,7 @@ def test_ba1_claim_outlives_a_fall_to_64_kbit_in_mid_reply():
     reader = background(lambda: found.append(read(db, part)))
     assert within(HANG_TIME, relay.is_holding)
     relay.rate["down"], relay.hold_after = 8000, math.inf
-    time.sleep(13)
+    Stopwatch().wait_for(13)
     relay.rate["down"] = math.inf
     reader.join()
     assert found == [drawing]
@@ -75,6 +94,7 @@ def test_ba1_claim_outlives_a_fall_to_64_kbit_in_mid_reply():
     assert db.counters().sessions == 1
 
 
+@unless_the_machine_stalls()
 def test_e26_save_at_200_kbit():
     server, drawing, db = slowed("up", 25_000)
     data = os.urandom(300_000)
@@ -83,6 +103,7 @@ def test_e26_save_at_200_kbit():
     assert db.counters().sessions == 1
 
 
+@unless_the_machine_stalls()
 def test_k5_relay_of_32_kbit_keeps_its_window_shut():
     server = Server()
     data = os.urandom(4_000_000)

@@ -43,6 +43,7 @@ class InterruptedBackup : public Operations {
   // More than a scan asks for ahead.
   InterruptedBackup() {
     db.update([&](Transaction& tx) {
+      bulk.clear();
       for (int i = 0; i < 4000; ++i) bulk.push_back(tx.create(file, bytes_of(noise(1900))));
     });
   }

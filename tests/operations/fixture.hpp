@@ -51,6 +51,7 @@ class Operations : public testing::Test {
                 .flags = archiving ? Command{"--archive", archive, "--archive-limit", "16MiB"}
                                    : Command{}}) {
     db.update([&](Transaction& tx) {
+      parts.clear();  // It runs again if a stall ends the session.
       file = tx.create_file("parts");
       const IndexId index = tx.create_index("by number");
       for (int i = 0; i < 1500; ++i) {
