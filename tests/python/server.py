@@ -155,6 +155,10 @@ class ServerTest(unittest.TestCase):
     def read(self, object_id):
         return self.db.view(lambda view: view.find(object_id))
 
+    def fail_with_the_server(self, tx):
+        self.server.kill()
+        self.assertRaises(strake.Unavailable, tx.read, self.bolt)
+
     def python(self, *arguments):
         return run(sys.executable, *arguments, env={**os.environ, "STRAKE_URL": self.server.url})
 

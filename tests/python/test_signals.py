@@ -150,8 +150,7 @@ class ShortWaits(ServerTest):
         def lose(tx):
             runs.append(tx.id())
             if len(runs) == 1:
-                self.server.kill()
-                self.assertRaises(strake.Unavailable, tx.read, self.bolt)
+                self.fail_with_the_server(tx)
                 stack.enter_context(signal_at_first_wait(give_up))
 
         db, runs = self.connect(), []
@@ -258,8 +257,7 @@ class Closing(ServerTest):
         def edit(tx):
             runs.append(tx)
             if len(runs) == 1:
-                self.server.kill()
-                self.assertRaises(strake.Unavailable, tx.read, self.bolt)
+                self.fail_with_the_server(tx)
                 self.server.start()
                 tx.close()
 
@@ -275,8 +273,7 @@ class Closing(ServerTest):
         def edit(tx):
             runs.append(tx)
             if len(runs) == 1:
-                self.server.kill()
-                self.assertRaises(strake.Unavailable, tx.read, self.bolt)
+                self.fail_with_the_server(tx)
                 stack.enter_context(signal_at_first_wait(cancel))
             tx.erase(self.bolt)
 
@@ -290,8 +287,7 @@ class Closing(ServerTest):
         def edit(tx):
             runs.append(tx)
             if len(runs) == 1:
-                self.server.kill()
-                self.assertRaises(strake.Unavailable, tx.read, self.bolt)
+                self.fail_with_the_server(tx)
                 self.server.start()
             else:
                 runs[0].close()  # As a handler does that Python runs on entering the function.

@@ -469,15 +469,19 @@ TEST(StoreFullDisk, AA2WithRoomTooASlabIsCompactedOnceItCanBeRead) {
   rig.restart();
 }
 
-TEST(StoreFullDisk, O7ACleanerThatHasNoRoomSeldomTriesAgain) {
-  StoreOptions options = StoreOptions::tiny();
-  options.quiet_steps = StoreOptions().quiet_steps;
-  Rig rig(1, options);
+void leave_the_cleaner_stuck(Rig& rig) {
   rig.idle();
   rig.commit(Rig::put(nth_object(0), std::string(60'000, 'x')));
   leave_no_room_to_fold(rig);
   rig.restart();
   rig.idle();
+}
+
+TEST(StoreFullDisk, O7ACleanerThatHasNoRoomSeldomTriesAgain) {
+  StoreOptions options = StoreOptions::tiny();
+  options.quiet_steps = StoreOptions().quiet_steps;
+  Rig rig(1, options);
+  leave_the_cleaner_stuck(rig);
   int tries = 0;
   rig.disk.before = [&](const SimDisk::Operation& operation) {
     tries += operation.name == "pages/images" ? 1 : 0;
@@ -505,11 +509,7 @@ TEST(StoreFullDisk, M5ACleanerThatFindsEveryJobTakenChangesNoVerdict) {
   StoreOptions options = StoreOptions::tiny();
   options.erase_log_bytes = 0;
   Rig rig(1, options);
-  rig.idle();
-  rig.commit(Rig::put(nth_object(0), std::string(60'000, 'x')));
-  leave_no_room_to_fold(rig);
-  rig.restart();
-  rig.idle();
+  leave_the_cleaner_stuck(rig);
   const auto erase = Rig::erase(nth_object(9));
   ASSERT_EQ(rig.store->admit(erase.parts), Admission::disk_full);
 
