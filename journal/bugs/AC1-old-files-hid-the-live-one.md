@@ -11,6 +11,6 @@ files named after the live one, and a restore never went back to an earlier name
 **Fix.** That of AC2: new names follow all old ones. The survey also reports a file that is named after the live one, and a
 restore passes a gap or damage if any later file covers it.
 
-**Tests.** `ArchiveFiles.AC1*` and `UnmountedOldArchive.AC1*`. The first script holds.
+**Tests.** `ArchiveFiles.AC1*`, `OverlappingFiles.AC1*` and `UnmountedOldArchive.AC1*`. The first script holds.
 
 **Cost.** As in AC2.

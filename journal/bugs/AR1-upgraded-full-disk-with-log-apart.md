@@ -13,7 +13,8 @@ Nothing shrinks `pages/images` first.
 **Fix.** The journal lodges on the log's disk (see AR5), in its free space or in what its last segment gives up. What the log
 lends goes first to two files that each hold a whole checkpoint, since those can take turns for good.
 
-**Test.** Seeds of `StoreRoom` failed without the fix. `StoreFullDisk.AR1*` plays the first case, but passes without it too.
+**Test.** Seeds of `StoreRoom` failed without the fix. `StoreFullDisk.AR1*` plays the first case.
+If the journal may not lodge, it fails at a drop.
 
 **What was rejected.** Cutting dead slabs off the page file first. The last checkpoint still names them, so a crash would lose it.
 

@@ -9,7 +9,7 @@ overwrote another's change, 10 times of 11.
 
 **Fix.** That walk only notes which lost claims the new one will replace. It looks after that, and then takes over in one step.
 
-**Test.** `LostClaim.BF1*` has the two steps; it does not compile without them.
+**Tests.** `LostClaim.BF1*`. One fails if the walk ends the lost claim's check, and the other if the look comes before the walk.
 
 **Cost.** A replaced claim's digests stay in memory until either claim is released. A signal in the microseconds between that step
 and the return still comes as if at the script's next line.

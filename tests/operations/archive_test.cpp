@@ -275,25 +275,41 @@ TEST_F(ArchiveFiles, AC1AServerNoticesOneThatIsNamedAfterItsOwn) {
   EXPECT_THROW(std::ignore = survey.last_gap(0, archived_files(directory()).at(1)), Error);
 }
 
-TEST_F(ArchiveFiles, AC1ARestorePassesAGapThatAnyLaterOneCovers) {
-  append(0, 20);
-  ASSERT_GT(files().size(), 3);
-  fs::remove(files().at(1));
-  fs::remove(directory().path() / archive_end_name);
-  const TempFolder old;
-  fs::rename(directory().path(), old.path() / "files");
-  source.epochs.push_back({.id = 101, .after = 20});
-  append(1, 25);
-  fs::copy(old.path() / "files", directory().path());
+// An old folder's files, and after them a new folder's, which reach back to its first.
+class OverlappingFiles : public ArchiveFiles {
+ protected:
+  void SetUp() override {
+    append(0, 20);
+    ASSERT_GT(files().size(), 3);
+    fs::remove(directory().path() / archive_end_name);
+    const TempFolder old;
+    fs::rename(directory().path(), old.path() / "files");
+    source.epochs.push_back({.id = 101, .after = 20});
+    append(1, 25);
+    fs::copy(old.path() / "files", directory().path());
+  }
 
-  CommitNumber reached = 0;
-  const auto count = [&](const ArchiveRecord& record) {
-    reached += std::holds_alternative<WholeCommit>(record) ? 1 : 0;
-    return true;
-  };
-  const auto reader = backup::ArchiveReader::open(folder.path(), history).value();
-  reader.read({}, count, [](std::uint64_t, std::uint64_t) {});
-  EXPECT_EQ(reached, 25);
+  [[nodiscard]] CommitNumber commits_restored() const {
+    CommitNumber reached = 0;
+    const auto count = [&](const ArchiveRecord& record) {
+      reached += std::holds_alternative<WholeCommit>(record) ? 1 : 0;
+      return true;
+    };
+    const auto reader = backup::ArchiveReader::open(folder.path(), history).value();
+    reader.read({}, count, [](std::uint64_t, std::uint64_t) {});
+    return reached;
+  }
+};
+
+TEST_F(OverlappingFiles, AC1ARestorePassesAGapThatAnyLaterOneCovers) {
+  fs::remove(files().at(1));
+  EXPECT_EQ(commits_restored(), 25);
+}
+
+TEST_F(OverlappingFiles, AC1ARestorePassesDamageThatAnyLaterOneCovers) {
+  flip_byte(files().at(1), block_size + 10);
+  ASSERT_THAT(verify(), fails(corrupt, files().at(1)));
+  EXPECT_EQ(commits_restored(), 25);
 }
 
 TEST_F(ArchiveFiles, AnEndThatSaysNothingOfAccountsIsRead) {

@@ -1,11 +1,49 @@
+#include "api/open.hpp"
 #include "client/claimed_objects.hpp"
 #include "rules/stage.hpp"
 
 namespace strake::sim {
 namespace {
 
+// A link that runs `on_look` whenever a call looks for an interruption before its last step.
+class LookingLink final : public client::Link {
+ public:
+  LookingLink(Scheduler& scheduler, Workstation& station, const Action& on_look)
+      : link_(scheduler, station), on_look_(on_look) {}
+
+  void look_for_interruption() override { on_look_(); }
+
+  void start(Listener& listener) override { link_.start(listener); }
+  void stop() override { link_.stop(); }
+  void connect(Attempt attempt) override { link_.connect(attempt); }
+  void send(Buffer frame) override { link_.send(std::move(frame)); }
+  void disconnect() override { link_.disconnect(); }
+  Time now() override { return link_.now(); }
+  std::uint64_t random() override { return link_.random(); }
+  void wait(std::unique_lock<std::mutex>& lock, Time until) override { link_.wait(lock, until); }
+  void wake() override { link_.wake(); }
+  bool interrupted() override { return link_.interrupted(); }
+  const void* thread() override { return link_.thread(); }
+
+ private:
+  sim::Link link_;
+  const Action& on_look_;
+};
+
 class LostClaim : public Stage {
  protected:
+  struct Holder {
+    Workstation& station;
+    Database db;
+    Claim claim;
+  };
+
+  Holder claim_p_with_timeout(Duration timeout) {
+    Workstation& station = world.add_workstation("holder");
+    Database db = world.connect(station, {.cache_bytes = limits::mib, .timeout = timeout});
+    Claim claim = db.claim(p);
+    return {station, std::move(db), std::move(claim)};
+  }
   void lose_session(Actor& actor) {
     actor.reset(to_client);
     pass(1s);
@@ -155,6 +193,32 @@ TEST_F(LostClaim, BF1IsCheckedUntilTheVeryLastStepOfAnotherClaim) {
   EXPECT_EQ(checked(), 0);
 }
 
+TEST_F(LostClaim, BF1AClaimLooksForAnInterruptionOnlyOnceItHasWalkedItsObjects) {
+  Action on_look = [] {};
+  Workstation& station = world.add_workstation("editor");
+  Database editor = api::open(std::make_unique<LookingLink>(scheduler, station, on_look),
+                              {.account = "editor", .cache_bytes = limits::mib, .timeout = 60s});
+  const auto save = [&](ObjectId id) {
+    editor.update([&](Transaction& txn) { set(txn, id, "A"); });
+  };
+  const auto lose_to_b = [&](ObjectId id) {
+    restart_server();
+    pass(10s);
+    b.write({id}, "B");
+  };
+  const Claim lost = editor.claim(p);
+  lose_to_b(p);
+  on_look = [&] {
+    lose_to_b(q);
+    EXPECT_THROW(save(q), ClaimLost) << "the walk has yet to note what was read";
+    station.interrupted = true;
+  };
+  EXPECT_THROW(std::ignore = editor.claim(std::array{p, q}), Unavailable);
+  station.interrupted = false;
+  EXPECT_THROW(save(p), ClaimLost);
+  EXPECT_EQ(truth(p), "B");
+}
+
 TEST_F(LostClaim, AW1LetsASaveThatItsReleaseOvertakesThroughIfNobodyHasChangedTheObject) {
   Claim claim = a.db.claim(p);
   write_unanswered(to_client, "1");
@@ -302,9 +366,7 @@ TEST_F(LostClaim, W3IsHeldOnALinkSlowerThanTheReadLease) {
 }
 
 TEST_F(LostClaim, W3StaysLostOnceItHasBeenCalledSo) {
-  Workstation& station = world.add_workstation("hasty");
-  Database hasty = world.connect(station, {.cache_bytes = limits::mib, .timeout = 1s});
-  const Claim claim = hasty.claim(p);
+  auto [station, hasty, claim] = claim_p_with_timeout(1s);
   station.route.hold(to_client);
   pass(2 * lease);
   EXPECT_FALSE(claim.held());
@@ -317,9 +379,7 @@ TEST_F(LostClaim, W3StaysLostOnceItHasBeenCalledSo) {
 }
 
 TEST_F(LostClaim, F5IsKeptWhileItsQuestionQueuesBehindOtherWork) {
-  Workstation& station = world.add_workstation("hasty");
-  Database hasty = world.connect(station, {.cache_bytes = limits::mib, .timeout = 1s});
-  const Claim claim = hasty.claim(p);
+  auto [station, hasty, claim] = claim_p_with_timeout(1s);
   pass(2 * lease);
   station.route.hold(to_client);
   for (int ahead = 0; ahead < 6; ++ahead) a.start([&] { return hasty.status_json(); });
@@ -332,9 +392,7 @@ TEST_F(LostClaim, F5IsKeptWhileItsQuestionQueuesBehindOtherWork) {
 }
 
 TEST_F(LostClaim, AK2IsNotHeldOnTheWordOfAnOldAnswer) {
-  Workstation& station = world.add_workstation("hasty");
-  Database hasty = world.connect(station, {.cache_bytes = limits::mib, .timeout = 1s});
-  const Claim claim = hasty.claim(p);
+  auto [station, hasty, claim] = claim_p_with_timeout(1s);
   pass(2 * lease);
   station.route.hold(to_client);
   station.trickling[to_client] = true;
@@ -351,9 +409,7 @@ TEST_F(LostClaim, AK2IsNotHeldOnTheWordOfAnOldAnswer) {
 
 TEST_F(LostClaim, AP3IsGivenUpIfEveryAnswerIsOldUntilTheTimeout) {
   constexpr Duration timeout = 10s;
-  Workstation& station = world.add_workstation("busy");
-  Database busy = world.connect(station, {.cache_bytes = limits::mib, .timeout = timeout});
-  const Claim claim = busy.claim(p);
+  auto [station, busy, claim] = claim_p_with_timeout(timeout);
   const auto take_each_way = [&](Duration delay) {
     station.route.least_delay = station.route.most_delay = delay;
     pass(10s);
@@ -365,6 +421,7 @@ TEST_F(LostClaim, AP3IsGivenUpIfEveryAnswerIsOldUntilTheTimeout) {
   take_each_way(1ms);
   EXPECT_FALSE(held.get());
   EXPECT_FALSE(claim.held());
+  EXPECT_EQ(busy.counters().sessions, 1U);
   b.write({p}, "B");
   EXPECT_THROW(busy.update([&](Transaction& txn) { set(txn, p, "A"); }), ClaimLost);
   EXPECT_EQ(truth(p), "B");

@@ -211,11 +211,9 @@ TEST_F(DroppedFile, AC7ADropThatIsRolledBackErasesNothing) {
   b.db.update([&](Transaction& txn) {
     txn.erase(ids[0]);
     txn.erase(ids[1]);
-    const auto drop_and_throw = [](Transaction& inner) {
-      inner.drop_file("parts");
-      throw std::runtime_error("undo");
-    };
-    EXPECT_THROW(b.db.update(drop_and_throw), std::runtime_error);
+    const Savepoint before = txn.savepoint();
+    txn.drop_file("parts");
+    txn.roll_back(before);
   });
   EXPECT_EQ(left(), std::ssize(ids) - 2);
 }

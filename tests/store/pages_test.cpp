@@ -147,13 +147,7 @@ TEST(StoreSnapshots, AF5ABackupGetsNoCommitRefused) {
   }
 }
 
-TEST(StoreSnapshots, AF5ABackupOutlastsACommitThatCouldNeverFit) {
-  Rig rig(1, roomy());
-  rig.disk.set_capacity(3 << 20);
-  for (PageId page = 0; page < 200; ++page) rewrite(rig, page);
-  const Snapshot backup = rig.store->newest().for_backup();
-  for (PageId page = 0; page < 10; ++page) rewrite(rig, page);
-  rig.idle();
+void expect_to_outlast_a_huge_commit(Rig& rig, const Snapshot& backup) {
   RedoBuilder huge;
   const std::string value(6000, 'x');
   for (PageId page = 200; page < 600; ++page) {
@@ -165,6 +159,16 @@ TEST(StoreSnapshots, AF5ABackupOutlastsACommitThatCouldNeverFit) {
   rig.verify(backup);
 }
 
+TEST(StoreSnapshots, AF5ABackupOutlastsACommitThatCouldNeverFit) {
+  Rig rig(1, roomy());
+  rig.disk.set_capacity(3 << 20);
+  for (PageId page = 0; page < 200; ++page) rewrite(rig, page);
+  const Snapshot backup = rig.store->newest().for_backup();
+  for (PageId page = 0; page < 10; ++page) rewrite(rig, page);
+  rig.idle();
+  expect_to_outlast_a_huge_commit(rig, backup);
+}
+
 TEST(StoreSnapshots, AJ4ABackupOutlastsACommitThatAnotherDiskRefuses) {
   Rig rig(1, roomy());
   for (PageId page = 0; page < 20; ++page) rewrite(rig, page);
@@ -172,15 +176,7 @@ TEST(StoreSnapshots, AJ4ABackupOutlastsACommitThatAnotherDiskRefuses) {
   for (PageId page = 0; page < 10; ++page) rewrite(rig, page);
   rig.idle();
   rig.disk.set_capacity(rig.disk.used_bytes("log") + 200'000, "log");
-  RedoBuilder huge;
-  const std::string value(6000, 'x');
-  for (PageId page = 200; page < 600; ++page) {
-    huge.put(object_id(page, 0), Kind::plain, std::as_bytes(std::span(value)));
-  }
-  EXPECT_EQ(rig.commit({{huge.finish()}}), Admission::disk_full);
-  rig.idle();
-  ASSERT_FALSE(backup.expired());
-  rig.verify(backup);
+  expect_to_outlast_a_huge_commit(rig, backup);
 }
 
 // Its versions lie scattered among live ones, so their room comes back only with compaction.
@@ -402,7 +398,7 @@ class StoreKeptLog : public testing::Test {
   static StoreOptions options() {
     StoreOptions options = roomy();
     options.memory_bytes = 4 << 20;
-    options.min_tail_bytes = options.max_tail_bytes = 1 << 20;
+    options.max_tail_bytes = 1 << 20;
     return options;
   }
 

@@ -101,6 +101,7 @@ TEST_F(StoreSlowBadSector, AS3OneReaderAtATimeTriesItAgain) {
 TEST_F(StoreSlowBadSector, AS2FoldingDoesNotTryItAgain) {
   rig.options.quiet_steps = 1'000'000;  // The store's own tries come after a quiet spell.
   reopen();
+  rig.settle();  // A start reads every slab once, to warm the cache.
   EXPECT_FALSE(read().whole());
   const std::uint64_t before = failed_reads();
   const std::uint64_t folded = rig.store->status().page_bytes_written;
@@ -109,7 +110,7 @@ TEST_F(StoreSlowBadSector, AS2FoldingDoesNotTryItAgain) {
     rig.settle();
   }
   EXPECT_GT(rig.store->status().page_bytes_written, folded);
-  EXPECT_LE(failed_reads(), before + 1) << "only compaction, which reads whole slabs, may meet it";
+  EXPECT_EQ(failed_reads(), before);
 }
 
 TEST_F(StoreSlowBadSector, AS2WhatWasFoldedMeanwhileIsMendedOnceItCanBeRead) {
