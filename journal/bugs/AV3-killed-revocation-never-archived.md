@@ -9,9 +9,16 @@ restore had the account.
 
 **Fix.** A command that fails archives the present accounts too, or warns.
 
-**What was rejected.** Archiving first: a revocation would wait for an archive that hangs. So if the killed command is not run
-again, its change reaches the archive at the next start.
+A restore before that was still silent. So a command now leaves a durable notice in the archive before its change, which goes once
+the accounts have been archived. A restore that finds one says that it may lack a change.
 
-**Test.** `Credentials.AV3*`, which failed before. That last case is open: `Known.AV6_restore_has_other_accounts.av3_*`.
+**Why the restore cannot simply be right.** The change is two writes, on two disks, and a restore sees only the archive's. A kill just
+before the database's write and one just after it leave the same archive, and different accounts. So one of the two restores is
+wrong, in any order of writes. The killed command had confirmed nothing.
 
-**Cost.** None.
+**What was rejected.** Archiving the change itself first: the archive would have accounts that the folder never had, which is how a
+command knows an old copy. Waiting for the notice without limit: a revocation would wait for an archive that hangs.
+
+**Tests.** `Credentials.AV3*`, which failed before. The difference itself stays: `Known.AV6_restore_has_other_accounts.av3_*`.
+
+**Cost.** Three more forces for each command. If the archive hangs, the change takes effect 2 s later.

@@ -6,12 +6,21 @@
 
 **Cause.** Accounts are not in the log. An archive that catches up writes the newest ahead of all the commits that it lacks.
 
-**Fix.** Accounts carry the time of their change, and a restore names those that are later than the commit that it stopped
-before (AC4).
+An account that was added and revoked meanwhile was in no restore, and none named it.
 
-**What is left.** It still keeps them. A command cannot know the commit, and versions between the first and the last are gone.
-Leaving a change out by its time was rejected: a step of the clock could then undo a revocation that came before the commit.
+**First attempt.** A restore names the changes whose time is later than the commit that it stopped before (AC4). It still kept them.
 
-**Test.** `Credentials.AV6*`, which failed before. What is left is open: `Known.AV6_restore_has_other_accounts`.
+**Fix.** Before it confirms a commit that the archive lacks, the server writes its number to `unarchived`. A change reads that, and first saves
+the credentials that it replaces under that number. The archive's writer logs each saved set ahead of the commits that it held for.
 
-**Cost.** None.
+**What was rejected.** Placing a change by its time: a step of the clock could undo a revocation that came before the commit.
+Forcing `unarchived`: that is another force for each commit while the archive is in trouble. Refusing a change that cannot be saved:
+a revocation must work on a full disk.
+
+**What is left.** If the disk has no room for those files, or a power cut loses the number and a change comes before the next start,
+the change is archived early as before, and a restore names it. It is never archived late.
+
+**Tests.** `FaultyArchive.AV6*`, which failed before. `Credentials.AV6*` now removes `unarchived`, and checks the same caution.
+What is left is open: `Known.AV6_restore_has_other_accounts`.
+
+**Cost.** While the archive is behind, one unforced write for each group of commits, and a copy of the accounts for each change.

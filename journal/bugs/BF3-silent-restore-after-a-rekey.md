@@ -1,4 +1,4 @@
-# BF3: a second restore brings a leaked URL back in silence after a rekey (partly open)
+# BF3: a second restore brings a leaked URL back in silence after a rekey
 
 **Found by** an independent test of the archive's fixes, by a model.
 
@@ -8,11 +8,16 @@ with the same archive, said nothing, and the revoked URL wrote again.
 **Cause.** The fix of [BC2](BC2-restore-undid-an-archived-revocation.md) took a history for another database's unless its newest
 credentials shared a key or a salt with the restored ones. Its first logged credentials would show the relation.
 
-**Fix.** A restore also compares the first credentials in that history's log.
+**First attempt.** A restore also compares the first credentials in that history's log. That missed a history which replaced all before
+it first archived, or whose earlier files are gone.
 
-**What is open.** If all was replaced before that history first archived, or its earlier files are gone, its log shares no key or salt
-with the backup, and the restore is still silent. No fix of that was tried.
+**Fix.** The first change to the accounts notes the server's public key as their `origin`, and restores and rekeys keep it. Histories with
+one origin are related. The other comparisons remain for accounts that were changed without that note.
 
-**Tests.** `Credentials.BF3*`, which failed before, and the known test `BF3_silent_restore_after_a_rekey`.
+**What was rejected.** Naming every history that cannot be shown to be unrelated. With no origin none can, so databases that share an
+archive would get a false alarm at each restore.
 
-**Cost.** A restore reads the start of the oldest file of each history that seems unrelated, and says so if it cannot.
+**Tests.** `Credentials.BF3*`, which failed before.
+
+**Cost.** One more field in `accounts.json`. A restore reads the start of the oldest file of each history that seems unrelated, and says so
+if it cannot.

@@ -11,18 +11,15 @@ namespace {
 
 constexpr const char* undone = "these later changes are undone";
 
-std::string tls_key_of(const protocol::Credentials& credentials) {
-  return parse_keys(import_credentials(credentials).keys).tls;
-}
-
-// Databases may share an archive. Only those with one origin share a key or a salt.
+// Databases may share an archive. Only those with one origin share a key or a salt, which tells for
+// accounts that were changed with no note of it.
 bool are_related(const protocol::Credentials& one, const protocol::Credentials& other) {
   const auto others = parse_accounts(other.accounts).by_name;
   const auto is_shared = [&](const auto& entry) {
     const auto found = others.find(entry.first);
     return found != others.end() && found->second.salt == entry.second.salt;
   };
-  return tls_key_of(one) == tls_key_of(other) ||
+  return origin_of(one) == origin_of(other) || tls_key_of(one) == tls_key_of(other) ||
          std::ranges::any_of(parse_accounts(one.accounts).by_name, is_shared);
 }
 
@@ -55,7 +52,7 @@ void AccountsTrail::take(const protocol::Credentials& logged, bool past_backup) 
 }
 
 void AccountsTrail::stop_before(WallTime next, const ArchiveReader& archive) {
-  // An archive that is catching up takes the accounts first, so that no revocation comes too late.
+  // A change whose commit is unknown is archived early, so that no revocation comes too late.
   // The time of day is trusted with a caution, but not with leaving one out.
   std::size_t timely = trail_.size() - 1;
   while (timely > 0 && parse_accounts(trail_[timely].accounts).changed > next) --timely;
@@ -133,6 +130,7 @@ void AccountsTrail::look_at(const std::filesystem::path& archive, std::uint64_t 
     caution_of_unknown(error);
   }
   if (!newest || !is_kin(*newest)) return;
+  caution_of_unfinished(*other);
   // Two histories count revisions apart, and a clock may be set back, so either sign is enough.
   const Accounts ours = parse_accounts(credentials().accounts);
   const Accounts theirs = parse_accounts(newest->accounts);
@@ -142,12 +140,21 @@ void AccountsTrail::look_at(const std::filesystem::path& archive, std::uint64_t 
           credentials(), *newest);
 }
 
+void AccountsTrail::caution_of_unfinished(const ArchiveReader& archive) {
+  if (!archive.awaits_accounts()) return;
+  cautions_.push_back(
+      fmt::format("a `strake user` or `strake rekey` did not finish writing {}, so it cannot know "
+                  "of that change, and undoes it",
+                  archive.accounts_path()));
+}
+
 void AccountsTrail::caution_of_unknown(const std::exception& error) {
   cautions_.push_back(fmt::format(
       "it cannot know which later changes to the accounts are undone: {}", error.what()));
 }
 
 std::optional<protocol::Credentials> AccountsTrail::later_in(const ArchiveReader& archive) {
+  caution_of_unfinished(archive);
   auto newest = archive.accounts();
   if (newest) {
     revision_in_file_ = revision_of(*newest);

@@ -29,6 +29,7 @@ class AccountsTrail {
   // The archive's newest, if they are later than credentials().
   [[nodiscard]] std::optional<protocol::Credentials> later_in(const ArchiveReader& archive);
   void look_at(const std::filesystem::path& archive, std::uint64_t history);
+  void caution_of_unfinished(const ArchiveReader& archive);
   void caution_of_unknown(const std::exception& error);
   void caution(std::string_view what, const protocol::Credentials& from,
                const protocol::Credentials& to);

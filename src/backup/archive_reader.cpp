@@ -110,6 +110,8 @@ std::optional<protocol::Credentials> ArchiveReader::last_logged_accounts() const
   return last;
 }
 
+bool ArchiveReader::awaits_accounts() const { return !change_notices(folder_).empty(); }
+
 std::string ArchiveReader::accounts_path() const { return folder_.path() / archive_accounts_name; }
 
 void ArchiveReader::read(CommitId from, const Visit& visit, const OnProgress& progress) const {

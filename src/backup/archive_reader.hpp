@@ -27,6 +27,8 @@ class ArchiveReader {
   [[nodiscard]] std::optional<protocol::Credentials> accounts() const;
   [[nodiscard]] std::optional<protocol::Credentials> first_logged_accounts() const;
   [[nodiscard]] std::optional<protocol::Credentials> last_logged_accounts() const;
+  // Whether a command has begun a change that those may lack.
+  [[nodiscard]] bool awaits_accounts() const;
   [[nodiscard]] std::string accounts_path() const;
   [[nodiscard]] const std::optional<ArchiveEnd>& end() const { return end_; }
 

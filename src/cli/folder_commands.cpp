@@ -1,6 +1,7 @@
 #include "cli/folder_commands.hpp"
 
 #include <csignal>
+#include <future>
 
 #include <spdlog/async.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
@@ -55,7 +56,11 @@ void archive_or_warn(const Folder& database, std::string_view warning) {
 
 // One that fails may have made its change, or may be repeating a command that was killed.
 void change_accounts(const Folder& database, const std::function<void()>& change) {
+  constexpr std::chrono::seconds longest_wait{2};  // No revocation waits for an archive that hangs.
   try {
+    // Held until the change is made. If a kill follows that, a restore knows that it lacks one.
+    const auto notice = std::async(give_notice_of_change, std::cref(database.directory()));
+    notice.wait_for(longest_wait);
     change();
   } catch (const std::exception&) {
     archive_or_warn(database, "a restore may undo recent changes to the accounts");

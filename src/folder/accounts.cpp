@@ -7,6 +7,7 @@
 
 #include "base/codec.hpp"
 #include "net/crypto.hpp"
+#include "net/tls.hpp"
 #include "net/url.hpp"
 #include "store/frame.hpp"
 
@@ -111,8 +112,7 @@ protocol::Credentials import_credentials(const protocol::Credentials& exported) 
           ? export_credentials(parse_keys(exported.keys), parse_accounts(exported.accounts))
           : exported;
   Keys keys = new_keys();
-  keys.tls = parse_with(
-      safe.keys, [](const Json& fields) { return hex_field(fields, "tls", net::key_bytes); });
+  keys.tls = tls_key_of(safe);
   return {to_text(keys), to_text(parse_accounts(safe.accounts))};
 }
 
@@ -120,7 +120,18 @@ std::uint64_t revision_of(const protocol::Credentials& credentials) {
   return parse_accounts(credentials.accounts).revision;
 }
 
+std::string tls_key_of(const protocol::Credentials& credentials) {
+  return parse_with(credentials.keys,
+                    [](const Json& fields) { return hex_field(fields, "tls", net::key_bytes); });
+}
+
+std::string origin_of(const protocol::Credentials& credentials) {
+  const std::string noted = parse_accounts(credentials.accounts).origin;
+  return noted.empty() ? net::public_key_of(tls_key_of(credentials)) : noted;
+}
+
 void descend(Accounts& accounts, const protocol::Credentials& parent) {
+  accounts.origin = origin_of(parent);
   accounts.changed = std::chrono::system_clock::now();
   auto& ancestors = accounts.ancestors;
   if (ancestors.size() >= most_ancestors) ancestors.erase(ancestors.begin());
@@ -149,6 +160,7 @@ std::string to_text(const Accounts& accounts) {
     if (!account.verifiers.empty()) list[name]["verifiers"] = account.verifiers;
   }
   Json fields = {{"accounts", list}, {"revision", accounts.revision}};
+  if (!accounts.origin.empty()) fields["origin"] = accounts.origin;
   if (!accounts.ancestors.empty()) {
     fields["ancestors"] = accounts.ancestors;
     fields["changed"] = accounts.changed.time_since_epoch() / std::chrono::nanoseconds(1);
@@ -174,7 +186,8 @@ Keys parse_keys(std::string_view text) {
 Accounts parse_accounts(std::string_view text) {
   return parse_with(text, [](const Json& fields) {
     Accounts accounts{.revision = fields.value("revision", std::uint64_t{0}),
-                      .ancestors = fields.value("ancestors", std::vector<std::uint64_t>())};
+                      .ancestors = fields.value("ancestors", std::vector<std::uint64_t>()),
+                      .origin = fields.value("origin", std::string())};
     accounts.changed += std::chrono::nanoseconds(fields.value("changed", std::int64_t{0}));
     for (const auto& [name, account] : fields.at("accounts").get_ref<const Json::object_t&>()) {
       if (!net::is_account_name(name)) throw Malformed("an account's name is malformed");

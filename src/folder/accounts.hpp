@@ -33,6 +33,7 @@ struct Accounts {
   std::uint64_t revision = 0;  // Rises with each change.
   std::chrono::system_clock::time_point changed;
   std::vector<std::uint64_t> ancestors;  // Checksums of the last few credentials that led to these.
+  std::string origin;  // The server's public key at their first change, which no later one alters.
 };
 
 inline constexpr std::string_view first_administrator = "admin";
@@ -58,6 +59,9 @@ inline constexpr std::array<std::string_view, 3> role_names = {"read-only", "rea
 // The files of a new database at which the same URLs work. Throws Malformed.
 [[nodiscard]] protocol::Credentials import_credentials(const protocol::Credentials& exported);
 [[nodiscard]] std::uint64_t revision_of(const protocol::Credentials& credentials);
+[[nodiscard]] std::string tls_key_of(const protocol::Credentials& credentials);
+// The same for all credentials that come from one `init` or load, across restores and rekeys.
+[[nodiscard]] std::string origin_of(const protocol::Credentials& credentials);
 // Notes that `accounts` are now being made from `parent`.
 void descend(Accounts& accounts, const protocol::Credentials& parent);
 [[nodiscard]] bool descends_from(const protocol::Credentials& credentials,

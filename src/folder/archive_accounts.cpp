@@ -4,6 +4,7 @@
 
 #include "folder/archive.hpp"
 #include "folder/archive_state.hpp"
+#include "net/crypto.hpp"
 #include "store/fingerprint.hpp"
 
 namespace strake {
@@ -11,6 +12,7 @@ namespace {
 
 // The fingerprint of the database's folder, a space, the archive's path, a zero and its own path.
 constexpr const char* link_file = "archive-link";
+constexpr std::string_view notice_prefix = "unfinished-";
 constexpr FileKind accounts_kind = {'S', 'T', 'R', 'A', 'K', 'A', 'C', 'C'};
 
 std::string link_prefix(const Directory& database) {
@@ -76,14 +78,18 @@ bool may_replace(const Directory& database, const protocol::Credentials& present
   return revision < revision_of(present) && revision <= ArchiveState::revision_in(database);
 }
 
-void write_accounts(const Directory& folder, const protocol::Credentials& credentials) {
-  const std::string draft = draft_of(archive_accounts_name);
-  folder.remove(draft);  // A crash may have left one.
-  RecordWriter file(folder, draft, accounts_kind);
-  file.add(credentials);
-  file.seal();
-  folder.rename(draft, archive_accounts_name);
-  folder.force();
+// A command that holds its notice has yet to make its change.
+std::vector<std::string> spent_notices(const Directory& folder) {
+  std::vector<std::string> names = change_notices(folder);
+  std::erase_if(names, [&](const std::string& name) {
+    return PrivateFile(folder, name, O_RDONLY).locked_elsewhere();
+  });
+  return names;
+}
+
+void remove_notices(const Directory& folder, const std::vector<std::string>& names) {
+  for (const std::string& name : names) folder.remove(name);
+  if (!names.empty()) folder.force();
 }
 
 }  // namespace
@@ -103,6 +109,28 @@ void expect_archive(const Directory& database, const std::optional<std::filesyst
   if (!link_text(database).starts_with(known)) link_archive(database, "");
 }
 
+std::optional<PrivateFile> give_notice_of_change(const Directory& database) {
+  if (!database.contains(link_file)) return std::nullopt;
+  try {
+    const Link link(database);
+    const Directory folder = link.folder();
+    PrivateFile notice(folder, fmt::format("{}{:016x}", notice_prefix, net::random_number()),
+                       O_RDWR | O_CREAT);
+    notice.lock();
+    notice.force();
+    folder.force();
+    return notice;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+std::vector<std::string> change_notices(const Directory& folder) {
+  std::vector<std::string> names = folder.list();
+  std::erase_if(names, [](const std::string& name) { return !name.starts_with(notice_prefix); });
+  return names;
+}
+
 void archive_accounts(const Directory& database) {
   if (!database.contains(link_file)) {
     if (!Folder(database).is_unmigrated()) return;
@@ -111,6 +139,7 @@ void archive_accounts(const Directory& database) {
   // Of two commands, the later one reads the accounts later.
   const Link link(database);
   const Directory folder = link.folder();
+  const std::vector<std::string> notices = spent_notices(folder);
   const Folder own(database);
   const PrivateFile end(folder, end_name_in(folder), O_RDONLY);
   // Asked twice, since the folder's own server may be stopping.
@@ -122,11 +151,13 @@ void archive_accounts(const Directory& database) {
   if (archived && !may_replace(database, present, *archived)) {
     throw DiskError("the archive has accounts that this folder never had: is it an old copy?");
   }
-  write_accounts(folder, present);
+  write_credentials(folder, archive_accounts_name, present);
+  remove_notices(folder, notices);
 }
 
 void impose_accounts(const Directory& database, const Directory& folder, std::uint64_t highest) {
   const Link link(database);
+  const std::vector<std::string> notices = spent_notices(folder);
   const Folder own(database);
   protocol::Credentials present = own.credentials();
   const std::uint64_t revision = revision_of(present);
@@ -137,17 +168,33 @@ void impose_accounts(const Directory& database, const Directory& folder, std::ui
     own.raise_revision_past(std::max(rival.value_or(0), highest));
     present = own.credentials();
   }
-  if (archived != present) write_accounts(folder, present);
+  if (archived != present) write_credentials(folder, archive_accounts_name, present);
+  remove_notices(folder, notices);
 }
 
 std::optional<protocol::Credentials> archived_accounts(const Directory& folder) {
   if (!folder.contains(archive_accounts_name)) return std::nullopt;
-  RecordReader file(folder, archive_accounts_name, accounts_kind);
+  return read_credentials(folder, archive_accounts_name);
+}
+
+void write_credentials(const Directory& folder, const std::string& name,
+                       const protocol::Credentials& credentials) {
+  const std::string draft = draft_of(name);
+  folder.remove(draft);  // A crash may have left one.
+  RecordWriter file(folder, draft, accounts_kind);
+  file.add(credentials);
+  file.seal();
+  folder.rename(draft, name);
+  folder.force();
+}
+
+protocol::Credentials read_credentials(const Directory& folder, const std::string& name) {
+  RecordReader file(folder, name, accounts_kind);
   auto credentials = file.next<protocol::Credentials>();
   if (!credentials || file.next<protocol::Credentials>()) {
     file.report_damage("it is not one set of accounts");
   }
-  return credentials;
+  return *std::move(credentials);
 }
 
 }  // namespace strake

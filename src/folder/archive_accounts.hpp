@@ -11,6 +11,12 @@ void link_archive(const Directory& database, const std::optional<std::filesystem
 // with none given, of any.
 void expect_archive(const Directory& database, const std::optional<std::filesystem::path>& folder);
 
+// Durably tells the linked folder, if it can, that the accounts are about to change. Once the
+// result has been closed, whoever next gives that folder the accounts removes the notice.
+[[nodiscard]] std::optional<PrivateFile> give_notice_of_change(const Directory& database);
+// The names of those in one of the archive's folders.
+[[nodiscard]] std::vector<std::string> change_notices(const Directory& folder);
+
 // Durably gives the linked folder the present accounts. It refuses for a copy of a database.
 void archive_accounts(const Directory& database);
 // For the server that writes `folder`, whose accounts are the true ones: sees to it that they are
@@ -19,5 +25,11 @@ void impose_accounts(const Directory& database, const Directory& folder, std::ui
 
 // What those last wrote to one of the archive's folders, if anything.
 [[nodiscard]] std::optional<protocol::Credentials> archived_accounts(const Directory& folder);
+
+// A file that holds one set of credentials. It is replaced durably and whole.
+void write_credentials(const Directory& folder, const std::string& name,
+                       const protocol::Credentials& credentials);
+[[nodiscard]] protocol::Credentials read_credentials(const Directory& folder,
+                                                     const std::string& name);
 
 }  // namespace strake

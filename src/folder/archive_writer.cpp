@@ -202,6 +202,7 @@ void ArchiveWriter::append(const LogExcerpt& excerpt,
     if (std::exchange(epoch_, epoch) != epoch) add(EpochMark{epoch});
     add(commit);
     through_ = commit.number;
+    if (source_.earlier.contains(commit.number)) add_credentials();
   }
   const bool added = file_->end() != before;
   if (added) force_file();
@@ -270,10 +271,17 @@ void ArchiveWriter::add(ArchiveRecord record) {
 // All the extents stand in for any grants that were skipped, or written to another copy.
 void ArchiveWriter::add_source(bool with_extents) {
   if (with_extents && !source_.extents.empty()) add(source_.extents);
-  if (source_.credentials && credentials_ != source_.credentials) {
-    add(*source_.credentials);
-    credentials_ = source_.credentials;
-  }
+  add_credentials();
+}
+
+// Those under which the next commit was made, or will be.
+void ArchiveWriter::add_credentials() {
+  if (!source_.credentials) return;
+  const auto earlier = source_.earlier.upper_bound(*through_);
+  const auto& wanted = earlier != source_.earlier.end() ? earlier->second : *source_.credentials;
+  if (credentials_ == wanted) return;
+  add(wanted);
+  credentials_ = wanted;
 }
 
 void ArchiveWriter::force_file() {

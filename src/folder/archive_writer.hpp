@@ -1,5 +1,6 @@
 #pragma once
 #include "folder/archive.hpp"
+#include "folder/earlier_accounts.hpp"
 #include "folder/slot_file.hpp"
 #include "store/store.hpp"
 
@@ -14,6 +15,7 @@ struct ArchiveSource {
   // The last that was begun, in whichever folder. New names come after it, so that files which are
   // put back neither replace new ones nor lie among them.
   std::optional<CommitNumber> newest_file;
+  EarlierAccounts earlier;  // For commits from before `credentials`.
 };
 
 // The archive has commits that the database lacks.
@@ -62,6 +64,7 @@ class ArchiveWriter {
   void begin_file(CommitNumber start);
   void add(ArchiveRecord record);
   void add_source(bool with_extents);
+  void add_credentials();
   void force_file();
   void require_in_place() const;
   void note_end();

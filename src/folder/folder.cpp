@@ -7,6 +7,7 @@
 #include "base/codec.hpp"
 #include "folder/archive_accounts.hpp"
 #include "folder/archive_state.hpp"
+#include "folder/earlier_accounts.hpp"
 #include "folder/errors.hpp"
 #include "folder/kinds.hpp"
 #include "net/crypto.hpp"
@@ -201,8 +202,10 @@ void Folder::change_accounts(Change change, const std::optional<Keys>& keys) con
         (path() / keys_file).string()));
   }
   Accounts changed = accounts();
-  descend(changed, export_credentials(keys_, changed));
+  const protocol::Credentials before = export_credentials(keys_, changed);
+  descend(changed, before);
   change(changed);
+  keep_earlier_accounts(directory_, before);
   // The file may be an older copy that was put back.
   changed.revision = std::max(changed.revision, ArchiveState::revision_in(directory_)) + 1;
   if (keys && is_unmigrated()) {
@@ -308,6 +311,7 @@ void Folder::adopt(bool new_history) const {
     PrivateFile(directory_, file, O_RDONLY).force();
   directory_.force();
   directory_.force_path();
+  forget_earlier_accounts(directory_);
   Store::adopt(disk, new_history ? std::optional(net::random_number()) : std::nullopt);
   if (new_history) link_archive(directory_, std::nullopt);  // That is the old one's.
   if (noted_behind()) {

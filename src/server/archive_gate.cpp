@@ -27,8 +27,9 @@ void end_problem(std::optional<std::string>& problem, const char* news) {
 
 }  // namespace
 
-void ArchiveGate::open(CommitNumber recovered) {
+void ArchiveGate::open(CommitNumber recovered, std::function<void(CommitNumber)> on_unarchived) {
   std::unique_lock lock(mutex_);
+  on_unarchived_ = std::move(on_unarchived);
   open_ = true;
   const Time now = LeaseClock::now();
   if (!stuck_) heard_ = now;
@@ -60,6 +61,10 @@ void ArchiveGate::wait(std::unique_lock<std::mutex>& lock, CommitNumber commit, 
   if (archived_ >= commit) return;
   holding_ = false;
   set_problem(behind_, behind);
+  if (!on_unarchived_) return;
+  lock.unlock();
+  on_unarchived_(commit);
+  lock.lock();
 }
 
 void ArchiveGate::before_backup() {

@@ -1,5 +1,6 @@
 #pragma once
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 
 #include "core/premises.hpp"
@@ -22,7 +23,8 @@ class ArchiveGate {
   void add_to(core::HostReport& report);
 
   // There is an archive. It is given a moment to catch up with the `recovered` commits.
-  void open(CommitNumber recovered);
+  // `on_unarchived` is told of each commit that is let through without it, beforehand.
+  void open(CommitNumber recovered, std::function<void(CommitNumber)> on_unarchived = {});
   void close();
 
   // The rest is for the archiver. This waits for `rest` to pass, a backup, close() or, if it is
@@ -48,6 +50,7 @@ class ArchiveGate {
 
   std::mutex mutex_;  // Guards all of the rest.
   std::condition_variable changed_;
+  std::function<void(CommitNumber)> on_unarchived_;  // Set once, and called without the lock.
   bool open_ = false;
   bool closed_ = false;
   bool holding_ = true;  // Whether commits wait.

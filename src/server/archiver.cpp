@@ -29,7 +29,8 @@ Archiver::Archiver(const fs::path& archive, const Folder& folder, Store& store, 
       gate_(gate),
       source_{store.history(), store.epochs(), store.recovered_extents()} {
   thread_ = net::start_thread("strake-archive", [this] { run(); });
-  gate_.open(store.epochs().back().after);
+  gate_.open(store.epochs().back().after,
+             [&folder](CommitNumber commit) { note_unarchived(folder.directory(), commit); });
 }
 
 Archiver::~Archiver() { gate_.close(); }
@@ -150,6 +151,7 @@ void Archiver::read_credentials(bool surely) {
       if (revision_ != state_->revision) survey_due_ = {};  // It may be an older copy.
       state_->revision = std::max(state_->revision, revision_);
       source_.credentials = export_credentials(folder_.keys(), *std::move(accounts));
+      read_earlier_accounts(folder_.directory(), source_.earlier);  // They are written first.
     }
     accounts_version_ = version;
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the roster reports it.
@@ -179,6 +181,7 @@ void Archiver::survey() {
   std::optional<std::string> problem = try_to_save();
   if (!problem) problem = check_accounts();
   if (!problem) writer_->note_accounts();
+  drop_archived_accounts();
   try {
     const auto gap =
         survey_->last_gap(state_->needed_from.value(), writer_->current_file().value());
@@ -196,14 +199,27 @@ void Archiver::survey() {
   survey_due_ = LeaseClock::now() + survey_interval;  // From its end, however long it took.
 }
 
+void Archiver::drop_archived_accounts() {
+  const CommitNumber archived = writer_->through().value();
+  const auto needed = source_.earlier.upper_bound(archived);
+  if (needed == source_.earlier.begin()) return;
+  try {
+    drop_earlier_accounts(folder_.directory(), archived);
+    source_.earlier.erase(source_.earlier.begin(), needed);
+  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the next survey tries again.
+  }
+}
+
 // Commands write that file, but it may be damaged or out of date, or another copy's. Returns the
 // problem, if any.
 std::optional<std::string> Archiver::check_accounts() {
   std::optional<std::string> damage;
   try {
     const auto archived = archived_accounts(writer_->folder());
-    if (archived && archived == source_.credentials && revision_ == state_->revision)
+    if (archived && archived == source_.credentials && revision_ == state_->revision &&
+        change_notices(writer_->folder()).empty()) {
       return std::nullopt;
+    }
   } catch (const Error& error) {
     damage = error.what();
   }

@@ -36,6 +36,7 @@ class Archiver {
   void read_credentials(bool surely);
   void write(const Reading& reading);
   void survey();
+  void drop_archived_accounts();
   [[nodiscard]] std::optional<std::string> check_accounts();
   void unlink_archive();
   [[nodiscard]] std::optional<std::string> try_to_save();

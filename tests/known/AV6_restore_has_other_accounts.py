@@ -24,7 +24,7 @@ def restored(folder, *options):
     return folder
 
 
-def test_change_while_the_archive_is_stuck():
+def test_change_after_a_power_cut_while_the_archive_is_stuck():
     server = backed_up()
     Path("archive").rename("away")
     server.start()
@@ -32,7 +32,10 @@ def test_change_while_the_archive_is_stuck():
     make_objects(db, file="earlier")
     earlier = server.status()["commit"]
     make_objects(db, file="later")
+    server.stop()
+    Path(server.folder, "unarchived").unlink()  # It is never forced.
     server.account("joiner", "read-write")
+    server.start()
     Path("away").rename("archive")
     caught_up = within(HANG_TIME, lambda: server.status()["archive"]["commit"] > earlier)
     require(caught_up, "the archive to catch up")

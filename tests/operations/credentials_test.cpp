@@ -374,6 +374,21 @@ TEST_F(Credentials, BF3ASecondRestoreKnowsAHistoryThatHasReplacedEverything) {
       fails(Exit{}, "left out: admin was revoked, chief was added, the keys were replaced"));
 }
 
+TEST_F(Credentials, BF3ASecondRestoreKnowsAHistoryThatNeverArchivedWhatItBeganWith) {
+  server.stop();
+  ASSERT_THAT(restore(), succeeds());
+  fs::remove_all(server.folder());
+  fs::rename(target, server.folder());
+  std::ignore = server.add_user("chief", "administrator");
+  ASSERT_THAT(run_strake({"user", "revoke", server.folder(), "admin"}), succeeds());
+  ASSERT_THAT(run_strake({"rekey", server.folder()}), succeeds());
+  server.start();
+  server.stop();
+  EXPECT_THAT(
+      restore(),
+      fails(Exit{}, "left out: admin was revoked, chief was added, the keys were replaced"));
+}
+
 TEST_F(Credentials, BC2ARestoreSaysNothingOfAnEarlierHistoryOrAnotherDatabase) {
   replace_database({"restore", "--archive", archive, backup});
   std::ignore = server.add_user("joiner", "read-write");
@@ -428,6 +443,59 @@ TEST_F(Credentials, AV5ARekeyThatCannotWriteTheKeysEndsNoUrl) {
   EXPECT_THAT(ask({"status"}), succeeds());
 }
 
+TEST_F(Credentials, AV3ARestoreSaysThatItLacksTheChangeOfAKilledCommand) {
+  std::ignore = server.add_user("leaver", "read-write");
+  server.stop();
+  const Faults faults;
+  faults.turn_on("dies-at-accounts");
+  Command killed = faults.wrapper();
+  killed.insert(killed.end(),
+                {strake_command({}).front(), "user", "revoke", server.folder(), "leaver"});
+  ASSERT_NE(run(killed).code, 0);
+  ASSERT_FALSE(Folder(server.folder()).accounts().by_name.contains("leaver"));
+  EXPECT_THAT(restore(), fails(Exit{}, "did not finish"));
+  EXPECT_THAT(run_strake({"verify", archive}), succeeds());
+  server.start();
+  server.stop();
+  EXPECT_EQ(restore().err, "");
+  EXPECT_FALSE(Folder(target).accounts().by_name.contains("leaver"));
+}
+
+TEST_F(FaultyArchive, AV6EachCommitOfAStuckArchiveKeepsItsAccountsWhateverTheClock) {
+  const fs::path away = scratch.path() / "away";
+  server.stop();
+  fs::rename(archive, away);
+  faults.turn_on("clock", -3600);  // The server's, and not the commands'.
+  server.start();
+  const CommitNumber before = write("before");
+  write("just before");
+  std::ignore = server.add_user("visitor", "read-write");
+  const CommitNumber during = write("during");
+  write("still");
+  server.kill();
+  ASSERT_THAT(run_strake({"user", "revoke", server.folder(), "visitor"}), succeeds());
+  std::ignore = server.add_user("joiner", "read-write");
+  server.start();
+  const CommitNumber after = write("after");
+  write("last");
+  fs::rename(away, archive);
+  ASSERT_TRUE(caught_up());
+  const auto restores = [&](CommitNumber commit, const char* accounts) {
+    const Ran restored = restore_until(std::to_string(commit));
+    EXPECT_THAT(run_strake({"user", "list", target}), prints(testing::MatchesRegex(accounts)));
+    return restored;
+  };
+  restores(before, "admin[^\n]*\n");
+  EXPECT_THAT(restores(during, "admin[^\n]*\nvisitor[^\n]*\n"),
+              fails(Exit{}, "are undone: visitor was revoked, joiner was added\n"));
+  restores(after, "admin[^\n]*\njoiner[^\n]*\n");
+  EXPECT_TRUE(eventually([&] {
+    return std::ranges::none_of(Directory(server.folder()).list(), [](const std::string& name) {
+      return name.starts_with("accounts-until-");
+    });
+  }));
+}
+
 TEST_F(Credentials, AV6ARestoreNamesChangesThatAStuckArchiveTookEarly) {
   const fs::path away = scratch.path() / "away";
   server.stop();
@@ -435,6 +503,7 @@ TEST_F(Credentials, AV6ARestoreNamesChangesThatAStuckArchiveTookEarly) {
   server.start();
   const CommitNumber earlier = write("earlier");
   write("later");
+  fs::remove(server.folder() / "unarchived");  // As a power cut may.
   std::ignore = server.add_user("joiner", "read-write");
   const CommitNumber joined = write("joined");
   write("last");

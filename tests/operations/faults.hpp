@@ -17,6 +17,7 @@ namespace strake::test {
 //   vanish         The next lookup of it finds nothing. Turns itself off.
 //   clock          The time of day is ahead by this many seconds.
 //   dies-at-manifest  The program ends at its first write to a backup's manifest, as if killed.
+//   dies-at-accounts  Or at its first write to an archive's accounts.
 class Faults {
  public:
   [[nodiscard]] Command wrapper() const {
