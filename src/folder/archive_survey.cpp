@@ -10,8 +10,8 @@ namespace {
 
 // Commits wait while it reads, and an archive of format 1 has no links at all.
 constexpr std::uint64_t most_unlinked_bytes = std::uint64_t{512} << 20;
-// So a read that fails is not repeated for this many times as long as it took.
-constexpr int rest_after_failure = 100;
+// A read that fails may hold up the whole disk, so it rests for this many times as long as it took.
+constexpr int rest_after_failure = 5;
 
 }  // namespace
 
@@ -36,27 +36,49 @@ std::optional<CommitNumber> ArchiveSurvey::last_gap(CommitNumber from, CommitNum
   return reaches(later) ? std::nullopt : std::optional(header(later).after.number);
 }
 
-void ArchiveSurvey::read_sparingly(CommitNumber file, const std::function<void()>& read) {
-  const Time began = LeaseClock::now();
-  if (const auto last = failures_.find(file); last != failures_.end()) {
-    if (began < last->second.retry) throw DiskError(last->second.message);
-    failures_.erase(last);
+template <class Read>
+auto ArchiveSurvey::read_sparingly(CommitNumber file, Read read) {
+  const auto attempt = [read]() -> Attempt<decltype(read())> {
+    const Time began = LeaseClock::now();
+    try {
+      return read();
+    } catch (const DiskError& error) {
+      const Time now = LeaseClock::now();
+      return Failure{error.what(), now + (now - began) * rest_after_failure};
+    }
+  };
+  if (const auto found = failures_.find(file); found != failures_.end()) {
+    auto& [last, retry] = found->second;
+    if (!retry.valid() && LeaseClock::now() >= last.retry) {
+      retry = std::async([attempt]() -> std::optional<Failure> {
+        const auto result = attempt();
+        const auto* failure = std::get_if<Failure>(&result);
+        return failure != nullptr ? std::optional(*failure) : std::nullopt;
+      });
+    }
+    if (!retry.valid() || retry.wait_for(Duration::zero()) == std::future_status::timeout) {
+      throw DiskError(last.message);
+    }
+    if (auto again = retry.get()) {
+      last = *std::move(again);
+      throw DiskError(last.message);
+    }
+    failures_.erase(found);
   }
-  try {
-    read();
-  } catch (const DiskError& error) {
-    const Time now = LeaseClock::now();
-    failures_[file] = {error.what(), now + (now - began) * rest_after_failure};
-    throw;
+  auto result = attempt();
+  if (const auto* failure = std::get_if<Failure>(&result)) {
+    failures_[file].last = *failure;
+    throw DiskError(failure->message);
   }
+  return std::get<0>(std::move(result));
 }
 
 const ArchiveHeader& ArchiveSurvey::header(CommitNumber file) {
   if (!headers_.contains(file)) {
-    read_sparingly(file, [&] {
-      const ArchiveFileReader reader(folder_, history_, file);
-      headers_[file] = reader.header().value_or(ArchiveHeader{{file}});
+    const ArchiveHeader found = read_sparingly(file, [this, file] {
+      return ArchiveFileReader(folder_, history_, file).header().value_or(ArchiveHeader{{file}});
     });
+    headers_[file] = found;
   }
   return headers_[file];
 }
@@ -74,16 +96,16 @@ bool ArchiveSurvey::joins(CommitNumber earlier, CommitNumber later, std::uint64_
   unlinked_bytes += size;
   const std::array key{earlier, size, later};
   if (joints_.contains(key)) return joints_[key];
-  read_sparingly(earlier, [&] {
+  const bool joined = read_sparingly(earlier, [this, earlier, start] {
     ArchiveFileReader reader(folder_, history_, earlier);
     try {
       while (reader.through().number < start.number && reader.next()) {
       }
     } catch (const Damage&) {  // NOLINT(bugprone-empty-catch): a restore stops there too.
     }
-    joints_[key] = reader.through().number >= start.number && !reader.through().contradicts(start);
+    return reader.through().number >= start.number && !reader.through().contradicts(start);
   });
-  return joints_[key];
+  return joints_[key] = joined;
 }
 
 }  // namespace strake

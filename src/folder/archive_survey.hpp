@@ -1,4 +1,5 @@
 #pragma once
+#include <future>
 #include <map>
 
 #include "base/time.hpp"
@@ -22,8 +23,17 @@ class ArchiveSurvey {
     Time retry;
   };
 
-  // Calls `read`, unless the disk has lately refused that file. Then it throws the same error.
-  void read_sparingly(CommitNumber file, const std::function<void()>& read);
+  template <class Result>
+  using Attempt = std::variant<Result, Failure>;
+  struct Unreadable {
+    Failure last;
+    std::future<std::optional<Failure>> retry;
+  };
+
+  // Calls `read`, unless the disk has refused that file. Then it throws the same error until a
+  // retry succeeds. No commit waits for those: they run a copy of `read` on another thread.
+  template <class Read>
+  auto read_sparingly(CommitNumber file, Read read);
   [[nodiscard]] const ArchiveHeader& header(CommitNumber file);
   [[nodiscard]] bool joins(CommitNumber earlier, CommitNumber later, std::uint64_t& unlinked_bytes);
 
@@ -32,7 +42,7 @@ class ArchiveSurvey {
   // What it has read, by each file's `after`.
   std::map<CommitNumber, ArchiveHeader> headers_;
   std::map<std::array<std::uint64_t, 3>, bool> joints_;  // Also by its size, and the next file's.
-  std::map<CommitNumber, Failure> failures_;
+  std::map<CommitNumber, Unreadable> failures_;  // Last, as it waits for retries that use the rest.
 };
 
 }  // namespace strake

@@ -268,6 +268,59 @@ TEST_F(FaultyArchive, BC1ASlowBadSectorIsLeftAloneUntilABackupHasFinished) {
   EXPECT_THAT(restore({}, faults.wrapper()), reaches(last));
 }
 
+TEST_F(FaultyArchive, BF4ASlowReadErrorThatHasPassedIsNoLongerReported) {
+  write(noise(2 << 20));
+  ASSERT_TRUE(caught_up());
+  server.stop();
+  faults.turn_on("bad-sector");
+  faults.turn_on("slow-sector");
+  server.start();
+  ASSERT_TRUE(reports("byte 1048576"));
+  Command unfinished = strake_command({"backup", target, "--url", server.url()});
+  unfinished.insert(unfinished.begin(), {"prlimit", "--fsize=4096"});
+  ASSERT_NE(run(unfinished).code, 0);
+  ASSERT_TRUE(reports("may have a gap"));
+  faults.turn_off("bad-sector");
+  EXPECT_TRUE(healthy());
+}
+
+// The power failed before the end named the new file. Or nothing names it, as in format 1.
+TEST_F(FaultyArchive, BF2ABackupGetsItPastABadSectorInAFileThatItsEndDoesNotName) {
+  const fs::path folder = history_folder();
+  const fs::path end = folder / archive_end_name;
+  for (const bool has_end : {true, false}) {
+    write("earlier");
+    server.stop();
+    const std::string earlier_end = read_file(end);
+    const fs::path earlier_file = newest_file_in(folder);
+    server.start();
+    back_up_again();
+    ASSERT_TRUE(eventually([&] { return newest_file_in(folder) != earlier_file; }));
+    server.stop();
+    write_file(end, earlier_end);
+    if (!has_end) fs::remove(end);
+    fs::path unreadable = newest_file_in(folder);
+    struct stat status{};
+    ASSERT_EQ(stat(unreadable.c_str(), &status), 0);
+    faults.turn_on("bad-start", static_cast<std::int64_t>(status.st_ino));
+
+    server.start();
+    ASSERT_TRUE(reports(unreadable));
+    const fs::path older = scratch.path() / (has_end ? "older" : "old");
+    fs::rename(backup, older);
+    back_up_again();
+    const CommitNumber last = write("later");
+    ASSERT_TRUE(healthy());
+    ASSERT_TRUE(caught_up());
+    EXPECT_THAT(restore({}, faults.wrapper()), reaches(last));
+    fs::remove_all(target);
+    EXPECT_THAT(run_strake({"restore", older, target, "--archive", archive}), reaches(last));
+    EXPECT_THAT(run_strake({"verify", archive}), succeeds());
+    EXPECT_TRUE(fs::exists(unreadable.replace_extension("damaged")));
+    faults.turn_off("bad-start");
+  }
+}
+
 TEST_F(FaultyArchive, BC4ATornEndIsNoDamageInAFileThatABackupHasPassed) {
   write(noise(2 << 20));
   ASSERT_TRUE(caught_up());
