@@ -8,6 +8,6 @@
 
 **Fix.** An image is damaged only if it fails both before and after a read elsewhere that works.
 
-**Test.** `StoreBadImage.BB2*` tries outages of one to eight reads. Its reads fail without the fix; its patches did not.
+**Test.** `StoreBadImage.BB2*` tries outages of one to eight reads. Its reads and its patches fail without the fix.
 
 **Cost.** One more read when a reader or a patch meets damage.

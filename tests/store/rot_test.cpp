@@ -64,6 +64,10 @@ class StoreSlowBadSector : public StoreBadImage {
  protected:
   StoreSlowBadSector() {
     set_bad(false);
+    spoil_sectors();
+  }
+
+  void spoil_sectors() {
     auto& images = rig.disk.contents("pages/images");
     const Bytes text = std::as_bytes(std::span(doomed));
     for (Bytes rest = images; const auto found = std::ranges::search(rest, text);) {
@@ -110,6 +114,33 @@ TEST_F(StoreSlowBadSector, AS2FoldingDoesNotTryItAgain) {
     rig.settle();
   }
   EXPECT_GT(rig.store->status().page_bytes_written, folded);
+  EXPECT_EQ(failed_reads(), before);
+}
+
+// Of a slab that was written since the start, compaction reads only the images that it lacks.
+TEST_F(StoreSlowBadSector, AS2NorDoesCompaction) {
+  rig.disk.before = nullptr;
+  rig.options.quiet_steps = 1'000'000;
+  reopen();
+  const auto fill = [&](PageId from, PageId count) {
+    for (PageId id = from; id < from + count; ++id) {
+      rig.commit(Rig::put(object_id(id, 0), std::string(6000, 'f')));
+      rig.settle();
+    }
+  };
+  RedoBuilder redo;
+  redo.clear(page);
+  redo.put(first, Kind::plain, std::as_bytes(std::span(doomed)));
+  fill(1700, 3);
+  rig.commit({{redo.finish()}, {{first, doomed}, {second, std::nullopt}}});
+  fill(1703, 200);  // Which leaves no room for it in memory.
+  spoil_sectors();
+  const std::uint64_t before = failed_reads();
+  for (int round = 0; round < 5; ++round) {
+    for (PageId id = 1700; id < 1903; ++id) {
+      if (id < 1720 || rig.draw(2) == 0) fill(id, 1);
+    }
+  }
   EXPECT_EQ(failed_reads(), before);
 }
 
@@ -172,10 +203,101 @@ TEST_F(StoreBadImage, BB2NoOutageOfTheWholeDiskMakesAPagePassForDamaged) {
     begin_outage();
     Vouchers vouchers;
     ASSERT_EQ(rig.store->vouch_for(patch, vouchers), Admission::page_awaited);
-    rig.store->maintain();
+    rig.store->read_for_commits();
     EXPECT_NE(rig.store->vouch_for(patch, vouchers), Admission::page_damaged) << length;
     rig.disk.before = nullptr;
   }
+}
+
+// The page is sound, and the disk has outages.
+class StoreOutage : public StoreBadImage {
+ protected:
+  StoreOutage() {
+    set_bad(false);
+    rig.options.quiet_steps = 1'000'000;  // The store's own tries come after a quiet spell.
+  }
+  void TearDown() override { rig.disk.before = nullptr; }
+
+  // `fails` is given the number of each read, from 0.
+  void fail_reads(const std::function<bool(int)>& fails) {
+    rig.disk.before = [fails, count = 0](const SimDisk::Operation& operation) mutable {
+      return operation.kind == SimDisk::Operation::Kind::read && operation.name == "pages/images" &&
+             fails(count++);
+    };
+  }
+
+  void store_a_remnant() {
+    reopen();
+    fail_reads([](int /*read*/) { return true; });
+    rig.commit(Rig::put(first, "rewritten"));
+    for (int i = 0; i < 60; ++i) {
+      rig.commit(Rig::put(object_id(4000 + i, 0), std::string(6000, 'f')));
+      rig.settle();
+    }
+    ASSERT_TRUE(rig.store->is_damaged(page));
+  }
+
+  // Runs `check` after a restart, with an outage of each length at each read. Another may follow.
+  void with_each_outage(const std::function<void(bool brief)>& check) {
+    for (int from = 0; from < 4; ++from) {
+      for (int to = from + 1; to <= from + 6; ++to) {
+        for (const int next : {to + 1, to + 2, to + 3, 1000}) {
+          SCOPED_TRACE(testing::Message() << from << " to " << to << ", and from " << next);
+          rig.disk.before = nullptr;
+          reopen();
+          fail_reads([=](int read) { return (read >= from && read < to) || read >= next; });
+          check(to - from <= 2 && next == 1000);
+        }
+      }
+    }
+  }
+};
+
+TEST_F(StoreOutage, BH4AReaderGetsNoRemnantThatAnEarlierOneLeft) {
+  store_a_remnant();
+  with_each_outage([&](bool brief) {
+    try {
+      EXPECT_TRUE(read().whole());
+    } catch (const DiskError&) {
+      EXPECT_FALSE(brief);
+    }
+  });
+}
+
+TEST_F(StoreOutage, BH4NorIsAPatchRefusedForIt) {
+  RedoBuilder redo;
+  redo.patch(second, 0, std::as_bytes(std::span(doomed)).first(2));
+  const Redo patch = redo.finish();
+  store_a_remnant();
+  with_each_outage([&](bool /*brief*/) {
+    Vouchers vouchers;
+    ASSERT_EQ(rig.store->vouch_for(patch, vouchers), Admission::page_awaited);
+    rig.store->read_for_commits();
+    EXPECT_NE(rig.store->vouch_for(patch, vouchers), Admission::page_damaged);
+  });
+}
+
+TEST_F(StoreOutage, BH4NorIsOneWhosePageWasListedSinceItWasRead) {
+  RedoBuilder redo;
+  redo.patch(second, 0, std::as_bytes(std::span(doomed)).first(2));
+  const Redo patch = redo.finish();
+  store_a_remnant();
+  rig.disk.before = nullptr;
+  Vouchers vouchers;
+  vouchers.of_pages[page] = std::make_shared<std::atomic<Finding>>(Finding::whole);
+  ASSERT_EQ(rig.store->vouch_for(patch, vouchers), Admission::page_awaited);
+  rig.store->read_for_commits();
+  EXPECT_EQ(rig.store->vouch_for(patch, vouchers), Admission::granted);
+}
+
+TEST_F(StoreOutage, BH3ABackupListsNoSoundPageAsDamaged) {
+  with_each_outage([&](bool /*brief*/) {
+    const auto outage = std::exchange(rig.disk.before, nullptr);
+    ASSERT_TRUE(read().whole());
+    rig.disk.before = outage;
+    rig.store->check_images({&page, 1});
+    EXPECT_EQ(rig.store->status().damage, "");
+  });
 }
 
 TEST_F(StoreBadImage, W5WholeWritesAndErasesStayReadable) {

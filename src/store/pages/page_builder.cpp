@@ -36,7 +36,7 @@ std::vector<Page> PageBuilder::read(std::span<const PageId> ids, const Snapshot&
   std::vector<Recipe> recipes;
   recipes.reserve(ids.size());
   for (const PageId id : ids) recipes.push_back(recipe_in(state, id, bulk ? Use::no : Use::yes));
-  fetch_starts(recipes, Retry::yes);
+  fetch_starts(recipes, /*for_reader=*/true, Retry::yes);
 
   std::vector<Page> pages;
   pages.reserve(ids.size());
@@ -71,7 +71,7 @@ Page PageBuilder::serve(Recipe recipe) {
   return std::move(image.page);
 }
 
-void PageBuilder::fetch_starts(std::span<Recipe> recipes, Retry retry) {
+void PageBuilder::fetch_starts(std::span<Recipe> recipes, bool for_reader, Retry retry) {
   std::vector<ImageAddress> sources;
   for (const Recipe& recipe : recipes) {
     if (!recipe.start) sources.push_back(recipe.source);
@@ -80,7 +80,8 @@ void PageBuilder::fetch_starts(std::span<Recipe> recipes, Retry retry) {
   auto starts = file_.read(sources, retry);
   for (auto start = starts.begin(); Recipe & recipe : recipes) {
     if (recipe.start) continue;
-    if (auto& page = *start++) recipe.start = try_to_mend(recipe.id, std::move(*page), retry);
+    if (auto& page = *start++)
+      recipe.start = try_to_mend(recipe.id, std::move(*page), for_reader, retry);
   }
 }
 
@@ -94,18 +95,22 @@ bool PageBuilder::fetch(Recipe& recipe, bool for_reader, Retry retry) {
     const bool same = again->source.location == recipe.source.location &&
                       again->changes.size() == recipe.changes.size();
     misses_here = same ? misses_here + 1 : 0;
-    // An image is damaged only if it fails both before and after a read elsewhere that works.
-    if (misses_here == 1 && for_reader && !recipe.start) file_.require_working_disk();
+    if (misses_here == 1 && for_reader && !again->start) {
+      recipe = std::move(*again);
+      if (auto page = file_.read_again(recipe.source)) {
+        recipe.start = try_to_mend(recipe.id, std::move(*page), for_reader, retry);
+      }
+      continue;
+    }
     if (misses_here == 2) {
       if (recipe.start) {
         log_.report_damage(std::ranges::find_if(recipe.changes, &Change::only_in_log)->place);
       }
-      if (for_reader) file_.require_working_disk();
       again->start = remnant_for(recipe);
       misses_here = 0;
     }
     recipe = std::move(*again);
-    fetch_starts({&recipe, 1}, retry);
+    fetch_starts({&recipe, 1}, for_reader, retry);
   }
 }
 
@@ -129,7 +134,7 @@ std::optional<Page> PageBuilder::remnant_for(const Recipe& recipe) {
   return left.as_page();
 }
 
-Page PageBuilder::try_to_mend(PageId id, Page page, Retry retry) {
+Page PageBuilder::try_to_mend(PageId id, Page page, bool for_reader, Retry retry) {
   if (page.whole()) return page;
   // Each of these rests on the next, and the last on `bottom`.
   std::vector<Remnant> layers;
@@ -137,8 +142,9 @@ Page PageBuilder::try_to_mend(PageId id, Page page, Retry retry) {
   for (std::set<std::uint64_t> tried{0}; bottom && !bottom->whole();) {
     const Remnant::Loss& loss = layers.emplace_back(Remnant::parse(bottom->encoded())).loss;
     const ImageAddress address{id, loss.commit, Location(loss.location)};
-    bottom = tried.insert(loss.location).second ? file_.read({&address, 1}, retry).front()
-                                                : std::nullopt;
+    const bool untried = tried.insert(loss.location).second;
+    bottom = untried ? file_.read({&address, 1}, retry).front() : std::nullopt;
+    if (untried && !bottom && for_reader) bottom = file_.read_again(address);
   }
   if (!bottom) {
     // Layers that hold only records are of no use yet, and stay as they are.
@@ -156,7 +162,7 @@ Page PageBuilder::try_to_mend(PageId id, Page page, Retry retry) {
 }
 
 std::vector<Image> PageBuilder::build(std::vector<Recipe> recipes, Retry retry) {
-  fetch_starts(recipes, retry);
+  fetch_starts(recipes, /*for_reader=*/false, retry);
   std::vector<Image> images;
   images.reserve(recipes.size());
   for (Recipe& recipe : recipes) {
@@ -174,8 +180,13 @@ void PageBuilder::check_images(std::span<const PageId> ids) {
   if (addresses.empty()) return;
   const auto pages = file_.read(addresses, Retry::yes);
   for (auto page = pages.begin(); const ImageAddress& base : addresses) {
+    try {
+      if (*page++ || file_.read_again(base)) continue;
+    } catch (const DiskError&) {
+      return;  // An outage says nothing of these images, and the backup has them from memory.
+    }
     // One that has moved meanwhile is not noted.
-    if (!*page++) std::ignore = remnant_for({.id = base.id, .commit = base.commit, .source = base});
+    std::ignore = remnant_for({.id = base.id, .commit = base.commit, .source = base});
   }
 }
 
@@ -207,13 +218,19 @@ bool PageBuilder::refresh_postponed() {
   }
   const std::vector<Image> images = build(std::move(recipes));
   const bool all_whole = std::ranges::all_of(images, [](const Image& i) { return i.page.whole(); });
-  const bool disk_works = all_whole || file_.disk_works();
+  bool disk_works = all_whole || file_.disk_works();
   for (const Image& image : images) {
     index_.remember(image);
     const Finding if_whole = listed.contains(image.id) ? Finding::healed : Finding::whole;
-    // As in fetch(), or the end of an outage would pass for damage.
+    // build() makes a remnant in an outage too.
     const auto is_damaged = [&] {
-      return disk_works && !try_to_mend(image.id, image.page, Retry::yes).whole();
+      try {
+        return disk_works &&
+               !try_to_mend(image.id, image.page, /*for_reader=*/true, Retry::yes).whole();
+      } catch (const DiskError&) {
+        disk_works = false;
+        return false;
+      }
     };
     *pages.at(image.id) = image.page.whole() ? if_whole
                           : is_damaged()     ? Finding::damaged
@@ -227,13 +244,15 @@ Admission PageBuilder::vouch_for(PageId id, Vouchers& vouchers) {
   if (index_.in_memory(id)) return Admission::granted;
   if (vouchers.queue == 0) vouchers.queue = orders_.new_queue();
   Voucher& voucher = vouchers.of_pages[id];
-  if (!voucher || *voucher == Finding::replaced) voucher = orders_.order(id, vouchers.queue);
+  // A page that has been listed since it was read may have rotted, or only have met an outage.
+  if (!voucher || *voucher == Finding::replaced ||
+      (*voucher == Finding::whole && index_.damage().has(id))) {
+    voucher = orders_.order(id, vouchers.queue);
+  }
   const Finding finding = *voucher;
   if (finding == Finding::none_yet || finding == Finding::replaced) return Admission::page_awaited;
   if (finding == Finding::disk_failed) return Admission::disk_failing;
-  const bool damaged =
-      finding == Finding::damaged || (finding == Finding::whole && index_.damage().has(id));
-  return damaged ? Admission::page_damaged : Admission::granted;
+  return finding == Finding::damaged ? Admission::page_damaged : Admission::granted;
 }
 
 }  // namespace strake::storage

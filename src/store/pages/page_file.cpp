@@ -95,6 +95,14 @@ std::vector<std::optional<Page>> PageFile::read(std::span<const ImageAddress> ad
   return pages;
 }
 
+std::optional<Page> PageFile::read_again(const ImageAddress& address) {
+  require_working_disk();
+  // One that is known to be slow to fail has met that rule already.
+  auto page = std::move(read({&address, 1}, Retry::no).front());
+  if (!page) require_working_disk();  // Or the start of another outage would pass for damage.
+  return page;
+}
+
 void PageFile::read_or_zero(std::span<const File::Read> reads,
                             const std::function<void(const File::Read&, Duration)>& failed) {
   const Time began = disk_.steady_now();

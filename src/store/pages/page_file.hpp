@@ -45,9 +45,10 @@ class PageFile {
   // If it is known to be slow to fail, that stands while another thread tries it again.
   [[nodiscard]] std::vector<std::optional<Page>> read(std::span<const ImageAddress> addresses,
                                                       Retry retry);
+  // For an image that has just failed. It is damaged, or has moved, only if it fails both before
+  // and after a read elsewhere that works. Throws DiskError if the whole disk fails.
+  [[nodiscard]] std::optional<Page> read_again(const ImageAddress& address);
   [[nodiscard]] Duration read_delay() const { return read_delay_.mean(); }
-  // Throws DiskError if the disk fails to read either end of the file, and so presumably all of it.
-  void require_working_disk();
   [[nodiscard]] bool disk_works();
   [[nodiscard]] std::string describe_damage(const ImageAddress& address) const;
   // The intact and readable images in a slab for which `wanted` holds.
@@ -73,6 +74,8 @@ class PageFile {
   // Leaves zeros for each read that fails, and tells `failed` of it, and of how long it took.
   void read_or_zero(std::span<const File::Read> reads,
                     const std::function<void(const File::Read&, Duration)>& failed = {});
+  // Throws DiskError if the disk fails to read either end of the file, and so presumably all of it.
+  void require_working_disk();
   void force_size();
   // Returns how many of the images fitted.
   std::size_t append(Slabs::Room& room, std::span<const Image> images, const Written& written);
