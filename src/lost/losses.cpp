@@ -17,6 +17,8 @@ namespace {
 // Of users' pages. A short commit is not overruled by the editors of what is left of them.
 constexpr std::size_t pages_per_commit = 16;
 constexpr unsigned most_surveys = 5;
+// If reads fail at random, at most about one answer in four calls a sound page damaged.
+constexpr unsigned reads_before_erasing = 8;
 
 // What a view of the whole database shows.
 struct Survey {
@@ -65,6 +67,17 @@ Survey take_survey(client::Client& client, const Progress& progress) {
     view.release();
   });
   return survey;
+}
+
+// Erasing is final, so damage must be steady. If any has passed, the rest may pass too.
+void confirm_damage(client::Client& client, const Survey& survey) {
+  for (unsigned reads = 0; reads < reads_before_erasing; ++reads) {
+    client::Work view(client);
+    for (const PageId page : survey.damaged) {
+      if (view.read_page(page).whole()) throw Outdated{};
+      view.release();
+    }
+  }
 }
 
 // Names the losses of some pages, and erases them in an update that need not commit. The pages are
@@ -229,7 +242,9 @@ void find_losses(client::Client& client, bool erase, const Progress& progress,
       told.insert(loss);
     };
     try {
-      settle_all(client, take_survey(client, progress), erase, tell);
+      const Survey survey = take_survey(client, progress);
+      if (erase) confirm_damage(client, survey);
+      settle_all(client, survey, erase, tell);
       if (erase) erase_orphans(client, progress);
       return;
     } catch (const Outdated&) {

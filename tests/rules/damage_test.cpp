@@ -89,6 +89,24 @@ class W5 : public Stage {
   std::optional<Duration> distance;  // Of the operator from the server.
 };
 
+TEST_F(W5, BH9NothingIsErasedOfAPageThatFailsOnlyAFewReads) {
+  a.write({p}, text);
+  clean();
+  damage(page_of(p));
+  const auto usual = server.disk().before;
+  const auto heal_soon = [&] {
+    server.disk().before = [&, reads = 0](const auto& operation) mutable {
+      const bool read = operation.kind == SimDisk::Operation::Kind::read;
+      if (read && operation.name == "pages/images" && ++reads == 24) flip(page_of(p));
+      return usual(operation);
+    };
+  };
+  EXPECT_THAT(losses(true, 1, heal_soon), IsEmpty());
+  server.disk().before = usual;
+  EXPECT_EQ(truth(p), text);
+  expect_all_well();
+}
+
 TEST_F(W5, AWriteFromACachedCopyCanBeRead) {
   a.write({p}, text);
   clean();
