@@ -11,5 +11,5 @@ overwrote another's change, 10 times of 11.
 
 **Tests.** `LostClaim.BF1*`. One fails if the walk ends the lost claim's check, and the other if the look comes before the walk.
 
-**Cost.** A replaced claim's digests stay in memory until either claim is released. A signal in the microseconds between that step
-and the return still comes as if at the script's next line.
+**Cost.** A replaced claim's digests stay in memory until either claim is released. A signal between that step
+and the return is [BJ1](BJ1-interrupt-drops-a-new-claim.md).

@@ -1,6 +1,6 @@
 # BG1: a connection's own commit caused a false `ClaimLost`
 
-**Found by** the simulator, in seed 200032589, one of 100,000.
+**Found by** the simulator, in seed 200032589, one of 100,000, and on the real programs by an independent test of the core, by a model (BH5).
 
 **How it showed.** One thread claimed an object while another's commit to it was on its way. The session ended before that was
 answered. The commit then took effect, and the claim's save got `ClaimLost`, though nobody else had written. Nothing was lost.

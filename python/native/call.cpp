@@ -36,6 +36,7 @@ class PythonLink final : public client::Link {
     call.rejoin();
     call.handle_signals();
   }
+  bool unwinding() override { return std::exchange(python::unwinding(), false); }
 
   void wait(std::unique_lock<std::mutex>& lock, Time deadline) override {
     Call& call = Call::current();

@@ -232,10 +232,23 @@ bool held(PyClaim& self) {
   return claim.value != nullptr && call([&] { return claim->held(); });
 }
 
+// A signal's handler can raise between a call's return and the storing of its result. pybind11
+// hides that exception from destructors, so it is noted before they run.
+void note_unwinding(py::handle claim_class) {
+  auto* type = reinterpret_cast<PyTypeObject*>(claim_class.ptr());
+  static const destructor free_claim = type->tp_dealloc;
+  type->tp_dealloc = [](PyObject* self) {
+    unwinding() = PyErr_Occurred() != nullptr;
+    free_claim(self);
+    unwinding() = false;
+  };
+}
+
 void define_holdings(py::module_& module) {
-  closable<PyClaim>(module, "Claim").def("held", held).def("release", [](PyClaim& self) {
-    self.close();
-  });
+  note_unwinding(
+      closable<PyClaim>(module, "Claim").def("held", held).def("release", [](PyClaim& self) {
+        self.close();
+      }));
 
   closable<PyUpload>(module, "Upload")
       .def("append", append, "data"_a)

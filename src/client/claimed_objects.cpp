@@ -96,7 +96,7 @@ void ClaimedObjects::for_each_changed(std::span<const Redo> parts, Each each) co
   for (const Redo& part : parts) {
     for (const PageRedo& redo : part.pages()) {
       for (const auto& [entry, known] : entries_on(known_, redo.page)) {
-        if (redo.clears || redo.objects.contains(serial_of(entry.first))) each(entry);
+        if (redo.blind || redo.objects.contains(serial_of(entry.first))) each(entry);
       }
     }
   }

@@ -43,6 +43,8 @@ class ClaimedObjects {
   void fill(protocol::Key claim, const Reading& reading, const IsHeld& is_held);
   // After fill(), in one quick step: the lost claims that it found no longer cover its objects.
   void take_over(protocol::Key claim) { taken_over_.insert(claim); }
+  // Undoes that, before remove().
+  void hand_back(protocol::Key claim) { taken_over_.erase(claim); }
   void remove(protocol::Key claim);
 
   // Call for every reply to a Fetch.

@@ -99,6 +99,7 @@ bool Client::holds(protocol::Key claim) {
 
 void Client::release(protocol::Key claim) noexcept {
   Lock lock(mutex_);
+  if (link_->unwinding()) claimed_.hand_back(claim);
   claimed_.remove(claim);
   // Wait, so that whoever is told of the release next finds the objects free.
   if (give_up(claim) && !timed_out_) std::ignore = ping(lock);

@@ -71,16 +71,31 @@ class LateSignals(ServerTest):
             list(map(functools.partial.__call__, calls))
         self.assertRaises(strake.Misuse, upload.append, data)
 
-    def test_ay1_a_claim_that_raises_leaves_a_lost_one_on_guard(self):
-        def give_up(*_):
-            raise TimeoutError
-
+    def lose_claim_to_another(self):
         db = self.connect()
         lost = db.claim(self.bolt)
         self.server.kill()
         self.server.start()
         self.connect().update(lambda tx: tx.write(self.bolt, b"theirs"))
         self.assertEqual(db.view(lambda view: view.read(self.bolt)), b"theirs")
+        return db, lost
+
+    def test_bj1_a_claim_that_an_interrupt_drops_leaves_a_lost_one_on_guard(self):
+        db, lost = self.lose_claim_to_another()
+        handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+        self.addCleanup(signal.signal, signal.SIGINT, handler)
+        with self.assertRaises(KeyboardInterrupt):
+            _ = db.claim(self.bolt), signal.raise_signal(signal.SIGINT)
+        self.assertRaises(strake.ClaimLost, db.update, lambda tx: tx.write(self.bolt, b"draft"))
+        db.claim(self.bolt)  # One that the script drops by itself does replace it.
+        db.update(lambda tx: tx.write(self.bolt, b"merged"))
+        self.assertFalse(lost.held())
+
+    def test_ay1_a_claim_that_raises_leaves_a_lost_one_on_guard(self):
+        def give_up(*_):
+            raise TimeoutError
+
+        db, lost = self.lose_claim_to_another()
         steps = [(signal.setitimer, signal.ITIMER_REAL, 1e-6), (sum, range(1_000_000))]
         calls = [functools.partial(*step) for step in [*steps, (db.claim, self.bolt)]]
         self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, give_up))

@@ -95,6 +95,23 @@ TEST_F(LostClaim, W2StopsEveryKindOfWrite) {
   EXPECT_EQ(truth(p), "B");
 }
 
+TEST_F(LostClaim, BH2LetsADropThroughIfItsObjectHasAlreadyGone) {
+  const auto [part, second, third] = a.db.update([](Transaction& txn) {
+    const FileId parts = txn.create_file("parts");
+    return std::array{txn.create(parts, {}), txn.create(parts, {}), txn.create(parts, {})};
+  });
+  ASSERT_EQ(page_of(part), page_of(third));
+  const Claim claim = a.db.claim(part);
+  lose_session(a);
+  pass(10s);
+  b.write({part}, "B");
+  const auto drop = [&] { a.db.update([](Transaction& txn) { txn.drop_file("parts"); }); };
+  EXPECT_THROW(drop(), ClaimLost);
+  b.db.update([id = part](Transaction& txn) { txn.erase(id); });
+  drop();
+  EXPECT_FALSE(b.db.view([id = second](View& view) { return view.contains(id); }));
+}
+
 TEST_F(LostClaim, W2LetsASaveThroughIfOnlyTheHolderHasChangedTheObject) {
   const Claim claim = a.db.claim(std::array{p, q});
   a.write({p}, "1");
