@@ -13,6 +13,8 @@ between surveys counts from the end of one.
 
 **What was rejected.** Remembering the error for good: one that passes would be reported until the next backup.
 
-**Test.** `FaultyArchive.BC1*`, which failed before.
+**Test.** `FaultyArchive.BC1*`, which failed before. It first required that two surveys ended within the rest, which a stalled machine could
+fail once [BF4](BF4-read-error-outlasts-itself.md) had shortened that. It now requires that the retry comes no sooner than the rest, and holds
+it while surveys and a commit go on.
 
 **Cost.** A read error that has passed is reported for longer: 200 s for one that took 2 s.

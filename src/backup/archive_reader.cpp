@@ -27,11 +27,17 @@ void require_whole(CommitNumber file, const ArchiveFileReader& reader, const Arc
                             records.path().string(), records.size()));
 }
 
-// Says whether to go on.
-bool read_file(ArchiveFileReader& reader, CommitId& reached, const ArchiveReader::Visit& visit) {
+// Says whether to go on. What the disk will not give is passed if `rest_is_elsewhere`.
+bool read_file(ArchiveFileReader& reader, CommitId& reached, const ArchiveReader::Visit& visit,
+               const std::function<bool()>& rest_is_elsewhere) {
   for (;;) {
     require_one_timeline(reader.through(), reached, reader.records().path());
-    const auto record = reader.next();
+    std::optional<ArchiveRecord> record;
+    try {
+      record = reader.next();
+    } catch (const DiskError&) {  // Only here, since one of `visit` is from another disk.
+      if (!rest_is_elsewhere()) throw;
+    }
     if (!record) return true;
     const auto* commit = std::get_if<WholeCommit>(&*record);
     if (commit != nullptr && commit->number <= reached.number) continue;
@@ -121,6 +127,7 @@ void ArchiveReader::read(CommitId from, const Visit& visit, const OnProgress& pr
 void ArchiveReader::skim(CommitNumber from,
                          const std::function<void(const WholeCommit&)>& each) const {
   const std::span<const CommitNumber> needed = files_after(from);
+  CommitNumber reached = from;
   for (const CommitNumber file : files_from(from)) {
     try {
       ArchiveFileReader reader(folder_, history_, file);
@@ -128,11 +135,14 @@ void ArchiveReader::skim(CommitNumber from,
         const auto* commit = std::get_if<WholeCommit>(&*record);
         if (commit == nullptr || commit->number < from) continue;
         each(*commit);
-        from = commit->number + 1;
+        reached = commit->number;
+        from = reached + 1;
       }
     } catch (const Damage&) {  // NOLINT(bugprone-empty-catch): read() reports it, if it matters.
     } catch (const DiskError&) {
-      if (file >= needed.front()) throw;  // It may pass, and leave read() nothing to report.
+      // It may pass, and leave read() nothing to report.
+      const std::span later(std::ranges::upper_bound(needed, file), needed.end());
+      if (file >= needed.front() && !one_stands_alone(later, reached)) throw;
     }
   }
 }
@@ -165,20 +175,21 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
   bool needs_end = false;
   for (std::size_t i = 0; i < files.size(); progress(++i, files.size())) {
     const auto later = tolerate == Tolerate::nothing ? files.last(0) : files.subspan(i + 1);
+    const auto rest_is_elsewhere = [&] { return one_stands_alone(later, reached.number); };
     const auto own = header(files[i]);
     if (const CommitNumber start = start_of(files[i], own); start > reached.number) {
       reader.reset();
-      if (one_stands_alone(later, reached.number) || is_unborn(files[i], own)) continue;
+      if (rest_is_elsewhere() || is_unborn(files[i], own)) continue;
       report_gap(files.first(i + 1), reached.number, start);
     }
     if (tolerate == Tolerate::nothing && reader && own) require_whole(files[i - 1], *reader, *own);
     try {
       const RecordReader& records = reader.emplace(folder_, history_, files[i]).records();
       needs_end |= records.end().offset > 0 && records.format() != first_record_format;
-      if (!read_file(*reader, reached, visit)) return;
+      if (!read_file(*reader, reached, visit, rest_is_elsewhere)) return;
     } catch (const Damage& damage) {
       if (is_torn(files.subspan(i), reader, damage)) continue;
-      if (!one_stands_alone(later, reached.number)) throw;
+      if (!rest_is_elsewhere()) throw;
     }
   }
   check_end(reader ? &*reader : nullptr, reached);
@@ -204,7 +215,15 @@ void ArchiveReader::report_gap(std::span<const CommitNumber> files, CommitNumber
 
 // Whether the file is just beginning, or a crash came before it had its header.
 bool ArchiveReader::is_unborn(CommitNumber file, const std::optional<ArchiveHeader>& own) const {
-  return !own && end_ && end_->is_torn_write(file, 0);
+  if (own) return false;
+  if (end_) return end_->is_torn_write(file, 0);
+  // The end is blank until the first file of this format has been forced.
+  if (!has_end_file_ || file != files_.back()) return false;
+  try {
+    return ArchiveFileReader(folder_, history_, file).records().format() != first_record_format;
+  } catch (const Damage&) {
+    return true;
+  }
 }
 
 std::optional<ArchiveHeader> ArchiveReader::header(CommitNumber file) const {

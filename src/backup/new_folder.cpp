@@ -74,11 +74,13 @@ std::set<std::string> listed_in(const PrivateFile& list, const Directory& folder
 }
 
 // A folder sorts before what it holds, and stays if others have put anything in it. The removals
-// are forced, so that no file outlasts the list that names it.
-void remove_each(const Directory& folder, const std::set<std::string>& names) {
+// are forced, so that no file outlasts the list that names it. Says whether every file has gone.
+bool remove_each(const Directory& folder, const std::set<std::string>& names) {
+  bool gone = true;
   std::set<std::string> parents;
   for (const std::string& name : std::views::reverse(names)) {
     if (unlinkat(folder.descriptor(), name.c_str(), 0) != 0) {
+      gone &= errno == ENOENT || errno == EISDIR;
       unlinkat(folder.descriptor(), name.c_str(), AT_REMOVEDIR);
     }
     parents.insert(fs::path(".") / fs::path(name).parent_path());
@@ -86,6 +88,7 @@ void remove_each(const Directory& folder, const std::set<std::string>& names) {
   for (const std::string& parent : parents) {
     if (const Descriptor opened = folder.try_open(parent, O_RDONLY)) fsync(opened.get());
   }
+  return gone;
 }
 
 }  // namespace
@@ -100,14 +103,13 @@ NewFolder::NewFolder(const fs::path& path)
 }
 
 RecordWriter NewFolder::make_file(const std::string& name, FileKind kind) {
-  announce({name});
-  RecordWriter file(directory_, name, kind);
-  note(name);
-  return file;
+  if (!directory_.contains(name)) expect({name});  // Another's is refused, and must stay.
+  return {directory_, name, kind};
 }
 
-void NewFolder::announce(const std::vector<std::string>& names) {
+void NewFolder::expect(const std::vector<std::string>& names) {
   const std::scoped_lock lock(mutex_);
+  made_.insert(names.begin(), names.end());
   const bool first = listed_bytes_ == 0;
   std::string lines(first ? heading : "");
   for (const std::string& name : names) lines += name + '\n';
@@ -120,24 +122,13 @@ void NewFolder::announce(const std::vector<std::string>& names) {
   }
 }
 
-void NewFolder::note(const std::string& name) {
-  const std::scoped_lock lock(mutex_);
-  made_.insert(name);
-}
-
-void NewFolder::expect(const std::vector<std::string>& names) {
-  announce(names);
-  for (const std::string& name : names) note(name);
-}
-
 void NewFolder::keep() {
   kept_ = true;
   directory_.remove(marker);
 }
 
 NewFolder::~NewFolder() {
-  if (kept_) return;
-  remove_each(directory_, made_);
+  if (kept_ || !remove_each(directory_, made_)) return;
   unlinkat(directory_.descriptor(), marker, 0);
   if (made_folder_) rmdir(path().c_str());
 }
@@ -151,17 +142,13 @@ void NewDisk::make_folder(const std::string& folder) {
 }
 
 std::unique_ptr<File> NewDisk::create(const std::string& name) {
-  folder_.announce({name});
-  auto file = PosixDisk::create(name);
-  if (file) folder_.note(name);
-  return file;
+  folder_.expect({name});
+  return PosixDisk::create(name);
 }
 
 bool NewDisk::rename(const std::string& from, const std::string& to) {
-  folder_.announce({to});
-  const bool renamed = PosixDisk::rename(from, to);
-  if (renamed) folder_.note(to);
-  return renamed;
+  folder_.expect({to});
+  return PosixDisk::rename(from, to);
 }
 
 }  // namespace strake::backup

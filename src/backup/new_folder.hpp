@@ -9,8 +9,8 @@
 namespace strake::backup {
 
 // A folder that a command is filling. Unless it is kept, what the command made there goes with
-// this object, or, after a kill or a power cut, with the next one for that folder. Nothing else
-// does. Thread-safe.
+// this object, or, after a kill, a power cut or a failed removal, with the next one for that
+// folder. Nothing else does. Thread-safe.
 class NewFolder {
  public:
   // Makes it if need be. Throws WrongFolder if it holds any other file, or another command is
@@ -23,11 +23,8 @@ class NewFolder {
   [[nodiscard]] const std::filesystem::path& path() const { return directory_.path(); }
   [[nodiscard]] const Directory& directory() const { return directory_; }
   [[nodiscard]] RecordWriter make_file(const std::string& name, FileKind kind);
-  // The command is about to make files or folders, whose `names` are relative to this one.
-  void announce(const std::vector<std::string>& names);
-  // It has made one.
-  void note(const std::string& name);
-  // Both, for those that it may make without telling.
+  // The command is about to make files or folders, whose `names` are relative to this one. They
+  // count as made from now on, since a call that fails may yet have taken effect.
   void expect(const std::vector<std::string>& names);
   void keep();
 

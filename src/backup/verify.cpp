@@ -38,7 +38,7 @@ std::string verify_database(const fs::path& path, const OnProgress& progress) {
         fmt::format("a server is using {}; stop it first, or take a backup, which reads every page",
                     path.string()));
   }
-  std::ignore = folder.accounts();
+  folder.check_files();
   PosixDisk disk(folder.directory(), PosixDisk::Access::read);
   return fmt::format("ok: a database at commit {}\n", Store::verify(disk, progress));
 }

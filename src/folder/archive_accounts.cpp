@@ -23,6 +23,15 @@ std::string link_text(const Directory& database) {
   return database.contains(link_file) ? PrivateFile(database, link_file, O_RDONLY).read() : "";
 }
 
+// Empty if the disk will not give it, so that it is written anew.
+std::string readable_link_text(const Directory& database) {
+  try {
+    return link_text(database);
+  } catch (const DiskError&) {
+    return "";
+  }
+}
+
 // Holds the link's lock, which guards the archive's accounts.
 class Link {
  public:
@@ -101,13 +110,15 @@ void link_archive(const Directory& database, const std::optional<std::filesystem
   }
   const std::string text = link_prefix(database) + folder->string() + '\0' +
                            std::filesystem::absolute(database.path()).string();
-  if (link_text(database) != text) replace_file(database, link_file, text);
+  if (readable_link_text(database) != text) replace_file(database, link_file, text);
 }
 
 void expect_archive(const Directory& database, const std::optional<std::filesystem::path>& folder) {
   const std::string known = link_prefix(database) + (folder ? folder->string() + '\0' : "");
   if (!link_text(database).starts_with(known)) link_archive(database, "");
 }
+
+void check_link(const Directory& database) { std::ignore = link_text(database); }
 
 std::optional<PrivateFile> give_notice_of_change(const Directory& database) {
   if (!database.contains(link_file)) return std::nullopt;

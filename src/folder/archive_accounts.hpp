@@ -11,6 +11,9 @@ void link_archive(const Directory& database, const std::optional<std::filesystem
 // with none given, of any.
 void expect_archive(const Directory& database, const std::optional<std::filesystem::path>& folder);
 
+// Reads the link, only to find a bad sector.
+void check_link(const Directory& database);
+
 // Durably tells the linked folder, if it can, that the accounts are about to change. Once the
 // result has been closed, whoever next gives that folder the accounts removes the notice.
 [[nodiscard]] std::optional<PrivateFile> give_notice_of_change(const Directory& database);

@@ -9,24 +9,34 @@ namespace {
 
 constexpr const char* state_file = "archive-state";
 
+std::optional<ArchiveState> readable_state(const Directory& database) {
+  bool unreadable = false;
+  return SlotFile::read<ArchiveState>(database, state_file, &unreadable);
+}
+
 }  // namespace
 
 ArchiveState ArchiveState::read(const Directory& database, std::uint64_t history) {
-  const auto state = SlotFile::read<ArchiveState>(database, state_file);
+  const auto state = readable_state(database);
   return state && state->history == history ? *state : ArchiveState{history};
 }
 
 void ArchiveState::write(const Directory& database) const {
+  SlotFile::replace_if_unreadable(database, state_file, encode(*this));
   SlotFile file(database, state_file, encode(*this));
   file.write(encode(*this));
   file.force();
+}
+
+void ArchiveState::check(const Directory& database) {
+  std::ignore = SlotFile::read<ArchiveState>(database, state_file);
 }
 
 bool ArchiveState::is_in(const Directory& database) { return database.contains(state_file); }
 
 std::uint64_t ArchiveState::revision_in(const Directory& database) {
   try {
-    return SlotFile::read<ArchiveState>(database, state_file).value_or(ArchiveState{}).revision;
+    return readable_state(database).value_or(ArchiveState{}).revision;
   } catch (const Error&) {
     return 0;
   }

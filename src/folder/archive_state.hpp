@@ -17,9 +17,12 @@ struct ArchiveState {
 
   bool operator==(const ArchiveState&) const = default;
 
-  // A blank one if the database has none for this history. Throws Corrupt.
+  // A blank one if the database has none for this history. If one block is bad it takes the other,
+  // which may undo the last write. Throws Corrupt.
   [[nodiscard]] static ArchiveState read(const Directory& database, std::uint64_t history);
   void write(const Directory& database) const;
+  // Reads both blocks, only to find damage. Throws Corrupt.
+  static void check(const Directory& database);
   // Whether a server of this release has recorded an archive, of any history.
   [[nodiscard]] static bool is_in(const Directory& database);
   // Zero if there is no state, or it cannot be read.

@@ -193,6 +193,13 @@ void Folder::check_keys() const {
   std::ignore = parse_file(path() / keys_file, read(keys_file), parse_keys);
 }
 
+void Folder::check_files() const {
+  std::ignore = accounts();
+  std::ignore = noted_behind();
+  ArchiveState::check(directory_);
+  check_link(directory_);
+}
+
 template <class Change>
 void Folder::change_accounts(Change change, const std::optional<Keys>& keys) const {
   const PrivateFile guard = lock_file(directory_, keys_file);

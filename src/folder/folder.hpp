@@ -46,9 +46,11 @@ class Folder {
   [[nodiscard]] FileVersion accounts_version() const;
   // Reads the keys' file again, only to find damage.
   void check_keys() const;
+  // Likewise for the accounts, the address and what it records of its archive.
+  void check_files() const;
   // Whether the keys have the first format, as until a server of this release has started.
   [[nodiscard]] bool is_unmigrated() const;
-  // Whether it began with the earlier release, which kept no record of its archive.
+  // Whether it began with 0.1, which kept no record of its archive.
   [[nodiscard]] bool is_inherited() const;
   // Rewrites keys and accounts that have the first format.
   void add_checksums() const;

@@ -10,11 +10,12 @@ namespace strake {
 class SlotFile {
  public:
   // Nothing if there is no such file. Throws Corrupt if neither block is whole. Fields that
-  // were added at the end of T since it was written are zero.
+  // were added at the end of T since it was written are zero. `unreadable` is as for newest_slot().
   template <class T>
-  [[nodiscard]] static std::optional<T> read(const Directory& folder, const std::string& name) {
+  [[nodiscard]] static std::optional<T> read(const Directory& folder, const std::string& name,
+                                             bool* unreadable = nullptr) {
     if (!folder.contains(name)) return std::nullopt;
-    const auto slot = newest_slot(PrivateFile(folder, name, O_RDONLY));
+    const auto slot = newest_slot(PrivateFile(folder, name, O_RDONLY), unreadable);
     try {
       if (slot) {
         std::vector<std::byte> bytes(std::max(slot->value.size(), encoded_size(T{})));

@@ -96,7 +96,7 @@ void Archiver::load_state() {
       recovered > 0 && !ArchiveState::is_in(folder_.directory()) && folder_.is_inherited();
   saved_ = state_ = ArchiveState::read(folder_.directory(), source_.history);
   if (!unrecorded) return;
-  // The earlier release may have given this folder files, up to any commit.
+  // A server of 0.1 may have given this folder files, up to any commit.
   state_->place = ArchiveState::place_of(archive_);
   state_->newest_file = recovered;
   std::ignore = try_to_save();

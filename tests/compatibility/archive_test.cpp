@@ -94,6 +94,25 @@ TEST_F(OldArchive, AJ3ZerosWithinARecordOrFromTheStartAreDamage) {
   }
 }
 
+// As a full disk or a power cut leaves it at the upgrade, whose first file is named past its start.
+TEST_F(OldArchive, BK1AFirstFileThatWasNeverWrittenLeavesNoGap) {
+  const Directory folder(fs::directory_iterator(archive)->path());
+  const fs::path old = folder.path() / archive_file_name(archived_files(folder).back());
+  const fs::path first = folder.path() / archive_file_name(6);
+  write_file(first, "");
+  EXPECT_THAT(restore(), fails(corrupt, "lacks commits 5 to 6")) << "in 0.1 a name is a start";
+
+  std::ignore = SlotFile(folder, archive_end_name, encode(ArchiveEnd{}));
+  for (const std::string& torn :
+       {std::string(), std::string(block_size, '\0'), std::string(block_size, 'x')}) {
+    write_file(first, torn);
+    EXPECT_THAT(run_strake({"verify", archive}), prints(HasSubstr("to commit 4")));
+    EXPECT_THAT(restore(), prints(HasSubstr("commit 4 ")));
+  }
+  write_file(first, read_file(old));
+  EXPECT_THAT(restore(), fails(corrupt, "lacks commits 5 to 6"));
+}
+
 TEST_F(OldArchive, AF8ARevocationSaysSoUntilAServerHasReachedTheArchive) {
   const auto warns = fails(Exit{}, "a restore will undo it");
   for (const char* account : {"ann", "bob"}) {
@@ -146,7 +165,7 @@ TEST_F(OldArchive, CatchesUpAndCarriesOnAcrossTheUpgrade) {
   EXPECT_EQ(contents(), before);
 }
 
-// A server of the earlier release may still be running, and reads only its own format.
+// A server of 0.1 may still be running, and reads only its own format.
 TEST_F(OldArchive, D3AccountsKeepTheirFormatUntilANewServerStarts) {
   const fs::path folder = copy.path() / "database";
   ASSERT_THAT(run_strake({"user", "add", folder, "ann"}), succeeds());

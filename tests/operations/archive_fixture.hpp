@@ -49,6 +49,13 @@ class Archive : public Operations {
     ASSERT_THAT(ask({"backup", backup}), succeeds());
   }
 
+  // It begins, and runs out of room.
+  void fail_a_backup() const {
+    Command backing_up = strake_command({"backup", target, "--url", server.url()});
+    backing_up.insert(backing_up.begin(), {"prlimit", "--fsize=4096"});
+    ASSERT_NE(run(backing_up).code, 0);
+  }
+
   [[nodiscard]] bool caught_up() const {
     return eventually([&] {
       const auto now = status();

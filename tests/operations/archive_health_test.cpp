@@ -10,6 +10,17 @@ void copy_folder(const fs::path& from, const fs::path& to) {
   fs::copy(from, to, fs::copy_options::recursive);
 }
 
+std::int64_t inode_of(const fs::path& file) {
+  struct stat status{};
+  EXPECT_EQ(stat(file.c_str(), &status), 0);
+  return static_cast<std::int64_t>(status.st_ino);
+}
+
+std::string time_in(const Ran& restore) {
+  const std::size_t time = restore.out.find(" of ") + 4;
+  return restore.out.substr(time, restore.out.find(' ', time) - time);
+}
+
 TEST_F(Archive, E51HasEveryCommitThatWasConfirmedWhileItWasHealthy) {
   const fs::path folder = history_folder();
   for (int i = 0; i < 10; ++i) {
@@ -211,14 +222,11 @@ TEST_F(FaultyArchive, AU3ABadSectorFromBeforeTheBackupStopsNoRestoreByTime) {
   back_up_again();
   const CommitNumber good = write("good");
   ASSERT_TRUE(caught_up());
-  const std::string said = restore().out;
-  const std::size_t time = said.find(" of ") + 4;
+  const std::string time = time_in(restore());
   write("a mistake");
   ASSERT_TRUE(caught_up());
   faults.turn_on("bad-sector");
-  EXPECT_THAT(
-      restore({"--until", said.substr(time, said.find(' ', time) - time)}, faults.wrapper()),
-      reaches(good));
+  EXPECT_THAT(restore({"--until", time}, faults.wrapper()), reaches(good));
 }
 
 TEST_F(FaultyArchive, AU3ABackupGetsItPastABadSectorThatAStartHasMet) {
@@ -249,18 +257,26 @@ TEST_F(FaultyArchive, BC1ASlowBadSectorIsLeftAloneUntilABackupHasFinished) {
   faults.turn_on("slow-sector");
   server.start();
   ASSERT_TRUE(reports("byte 1048576"));
-  Command unfinished = strake_command({"backup", target, "--url", server.url()});
-  unfinished.insert(unfinished.begin(), {"prlimit", "--fsize=4096"});
-  ASSERT_NE(run(unfinished).code, 0);
+  const auto before_the_survey = std::chrono::steady_clock::now();
+  ASSERT_NO_FATAL_FAILURE(fail_a_backup());
   ASSERT_TRUE(reports("may have a gap"));
 
+  faults.turn_on("held-sector");
   faults.turn_on("sector-unread");
+  ASSERT_TRUE(eventually([&] { return !faults.is_on("sector-unread"); }));
+  // The read and its rest, which a stall of the machine can only make longer.
+  EXPECT_GE(std::chrono::steady_clock::now() - before_the_survey, std::chrono::seconds(2 + 10));
+
+  faults.turn_on("sector-unread");
+  write("while the retry waits");
+  ASSERT_TRUE(caught_up());
   for (int surveys = 0; surveys < 2; ++surveys) {  // Each writes that file again.
     fs::remove(accounts);
     ASSERT_TRUE(eventually([&] { return fs::exists(accounts); }));
   }
   EXPECT_TRUE(faults.is_on("sector-unread"));
   EXPECT_TRUE(reports("may have a gap"));
+  faults.turn_off("held-sector");
   back_up_again();
   const CommitNumber last = write("later");
   ASSERT_TRUE(caught_up());
@@ -276,12 +292,83 @@ TEST_F(FaultyArchive, BF4ASlowReadErrorThatHasPassedIsNoLongerReported) {
   faults.turn_on("slow-sector");
   server.start();
   ASSERT_TRUE(reports("byte 1048576"));
-  Command unfinished = strake_command({"backup", target, "--url", server.url()});
-  unfinished.insert(unfinished.begin(), {"prlimit", "--fsize=4096"});
-  ASSERT_NE(run(unfinished).code, 0);
+  ASSERT_NO_FATAL_FAILURE(fail_a_backup());
   ASSERT_TRUE(reports("may have a gap"));
   faults.turn_off("bad-sector");
   EXPECT_TRUE(healthy());
+}
+
+TEST_F(FaultyArchive, BK3ABadSectorAfterAFilesLastCommitStopsNoRestore) {
+  write(noise(2 << 20));
+  ASSERT_TRUE(caught_up());
+  const fs::path file = newest_file_in(history_folder());
+  const std::uintmax_t after_commits = fs::file_size(file);
+  server.restart();
+  ASSERT_TRUE(eventually([&] { return fs::file_size(file) > after_commits; }));
+  server.stop();
+  faults.turn_on("sector-at", static_cast<std::int64_t>(after_commits));
+  faults.turn_on("bad-sector");
+  EXPECT_THAT(restore({}, faults.wrapper()), fails(disk_error, file)) << "it may hide a commit";
+  server.start();
+  ASSERT_TRUE(reports("is stuck"));
+  ASSERT_NO_FATAL_FAILURE(fail_a_backup());
+  const CommitNumber last = write("later");
+  ASSERT_TRUE(caught_up());
+  ASSERT_TRUE(healthy());
+  server.stop();
+
+  EXPECT_THAT(restore({}, faults.wrapper()), reaches(last));
+  const Command by_time{"--until", time_in(restore())};
+  EXPECT_THAT(restore(by_time, faults.wrapper()), reaches(last));
+  faults.turn_off("sector-at");  // Now it is within a commit.
+  EXPECT_THAT(restore({}, faults.wrapper()), fails(disk_error, file));
+  EXPECT_THAT(restore(by_time, faults.wrapper()), fails(disk_error, file));
+}
+
+TEST_F(FaultyArchive, BK2VerifyReadsTheSmallFilesOfADatabase) {
+  server.stop();
+  Command verify = faults.wrapper();
+  verify.insert(verify.end(), {strake_command({}).front(), "verify", server.folder()});
+  EXPECT_THAT(run(verify), succeeds());
+  for (const char* name : {"archive-state", "archive-link", "address"}) {
+    faults.turn_on("bad-start", inode_of(server.folder() / name));
+    EXPECT_THAT(run(verify), fails(disk_error, server.folder() / name));
+    faults.turn_off("bad-start");
+  }
+  const fs::path state = server.folder() / "archive-state";
+  write_file(state, std::string(2 * block_size, '\0'));
+  EXPECT_THAT(run(verify), fails(corrupt, state));
+}
+
+TEST_F(FaultyArchive, BK2ABadSectorInItsStateOrLinkDoesNotStopIt) {
+  for (const char* name : {"archive-state", "archive-link"}) {
+    SCOPED_TRACE(name);
+    server.stop();
+    const fs::path file = server.folder() / name;
+    fs::create_hard_link(file, scratch.path() / name);  // So that no other file gets its inode.
+    faults.turn_on("bad-start", inode_of(file));
+    server.start();
+    write("before the backup");
+    ASSERT_TRUE(caught_up());
+    back_up_again();
+    const CommitNumber last = write("later");
+    ASSERT_TRUE(healthy());
+    server.stop();
+    EXPECT_FALSE(fs::equivalent(file, scratch.path() / name));
+    EXPECT_THAT(restore(), reaches(last));
+    faults.turn_off("bad-start");
+    server.start();
+  }
+}
+
+TEST_F(FaultyArchive, BK4ARestoreThatItsDiskFailsDoesNotBlockTheNext) {
+  for (const bool removable : {true, false}) {
+    faults.turn_on("failed-rename");
+    if (!removable) faults.turn_on("no-removal");
+    ASSERT_THAT(restore({}, faults.wrapper()), fails(disk_error, "rename"));
+    EXPECT_EQ(fs::exists(target), !removable);
+    EXPECT_THAT(run_strake({"restore", backup, target}), succeeds());
+  }
 }
 
 // The power failed before the end named the new file. Or nothing names it, as in format 1.
@@ -300,9 +387,7 @@ TEST_F(FaultyArchive, BF2ABackupGetsItPastABadSectorInAFileThatItsEndDoesNotName
     write_file(end, earlier_end);
     if (!has_end) fs::remove(end);
     fs::path unreadable = newest_file_in(folder);
-    struct stat status{};
-    ASSERT_EQ(stat(unreadable.c_str(), &status), 0);
-    faults.turn_on("bad-start", static_cast<std::int64_t>(status.st_ino));
+    faults.turn_on("bad-start", inode_of(unreadable));
 
     server.start();
     ASSERT_TRUE(reports(unreadable));
@@ -344,9 +429,7 @@ TEST_F(FaultyArchive, BC3ABadSectorInItsEndStopsNeitherANamedCommitNorABackup) {
   const fs::path end = history_folder() / archive_end_name;
   server.stop();
   fs::create_hard_link(end, scratch.path() / "kept");  // So that no other file gets its inode.
-  struct stat status{};
-  ASSERT_EQ(stat(end.c_str(), &status), 0);
-  faults.turn_on("bad-start", static_cast<std::int64_t>(status.st_ino));
+  faults.turn_on("bad-start", inode_of(end));
   EXPECT_THAT(restore({}, faults.wrapper()), fails(disk_error, end));
   EXPECT_THAT(restore({"--until", std::to_string(good)}, faults.wrapper()), reaches(good));
 

@@ -8,13 +8,17 @@ namespace strake::test {
 // Switches for the programs that run under wrapper():
 //
 //   bad-sector     The byte at 1 MiB of an archive's file cannot be read.
+//   sector-at      That byte is at this offset instead.
 //   slow-sector    That read takes 2 s to fail.
+//   held-sector    That read waits.
 //   sector-unread  Turns itself off when that read is tried.
 //   bad-start      The first byte of the file with this inode cannot be read.
 //   stall          The forces of an archive's file wait.
 //   failed-force   Its next force fails. Turns itself off.
 //   unwritten      Turns itself off when, after that, the file is written at or before this offset.
 //   vanish         The next lookup of it finds nothing. Turns itself off.
+//   failed-rename  The next rename takes effect, and fails. Turns itself off.
+//   no-removal     A removal fails if its path has a folder.
 //   clock          The time of day is ahead by this many seconds.
 //   dies-at-manifest  The program ends at its first write to a backup's manifest, as if killed.
 //   dies-at-accounts  Or at its first write to an archive's accounts.

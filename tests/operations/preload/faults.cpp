@@ -12,8 +12,6 @@
 
 namespace {
 
-constexpr off_t bad_sector = 1 << 20;
-
 std::string link_text(const std::string& path) {
   std::array<char, 4096> text{};
   return readlink(path.c_str(), text.data(), text.size() - 1) > 0 ? text.data() : "";
@@ -50,14 +48,19 @@ long write_at(int file, const void* from, std::size_t size, off_t offset) asm("p
 long force(int file) asm("fsync");
 long examine_at(int folder, const char* name, void* status, int flags) asm("fstatat");
 long examine(const char* name, void* status) asm("stat");
+long rename_at(int folder, const char* from, int to_folder, const char* to) asm("renameat");
+long remove_at(int folder, const char* name, int flags) asm("unlinkat");
 long read_clock(clockid_t clock, timespec* time) asm("clock_gettime");
 
 // As Linux does, it gives the bytes before the bad one, and an error only if there are none.
 long read_at(int file, void* into, std::size_t size, off_t offset) {
+  const std::string moved = link_text(switch_of("sector-at"));
+  const off_t bad_sector = moved.empty() ? 1 << 20 : std::stol(moved);
   if (offset <= bad_sector && offset + static_cast<off_t>(size) > bad_sector &&
       is_on("bad-sector") && is_archived(file)) {
     if (offset == bad_sector) {
       happens_once("sector-unread");
+      while (is_on("held-sector")) usleep(1000);
       if (is_on("slow-sector")) usleep(2'000'000);
       return refuse(EIO);
     }
@@ -95,6 +98,17 @@ long examine_at(int folder, const char* name, void* status, int flags) {
 }
 
 long examine(const char* name, void* status) { return examine_at(AT_FDCWD, name, status, 0); }
+
+long rename_at(int folder, const char* from, int to_folder, const char* to) {
+  const long result = syscall(SYS_renameat2, folder, from, to_folder, to, 0);
+  return result == 0 && happens_once("failed-rename") ? refuse(EIO) : result;
+}
+
+long remove_at(int folder, const char* name, int flags) {
+  if (std::string_view(name).find('/') != std::string_view::npos && is_on("no-removal"))
+    return refuse(EIO);
+  return syscall(SYS_unlinkat, folder, name, flags);
+}
 
 long read_clock(clockid_t clock, timespec* time) {
   const std::string shift = clock == CLOCK_REALTIME ? link_text(switch_of("clock")) : "";
