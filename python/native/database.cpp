@@ -1,5 +1,8 @@
 #include "native/database.hpp"
 
+#include <algorithm>
+#include <array>
+
 #include "api/connect/connect.hpp"
 #include "api/rerun.hpp"
 #include "model/address.hpp"
@@ -30,6 +33,23 @@ py::object as_doubt_within(const TransactionId& update, const py::object& except
       to_exception(api::doubt_within(update, exception.attr("id").cast<TransactionId>()));
   PyException_SetCause(doubt.ptr(), exception.inc_ref().ptr());
   return doubt;
+}
+
+// Whether it is an awaitable or either kind of generator, of any class.
+bool runs_later(PyObject* result) {
+  const PyAsyncMethods* async = Py_TYPE(result)->tp_as_async;
+  const py::handle type = py::type::handle_of(result);
+  if (async != nullptr && async->am_await != nullptr) return true;
+  if (async != nullptr && async->am_anext != nullptr && py::hasattr(type, "athrow")) return true;
+  return PyIter_Check(result) != 0 && py::hasattr(type, "throw");
+}
+
+// Whether it is an error that tells the script to run its transaction again.
+bool asks_for_a_rerun(const py::object& exception) {
+  return std::ranges::any_of(
+      std::array{"Conflict", "Unavailable", "SnapshotExpired"}, [&](const char* name) {
+        return PyErr_GivenExceptionMatches(exception.ptr(), value_class(name).ptr()) != 0;
+      });
 }
 
 // A script's function, as the library runs and reruns it.
@@ -83,25 +103,17 @@ class Body {
     }
     // The library would rerun one that has also failed, unless the call is ended.
     const bool cancelled = database_.closed() || (updating ? *closed_ : view_closed);
-    if (result == nullptr || call.interrupted()) {
+    const bool raised = result == nullptr && !(cancelled && asks_for_a_rerun(outcome_));
+    if (raised || call.interrupted()) {
       if (id_) hide_inner_ids(call.interruption(), *id_);
       if (cancelled && !call.interrupted()) call.end_with(outcome_);
       throw Raised();
     }
-    if (PyCoro_CheckExact(result) || PyGen_Check(result) || PyAsyncGen_CheckExact(result)) {
+    if (result != nullptr && runs_later(result)) {
       throw Misuse(
-          "a generator or coroutine would run after its transaction: pass a plain function");
+          "a generator or awaitable would run after its transaction: pass a plain function");
     }
-    try {
-      database_.check();
-      if (cancelled) {
-        throw Misuse(
-            updating ? "the function closed its transaction: to abort an update, raise an exception"
-                     : "this view was closed while it waited: begin another");
-      }
-    } catch (const Misuse& refusal) {
-      refuse(refusal);
-    }
+    refuse_if_closed(cancelled);
     if (updating) call.end_if(nullptr);  // From here on, Misuse would say that nothing was saved.
   }
 
@@ -115,6 +127,19 @@ class Body {
   [[noreturn]] static void refuse(const Misuse& refusal) {
     Call::current().end_with(to_exception(refusal));
     throw refusal;
+  }
+
+  void refuse_if_closed(bool cancelled) const {
+    try {
+      database_.check();
+      if (cancelled) {
+        throw Misuse(
+            updating ? "the function closed its transaction: to abort an update, raise an exception"
+                     : "this view was closed while it waited: begin another");
+      }
+    } catch (const Misuse& refusal) {
+      refuse(refusal);
+    }
   }
 
   void hide_inner_ids(const py::object& interruption, const TransactionId& own) {

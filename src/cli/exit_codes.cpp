@@ -27,8 +27,9 @@ bool is(const std::exception& error) {
 
 // Scripts rely on these numbers: add to them, and never change one.
 constexpr std::array kinds = {
-    Kind{2, is<Misuse>, "a malformed command, URL, id or name"},
-    Kind{3, is<NotFound>, "no such name or account"},
+    Kind{2, is<Misuse>,
+         "a malformed command, setting, URL, id or name; a limit on open files that is too low"},
+    Kind{3, is<NotFound>, "no such name, account, session or snapshot"},
     Kind{4, is<Unavailable>, "the server is out of reach; nothing was committed"},
     Kind{5, is<Denied>, "the wrong server, account or secret, or the account lacks the right"},
     Kind{6, is<OutcomeUnknown>, "a commit was not answered; ask `strake outcome ID`"},

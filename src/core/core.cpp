@@ -20,6 +20,9 @@ constexpr std::size_t runs_per_sweep = 512;
 constexpr Duration sweep_interval = 1ms;
 constexpr Duration census_interval = 1s;
 
+constexpr std::size_t entry_weight = 64;
+constexpr std::size_t record_weight = 2048;
+
 // After a long report, requests for the status wait for one that they share.
 constexpr std::size_t report_bytes_per_millisecond = 32 * limits::kib;
 
@@ -109,34 +112,54 @@ struct Core::State : Parts {
     drawn += beyond - std::exchange(session.drawn, beyond);
   }
 
-  // The sizes are estimates.
-  [[nodiscard]] std::size_t weight_of(const Session& session) const {
+  // The part that does not pass when its transactions end. The sizes are estimates.
+  [[nodiscard]] std::size_t lasting_weight_of(const Session& session) const {
     const std::size_t entries =
         claims.ranges_of(session.id) + session.own_fences + session.logged.iterative_size();
-    const std::size_t records =
-        session.transactions.size() + session.readers.size() + session.unanswered;
-    return session.lock_weight + entries * 64 + records * 2048;
+    return entries * entry_weight;
   }
 
-  // No other session's end would make room for such a commit, and its own would leave it in doubt.
+  [[nodiscard]] std::size_t weight_of(const Session& session) const {
+    const std::size_t records =
+        session.transactions.size() + session.readers.size() + session.unanswered;
+    return lasting_weight_of(session) + session.lock_weight + records * record_weight;
+  }
+
+  // For a session whose transactions take it past all the room there is. No other session's end
+  // would make room for them, and its own would leave its commits in doubt. The oldest stay, so
+  // that reruns cannot keep aborting each other.
   void abort_what_cannot_fit(const Session& session) {
     const std::size_t room = settings.session_share + settings.session_pool;
-    const std::size_t bytes = weight_of(session);
-    if (bytes <= room) return;
-    Transaction* largest = nullptr;
-    std::size_t most = bytes - room;
+    std::size_t kept = weight_of(session);
+    if (kept <= room) return;
+    // A transaction has one record for itself, and one for its request.
+    const std::size_t least = lasting_weight_of(session) + 2 * record_weight;
+    std::vector<Transaction*> unlogged;
     for (const auto& [key, transaction] : session.transactions) {
-      if (transaction->commit_request == 0 || transaction->phase == Transaction::Phase::logged ||
-          transaction->counted.weight < most) {
-        continue;
-      }
-      largest = transaction;
-      most = transaction->counted.weight;
+      if (transaction->phase == Transaction::Phase::logged) continue;
+      // Only a commit can fail for good with LimitExceeded, so this ends the session.
+      if (transaction->commit_request == 0 && least + transaction->counted.weight > room) return;
+      unlogged.push_back(transaction);
+      kept -= transaction->counted.weight;
     }
-    if (largest == nullptr) return;
-    transactions.abort(*largest, {Cause::limit_exceeded,
-                                  "the server has no room for so many locks; split the "
-                                  "transaction, or give the server more --memory"});
+    if (kept > room) return;
+    std::ranges::sort(unlogged, {}, [](const Transaction* transaction) {
+      return std::pair(transaction->born, transaction->id());
+    });
+    for (Transaction* transaction : unlogged) {
+      const std::size_t bytes = transaction->counted.weight;
+      if (kept + bytes <= room) {
+        kept += bytes;
+      } else if (least + bytes > room) {
+        transactions.abort(*transaction, {Cause::limit_exceeded,
+                                          "the server has no room for so many locks; split the "
+                                          "transaction, or give the server more --memory"});
+      } else {
+        transactions.abort(*transaction, {Cause::unavailable,
+                                          "this connection's other transactions have taken the "
+                                          "server's room for locks; run this one again"});
+      }
+    }
   }
 
   // S6: the limits on one session would add up to too much.

@@ -1,5 +1,6 @@
 """Mistakes that a script can make. None may crash the interpreter or give a wrong answer."""
 
+import collections.abc
 import contextlib
 import gc
 import itertools
@@ -39,6 +40,29 @@ class Lifetimes(ServerTest):
 
         for function in (generator, async_generator):
             self.assertRaises(strake.Misuse, self.db.update, function)
+
+    def test_bj3_so_is_one_whose_result_only_behaves_like_theirs(self):
+        class Awaitable:
+            def __init__(self, tx):
+                self.tx = tx
+
+            def __await__(self):
+                yield self.tx.lookup("bolt")
+
+        class Generator(collections.abc.Generator):  # As a compiled one is.
+            __init__ = Awaitable.__init__
+            send = throw = None
+
+        class AsyncGenerator(collections.abc.AsyncGenerator):
+            __init__ = Awaitable.__init__
+            asend = athrow = None
+
+        for run in (self.db.update, self.db.view):
+            for function in (Awaitable, Generator, AsyncGenerator):
+                with self.subTest(run=run, function=function):
+                    self.assertRaises(strake.Misuse, run, function)
+            self.assertEqual(list(run(lambda tx: iter([tx.read(self.bolt)]))), [b"bolt"])
+            self.assertIs(run(lambda _: Awaitable), Awaitable)
 
     def test_a_closed_transaction_does_not_commit(self):
         def edit(tx):

@@ -432,6 +432,28 @@ class Closing(ServerTest):
         self.assertRaises(strake.Misuse, db.update, edit)
         self.assertEqual(self.read(self.bolt), b"bolt")
 
+    def test_bj2_a_function_that_fails_with_its_server_and_is_closed_raises_misuse(self):
+        def work(tx):
+            try:
+                self.server.kill()
+                tx.read(self.bolt)
+            finally:
+                with ThreadPoolExecutor(1) as pool:
+                    pool.submit(db.close).result(HANG_TIME)
+
+        for way in ("view", "update"):
+            db = self.connect(timeout=1e9)
+            self.assertRaises(strake.Misuse, getattr(db, way), work)
+            self.server.start()
+
+    def test_bj2_but_its_own_exception_passes_through(self):
+        def work(_):
+            db.close()
+            raise KeyError
+
+        db = self.connect()
+        self.assertRaises(KeyError, db.update, work)
+
     def test_ab6_a_connection_takes_the_transaction_of_a_running_function(self):
         def transactions():
             status = json.loads(self.db.status_json())

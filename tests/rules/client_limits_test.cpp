@@ -36,6 +36,13 @@ class SharedPool : public Stage {
     });
     return actor.db.claim(ids);
   }
+
+  // Its commit takes about 32 KB for each hundred.
+  std::vector<ObjectId> fill_pages(Transaction& tx, std::size_t pages) {
+    std::vector<ObjectId> ids(3 * pages);
+    for (ObjectId& id : ids) id = tx.create(file, bytes_of(std::string(2000, 'x')));
+    return ids;
+  }
 };
 
 TEST_F(SharedPool, S6BoundsWhatAllSessionsKeep) {
@@ -52,10 +59,10 @@ TEST_F(SharedPool, S6BoundsWhatAllSessionsKeep) {
 
 TEST_F(SharedPool, AW2RefusesACommitThatCouldNeverFitAndKeepsItsSession) {
   const Claim claim = a.db.claim(q);
-  const auto create_pages = [&](int pages) {
+  const auto create_pages = [&](std::size_t pages) {
     a.db.update([&](Transaction& tx) {
       set(tx, p, std::to_string(pages));
-      for (int i = 0; i < 3 * pages; ++i) tx.create(file, bytes_of(std::string(2000, 'x')));
+      fill_pages(tx, pages);
     });
   };
   create_pages(200);
@@ -63,6 +70,68 @@ TEST_F(SharedPool, AW2RefusesACommitThatCouldNeverFitAndKeepsItsSession) {
   EXPECT_EQ(truth(p), "200");
   EXPECT_TRUE(claim.held());
   EXPECT_EQ(a.db.counters().sessions, 1U);
+}
+
+TEST_F(SharedPool, BH1RerunsACommitThatFitsOnceAnotherHasLeftTheLog) {
+  Transaction first = a.db.begin();
+  fill_pages(first, 200);
+  int runs = 0;
+  std::optional<Pending<CommitNumber>> logged;
+  a.db.update([&](Transaction& tx) {
+    if (++runs == 2) resume_disk();
+    set(tx, p, "saved");
+    fill_pages(tx, 200);
+    if (runs > 1) return;
+    stall_disk();
+    logged.emplace(a.start_commit(first));
+  });
+  EXPECT_NO_THROW(logged->get());
+  EXPECT_GT(runs, 1);
+  EXPECT_EQ(truth(p), "saved");
+  EXPECT_EQ(a.db.counters().sessions, 1U);
+}
+
+// By size, it would lose to each of a stream of smaller ones.
+TEST_F(SharedPool, BH1KeepsTheOldestOfCommitsThatDoNotFitTogether) {
+  Transaction oldest = a.db.begin();
+  set(oldest, p, "saved");
+  fill_pages(oldest, 260);
+  Transaction younger = a.db.begin();
+  set(younger, q, "lost");
+  fill_pages(younger, 150);
+  b.retain({q});
+  b.isolate();
+  auto waiting = a.start_commit(younger);
+  pass(5 * moment);
+  ASSERT_FALSE(waiting.done());
+  oldest.commit();
+  EXPECT_THROW(waiting.get(), Unavailable);
+  EXPECT_EQ(truth(p), "saved");
+  EXPECT_EQ(truth(q), "0");
+  b.rejoin();
+}
+
+TEST_F(SharedPool, BH1KeepsTheOlderOfTwoUpdatesThatLockAsTheyRun) {
+  const auto rewrite = [&](Transaction& tx, const std::vector<ObjectId>& ids) {
+    for (const ObjectId id : ids) set(tx, id, get(tx, id).substr(1));
+  };
+  const auto spread = [&](Transaction& tx) { return fill_pages(tx, 220); };
+  const auto first = b.db.update(spread);
+  const auto second = b.db.update(spread);
+  b.exchange();
+  Transaction older = a.db.begin();
+  rewrite(older, first);
+  Transaction younger = a.db.begin();
+  EXPECT_THROW(rewrite(younger, second), Unavailable);
+  older.commit();
+  a.db.update([&](Transaction& tx) { rewrite(tx, second); });
+  EXPECT_EQ(a.db.counters().sessions, 1U);
+}
+
+TEST_F(SharedPool, BH1ACommitThatCannotFitBesideItsOwnClaimsIsNotRerun) {
+  const Claim claim = claim_scattered(a);
+  EXPECT_THROW(a.db.update([&](Transaction& tx) { fill_pages(tx, 200); }), LimitExceeded);
+  EXPECT_TRUE(claim.held());
 }
 
 class Prefetch : public Stage {
