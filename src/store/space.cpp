@@ -42,7 +42,7 @@ Admission Space::check(const Demand& demand) {
   if (admission == Admission::granted)
     admission = check_state(state_bytes(demand), demand.effect());
   if (admission == Admission::granted) {
-    admission = check_log(demand.log + LogWriter::room_for(0), demand.effect());
+    admission = check_log(demand.log + LogWriter::room_for(0), demand.effect(), demand.pages);
   }
   if (admission == Admission::granted && grows) {
     admission = check_page_file(demand.pages);
@@ -88,7 +88,7 @@ Admission Space::check_small_record() {
   if (disk_.overwrites_lack_room()) return Admission::disk_full;
   const std::uint64_t room = LogWriter::room_for(0);
   const bool fits = least_log_end() + room <= segments_.writable_end();
-  return fits ? Admission::granted : check_log(room, Effect::erases);
+  return fits ? Admission::granted : check_log(room, Effect::erases, 0);
 }
 
 Admission Space::check_pages(std::uint64_t growth) {
@@ -145,16 +145,32 @@ Admission Space::check_state(std::uint64_t bytes, Effect effect) {
   return tried && state_full ? Admission::disk_full : Admission::later;
 }
 
-Admission Space::check_log(std::uint64_t bytes, Effect effect) {
+Admission Space::check_log(std::uint64_t bytes, Effect effect, std::uint64_t growth) {
   const std::uint64_t end = log_end_needed(bytes, effect);
   if (end <= segments_.writable_end()) return Admission::granted;
   const std::uint64_t lacking = round_up(excess(end, segments_.writable_end()), segments_.size());
   const bool can_grow = log_can_grow_by(excess(lacking, segments_.size()), 0);
-  if (can_grow) log_refused_.note(bytes);
+  const bool can_gain = !can_grow && pages_can_give(lacking, growth);
+  if (can_grow || can_gain) log_refused_.note(bytes);
+  if (can_gain) {
+    log_end_awaited_.note(end);
+    growth_awaited_.note(growth);
+  }
   if (!can_grow) scarce = true;
   const bool can_recycle =
       log_.promised() >= segments_.begin() + segments_.size() || lacking <= segments_.spare_bytes();
-  return !stuck && (can_grow || can_recycle) ? Admission::later : Admission::disk_full;
+  return !stuck && (can_grow || can_gain || can_recycle) ? Admission::later : Admission::disk_full;
+}
+
+bool Space::pages_can_give(std::uint64_t log_bytes, std::uint64_t growth) const {
+  const Slabs& slabs = contents_.file.slabs();
+  // If the pages' disk has that much free, the log is on another.
+  const std::uint64_t free = excess(free_for_pages_, free_slab_bytes_);
+  const std::uint64_t given = round_up(excess(log_bytes, free_for_log_), slabs.slab_bytes());
+  const std::uint64_t kept =
+      round_up(page_room_needed(std::max(growth, growth_awaited_.largest())), slabs.slab_bytes());
+  return free < log_bytes && given > 0 && free + given + kept <= attainable() &&
+         slabs.can_vacate_end(given);
 }
 
 bool Space::full() const {
@@ -193,8 +209,10 @@ void Space::survey(std::uint64_t expendable, const std::function<bool()>& alone)
 }
 
 void Space::age_refusals() {
-  for (RecentDemand* demand : {&log_refused_, &state_refused_, &growth_refused_, &growth_awaited_})
+  for (RecentDemand* demand :
+       {&log_refused_, &log_end_awaited_, &state_refused_, &growth_refused_, &growth_awaited_}) {
     demand->age();
+  }
 }
 
 bool Space::has_room_for(std::uint64_t backlog) const {
@@ -270,7 +288,10 @@ bool Space::erasing_short() const {
   return log_room(Effect::erases) < std::max(erase_reserve_ / 2, segments_.size() / 4);
 }
 
-bool Space::log_short() const { return log_room(Effect::grows) == 0 || erasing_short(); }
+bool Space::log_short() const {
+  return log_room(Effect::grows) == 0 || erasing_short() ||
+         log_end_awaited_.largest() > segments_.writable_end();
+}
 
 // It is of no use while erasing has no log or no journal, and nothing is left to fold.
 bool Space::reserve_yields() const {

@@ -129,7 +129,9 @@ class Space {
 
  private:
   [[nodiscard]] static std::uint64_t state_bytes(const Demand& demand);
-  [[nodiscard]] Admission check_log(std::uint64_t bytes, Effect effect);
+  [[nodiscard]] Admission check_log(std::uint64_t bytes, Effect effect, std::uint64_t growth);
+  // Whether the log could grow by so much if the page file shrank, and kept room for `growth`.
+  [[nodiscard]] bool pages_can_give(std::uint64_t log_bytes, std::uint64_t growth) const;
   [[nodiscard]] Admission check_state(std::uint64_t bytes, Effect effect);
   [[nodiscard]] Admission check_pages(std::uint64_t growth);
   // Whether the room that the disk has for pages is in their file yet.
@@ -180,6 +182,7 @@ class Space {
   std::atomic<std::uint64_t> left_by_backups_ = 0;
   std::atomic<std::uint64_t> room_wanted_ = 0;
   RecentDemand log_refused_;
+  RecentDemand log_end_awaited_;  // By commits whose log needs the room of free slabs.
   RecentDemand state_refused_;
   RecentDemand growth_refused_;
   RecentDemand growth_awaited_;  // By commits that the disk has room for.

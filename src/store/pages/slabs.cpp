@@ -194,6 +194,15 @@ void Slabs::keep_at_most(std::optional<std::size_t> free_slabs) {
   most_kept_ = free_slabs;
 }
 
+bool Slabs::can_vacate_end(std::uint64_t bytes) const {
+  const std::lock_guard lock(mutex_);
+  const std::size_t count = round_up(bytes, slab_bytes_) / slab_bytes_;
+  return count <= slabs_.size() &&
+         std::ranges::none_of(std::span(slabs_).last(count), [](const Slab& slab) {
+           return slab.state == State::set_aside || slab.state == State::immovable;
+         });
+}
+
 bool Slabs::has_surplus() const {
   return free_.size() > slabs_.size() / 4 + 2 * slack_slabs ||
          (most_kept_ && free_.size() > *most_kept_);

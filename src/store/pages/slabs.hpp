@@ -77,6 +77,8 @@ class Slabs {
   // While this is set, the file gives up all its free slabs but so many, and not only if it is
   // mostly free.
   void keep_at_most(std::optional<std::size_t> free_slabs);
+  // Whether compaction can move all the images that lie in the file's last `bytes`.
+  [[nodiscard]] bool can_vacate_end(std::uint64_t bytes) const;
 
   // Whether slabs are freed so slowly that the file would outgrow the most that has been live.
   [[nodiscard]] bool overgrown() const;
