@@ -97,7 +97,7 @@ Admission Space::check_pages(std::uint64_t growth) {
   if (page_room_needed(growth) <= free_for_pages_) return Admission::granted;
   growth_refused_.note(growth);
   scarce = true;
-  const bool hopeless = stuck || as_stored(growth) + margin_ > attainable();
+  const bool hopeless = stuck || as_stored(growth) + margin_ > attainable() + left_by_log_;
   return hopeless ? Admission::disk_full : Admission::later;
 }
 
@@ -188,6 +188,8 @@ void Space::survey(std::uint64_t expendable, const std::function<bool()>& alone)
   free_slab_bytes_ = slabs.free;
   free_for_pages_ = round_down(free, contents_.file.slabs().slab_bytes()) + slabs.free;
   reclaimable_ = slabs.dead + expendable;
+  left_by_log_ = segments_.spare_bytes() +
+                 round_down(excess(log_.forced(), segments_.begin()), segments_.size());
   // A backup's versions reach the shelves only as the backlog is folded, and leave them some time
   // after it has ended.
   const std::uint64_t shelved = contents_.index.shelved().old_disk;

@@ -180,6 +180,8 @@ class Space {
   std::atomic<std::uint64_t> shelved_ = 0;  // At the last survey.
   // What has left the shelves, but still lies among live images.
   std::atomic<std::uint64_t> left_by_backups_ = 0;
+  // The segments that the log has done with, or will have once they are folded.
+  std::atomic<std::uint64_t> left_by_log_ = 0;
   std::atomic<std::uint64_t> room_wanted_ = 0;
   RecentDemand log_refused_;
   RecentDemand log_end_awaited_;  // By commits whose log needs the room of free slabs.
