@@ -30,5 +30,5 @@ that are being written or await a checkpoint. A tenth of the live bytes covers t
 stay full. Smaller slabs for a small database would change the file's format.
 
 **Since AR4 and BD1** the file also keeps room for unfolded redo, whose limit is twice the live bytes, up to 3 GiB. It can reach 9/8
-of the live bytes, plus 70 MB, plus 1.3 times the sum of that limit and the largest commit. That is 3.7 times the live bytes up to 1.6 GB of them, and 1.5
+of the live bytes, plus 70 MB, plus 1.3 times the sum of that limit and twice the largest commit. Kept pages count as live (BL2). That is 3.7 times the live bytes up to 1.6 GB of them, and 1.5
 times from about 12 GB. These figures come from the code. Those above were measured before, and still apply to redo that adds nothing.

@@ -362,6 +362,85 @@ TEST(StoreFullDisk, AR5ErasesOutgrowTheJournalOnADiskThatIsKeptFull) {
       testing::IsSupersetOf({"log/lodged-journal", "log/lodged-receipts"}));
 }
 
+// A database at rest on full disks, whose page file has 4 MB in hand.
+class LargeSave {
+ public:
+  static constexpr PageId pages = 1600;
+
+  explicit LargeSave(const SharedDisks::Layout& layout, std::uint64_t seed = 1)
+      : rig(seed, Scene{.tail_bytes = 8 << 20}.options()), disks_(rig.disk, layout) {
+    for (PageId n = 0; n < pages; n += 8) EXPECT_EQ(rig.commit(fill(n, 8)), Admission::granted);
+    rest();
+  }
+
+  static Rig::Transaction fill(PageId first, PageId count) {
+    Rig::Transaction all;
+    RedoBuilder redo;
+    const std::string value(7700, 'x');
+    for (PageId n = first; n < first + count; ++n) {
+      redo.put(object_id(first_of_files + n, 0), Kind::plain, std::as_bytes(std::span(value)));
+      all.writes[object_id(first_of_files + n, 0)] = value;
+    }
+    all.parts.push_back(redo.finish());
+    return all;
+  }
+
+  // Until it has forgotten the commits that waited.
+  void rest() {
+    for (int i = 0; i < 3; ++i) {
+      rig.disk.set_now(rig.disk.now() + refusal_period);
+      rig.idle();
+    }
+  }
+
+  void fill_disks() {
+    for (const char* folder : store_folders) disks_.leave_free(folder, 0);
+    rest();
+  }
+
+  Admission save(PageId count) { return rig.commit(fill(pages, count)); }
+
+  Rig rig;
+
+ private:
+  SharedDisks disks_;
+};
+
+TEST(StoreFullDisk, BL1TheLogOfALargeSaveGetsTheRoomOfFreeSlabs) {
+  for (const auto& layout : {SharedDisks::one, SharedDisks::state_apart}) {
+    LargeSave scene(layout);
+    scene.fill_disks();
+    EXPECT_EQ(scene.save(140), Admission::granted);
+    scene.rest();
+    scene.rig.restart();
+  }
+}
+
+TEST(StoreFullDisk, BL1ASaveThatNoSlabsCanHelpIsRefused) {
+  for (const auto& layout : {SharedDisks::log_apart, SharedDisks::pages_apart}) {
+    LargeSave scene(layout);
+    scene.fill_disks();
+    EXPECT_EQ(scene.save(140), Admission::disk_full);
+    scene.rest();
+    EXPECT_EQ(scene.save(1), Admission::granted);
+  }
+}
+
+TEST(StoreFullDisk, BL3ALoadIsNotRefusedTheRoomThatTheLogGivesBack) {
+  for (std::uint64_t free = 4 << 20; free < (5 << 20); free += 64 << 10) {
+    for (const PageId count : {4, 8, 16}) {
+      Rig rig(1, Scene().options());
+      SharedDisks disks(rig.disk, SharedDisks::one);
+      disks.leave_free("pages", 2 * free);
+      PageId next = 0;
+      while (rig.commit(LargeSave::fill(next, count)) == Admission::granted) next += count;
+      rig.idle();
+      EXPECT_EQ(rig.commit(LargeSave::fill(next, count)), Admission::disk_full)
+          << count << " pages at a time, in " << 2 * free << " bytes";
+    }
+  }
+}
+
 std::vector<std::uint64_t> seeds() {
   // NOLINTNEXTLINE(concurrency-mt-unsafe): no thread has started.
   const char* chosen = std::getenv("STRAKE_ROOM_SEEDS");
