@@ -20,7 +20,7 @@ a revocation must work on a full disk.
 **What is left.** If the disk has no room for those files, or a power cut loses the number and a change comes before the next start,
 the change is archived early as before, and a restore names it. It is never archived late.
 
-**Tests.** `FaultyArchive.AV6*`, which failed before. `Credentials.AV6*` now removes `unarchived`, and checks the same caution.
+**Tests.** `FaultyArchive.AV6*`, which failed before. `LateCredentials.AV6*` check the cautions, with `unarchived` and without it.
 What is left is open: `Known.AV6_restore_has_other_accounts`.
 
 **Cost.** While the archive is behind, one unforced write for each group of commits, and a copy of the accounts for each change.

@@ -496,24 +496,48 @@ TEST_F(FaultyArchive, AV6EachCommitOfAStuckArchiveKeepsItsAccountsWhateverTheClo
   }));
 }
 
-TEST_F(Credentials, AV6ARestoreNamesChangesThatAStuckArchiveTookEarly) {
-  const fs::path away = scratch.path() / "away";
-  server.stop();
-  fs::rename(archive, away);
-  server.start();
-  const CommitNumber earlier = write("earlier");
-  write("later");
-  fs::remove(server.folder() / "unarchived");  // As a power cut may.
-  std::ignore = server.add_user("joiner", "read-write");
-  const CommitNumber joined = write("joined");
-  write("last");
-  fs::rename(away, archive);
-  ASSERT_TRUE(caught_up());
+// An account is added between commits that the archive takes only afterwards.
+class LateCredentials : public Archive {
+ protected:
+  void add_an_account(bool note_is_lost) {
+    const fs::path away = scratch.path() / "away";
+    server.stop();
+    fs::rename(archive, away);
+    server.start();
+    earlier = write("earlier");
+    write("later");
+    if (note_is_lost) fs::remove(server.folder() / "unarchived");  // As a power cut may.
+    std::ignore = server.add_user("joiner", "read-write");
+    joined = write("joined");
+    write("last");
+    fs::rename(away, archive);
+    ASSERT_TRUE(caught_up());
+  }
+
+  void expect_a_silent_restore_with_it() const {
+    const Ran timely = restore_until(std::to_string(joined));
+    EXPECT_THAT(timely, succeeds());
+    EXPECT_EQ(timely.err, "");
+    EXPECT_TRUE(Folder(target).accounts().by_name.contains("joiner"));
+  }
+
+  CommitNumber earlier = 0;
+  CommitNumber joined = 0;
+};
+
+TEST_F(LateCredentials, AV6ARestoreNamesChangesThatAStuckArchiveTookEarly) {
+  ASSERT_NO_FATAL_FAILURE(add_an_account(/*note_is_lost=*/true));
   EXPECT_THAT(restore_until(std::to_string(earlier)),
               fails(Exit{}, "later than that commit: joiner was added\n"));
-  const Ran timely = restore_until(std::to_string(joined));
-  EXPECT_THAT(timely, succeeds());
-  EXPECT_EQ(timely.err, "");
+  expect_a_silent_restore_with_it();
+}
+
+TEST_F(LateCredentials, AV6ARestoreNamesOnlyTheChangesThatItUndoes) {
+  ASSERT_NO_FATAL_FAILURE(add_an_account(/*note_is_lost=*/false));
+  EXPECT_THAT(restore_until(std::to_string(earlier)),
+              fails(Exit{}, "are undone: joiner was added\n"));
+  EXPECT_FALSE(Folder(target).accounts().by_name.contains("joiner"));
+  expect_a_silent_restore_with_it();
 }
 
 TEST_F(Credentials, E19ACopyHoldsNoSecretOfTheLiveServer) {
