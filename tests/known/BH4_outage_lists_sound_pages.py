@@ -24,4 +24,5 @@ def test_status():
         return server.status()["store"]["checkpoint"] >= commit
 
     require(within(HANG_TIME, folded), "the edits to be folded")
-    assert server.status()["problems"] == []
+    problems = server.status()["problems"]
+    assert problems == [], problems
