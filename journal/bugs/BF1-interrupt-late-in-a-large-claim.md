@@ -9,7 +9,7 @@ overwrote another's change, 10 times of 11.
 
 **Fix.** That walk only notes which lost claims the new one will replace. It looks after that, and then takes over in one step.
 
-**Tests.** `LostClaim.BF1*`. One fails if the walk ends the lost claim's check, and the other if the look comes before the walk.
+**Tests.** `Successors.BF1*` and `LostClaim.BF1*`. One fails if the walk ends the lost claim's check, and the other if the look comes before the walk.
 
 **Cost.** A replaced claim's digests stay in memory until either claim is released. A signal between that step
 and the return is [BJ1](BJ1-interrupt-drops-a-new-claim.md).

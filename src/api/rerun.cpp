@@ -60,13 +60,16 @@ class Reruns {
 };
 
 // Once the body has met the attempt's failure, that is what it throws, whatever the body made of
-// it. A failure that the body never met has not caused its exception, and does not replace it.
+// it. A failure that the body never met has not caused its exception, and does not replace it. The
+// loss of the body's own upload is one way to meet the end of the session.
 void run_body(const Body& body, const std::shared_ptr<Attempt>& attempt) {
   try {
     body(attempt);
   } catch (const std::exception&) {
-    if (attempt->is_open() && attempt->open().work.participant().failure_raised()) {
-      attempt->open().work.verify();
+    if (attempt->is_open()) {
+      const client::Participant& participant = attempt->open().work.participant();
+      if (participant.failure_raised() || participant.lost_an_upload())
+        attempt->open().work.verify();
     }
     throw;
   }

@@ -115,6 +115,9 @@ void Staging::flush() {
     if (!record_ && client_->uploads().take_turn_to_sweep()) sweep(client_);
     run_update(client_, [this](const auto& attempt) { extend_record(attempt->open()); },
                {.label = label});
+  } catch (const NotFound&) {
+    if (lost_) *lost_ = true;
+    throw;
   } catch (const OutcomeUnknown&) {
     not_sent();
   } catch (const Conflict&) {

@@ -23,7 +23,8 @@ void unlist_published(Attempt::Open& open);
 // 4. The batches are the library's own transactions, so no error speaks of them or their ids.
 class Staging : public std::enable_shared_from_this<Staging> {
  public:
-  explicit Staging(std::shared_ptr<client::Client> client) : client_(std::move(client)) {}
+  explicit Staging(std::shared_ptr<client::Client> client)
+      : client_(std::move(client)), lost_(client_->upload_lost_flag()) {}
   Staging(const Staging&) = delete;
   Staging& operator=(const Staging&) = delete;
   ~Staging();
@@ -46,6 +47,7 @@ class Staging : public std::enable_shared_from_this<Staging> {
   void check_history(const Attempt::Open& open) const;
 
   std::shared_ptr<client::Client> client_;
+  client::UploadLost lost_;
   std::optional<ObjectId> record_;
   std::uint64_t history_ = 0;  // The record's.
   std::optional<protocol::Key> claim_;

@@ -59,9 +59,7 @@ void ClaimedObjects::fill(protocol::Key claim, const Reading& reading, const IsH
         known.expected = {reading.state, reading.digests[i]};
       }
       // A later claim is not superseded by this one, whichever of them is read first.
-      if (entry.second < claim && !is_held(entry.second) && !is_superseded(known)) {
-        known.successor = claim;
-      }
+      if (entry.second < claim && !is_held(entry.second)) known.successors.push_back(claim);
     }
   }
 }
@@ -73,8 +71,9 @@ void ClaimedObjects::remove(protocol::Key claim) {
   for (const ObjectId id : found->second) {
     const auto entries = entries_of(known_, id);
     for (auto next = entries.begin(); next != entries.end();) {
-      const auto& [entry, known] = *next++;
-      if (entry.second == claim || (took_over && known.successor == claim)) end(entry);
+      auto& [entry, known] = *next++;
+      const bool succeeded = std::erase(known.successors, claim) > 0;
+      if (entry.second == claim || (took_over && succeeded)) end(entry);
     }
   }
   claims_.erase(found);
@@ -82,6 +81,11 @@ void ClaimedObjects::remove(protocol::Key claim) {
     return std::ranges::none_of(commit.changes,
                                 [&](const auto& change) { return known_.contains(change.first); });
   });
+}
+
+bool ClaimedObjects::is_superseded(const Known& known) const {
+  return std::ranges::any_of(known.successors,
+                             [&](protocol::Key claim) { return taken_over_.contains(claim); });
 }
 
 void ClaimedObjects::end(Entry entry) {

@@ -97,7 +97,7 @@ class ClaimedObjects {
   struct Known {
     std::optional<Version> expected;  // Nothing until the object has been read.
     Sightings sightings;
-    std::optional<protocol::Key> successor;  // A later claim of the object, once this one is lost.
+    std::vector<protocol::Key> successors;  // Later claims of the object, once this one is lost.
     unsigned checks = 0;
     bool ended = false;  // Only those checks keep it.
   };
@@ -110,9 +110,7 @@ class ClaimedObjects {
 
   template <class Each>
   void for_each_changed(std::span<const Redo> parts, Each each) const;
-  [[nodiscard]] bool is_superseded(const Known& known) const {
-    return known.successor && taken_over_.contains(*known.successor);
-  }
+  [[nodiscard]] bool is_superseded(const Known& known) const;
   // Its claim no longer covers the object.
   void end(Entry entry);
   void apply(const OwnCommit& commit, const std::optional<Verdict>& verdict);

@@ -184,21 +184,50 @@ TEST_F(LostClaim, BB3StopsASaveWithAnUploadThatItsReleaseOvertakes) {
   EXPECT_EQ(truth(p), "B");
 }
 
-TEST_F(LostClaim, BF1IsCheckedUntilTheVeryLastStepOfAnotherClaim) {
-  using client::ClaimedObjects;
-  ClaimedObjects claimed;
-  const auto claim = [&](protocol::Key key) {
-    claimed.add(key, std::array{p});
-    claimed.fill(key, {.digests = {{}}}, [&](protocol::Key other) { return other == key; });
-  };
-  RedoBuilder redo;
-  redo.erase(p);
-  const std::array parts{redo.finish()};
-  const auto checked = [&] {
-    return ClaimedObjects::Check(claimed, parts, [](protocol::Key key) { return key != 1; })
-        .entries()
-        .size();
-  };
+// Claims of one object, step by step. The first is lost, and the others are held.
+class Successors : public testing::Test {
+ protected:
+  static bool is_held(protocol::Key key) { return key != 1; }
+
+  void claim(protocol::Key key) {
+    claimed.add(key, std::array{object});
+    claimed.fill(key, {.digests = {{}}}, is_held);
+  }
+
+  std::size_t checked() {
+    RedoBuilder redo;
+    redo.erase(object);
+    const std::array parts{redo.finish()};
+    return client::ClaimedObjects::Check(claimed, parts, is_held).entries().size();
+  }
+
+  const ObjectId object = object_id(PageId{7}, 1);
+  client::ClaimedObjects claimed;
+};
+
+TEST_F(Successors, BN1EitherOfTwoAtOnceEndsTheCheck) {
+  claim(1);
+  claim(2);
+  claim(3);
+  claimed.take_over(2);
+  EXPECT_EQ(checked(), 0);
+  claimed.remove(3);
+  claimed.remove(2);
+  EXPECT_EQ(checked(), 0);
+}
+
+TEST_F(Successors, BN1OneThatIsHandedBackLeavesTheOther) {
+  claim(1);
+  for (const protocol::Key key : {2, 3}) {
+    claim(key);
+    claimed.take_over(key);
+  }
+  claimed.hand_back(2);
+  claimed.remove(2);
+  EXPECT_EQ(checked(), 0);
+}
+
+TEST_F(Successors, BF1TheCheckLastsUntilTheVeryLastStepOfAnotherClaim) {
   claim(1);
   claim(2);
   claimed.remove(2);  // It was interrupted.

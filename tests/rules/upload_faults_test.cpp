@@ -14,6 +14,12 @@ class UploadFault : public Stage {
     return upload;
   }
 
+  void sweep_after_a_restart() {
+    restart_server();
+    pass(10s);
+    std::ignore = uploaded(b.db);
+  }
+
   const std::string mesh = std::string((2 * limits::mib) + 1, 'm');
   Workstation& station = world.add_workstation("hasty");
   Database hasty = world.connect(station, {.cache_bytes = limits::mib, .timeout = timeout});
@@ -72,6 +78,27 @@ TEST_F(UploadFault, BB1AnUpdateThatIsOverruledWhileItUploadsIsRerun) {
     EXPECT_EQ(runs, 2);
     EXPECT_EQ(truth(p).size(), (batch_before ? 3 : 2) * mesh.size());
   }
+}
+
+TEST_F(UploadFault, BP1AnUpdateWhoseUploadWentWithItsSessionIsRerun) {
+  int runs = 0;
+  a.db.update([&](Transaction& txn) {
+    Upload upload = uploaded(a.db);
+    if (++runs == 1) sweep_after_a_restart();
+    upload.append(bytes_of(mesh));
+    txn.write(p, upload);
+  });
+  EXPECT_EQ(runs, 2);
+  EXPECT_TRUE(truth(p) == mesh + mesh);
+}
+
+TEST_F(UploadFault, BP1OneThatCannotMakeItAgainIsNot) {
+  Upload upload = uploaded(a.db);
+  const auto body = [&](Transaction&) {
+    sweep_after_a_restart();
+    upload.append(bytes_of(mesh));
+  };
+  EXPECT_THROW(a.db.update(body), NotFound);
 }
 
 TEST_F(UploadFault, E43ItCarriesOnAfterAResetThatOnlyTheClientSees) {
