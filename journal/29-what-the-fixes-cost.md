@@ -77,3 +77,17 @@ A third series set the two later builds against each other, for 45 s. [AR4](bugs
 | Edit p50 | 2.42, 2.23, 2.23 | 2.23, 2.29, 2.42 |
 | Edit p99 | 23.07, 5.11, 4.98 | 5.11, 5.24, 6.16 |
 | GiB written to the disk, with the loading and the warm-up | 24.2, 25.0, 25.0 | 26.5, 26.7, 26.4 |
+
+## With little memory
+
+`storm --warmup 25 --seconds 150` with `--memory 1GiB --seed 7`, on the same machine, in turn. The host withheld CPUs in the first run.
+
+| | `1af5ea3` | `52bf09f` |
+|---|---|---|
+| Edit p50 | 4.33, 2.62, 2.36 | 8.00, 9.96, 6.42 |
+| Edit p99 | 4,161, 8.91, 8.26 | 327, 478, 151 |
+| Longest edit | 17,840, 73, 97 | 3,600, 4,702, 1,519 |
+| Server CPU for each transaction, µs | 141, 134, 129 | 180, 184, 176 |
+
+This is the largest cost that was measured. The server does a third more work for each transaction, and editors wait for it.
+Which fixes cause it was not found. `1af5ea3` also [took a tenth more memory than it was given](bugs/H5-checks-starve.md).

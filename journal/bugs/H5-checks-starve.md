@@ -27,9 +27,9 @@ took 10 times as long beside editors as alone, and now 1.6 to 2.9 times, against
 overloaded it still took up to 4.7 times. With 6 million objects in 300 MiB, at 0.3 of the peak for 50 s, checks went from
 187,000 to 300,000 objects a second in `yard`, and from 265,000 to 299,000 in `stall`. Those are single runs on a busy machine.
 
-**Not shown.** The table above was not taken again. At peak, that busy machine fell far behind with and without the fix: 1,833
-against 2,319 edits a second of 4,000, and 54,000 against 5,000 objects checked.
+The table's cases, run for 600 s at `3826b0b`, all carried 300,000 objects a second, within 1,031 MiB.
 
 **What failed.** Waking reads on time was not enough alone. It cut the check from 13.8 s to 7 s, against under 1 s alone.
 
-**Cost.** On a quick disk, checks again compete with the cleaner, as in `1af5ea3`.
+**Cost.** On a quick disk, checks again compete with the cleaner, as in `1af5ea3`. Editors [wait far longer](../29-what-the-fixes-cost.md#with-little-memory)
+than in the table, though this fix's share of that was not measured.
