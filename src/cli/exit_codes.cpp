@@ -28,7 +28,7 @@ bool is(const std::exception& error) {
 // Scripts rely on these numbers: add to them, and never change one.
 constexpr std::array kinds = {
     Kind{2, is<Misuse>,
-         "a malformed command, setting, URL, id or name; a limit on open files that is too low"},
+         "a malformed command, setting, URL, id or name; a limit on open files too low to serve"},
     Kind{3, is<NotFound>, "no such name, account, session or snapshot"},
     Kind{4, is<Unavailable>, "the server is out of reach; nothing was committed"},
     Kind{5, is<Denied>, "the wrong server, account or secret, or the account lacks the right"},
