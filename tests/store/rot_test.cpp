@@ -393,12 +393,28 @@ TEST_F(StoreBadImage, E23OnlyABadSectorCountsAsDamageToAReader) {
   EXPECT_EQ(rig.store->status().damage, "");
 
   rig.disk.before = nullptr;
-  const auto& images = rig.disk.contents("pages/images");
-  for (std::size_t at = 0; at + block_size < images.size(); at += block_size) {
-    rig.disk.make_unreadable("pages/images", at);
-  }
+  const Bytes images = rig.disk.contents("pages/images");
+  const auto its = std::ranges::search(images, std::as_bytes(std::span(doomed)));
+  rig.disk.make_unreadable("pages/images", 0);
+  rig.disk.make_unreadable("pages/images", static_cast<std::uint64_t>(its.data() - images.data()));
   EXPECT_FALSE(read().whole());
   EXPECT_THAT(rig.store->status().damage, HasSubstr("page 2000"));
+}
+
+// A file system answers for a hole or an unwritten extent without asking the disk.
+TEST_F(StoreBadImage, BR6SpaceThatWasNeverWrittenDoesNotShowThatTheDiskWorks) {
+  set_bad(false);
+  auto& images = rig.disk.contents("pages/images");
+  for (std::size_t at = 0; at < images.size(); at += block_size) {
+    rig.disk.make_unreadable("pages/images", at);
+  }
+  const auto file = rig.disk.open("pages/images");
+  const std::uint64_t written = images.size();
+  ASSERT_TRUE(file->reserve(4 * written));
+  file->force();
+  reopen();
+  EXPECT_THROW(std::ignore = read(), DiskError);
+  EXPECT_EQ(rig.store->status().damage, "");
 }
 
 TEST_F(StoreBadImage, C2RotUnderACachedPageIsReportedAndWrittenOver) {

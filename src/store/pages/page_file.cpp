@@ -1,6 +1,7 @@
 #include "store/pages/page_file.hpp"
 
 #include <array>
+#include <bit>
 #include <deque>
 
 #include <fmt/format.h>
@@ -13,6 +14,7 @@ namespace {
 // An image is a frame that holds u32 page, u64 commit and the page's bytes.
 constexpr std::size_t image_header = sizeof(PageId) + sizeof(CommitNumber);
 constexpr std::uint64_t most_slabs_per_growth = 16;
+constexpr int failures_in_an_outage = 3;  // Each may take long.
 
 void encode_image(std::span<std::byte> frame, const Image& image, std::uint64_t salt) {
   std::byte* payload = frame.data() + frame_header;
@@ -118,13 +120,26 @@ void PageFile::read_or_zero(std::span<const File::Read> reads,
   }
 }
 
+// Zeros prove nothing: a file system answers for a hole or an unwritten extent without the disk.
+// A slab fills from its start, and the lowest are used first.
 void PageFile::require_working_disk() {
-  Blocks memory;
-  try {
-    std::ignore = memory.read(*file_, 0, block_size);
-  } catch (const DiskError&) {
-    std::ignore = memory.read(*file_, excess(slabs_.usage().file, block_size), block_size);
+  const std::uint64_t first = slabs_.next_in_use(0).value_or(0) * identity_.slab_bytes;
+  std::vector offsets{first};
+  for (auto at = std::bit_floor(excess(slabs_.usage().file, 1)); at >= block_size; at /= 2) {
+    if (at != first) offsets.push_back(at);
   }
+  Blocks memory;
+  std::exception_ptr error;
+  for (int failures = 0; const std::uint64_t offset : offsets) {
+    try {
+      const Bytes block = memory.read(*file_, offset, block_size);
+      if (std::ranges::any_of(block, [](std::byte byte) { return byte != std::byte{}; })) return;
+    } catch (const DiskError&) {
+      if (++failures == failures_in_an_outage) throw;
+      error = std::current_exception();
+    }
+  }
+  if (error) std::rethrow_exception(error);
 }
 
 bool PageFile::disk_works() {

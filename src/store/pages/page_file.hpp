@@ -74,7 +74,8 @@ class PageFile {
   // Leaves zeros for each read that fails, and tells `failed` of it, and of how long it took.
   void read_or_zero(std::span<const File::Read> reads,
                     const std::function<void(const File::Read&, Duration)>& failed = {});
-  // Throws DiskError if the disk fails to read either end of the file, and so presumably all of it.
+  // Throws DiskError if the disk fails to read each written block that is tried, and so presumably
+  // all of them.
   void require_working_disk();
   void force_size();
   // Returns how many of the images fitted.
