@@ -125,11 +125,13 @@ struct Core::State : Parts {
     return lasting_weight_of(session) + session.lock_weight + records * record_weight;
   }
 
-  // For a session whose transactions take it past all the room there is. No other session's end
-  // would make room for them, and its own would leave its commits in doubt. The oldest stay, so
-  // that reruns cannot keep aborting each other.
-  void abort_what_cannot_fit(const Session& session) {
-    const std::size_t room = settings.session_share + settings.session_pool;
+  [[nodiscard]] std::size_t room_alone() const {
+    return settings.session_share + settings.session_pool;
+  }
+
+  // Brings a session within `room` if aborts can, as its end would leave its commits in doubt. The
+  // oldest transactions stay, so that reruns cannot keep aborting each other.
+  void abort_what_cannot_fit(const Session& session, std::size_t room) {
     std::size_t kept = weight_of(session);
     if (kept <= room) return;
     // A transaction has one record for itself, and one for its request.
@@ -138,7 +140,9 @@ struct Core::State : Parts {
     for (const auto& [key, transaction] : session.transactions) {
       if (transaction->phase == Transaction::Phase::logged) continue;
       // Only a commit can fail for good with LimitExceeded, so this ends the session.
-      if (transaction->commit_request == 0 && least + transaction->counted.weight > room) return;
+      if (transaction->commit_request == 0 && least + transaction->counted.weight > room_alone()) {
+        return;
+      }
       unlogged.push_back(transaction);
       kept -= transaction->counted.weight;
     }
@@ -150,13 +154,13 @@ struct Core::State : Parts {
       const std::size_t bytes = transaction->counted.weight;
       if (kept + bytes <= room) {
         kept += bytes;
-      } else if (least + bytes > room) {
+      } else if (least + bytes > room_alone()) {
         transactions.abort(*transaction, {Cause::limit_exceeded,
                                           "the server has no room for so many locks; split the "
                                           "transaction, or give the server more --memory"});
       } else {
         transactions.abort(*transaction, {Cause::unavailable,
-                                          "this connection's other transactions have taken the "
+                                          "other transactions or claims have taken the "
                                           "server's room for locks; run this one again"});
       }
     }
@@ -164,8 +168,15 @@ struct Core::State : Parts {
 
   // S6: the limits on one session would add up to too much.
   void weigh(Session& session, Time now) {
-    abort_what_cannot_fit(session);
+    // No other session's end would make more room than this.
+    abort_what_cannot_fit(session, room_alone());
     set_weight(session, weight_of(session));
+    if (drawn > settings.session_pool || weight > 2 * settings.session_pool) {
+      // The others were weighed at their last messages, and their transactions may have ended.
+      for (const auto& [connection, other] : sessions.connected()) {
+        set_weight(*other, std::min(other->weight, weight_of(*other)));
+      }
+    }
     keep_within(session, drawn, settings.session_pool, &Session::drawn, now);
     // Nor may the shares add up to more than a second pool.
     keep_within(session, weight, 2 * settings.session_pool, &Session::weight, now);
@@ -176,6 +187,13 @@ struct Core::State : Parts {
     if (total <= limit || !asker.open) return;
     auto ousted = who_gives_way(sessions, {&asker.peer, asker.*use, 0, total - limit, use});
     if (ousted.empty()) ousted.push_back(&asker);
+    if (Session& greediest = *ousted.front();
+        ousted.size() == 1 && greediest.*use >= total - limit) {
+      const std::size_t room = greediest.weight - (total - limit);
+      abort_what_cannot_fit(greediest, room);
+      set_weight(greediest, weight_of(greediest));
+      if (greediest.weight <= room) return;
+    }
     for (Session* session : ousted) {
       oust(*session,
            "the server has no room for more locks, claims or requests; hold fewer at once", now);

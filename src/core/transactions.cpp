@@ -230,11 +230,13 @@ void Transactions::escalate(Transaction& transaction, Granule page, bool first_l
   // Every large object is in this file, and is locked by its own id.
   if (wider == Granule::of(chunk_file)) return;
   // Every name and index is in this file, so lookups in a few pages must not lock it, unless they
-  // would soon be refused for their ranges.
+  // would soon be refused for their session's ranges.
   if (wider == Granule::of(tree_file)) {
     if (first_lock) ++transaction.late_tree_pages;
+    const std::size_t runs =
+        std::max(transaction.runs(), sessions_.find(transaction.session)->locked_ranges);
     if (transaction.late_tree_pages < settings_.locks_before_files &&
-        transaction.runs() < settings_.locked_ranges / 4) {
+        runs < settings_.locked_ranges / 4) {
       return;
     }
   }

@@ -134,6 +134,67 @@ TEST_F(SharedPool, BH1ACommitThatCannotFitBesideItsOwnClaimsIsNotRerun) {
   EXPECT_TRUE(claim.held());
 }
 
+TEST_F(SharedPool, BN2DoesNotCountTheLocksOfACommitThatHasEnded) {
+  const Claim claim = a.db.claim(q);
+  Transaction first = a.db.begin();
+  fill_pages(first, 320);
+  Transaction second = b.db.begin();
+  fill_pages(second, 120);
+  stall_disk();
+  auto logged = a.start_commit(first);
+  pass(5 * moment);
+  a.hold(to_server);  // Its next message would have it weighed again.
+  resume_disk();
+  logged.get();
+  EXPECT_NO_THROW(second.commit());
+  a.rejoin();
+  a.exchange();
+  EXPECT_TRUE(claim.held());
+  EXPECT_EQ(a.db.counters().sessions, 1U);
+}
+
+// Together they would fit, if no other session drew on the pool.
+TEST_F(SharedPool, BN3KeepsTheOlderOfTwoCommitsBesideAnothersClaims) {
+  const Claim theirs = claim_scattered(b);
+  const Claim mine = a.db.claim(r);
+  Transaction older = a.db.begin();
+  set(older, p, "saved");
+  fill_pages(older, 140);
+  Transaction younger = a.db.begin();
+  set(younger, q, "lost");
+  fill_pages(younger, 140);
+  c.retain({q});
+  c.isolate();
+  auto waiting = a.start_commit(younger);
+  pass(5 * moment);
+  ASSERT_FALSE(waiting.done());
+  EXPECT_NO_THROW(older.commit());
+  EXPECT_THROW(waiting.get(), Unavailable);
+  EXPECT_EQ(truth(p), "saved");
+  EXPECT_EQ(truth(q), "0");
+  EXPECT_TRUE(mine.held() && theirs.held());
+  EXPECT_EQ(a.db.counters().sessions, 1U);
+  c.rejoin();
+}
+
+TEST_F(SharedPool, BN3AbortsTheGreediestsCommitForAnotherSessionAndKeepsItsClaims) {
+  const Claim claim = a.db.claim(r);
+  Transaction wide = a.db.begin();
+  set(wide, q, "lost");
+  fill_pages(wide, 320);
+  c.retain({q});
+  c.isolate();
+  auto waiting = a.start_commit(wide);
+  pass(5 * moment);
+  ASSERT_FALSE(waiting.done());
+  b.db.update([&](Transaction& tx) { fill_pages(tx, 120); });
+  EXPECT_THROW(waiting.get(), Unavailable);
+  EXPECT_EQ(truth(q), "0");
+  EXPECT_TRUE(claim.held());
+  EXPECT_EQ(a.db.counters().sessions, 1U);
+  c.rejoin();
+}
+
 class Prefetch : public Stage {
  protected:
   static constexpr Duration round_trip = 40ms;

@@ -133,6 +133,31 @@ TEST_F(LargeUpdate, BB4NorDoManyRequestsForOneLeaf) {
   EXPECT_NO_THROW(txn.commit());
 }
 
+class ManyLookups : public Stage {
+ protected:
+  ManyLookups() : Stage({.core = {.locks_before_files = 64, .locked_ranges = 32'000}}) {}
+};
+
+// Each stays under a quarter of the ranges, and under twice the pages at which files are locked.
+TEST_F(ManyLookups, BP2UpdatesOfOneConnectionLockTheIndexesBeforeTheyAreRefused) {
+  constexpr int keys = 7500;
+  const auto key = [](int number) { return fmt::format("{:0100}", number); };
+  const IndexId index = b.db.update([&](Transaction& tx) {
+    const IndexId made = tx.create_index("parts");
+    for (int number = 0; number < keys; ++number) tx.bind(made, key(number), p);
+    return made;
+  });
+  std::vector<Transaction> updates;
+  while (updates.size() < 5) updates.push_back(a.db.begin());
+  for (int number = 0; number < keys; ++number) {
+    for (Transaction& txn : updates) ASSERT_NO_THROW(std::ignore = txn.lookup(index, key(number)));
+  }
+  for (Transaction& txn : updates) {
+    txn.create(file, bytes_of("total"));
+    EXPECT_NO_THROW(txn.commit());
+  }
+}
+
 TEST_F(LargeUpdate, F2NorDoesPublishingAnUploadLockEveryLargeObject) {
   const std::vector<ObjectId> ids = make(8 * most_locks, 2000);
   update_once([&](Transaction& txn) {
