@@ -42,13 +42,46 @@ std::vector<std::string> changes(const protocol::Credentials& from,
   return found;
 }
 
+// A lower revision alone does not tell: a change to a copy that was put back may have one too.
+// Those of 0.1 have no time, so only the order of the log tells, once it is past the backup.
+bool is_older(const protocol::Credentials& logged, const protocol::Credentials& known,
+              bool past_backup) {
+  const Accounts theirs = parse_accounts(logged.accounts);
+  const Accounts ours = parse_accounts(known.accounts);
+  if (theirs.revision >= ours.revision) return false;
+  if (descends_from(known, logged)) return true;
+  return theirs.changed == ours.changed ? !past_backup : theirs.changed < ours.changed;
+}
+
+// `later` without the accounts that `earlier` lacks.
+protocol::Credentials without_additions(const protocol::Credentials& earlier,
+                                        const protocol::Credentials& later) {
+  const auto before = parse_accounts(earlier.accounts).by_name;
+  Accounts kept = parse_accounts(later.accounts);
+  std::erase_if(kept.by_name, [&](const auto& entry) {
+    const auto found = before.find(entry.first);
+    return found == before.end() || found->second.salt != entry.second.salt;
+  });
+  return {later.keys, to_text(kept)};
+}
+
 }  // namespace
 
-// Before the backup's next commit, only the revision tells which of the two is the newer.
+// An older copy that was put back is logged ahead of all the commits that the archive lacked. It
+// counts from where a server has raised its revision.
 void AccountsTrail::take(const protocol::Credentials& logged, bool past_backup) {
-  const bool newer = past_backup || revision_of(logged) >= revision_of(trail_.front());
-  protocol::Credentials taken = newer ? logged : trail_.front();
-  if (taken != credentials()) trail_.push_back(std::move(taken));
+  older_.reset();
+  if (is_older(logged, credentials(), past_backup)) {
+    older_ = logged;
+  } else if (logged != credentials()) {
+    trail_.push_back(logged);
+  }
+}
+
+void AccountsTrail::caution_of_older() {
+  if (!older_) return;
+  caution("an older accounts.json was put back, perhaps after that commit, so these are left out",
+          credentials(), *older_);
 }
 
 void AccountsTrail::stop_before(WallTime next, const ArchiveReader& archive) {
@@ -66,14 +99,31 @@ void AccountsTrail::stop_before(WallTime next, const ArchiveReader& archive) {
 }
 
 void AccountsTrail::end(const ArchiveReader& archive) {
+  auto later = require_later_in(archive);
+  if (!later) return;
+  caution(
+      "these changes are kept, but no server has confirmed them, so it cannot know whether they "
+      "were made to the database or to a snapshot of it",
+      credentials(), *later);
+  trail_.push_back(*std::move(later));
+}
+
+// Any later change may have come before the next commit, and no revocation may come too late.
+void AccountsTrail::break_off(const ArchiveReader& archive) {
+  const auto later = require_later_in(archive);
+  if (!later) return;
+  protocol::Credentials kept = without_additions(credentials(), *later);
+  caution(
+      "the archive has a gap or cannot be read further, so these changes are kept but may be later "
+      "than that commit",
+      credentials(), kept);
+  caution(undone, kept, *later);
+  trail_.push_back(std::move(kept));
+}
+
+std::optional<protocol::Credentials> AccountsTrail::require_later_in(const ArchiveReader& archive) {
   try {
-    auto later = later_in(archive);
-    if (!later) return;
-    caution(
-        "these changes are kept, but no server has confirmed them, so it cannot know whether they "
-        "were made to the database or to a snapshot of it",
-        credentials(), *later);
-    trail_.push_back(*std::move(later));
+    return later_in(archive);
   } catch (const Corrupt& error) {
     throw Corrupt(fmt::format(
         "{}, or remove that file, restore, and check `strake user list` for revoked accounts",

@@ -61,18 +61,23 @@ class Restorer {
     const auto advised = [&](const Error& error) {
       return fmt::format("{}, or stop with --until {}", error.what(), reached_.commit);
     };
+    bool sound = false;
     try {
       archive.read(from, visit, progress);
+      sound = true;
     } catch (const Corrupt& error) {
       if (taking || !arrived()) throw Corrupt(advised(error));
     } catch (const DiskError& error) {
       if (taking) throw;
       if (!arrived()) throw DiskError(advised(error));
     }
+    if (reached_.commit > backup_.commit) accounts_.caution_of_older();
     if (next) {
       accounts_.stop_before(*next, archive);
-    } else {
+    } else if (sound) {
       accounts_.end(archive);
+    } else {
+      accounts_.break_off(archive);
     }
     if (until_) accounts_.look_at_the_rest(archive);
   }

@@ -72,6 +72,18 @@ void read_earlier_accounts(const Directory& database, EarlierAccounts& known) {
   }
 }
 
+void check_earlier_accounts(const Directory& database) {
+  std::ignore = last_unarchived(database);  // Only for a bad sector, as a power cut may tear it.
+  for (const auto& [name, commit] : files_in(database)) {
+    try {
+      if (name == file_name(commit)) std::ignore = read_credentials(database, name);
+    } catch (const Corrupt& error) {
+      throw Corrupt(fmt::format("{}, or remove that file, so that later accounts stand in for it",
+                                error.what()));
+    }
+  }
+}
+
 void drop_earlier_accounts(const Directory& database, CommitNumber archived) {
   for (const auto& [name, commit] : files_in(database)) {
     if (commit <= archived) database.remove(name);

@@ -18,6 +18,8 @@ void note_unarchived(const Directory& database, CommitNumber commit);
 void keep_earlier_accounts(const Directory& database, const protocol::Credentials& credentials);
 // Adds those that `known` lacks and that can be read. Throws DiskError.
 void read_earlier_accounts(const Directory& database, EarlierAccounts& known);
+// Reads all, only to find damage. Throws Corrupt or DiskError.
+void check_earlier_accounts(const Directory& database);
 // Removes those that no commit after `archived` needs. Throws DiskError.
 void drop_earlier_accounts(const Directory& database, CommitNumber archived);
 // Durably removes all, as the folder's commit numbers may be used again. Throws DiskError.

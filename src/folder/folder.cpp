@@ -198,6 +198,7 @@ void Folder::check_files() const {
   std::ignore = noted_behind();
   ArchiveState::check(directory_);
   check_link(directory_);
+  check_earlier_accounts(directory_);
 }
 
 template <class Change>

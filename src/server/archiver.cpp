@@ -84,6 +84,8 @@ bool Archiver::try_to_catch_up(bool last) {
 // From now on the archive need only reach back to this backup.
 void Archiver::note_backup(CommitNumber commit) {
   if (!state_) return;
+  read_credentials(
+      /*surely=*/true);  // The backup has their revision, even if the archive is stuck.
   state_->needed_from = std::max(state_->needed_from.value_or(0), commit);
   if (found_empty_) state_->place.reset();
   std::ignore = try_to_save();  // The next survey tries again, and reports.

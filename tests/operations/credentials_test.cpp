@@ -231,6 +231,115 @@ TEST_F(OlderAccounts, AC5OfAnOlderFolderAreLeftToItsServer) {
   EXPECT_THAT(restored_accounts(), prints(testing::MatchesRegex("admin[^\n]*\n")));
 }
 
+// The backup has a revision that no archiver has seen.
+TEST_F(Credentials, BQ1ARevocationInOlderAccountsOutranksTheBackups) {
+  std::ignore = server.add_user("leaver", "read-write");
+  const std::string older = read_file(server.folder() / "accounts.json");
+  server.stop();
+  const fs::path away = scratch.path() / "away";
+  fs::rename(archive, away);
+  server.set_flags({});
+  server.start();
+  for (const char* name : {"ann", "bob"}) std::ignore = server.add_user(name, "read-write");
+  back_up_again();
+  server.stop();
+  write_file(server.folder() / "accounts.json", older);
+  fs::rename(away, archive);
+  ASSERT_THAT(run_strake({"user", "revoke", server.folder(), "leaver"}), succeeds());
+  server.set_flags({"--archive", archive});
+  server.start();
+  write("later");
+  server.stop();
+  EXPECT_EQ(restore().err, "");
+  EXPECT_THAT(run_strake({"user", "list", target}), prints(testing::MatchesRegex("admin[^\n]*\n")));
+}
+
+TEST_F(Credentials, BQ1AChangeGoesPastABackupThatWasTakenWhileTheArchiveWasStuck) {
+  std::ignore = server.add_user("leaver", "read-write");
+  const std::string older = read_file(server.folder() / "accounts.json");
+  server.stop();
+  const fs::path away = scratch.path() / "away";
+  fs::rename(archive, away);
+  write_file(archive, "in the way");
+  server.start();
+  for (const char* name : {"ann", "bob"}) std::ignore = server.add_user(name, "read-write");
+  back_up_again();
+  server.stop();
+  write_file(server.folder() / "accounts.json", older);
+  fs::remove(archive);
+  fs::rename(away, archive);
+  ASSERT_THAT(run_strake({"user", "revoke", server.folder(), "leaver"}), succeeds());
+  ASSERT_THAT(restore(), succeeds());
+  EXPECT_THAT(run_strake({"user", "list", target}), prints(testing::MatchesRegex("admin[^\n]*\n")));
+}
+
+// A copy from before a revocation is put back while the archive lacks two commits.
+class BackdatedAccounts : public Credentials {
+ public:
+  BackdatedAccounts() {
+    std::ignore = server.add_user("leaver", "read-write");
+    const std::string older = read_file(server.folder() / "accounts.json");
+    EXPECT_THAT(run_strake({"user", "revoke", server.folder(), "leaver"}), succeeds());
+    write("archived");
+    server.stop();
+    const fs::path away = scratch.path() / "away";
+    fs::rename(archive, away);
+    server.start();
+    wanted_ = write("wanted");
+    write("later");
+    server.stop();
+    write_file(server.folder() / "accounts.json", older);
+    fs::rename(away, archive);
+  }
+
+  void expect_it_to_stay_revoked() {
+    server.start();
+    ASSERT_TRUE(caught_up());
+    server.stop();
+    EXPECT_THAT(restore_until(std::to_string(wanted_)), fails(Exit{}, "was put back"));
+    EXPECT_FALSE(Folder(target).accounts().by_name.contains("leaver"));
+  }
+
+ private:
+  CommitNumber wanted_ = 0;
+};
+
+TEST_F(BackdatedAccounts, BQ3UndoNoRevocationAtAnEarlierCommit) { expect_it_to_stay_revoked(); }
+
+TEST_F(BackdatedAccounts, BQ3UndoNoneThatIsMadeAgain) {
+  ASSERT_THAT(run_strake({"user", "revoke", server.folder(), "leaver"}), succeeds());
+  expect_it_to_stay_revoked();
+}
+
+TEST_F(Credentials, BQ5ARestoreThatStopsAtDamageAddsNoLaterAccount) {
+  std::ignore = server.add_user("leaver", "read-write");
+  const CommitNumber good = write("good");
+  write("to be damaged");
+  std::ignore = server.add_user("joiner", "administrator");
+  ASSERT_THAT(run_strake({"user", "revoke", server.folder(), "leaver"}), succeeds());
+  const fs::path folder = history_folder();
+  server.stop();
+  const fs::path file = newest_file_in(folder);
+  flip_byte(file, read_file(file).rfind("to be damaged"));
+  const Ran restored = restore_until(std::to_string(good));
+  EXPECT_THAT(restored, fails(Exit{}, "may be later than that commit: leaver was revoked\n"));
+  EXPECT_THAT(restored, fails(Exit{}, "are undone: joiner was added\n"));
+  EXPECT_THAT(run_strake({"user", "list", target}), prints(testing::MatchesRegex("admin[^\n]*\n")));
+}
+
+TEST_F(Credentials, BQ6VerifyReadsTheAccountsThatAreKeptForAStuckArchive) {
+  server.stop();
+  fs::rename(archive, scratch.path() / "away");
+  server.start();
+  const CommitNumber last = write("last");
+  std::ignore = server.add_user("joiner", "read-write");
+  server.stop();
+  EXPECT_THAT(run_strake({"verify", server.folder()}), succeeds());
+  const fs::path file = server.folder() / ("accounts-until-" + std::to_string(last));
+  flip_byte(file, 100);
+  EXPECT_THAT(run_strake({"verify", server.folder()}), fails(corrupt, file.string()));
+}
+
 TEST_F(Credentials, AC6ARunWithoutTheArchiveKeepsNoRevocationFromIt) {
   std::ignore = server.add_user("leaver", "read-write");
   server.stop();
