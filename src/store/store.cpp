@@ -172,6 +172,17 @@ struct Store::State {
     unindexed.push_back(std::move(group));
   }
 
+  // No call of index() follows a cap, and no checkpoint can pass it until it is applied.
+  void cap() {
+    Group group = write_group({});
+    const std::lock_guard in_turn(indexing);
+    if (const std::lock_guard lock(mutex); !unindexed.empty()) {
+      unindexed.push_back(std::move(group));  // Those have yet to get their call.
+      return;
+    }
+    contents.apply(group, false);
+  }
+
   [[nodiscard]] std::vector<Group> take_unindexed() {
     const std::lock_guard lock(mutex);
     return std::exchange(unindexed, {});
@@ -248,7 +259,8 @@ struct Store::State {
   LogPosition forced = 0;
   LogPosition capped = 0;
   LogPosition indexed = 0;
-  std::mutex mutex;  // Guards `unindexed`, and the setting of `failure`.
+  std::mutex indexing;  // Held while groups are applied.
+  std::mutex mutex;     // Guards `unindexed`, and the setting of `failure`.
   std::vector<Group> unindexed;
   std::atomic<std::uint64_t> flushes = 0;
   std::atomic<bool> failed = false;
@@ -435,6 +447,7 @@ bool Store::has_unforced() const { return state_->log.queued_bytes() > 0; }
 std::optional<Forced> Store::index() {
   State& state = *state_;
   return state.unless_failed([&]() -> std::optional<Forced> {
+    const std::lock_guard in_turn(state.indexing);
     const LogPosition before = state.indexed;
     std::vector<Redo> leading_parts;
     for (Group& group : state.take_unindexed()) {
@@ -455,7 +468,7 @@ void Store::cap_log() {
   State& state = *state_;
   if (state.capped == state.forced || state.space.check_small_record() != Admission::granted)
     return;
-  state.unless_failed([&] { state.force({}); });
+  state.unless_failed([&] { state.cap(); });
   state.capped = state.forced;
 }
 

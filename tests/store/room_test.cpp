@@ -441,6 +441,28 @@ TEST(StoreFullDisk, BL3ALoadIsNotRefusedTheRoomThatTheLogGivesBack) {
   }
 }
 
+// One of the caps is what fills a file of the log.
+TEST(StoreFullDisk, BR4ASaveAfterAnIdleSpellIsAnswered) {
+  for (const auto& layout : {SharedDisks::one, SharedDisks::log_apart}) {
+    for (const std::uint64_t odd : {0, 1}) {
+      LargeSave scene(layout);
+      Rig& rig = scene.rig;
+      scene.fill_disks();
+      PageId next = 0;
+      const auto erase = [&] {
+        return rig.commit(Rig::erase(object_id(first_of_files + next++, 0)));
+      };
+      ASSERT_TRUE(odd == 0 || erase() == Admission::granted);
+      for (std::uint64_t log = 0; log <= rig.options.segment_bytes; log += 4 * block_size) {
+        ASSERT_EQ(erase(), Admission::granted);
+        rig.store->cap_log();
+        scene.rest();
+        ASSERT_EQ(scene.save(250), Admission::disk_full);
+      }
+    }
+  }
+}
+
 std::vector<std::uint64_t> seeds() {
   // NOLINTNEXTLINE(concurrency-mt-unsafe): no thread has started.
   const char* chosen = std::getenv("STRAKE_ROOM_SEEDS");
