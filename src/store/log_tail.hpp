@@ -9,7 +9,7 @@ namespace strake::storage {
 //
 // The log is kept by holding the checkpoint's replay point back, so it is kept across restarts too.
 // A follower is left behind rather than allowed to stop commits: once it holds more than its limit,
-// or trails the cleaner for more than a moment while the disk is short of space.
+// or trails the cleaner for more than a moment while the log's disk is short of space.
 class LogTail {
  public:
   LogTail(const Disk& disk, const Segments& segments, const LogWriter& log, const Root& root,

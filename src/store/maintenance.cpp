@@ -286,14 +286,16 @@ Progress Maintenance::extend_log() {
   if (segments_.end() >= wanted) return retired.empty() ? Progress::none : Progress::some;
   if (checkpoint_failed_) return Progress::no_room;  // More log would only lengthen a restart.
   if (!space_.log_may_grow()) {
-    if (space_.log_nearly_full()) space_.scarce = true;
+    if (space_.log_nearly_full()) space_.note_log_lacks_room();
     // The last segment is all that there is to lend, so checkpoints must have their room first.
     const bool needs_last =
         segments_.writable_end() < segments_.least_round_end() && !space_.state_starved();
     return needs_last && segments_.add_empty() ? Progress::some : Progress::none;
   }
   const bool worth_filling = pacer_.disk_is_quick() && !space_.log_nearly_full();
-  return segments_.extend(worth_filling) ? Progress::some : Progress::no_room;
+  if (segments_.extend(worth_filling)) return Progress::some;
+  space_.note_log_lacks_room();
+  return Progress::no_room;
 }
 
 bool Maintenance::remove_spare(bool eager) {
@@ -368,7 +370,7 @@ bool Maintenance::slabs_awaited() const {
 
 Progress Maintenance::checkpoint(bool eager) {
   const ReplayPoint cleaned = contents_.backlog.cleaned();
-  const ReplayPoint replay = tail_.releasable(cleaned, space_.scarce);
+  const ReplayPoint replay = tail_.releasable(cleaned, space_.log_in_the_way());
   const std::uint64_t dead = contents_.file.slabs().usage().dead;
   const std::uint64_t freed = replay.resume.address - segments_.begin();
   const std::uint64_t advanced = replay.resume.address - checkpoints_.root().replay.resume.address;

@@ -156,7 +156,7 @@ Admission Space::check_log(std::uint64_t bytes, Effect effect, std::uint64_t gro
     log_end_awaited_.note(end);
     growth_awaited_.note(growth);
   }
-  if (!can_grow) scarce = true;
+  if (!can_grow) note_log_lacks_room();
   const bool can_recycle =
       log_.promised() >= segments_.begin() + segments_.size() || lacking <= segments_.spare_bytes();
   return !stuck && (can_grow || can_gain || can_recycle) ? Admission::later : Admission::disk_full;
@@ -182,14 +182,17 @@ bool Space::full() const {
 void Space::survey(std::uint64_t expendable, const std::function<bool()>& alone) {
   const bool began_alone = alone();
   exact_survey_ = 0;
-  free_for_log_ = disk_.free_bytes(Segments::folder) + segments_.spare_bytes();
+  const std::uint64_t log_free = disk_.free_bytes(Segments::folder);
+  free_for_log_ = log_free + segments_.spare_bytes();
   const std::uint64_t free = disk_.free_bytes(PageFile::folder);
+  log_apart_ = std::max(free, log_free) - std::min(free, log_free) > segments_.size();
   const Slabs::Usage slabs = contents_.file.slabs().usage();
   free_slab_bytes_ = slabs.free;
   free_for_pages_ = round_down(free, contents_.file.slabs().slab_bytes()) + slabs.free;
   reclaimable_ = slabs.dead + expendable;
-  left_by_log_ = segments_.spare_bytes() +
-                 round_down(excess(log_.forced(), segments_.begin()), segments_.size());
+  const std::uint64_t whole =
+      round_down(excess(log_.forced(), segments_.begin()), segments_.size());
+  left_by_log_ = log_apart_ ? 0 : segments_.spare_bytes() + whole;
   // A backup's versions reach the shelves only as the backlog is folded, and leave them some time
   // after it has ended.
   const std::uint64_t shelved = contents_.index.shelved().old_disk;
@@ -210,9 +213,20 @@ void Space::survey(std::uint64_t expendable, const std::function<bool()>& alone)
   exact_survey_ = began_alone && alone() ? ++surveys_ : 0;
 }
 
+void Space::note_log_lacks_room() {
+  log_lacked_.note(1);
+  scarce = true;
+}
+
+bool Space::log_in_the_way() const {
+  // The journal and its spare may lie on the log's disk, or lodge there.
+  const bool journal_lacks = state_full && !log_can_grow_by(2 * ample_state_room(), 0);
+  return scarce && (!log_apart_ || log_lacked_.largest() > 0 || journal_lacks);
+}
+
 void Space::age_refusals() {
-  for (RecentDemand* demand :
-       {&log_refused_, &log_end_awaited_, &state_refused_, &growth_refused_, &growth_awaited_}) {
+  for (RecentDemand* demand : {&log_refused_, &log_lacked_, &log_end_awaited_, &state_refused_,
+                               &growth_refused_, &growth_awaited_}) {
     demand->age();
   }
 }

@@ -67,6 +67,10 @@ class Space {
       std::uint64_t expendable = 0, const std::function<bool()>& alone = [] { return true; });
   // Compaction has done what it can, so commits wait no longer for the room that backups left.
   void note_compacted() { left_by_backups_ = 0; }
+  // The log has to grow, and its disk has no room for that.
+  void note_log_lacks_room();
+  // Whether room is short on the log's disk, so that a shorter log could help.
+  [[nodiscard]] bool log_in_the_way() const;
   // Call it now and then, so that no room is kept for a commit that has given up.
   void age_refusals();
   // How far the log's files should reach, and how much of that is to be in hand.
@@ -180,10 +184,13 @@ class Space {
   std::atomic<std::uint64_t> shelved_ = 0;  // At the last survey.
   // What has left the shelves, but still lies among live images.
   std::atomic<std::uint64_t> left_by_backups_ = 0;
-  // The segments that the log has done with, or will have once they are folded.
+  // Whether the log's disk and the pages' have such different room that they cannot be one.
+  std::atomic<bool> log_apart_ = false;
+  // The segments on the pages' disk that the log has done with, or will have once they are folded.
   std::atomic<std::uint64_t> left_by_log_ = 0;
   std::atomic<std::uint64_t> room_wanted_ = 0;
   RecentDemand log_refused_;
+  RecentDemand log_lacked_;       // Not zero if its disk has lately had too little room.
   RecentDemand log_end_awaited_;  // By commits whose log needs the room of free slabs.
   RecentDemand state_refused_;
   RecentDemand growth_refused_;

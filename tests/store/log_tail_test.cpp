@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "store/rig.hpp"
+#include "store/shared_disks.hpp"
 
 namespace strake::test {
 namespace {
@@ -100,6 +101,50 @@ TEST(LogTail, StalledFollowerDoesNotKeepADiskFull) {
     rig.flush();
     rig.store->maintain();
     rig.disk.set_now(now += std::chrono::milliseconds(100));
+  }
+}
+
+TEST(LogTail, BR5AFullDiskOfPagesCostsAStalledFollowerNothing) {
+  for (const auto& layout :
+       {SharedDisks::pages_apart, SharedDisks::log_apart, SharedDisks::three}) {
+    Rig rig(1, keeping(1 << 30));
+    SharedDisks disks(rig.disk, layout);
+    rig.churn(100);
+    rig.idle();
+    disks.leave_free("pages", 0);
+    PageId page = 5000;
+    for (int refusals = 0, tries = 0; refusals < 20; ++tries) {
+      ASSERT_LT(tries, 20'000);
+      const Admission admission =
+          rig.try_append(Rig::put(object_id(page, 0), std::string(7000, 'x')));
+      page += admission == Admission::granted ? 1 : 0;
+      refusals += admission == Admission::disk_full ? 1 : 0;
+      rig.flush_all();
+      rig.store->maintain();
+      rig.disk.set_now(rig.disk.now() + std::chrono::milliseconds(100));
+    }
+    Follower follower;
+    while (follower.follow(*rig.store)) {
+    }
+    EXPECT_EQ(follower.gaps, 0);
+    EXPECT_EQ(follower.through, rig.acknowledged());
+  }
+}
+
+TEST(LogTail, BR5AStalledFollowerDoesNotKeepTheLogsOwnDiskFull) {
+  for (const auto& layout :
+       {SharedDisks::pages_apart, SharedDisks::log_apart, SharedDisks::three}) {
+    Rig rig(1, keeping(1 << 30));
+    SharedDisks disks(rig.disk, layout);
+    disks.leave_free("log", 1 << 20);
+    const auto rewrite = Rig::put(object_id(1, 1), std::string(4000, 'x'));
+    for (int commits = 0, tries = 0; commits < 500; ++tries) {
+      ASSERT_LT(tries, 5000);
+      commits += rig.try_append(rewrite) == Admission::granted ? 1 : 0;
+      rig.flush();
+      rig.store->maintain();
+      rig.disk.set_now(rig.disk.now() + std::chrono::milliseconds(100));
+    }
   }
 }
 
