@@ -1,4 +1,4 @@
-# BC3: two bad sectors that no backup got the archive past
+# BC3: two bad sectors that no backup got the archive past (one is open)
 
 **Found by** an independent test of the archive's fixes, by a model.
 
@@ -13,21 +13,24 @@ as lost, so it needs `--until`, and `verify` still names the sector.
 
 **What was rejected.** Letting a restore trust the other block. It may be the older, and rot in the last write would pass for a tear.
 
-**Fix of (a).** Once a backup is announced, the writer reads that file again and, if that fails too, renames it to `.damaged`, as it does
-with wrong bytes. It carries on from the file before, and writes again what its log still has. Leaving the file in place was rejected. In
-format 1, only its last commit shows that the archive is this copy's, so a restore could join an older copy's commits to it.
+**(a) is open.** A fix renamed the file to `.damaged` once a backup was announced. It was undone, as it caused
+[BQ8](BQ8-restore-without-a-renamed-file.md) and [BQ2](BQ2-sound-files-renamed.md), which are worse.
 
-**Tests.** `FaultyArchive.BC3*`, `FaultyArchive.BF2*` and `Machine.bad_sector_at_the_upgrade`, which failed before.
+Nor can the file be passed where it is. In format 1, only the last commit of that file shows that the archive is this copy's. A writer
+that passed it could add an older copy's commits, which a restore would join to the others if the error passed. Moving the file away
+and taking a backup ends the problem.
 
-**Cost.** Earlier backups meet a gap where the log no longer had that file's commits, until it is mended and put back.
+**Tests.** `FaultyArchive.BC3*`, which failed before, and the known test `BC3_bad_sector_at_the_upgrade`.
 
-## BF2: the same in a file that `.end` does not name yet
+**Cost.** None.
+
+## BF2: the same in a file that `.end` does not name yet (open)
 
 **Found by** a second independent test of the archive's fixes, by a model.
 
 **How it showed.** The archive's disk failed after a file was made and before `.end` named it, and then that file's first sector could
 not be read. The archive stayed stuck after two backups, and said so. A restore of the newest backup with that archive failed.
 
-**Cause.** As in (a): `ArchiveWriter` passed only the file that `.end` names. From the code, a lost `.end` has the same effect.
+**Cause.** As in (a): `ArchiveWriter` passes only the file that `.end` names. From the code, a lost `.end` has the same effect.
 
-**Fix.** That of (a).
+**It is open,** since it shared the fix of (a). Its known test is in the file of (a).

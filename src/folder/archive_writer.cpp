@@ -25,29 +25,6 @@ void copy_range(const PrivateFile& from, std::uint64_t begin, std::uint64_t end,
   }
 }
 
-// A failure to open or to write is not one, nor is an error that came only once.
-bool has_bad_sector(const Directory& folder, CommitNumber after) {
-  const PrivateFile file(folder, archive_file_name(after), O_RDONLY);
-  std::vector<std::byte> memory(1 << 20);
-  try {
-    for (std::uint64_t at = 0; file.read(memory, at) == memory.size(); at += memory.size()) {
-    }
-  } catch (const DiskError&) {
-    return true;
-  }
-  return false;
-}
-
-std::string damaged_stem(CommitNumber after) {
-  return std::filesystem::path(archive_file_name(after)).replace_extension("damaged");
-}
-
-std::string unused_name(const Directory& folder, const std::string& stem) {
-  std::string name = stem;
-  for (int i = 2; folder.contains(name); ++i) name = fmt::format("{}-{}", stem, i);
-  return name;
-}
-
 SlotFile open_end(const Directory& folder, bool for_backup) {
   if (const std::string name = end_name_in(folder); name != archive_end_name) {
     folder.rename(name, archive_end_name);
@@ -68,7 +45,16 @@ ArchiveWriter::ArchiveWriter(Directory folder, const ArchiveSource& source,
       end_(SlotFile::read<ArchiveEnd>(folder_, archive_end_name).value_or(ArchiveEnd{})) {
   require_ours(end_.through);
   const std::vector<CommitNumber> files = archived_files(folder_);
-  const bool passed = resume_newest(files, for_backup);
+  for (const CommitNumber after : std::views::reverse(files)) {
+    try {
+      if (resume(after)) break;
+    } catch (const DiskError&) {
+      if (!for_backup || after != end_.file_after || end_.file_size == 0) throw;
+      resume_unread();
+      break;
+    }
+    if (!blank_file_) blank_file_ = after;
+  }
 
   std::optional<CommitNumber> newest = source.newest_file;
   if (end_.file_size > 0) newest = std::max(newest.value_or(0), end_.file_after);
@@ -80,34 +66,6 @@ ArchiveWriter::ArchiveWriter(Directory folder, const ArchiveSource& source,
   } else {
     next_file_ = blank_file_.value_or(files.back() + 1);
   }
-  if (passed) {  // Its name stays free, so that it can be put back.
-    next_file_ = std::max(next_file_, files.back() + 1);
-    appendable_ = false;
-  }
-}
-
-// Says whether it has set the last file aside.
-bool ArchiveWriter::resume_newest(const std::vector<CommitNumber>& files, bool for_backup) {
-  bool passed = false;
-  for (const CommitNumber after : std::views::reverse(files)) {
-    try {
-      if (resume(after)) break;
-    } catch (const DiskError&) {
-      if (!for_backup) throw;
-      if (end_.file_size > 0 && after == end_.file_after) {
-        resume_unread();
-        break;
-      }
-      const bool unnamed = end_.file_size == 0 || after > end_.file_after;
-      if (!unnamed || after != files.back() || !has_bad_sector(folder_, after)) throw;
-      set_aside(after);
-      through_checksum_.reset();
-      passed = true;
-      continue;
-    }
-    if (!blank_file_) blank_file_ = after;
-  }
-  return passed;
 }
 
 // Says whether the file holds anything to carry on from.
@@ -172,21 +130,13 @@ void ArchiveWriter::resume_unread() {
   file_after_ = end_.file_after;
 }
 
-// Nothing says what the file holds, or whose. So no restore may join it to the files that follow.
-void ArchiveWriter::set_aside(CommitNumber after) const {
-  const std::string name = archive_file_name(after);
-  const std::string saved = unused_name(folder_, damaged_stem(after));
-  folder_.rename(name, saved);
-  folder_.force();
-  spdlog::warn("moved {} to {}, since it cannot be read", (folder_.path() / name).string(), saved);
-}
-
 // Keeps the bytes that are about to be cut off. What the log no longer has will show as a gap.
 void ArchiveWriter::save_damaged(CommitNumber after, std::uint64_t from,
                                  const Damage& damage) const {
   const std::string name = archive_file_name(after);
-  const std::string stem = damaged_stem(after);
-  const std::string saved = unused_name(folder_, stem);
+  const std::string stem = std::filesystem::path(name).replace_extension("damaged");
+  std::string saved = stem;
+  for (int i = 2; folder_.contains(saved); ++i) saved = fmt::format("{}-{}", stem, i);
 
   const std::string draft = draft_of(stem);
   const PrivateFile file(folder_, name, O_RDONLY);

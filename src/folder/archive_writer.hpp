@@ -53,10 +53,8 @@ class ArchiveWriter {
   }
 
  private:
-  [[nodiscard]] bool resume_newest(const std::vector<CommitNumber>& files, bool for_backup);
   [[nodiscard]] bool resume(CommitNumber after);
   void resume_unread();
-  void set_aside(CommitNumber after) const;
   void save_damaged(CommitNumber after, std::uint64_t from, const Damage& damage) const;
   [[nodiscard]] CommitId id_of(CommitNumber commit) const;
   void require_ours(CommitId commit) const;

@@ -371,39 +371,53 @@ TEST_F(FaultyArchive, BK4ARestoreThatItsDiskFailsDoesNotBlockTheNext) {
   }
 }
 
-// The power failed before the end named the new file. Or nothing names it, as in format 1.
-TEST_F(FaultyArchive, BF2ABackupGetsItPastABadSectorInAFileThatItsEndDoesNotName) {
+TEST_F(FaultyArchive, BQ8ABackupHidesNoUnreadableFileFromARestore) {
   const fs::path folder = history_folder();
-  const fs::path end = folder / archive_end_name;
-  for (const bool has_end : {true, false}) {
-    write("earlier");
-    server.stop();
-    const std::string earlier_end = read_file(end);
-    const fs::path earlier_file = newest_file_in(folder);
-    server.start();
-    back_up_again();
-    ASSERT_TRUE(eventually([&] { return newest_file_in(folder) != earlier_file; }));
-    server.stop();
-    write_file(end, earlier_end);
-    if (!has_end) fs::remove(end);
-    fs::path unreadable = newest_file_in(folder);
-    faults.turn_on("bad-start", inode_of(unreadable));
-
-    server.start();
-    ASSERT_TRUE(reports(unreadable));
-    const fs::path older = scratch.path() / (has_end ? "older" : "old");
-    fs::rename(backup, older);
-    back_up_again();
-    const CommitNumber last = write("later");
-    ASSERT_TRUE(healthy());
-    ASSERT_TRUE(caught_up());
-    EXPECT_THAT(restore({}, faults.wrapper()), reaches(last));
-    fs::remove_all(target);
-    EXPECT_THAT(run_strake({"restore", older, target, "--archive", archive}), reaches(last));
-    EXPECT_THAT(run_strake({"verify", archive}), succeeds());
-    EXPECT_TRUE(fs::exists(unreadable.replace_extension("damaged")));
-    faults.turn_off("bad-start");
+  const CommitNumber last = write(noise(2 << 20));
+  ASSERT_TRUE(caught_up());
+  server.stop();
+  fs::remove(folder / archive_end_name);  // As in format 1, nothing says how far the files go.
+  const fs::path unreadable = newest_file_in(folder);
+  faults.turn_on("bad-sector");
+  faults.turn_on("stall");  // So nothing can take that file's place.
+  server.start();
+  ASSERT_TRUE(reports(unreadable));
+  ASSERT_THAT(ask({"backup", scratch.path() / "later"}), succeeds());
+  for (int reads = 0; reads < 3 && fs::exists(unreadable); ++reads) {  // A whole attempt, at least.
+    faults.turn_on("sector-unread");
+    ASSERT_TRUE(
+        eventually([&] { return !faults.is_on("sector-unread") || !fs::exists(unreadable); }));
   }
+  server.kill();
+  faults.turn_off("stall");
+  EXPECT_THAT(restore({}, faults.wrapper()), fails(disk_error, unreadable));
+  EXPECT_THAT(restore(), reaches(last));
+}
+
+TEST_F(FaultyArchive, BQ2ABackupDuringAReadOutageCostsNoFile) {
+  const Directory folder(history_folder());
+  write("earlier");
+  ASSERT_THAT(ask({"backup", scratch.path() / "second"}), succeeds());
+  write("later");
+  ASSERT_TRUE(caught_up());
+  server.stop();
+  const std::vector<CommitNumber> files = archived_files(folder);
+  folder.remove(archive_end_name);  // The outage would leave it blank.
+  faults.turn_on("sector-at", 0);
+  faults.turn_on("bad-sector");
+  server.start();
+  ASSERT_TRUE(reports("is stuck"));
+  ASSERT_THAT(ask({"backup", scratch.path() / "third"}), succeeds());
+  for (int reads = 0; reads < 3 && archived_files(folder) == files; ++reads) {
+    faults.turn_on("sector-unread");
+    ASSERT_TRUE(eventually([&] { return !faults.is_on("sector-unread"); }));
+  }
+  ASSERT_EQ(archived_files(folder), files);
+  faults.turn_off("bad-sector");
+  const CommitNumber last = write("after the outage");
+  ASSERT_TRUE(caught_up());
+  EXPECT_TRUE(healthy());
+  EXPECT_THAT(restore(), reaches(last));
 }
 
 TEST_F(FaultyArchive, BC4ATornEndIsNoDamageInAFileThatABackupHasPassed) {
