@@ -24,8 +24,10 @@ ArchiveState ArchiveState::read(const Directory& database, std::uint64_t history
 void ArchiveState::write(const Directory& database) const {
   SlotFile::replace_if_unreadable(database, state_file, encode(*this));
   SlotFile file(database, state_file, encode(*this));
-  file.write(encode(*this));
-  file.force();
+  for (int block = 0; block < 2; ++block) {  // So that a reader needs only one of them.
+    file.write(encode(*this));
+    file.force();
+  }
 }
 
 void ArchiveState::check(const Directory& database) {

@@ -18,7 +18,7 @@ struct ArchiveState {
   bool operator==(const ArchiveState&) const = default;
 
   // A blank one if the database has none for this history. If one block is bad it takes the other,
-  // which may undo the last write. Throws Corrupt.
+  // which has the same unless a write was cut short. Throws Corrupt.
   [[nodiscard]] static ArchiveState read(const Directory& database, std::uint64_t history);
   void write(const Directory& database) const;
   // Reads both blocks, only to find damage. Throws Corrupt.

@@ -1,6 +1,7 @@
 // While health is ok, a restore reaches every confirmed commit.
 #include <sys/stat.h>
 
+#include "folder/archive_state.hpp"
 #include "operations/archive_fixture.hpp"
 
 namespace strake::test {
@@ -358,6 +359,23 @@ TEST_F(FaultyArchive, BK2ABadSectorInItsStateOrLinkDoesNotStopIt) {
     EXPECT_THAT(restore(), reaches(last));
     faults.turn_off("bad-start");
     server.start();
+  }
+}
+
+TEST_F(Archive, BQ4EitherBlockOfItsStateKnowsTheNewestBackup) {
+  const std::uint64_t history = std::stoull(history_folder().filename(), nullptr, 16);
+  write("earlier");
+  back_up_again();
+  const CommitNumber newest = status().at("commit");
+  const Directory database(server.folder());
+  ASSERT_TRUE(
+      eventually([&] { return ArchiveState::read(database, history).needed_from == newest; }));
+  server.stop();
+  const ArchiveState state = ArchiveState::read(database, history);
+  for (const std::size_t block : {std::size_t{0}, block_size}) {
+    flip_byte(server.folder() / "archive-state", block + 20);
+    EXPECT_TRUE(ArchiveState::read(database, history) == state) << block;
+    flip_byte(server.folder() / "archive-state", block + 20);
   }
 }
 
