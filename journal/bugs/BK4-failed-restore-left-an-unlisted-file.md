@@ -13,3 +13,9 @@ removed whatever remained, also if a removal had failed.
 **Test.** `FaultyArchive.BK4*`, which failed before.
 
 **Cost.** None.
+
+## The last step
+
+In the same kind of test, 31 of 1,294 restores and backups failed at their last step and left a whole folder, which blocked the retry.
+`NewFolder::keep` threw if it could not remove `unfinished`. That list may outlast a power cut anyway, and counts for nothing in a whole
+folder, so the command now succeeds. `FaultyArchive.BK4AList*` failed before.

@@ -124,7 +124,7 @@ void NewFolder::expect(const std::vector<std::string>& names) {
 
 void NewFolder::keep() {
   kept_ = true;
-  directory_.remove(marker);
+  unlinkat(directory_.descriptor(), marker, 0);  // If it stays, listed_in() passes it.
 }
 
 NewFolder::~NewFolder() {

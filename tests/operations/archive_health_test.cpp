@@ -379,6 +379,23 @@ TEST_F(Archive, BQ4EitherBlockOfItsStateKnowsTheNewestBackup) {
   }
 }
 
+TEST_F(FaultyArchive, BK4AListThatCannotBeRemovedFailsNoFinishedCommand) {
+  const CommitNumber last = write("last");
+  faults.turn_on("list-stays");
+  fs::remove_all(backup);
+  Command backing_up = faults.wrapper();
+  backing_up.insert(backing_up.end(),
+                    {strake_command({}).front(), "backup", backup, "--url", server.url()});
+  EXPECT_THAT(run(backing_up), succeeds());
+  server.stop();
+  EXPECT_THAT(restore({}, faults.wrapper()), reaches(last));
+  for (const fs::path& folder : {backup, target}) {
+    EXPECT_TRUE(fs::exists(folder / "unfinished"));
+    EXPECT_NE(run_strake({"restore", backup, folder}).code, 0) << "nor is it cleared away";
+    EXPECT_THAT(run_strake({"verify", folder}), succeeds());
+  }
+}
+
 TEST_F(FaultyArchive, BK4ARestoreThatItsDiskFailsDoesNotBlockTheNext) {
   for (const bool removable : {true, false}) {
     faults.turn_on("failed-rename");

@@ -19,6 +19,7 @@ namespace strake::test {
 //   vanish         The next lookup of it finds nothing. Turns itself off.
 //   failed-rename  The next rename takes effect, and fails. Turns itself off.
 //   no-removal     A removal fails if its path has a folder.
+//   list-stays     The removal of a new folder's `unfinished` fails.
 //   clock          The time of day is ahead by this many seconds.
 //   dies-at-manifest  The program ends at its first write to a backup's manifest, as if killed.
 //   dies-at-accounts  Or at its first write to an archive's accounts.

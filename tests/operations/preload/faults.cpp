@@ -107,6 +107,7 @@ long rename_at(int folder, const char* from, int to_folder, const char* to) {
 long remove_at(int folder, const char* name, int flags) {
   if (std::string_view(name).find('/') != std::string_view::npos && is_on("no-removal"))
     return refuse(EIO);
+  if (std::string_view(name) == "unfinished" && is_on("list-stays")) return refuse(EIO);
   return syscall(SYS_unlinkat, folder, name, flags);
 }
 
