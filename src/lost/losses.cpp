@@ -19,6 +19,7 @@ constexpr std::size_t pages_per_commit = 16;
 constexpr unsigned most_surveys = 5;
 // If reads fail at random, at most about one answer in four calls a sound page damaged.
 constexpr unsigned reads_before_erasing = 8;
+constexpr Duration longest_wait_for_a_turn = std::chrono::minutes(10);
 
 // What a view of the whole database shows.
 struct Survey {
@@ -69,13 +70,22 @@ Survey take_survey(client::Client& client, const Progress& progress) {
   return survey;
 }
 
+// Only one thread of the server at a time tries a page that is slow to fail. This waits its turn.
+bool fails_on_the_disk(client::Client& client, PageId page) {
+  const Time deadline = client.now() + longest_wait_for_a_turn;
+  for (unsigned retries = 0; !client.over(deadline); client.back_off(++retries)) {
+    const auto left = Remnant::of(client::Work(client).read_page(page));
+    if (!left || left->loss.commit != Remnant::Loss::untried) return left.has_value();
+  }
+  throw Conflict("other readers keep a damaged page busy. Stop them, and run the command again",
+                 object_id(page, 0));
+}
+
 // Erasing is final, so damage must be steady. If any has passed, the rest may pass too.
 void confirm_damage(client::Client& client, const Survey& survey) {
   for (unsigned reads = 0; reads < reads_before_erasing; ++reads) {
-    client::Work view(client);
     for (const PageId page : survey.damaged) {
-      if (view.read_page(page).whole()) throw Outdated{};
-      view.release();
+      if (!fails_on_the_disk(client, page)) throw Outdated{};
     }
   }
 }

@@ -12,6 +12,10 @@ namespace strake {
 //   u64 1 << 63 | size of `objects`, their image, `loss`
 struct Remnant {
   struct Loss {
+    // The `commit` of a reader's copy if the image was not read this time, since another thread was
+    // trying it.
+    static constexpr CommitNumber untried = ~CommitNumber{0};
+
     std::string cause;                     // For the user. It names the place.
     ObjectSet serials = ObjectSet::all();  // Those of which nothing is known.
     bool one_object = false;  // The page holds no other, so a put or an erase makes it whole.

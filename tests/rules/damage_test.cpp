@@ -34,6 +34,18 @@ class W5 : public Stage {
     }
   }
 
+  // Whether this is a read of the page's image alone.
+  bool reads_only(const SimDisk::Operation& operation, PageId page) {
+    if (operation.name != "pages/images" || operation.reads.size() != 1) return false;
+    const auto& [offset, into] = operation.reads.front();
+    if (into.size() > 2 * block_size) return false;
+    const auto& images = server.disk().contents("pages/images");
+    for (std::size_t at = offset; at < offset + block_size; at += 64) {
+      if (load<PageId>(&images[at + 12]) == page) return true;
+    }
+    return false;
+  }
+
   void damage(PageId page) {
     server.stop(Crash::kill);
     flip(page);
@@ -103,6 +115,30 @@ TEST_F(W5, BH9NothingIsErasedOfAPageThatFailsOnlyAFewReads) {
   };
   EXPECT_THAT(losses(true, 1, heal_soon), IsEmpty());
   server.disk().before = usual;
+  EXPECT_EQ(truth(p), text);
+  expect_all_well();
+}
+
+TEST_F(W5, BR1NorOfOneThatTheServerIsStillTrying) {
+  a.write({p}, text);
+  clean();
+  damage(page_of(p));
+  bool recovered = false;
+  bool may_recover = false;
+  server.before_disk = [&](const auto& operation) {
+    if (recovered || !reads_only(operation, page_of(p))) return false;
+    recovered = may_recover;
+    if (recovered) flip(page_of(p));
+    server.disk().set_now(server.disk().now() + 3s);
+    if (recovered) pass(3s);
+    return !recovered;
+  };
+  EXPECT_THROW((void)truth(p), Corrupt);
+  may_recover = true;
+  while (!recovered) pass(10ms);
+  EXPECT_THAT(losses(true, 1, [] {}), IsEmpty());
+  pass(3s);
+  server.before_disk = nullptr;
   EXPECT_EQ(truth(p), text);
   expect_all_well();
 }

@@ -16,9 +16,10 @@ namespace {
 }
 
 // Only the store has a use for the means of mending a page, which may be large.
-Page for_a_reader(Page page) {
+Page for_a_reader(Page page, bool untried) {
   auto left = Remnant::of(page);
   if (!left) return page;
+  left->loss.commit = untried ? Remnant::Loss::untried : 0;
   left->loss.location = 0;
   left->loss.records.clear();
   return left->as_page();
@@ -36,16 +37,17 @@ std::vector<Page> PageBuilder::read(std::span<const PageId> ids, const Snapshot&
   std::vector<Recipe> recipes;
   recipes.reserve(ids.size());
   for (const PageId id : ids) recipes.push_back(recipe_in(state, id, bulk ? Use::no : Use::yes));
-  fetch_starts(recipes, /*for_reader=*/true, Retry::yes);
+  Untried untried;
+  fetch_starts(recipes, /*for_reader=*/true, Retry::yes, &untried);
 
   std::vector<Page> pages;
   pages.reserve(ids.size());
   for (Recipe& recipe : recipes) {
-    if (!fetch(recipe, /*for_reader=*/true, Retry::yes)) report_expiry();
+    if (!fetch(recipe, /*for_reader=*/true, Retry::yes, &untried)) report_expiry();
     if (!bulk && recipe.source.commit != 0) {
       index_.remember({recipe.id, recipe.source.commit, *recipe.start});
     }
-    recipe.start = for_a_reader(std::move(*recipe.start));
+    recipe.start = for_a_reader(std::move(*recipe.start), untried.contains(recipe.id));
     pages.push_back(serve(std::move(recipe)));
   }
   return pages;
@@ -71,21 +73,22 @@ Page PageBuilder::serve(Recipe recipe) {
   return std::move(image.page);
 }
 
-void PageBuilder::fetch_starts(std::span<Recipe> recipes, bool for_reader, Retry retry) {
+void PageBuilder::fetch_starts(std::span<Recipe> recipes, bool for_reader, Retry retry,
+                               Untried* untried) {
   std::vector<ImageAddress> sources;
   for (const Recipe& recipe : recipes) {
     if (!recipe.start) sources.push_back(recipe.source);
   }
   if (sources.empty()) return;
-  auto starts = file_.read(sources, retry);
+  auto starts = file_.read(sources, retry, untried);
   for (auto start = starts.begin(); Recipe & recipe : recipes) {
     if (recipe.start) continue;
     if (auto& page = *start++)
-      recipe.start = try_to_mend(recipe.id, std::move(*page), for_reader, retry);
+      recipe.start = try_to_mend(recipe.id, std::move(*page), for_reader, retry, untried);
   }
 }
 
-bool PageBuilder::fetch(Recipe& recipe, bool for_reader, Retry retry) {
+bool PageBuilder::fetch(Recipe& recipe, bool for_reader, Retry retry, Untried* untried) {
   // What it reads may move, and its place be reused, meanwhile. What stays put is damaged.
   for (int misses_here = 0;;) {
     if (!for_reader && std::ranges::any_of(recipe.changes, &Change::only_in_log)) return false;
@@ -98,7 +101,7 @@ bool PageBuilder::fetch(Recipe& recipe, bool for_reader, Retry retry) {
     if (misses_here == 1 && for_reader && !again->start) {
       recipe = std::move(*again);
       if (auto page = file_.read_again(recipe.source)) {
-        recipe.start = try_to_mend(recipe.id, std::move(*page), for_reader, retry);
+        recipe.start = try_to_mend(recipe.id, std::move(*page), for_reader, retry, untried);
       }
       continue;
     }
@@ -110,7 +113,7 @@ bool PageBuilder::fetch(Recipe& recipe, bool for_reader, Retry retry) {
       misses_here = 0;
     }
     recipe = std::move(*again);
-    fetch_starts({&recipe, 1}, for_reader, retry);
+    fetch_starts({&recipe, 1}, for_reader, retry, untried);
   }
 }
 
@@ -134,17 +137,18 @@ std::optional<Page> PageBuilder::remnant_for(const Recipe& recipe) {
   return left.as_page();
 }
 
-Page PageBuilder::try_to_mend(PageId id, Page page, bool for_reader, Retry retry) {
+Page PageBuilder::try_to_mend(PageId id, Page page, bool for_reader, Retry retry,
+                              Untried* untried) {
   if (page.whole()) return page;
   // Each of these rests on the next, and the last on `bottom`.
   std::vector<Remnant> layers;
   std::optional bottom = page;
-  for (std::set<std::uint64_t> tried{0}; bottom && !bottom->whole();) {
+  for (std::set<std::uint64_t> seen{0}; bottom && !bottom->whole();) {
     const Remnant::Loss& loss = layers.emplace_back(Remnant::parse(bottom->encoded())).loss;
     const ImageAddress address{id, loss.commit, Location(loss.location)};
-    const bool untried = tried.insert(loss.location).second;
-    bottom = untried ? file_.read({&address, 1}, retry).front() : std::nullopt;
-    if (untried && !bottom && for_reader) bottom = file_.read_again(address);
+    const bool fresh = seen.insert(loss.location).second;
+    bottom = fresh ? file_.read({&address, 1}, retry, untried).front() : std::nullopt;
+    if (fresh && !bottom && for_reader) bottom = file_.read_again(address);
   }
   if (!bottom) {
     // Layers that hold only records are of no use yet, and stay as they are.

@@ -37,17 +37,20 @@ class PageBuilder {
   [[nodiscard]] Recipe recipe_in(const Snapshot& state, PageId id, Use use);
   [[nodiscard]] Page serve(Recipe recipe);
   // Tries, in one batch, to read the starts that the recipes lack.
-  void fetch_starts(std::span<Recipe> recipes, bool for_reader, Retry retry);
+  void fetch_starts(std::span<Recipe> recipes, bool for_reader, Retry retry,
+                    Untried* untried = nullptr);
   // Reads what a recipe lacks after that. Fails if the version has been dropped. Only a reader has
   // old redo read from the log, and gets DiskError if the whole disk fails.
-  [[nodiscard]] bool fetch(Recipe& recipe, bool for_reader, Retry retry);
+  [[nodiscard]] bool fetch(Recipe& recipe, bool for_reader, Retry retry,
+                           Untried* untried = nullptr);
   // Says whether the recipe is then all in memory.
   [[nodiscard]] bool fetch_changes(Recipe& recipe);
   // To stand in for its source. Nothing if that has moved.
   [[nodiscard]] std::optional<Page> remnant_for(const Recipe& recipe);
   // As much of the page as can be had now that its damaged image has been tried again. Only a
   // reader gets DiskError if the whole disk fails.
-  [[nodiscard]] Page try_to_mend(PageId id, Page page, bool for_reader, Retry retry);
+  [[nodiscard]] Page try_to_mend(PageId id, Page page, bool for_reader, Retry retry,
+                                 Untried* untried = nullptr);
   [[nodiscard]] std::optional<Recipe> newest_recipe(PageId id);
 
   PageIndex& index_;

@@ -62,7 +62,7 @@ void PageFile::restore(Location location) {
 }
 
 std::vector<std::optional<Page>> PageFile::read(std::span<const ImageAddress> addresses,
-                                                Retry retry) {
+                                                Retry retry, Untried* untried) {
   std::uint64_t total = 0;
   for (const ImageAddress& address : addresses) total += blocks_spanned(address.location);
   Blocks memory;
@@ -72,6 +72,7 @@ std::vector<std::optional<Page>> PageFile::read(std::span<const ImageAddress> ad
   std::deque<SlowFailures::Turn> turns;
   for (const auto& [id, commit, location] : addresses) {
     if (!turns.emplace_back(slow_failures_, std::pair(location.bits(), commit), retry).granted()) {
+      if (untried != nullptr) untried->insert(id);
       continue;
     }
     const std::uint64_t size = blocks_spanned(location);

@@ -25,6 +25,8 @@ struct ImageAddress {
   Location location;
 };
 
+using Untried = std::set<PageId>;
+
 // The file of page images. They are written once, side by side, and never in place, so a crash
 // tears none that a checkpoint names. Thread-safe.
 class PageFile {
@@ -42,9 +44,10 @@ class PageFile {
   void force();
 
   // Nothing for an image that is not there: it has moved, is damaged, or the disk fails to read it.
-  // If it is known to be slow to fail, that stands while another thread tries it again.
+  // If it is known to be slow to fail, that stands while another thread tries it again, and its
+  // page is added to `untried`.
   [[nodiscard]] std::vector<std::optional<Page>> read(std::span<const ImageAddress> addresses,
-                                                      Retry retry);
+                                                      Retry retry, Untried* untried = nullptr);
   // For an image that has just failed. It is damaged, or has moved, only if it fails both before
   // and after a read elsewhere that works. Throws DiskError if the whole disk fails.
   [[nodiscard]] std::optional<Page> read_again(const ImageAddress& address);
