@@ -76,6 +76,11 @@ std::vector<ObjectId> Chunks::listed_in(Bytes stub) {
   return ids;
 }
 
+std::vector<PageId> Chunks::directory_in(Bytes stub) {
+  Stub parsed = parse(stub);
+  return is_direct(parsed.size) ? std::vector<PageId>() : std::move(parsed.pages);
+}
+
 std::size_t Chunks::stub_size(std::uint64_t size) {
   return encoded_size(Stub{}) + (pages_in_stub(size) * sizeof(PageId));
 }

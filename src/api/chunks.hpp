@@ -23,6 +23,8 @@ class Chunks {
   [[nodiscard]] static std::uint64_t size_of(Bytes stub);
   // The chunks, or none if the stub does not list them itself.
   [[nodiscard]] static std::vector<ObjectId> listed_in(Bytes stub);
+  // The chunks that hold the list, or none if the stub does.
+  [[nodiscard]] static std::vector<PageId> directory_in(Bytes stub);
   [[nodiscard]] static std::size_t stub_size(std::uint64_t size);
 
   [[nodiscard]] std::uint64_t size() const { return size_; }

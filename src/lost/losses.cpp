@@ -35,12 +35,17 @@ struct Survey {
 // or a page can be read again.
 struct Outdated : std::exception {};
 
+// Only the `damaged` pages get confirmed, so the failure of any other is no ground for erasing.
 bool is_broken(client::Work& work, Bytes stub, const std::set<PageId>& damaged) {
+  const auto is_damaged = [&](PageId page) { return damaged.contains(page); };
+  const std::vector<PageId> list = api::Chunks::directory_in(stub);
+  if (std::ranges::any_of(list, is_damaged)) return true;
   try {
-    return std::ranges::any_of(api::Chunks(work, stub).pages(),
-                               [&](PageId page) { return damaged.contains(page); });
+    const auto is_gone = [&](PageId page) { return !work.read_page(page).find(chunk_serial); };
+    return std::ranges::any_of(list, is_gone) ||
+           std::ranges::any_of(api::Chunks(work, stub).pages(), is_damaged);
   } catch (const Corrupt&) {
-    return true;  // The list of its chunks is lost.
+    throw Outdated{};
   }
 }
 

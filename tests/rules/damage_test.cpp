@@ -361,6 +361,21 @@ class LeftChunks : public W5 {
   const std::string kept = std::string(size, 'K');
 };
 
+TEST_F(LeftChunks, BR2AnObjectIsNotErasedForAListThatTheSurveyCouldRead) {
+  const auto pages_of = [&](ObjectId id, auto part) {
+    const auto client = connect();
+    client::Work view(*client);
+    return std::invoke(part, api::Chunks(view, view.find(id)->bytes)).front();
+  };
+  const PageId list = pages_of(q, &api::Chunks::directory);
+  damage(pages_of(p, &api::Chunks::pages));
+  server.before_disk = [&](const auto& operation) { return reads_only(operation, list); };
+  EXPECT_THROW(losses(true, 1, [] {}), Conflict);
+  server.before_disk = nullptr;
+  EXPECT_THAT(losses(true), ElementsAre(HasSubstr(fmt::format("object {}", fmt::underlying(p)))));
+  EXPECT_TRUE(truth(q) == kept);
+}
+
 TEST_F(LeftChunks, AF2GoWithTheirLostStubAndNoOthersDo) {
   Upload upload = b.db.upload();
   const std::string sent(3 * limits::mib, 'U');
