@@ -91,6 +91,12 @@ void AccountsTrail::stop_before(WallTime next, const ArchiveReader& archive) {
   while (timely > 0 && parse_accounts(trail_[timely].accounts).changed > next) --timely;
   caution("the archive was behind, so these changes are kept but may be later than that commit",
           trail_[timely], credentials());
+  if (timely + 1 < trail_.size() &&
+      revision_of(trail_[timely + 1]) > revision_of(trail_[timely]) + 1) {
+    cautions_.emplace_back(
+        "some changes never reached the archive's log, so it cannot know which accounts that "
+        "commit was made under");
+  }
   try {
     if (const auto later = later_in(archive)) caution(undone, credentials(), *later);
   } catch (const Error& error) {

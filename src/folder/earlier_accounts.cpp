@@ -23,15 +23,6 @@ CommitNumber number_in(std::string_view text) {
   return number;
 }
 
-std::optional<CommitNumber> last_unarchived(const Directory& database) {
-  constexpr int tries = 3;
-  for (int i = 0; i < tries && database.contains(note_file); ++i) {
-    const std::string text = PrivateFile(database, note_file, O_RDONLY).read();
-    if (text == note_of(number_in(text))) return number_in(text);
-  }
-  return std::nullopt;
-}
-
 // By name, drafts included.
 std::map<std::string, CommitNumber> files_in(const Directory& database) {
   std::map<std::string, CommitNumber> files;
@@ -49,6 +40,15 @@ void note_unarchived(const Directory& database, CommitNumber commit) {
     PrivateFile(database, note_file, O_WRONLY | O_CREAT).write(note_of(commit));
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it must stop no commit.
   }
+}
+
+std::optional<CommitNumber> last_unarchived(const Directory& database) {
+  constexpr int tries = 3;
+  for (int i = 0; i < tries && database.contains(note_file); ++i) {
+    const std::string text = PrivateFile(database, note_file, O_RDONLY).read();
+    if (text == note_of(number_in(text))) return number_in(text);
+  }
+  return std::nullopt;
 }
 
 void keep_earlier_accounts(const Directory& database, const protocol::Credentials& credentials) {

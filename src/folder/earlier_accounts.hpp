@@ -14,6 +14,8 @@ using EarlierAccounts = std::map<CommitNumber, protocol::Credentials>;
 
 // The server is about to confirm `commit`, which the archive lacks. Throws nothing.
 void note_unarchived(const Directory& database, CommitNumber commit);
+// The last that was noted, if that can be told. Throws DiskError.
+[[nodiscard]] std::optional<CommitNumber> last_unarchived(const Directory& database);
 // A change is about to replace these, and holds the keys' lock. Throws nothing.
 void keep_earlier_accounts(const Directory& database, const protocol::Credentials& credentials);
 // Adds those that `known` lacks and that can be read. Throws DiskError.

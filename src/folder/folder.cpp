@@ -24,6 +24,8 @@ namespace fs = std::filesystem;
 // Written last, so it marks a whole database. Its lock guards the accounts.
 constexpr const char* keys_file = "keys.json";
 constexpr const char* accounts_file = "accounts.json";
+// A copy of what the last change made, in a database that has an archive.
+constexpr const char* newest_file = "accounts-newest.json";
 // Locked while the address in it is good. It is rewritten in place, which works on a full disk.
 constexpr const char* address_file = "address";
 // Empty. It says what the keys' format said until they were rewritten.
@@ -51,6 +53,13 @@ auto parse_file(const fs::path& path, std::string_view text, Parse parse) {
 void write_accounts(const Directory& folder, std::string_view text) {
   replace_file(folder, accounts_file, text);
   keep_room_for(folder, accounts_file, text.size());
+}
+
+void keep_newest_accounts(const Directory& folder, std::string_view text) {
+  try {
+    if (ArchiveState::is_in(folder)) replace_file(folder, newest_file, text);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the change has been made.
+  }
 }
 
 // Nothing if it holds no database.
@@ -189,6 +198,15 @@ std::optional<Accounts> Folder::accounts_if_changed(std::string& seen) const {
 
 FileVersion Folder::accounts_version() const { return version_of(directory_, accounts_file); }
 
+std::optional<Accounts> Folder::newest_accounts() const {
+  try {
+    if (!directory_.contains(newest_file)) return std::nullopt;
+    return parse_file(path() / newest_file, read(newest_file), parse_accounts);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
 void Folder::check_keys() const {
   std::ignore = parse_file(path() / keys_file, read(keys_file), parse_keys);
 }
@@ -199,6 +217,10 @@ void Folder::check_files() const {
   ArchiveState::check(directory_);
   check_link(directory_);
   check_earlier_accounts(directory_);
+  if (directory_.contains(newest_file) && !newest_accounts()) {
+    throw Corrupt(fmt::format("cannot use {}; remove that file, which is only a copy",
+                              (path() / newest_file).string()));
+  }
 }
 
 template <class Change>
@@ -213,8 +235,13 @@ void Folder::change_accounts(Change change, const std::optional<Keys>& keys) con
   const protocol::Credentials before = export_credentials(keys_, changed);
   descend(changed, before);
   change(changed);
-  keep_earlier_accounts(directory_, before);
-  // The file may be an older copy that was put back.
+  // The file may be an older copy that was put back, which counts only from here.
+  if (const auto newest = newest_accounts(); newest && newest->revision > revision_of(before)) {
+    keep_earlier_accounts(directory_, export_credentials(keys_, *newest));
+    changed.revision = std::max(changed.revision, newest->revision);
+  } else {
+    keep_earlier_accounts(directory_, before);
+  }
   changed.revision = std::max(changed.revision, ArchiveState::revision_in(directory_)) + 1;
   if (keys && is_unmigrated()) {
     // So far, only the keys' format has said that there may be an archive.
@@ -225,10 +252,14 @@ void Folder::change_accounts(Change change, const std::optional<Keys>& keys) con
   if (keys) {
     replace_file(directory_, keys_file, to_text(*keys),
                  [&] { write_accounts(directory_, to_text(changed)); });
+  } else if (is_unmigrated()) {
+    // Until a server of this release has started, an earlier one may be reading the file.
+    write_accounts(directory_, to_first_format(changed));
     return;
+  } else {
+    write_accounts(directory_, to_text(changed));
   }
-  // Until a server of this release has started, an earlier one may be reading the file.
-  write_accounts(directory_, is_unmigrated() ? to_first_format(changed) : to_text(changed));
+  keep_newest_accounts(directory_, to_text(changed));
 }
 
 bool Folder::lacks_checksum(const char* file) const {
@@ -319,6 +350,7 @@ void Folder::adopt(bool new_history) const {
     PrivateFile(directory_, file, O_RDONLY).force();
   directory_.force();
   directory_.force_path();
+  if (new_history) directory_.remove(newest_file);
   forget_earlier_accounts(directory_);
   Store::adopt(disk, new_history ? std::optional(net::random_number()) : std::nullopt);
   if (new_history) link_archive(directory_, std::nullopt);  // That is the old one's.

@@ -44,6 +44,9 @@ class Folder {
   // Nothing if the accounts file still has the text `seen`, which this brings up to date.
   [[nodiscard]] std::optional<Accounts> accounts_if_changed(std::string& seen) const;
   [[nodiscard]] FileVersion accounts_version() const;
+  // What the last change made, if a copy was kept and can be read. If accounts() then gives a lower
+  // revision, an older file has been put back.
+  [[nodiscard]] std::optional<Accounts> newest_accounts() const;
   // Reads the keys' file again, only to find damage.
   void check_keys() const;
   // Likewise for the accounts, the address and what it records of its archive.

@@ -148,6 +148,7 @@ void Archiver::read_credentials(bool surely) {
   try {
     const FileVersion version = folder_.accounts_version();
     if (version == accounts_version_ && !surely) return;
+    const auto newest = folder_.newest_accounts();  // First, as a change writes it last.
     if (auto accounts = folder_.accounts_if_changed(accounts_text_)) {
       revision_ = accounts->revision;
       if (revision_ != state_->revision) survey_due_ = {};  // It may be an older copy.
@@ -155,9 +156,22 @@ void Archiver::read_credentials(bool surely) {
       source_.credentials = export_credentials(folder_.keys(), *std::move(accounts));
       read_earlier_accounts(folder_.directory(), source_.earlier);  // They are written first.
     }
+    if (newest && newest->revision > revision_) note_overwritten(*newest);
     accounts_version_ = version;
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the roster reports it.
   }
+}
+
+// An older copy was put back over these, and nothing says when. So that it undoes no revocation too
+// early, they hold for all the commits that the archive lacks. The next survey raises the copy.
+void Archiver::note_overwritten(const Accounts& newest) {
+  if (newest.revision > state_->revision) survey_due_ = {};
+  state_->revision = std::max(state_->revision, newest.revision);
+  read_earlier_accounts(folder_.directory(), source_.earlier);
+  const CommitNumber until =
+      std::max(last_unarchived(folder_.directory()).value_or(0), source_.epochs.back().after);
+  if (folder_.accounts().revision >= newest.revision) return;  // A change may precede that commit.
+  source_.earlier.try_emplace(until, export_credentials(folder_.keys(), newest));
 }
 
 void Archiver::write(const Reading& reading) {

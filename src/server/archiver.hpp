@@ -34,6 +34,7 @@ class Archiver {
   void open();
   [[nodiscard]] Reading read_log();
   void read_credentials(bool surely);
+  void note_overwritten(const Accounts& newest);
   void write(const Reading& reading);
   void survey();
   void drop_archived_accounts();

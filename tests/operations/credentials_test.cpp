@@ -289,6 +289,7 @@ class BackdatedAccounts : public Credentials {
     write("later");
     server.stop();
     write_file(server.folder() / "accounts.json", older);
+    fs::remove(server.folder() / "accounts-newest.json");  // A full disk has no room for it.
     fs::rename(away, archive);
   }
 
@@ -309,6 +310,92 @@ TEST_F(BackdatedAccounts, BQ3UndoNoRevocationAtAnEarlierCommit) { expect_it_to_s
 TEST_F(BackdatedAccounts, BQ3UndoNoneThatIsMadeAgain) {
   ASSERT_THAT(run_strake({"user", "revoke", server.folder(), "leaver"}), succeeds());
   expect_it_to_stay_revoked();
+}
+
+// No archive has a revocation yet when a copy from before it is put back.
+class OverwrittenRevocation : public Credentials {
+ public:
+  OverwrittenRevocation() {
+    std::ignore = server.add_user("leaver", "read-write");
+    older_ = read_file(server.folder() / "accounts.json");
+    write("archived");
+    server.stop();
+    fs::rename(archive, away_);
+  }
+
+  void revoke_and_put_back() {
+    server.start();
+    write("before");
+    EXPECT_THAT(run_strake({"user", "revoke", server.folder(), "leaver"}), succeeds());
+    after_ = write("after");
+    write("later");
+    server.stop();
+    write_file(server.folder() / "accounts.json", older_);
+    fs::rename(away_, archive);
+  }
+
+  void expect_it_to_hold_for_its_commits() {
+    server.set_flags({"--archive", archive});
+    server.start();
+    ASSERT_TRUE(caught_up());
+    server.stop();
+    EXPECT_THAT(restore_until(std::to_string(after_)), fails(Exit{}, "leaver was added"));
+    EXPECT_FALSE(has_leaver());
+    ASSERT_THAT(restore(), succeeds());
+    EXPECT_TRUE(has_leaver());
+  }
+
+  [[nodiscard]] bool has_leaver() const {
+    return Folder(target).accounts().by_name.contains("leaver");
+  }
+
+ private:
+  const fs::path away_ = scratch.path() / "away";
+  std::string older_;
+  CommitNumber after_ = 0;
+};
+
+TEST_F(OverwrittenRevocation, AV6HoldsForTheCommitsThatFollowedIt) {
+  revoke_and_put_back();
+  expect_it_to_hold_for_its_commits();
+}
+
+TEST_F(OverwrittenRevocation, AV6HoldsIfTheCopyIsThenChanged) {
+  revoke_and_put_back();
+  std::ignore = run_strake({"user", "add", server.folder(), "joiner"});
+  expect_it_to_hold_for_its_commits();
+}
+
+TEST_F(OverwrittenRevocation, AV6HoldsAfterARunWithoutTheArchive) {
+  server.set_flags({});
+  revoke_and_put_back();
+  expect_it_to_hold_for_its_commits();
+}
+
+TEST_F(Credentials, AV6VerifyReadsTheCopyOfTheNewestAccounts) {
+  std::ignore = server.add_user("joiner", "read-write");
+  server.stop();
+  const fs::path file = server.folder() / "accounts-newest.json";
+  fs::resize_file(file, fs::file_size(file) / 2);
+  EXPECT_THAT(run_strake({"verify", server.folder()}), fails(corrupt, file.string()));
+  fs::remove(file);
+  EXPECT_THAT(run_strake({"verify", server.folder()}), succeeds());
+}
+
+TEST_F(Credentials, AV6ARestoreSaysThatItMayLackAnAccountThatCameAndWent) {
+  server.stop();
+  server.set_flags({});
+  server.start();
+  std::ignore = server.add_user("visitor", "read-write");
+  const CommitNumber wanted = write("wanted");
+  write("later");
+  ASSERT_THAT(run_strake({"user", "revoke", server.folder(), "visitor"}), succeeds());
+  server.stop();
+  server.set_flags({"--archive", archive});
+  server.start();
+  ASSERT_TRUE(caught_up());
+  server.stop();
+  EXPECT_THAT(restore_until(std::to_string(wanted)), fails(Exit{}, "never reached the archive"));
 }
 
 TEST_F(Credentials, BQ5ARestoreThatStopsAtDamageAddsNoLaterAccount) {
