@@ -212,15 +212,23 @@ void AccountsTrail::caution_of_unknown(const std::exception& error) {
 std::optional<protocol::Credentials> AccountsTrail::later_in(const ArchiveReader& archive) {
   caution_of_unfinished(archive);
   auto newest = archive.accounts();
-  if (newest) {
-    revision_in_file_ = revision_of(*newest);
-  } else {
+  if (!newest) {
     cautions_.push_back(
         fmt::format("there is no {}, so it cannot know of later changes to the accounts and keys, "
                     "and undoes any",
                     archive.accounts_path()));
+    return std::nullopt;
   }
-  return newest && revision_of(*newest) > revision_of(credentials()) ? newest : std::nullopt;
+  const Accounts theirs = parse_accounts(newest->accounts);
+  const Accounts ours = parse_accounts(credentials().accounts);
+  revision_in_file_ = theirs.revision;
+  if (theirs.revision > ours.revision) return newest;
+  if (descends_from(credentials(), *newest)) return std::nullopt;
+  // A change to a copy that was put back may use a revision again.
+  if (theirs.changed > ours.changed) return newest;
+  caution("the archive's accounts may be older or newer, so these differences are left out",
+          credentials(), *newest);
+  return std::nullopt;
 }
 
 void AccountsTrail::caution(std::string_view what, const protocol::Credentials& from,

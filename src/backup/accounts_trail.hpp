@@ -30,7 +30,7 @@ class AccountsTrail {
   [[nodiscard]] const std::vector<std::string>& cautions() const { return cautions_; }
 
  private:
-  // The archive's newest, if they are later than credentials().
+  // The archive's newest, if they are later than credentials(). Cautions if it cannot tell.
   [[nodiscard]] std::optional<protocol::Credentials> later_in(const ArchiveReader& archive);
   [[nodiscard]] std::optional<protocol::Credentials> require_later_in(const ArchiveReader& archive);
   void look_at(const std::filesystem::path& archive, std::uint64_t history);

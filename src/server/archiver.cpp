@@ -155,6 +155,11 @@ void Archiver::read_credentials(bool surely) {
       state_->revision = std::max(state_->revision, revision_);
       source_.credentials = export_credentials(folder_.keys(), *std::move(accounts));
       read_earlier_accounts(folder_.directory(), source_.earlier);  // They are written first.
+      // The archive's log will have those too, so an older copy must go past them.
+      for (const auto& [until, earlier] : source_.earlier) {
+        if (revision_of(earlier) > state_->revision) survey_due_ = {};
+        state_->revision = std::max(state_->revision, revision_of(earlier));
+      }
     }
     if (newest && newest->revision > revision_) note_overwritten(*newest);
     accounts_version_ = version;

@@ -1,6 +1,7 @@
 // What becomes of keys and accounts: in backups and archives, when damaged, and when replaced.
 #include <unistd.h>
 
+#include "folder/archive_accounts.hpp"
 #include "folder/folder.hpp"
 #include "operations/archive_fixture.hpp"
 
@@ -289,15 +290,17 @@ class BackdatedAccounts : public Credentials {
     write("later");
     server.stop();
     write_file(server.folder() / "accounts.json", older);
-    fs::remove(server.folder() / "accounts-newest.json");  // A full disk has no room for it.
     fs::rename(away, archive);
   }
 
-  void expect_it_to_stay_revoked() {
+  // A full disk has no room for it.
+  void lose_the_newest() { fs::remove(server.folder() / "accounts-newest.json"); }
+
+  void expect_it_to_stay_revoked(const std::string& caution) {
     server.start();
     ASSERT_TRUE(caught_up());
     server.stop();
-    EXPECT_THAT(restore_until(std::to_string(wanted_)), fails(Exit{}, "was put back"));
+    EXPECT_THAT(restore_until(std::to_string(wanted_)), fails(Exit{}, caution));
     EXPECT_FALSE(Folder(target).accounts().by_name.contains("leaver"));
   }
 
@@ -305,11 +308,19 @@ class BackdatedAccounts : public Credentials {
   CommitNumber wanted_ = 0;
 };
 
-TEST_F(BackdatedAccounts, BQ3UndoNoRevocationAtAnEarlierCommit) { expect_it_to_stay_revoked(); }
+TEST_F(BackdatedAccounts, BQ3UndoNoRevocationAtAnEarlierCommit) {
+  lose_the_newest();
+  expect_it_to_stay_revoked("was put back");
+}
+
+TEST_F(BackdatedAccounts, BQ3UndoNoneIfTheNewestWereKept) {
+  expect_it_to_stay_revoked("leaver was added");
+}
 
 TEST_F(BackdatedAccounts, BQ3UndoNoneThatIsMadeAgain) {
+  lose_the_newest();
   ASSERT_THAT(run_strake({"user", "revoke", server.folder(), "leaver"}), succeeds());
-  expect_it_to_stay_revoked();
+  expect_it_to_stay_revoked("was put back");
 }
 
 // No archive has a revocation yet when a copy from before it is put back.
@@ -370,6 +381,131 @@ TEST_F(OverwrittenRevocation, AV6HoldsAfterARunWithoutTheArchive) {
   server.set_flags({});
   revoke_and_put_back();
   expect_it_to_hold_for_its_commits();
+}
+
+// Accounts change while the archive is away, and then a copy from before is put back.
+class ReusedRevisions : public Credentials {
+ public:
+  ReusedRevisions() {
+    std::ignore = server.add_user("leaver", "read-write");
+    older_ = read_file(server.folder() / "accounts.json");
+    write("archived");
+    server.stop();
+    fs::rename(archive, away_);
+  }
+
+  void change_while_the_archive_is_stuck() {
+    server.start();
+    for (const char* name : {"ann", "bob", "cyd"}) {
+      write(name);
+      std::ignore = server.add_user(name, "read-write");
+    }
+    write("unarchived");
+    put_back();
+  }
+
+  void change_and_back_up_without_the_archive() {
+    server.set_flags({});
+    server.start();
+    for (const char* name : {"ann", "bob"}) std::ignore = server.add_user(name, "read-write");
+    write("unarchived");
+    back_up_again();
+    put_back();
+  }
+
+  // A full disk has no room for it, and a database that never had an archive keeps none.
+  void lose_the_newest() { fs::remove(server.folder() / "accounts-newest.json"); }
+
+  void serve() {
+    server.set_flags({"--archive", archive});
+    server.start();
+    write("later");
+    EXPECT_TRUE(caught_up());
+    server.stop();
+  }
+
+  void revoke() {
+    const Ran ran = run_strake({"user", "revoke", server.folder(), "leaver"});
+    EXPECT_THAT(ran, succeeds());
+    EXPECT_EQ(ran.err, "");
+  }
+
+  void expect_the_present_accounts() {
+    ASSERT_THAT(restore(), succeeds());
+    EXPECT_EQ(run_strake({"user", "list", target}).out,
+              run_strake({"user", "list", server.folder()}).out);
+  }
+
+  void expect_the_copy_and_then_a_revocation_to_count() {
+    serve();
+    expect_the_present_accounts();
+    revoke();
+    expect_the_present_accounts();
+  }
+
+ private:
+  void put_back() {
+    server.stop();
+    write_file(server.folder() / "accounts.json", older_);
+    fs::rename(away_, archive);
+  }
+
+  const fs::path away_ = scratch.path() / "away";
+  std::string older_;
+};
+
+TEST_F(ReusedRevisions, BV1ACopyGoesPastThoseThatWereLoggedLate) {
+  change_while_the_archive_is_stuck();
+  expect_the_copy_and_then_a_revocation_to_count();
+}
+
+TEST_F(ReusedRevisions, BV1ACopyGoesPastThemWithoutTheNewest) {
+  change_while_the_archive_is_stuck();
+  lose_the_newest();
+  expect_the_copy_and_then_a_revocation_to_count();
+}
+
+TEST_F(ReusedRevisions, BV2ACopyGoesPastABackupThatNoArchiverSaw) {
+  change_and_back_up_without_the_archive();
+  expect_the_copy_and_then_a_revocation_to_count();
+}
+
+TEST_F(ReusedRevisions, BV2ALaterRevocationCountsWithALowerRevision) {
+  change_and_back_up_without_the_archive();
+  lose_the_newest();
+  serve();
+  revoke();
+  expect_the_present_accounts();
+}
+
+TEST_F(ReusedRevisions, BV2ARestoreNamesOneThatTheClockMakesEarlierToo) {
+  const fs::path name = fs::directory_iterator(scratch.path() / "away")->path().filename();
+  change_and_back_up_without_the_archive();
+  lose_the_newest();
+  serve();
+  revoke();
+  const Directory folder(archive / name);
+  protocol::Credentials archived = read_credentials(folder, "accounts");
+  Accounts backdated = parse_accounts(archived.accounts);
+  backdated.changed -= std::chrono::hours(24);
+  archived.accounts = to_text(backdated);
+  write_credentials(folder, "accounts", archived);
+  EXPECT_THAT(restore(), fails(Exit{}, "leaver was revoked"));
+}
+
+TEST_F(Credentials, BV2ABackupThatIsAheadOfTheArchiveGetsNoCaution) {
+  std::ignore = server.add_user("leaver", "read-write");
+  write("archived");
+  server.stop();
+  const fs::path stale = scratch.path() / "stale";
+  fs::copy(archive, stale, fs::copy_options::recursive);
+  server.start();
+  ASSERT_THAT(run_strake({"user", "revoke", server.folder(), "leaver"}), succeeds());
+  back_up_again();
+  const Ran ran = run_strake({"restore", backup, target, "--archive", stale});
+  ASSERT_THAT(ran, succeeds());
+  EXPECT_EQ(ran.err, "");
+  EXPECT_FALSE(Folder(target).accounts().by_name.contains("leaver"));
 }
 
 TEST_F(Credentials, AV6VerifyReadsTheCopyOfTheNewestAccounts) {
