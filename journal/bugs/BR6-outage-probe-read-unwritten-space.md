@@ -19,5 +19,5 @@ when only the file's last block could be read. It now spoils the first block and
 **Cost.** An outage takes three failed reads to recognise, not two. If bad sectors cover all the blocks that are tried, as they
 may in a database of a few pages, readers get `Unavailable` and nothing can be erased.
 
-**Limit.** The page file is read past the kernel's cache. A file system that refuses that, or has a cache of its own, may still
-answer for a dead device.
+**Limit.** The page file is read past the kernel's cache. BU1 covers file systems that refuse or ignore that. One that has a
+cache of its own may still answer for a dead device.

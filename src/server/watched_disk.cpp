@@ -45,6 +45,10 @@ class WatchedDisk::WatchedFile final : public File {
   }
   // Only recovery reads ahead, and nobody can ask about health until that is over.
   std::future<void> read_soon(Read one) override { return file_->read_soon(one); }
+  bool uncache(std::uint64_t offset) override {
+    const Call call(disk_, name_);
+    return file_->uncache(offset);
+  }
   void write(std::uint64_t offset, Bytes bytes) override {
     const Call call(disk_, name_);
     file_->write(offset, bytes);

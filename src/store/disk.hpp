@@ -49,6 +49,8 @@ class File {
   [[nodiscard]] virtual std::future<void> read_soon(Read one) {
     return std::async(std::launch::deferred, [this, one] { read({&one, 1}); });
   }
+  // Has the next read of this block come from the disk, or says that a cache keeps it.
+  [[nodiscard]] virtual bool uncache(std::uint64_t /*offset*/) { return true; }
   // Both write only to reserved space. The second returns once these bytes are durable.
   virtual void write(std::uint64_t offset, Bytes bytes) = 0;
   virtual void write_forced(std::uint64_t offset, Bytes bytes) = 0;

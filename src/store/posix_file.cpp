@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <libaio.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -100,6 +101,14 @@ class PosixFile final : public File {
     return std::async(std::launch::async, [this, one] { finish(one, 0); });
   }
 
+  // The kernel drops only whole folios, and keeps any that is dirty, mapped or held by a journal.
+  bool uncache(std::uint64_t offset) override {
+    constexpr std::uint64_t large_folio = 2 << 20;
+    const auto from = static_cast<off_t>(round_down(offset, large_folio));
+    return posix_fadvise(file_.get(), from, large_folio, POSIX_FADV_DONTNEED) == 0 &&
+           !seen_in_cache(offset);
+  }
+
   void write(std::uint64_t offset, Bytes bytes) override { write(offset, bytes, 0); }
   void write_forced(std::uint64_t offset, Bytes bytes) override { write(offset, bytes, RWF_DSYNC); }
 
@@ -109,6 +118,16 @@ class PosixFile final : public File {
   }
 
  private:
+  [[nodiscard]] bool seen_in_cache(std::uint64_t offset) const {
+    const auto page = static_cast<off_t>(round_down(offset, sysconf(_SC_PAGESIZE)));
+    void* mapped = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, file_.get(), page);
+    if (mapped == MAP_FAILED) return false;
+    unsigned char state = 0;
+    const bool seen = mincore(mapped, 1, &state) == 0 && (state & 1U) != 0;
+    munmap(mapped, 1);
+    return seen;
+  }
+
   // For a file system that cannot allocate ahead. Returns an errno, or zero.
   int append_zeros(std::uint64_t wanted) {
     constexpr std::uint64_t step = 1 << 20;
@@ -170,15 +189,23 @@ class PosixFile final : public File {
   std::mutex appending_;  // Keeps zeros off the space that another thread has just been given.
 };
 
-// Some file systems refuse, such as those that live in memory.
+// Some file systems refuse. Others agree and use the cache anyway, as ext4 does with data=journal.
 bool bypass_cache(const Descriptor& file) { return fcntl(file.get(), F_SETFL, O_DIRECT) == 0; }
 
 }  // namespace
 
 void forget_cached(const Descriptor& file, const fs::path& path) {
-  if (bypass_cache(file)) return;
   // Pages that wait to be written cannot be dropped.
-  if (fdatasync(file.get()) != 0) throw_disk_error("force", path);
+  if (bypass_cache(file)) {
+    // Unlike a force, this asks nothing of the disk if the cache really is bypassed.
+    constexpr unsigned int and_wait =
+        SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    const int error = sync_file_range(file.get(), 0, 0, and_wait) == 0 ? 0 : errno;
+    if (error == ESPIPE) return;  // A pipe or a device, and so not the store's.
+    if (error == EIO || is_no_room(error)) throw_disk_error("force", path, error);
+  } else if (fdatasync(file.get()) != 0) {
+    throw_disk_error("force", path);
+  }
   const int error = posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
   if (error != 0) throw_disk_error("drop the cached pages of", path, error);
 }

@@ -7,8 +7,8 @@ namespace strake {
 // system allows that. `path` is for messages.
 [[nodiscard]] std::unique_ptr<File> posix_file(Descriptor file, std::filesystem::path path,
                                                std::shared_ptr<Ballast> ballast = nullptr);
-// Where the cache cannot be bypassed, has the next reads come from the disk. The cache keeps what a
-// failed write never stored, as if it were there.
+// Has the next reads come from the disk, even if the file system reads through the cache. That
+// keeps what a failed write never stored, as if it were there.
 void forget_cached(const Descriptor& file, const std::filesystem::path& path);
 
 }  // namespace strake

@@ -47,6 +47,9 @@ long advise(int file, off_t offset, off_t size, int advice) {
   if (advice == POSIX_FADV_DONTNEED && size == 0 && wanted(&SystemCalls::on_dropping_cache)) {
     calls->on_dropping_cache(file);
   }
+  if (advice == POSIX_FADV_DONTNEED && wanted(&SystemCalls::on_dropping_range)) {
+    calls->on_dropping_range(offset, size);
+  }
   return syscall(SYS_fadvise64, file, offset, size, advice) == 0 ? 0 : errno;
 }
 

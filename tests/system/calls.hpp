@@ -17,6 +17,7 @@ struct SystemCalls {
   std::function<std::size_t(off_t offset, std::size_t size)> bytes_to_read;
   std::function<void(int file)> on_force;
   std::function<void(int file)> on_dropping_cache;
+  std::function<void(off_t offset, off_t size)> on_dropping_range;
   bool refuse_direct_io = false;
   bool refuse_allocation = false;
   bool refuse_asynchronous_io = false;

@@ -1,4 +1,7 @@
 // File systems that lack something, fail in part, or forget what was not forced.
+#include <fcntl.h>
+#include <sys/mman.h>
+
 #include <set>
 
 #include <gmock/gmock.h>
@@ -7,6 +10,7 @@
 #include "folder/errors.hpp"
 #include "folder/folder.hpp"
 #include "store/frame.hpp"
+#include "store/pages/page_file.hpp"
 #include "store/posix_disk.hpp"
 #include "support/process.hpp"
 #include "system/calls.hpp"
@@ -74,6 +78,57 @@ TEST_F(FileSystem, E56WithoutDirectIoTheCacheIsDroppedBeforeRecovery) {
   calls.on_dropping_cache = note_path();
   disk.emplace(folder.path());
   EXPECT_THAT(paths, testing::Contains(home / "log/file"));
+}
+
+TEST_F(FileSystem, BU1TheCacheIsDroppedBeforeRecoveryThoughDirectIoIsAccepted) {
+  make_file();
+  disk.reset();
+  calls.on_dropping_cache = note_path();
+  disk.emplace(folder.path());
+  EXPECT_THAT(paths, testing::Contains(home / "log/file"));
+}
+
+// A page file of sevens, which is read through the kernel's cache.
+class CachedPageFile : public FileSystem {
+ protected:
+  CachedPageFile() {
+    calls.refuse_direct_io = true;
+    make_file()->force();
+    disk->make_folder("pages");
+    fs::rename(home / "log/file", home / storage::PageFile::name);
+    pages.emplace(*disk, storage::Identity{.slab_bytes = size}, size);
+  }
+
+  // The kernel does not drop what is mapped.
+  [[nodiscard]] std::shared_ptr<void> pin() const {
+    const Descriptor file = Directory(home / "pages").open("images", O_RDONLY);
+    void* mapped = mmap(nullptr, size, PROT_READ, MAP_SHARED | MAP_POPULATE, file.get(), 0);
+    EXPECT_NE(mapped, MAP_FAILED);
+    return {mapped, [](void* at) { munmap(at, size); }};
+  }
+
+  std::optional<storage::PageFile> pages;
+  const storage::ImageAddress last{1, 1, {size - block_size, block_size}};
+};
+
+TEST_F(CachedPageFile, BU1ACachedBlockDoesNotShowThatTheDiskWorks) {
+  bool cached = true;
+  calls.on_dropping_range = [&](off_t offset, off_t) { cached = cached && offset != 0; };
+  calls.bytes_to_read = [&](off_t at, std::size_t all) { return cached && at == 0 ? all : 0; };
+  EXPECT_THROW(std::ignore = pages->read_again(last), DiskError);
+}
+
+TEST_F(CachedPageFile, BU1NorDoBlocksThatCannotBeDropped) {
+  const auto pinned = pin();
+  calls.bytes_to_read = [&](off_t at, std::size_t all) {
+    return std::cmp_less(at, last.location.offset()) ? all : 0;
+  };
+  EXPECT_THROW(std::ignore = pages->read_again(last), DiskError);
+}
+
+TEST_F(CachedPageFile, BU1ABadChecksumIsDamageThoughNothingCanBeDropped) {
+  const auto pinned = pin();
+  EXPECT_FALSE(pages->read_again(last).has_value());
 }
 
 TEST_F(FileSystem, M2SpaceIsReservedWhereItCannotBeAllocatedAhead) {

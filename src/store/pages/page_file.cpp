@@ -102,7 +102,12 @@ std::optional<Page> PageFile::read_again(const ImageAddress& address) {
   require_working_disk();
   // One that is known to be slow to fail has met that rule already.
   auto page = std::move(read({&address, 1}, Retry::no).front());
-  if (!page) require_working_disk();  // Or the start of another outage would pass for damage.
+  // Or the start of another outage would pass for damage.
+  if (!page && !require_working_disk()) {
+    // With nothing to show that the disk works, only what can be read may count as damaged.
+    const Location at = address.location;
+    std::ignore = Blocks().read(*file_, round_down(at.offset()), blocks_spanned(at));
+  }
   return page;
 }
 
@@ -122,8 +127,8 @@ void PageFile::read_or_zero(std::span<const File::Read> reads,
 }
 
 // Zeros prove nothing: a file system answers for a hole or an unwritten extent without the disk.
-// A slab fills from its start, and the lowest are used first.
-void PageFile::require_working_disk() {
+// Nor does a block from a cache. A slab fills from its start, and the lowest are used first.
+bool PageFile::require_working_disk() {
   const std::uint64_t first = slabs_.next_in_use(0).value_or(0) * identity_.slab_bytes;
   std::vector offsets{first};
   for (auto at = std::bit_floor(excess(slabs_.usage().file, 1)); at >= block_size; at /= 2) {
@@ -132,15 +137,19 @@ void PageFile::require_working_disk() {
   Blocks memory;
   std::exception_ptr error;
   for (int failures = 0; const std::uint64_t offset : offsets) {
+    if (!file_->uncache(offset)) continue;
     try {
       const Bytes block = memory.read(*file_, offset, block_size);
-      if (std::ranges::any_of(block, [](std::byte byte) { return byte != std::byte{}; })) return;
+      if (std::ranges::any_of(block, [](std::byte byte) { return byte != std::byte{}; })) {
+        return true;
+      }
     } catch (const DiskError&) {
       if (++failures == failures_in_an_outage) throw;
       error = std::current_exception();
     }
   }
   if (error) std::rethrow_exception(error);
+  return false;
 }
 
 bool PageFile::disk_works() {

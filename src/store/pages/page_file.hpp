@@ -78,8 +78,8 @@ class PageFile {
   void read_or_zero(std::span<const File::Read> reads,
                     const std::function<void(const File::Read&, Duration)>& failed = {});
   // Throws DiskError if the disk fails to read each written block that is tried, and so presumably
-  // all of them.
-  void require_working_disk();
+  // all of them. False if there was none to try.
+  bool require_working_disk();
   void force_size();
   // Returns how many of the images fitted.
   std::size_t append(Slabs::Room& room, std::span<const Image> images, const Written& written);

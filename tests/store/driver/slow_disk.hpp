@@ -41,6 +41,7 @@ class SlowDisk final : public PosixDisk {
       disk_.wait(1, one.into.size());
       return file_->read_soon(one);
     }
+    bool uncache(std::uint64_t offset) override { return file_->uncache(offset); }
     void write(std::uint64_t offset, Bytes bytes) override {
       disk_.wait(1, bytes.size());
       file_->write(offset, bytes);
