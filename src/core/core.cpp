@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <limits>
+#include <ranges>
 
 #include <fmt/format.h>
 
@@ -168,6 +169,7 @@ struct Core::State : Parts {
 
   // S6: the limits on one session would add up to too much.
   void weigh(Session& session, Time now) {
+    if (!session.open) return;
     // No other session's end would make more room than this.
     abort_what_cannot_fit(session, room_alone());
     set_weight(session, weight_of(session));
@@ -185,16 +187,16 @@ struct Core::State : Parts {
   void keep_within(Session& asker, std::size_t total, std::size_t limit, std::size_t Session::* use,
                    Time now) {
     if (total <= limit || !asker.open) return;
-    auto ousted = who_gives_way(sessions, {&asker.peer, asker.*use, 0, total - limit, use});
-    if (ousted.empty()) ousted.push_back(&asker);
-    if (Session& greediest = *ousted.front();
-        ousted.size() == 1 && greediest.*use >= total - limit) {
-      const std::size_t room = greediest.weight - (total - limit);
-      abort_what_cannot_fit(greediest, room);
-      set_weight(greediest, weight_of(greediest));
-      if (greediest.weight <= room) return;
-    }
-    for (Session* session : ousted) {
+    std::size_t lacking = total - limit;
+    auto chosen = who_gives_way(sessions, {&asker.peer, asker.*use, 0, lacking, use});
+    if (chosen.empty()) chosen.push_back(&asker);
+    for (Session* session : std::views::reverse(chosen)) {  // The greediest first.
+      const std::size_t part = std::min(lacking, session->*use);
+      const std::size_t room = session->weight - part;
+      lacking -= part;
+      abort_what_cannot_fit(*session, room);
+      set_weight(*session, weight_of(*session));
+      if (session->weight <= room) continue;
       oust(*session,
            "the server has no room for more locks, claims or requests; hold fewer at once", now);
     }
@@ -303,7 +305,8 @@ void Core::on_message(ConnectionId connection, protocol::ClientMessage message, 
     if (std::holds_alternative<protocol::Goodbye>(message.request)) {
       core.say_goodbye(*session, now);
     } else {
-      dispatch(core, *session, std::move(message), now);
+      dispatch(core, *session, std::move(message), now,
+               [&core](Session& asker, Time at) { core.weigh(asker, at); });
       core.weigh(*session, now);
     }
   } catch (const Violation& violation) {

@@ -18,8 +18,8 @@ using Phase = Transaction::Phase;
 // Carries out a message's request.
 class Dispatcher : private Exchange {
  public:
-  Dispatcher(Exchange exchange, std::vector<PageObjects> last_reads)
-      : Exchange(exchange), last_reads_(std::move(last_reads)) {}
+  Dispatcher(Exchange exchange, std::vector<PageObjects> last_reads, const Weigh& weigh)
+      : Exchange(exchange), last_reads_(std::move(last_reads)), weigh_(weigh) {}
 
   void operator()(std::monostate /*nothing*/) {}
   void operator()(Goodbye /*goodbye*/) {}
@@ -108,6 +108,9 @@ class Dispatcher : private Exchange {
     core.uploads.release(*transaction, now);
     if (!core.committer.commit(*transaction, asker.request, std::move(commit), now)) return;
     if (!core.adoptions.vet(session, *transaction)) return;
+    weigh_(session, now);  // Once it is in the log, only its session's end could make room.
+    transaction = core.transactions.find(id);
+    if (transaction == nullptr) return;
     // Most commits enter the log at once, and so would release these S locks as they took them.
     run_transaction(core, *transaction, now);
     transaction = core.transactions.find(id);
@@ -316,11 +319,12 @@ class Dispatcher : private Exchange {
   }
 
   std::vector<PageObjects> last_reads_;  // Of the transaction that the message commits.
+  const Weigh& weigh_;
 };
 
 }  // namespace
 
-void dispatch(Parts& core, Session& session, ClientMessage message, Time now) {
+void dispatch(Parts& core, Session& session, ClientMessage message, Time now, const Weigh& weigh) {
   ++core.messages_received;
   ++session.received;
   if (!session.beating) session.heard = now;
@@ -335,10 +339,11 @@ void dispatch(Parts& core, Session& session, ClientMessage message, Time now) {
     session.read_lease_end = now + core.settings.read_lease_with_margin();
   }
   const Exchange exchange{core, session, {session.id, session.received}, now};
-  Dispatcher dispatcher(exchange, take_in_disclosure(exchange, message));
+  Dispatcher dispatcher(exchange, take_in_disclosure(exchange, message), weigh);
   core.callbacks.on_answer(session, message.seen, now);
   core.transactions.on_answer(session, message.seen, now);
   std::visit(dispatcher, message.request);
+  if (!session.open) return;
   // Otherwise they would pile up for as long as it asks for nothing.
   if (session.notices.anchors.size() > limits::open_transactions) core.sessions.notify(session);
 }

@@ -1,10 +1,16 @@
 #pragma once
+#include <functional>
+
 #include "core/exchange.hpp"
 
 namespace strake::core {
 
+// Makes room for what a session holds. It may abort any transaction, and end any session.
+using Weigh = std::function<void(Session&, Time)>;
+
 // Takes in one message: its lease renewal, its disclosure, its answers and then its request.
 // Throws Violation.
-void dispatch(Parts& core, Session& session, protocol::ClientMessage message, Time now);
+void dispatch(Parts& core, Session& session, protocol::ClientMessage message, Time now,
+              const Weigh& weigh);
 
 }  // namespace strake::core

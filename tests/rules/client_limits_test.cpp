@@ -195,6 +195,52 @@ TEST_F(SharedPool, BN3AbortsTheGreediestsCommitForAnotherSessionAndKeepsItsClaim
   c.rejoin();
 }
 
+// Neither session draws as much as is lacking.
+TEST_F(SharedPool, BT2AbortsTheUpdatesOfSeveralSessionsAndKeepsTheirClaims) {
+  Actor one{world, "editor"};
+  Actor two{world, "editor"};
+  const Claim first_claim = one.db.claim(p);
+  const Claim second_claim = two.db.claim(r);
+  Transaction first = one.db.begin();
+  Transaction second = two.db.begin();
+  set(first, objects.many.front(), "lost");
+  set(second, objects.many.back(), "lost");
+  fill_pages(first, 180);
+  fill_pages(second, 180);
+  c.retain({objects.many.front(), objects.many.back()});
+  c.isolate();
+  auto first_commit = one.start_commit(first);
+  auto second_commit = two.start_commit(second);
+  pass(5 * moment);
+  ASSERT_FALSE(first_commit.done() || second_commit.done());
+  a.db.update([&](Transaction& tx) { fill_pages(tx, 270); });
+  EXPECT_THROW(first_commit.get(), Unavailable);
+  EXPECT_THROW(second_commit.get(), Unavailable);
+  EXPECT_TRUE(first_claim.held() && second_claim.held());
+  c.rejoin();
+}
+
+TEST_F(SharedPool, BT3AbortsACommitThatCouldEnterTheLogAtOnceAndKeepsItsSession) {
+  std::vector<ObjectId> ids(140);  // One on each page.
+  a.db.update([&](Transaction& tx) {
+    for (ObjectId& id : ids) {
+      id = tx.create(file, bytes_of("0"));
+      for (int i = 0; i < 4; ++i) std::ignore = tx.reserve(file, 2000);
+    }
+  });
+  const Claim theirs = claim_scattered(b);
+  const Claim others = claim_scattered(c);
+  const Claim mine = a.db.claim(r);
+  // From its cache, the update tells of no lock before its commit.
+  a.db.view([&](View& view) { view.prefetch(ids); });
+  Transaction wide = a.db.begin();
+  for (const ObjectId id : ids) set(wide, id, "lost");
+  EXPECT_THROW(wide.commit(), Unavailable);
+  EXPECT_EQ(truth(ids.front()), "0");
+  EXPECT_TRUE(mine.held() && theirs.held() && others.held());
+  EXPECT_EQ(a.db.counters().sessions, 1U);
+}
+
 class Prefetch : public Stage {
  protected:
   static constexpr Duration round_trip = 40ms;

@@ -1,0 +1,18 @@
+# BT2: several sessions were ended, though aborting their updates would have done
+
+**Found by** an independent test of the fixes to the server's limits, by a model.
+
+**How it showed.** At `--memory 1GiB`, ten connections each had a claim, and an open update with 17 MB of locks. Another
+account committed 400,000 pages. Three of the ten lost their sessions and claims.
+
+**Cause.** The fix of BN3 tried aborts only if one session could make all the room.
+
+**Fix.** The same rule applies to each session that gives way, the greediest first, for its part of what is lacking.
+Each frees as much as before, so the pool bounds the same sum.
+
+**Test.** `SharedPool.BT2*` fails without the fix. The first script now holds.
+
+**Cost.** None.
+
+**What remains.** Sessions are chosen by all that they hold. One whose aborts cannot free its part still ends, even if
+aborting the updates of a smaller session would do. `Known.BT2*` shows it.
