@@ -8,12 +8,10 @@ away. The update raised `NotFound` after one run.
 **Cause.** An exception passes through unless the function has met its transaction's failure. The append ran in a transaction of its
 own, in the new session, so it met only the loss of the upload.
 
-**Fix.** An upload tells the update that made it of its loss. If that update has failed, it is rerun.
+**Fix.** An update that has failed is rerun if its function may have made the lost upload. [BT1](BT1-upload-of-a-worker-thread.md) says how that is known.
 
 **What was rejected.** Telling whichever update is appending. It could not make an upload from outside again, and its rerun would get `Misuse`.
 
 **Tests.** `UploadFault.BP1*`. The first failed before, as did the first script. The second guards the upload from outside.
 
-**Cost.** One allocation for an update that makes uploads.
-
-**Limit.** An upload that is made in a view, or after its update's session has already ended, still gives `NotFound` if it is lost.
+**Cost.** See BT1.

@@ -44,12 +44,14 @@ bool runs_later(PyObject* result) {
   return PyIter_Check(result) != 0 && py::hasattr(type, "throw");
 }
 
+bool is_a(const char* name, const py::object& exception) {
+  return PyErr_GivenExceptionMatches(exception.ptr(), value_class(name).ptr()) != 0;
+}
+
 // Whether it is an error that tells the script to run its transaction again.
 bool asks_for_a_rerun(const py::object& exception) {
-  return std::ranges::any_of(
-      std::array{"Conflict", "Unavailable", "SnapshotExpired"}, [&](const char* name) {
-        return PyErr_GivenExceptionMatches(exception.ptr(), value_class(name).ptr()) != 0;
-      });
+  return std::ranges::any_of(std::array{"Conflict", "Unavailable", "SnapshotExpired"},
+                             [&](const char* name) { return is_a(name, exception); });
 }
 
 // A script's function, as the library runs and reruns it.
@@ -68,6 +70,8 @@ class Body {
         if (id_) Call::current().note_commit(*id_);
       });
     } catch (const Raised&) {
+      throw_exception(outcome_);
+    } catch (const RaisedNotFound&) {
       throw_exception(outcome_);
     }
     return outcome_;
@@ -107,6 +111,7 @@ class Body {
     if (raised || call.interrupted()) {
       if (id_) hide_inner_ids(call.interruption(), *id_);
       if (cancelled && !call.interrupted()) call.end_with(outcome_);
+      if (!call.interrupted() && is_a("NotFound", outcome_)) throw RaisedNotFound();
       throw Raised();
     }
     if (result != nullptr && runs_later(result)) {
@@ -122,6 +127,10 @@ class Body {
 
   // Stands for `outcome_` where the interpreter's lock may not be held.
   struct Raised : std::exception {};
+  // The library may rerun a function that has lost its upload.
+  struct RaisedNotFound : NotFound {
+    RaisedNotFound() : NotFound("", {}) {}
+  };
 
   // Ends the call too, or the library would rerun a transaction that has also failed.
   [[noreturn]] static void refuse(const Misuse& refusal) {

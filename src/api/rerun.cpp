@@ -60,17 +60,22 @@ class Reruns {
 };
 
 // Once the body has met the attempt's failure, that is what it throws, whatever the body made of
-// it. A failure that the body never met has not caused its exception, and does not replace it. The
-// loss of the body's own upload is one way to meet the end of the session.
-void run_body(const Body& body, const std::shared_ptr<Attempt>& attempt) {
+// it. A failure that the body never met has not caused its exception, and does not replace it.
+// The loss of an upload that the body may have made is one way to meet the end of the session.
+void run_body(Client& client, const Body& body, const std::shared_ptr<Attempt>& attempt) {
+  const std::uint64_t earlier_uploads = client.uploads().made();
+  const auto verify_if_met = [&](bool by_an_upload) {
+    if (!attempt->is_open()) return;
+    client::Work& work = attempt->open().work;
+    if (by_an_upload || work.participant().failure_raised()) work.verify();
+  };
   try {
     body(attempt);
+  } catch (const NotFound&) {
+    verify_if_met(client.uploads().lost_one_after(earlier_uploads));
+    throw;
   } catch (const std::exception&) {
-    if (attempt->is_open()) {
-      const client::Participant& participant = attempt->open().work.participant();
-      if (participant.failure_raised() || participant.lost_an_upload())
-        attempt->open().work.verify();
-    }
+    verify_if_met(false);
     throw;
   }
   attempt->open().work.verify();
@@ -112,7 +117,7 @@ void run(Client& client, Reruns reruns, const Body& body, Begin begin, Finish fi
     try {
       attempt = begin(reruns.lineage());
       in_body = true;
-      run_body(body, attempt);
+      run_body(client, body, attempt);
       in_body = false;
       finish(*attempt);
       return;

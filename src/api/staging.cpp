@@ -115,9 +115,6 @@ void Staging::flush() {
     if (!record_ && client_->uploads().take_turn_to_sweep()) sweep(client_);
     run_update(client_, [this](const auto& attempt) { extend_record(attempt->open()); },
                {.label = label});
-  } catch (const NotFound&) {
-    if (lost_) *lost_ = true;
-    throw;
   } catch (const OutcomeUnknown&) {
     not_sent();
   } catch (const Conflict&) {
@@ -168,7 +165,10 @@ Chunks Staging::gather(Attempt::Open& open) const {
     check_history(open);
     const auto stub = open.work.find(record_.value());
     open.work.check_writable();  // One that is overruled reads an earlier state.
-    if (!stub) gone();
+    if (!stub) {
+      client_->uploads().note_lost(number_);
+      gone();
+    }
     chunks = Chunks(open.work, stub->bytes);
     if (chunks.size() != staged_ && chunks.size() != size()) {
       throw HistoryDiscarded("the database has lost part of this upload: start another");

@@ -24,7 +24,7 @@ void unlist_published(Attempt::Open& open);
 class Staging : public std::enable_shared_from_this<Staging> {
  public:
   explicit Staging(std::shared_ptr<client::Client> client)
-      : client_(std::move(client)), lost_(client_->upload_lost_flag()) {}
+      : client_(std::move(client)), number_(client_->uploads().take_number()) {}
   Staging(const Staging&) = delete;
   Staging& operator=(const Staging&) = delete;
   ~Staging();
@@ -47,7 +47,7 @@ class Staging : public std::enable_shared_from_this<Staging> {
   void check_history(const Attempt::Open& open) const;
 
   std::shared_ptr<client::Client> client_;
-  client::UploadLost lost_;
+  std::uint64_t number_;
   std::optional<ObjectId> record_;
   std::uint64_t history_ = 0;  // The record's.
   std::optional<protocol::Key> claim_;

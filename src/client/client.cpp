@@ -153,16 +153,6 @@ bool Client::in_touch() {
   return connected() && !timed_out_;
 }
 
-UploadLost Client::upload_lost_flag() {
-  const Lock lock(mutex_);
-  if (!current_) return nullptr;
-  const auto updates = current_->session.updates_run_by(link_->thread());
-  if (updates.empty()) return nullptr;
-  UploadLost& flag = updates.front()->upload_lost;
-  if (!flag) flag = std::make_shared<std::atomic<bool>>();
-  return flag;
-}
-
 void Client::on_connected(Link::Attempt attempt) {
   const Lock lock(mutex_);
   if (attempt != attempt_) return;

@@ -59,8 +59,6 @@ class Client final : private Link::Listener {
   void release(protocol::Key claim) noexcept;
 
   [[nodiscard]] OpenUploads& uploads() { return uploads_; }
-  // For a new upload: the flag of the update whose function this thread is in, or null.
-  [[nodiscard]] UploadLost upload_lost_flag();
   [[nodiscard]] Counters counters();
   // The newest commit that the present session has heard of.
   [[nodiscard]] CommitNumber newest_commit();

@@ -1,6 +1,4 @@
 #pragma once
-#include <atomic>
-#include <memory>
 #include <optional>
 #include <vector>
 
@@ -10,9 +8,6 @@
 namespace strake::client {
 
 class WriteSet;
-
-// Set once an upload that an update's function made has been found discarded.
-using UploadLost = std::shared_ptr<std::atomic<bool>>;
 
 // What an open transaction has used, and what the server knows of that. The client's mutex guards
 // it, except that a view's own thread may look into `seen` without: no other thread changes that.
@@ -35,7 +30,6 @@ struct Footprint {
   bool wrote = false;
   const void* thread = nullptr;      // Whose other updates it encloses, if any.
   const WriteSet* writes = nullptr;  // An update's, for that thread to look into.
-  mutable UploadLost upload_lost;    // Null until its function makes an upload.
   std::optional<protocol::Failure> failure;
   std::optional<protocol::Failure> overruled;
 

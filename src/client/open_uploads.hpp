@@ -1,4 +1,6 @@
 #pragma once
+#include <algorithm>
+#include <atomic>
 #include <mutex>
 #include <set>
 
@@ -34,12 +36,27 @@ class OpenUploads {
     return true;
   }
 
+  // Uploads are numbered from 1 as they are made.
+  [[nodiscard]] std::uint64_t take_number() { return ++made_; }
+  [[nodiscard]] std::uint64_t made() const { return made_; }
+  // It has been found discarded.
+  void note_lost(std::uint64_t number) {
+    const std::scoped_lock lock(mutex_);
+    newest_lost_ = std::max(newest_lost_, number);
+  }
+  [[nodiscard]] bool lost_one_after(std::uint64_t number) {
+    const std::scoped_lock lock(mutex_);
+    return newest_lost_ > number;
+  }
+
  private:
   static constexpr std::size_t records_per_upload = 16;
 
   std::mutex& mutex_;
   std::multiset<ObjectId> records_;
   std::size_t unswept_ = 0;  // Uploads that have begun since the last sweep.
+  std::atomic<std::uint64_t> made_ = 0;
+  std::uint64_t newest_lost_ = 0;
 };
 
 }  // namespace strake::client

@@ -26,10 +26,6 @@ class Participant {
   void verify();
   // Whether a call has thrown the transaction's failure.
   [[nodiscard]] bool failure_raised() const { return failure_raised_; }
-  // Whether its function has met the loss of an upload that it made, and so could make again.
-  [[nodiscard]] bool lost_an_upload() const {
-    return footprint_.upload_lost && *footprint_.upload_lost;
-  }
   // From now on its failure is thrown as `reword` gives it, which is called under the lock.
   using Reword = std::function<protocol::Failure(const protocol::Failure&)>;
   void reword_with(Reword reword) { reword_ = std::move(reword); }

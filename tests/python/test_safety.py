@@ -24,6 +24,24 @@ class Lifetimes(ServerTest):
         self.assertRaises(strake.Misuse, tx.commit)
         self.assertRaises(strake.Misuse, self.db.begin)
 
+    def test_bt1_an_update_is_rerun_if_its_workers_upload_went_with_the_session(self):
+        part, swept = bytes(3 << 20), []
+
+        def save(tx):
+            with ThreadPoolExecutor(1) as pool:
+                upload = pool.submit(self.db.upload).result()
+            upload.append(part)
+            if not swept:
+                swept.append(True)
+                self.server.kill()
+                self.server.start()
+                self.connect().upload().append(part)
+            upload.append(part)
+            tx.write(self.bolt, upload)
+
+        self.db.update(save)
+        self.assertEqual(len(self.read(self.bolt)), 2 * len(part))
+
     def test_a_scan_keeps_its_transaction_and_connection(self):
         for begin in (strake.Database.begin, strake.Database.begin_view):
             scan = begin(strake.connect(self.server.url)).scan(self.file)

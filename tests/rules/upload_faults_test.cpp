@@ -92,6 +92,29 @@ TEST_F(UploadFault, BP1AnUpdateWhoseUploadWentWithItsSessionIsRerun) {
   EXPECT_TRUE(truth(p) == mesh + mesh);
 }
 
+TEST_F(UploadFault, BT1SoIsOneThatMadeItLateAndPublishesItInAnInnerUpdate) {
+  int runs = 0;
+  a.db.update([&](Transaction&) {
+    const bool first = ++runs == 1;
+    if (first) sweep_after_a_restart();
+    const Upload upload = uploaded(a.db);
+    if (first) sweep_after_a_restart();
+    a.db.update([&](Transaction& inner) { inner.write(p, upload); });
+  });
+  EXPECT_EQ(runs, 2);
+  EXPECT_TRUE(truth(p) == mesh);
+}
+
+TEST_F(UploadFault, BT1ItsOwnExceptionStillCancelsIt) {
+  const auto body = [&](Transaction&) {
+    Upload upload = uploaded(a.db);
+    sweep_after_a_restart();
+    EXPECT_THROW(upload.append(bytes_of(mesh)), NotFound);
+    throw std::domain_error("cancelled");
+  };
+  EXPECT_THROW(a.db.update(body), std::domain_error);
+}
+
 TEST_F(UploadFault, BP1OneThatCannotMakeItAgainIsNot) {
   Upload upload = uploaded(a.db);
   const auto body = [&](Transaction&) {
