@@ -78,6 +78,14 @@ A third series set the two later builds against each other, for 45 s. [AR4](bugs
 | Edit p99 | 23.07, 5.11, 4.98 | 5.11, 5.24, 6.16 |
 | GiB written to the disk, with the loading and the warm-up | 24.2, 25.0, 25.0 | 26.5, 26.7, 26.4 |
 
+The last two series, with the first command:
+
+| | `1af5ea3` | `934b4d2` | `1af5ea3` | `188f2b2` |
+|---|---|---|---|---|
+| Edit p50 | 1.25, 1.28, 1.38 | 2.06, 2.42, 2.03 | 1.28, 1.41, 1.38 | 2.10, 2.16, 2.10 |
+| Edit p99 | 2.75, 2.95, 3.21 | 4.85, 5.24, 4.85 | 3.08, 3.41, 3.41 | 4.46, 4.98, 4.85 |
+| Server CPU for each transaction, µs | 67.7, 69.3, 71.8 | 71.6, 79.2, 71.4 | 69.6, 72.5, 71.2 | 72.2, 74.2, 71.4 |
+
 ## With little memory
 
 `storm --warmup 25 --seconds 150` with `--memory 1GiB --seed 7`, on the same machine, in turn. The host withheld CPUs in the first run.
