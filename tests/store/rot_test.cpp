@@ -1,4 +1,6 @@
 // Images that are damaged, or that the disk fails to read.
+#include <bit>
+
 #include <gmock/gmock.h>
 
 #include "base/probe.hpp"
@@ -399,6 +401,64 @@ TEST_F(StoreBadImage, E23OnlyABadSectorCountsAsDamageToAReader) {
   rig.disk.make_unreadable("pages/images", static_cast<std::uint64_t>(its.data() - images.data()));
   EXPECT_FALSE(read().whole());
   EXPECT_THAT(rig.store->status().damage, HasSubstr("page 2000"));
+}
+
+// To tell a bad sector from an outage, the store probes the first block, and then those at powers
+// of two, from the highest down. The victim lies on a bad sector that is none of them.
+class StoreFailedProbes : public StoreBadImage {
+ protected:
+  void SetUp() override {
+    set_bad(false);
+    constexpr PageId candidates = 4000;
+    constexpr PageId end = candidates + 20;
+    const auto text = [](PageId id) { return std::to_string(id) + std::string(2000, 'v'); };
+    for (PageId id = candidates; id < end; ++id) rig.commit(Rig::put(object_id(id, 0), text(id)));
+    carry_on();
+    reopen();
+    const Bytes images = rig.disk.contents("pages/images");
+    const auto probed = [](std::uint64_t at) { return std::popcount(at / block_size) < 2; };
+    for (victim = candidates; victim < end; ++victim) {
+      const std::string its_text = text(victim);
+      const auto found = std::ranges::search(images, std::as_bytes(std::span(its_text)));
+      if (!found) continue;
+      const auto at = static_cast<std::uint64_t>(found.data() - images.data());
+      if (probed(at - block_size / 2) || probed(at) || probed(at + block_size)) continue;
+      rig.disk.make_unreadable("pages/images", at);
+      return;
+    }
+    FAIL() << "every candidate lies near a probed block";
+  }
+
+  void fail_probes(int count) {
+    const std::uint64_t highest = std::bit_floor(rig.disk.contents("pages/images").size() - 1);
+    for (int i = 0; i < count; ++i) {
+      rig.disk.make_unreadable("pages/images", i == 0 ? 0 : highest >> (i - 1));
+    }
+  }
+
+  [[nodiscard]] Page read_victim() const {
+    return rig.store->read(victim, rig.store->newest(), false);
+  }
+
+  void expect_damage() const {
+    EXPECT_FALSE(read_victim().whole());
+    EXPECT_THAT(rig.store->status().damage, HasSubstr("page " + std::to_string(victim)));
+  }
+
+  PageId victim = 0;
+};
+
+TEST_F(StoreFailedProbes, E23NoneMeansDamage) { expect_damage(); }
+
+TEST_F(StoreFailedProbes, E23TwoMeanDamage) {
+  fail_probes(2);
+  expect_damage();
+}
+
+TEST_F(StoreFailedProbes, E23ThreeMeanAnOutage) {
+  fail_probes(3);
+  EXPECT_THROW(std::ignore = read_victim(), DiskError);
+  EXPECT_EQ(rig.store->status().damage, "");
 }
 
 // A file system answers for a hole or an unwritten extent without asking the disk.
