@@ -111,8 +111,7 @@ class Body {
     if (raised || call.interrupted()) {
       if (id_) hide_inner_ids(call.interruption(), *id_);
       if (cancelled && !call.interrupted()) call.end_with(outcome_);
-      if (!call.interrupted() && is_a("NotFound", outcome_)) throw RaisedNotFound();
-      throw Raised();
+      pass_on(call);
     }
     if (result != nullptr && runs_later(result)) {
       throw Misuse(
@@ -136,6 +135,11 @@ class Body {
   [[noreturn]] static void refuse(const Misuse& refusal) {
     Call::current().end_with(to_exception(refusal));
     throw refusal;
+  }
+
+  [[noreturn]] void pass_on(Call& call) const {
+    if (!call.interrupted() && is_a("NotFound", outcome_)) throw RaisedNotFound();
+    throw Raised();
   }
 
   void refuse_if_closed(bool cancelled) const {
