@@ -26,7 +26,7 @@ function(strake_library name)
   add_library(${name} STATIC ${sources})
   target_include_directories(${name} PUBLIC
     $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
-    $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+    $<BUILD_INTERFACE:${include_root}>)
   target_link_libraries(${name} PUBLIC ${ARGN})
 endfunction()
 

@@ -23,7 +23,7 @@ it keeps up, 2 MiB when it lags.
 
 **A wrong guess.** We blamed the disk for a p99 of 7-8 ms. Timing the two halves of a flush showed
 11-30 forces over 3 ms in ten seconds, but up to 283 such stalls while indexing: the first touch of
-a new huge page. The p99 fell to 2.0 ms once the heap stopped growing. The cure is in `src/heap`.
+a new huge page. The p99 fell to 2.0 ms once the heap stopped growing. The cure is in `src/server/heap`.
 
 **What the first version missed.** It cleaned only under load, so erased space never came back on an
 idle server. And compaction read its slabs, 75-146 MB/s, though the cache held their pages. With a

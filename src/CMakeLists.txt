@@ -1,19 +1,8 @@
-# Each folder depends only on folders above it.
-add_subdirectory(base)
-add_subdirectory(model)
-add_subdirectory(protocol)
-add_subdirectory(net)
+# Each part is a root for #include, and sees only the roots of the libraries that it links. So the
+# client and the server see `common` and not each other, and the tools see all three.
+add_subdirectory(common)
 add_subdirectory(client)
-add_subdirectory(tree)
-add_subdirectory(api)
 if(STRAKE_PROGRAMS)
-  add_subdirectory(store)
-  add_subdirectory(core)
-  add_subdirectory(folder)
   add_subdirectory(server)
-  add_subdirectory(backup)
-  add_subdirectory(heap)
-  add_subdirectory(dump)
-  add_subdirectory(lost)
-  add_subdirectory(cli)
+  add_subdirectory(tools)
 endif()

@@ -9,7 +9,7 @@
 
 #include <strake/ids.hpp>
 
-#include "client/link.hpp"
+#include "engine/link.hpp"
 
 namespace strake::python {
 

@@ -1,4 +1,7 @@
-strake_library(strake_server strake_core strake_folder nlohmann_json::nlohmann_json
-               spdlog::spdlog)
-file(GLOB parts CONFIGURE_DEPENDS */*.cpp)
-target_sources(strake_server PRIVATE ${parts})
+# Each folder depends only on folders above it.
+set(include_root ${CMAKE_CURRENT_SOURCE_DIR})
+add_subdirectory(heap)
+add_subdirectory(store)
+add_subdirectory(core)
+add_subdirectory(folder)
+add_subdirectory(runtime)

@@ -1,5 +1,5 @@
-#include "client/page_scan.hpp"
-#include "net/dial.hpp"
+#include "engine/page_scan.hpp"
+#include "link/dial.hpp"
 #include "support/database_test.hpp"
 
 namespace strake::test {

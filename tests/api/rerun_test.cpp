@@ -1,6 +1,6 @@
 #include "api/open.hpp"
 #include "base/codec.hpp"
-#include "net/dial.hpp"
+#include "link/dial.hpp"
 #include "protocol/replies.hpp"
 #include "support/database_test.hpp"
 #include "support/patiently.hpp"

@@ -4,7 +4,7 @@
 
 #include "base/codec.hpp"
 #include "faults/site.hpp"
-#include "net/dial.hpp"
+#include "link/dial.hpp"
 #include "protocol/handshake.hpp"
 #include "support/patiently.hpp"
 

@@ -5,9 +5,9 @@
 #include <strake/strake.hpp>
 
 #include "base/codec.hpp"
+#include "link/uplink.hpp"
 #include "net/intake.hpp"
 #include "net/trickle.hpp"
-#include "net/uplink.hpp"
 
 namespace strake::net {
 namespace {

@@ -7,10 +7,10 @@
 
 #include <gmock/gmock.h>
 
+#include "link/dial.hpp"
 #include "model/limits.hpp"
 #include "net/channel.hpp"
 #include "net/crypto.hpp"
-#include "net/dial.hpp"
 #include "net/intake.hpp"
 #include "net/url.hpp"
 #include "support/server_process.hpp"

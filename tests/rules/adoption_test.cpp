@@ -1,5 +1,5 @@
 // create_at under an id that a connection has yet to use, or has used without committing.
-#include "client/work.hpp"
+#include "engine/work.hpp"
 #include "rules/stage.hpp"
 
 namespace strake::sim {

@@ -1,4 +1,4 @@
-#include "client/page_cache.hpp"
+#include "engine/page_cache.hpp"
 #include "rules/stage.hpp"
 
 namespace strake::sim {

@@ -4,7 +4,7 @@
 #include "api/catalogue.hpp"
 #include "api/chunks.hpp"
 #include "api/index_ids.hpp"
-#include "client/page_scan.hpp"
+#include "engine/page_scan.hpp"
 #include "lost/losses.hpp"
 #include "rules/stage.hpp"
 #include "tree/cursor.hpp"

@@ -1,5 +1,5 @@
 #include "api/open.hpp"
-#include "client/claimed_objects.hpp"
+#include "engine/claimed_objects.hpp"
 #include "rules/stage.hpp"
 
 namespace strake::sim {

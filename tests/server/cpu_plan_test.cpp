@@ -1,4 +1,4 @@
-#include "server/cpu_plan.hpp"
+#include "runtime/cpu_plan.hpp"
 
 #include <numeric>
 

@@ -1,4 +1,4 @@
-#include "server/flush_pace.hpp"
+#include "runtime/flush_pace.hpp"
 
 #include <gtest/gtest.h>
 

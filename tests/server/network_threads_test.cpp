@@ -1,4 +1,4 @@
-#include "server/network_threads.hpp"
+#include "runtime/network_threads.hpp"
 
 #include <future>
 #include <latch>

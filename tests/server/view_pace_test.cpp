@@ -1,4 +1,4 @@
-#include "server/view_pace.hpp"
+#include "runtime/view_pace.hpp"
 
 #include <atomic>
 #include <future>

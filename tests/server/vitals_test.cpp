@@ -1,4 +1,4 @@
-#include "server/vitals.hpp"
+#include "runtime/vitals.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 #pragma once
-#include "client/link.hpp"
+#include "engine/link.hpp"
 #include "sim/network.hpp"
 
 namespace strake::sim {

@@ -1,7 +1,7 @@
 #pragma once
 #include <strake/database.hpp>
 
-#include "client/client.hpp"
+#include "engine/client.hpp"
 #include "sim/link.hpp"
 #include "sim/server.hpp"
 

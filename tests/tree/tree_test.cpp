@@ -3,8 +3,8 @@
 
 #include <fmt/core.h>
 
+#include "link/dial.hpp"
 #include "model/limits.hpp"
-#include "net/dial.hpp"
 #include "support/database_test.hpp"
 #include "tree/reshape.hpp"
 

@@ -1,1 +1,0 @@
-strake_library(strake_api strake_api_core strake_net)

@@ -1,0 +1,1 @@
+strake_library(strake_api strake_api_core strake_link)

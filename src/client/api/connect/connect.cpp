@@ -1,0 +1,27 @@
+#include "api/connect/connect.hpp"
+
+#include "link/dial.hpp"
+
+namespace strake {
+
+std::shared_ptr<client::Client> api::connect(std::string_view url, Options options,
+                                             const WrapLink& wrap) {
+  if (options.timeout.count() <= 0) throw Misuse("Options::timeout must be positive");
+  // Keeps deadlines from overflowing when milliseconds::max() stands for no timeout.
+  constexpr std::chrono::milliseconds longest = std::chrono::years(10);
+
+  net::Dialed dialed = net::dial(url);
+  return std::make_shared<client::Client>(
+      wrap(std::move(dialed.link)),
+      client::Settings{.account = std::move(dialed.account),
+                       .secret = std::move(dialed.secret),
+                       .label = std::move(options.label),
+                       .cache_bytes = options.cache_bytes,
+                       .timeout = std::min(options.timeout, longest)});
+}
+
+Database Database::connect(std::string_view url, Options options) {
+  return Database(api::connect(url, std::move(options)));
+}
+
+}  // namespace strake

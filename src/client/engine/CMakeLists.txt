@@ -1,0 +1,1 @@
+strake_library(strake_client strake_protocol)

@@ -1,0 +1,431 @@
+#include "engine/client.hpp"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+#include <strake/errors.hpp>
+
+#include "base/check.hpp"
+#include "base/codec.hpp"
+#include "base/probe.hpp"
+#include "model/limits.hpp"
+
+namespace strake::client {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Cause;
+using protocol::Failure;
+
+constexpr Duration connect_patience = 5s;
+
+// A random time below `first`, doubled `doublings` times, and below `longest`.
+Duration jitter(std::uint64_t random, Duration first, unsigned doublings, Duration longest) {
+  const Duration range = std::min(first * (1 << std::min(doublings, 20U)), longest);
+  return Duration(random % static_cast<std::uint64_t>(range.count()));
+}
+
+}  // namespace
+
+void check_label(const std::string& label) {
+  if (label.size() > limits::label) {
+    throw LimitExceeded(fmt::format("a label may be {} bytes long; shorten it", limits::label));
+  }
+}
+
+Client::Client(std::unique_ptr<Link> link, Settings settings)
+    : link_(std::move(link)),
+      settings_(std::move(settings)),
+      cache_(settings_.cache_bytes),
+      trouble_{Cause::unavailable, "it has not answered"} {
+  check_label(settings_.label);
+  link_->start(*this);
+  Lock lock(mutex_);
+  try {
+    if (attempt_ == 0) connect();
+    await_session(lock, deadline());
+  } catch (...) {
+    lock.unlock();
+    link_->stop();
+    throw;
+  }
+}
+
+Client::~Client() {
+  if (disowned_) {
+    // Its socket is the parent's, and its locks may be held by threads that did not come along.
+    std::ignore = link_.release();
+    return;
+  }
+  {
+    const Lock lock(mutex_);
+    tell(protocol::Goodbye{});
+    current_.reset();
+    ++attempt_;
+    next_step_ = never;
+  }
+  link_->stop();
+}
+
+void Client::disown() noexcept {
+  disowned_ = true;
+  contain([&] {
+    trouble_ = {Cause::misuse,
+                "this connection belongs to the process that forked this one: connect again here"};
+    if (current_) current_->session.fail_all(trouble_);
+  });
+  current_.reset();
+  broken_ = false;
+}
+
+void Client::check_process() const {
+  if (disowned_) trouble_.raise();
+}
+
+void Client::raise_if_barred() const {
+  if (disowned_ || trouble_.cause == Cause::denied) trouble_.raise();
+}
+
+TransactionId Client::new_transaction_id() {
+  Lock lock(mutex_);
+  await_session(lock, deadline());
+  const TransactionId id = next_id();
+  current_->unused.insert(id.sequence);
+  return id;
+}
+
+Verdict Client::outcome(const TransactionId& id) {
+  Lock lock(mutex_);
+  const auto verdict = insist<Verdict>(lock, protocol::AskOutcome{id});
+  if (issued_now(id)) current_->unused.erase(id.sequence);
+  return verdict;
+}
+
+std::string Client::status_json() {
+  Lock lock(mutex_);
+  return insist<protocol::Status>(lock, protocol::AskStatus{}).json;
+}
+
+// Asked only once: after a restart, the same number would name someone else.
+void Client::end(protocol::End what) {
+  Lock lock(mutex_);
+  await_session(lock, deadline());
+  const std::shared_ptr<Call> call = ask(what);
+  if (!await(lock, *call)) {
+    throw Unavailable("the server did not answer; see whether `strake status` still shows it");
+  }
+  std::ignore = expect<protocol::Done>(*call->reply);
+}
+
+CommitNumber Client::newest_commit() {
+  const Lock lock(mutex_);
+  return current_ ? current_->session.witness().commit : 0;
+}
+
+Counters Client::counters() {
+  const Lock lock(mutex_);
+  counters_.cached_bytes = cache_.bytes();
+  return counters_;
+}
+
+std::uint64_t Client::random() {
+  const Lock lock(mutex_);
+  return link_->random();
+}
+
+void Client::back_off(unsigned retries) {
+  Lock lock(mutex_);
+  back_off(lock, retries);
+}
+
+void Client::back_off(Lock& lock, unsigned retries) {
+  const Time until = now() + jitter(link_->random(), 100us, retries, 100ms);
+  while (!over(until)) wait(lock, until);
+}
+
+bool Client::timed_out() {
+  const Lock lock(mutex_);
+  return timed_out_;
+}
+
+bool Client::in_touch() {
+  const Lock lock(mutex_);
+  return connected() && !timed_out_;
+}
+
+void Client::on_connected(Link::Attempt attempt) {
+  const Lock lock(mutex_);
+  if (attempt != attempt_) return;
+  greeted_ = now();
+  contain([&] {
+    link_->send(encode(protocol::Hello{protocol::version, settings_.account, settings_.secret,
+                                       settings_.label, witness_}));
+  });
+}
+
+void Client::on_frame(Link::Attempt attempt, Bytes frame) {
+  Lock lock(mutex_, std::defer_lock);
+  try {
+    auto decoded = decode<protocol::ServerFrame>(frame);
+    lock.lock();
+    if (attempt != attempt_ || broken_) return;
+    ++counters_.messages_received;
+    counters_.bytes_received += frame.size();
+    timed_out_ = false;
+    take(std::move(decoded));
+  } catch (const std::exception& error) {
+    if (!lock) lock.lock();
+    if (attempt != attempt_ && !broken_) return;
+    broken_ = true;
+    cache_.clear();  // The message may have taken effect in part.
+    const char* const fault = dynamic_cast<const Malformed*>(&error) != nullptr
+                                  ? "it sent a bad message"
+                                  : "this process could not take in a message";
+    contain([&] { drop({Cause::unavailable, fmt::format("{}: {}", fault, error.what())}); });
+  }
+  lock.unlock();
+  link_->wake();
+}
+
+void Client::take(protocol::ServerFrame frame) {
+  if (const auto* failure = std::get_if<Failure>(&frame)) return drop(*failure);
+  if (const auto* welcome = std::get_if<protocol::Welcome>(&frame)) {
+    if (current_) throw Malformed("a second welcome");
+    if (witness_ && witness_->history != welcome->state.history) {
+      probe<"cache dropped for a new history">();
+      ++counters_.restores;
+      cache_.clear();
+    }
+    // Sequences start at random, so that nobody can abort a transaction by guessing its id.
+    current_.emplace(
+        Current{.session = {cache_, *welcome, greeted_}, .next_sequence = link_->random() >> 24});
+    pace_.note_handshake(now() - greeted_);
+    ++counters_.sessions;
+    connecting_ = false;
+    failed_attempts_ = 0;
+    return identify();
+  }
+  if (!current_) throw Malformed("no welcome");
+  auto& message = std::get<protocol::ServerMessage>(frame);
+  current_->ids.note_adopted(message.notices.adopted);
+  for (const protocol::Key watch : current_->feeds.take(message.notices)) {
+    current_->session.announce_end(watch);
+  }
+  const bool shows_claimed =
+      !claimed_.empty() && std::holds_alternative<protocol::Pages>(message.reply);
+  const auto fetch = shows_claimed ? current_->session.call_in(message.reply_to) : nullptr;
+  const bool called_back = current_->session.receive(std::move(message), now());
+  if (fetch) {
+    claimed_.note_pages(std::get<protocol::Pages>(*fetch->reply), counters_.restores,
+                        current_->session.witness().history);
+  }
+  claimed_.take_replies();
+  if (called_back) {
+    ++counters_.callbacks;
+    tell();
+  }
+}
+
+void Client::on_closed(Link::Attempt attempt, const Failure& why) {
+  const Lock lock(mutex_);
+  if (attempt == attempt_) contain([&] { drop(why); });
+}
+
+void Client::on_heard(Link::Attempt attempt, Time when) {
+  const Lock lock(mutex_);
+  if (attempt == attempt_ && current_) current_->session.hear(when);
+}
+
+void Client::on_sending(Link::Attempt attempt, std::uint64_t message, Time when) {
+  const Lock lock(mutex_);
+  if (attempt == attempt_ && current_) current_->session.note_sending(message, when);
+}
+
+void Client::on_waiting(Link::Attempt attempt, std::uint64_t message, Time when) {
+  const Lock lock(mutex_);
+  if (attempt == attempt_ && current_) current_->session.note_waiting(message, when);
+}
+
+void Client::on_receiving(Link::Attempt attempt, Time when) {
+  const Lock lock(mutex_);
+  if (attempt == attempt_ && current_) current_->session.note_receiving(when);
+}
+
+void Client::on_tick() {
+  const Lock lock(mutex_);
+  drop_if_broken();
+  if (broken_) return;
+  contain([&] {
+    const Time time = now();
+    if (current_ ? current_->session.silent(time) : connecting_ && time >= next_step_) {
+      drop({Cause::unavailable, "it has stopped answering"});
+    } else if (current_) {
+      if (const auto message = current_->session.tick(time)) send(*message);
+    } else if (time >= next_step_) {
+      connect();
+    }
+    plan_ticks();
+  });
+}
+
+void Client::plan_ticks() {
+  const Time next = current_ ? current_->session.next_tick() : Time::min();
+  if (std::exchange(next_tick_, next) != next) link_->rest_until(next);
+}
+
+void Client::connect() {
+  connecting_ = true;
+  next_step_ = now() + connect_patience * (1 + std::min(failed_attempts_, 3U));
+  link_->connect(++attempt_);
+}
+
+// If it throws, the connection stays broken, and it is called again.
+void Client::drop(const Failure& why) {
+  broken_ = true;
+  ++attempt_;
+  link_->disconnect();
+  connecting_ = false;
+  // Clients that lose a server together come back spread out.
+  next_step_ = now() + jitter(link_->random(), 125ms, failed_attempts_++, 1s);
+  trouble_ = why;
+  if (current_) {
+    witness_ = current_->session.witness();
+    current_->session.end(
+        why.cause == Cause::denied
+            ? why
+            : Failure{Cause::unavailable,
+                      fmt::format(
+                          "the connection to the server was lost ({}); run the transaction again",
+                          why.message)});
+    current_.reset();
+  }
+  plan_ticks();
+  broken_ = false;
+  link_->wake();
+}
+
+void Client::drop_if_broken() noexcept {
+  if (broken_) contain([&] { drop({Cause::unavailable, "this process failed to use it"}); });
+}
+
+void Client::wait(Lock& lock, Time deadline) {
+  try {
+    link_->wait(lock, deadline);
+  } catch (const std::exception&) {
+    if (!lock) lock.lock();
+    broken_ = true;  // It may have been reading the socket.
+    throw;
+  }
+}
+
+Client::Current& Client::await_session(Lock& lock, Time deadline) {
+  for (drop_if_broken(); !connected(); wait(lock, deadline)) {
+    raise_if_barred();
+    if (over(deadline)) {
+      timed_out_ = true;
+      if (trouble_.cause == Cause::limit_exceeded) throw Unavailable(trouble_.message);
+      throw Unavailable(
+          fmt::format("cannot reach the server: {}; check that it is running at the URL's address",
+                      trouble_.message));
+    }
+  }
+  return *current_;
+}
+
+TransactionId Client::next_id() {
+  const protocol::Witness& state = current_->session.witness();
+  return {state.history, state.epoch, current_->session.id(), ++current_->next_sequence};
+}
+
+bool Client::issued_now(const TransactionId& id) const {
+  if (!current_) return false;
+  const protocol::Witness& state = current_->session.witness();
+  return id.history == state.history && id.epoch == state.epoch &&
+         id.session == current_->session.id() && id.sequence <= current_->next_sequence;
+}
+
+void Client::require_unused(Lock& lock, const TransactionId& id) {
+  if (issued_now(id) && current_->unused.contains(id.sequence)) return;
+  if (insist<Verdict>(lock, protocol::AskOutcome{id}).outcome == Outcome::committed) {
+    throw Misuse("that transaction id has already committed; take a new one");
+  }
+  throw Unavailable(
+      "that transaction id has aborted for good, or its session has ended; take a new one");
+}
+
+void Client::send(const protocol::ClientMessage& message) {
+  check(!broken_, "no message follows one that may be missing");
+  ++counters_.messages_sent;
+  link_->send(encode(message));
+}
+
+void Client::tell(protocol::Request request) noexcept {
+  if (connected()) contain([&] { send(current_->session.tell(std::move(request), now())); });
+}
+
+void Client::announce_end(protocol::Key key) noexcept {
+  contain([&] { current_->session.announce_end(key); });
+}
+
+std::shared_ptr<Call> Client::ask(protocol::Request request, Footprint* asker) {
+  auto call = std::make_shared<Call>();
+  ask(std::move(request), call, asker);
+  return call;
+}
+
+void Client::ask(protocol::Request request, const std::shared_ptr<Call>& call, Footprint* asker) {
+  call->lost = !connected();
+  if (call->lost) return;
+  const std::size_t size = encoded_size(request);
+  if (auto refusal = current_->session.refusal(request, size)) {
+    call->reply = std::move(*refusal);
+    return;
+  }
+  if (const auto* fetch = std::get_if<protocol::Fetch>(&request)) {
+    counters_.page_misses += fetch->pages.size();
+  }
+  try {
+    if (size > Session::large_request) send(current_->session.tell({}, now()));
+    send(current_->session.ask(std::move(request), call, asker, now()));
+  } catch (const std::exception&) {
+    broken_ = call->lost = true;
+    throw;
+  }
+}
+
+bool Client::await(Lock& lock, const Call& call, Time& deadline, Time latest) {
+  const Time began = now();
+  for (const Time due = deadline;; wait(lock, std::min(deadline, latest))) {
+    drop_if_broken();
+    deadline = call.headway.put_off(due, began);
+    if (call.done() || over(deadline)) break;
+    if (now() >= latest) return false;
+  }
+  timed_out_ |= !call.done();
+  return call.reply.has_value();
+}
+
+bool Client::await(Lock& lock, const Call& call, Patience& patience) {
+  const bool answered = await(lock, call, patience.deadline);
+  if (call.lost) patience.note_lost();
+  return answered;
+}
+
+bool Client::await(Lock& lock, const Call& call) {
+  Time until = deadline();
+  return await(lock, call, until);
+}
+
+protocol::Reply Client::insist(Lock& lock, const protocol::Request& request, Patience& patience) {
+  for (;;) {
+    await_session(lock, patience.deadline);
+    const std::uint64_t session = counters_.sessions;
+    const std::shared_ptr<Call> call = ask(request);
+    if (await(lock, *call, patience) && current_ && counters_.sessions == session) {
+      return std::move(*call->reply);
+    }
+    if (over(patience.deadline)) throw Unavailable("the server did not answer in time; try again");
+  }
+}
+
+}  // namespace strake::client

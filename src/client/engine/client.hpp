@@ -1,0 +1,205 @@
+#pragma once
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include <strake/counters.hpp>
+
+#include "engine/claimed_objects.hpp"
+#include "engine/feeds.hpp"
+#include "engine/fork_guard.hpp"
+#include "engine/id_pool.hpp"
+#include "engine/link.hpp"
+#include "engine/open_uploads.hpp"
+#include "engine/pace.hpp"
+#include "engine/session.hpp"
+
+namespace strake::client {
+
+struct Settings {
+  std::string account;
+  std::string secret;
+  std::string label;
+  std::size_t cache_bytes = 0;
+  Duration timeout{};  // For each wait.
+};
+
+// One connection and one page cache, shared by threads. It reconnects by itself. Calls block for
+// at most the timeout each time they wait, but for the link's Headway, and throw the public errors.
+//
+// Both ends number messages by counting them. So if one cannot be sent or taken in whole, as when
+// memory runs out, the connection is broken: nothing more passes over it, and the session ends.
+//
+// In a forked child it has no session and never uses its link, which is the parent's.
+class Client final : private Link::Listener {
+ public:
+  // Waits for the first session. Throws Denied or Unavailable.
+  Client(std::unique_ptr<Link> link, Settings settings);
+  ~Client() override;
+
+  // Throws Misuse in a forked child.
+  void check_process() const;
+  // Valid while the present session lasts.
+  [[nodiscard]] TransactionId new_transaction_id();
+  [[nodiscard]] Verdict outcome(const TransactionId& id);
+  [[nodiscard]] std::string status_json();
+  // For an administrator. Throws Denied or NotFound.
+  void end(protocol::End what);
+
+  [[nodiscard]] protocol::Key claim(std::span<const ObjectId> objects, const std::string& label);
+  // Until release(), no commit overwrites another's change to the objects, even once the claim has
+  // been lost. `read` gives their digests. False if it was lost too soon for that.
+  [[nodiscard]] bool guard(protocol::Key claim, std::span<const ObjectId> objects,
+                           const std::function<ClaimedObjects::Reading()>& read);
+  // Whether the claim's session is the present one, for all that the client has heard.
+  [[nodiscard]] bool was_granted(protocol::Key claim);
+  // Whether the server honours the claim, which it asks if it is unsure. With no answer, or none
+  // recent enough to prove anything, the claim is lost.
+  [[nodiscard]] bool holds(protocol::Key claim);
+  void release(protocol::Key claim) noexcept;
+
+  [[nodiscard]] OpenUploads& uploads() { return uploads_; }
+  [[nodiscard]] Counters counters();
+  // The newest commit that the present session has heard of.
+  [[nodiscard]] CommitNumber newest_commit();
+  [[nodiscard]] Duration timeout() const { return settings_.timeout; }
+  [[nodiscard]] Time now() { return link_->now(); }
+  // Whether it is time to stop waiting or rerunning.
+  [[nodiscard]] bool over(Time deadline) { return now() >= deadline || link_->interrupted(); }
+  [[nodiscard]] std::uint64_t random();
+  // Waits a random time that grows with `retries`.
+  void back_off(unsigned retries);
+  // Whether a wait has been given up, and nothing has come from the server since.
+  [[nodiscard]] bool timed_out();
+  // Whether there is a session, and no wait has been given up since it last heard from the server.
+  [[nodiscard]] bool in_touch();
+
+ private:
+  friend class Participant;
+  friend class Reader;
+  friend class Watcher;
+  friend class SerialOrders;
+  friend class Work;
+  using Lock = std::unique_lock<std::mutex>;
+
+  // What ends with the session.
+  struct Current {
+    Session session;
+    IdPool ids;
+    std::uint64_t next_sequence = 0;
+    HashSet<std::uint64_t> unused;  // Sequences from new_transaction_id() that are free to commit.
+    HashSet<protocol::Key> claims;
+    Feeds feeds;
+  };
+
+  void on_connected(Link::Attempt attempt) override;
+  void on_frame(Link::Attempt attempt, Bytes frame) override;
+  void on_closed(Link::Attempt attempt, const protocol::Failure& why) override;
+  void on_heard(Link::Attempt attempt, Time when) override;
+  void on_sending(Link::Attempt attempt, std::uint64_t message, Time when) override;
+  void on_waiting(Link::Attempt attempt, std::uint64_t message, Time when) override;
+  void on_receiving(Link::Attempt attempt, Time when) override;
+  void on_tick() override;
+  void take(protocol::ServerFrame frame);
+  void plan_ticks();
+  void connect();
+  void drop(const protocol::Failure& why);
+
+  void disown() noexcept;
+  // Throws if no session can ever be had.
+  void raise_if_barred() const;
+  // Ends the session if the connection is broken.
+  void drop_if_broken() noexcept;
+  // Runs `f`. If that throws, the connection is broken.
+  template <class F>
+  void contain(F f) noexcept {
+    try {
+      f();
+    } catch (const std::exception&) {
+      broken_ = true;
+    }
+  }
+
+  [[nodiscard]] bool connected() const { return current_ && !broken_; }
+  [[nodiscard]] Time deadline() { return later(now(), settings_.timeout); }
+  // Unlocks for a while. It has the lock again, even if it throws.
+  void wait(Lock& lock, Time deadline);
+  void back_off(Lock& lock, unsigned retries);
+  Current& await_session(Lock& lock, Time deadline);
+  [[nodiscard]] TransactionId next_id();
+  [[nodiscard]] bool issued_now(const TransactionId& id) const;
+  // Throws unless the id is from new_transaction_id(), and free to commit.
+  void require_unused(Lock& lock, const TransactionId& id);
+
+  void send(const protocol::ClientMessage& message);
+  void tell(protocol::Request request = {}) noexcept;
+  void announce_end(protocol::Key key) noexcept;
+  [[nodiscard]] std::shared_ptr<Call> ask(protocol::Request request, Footprint* asker = nullptr);
+  // If it throws, the request may or may not arrive.
+  void ask(protocol::Request request, const std::shared_ptr<Call>& call, Footprint* asker);
+  // Every wait for a reply. Says whether it has come. It puts off `deadline` as Headway says, and
+  // ends at `latest` all the same.
+  [[nodiscard]] bool await(Lock& lock, const Call& call, Time& deadline, Time latest = never);
+  [[nodiscard]] bool await(Lock& lock, const Call& call, Patience& patience);
+  [[nodiscard]] bool await(Lock& lock, const Call& call);
+  // A stale answer took most of the session's lease, and so proves nothing.
+  enum class Echo : std::uint8_t { recent, stale, missing };
+  // Needs a session. Past `enough`, it does not wait for an answer that would be stale.
+  [[nodiscard]] Echo ping(Lock& lock, Time enough = never) noexcept;
+  // For requests that are safe to repeat in the next session. The reply is the present session's.
+  [[nodiscard]] protocol::Reply insist(Lock& lock, const protocol::Request& request,
+                                       Patience& patience);
+  template <class Reply>
+  [[nodiscard]] Reply insist(Lock& lock, const protocol::Request& request);
+
+  void identify();
+  [[nodiscard]] bool has_claim(protocol::Key claim) const;
+  // Says whether the server had to be told.
+  bool give_up(protocol::Key claim) noexcept;
+  // Learns how the unanswered commits to claimed objects ended.
+  void settle_claimed(Lock& lock);
+
+  std::unique_ptr<Link> link_;
+  const Settings settings_;
+  bool disowned_ = false;  // Set only where there is one thread.
+  std::mutex mutex_;       // Guards all that follows.
+  OpenUploads uploads_{mutex_};
+  PageCache cache_;
+  Pace pace_;
+  std::optional<Current> current_;
+  Counters counters_;  // `sessions` also tells one session from the next.
+  protocol::Key last_key_ = 0;
+  ClaimedObjects claimed_;
+  std::optional<std::uint64_t> identity_;  // From its first claim on.
+
+  std::optional<protocol::Witness> witness_;
+  protocol::Failure trouble_;  // Why there is no session.
+  Link::Attempt attempt_ = 0;
+  bool connecting_ = false;
+  bool broken_ = false;
+  bool timed_out_ = false;
+  unsigned failed_attempts_ = 0;
+  Time next_tick_ = Time::min();
+  Time greeted_;
+  Time next_step_;  // When to give up the present attempt, or to make the next.
+  ForkGuard fork_guard_{mutex_, [this] { disown(); }};
+};
+
+// The reply, if it is a `Wanted`. Otherwise throws the failure that it is.
+template <class Wanted>
+[[nodiscard]] Wanted& expect(protocol::Reply& reply) {
+  if (auto* wanted = std::get_if<Wanted>(&reply)) return *wanted;
+  std::get<protocol::Failure>(reply).raise();  // The session lets no other kind through.
+}
+
+template <class Reply>
+Reply Client::insist(Lock& lock, const protocol::Request& request) {
+  Patience patience(deadline());
+  protocol::Reply reply = insist(lock, request, patience);
+  return std::move(expect<Reply>(reply));
+}
+
+// Throws LimitExceeded for a label that the server would not take.
+void check_label(const std::string& label);
+
+}  // namespace strake::client

@@ -1,0 +1,154 @@
+#pragma once
+#include <memory>
+
+#include "engine/footprint.hpp"
+#include "engine/headway.hpp"
+#include "engine/page_cache.hpp"
+#include "model/limits.hpp"
+
+namespace strake::client {
+
+// A request and, once it has come, its reply.
+struct Call {
+  Time sent;
+  Time still_here;  // When it was last seen waiting for the link, so the answer is no older.
+  Headway headway;
+  Time answered;
+  std::size_t expected = 0;  // The kind of Reply, unless that is a Failure.
+  // In a Pages reply, each `content` is the whole page.
+  std::optional<protocol::Reply> reply;
+  bool lost = false;  // The session ended first.
+
+  std::vector<std::pair<PageId, Page>> bases;  // A Fetch's pages, as the cache had them.
+  std::vector<protocol::Copy> confirming;
+  bool bulk = false;
+
+  std::vector<Redo> parts;  // A Commit's.
+  // Cached pages before and after those, if they were built while the commit was on its way.
+  HashMap<PageId, std::pair<Page, Page>> foreseen;
+
+  [[nodiscard]] bool done() const { return reply || lost; }
+};
+using Calls = std::vector<std::shared_ptr<Call>>;
+
+// The client's protocol logic, for one session. It has no I/O, clock or thread of its own.
+//
+// 1. Each message to the server discloses all that every open transaction has read since the last.
+//    So an answer to a callback, an eviction or a commit never hides a read (C6).
+// 2. Each message from the server takes effect whole, whether or not anyone awaits it (C10).
+// 3. All that an open transaction has read is current at the horizon or at its snapshot, or else
+//    it has failed (P3).
+class Session {
+ public:
+  // The Hello was sent at `greeted`.
+  Session(PageCache& cache, const protocol::Welcome& welcome, Time greeted);
+  // Fails every open transaction and call (C12).
+  void end(const protocol::Failure& why);
+  // The same, leaving the cache as it is.
+  void fail_all(const protocol::Failure& why);
+
+  void attach(Footprint& footprint) { open_.push_back(&footprint); }
+  // `ended` is false if the server has forgotten it already.
+  void detach(Footprint& footprint, bool ended);
+  void announce_end(protocol::Key key) { ended_.push_back(key); }
+  [[nodiscard]] std::size_t open_transactions() const { return open_.size(); }
+  [[nodiscard]] std::size_t open_updates() const {
+    return std::ranges::count_if(open_,
+                                 [](auto* open) { return open->locking || open->overruled; });
+  }
+
+  // The updates whose functions `thread` is running, innermost first.
+  [[nodiscard]] std::vector<const Footprint*> updates_run_by(const void* thread) const;
+  [[nodiscard]] Calls commits_under_way() const;
+  // The unanswered request that a message made, if any.
+  [[nodiscard]] std::shared_ptr<Call> call_in(protocol::MessageNumber message) const {
+    const auto* call = find_in(calls_, message);
+    return call != nullptr ? *call : nullptr;
+  }
+
+  // Says whether the read lease is running, and has it renewed.
+  [[nodiscard]] bool use_lease(Time now) {
+    used_lease_ = true;
+    return now < retained_until_;
+  }
+  // The page, if it is retained under a lease that is running.
+  [[nodiscard]] const Page* retained(PageId page, Time now);
+  // The page as the view must see it, if the cache can tell (C4).
+  [[nodiscard]] const Page* for_view(const Footprint& view, PageId page, Time now);
+
+  // Whether a request that nobody needs yet may be sent. It leaves room for those that are needed.
+  [[nodiscard]] bool may_ask_ahead() const { return calls_.size() < limits::waiting_requests / 4; }
+  // Why the server would not take the request, whose encoding has `size` bytes.
+  [[nodiscard]] std::optional<protocol::Failure> refusal(const protocol::Request& request,
+                                                         std::size_t size) const;
+  // A request that is larger than this needs a message with no other news.
+  static constexpr std::size_t large_request = limits::client_frame / 2;
+
+  // Each gives the next message to send. `call` gets its reply, and `asker` is made known.
+  [[nodiscard]] protocol::ClientMessage ask(protocol::Request request, std::shared_ptr<Call> call,
+                                            Footprint* asker, Time now);
+  [[nodiscard]] protocol::ClientMessage tell(protocol::Request request, Time now);
+  // What time alone has made due: a renewal, a heartbeat or the news of a long transaction.
+  [[nodiscard]] std::optional<protocol::ClientMessage> tick(Time now);
+  // Before this, tick() gives nothing and silent() is false, unless a transaction begins.
+  [[nodiscard]] Time next_tick() const;
+  // Counts one more read or write to disclose, and says whether there are enough for a message.
+  [[nodiscard]] bool note_news() { return ++news_ >= most_news; }
+  // Says whether a callback needs an answer. Throws Malformed.
+  [[nodiscard]] bool receive(protocol::ServerMessage message, Time now);
+
+  // An answer may be slow to come, or wait for the server's disk, so any byte counts.
+  void hear(Time when) { heard_ = std::max(heard_, when); }
+  // The link has carried more of this message, behind which the later ones wait.
+  void note_sending(protocol::MessageNumber message, Time when);
+  // This message and the later ones had yet to leave.
+  void note_waiting(protocol::MessageNumber message, Time when);
+  // The link has carried more of a message from the server, which may be any call's reply.
+  void note_receiving(Time when);
+  [[nodiscard]] bool silent(Time now) const { return now - heard_ >= patience(); }
+  [[nodiscard]] const protocol::Witness& witness() const { return witness_; }
+  [[nodiscard]] CommitNumber horizon() const { return horizon_; }
+  [[nodiscard]] std::uint64_t id() const { return id_; }
+  [[nodiscard]] Duration lease() const { return session_lease_; }
+
+ private:
+  // Each takes at most 16 bytes, so a disclosure fills at most a quarter of a frame.
+  static constexpr std::size_t most_news = limits::client_frame / 4 / 16;
+
+  [[nodiscard]] Duration patience() const { return session_lease_ * 7 / 8; }
+  [[nodiscard]] Time next_ping() const;
+  [[nodiscard]] protocol::ClientMessage compose(protocol::Request request, Footprint* asker,
+                                                Time now);
+  void disclose(Footprint& footprint, protocol::Disclosure& disclosure, Time now) const;
+  void prepare(protocol::Fetch& fetch, const Footprint& reader, Call& call);
+  void note_reply(const Call& answered, protocol::MessageNumber seen);
+  void take_notices(const protocol::Notices& notices, protocol::MessageNumber seen);
+  void take_pages(protocol::Pages& reply, const Call& call);
+  void take_commit(const protocol::Committed& reply, const Call& call);
+  void finish(Call& call, protocol::Reply reply);
+  [[nodiscard]] Footprint* find(protocol::Key key) const;
+
+  PageCache& cache_;
+  std::uint64_t id_;
+  Duration read_lease_;
+  Duration session_lease_;
+  protocol::Witness witness_;
+  CommitNumber horizon_;
+
+  Time heard_;
+  Time asked_;  // When the newest request was sent.
+  Time renewal_asked_;
+  Time retained_until_;
+  bool used_lease_ = false;  // Since it was last renewed.
+
+  protocol::MessageNumber sent_ = 0;
+  protocol::MessageNumber received_ = 0;
+  HashMap<protocol::MessageNumber, std::shared_ptr<Call>> calls_;
+  std::size_t commits_ = 0;  // Among those.
+  std::vector<Footprint*> open_;
+  std::size_t news_ = 0;  // Since the last message.
+  std::vector<protocol::Key> ended_;
+  HashMap<PageId, std::uint32_t> committing_;  // C9: not retained until the outcome is known.
+};
+
+}  // namespace strake::client

@@ -1,0 +1,170 @@
+#pragma once
+#include <optional>
+#include <vector>
+
+#include "engine/baseline.hpp"
+#include "engine/reader.hpp"
+#include "engine/sought_keys.hpp"
+
+namespace strake::client {
+
+// What an update transaction inherits from its earlier attempts.
+struct Lineage {
+  std::optional<TransactionId> id;  // Otherwise it takes a new one.
+  std::string label;
+  std::optional<Time> born;
+  std::uint32_t retries = 0;
+  std::vector<ObjectId> contested;  // It locks these for update as it reads them.
+  bool yields = false;              // Housekeeping: it never makes another transaction lose.
+};
+
+// One attempt at a transaction, on objects as pages store them. Used by one thread at a time.
+// Bytes that it returns are 8-byte aligned and last until release() or its destruction.
+//
+// Once it has failed (Conflict, Claimed, Unavailable, ...), every later call that reads a new
+// page, writes or commits throws the same error again.
+class Work {
+ public:
+  explicit Work(Client& client);          // A view. It may try writes out, but not commit.
+  Work(Client& client, Lineage lineage);  // An update. Throws Unavailable if the id is dead.
+  ~Work();                                // Aborts.
+
+  [[nodiscard]] Client& client() const { return client_; }
+  [[nodiscard]] bool is_view() const { return participant_.is_view(); }
+  [[nodiscard]] std::optional<Object> find(ObjectId id) {
+    return writes_.empty() && contested_.empty() ? reader_.find(id) : find_in_update(id);
+  }
+  [[nodiscard]] std::optional<Object> find_for_update(ObjectId id);
+  // For hints: in an update it takes no lock, and may give an old version.
+  [[nodiscard]] std::optional<Object> peek(ObjectId id);
+  // Whether an update has read or written the object.
+  [[nodiscard]] bool has_locked(ObjectId id) {
+    return writes_.find(id) != nullptr || reader_.has_locked(id);
+  }
+  // Says whether any of the objects may be a stub.
+  bool prefetch(std::span<const ObjectId> ids, std::size_t page_bytes = limits::page);
+  // Whole pages with this transaction's changes, absences locked too. The caller's copies keep
+  // their bytes alive. A `bulk` read leaves the caches as they are.
+  [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk,
+                                             std::size_t page_bytes = limits::page);
+  [[nodiscard]] Page read_page(PageId page) { return read_pages({&page, 1}, false).front(); }
+  // Only the objects that it has written there.
+  [[nodiscard]] Page own_page(PageId page) const { return writes_.overlay(page, {}); }
+  void cover(std::span<const PageId> pages) { reader_.cover(pages); }  // As in Reader.
+  [[nodiscard]] std::size_t cache_capacity() const { return client_.cache_.capacity(); }
+  // Of a view. Only an administrator may have the credentials.
+  [[nodiscard]] protocol::Inventory inventory(bool credentials);
+  // Throws Corrupt if the server has found one of these pages damaged.
+  void check_chunks(std::span<const PageId> pages);
+  // Of an administrator's view.
+  protocol::BackupDate note_backup(protocol::BackupStage stage);
+  // Lets go of the bytes returned so far.
+  void release();
+
+  // Copies the bytes. It does not read the object, so find() first unless the id is new.
+  void put(ObjectId id, Kind kind, Bytes bytes);
+  // Changes part of a chunk, as WriteSet::patched() says. Until it is put() again, find() may give
+  // only the bytes that have changed, and read_pages() gives all of them.
+  void patch(ObjectId id, std::size_t old_size, Bytes now, std::size_t from, std::size_t to) {
+    write(page_of(id), writes_.patched(id, old_size, now, from, to));
+  }
+  void erase(ObjectId id);
+  // Erases all but the `known` objects of a page that was found damaged, even if it can be read by
+  // now. The commit leaves it whole.
+  void erase_lost(PageId page, const Page& known);
+  // Follows the erase of the last object of a page that a scan has given, and so locked.
+  void note_emptied(PageId page) { writes_.note_emptied(page); }
+  // The next `bytes` that it writes do not count against its limit. False if too many have not.
+  [[nodiscard]] bool exempt(std::size_t bytes) { return writes_.exempt(bytes); }
+  // As in WriteSet.
+  void set_aside(std::size_t bytes) { writes_.set_aside(bytes); }
+  void use_what_is_set_aside() { writes_.use_what_is_set_aside(); }
+  // About how large the page is with this transaction's changes. Locks nothing.
+  [[nodiscard]] std::size_t page_size(PageId page);
+
+  // roll_back() undoes the writes made since a mark, unless forget_marks() has come between.
+  // Locks stay, and so do the bytes returned.
+  [[nodiscard]] WriteSet::Mark mark() const { return writes_.mark(); }
+  void roll_back(WriteSet::Mark mark);
+  void forget_marks() { writes_.forget_marks(); }
+  [[nodiscard]] Baseline baseline() { return Baseline(writes_); }
+
+  // New ids, for objects that will store `size` bytes.
+  [[nodiscard]] ObjectId place(FileId file, std::size_t size);
+  [[nodiscard]] ObjectId place_near(ObjectId neighbour, std::size_t size);
+  // One that may be used only through adopt(), by any transaction.
+  [[nodiscard]] ObjectId reserve(FileId file, std::size_t size);
+  // Call before put() under an id that the user chose, and that find() has found absent (S7).
+  void adopt(ObjectId id);
+  // An empty page that nobody else will be given.
+  [[nodiscard]] PageId fresh_page(FileId file) { return open_page(file).page; }
+  // The history's, once a fresh page has been taken.
+  [[nodiscard]] Serial id_origin();
+  [[nodiscard]] FileId new_file();
+  // Throws NotFound if no file has the page's extent.
+  [[nodiscard]] FileId file_of(PageId page);
+
+  [[nodiscard]] TransactionId id() const { return id_; }
+  // Throws OutcomeUnknown if the commit may have been sent, and was not answered. After any other
+  // exception, it has not committed.
+  // `last_writes` may wait, so it runs after the check of lost claims, which a release would end.
+  // It must write nothing that can be claimed.
+  CommitNumber commit(const std::function<void()>& last_writes = {});
+  // Throws unless the transaction may still write.
+  void check_writable();
+  // The object that it failed over, if it had written that.
+  [[nodiscard]] std::optional<ObjectId> lost_write();
+  [[nodiscard]] Participant& participant() { return participant_; }
+  [[nodiscard]] SoughtKeys& sought_keys() { return sought_keys_; }
+  [[nodiscard]] bool timed_out() const { return participant_.timed_out(); }
+  // Throws if the transaction has failed.
+  void verify() { participant_.verify(); }
+  // For views, as in Participant.
+  [[nodiscard]] protocol::SnapshotName share() { return participant_.share(); }
+  void join(const protocol::SnapshotName& name) { participant_.join(name); }
+
+ private:
+  friend class PageScan;
+  using Lock = Client::Lock;
+
+  [[nodiscard]] std::optional<Object> find_in_update(ObjectId id);
+  [[nodiscard]] std::optional<Object> lend(const WriteSet::Write& write);
+  void write(PageId page, WriteSet::Write write);
+  // The session's ids. Throws unless the transaction may still write.
+  [[nodiscard]] IdPool& writable();
+  // Adds them to the session's, and gives their file.
+  FileId take_pages(Lock& lock, protocol::TakePages request);
+  [[nodiscard]] OpenPage open_page(FileId file);
+  [[nodiscard]] ObjectId next_in(FileId file, std::size_t size);
+  [[nodiscard]] ObjectId next_near(ObjectId neighbour, std::size_t size);
+  // The first id from `next()` that this transaction has not adopted.
+  template <class Next>
+  [[nodiscard]] ObjectId take_id(Next next);
+  // Fails the transaction if another has adopted an id that it took and used. Needs the mutex.
+  void check_taken_ids();
+  void take_serials(Lock& lock, PageId page);
+  // Throws ClaimLost if the commit would overwrite another's change to an object of a lost claim.
+  void check_lost_claims(Lock& lock, std::span<const Redo> parts);
+  [[nodiscard]] bool send_commit(Lock& lock, protocol::Commit request,
+                                 const std::shared_ptr<Call>& call) noexcept;
+  void foresee(Lock& lock, Call& commit);
+  void upload(Lock& lock, std::span<const Redo> parts);
+
+  Client& client_;
+  Participant participant_;
+  SerialOrders orders_{client_};
+  Reader reader_{client_, participant_, orders_};
+  TransactionId id_;
+  bool id_given_ = false;
+  std::vector<ObjectId> contested_;
+  WriteSet writes_;
+  std::vector<Buffer> lent_;  // Bytes of its own writes, which must outlive a rewrite.
+  std::uint32_t releases_ = 0;
+  std::uint64_t pool_generation_ = 0;  // Of the IdPool that its pages and serials came from.
+  HashMap<FileId, OpenPage> open_pages_;
+  SmallVector<ObjectId, 8> taken_;  // For objects of its own making, in order.
+  HashSet<ObjectId> adopted_;
+  SoughtKeys sought_keys_;
+};
+
+}  // namespace strake::client

@@ -1,0 +1,150 @@
+// How a Work commits.
+#include <deque>
+
+#include <fmt/format.h>
+#include <strake/errors.hpp>
+
+#include "base/probe.hpp"
+#include "engine/work.hpp"
+
+namespace strake::client {
+namespace {
+
+using protocol::Cause;
+
+// Few enough that a callback's answer is never far behind them.
+constexpr std::size_t uploads_in_flight = 4;
+
+[[noreturn]] void throw_in_doubt(const TransactionId& id) {
+  try {
+    throw OutcomeUnknown(
+        fmt::format("the commit of transaction {} was not answered; ask for its outcome",
+                    id.to_string()),
+        id);
+  } catch (const std::bad_alloc&) {
+    throw OutcomeUnknown({}, id);  // The doubt matters more than the message.
+  }
+}
+
+}  // namespace
+
+void Work::upload(Lock& lock, std::span<const Redo> parts) {
+  std::deque<std::shared_ptr<Call>> calls;
+  for (auto next = parts.begin(); next != parts.end() || !calls.empty();) {
+    if (next != parts.end() && calls.size() < uploads_in_flight) {
+      calls.push_back(participant_.ask(protocol::Upload{participant_.footprint().key, *next++}));
+    } else {
+      std::ignore = expect<protocol::Done>(participant_.await(lock, *calls.front()));
+      calls.pop_front();
+    }
+  }
+}
+
+// Builds the pages as the commit will leave them, on a thread that would otherwise only wait.
+void Work::foresee(Lock& lock, Call& commit) {
+  decltype(commit.foreseen) pages;
+  const auto changes = commit.parts.back().pages();
+  for (const PageRedo& redo : changes) {
+    if (const auto* copy = client_.cache_.find(redo.page)) pages[redo.page].first = copy->image;
+  }
+  lock.unlock();
+  try {
+    for (const PageRedo& redo : changes) {
+      auto* page = find_in(pages, redo.page);
+      if (page != nullptr) page->second = apply_redo(page->first, {&redo.records, 1});
+    }
+  } catch (const std::exception&) {
+    pages.clear();  // They are built when the answer comes.
+  }
+  lock.lock();
+  commit.foreseen = std::move(pages);
+}
+
+// The transaction locks what it compares, so nobody can change that before it commits.
+void Work::check_lost_claims(Lock& lock, std::span<const Redo> parts) {
+  const ClaimedObjects::Check check(client_.claimed_, parts,
+                                    std::bind_front(&Client::has_claim, &client_));
+  if (!check.entries().empty()) client_.settle_claimed(lock);
+  for (const ClaimedObjects::Entry& entry : check.entries()) {
+    const ObjectId id = entry.first;
+    ClaimedObjects::Digest found;
+    lock.unlock();
+    try {
+      found = ClaimedObjects::digest_of(reader_.find(id), id_.history);
+    } catch (...) {
+      lock.lock();  // For the end of the check.
+      throw;
+    }
+    lock.lock();
+    participant_.raise_failure();
+    if (!check.changed(entry, found)) continue;
+    probe<"save under a lost claim refused">();
+    throw ClaimLost(fmt::format("the claim on object {} was lost, and someone else has changed it; "
+                                "claim it again, and merge their change",
+                                fmt::underlying(id)),
+                    id);
+  }
+}
+
+// Says whether the commit was answered. Whatever else happens here, it may have been sent.
+bool Work::send_commit(Lock& lock, protocol::Commit request,
+                       const std::shared_ptr<Call>& call) noexcept {
+  client_.contain([&] {
+    if (!client_.claimed_.empty()) {
+      client_.claimed_.note_commit(id_, participant_.state(), call, [&](ObjectId id) {
+        const WriteSet::Write* write = writes_.find(id);
+        return write != nullptr ? write->object() : std::nullopt;
+      });
+    }
+    client_.ask(std::move(request), call, &participant_.footprint());
+    foresee(lock, *call);
+    std::ignore = participant_.answered(lock, *call);
+  });
+  return call->reply.has_value();
+}
+
+CommitNumber Work::commit(const std::function<void()>& last_writes) {
+  std::vector<Redo> parts = writes_.redo();
+  Lock lock = participant_.lock();
+  participant_.raise_failure();
+  if (!client_.claimed_.empty()) check_lost_claims(lock, parts);
+  if (last_writes) {
+    lock.unlock();
+    parts.clear();
+    last_writes();
+    parts = writes_.redo();
+    lock.lock();
+    participant_.raise_failure();
+  }
+  Footprint& footprint = participant_.footprint();
+  // An overruled reader was a view after all. It commits only to make its id's outcome true.
+  if (footprint.overruled) participant_.start_afresh();
+  footprint.undisclosed_writes.clear();  // The redo names them.
+  upload(lock, std::span(parts).first(parts.size() - 1));
+  check_taken_ids();
+
+  protocol::Commit request{footprint.key, id_.sequence, parts.back()};
+  const auto call = std::make_shared<Call>(Call{.parts = std::move(parts)});
+  // An id is in one commit at a time, so a verdict on it is a verdict on this one.
+  if (id_given_) {
+    client_.require_unused(lock, id_);
+    client_.current_->unused.erase(id_.sequence);
+  }
+  if (!send_commit(lock, std::move(request), call)) throw_in_doubt(id_);
+  if (const auto* failure = std::get_if<protocol::Failure>(&*call->reply)) {
+    if (id_given_ && failure->cause != Cause::settled && client_.issued_now(id_)) {
+      client_.current_->unused.insert(id_.sequence);
+    }
+    if (footprint.overruled && !footprint.failure) {  // It has written nothing, as above.
+      lock.unlock();
+      return commit();
+    }
+    // A Loss, which comes first, says more than the reply to a commit that crossed it.
+    footprint.fail(footprint.overruled.value_or(*failure));
+    participant_.raise_failure();
+  }
+  participant_.finish(true);
+  return expect<protocol::Committed>(*call->reply).commit;
+}
+
+}  // namespace strake::client

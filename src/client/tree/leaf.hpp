@@ -1,0 +1,82 @@
+#pragma once
+#include <optional>
+
+#include "engine/work.hpp"
+#include "tree/branch.hpp"
+
+// A leaf is a page with a header and a bucket for each key, so that each key has its own lock.
+namespace strake::tree {
+
+using Value = std::uint64_t;
+
+inline constexpr Serial header_serial = 0;
+inline constexpr Serial first_bucket_serial = 16;
+
+struct Item {
+  Key key;
+  Value value = 0;
+
+  // What it adds to a page, unless it shares a bucket.
+  [[nodiscard]] std::size_t footprint() const;
+};
+
+// The keys from `low` up to, but not including, `high`. An empty `high` is no bound at all.
+struct Bounds {
+  Key low;
+  Key high;
+
+  [[nodiscard]] bool covers(Key key) const { return low <= key && (high.empty() || key < high); }
+  bool operator==(const Bounds&) const = default;
+};
+
+// A leaf's header: u32 donor, u16 length of the low bound, the low bound, the high bound.
+struct Leaf {
+  PageId page = 0;
+  PageId donor = 0;  // If not zero, the page that it split from, which may still have its items.
+  Bounds bounds;
+
+  // Points into `header`. Nothing if the page is not a leaf. Throws Corrupt.
+  [[nodiscard]] static std::optional<Leaf> parse(PageId page, const std::optional<Object>& header);
+  [[nodiscard]] ObjectId header() const { return object_id(page, header_serial); }
+  void save(client::Work& work) const;
+  bool operator==(const Leaf&) const = default;
+};
+
+// The items of a page whose keys have one hash, each as u64 value, u16 length, key.
+class Bucket {
+ public:
+  [[nodiscard]] static Serial serial_for(PageId root, Key key);
+
+  // Reads it, and so locks it, whether or not it exists.
+  Bucket(client::Work& work, PageId page, Serial serial);
+
+  [[nodiscard]] ObjectId id() const { return id_; }
+  [[nodiscard]] std::optional<Value> find(Key key) const;
+  // Sets or removes an item in the transaction, but not in this copy.
+  void save(client::Work& work, Key key, std::optional<Value> value) const;
+
+ private:
+  ObjectId id_;
+  Bytes bytes_;
+};
+
+// A leaf's items in order, and the pages that they point into.
+class Contents {
+ public:
+  Contents() = default;
+  // `page` is the leaf's. Reads its donor's too.
+  Contents(client::Work& work, const Leaf& leaf, Page page);
+
+  [[nodiscard]] const std::vector<Item>& items() const { return items_; }
+
+ private:
+  Page own_;
+  Page donor_;
+  std::vector<Item> items_;
+};
+
+// Adds the page's items within `bounds`, in no order.
+void collect(const Page& page, const Bounds& bounds, std::vector<Item>& items);
+void collect(Page&&, const Bounds&, std::vector<Item>&) = delete;  // They point into it.
+
+}  // namespace strake::tree

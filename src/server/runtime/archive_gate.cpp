@@ -1,0 +1,169 @@
+#include "runtime/archive_gate.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace strake::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration longest_start = 3s;
+constexpr Duration longest_backup_wait = 3s;
+constexpr Duration longest_silence = 10s;
+// A commit that comes this soon after a wait may have been queued behind it.
+constexpr Duration straight_after = 100ms;
+
+constexpr const char* behind =
+    "the archive is behind, so the newest commits are only on the database's disk";
+
+void set_problem(std::optional<std::string>& problem, std::string text) {
+  if (problem != text) spdlog::error("{}", text);
+  problem = std::move(text);
+}
+
+void end_problem(std::optional<std::string>& problem, const char* news) {
+  if (std::exchange(problem, std::nullopt)) spdlog::info("{}", news);
+}
+
+}  // namespace
+
+void ArchiveGate::open(CommitNumber recovered, std::function<void(CommitNumber)> on_unarchived) {
+  std::unique_lock lock(mutex_);
+  on_unarchived_ = std::move(on_unarchived);
+  open_ = true;
+  const Time now = LeaseClock::now();
+  if (!stuck_) heard_ = now;
+  wait(lock, recovered, now + longest_start);
+}
+
+void ArchiveGate::close() {
+  const std::scoped_lock lock(mutex_);
+  closed_ = true;
+  changed_.notify_all();
+}
+
+void ArchiveGate::let_through(CommitNumber commit) {
+  std::unique_lock lock(mutex_);
+  if (!open_ || commit <= let_through_) return;
+  const Time now = LeaseClock::now();
+  const Time since = now - wait_ended_ < straight_after ? wait_began_ : now;
+  wait(lock, commit, since + longest_wait);
+  wait_began_ = now;
+  wait_ended_ = LeaseClock::now();
+}
+
+void ArchiveGate::wait(std::unique_lock<std::mutex>& lock, CommitNumber commit, Time deadline) {
+  wanted_ = commit;
+  changed_.notify_all();
+  changed_.wait_for(lock, deadline - LeaseClock::now(),
+                    [&] { return !holding_ || archived_ >= commit; });
+  let_through_ = commit;
+  if (archived_ >= commit) return;
+  holding_ = false;
+  set_problem(behind_, behind);
+  if (!on_unarchived_) return;
+  lock.unlock();
+  on_unarchived_(commit);
+  lock.lock();
+}
+
+void ArchiveGate::before_backup() {
+  std::unique_lock lock(mutex_);
+  if (!open_) return;
+  const std::uint64_t mine = ++announced_;
+  changed_.notify_all();
+  changed_.wait_for(lock, longest_backup_wait, [&] { return prepared_ >= mine; });
+}
+
+void ArchiveGate::on_backup(CommitNumber commit) {
+  std::unique_lock lock(mutex_);
+  if (!open_) return;
+  backup_ = std::max(backup_.value_or(0), commit);
+  changed_.notify_all();
+  changed_.wait_for(lock, longest_backup_wait, [this] { return !backup_; });
+}
+
+void ArchiveGate::add_to(core::HostReport& report) {
+  const std::scoped_lock lock(mutex_);
+  if (!open_) return;
+  if (heard_ < LeaseClock::now() - longest_silence) {
+    set_problem(stuck_, "the archive is stuck: its disk has stopped answering");
+  }
+  report.archive = status_;
+  for (const auto* problem : {&stuck_, &behind_, &gap_}) {
+    if (*problem) report.problems.push_back(**problem);
+  }
+}
+
+bool ArchiveGate::wait_for_work(Duration rest, bool eager) {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, rest, [&] {
+    return closed_ || backup_ || prepared_ < announced_ || (eager && archived_ < wanted_);
+  });
+  return !closed_;
+}
+
+std::uint64_t ArchiveGate::announced() {
+  const std::scoped_lock lock(mutex_);
+  return announced_;
+}
+
+void ArchiveGate::on_prepared(std::uint64_t backups) {
+  const std::scoped_lock lock(mutex_);
+  prepared_ = std::max(prepared_, backups);
+  changed_.notify_all();
+}
+
+std::optional<CommitNumber> ArchiveGate::backup() {
+  const std::scoped_lock lock(mutex_);
+  return backup_;
+}
+
+void ArchiveGate::on_backup_noted(CommitNumber commit) {
+  const std::scoped_lock lock(mutex_);
+  if (backup_ == commit) backup_.reset();
+  changed_.notify_all();
+}
+
+void ArchiveGate::on_archived(CommitNumber through, bool quick) {
+  const std::scoped_lock lock(mutex_);
+  archived_ = status_.through = through;
+  heard_ = LeaseClock::now();
+  end_problem(stuck_, "the archive is being written again");
+  // Under load it can draw level only if commits wait for it again.
+  holding_ |= quick;
+  if (through >= let_through_) {
+    holding_ = true;
+    end_problem(behind_, "the archive has caught up");
+  } else {
+    set_problem(behind_, behind);
+  }
+  changed_.notify_all();
+}
+
+void ArchiveGate::on_failure(const std::string& reason) {
+  const std::scoped_lock lock(mutex_);
+  set_problem(stuck_, "the archive is stuck: " + reason);
+  archived_.reset();
+  heard_ = never;
+  holding_ = false;
+  changed_.notify_all();
+}
+
+void ArchiveGate::on_gap(CommitNumber end) {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(counted_gap_, end) == end) return;
+  ++status_.gaps;
+  spdlog::warn("no restore can cross the archive's gap that ends at commit {}", end);
+}
+
+void ArchiveGate::on_survey(std::optional<std::string> problem) {
+  const std::scoped_lock lock(mutex_);
+  if (problem) {
+    set_problem(gap_, *std::move(problem));
+  } else {
+    end_problem(gap_, "the archive carries the newest backup to the present again");
+  }
+}
+
+}  // namespace strake::server

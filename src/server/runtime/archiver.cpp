@@ -1,0 +1,282 @@
+#include "runtime/archiver.hpp"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+#include <strake/errors.hpp>
+
+#include "folder/archive_accounts.hpp"
+#include "net/threads.hpp"
+
+namespace strake::server {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t file_bytes = 256 << 20;
+constexpr Duration interval = 100ms;
+constexpr Duration retry_interval = 1s;
+constexpr Duration survey_interval = 1s;
+// A commit waits for the write that is under way, for its own, and behind a commit that did both.
+constexpr Duration quick_write = ArchiveGate::longest_wait / 4;
+
+}  // namespace
+
+Archiver::Archiver(const fs::path& archive, const Folder& folder, Store& store, ArchiveGate& gate)
+    : archive_(fs::absolute(archive)),
+      folder_(folder),
+      store_(store),
+      gate_(gate),
+      source_{store.history(), store.epochs(), store.recovered_extents()} {
+  thread_ = net::start_thread("strake-archive", [this] { run(); });
+  gate_.open(store.epochs().back().after,
+             [&folder](CommitNumber commit) { note_unarchived(folder.directory(), commit); });
+}
+
+Archiver::~Archiver() { gate_.close(); }
+
+void Archiver::run() {
+  for (bool last = false, worked_before = false;;) {
+    const auto backup = gate_.backup();
+    if (backup) note_backup(*backup);
+    const std::uint64_t announced = gate_.announced();
+    const bool worked = try_to_catch_up(last);
+    if (!worked) gate_.on_prepared(announced);  // No backup waits for an archive that is stuck.
+    if (backup) gate_.on_backup_noted(*backup);
+    if (last) return;
+    const bool failed_again = !std::exchange(worked_before, worked) && !worked;
+    last = !gate_.wait_for_work(failed_again ? retry_interval : interval, /*eager=*/worked);
+  }
+}
+
+bool Archiver::try_to_catch_up(bool last) {
+  try {
+    if (!writer_) open();  // This reads the newest file, and so finds any damage there.
+    for (bool more = true; more;) {
+      const Time began = LeaseClock::now();
+      const bool stale = unwritten_.has_value();
+      if (!stale) unwritten_ = read_log();
+      // After the log, so that a revocation comes before every commit that followed it.
+      read_credentials(/*surely=*/last || began >= survey_due_);
+      write(*unwritten_);
+      more = stale || unwritten_->excerpt.more;
+      unwritten_.reset();
+      if (!writer_->current_file()) {
+        if (more) continue;
+        throw ForeignArchive("it goes further than this database: is the database on an old disk?");
+      }
+      const bool surveying = began >= survey_due_;
+      if (surveying) survey();
+      gate_.on_archived(*writer_->through(), !more && LeaseClock::now() - began < quick_write);
+      if (surveying || last) writer_->force_end();
+      // A backup is noted between passes, and under load the log may never end.
+      if (gate_.backup() && !surveying && !last) break;
+    }
+    return true;
+  } catch (const std::exception& error) {
+    writer_.reset();
+    if (dynamic_cast<const ForeignArchive*>(&error) != nullptr) unlink_archive();
+    gate_.on_failure(error.what());
+    return false;
+  }
+}
+
+// From now on the archive need only reach back to this backup.
+void Archiver::note_backup(CommitNumber commit) {
+  if (!state_) return;
+  read_credentials(
+      /*surely=*/true);  // The backup has their revision, even if the archive is stuck.
+  state_->needed_from = std::max(state_->needed_from.value_or(0), commit);
+  if (found_empty_) state_->place.reset();
+  std::ignore = try_to_save();  // The next survey tries again, and reports.
+  survey_due_ = {};
+}
+
+void Archiver::load_state() {
+  const CommitNumber recovered = source_.epochs.back().after;
+  const bool unrecorded =
+      recovered > 0 && !ArchiveState::is_in(folder_.directory()) && folder_.is_inherited();
+  saved_ = state_ = ArchiveState::read(folder_.directory(), source_.history);
+  if (!unrecorded) return;
+  // A server of 0.1 may have given this folder files, up to any commit.
+  state_->place = ArchiveState::place_of(archive_);
+  state_->newest_file = recovered;
+  std::ignore = try_to_save();
+}
+
+void Archiver::open() {
+  if (!state_) load_state();
+  noted_file_.reset();
+  source_.newest_file = state_->newest_file;
+  const std::string name = history_folder_name(source_.history);
+  const auto found = Directory::find(archive_ / name);
+  found_empty_ = state_->place == ArchiveState::place_of(archive_) &&
+                 (!found || archived_files(*found).empty());
+  if (found_empty_) {
+    throw Error(fmt::format(
+        "{} no longer has its files: is its disk mounted? Put them back, or take a new backup to "
+        "begin it afresh",
+        archive_.string()));
+  }
+  // Not the folders above, whose absence may mean that a disk is not mounted.
+  if (fs::create_directory(archive_)) Directory(archive_ / "..").force();
+  const Directory folder = Directory(archive_).make_child(name);
+  writer_.emplace(folder, source_, file_bytes, /*for_backup=*/gate_.announced() > afresh_for_);
+  survey_.emplace(folder, source_.history);
+  if (const auto files = archived_files(folder); !state_->needed_from && !files.empty()) {
+    state_->needed_from =
+        start_of(files.front(), header_of(folder, source_.history, files.front()));
+  } else if (!state_->needed_from && state_->place) {
+    state_->needed_from = 0;  // Its files are elsewhere, and nothing says where they began.
+    std::ignore = try_to_save();
+  }
+  survey_due_ = {};
+}
+
+Archiver::Reading Archiver::read_log() {
+  Reading reading{std::chrono::system_clock::now(), store_.read_log()};
+  if (reading.excerpt.skipped) {
+    for (ExtentIndex index = 0; const Extent& extent : store_.recovered_extents()) {
+      merge_grant(source_.extents, {index++, extent});
+    }
+  }
+  for (const ExtentRecord& grant : reading.excerpt.extents) merge_grant(source_.extents, grant);
+  return reading;
+}
+
+void Archiver::read_credentials(bool surely) {
+  try {
+    const FileVersion version = folder_.accounts_version();
+    if (version == accounts_version_ && !surely) return;
+    const auto newest = folder_.newest_accounts();  // First, as a change writes it last.
+    if (auto accounts = folder_.accounts_if_changed(accounts_text_)) {
+      revision_ = accounts->revision;
+      if (revision_ != state_->revision) survey_due_ = {};  // It may be an older copy.
+      state_->revision = std::max(state_->revision, revision_);
+      source_.credentials = export_credentials(folder_.keys(), *std::move(accounts));
+      read_earlier_accounts(folder_.directory(), source_.earlier);  // They are written first.
+      // The archive's log will have those too, so an older copy must go past them.
+      for (const auto& [until, earlier] : source_.earlier) {
+        if (revision_of(earlier) > state_->revision) survey_due_ = {};
+        state_->revision = std::max(state_->revision, revision_of(earlier));
+      }
+    }
+    if (newest && newest->revision > revision_) note_overwritten(*newest);
+    accounts_version_ = version;
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the roster reports it.
+  }
+}
+
+// An older copy was put back over these, and nothing says when. So that it undoes no revocation too
+// early, they hold for all the commits that the archive lacks. The next survey raises the copy.
+void Archiver::note_overwritten(const Accounts& newest) {
+  if (newest.revision > state_->revision) survey_due_ = {};
+  state_->revision = std::max(state_->revision, newest.revision);
+  read_earlier_accounts(folder_.directory(), source_.earlier);
+  const CommitNumber until =
+      std::max(last_unarchived(folder_.directory()).value_or(0), source_.epochs.back().after);
+  if (folder_.accounts().revision >= newest.revision) return;  // A change may precede that commit.
+  source_.earlier.try_emplace(until, export_credentials(folder_.keys(), newest));
+}
+
+void Archiver::write(const Reading& reading) {
+  if (const auto had = writer_->through(); had && *had < reading.excerpt.after) {
+    gate_.on_gap(reading.excerpt.after);
+  }
+  // The excerpt was read before any later backup chose its state, however slow this write is.
+  const std::uint64_t announced = gate_.announced();
+  if (announced > afresh_for_ && writer_->begin_afresh(reading.excerpt)) {
+    afresh_for_ = announced;
+    gate_.on_prepared(announced);
+  }
+  writer_->append(reading.excerpt, reading.time);
+  const auto file = writer_->current_file();
+  if (std::exchange(noted_file_, file) == file) return;
+  state_->place = ArchiveState::place_of(archive_);
+  state_->newest_file = file;
+  if (!state_->needed_from) state_->needed_from = reading.excerpt.after;
+  survey_due_ = {};
+}
+
+void Archiver::survey() {
+  std::optional<std::string> problem = try_to_save();
+  if (!problem) problem = check_accounts();
+  if (!problem) writer_->note_accounts();
+  drop_archived_accounts();
+  try {
+    const auto gap =
+        survey_->last_gap(state_->needed_from.value(), writer_->current_file().value());
+    if (gap) {
+      gate_.on_gap(*gap);
+      problem = fmt::format(
+          "the archive has a gap that ends at commit {}, so it cannot carry earlier backups past "
+          "it; put back any files that were moved, or take a new backup",
+          *gap);
+    }
+  } catch (const Error& error) {
+    problem = fmt::format("the archive may have a gap, as {}; take a new backup", error.what());
+  }
+  gate_.on_survey(std::move(problem));
+  survey_due_ = LeaseClock::now() + survey_interval;  // From its end, however long it took.
+}
+
+void Archiver::drop_archived_accounts() {
+  const CommitNumber archived = writer_->through().value();
+  const auto needed = source_.earlier.upper_bound(archived);
+  if (needed == source_.earlier.begin()) return;
+  try {
+    drop_earlier_accounts(folder_.directory(), archived);
+    source_.earlier.erase(source_.earlier.begin(), needed);
+  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the next survey tries again.
+  }
+}
+
+// Commands write that file, but it may be damaged or out of date, or another copy's. Returns the
+// problem, if any.
+std::optional<std::string> Archiver::check_accounts() {
+  std::optional<std::string> damage;
+  try {
+    const auto archived = archived_accounts(writer_->folder());
+    if (archived && archived == source_.credentials && revision_ == state_->revision &&
+        change_notices(writer_->folder()).empty()) {
+      return std::nullopt;
+    }
+  } catch (const Error& error) {
+    damage = error.what();
+  }
+  try {
+    impose_accounts(folder_.directory(), writer_->folder(), state_->revision);
+    if (damage) spdlog::warn("wrote the archive's accounts again, since {}", *damage);
+    return std::nullopt;
+  } catch (const Error& error) {
+    linked_ = false;
+    return fmt::format("the archive cannot be given the present accounts: {}", error.what());
+  }
+}
+
+// So that commands add nothing to it either.
+void Archiver::unlink_archive() {
+  linked_ = false;
+  try {
+    link_archive(folder_.directory(), "");
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it is tried again in a second.
+  }
+}
+
+// Returns the problem, if there is one. It must not stop the archive, as the database's disk may
+// be the one that is failing.
+std::optional<std::string> Archiver::try_to_save() {
+  try {
+    if (state_ != saved_) state_->write(folder_.directory());
+    saved_ = state_;
+    if (!linked_ && writer_ && writer_->current_file()) {  // It has accepted this database.
+      link_archive(folder_.directory(), archive_ / history_folder_name(source_.history));
+      linked_ = true;
+    }
+    return std::nullopt;
+  } catch (const Error& error) {
+    return fmt::format("the archive's state cannot be recorded: {}", error.what());
+  }
+}
+
+}  // namespace strake::server

@@ -1,0 +1,68 @@
+#pragma once
+#include <thread>
+
+#include "folder/archive_state.hpp"
+#include "folder/archive_survey.hpp"
+#include "folder/archive_writer.hpp"
+#include "folder/folder.hpp"
+#include "runtime/archive_gate.hpp"
+
+namespace strake::server {
+
+// Copies the forced log and the accounts to an archive, on a thread of its own, and watches that
+// the archive still carries the newest backup to the present. No failure of it stops the server:
+// it tells the gate, and keeps trying.
+class Archiver {
+ public:
+  Archiver(const std::filesystem::path& archive, const Folder& folder, Store& store,
+           ArchiveGate& gate);
+  Archiver(const Archiver&) = delete;
+  Archiver& operator=(const Archiver&) = delete;
+  // Makes one last attempt to copy all that has been forced.
+  ~Archiver();
+
+ private:
+  struct Reading {
+    std::chrono::system_clock::time_point time;
+    LogExcerpt excerpt;
+  };
+
+  void run();
+  [[nodiscard]] bool try_to_catch_up(bool last);
+  void note_backup(CommitNumber commit);
+  void load_state();
+  void open();
+  [[nodiscard]] Reading read_log();
+  void read_credentials(bool surely);
+  void note_overwritten(const Accounts& newest);
+  void write(const Reading& reading);
+  void survey();
+  void drop_archived_accounts();
+  [[nodiscard]] std::optional<std::string> check_accounts();
+  void unlink_archive();
+  [[nodiscard]] std::optional<std::string> try_to_save();
+
+  const std::filesystem::path archive_;
+  const Folder& folder_;
+  Store& store_;
+  ArchiveGate& gate_;
+
+  ArchiveSource source_;
+  FileVersion accounts_version_{};
+  std::string accounts_text_;
+  std::uint64_t revision_ = 0;  // Of those accounts.
+  std::optional<ArchiveState> state_;
+  std::optional<ArchiveState> saved_;
+  bool linked_ = false;
+  bool found_empty_ = false;  // Where it had files.
+
+  std::optional<ArchiveWriter> writer_;
+  std::optional<ArchiveSurvey> survey_;
+  std::optional<CommitNumber> noted_file_;  // The writer's, as `state_` has it.
+  std::optional<Reading> unwritten_;
+  std::uint64_t afresh_for_ = 0;  // How many backups had been announced when it began a file.
+  Time survey_due_;
+  std::jthread thread_;
+};
+
+}  // namespace strake::server

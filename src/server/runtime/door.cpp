@@ -1,0 +1,172 @@
+#include "runtime/door.hpp"
+
+#include <fmt/core.h>
+
+#include "base/codec.hpp"
+#include "runtime/complaints.hpp"
+#include "runtime/errors.hpp"
+
+namespace strake::server {
+namespace {
+
+namespace asio = net::asio;
+using namespace std::chrono_literals;
+using asio::ip::tcp;
+using boost::system::error_code;
+using protocol::Cause;
+
+constexpr std::size_t hello_limit = 1024;
+constexpr Duration time_to_say_hello = 10s;
+constexpr std::size_t most_strangers = 4096;
+// Seats that only strangers may take, so that a full server can say that it is full.
+constexpr std::size_t porch = 16;
+constexpr auto patrol_interval = 100ms;
+
+// A client is not let in, for a reason that it may be told.
+struct Refusal : std::runtime_error {
+  Refusal(Cause why, const std::string& message) : std::runtime_error(message), cause(why) {}
+  Cause cause;
+};
+
+protocol::Hello decode_hello(Bytes frame) {
+  const auto version = Decoder(frame).get<std::uint32_t>();
+  if (version != protocol::version && version != protocol::oldest_version) {
+    throw Refusal(Cause::denied,
+                  fmt::format("the client speaks version {} of the protocol and the server version "
+                              "{}; use a client library that matches the server",
+                              version, protocol::version));
+  }
+  return decode<protocol::Hello>(frame);
+}
+
+void refuse(Guest& guest, Cause cause, const std::string& message) {
+  complain(guest.address, message);
+  guest.channel->queue(encode(protocol::ServerFrame(protocol::Failure{cause, message})));
+  guest.channel->flush();
+}
+
+std::string address_of(const net::Socket& socket) {
+  error_code gone;
+  const auto endpoint = socket.remote_endpoint(gone);
+  return net::Address{endpoint.address().to_string(), endpoint.port()}.to_string();
+}
+
+}  // namespace
+
+tcp::acceptor listen_on(asio::io_context& context, const net::Address& address, const char* flag) {
+  try {
+    const auto found = tcp::resolver(context).resolve(address.host, std::to_string(address.port),
+                                                      tcp::resolver::numeric_service);
+    return {context, found.begin()->endpoint(), /*reuse_addr=*/true};
+  } catch (const boost::system::system_error& error) {
+    const bool taken = error.code() == asio::error::address_in_use;
+    throw CannotListen(fmt::format(
+        "cannot listen on {}: {}; choose another address with {} HOST:PORT", address.to_string(),
+        taken ? "the port is in use" : error.code().message(), flag));
+  }
+}
+
+Door::Door(asio::io_context& context, tcp::acceptor acceptor, const Folder& folder,
+           std::size_t capacity, CoreRunner& core, Vitals& vitals)
+    : context_(context),
+      acceptor_(std::move(acceptor)),
+      patrol_timer_(context),
+      tls_(net::TlsContext::server(folder.keys().tls)),
+      roster_(folder, vitals),
+      capacity_(capacity),
+      core_(core) {
+  patrol();
+}
+
+void Door::accept() {
+  accepting_ = true;
+  acceptor_.async_accept(context_.get_executor(), [this](error_code error, net::Socket socket) {
+    if (error) {  // Out of files or memory. The next patrol tries again.
+      complain("a new client", error.message());
+      accepting_ = false;
+      return;
+    }
+    try {
+      greet(std::move(socket));
+    } catch (const std::exception& failure) {
+      complain("a new client", failure.what());
+    }
+    accept();
+  });
+}
+
+void Door::greet(net::Socket socket) {
+  // Whoever has dawdled longest makes room, so silent connections cannot block the door.
+  if (strangers_.size() >= most_strangers || connections() >= capacity_) {
+    turn_away_oldest("others needed its place before it had finished its handshake");
+  }
+  std::string address = address_of(socket);
+  strangers_[++arrivals_] = {
+      {std::make_shared<net::Channel>(tls_, std::move(socket)), std::move(address), seats_},
+      LeaseClock::now() + time_to_say_hello};
+  listen_to(arrivals_);
+}
+
+void Door::listen_to(std::uint64_t number) {
+  const auto found = strangers_.find(number);
+  if (found == strangers_.end()) return;
+  auto& [guest, deadline, shaken] = found->second;
+  try {
+    shaken = shaken || guest.channel->handshake();
+    const auto frame = shaken ? guest.channel->receive(hello_limit) : std::nullopt;
+    if (!frame) {
+      guest.channel->when_readable([this, number] { listen_to(number); });
+      return;
+    }
+    admit(guest, frame->bytes());
+  } catch (const net::Disconnected& error) {
+    complain(guest.address, fmt::format("its connection ended early: {}", error.what()));
+  } catch (const Malformed& error) {
+    refuse(guest, Cause::misuse,
+           fmt::format("the server cannot accept the first message: {}", error.what()));
+  } catch (const Refusal& refusal) {
+    refuse(guest, refusal.cause, refusal.what());
+  }
+  strangers_.erase(found);
+}
+
+void Door::admit(Guest& guest, Bytes first_frame) {
+  protocol::Hello hello = decode_hello(first_frame);
+  end_revoked_sessions();
+  const auto role = roster_.verify(hello.account, hello.secret);
+  if (!role) {
+    throw Refusal(Cause::denied,
+                  "the account is unknown or revoked, or its secret is wrong; ask the "
+                  "administrator for a new URL");
+  }
+  // The core chooses who gets the last seats. Half of the porch is for those that it is judging.
+  if (connections() - strangers_.size() + porch / 2 >= capacity_) {
+    throw Refusal(Cause::unavailable, core::server_full(true).message);
+  }
+  hello.secret.clear();
+  guest.peer = {hello.account, *role, guest.address};
+  core_.submit(Opened{std::move(guest), std::move(hello), capacity_ - porch});
+}
+
+void Door::turn_away_oldest(std::string_view reason) {
+  if (strangers_.empty()) return;
+  complain(strangers_.begin()->second.guest.address, reason);
+  strangers_.erase(strangers_.begin());
+}
+
+void Door::patrol() {
+  const Time now = LeaseClock::now();
+  while (!strangers_.empty() && strangers_.begin()->second.deadline <= now) {
+    turn_away_oldest("it did not finish its handshake in time");
+  }
+  end_revoked_sessions();
+  if (!accepting_) accept();
+  patrol_timer_.expires_after(patrol_interval);
+  patrol_timer_.async_wait([this](error_code /*error*/) { patrol(); });
+}
+
+void Door::end_revoked_sessions() {
+  for (std::string& account : roster_.refresh()) core_.submit(Revoked{std::move(account)});
+}
+
+}  // namespace strake::server

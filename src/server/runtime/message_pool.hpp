@@ -1,0 +1,59 @@
+#pragma once
+#include <atomic>
+#include <functional>
+#include <mutex>
+
+#include "core/shares.hpp"
+#include "runtime/events.hpp"
+
+namespace strake::server {
+
+// Bounds the messages that connections keep in all. Each has a share of its own, and draws on the
+// pool only for what it keeps beyond that. When the pool runs out, core::who_gives_way() chooses
+// who must go. Thread-safe.
+class MessagePool {
+ public:
+  // One connection's part, for one thread at a time.
+  class Holder {
+   public:
+    Holder(MessagePool& pool, ConnectionId connection, const core::Peer& peer)
+        : id(connection), pool_(pool), peer_(peer) {}
+    Holder(const Holder&) = delete;
+    Holder& operator=(const Holder&) = delete;
+    ~Holder() { let_go(); }
+
+    // Notes what it now keeps. If that fails, it must let go of everything.
+    [[nodiscard]] bool cover(std::size_t kept) { return pool_.cover(*this, kept); }
+    void let_go() { std::ignore = cover(0); }
+
+    const ConnectionId id;
+
+   private:
+    friend MessagePool;
+
+    MessagePool& pool_;
+    const core::Peer& peer_;
+    std::size_t asked_ = 0;
+    std::size_t drawn_ = 0;  // This and the next are guarded by the pool.
+    bool ousted_ = false;
+  };
+
+  // `oust` is called for each connection that must give way to another, on the latter's thread.
+  MessagePool(std::size_t size, std::function<void(ConnectionId)> oust)
+      : size_(size), oust_(std::move(oust)) {}
+
+  // Whether work that can wait should.
+  [[nodiscard]] bool tight() const { return drawn_ > size_ / 2; }
+
+ private:
+  bool cover(Holder& holder, std::size_t kept);
+  void set_drawn(Holder& holder, std::size_t drawn);
+
+  const std::size_t size_;
+  const std::function<void(ConnectionId)> oust_;
+  std::mutex mutex_;
+  std::atomic<std::size_t> drawn_ = 0;
+  core::ByAccount<Holder> drawing_;
+};
+
+}  // namespace strake::server

@@ -1,0 +1,95 @@
+#include "runtime/monitor/metrics.hpp"
+
+#include <array>
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include "base/latencies.hpp"
+
+namespace strake::server {
+namespace {
+
+using Json = nlohmann::json;
+
+struct Metric {
+  std::string_view name;  // A counter's ends in _total.
+  const char* source;     // In the status. A list gives its length, and what is missing, zero.
+  const char* help;
+};
+
+constexpr auto metrics = std::to_array<Metric>({
+    {"problems", "/problems", "Things that an operator should act on; /health lists them."},
+    {"commit", "/commit", "The newest commit's number."},
+    {"sessions", "/sessions", "Connected clients."},
+    {"open_transactions", "/counters/open_transactions", "Open update transactions."},
+    {"lock_waits", "/lock_waits", "Waits for a lock, up to 1000."},
+    {"longest_lock_wait_seconds", "/lock_waits/0/seconds", "The longest present wait for a lock."},
+    {"claims", "/claims", "Claims held."},
+    {"snapshots", "/snapshots", "Snapshots held by views."},
+    {"oldest_snapshot_seconds", "/snapshots/0/seconds", "The age of the oldest snapshot."},
+    {"cpu_seconds_total", "/cpu_seconds", "Processor time used."},
+    {"commits_total", "/counters/commits", "Commits acknowledged."},
+    {"messages_received_total", "/counters/messages_received", "Messages from clients."},
+    {"messages_sent_total", "/counters/messages_sent", "Messages to clients."},
+    {"pages_sent_total", "/counters/pages_sent", "Pages sent, whole or in part."},
+    {"locks_granted_total", "/counters/locks_granted", "Locks granted."},
+    {"deadlocks_total", "/counters/deadlocks", "Deadlocks broken."},
+    {"overrulings_total", "/counters/overrulings", "Slow holders of locks overruled."},
+    {"checkpoints_total", "/store/checkpoints", "Checkpoints written."},
+    {"log_written_bytes_total", "/store/log_bytes_written", "Bytes written to the log."},
+    {"page_written_bytes_total", "/store/page_bytes_written", "Bytes written to the page file."},
+    {"log_bytes", "/store/log_bytes", "The log that a restart would read."},
+    {"live_bytes", "/store/live_bytes", "The newest images of all pages."},
+    {"disk_bytes", "/store/disk_bytes", "The page file and the checkpoint."},
+    {"old_version_bytes", "/store/old_version_bytes", "Old versions kept for snapshots."},
+    {"cleaner_lag_bytes", "/store/cleaner_lag_bytes", "Redo not yet folded into pages."},
+    {"cleaner_lag_limit_bytes", "/store/cleaner_lag_limit_bytes", "The lag at which commits wait."},
+    {"archive_commit", "/archive/commit", "The newest commit in the archive."},
+    {"archive_lag_bytes", "/archive/lag_bytes", "The log that is kept for the archive."},
+    {"archive_gaps_total", "/archive/gaps", "Times that the archive has missed commits."},
+});
+
+constexpr auto histograms = std::to_array<Metric>({
+    {"log_flush_seconds", "/latencies/log_flush", "How long a group of commits takes to force."},
+    {"callback_seconds", "/latencies/callback", "How long a cache takes to give a page up."},
+});
+
+std::string heading(const Metric& metric, const char* type) {
+  return fmt::format("# HELP strake_{0} {1}\n# TYPE strake_{0} {2}\n", metric.name, metric.help,
+                     type);
+}
+
+std::string sample(const Metric& metric, const Json& status) {
+  const Json::json_pointer source(metric.source);
+  const Json zero = 0;
+  const Json& value = status.contains(source) ? status.at(source) : zero;
+  return heading(metric, metric.name.ends_with("_total") ? "counter" : "gauge") +
+         fmt::format("strake_{} {}\n", metric.name,
+                     value.is_array() ? std::to_string(value.size()) : value.dump());
+}
+
+std::string histogram(const Metric& metric, const Json& status) {
+  const Json& latencies = status.at(Json::json_pointer(metric.source));
+  std::string text = heading(metric, "histogram");
+  std::uint64_t count = 0;
+  for (std::size_t i = 0; i <= Latencies::bounded; ++i) {
+    count += latencies.at("buckets").at(i).get<std::uint64_t>();
+    const double bound = std::chrono::duration<double>(Latencies::bound(i)).count();
+    text += fmt::format("strake_{}_bucket{{le=\"{}\"}} {}\n", metric.name,
+                        i < Latencies::bounded ? fmt::format("{}", bound) : "+Inf", count);
+  }
+  return text + fmt::format("strake_{0}_sum {1}\nstrake_{0}_count {2}\n", metric.name,
+                            latencies.at("total_seconds").dump(), count);
+}
+
+}  // namespace
+
+std::string prometheus_text(const Json& status) {
+  std::string text;
+  for (const Metric& metric : metrics) text += sample(metric, status);
+  for (const Metric& metric : histograms) text += histogram(metric, status);
+  return text;
+}
+
+}  // namespace strake::server

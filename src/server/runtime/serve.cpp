@@ -1,0 +1,201 @@
+#include "runtime/serve.hpp"
+
+#include <sys/resource.h>
+
+#include <spdlog/spdlog.h>
+#include <boost/asio/ip/host_name.hpp>
+
+#include "core/status.hpp"
+#include "folder/archive_accounts.hpp"
+#include "folder/errors.hpp"
+#include "net/crypto.hpp"
+#include "runtime/archiver.hpp"
+#include "runtime/cpu_plan.hpp"
+#include "runtime/door.hpp"
+#include "runtime/monitor/monitor.hpp"
+#include "runtime/network.hpp"
+#include "runtime/stop_signals.hpp"
+#include "runtime/store_threads.hpp"
+#include "store/posix_disk.hpp"
+
+namespace strake::server {
+namespace {
+
+namespace asio = net::asio;
+
+// Gives the new limit.
+std::size_t raise_file_limit() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+  getrlimit(RLIMIT_NOFILE, &files);
+  return files.rlim_cur;
+}
+
+// How many connections the limit allows, once all else has started. The rest are kept for the
+// store, which clients must not be able to starve.
+std::size_t connections_within(std::size_t file_limit) {
+  // What the store, the archive and the monitor may open at once as they work.
+  constexpr std::size_t working_files = 64;
+  constexpr std::size_t fewest_connections = 32;  // The door keeps half of these for strangers.
+  const auto open_files = Directory::find("/proc/self/fd");
+  const std::size_t own = (open_files ? open_files->list().size() : working_files) + working_files;
+  if (file_limit < own + fewest_connections) {
+    throw Misuse(fmt::format(
+        "the limit on open files is {}, and the server needs at least {}; raise it (`ulimit -Hn`)",
+        file_limit, own + fewest_connections));
+  }
+  return file_limit - std::max(own, std::min<std::size_t>(file_limit / 2, 4096));
+}
+
+// The size of each pool that connections share.
+std::size_t pool_bytes(const StoreOptions& options) {
+  return std::max<std::size_t>(options.memory_bytes / 4, 256 * limits::mib);
+}
+
+// Commit numbers wait in memory for their file, and take as much again while it is written.
+StoreOptions fitted(StoreOptions options) {
+  const std::uint64_t affordable = std::max<std::uint64_t>(options.memory_bytes / 2048, 1 << 16);
+  options.receipts_per_file = std::min(options.receipts_per_file, affordable);
+  return options;
+}
+
+// Every thread but the door's, started and stopped in a safe order.
+class Engine {
+ public:
+  Engine(const Folder& folder, Store& store, const StoreOptions& options, Vitals& vitals,
+         Alarm& alarm)
+      : core_(core::with_room_for_commits({.signing_key = folder.keys().signing,
+                                           .session_pool = pool_bytes(options),
+                                           .tracked_runs = std::min(core::Settings().tracked_runs,
+                                                                    pool_bytes(options) / 64)},
+                                          options.memory_bytes),
+              store, flush_wanted_, alarm),
+        readers_(store, vitals, alarm) {
+    const CpuPlan plan(net::usable_cpus(), net::cpu_share());
+    core_.start(network_.emplace(core_, readers_, pool_bytes(options), alarm, plan.network),
+                plan.core);
+    store_threads_.emplace(store, flush_wanted_, core_, vitals, alarm, plan.store);
+  }
+  Engine(const Engine&) = delete;
+  Engine& operator=(const Engine&) = delete;
+
+  // Commits that are in the log are forced and acknowledged before the clients are dismissed.
+  // NOLINTNEXTLINE(bugprone-exception-escape): failing here is a crash, which recovery handles.
+  ~Engine() {
+    core_.submit(Draining{});
+    store_threads_.reset();
+    core_.stop();
+    network_->dismiss_all();
+    readers_.stop();
+  }
+
+  [[nodiscard]] CoreRunner& core() { return core_; }
+
+ private:
+  Signal flush_wanted_;
+  CoreRunner core_;
+  Readers readers_;
+  std::optional<Network> network_;
+  std::optional<StoreThreads> store_threads_;
+};
+
+std::optional<std::string> status_json(CoreRunner& core, const Store& store, Vitals& vitals) {
+  Inspection inspection;
+  auto report = inspection.report.get_future();
+  core.submit(std::move(inspection));
+  if (report.wait_for(std::chrono::seconds(3)) != std::future_status::ready) return std::nullopt;
+  return report.get()->to_json(store.status(), vitals.report());
+}
+
+// Where clients can reach a server that listens on `endpoint`.
+net::Address public_address(const asio::ip::tcp::endpoint& endpoint) {
+  const auto address = endpoint.address();
+  return {address.is_unspecified() ? asio::ip::host_name() : address.to_string(), endpoint.port()};
+}
+
+void mark_if_behind(const Folder& folder, const Alarm& alarm) {
+  try {
+    alarm.rethrow_if_sounded();
+  } catch (const Halted& halted) {
+    try {
+      folder.mark_behind(halted.what());
+    } catch (const DiskError& error) {
+      spdlog::error("could not mark the folder as old, so do not serve it again: {}", error.what());
+    }
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): serve() ends by throwing it.
+  }
+}
+
+}  // namespace
+
+void serve(const ServeOptions& options) {
+  const std::size_t file_limit = raise_file_limit();
+  const Folder folder(options.folder);
+  if (const auto address = folder.announced()) {
+    throw FolderInUse(fmt::format("another server is using {}, at {}; stop it first",
+                                  options.folder.string(), address->to_string()));
+  }
+  folder.require_current();
+  PosixDisk real_disk(folder.directory());
+  WatchedDisk disk(real_disk);
+  folder.directory().force_path();  // It may just have been renamed.
+
+  // The port is taken first: a mistake shows at once, and early clients wait out the recovery.
+  asio::io_context context{1};
+  auto acceptor = listen_on(context, options.listen, "--listen");
+  const auto endpoint = acceptor.local_endpoint();
+  const auto announcement = folder.announce(public_address(endpoint));
+
+  spdlog::info("recovering");
+  Store store(disk, fitted(options.store), net::random_number());
+  try {
+    if (options.archive) {
+      expect_archive(folder.directory(), std::filesystem::absolute(*options.archive) /
+                                             history_folder_name(store.history()));
+    }
+  } catch (const DiskError& error) {
+    spdlog::warn("commands that change accounts are not told of the archive: {}", error.what());
+  }
+  try {
+    folder.add_checksums();
+  } catch (const DiskError& error) {
+    spdlog::warn("the keys and accounts stay without checksums for now: {}", error.what());
+  }
+  const auto stop = [&] {
+    options.on_stopping(nullptr);
+    context.stop();
+  };
+  Alarm alarm(stop);
+  {
+    Vitals vitals(folder, disk);
+    std::optional<Archiver> archiver;
+    if (options.archive) archiver.emplace(*options.archive, folder, store, vitals.archive());
+    Engine engine(folder, store, options.store, vitals, alarm);
+    const Monitor monitor(options.metrics,
+                          [&] { return status_json(engine.core(), store, vitals); });
+    vitals.on_monitor(monitor.address().to_string());
+    spdlog::info("metrics on http://{}/metrics", monitor.address().to_string());
+    std::optional<StopSignals> signals(stop);
+    const std::size_t capacity = connections_within(file_limit);
+    Door door(context, std::move(acceptor), folder, capacity, engine.core(), vitals);
+    spdlog::info("ready on {} at commit {}, with room for {} connections",
+                 net::Address{endpoint.address().to_string(), endpoint.port()}.to_string(),
+                 store.newest().commit(), capacity);
+    alarm.guard([&context] { context.run(); });
+    signals.reset();
+    try {
+      alarm.rethrow_if_sounded();
+    } catch (const std::exception& error) {
+      options.on_stopping(&error);
+    }
+    mark_if_behind(folder, alarm);  // At once, since stopping may take long or be cut short.
+    spdlog::info("stopping");
+  }
+  mark_if_behind(folder, alarm);
+  alarm.rethrow_if_sounded();
+  store.close();
+}
+
+}  // namespace strake::server

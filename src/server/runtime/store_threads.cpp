@@ -1,0 +1,109 @@
+#include "runtime/store_threads.hpp"
+
+#include <sys/resource.h>
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/flush_pace.hpp"
+
+namespace strake::server {
+namespace {
+
+// Each waits for the disk about half of the time, and a checkpoint or a prune keeps one for long.
+constexpr int maintainers = 4;
+// They give way to the log, but not so far that they starve while holding a lock.
+constexpr int maintainer_niceness = 8;
+// Twice as many as the store lets one commit keep.
+constexpr int readers = 8;
+constexpr auto maintainer_rest = std::chrono::milliseconds(10);
+constexpr std::uint64_t steps_per_report = 64;
+
+}  // namespace
+
+StoreThreads::StoreThreads(Store& store, Signal& flush_wanted, CoreRunner& core, Vitals& vitals,
+                           Alarm& alarm, const net::Cpus& cpus)
+    : store_(store), flush_wanted_(flush_wanted), core_(core), vitals_(vitals), alarm_(alarm) {
+  const auto start = [&](const char* name, void (StoreThreads::*job)()) {
+    alarm_.guard([&] {
+      threads_.push_back(
+          net::start_thread(name, [this, job] { alarm_.guard([&] { (this->*job)(); }); }, cpus));
+    });
+  };
+  start("strake-log", &StoreThreads::force);
+  start("strake-index", &StoreThreads::index_when_asked);
+  for (int i = 0; i < maintainers; ++i) start("strake-clean", &StoreThreads::maintain);
+  for (int i = 0; i < readers; ++i) start("strake-fetch", &StoreThreads::read_for_commits);
+}
+
+StoreThreads::~StoreThreads() {
+  stopping_ = true;
+  flush_wanted_.raise();
+  flush_wanted_.close();
+  index_wanted_.close();  // The log's thread indexes its last group, and all before it.
+}
+
+void StoreThreads::force() {
+  FlushPace pace;
+  while (flush_wanted_.wait()) {
+    while (!alarm_.sounded()) {
+      std::this_thread::sleep_for(pace.next_force() - LeaseClock::now());
+      const Time began = LeaseClock::now();
+      if (!store_.force()) break;
+      vitals_.on_flush(LeaseClock::now() - began);
+      pace.note(began, LeaseClock::now());
+      store_.note_disk(pace.disk_state());
+      // The disk should not stand idle for the indexing, nor a lone commit wait for a wake-up.
+      if (store_.has_unforced()) {
+        index_wanted_.raise();
+      } else {
+        index();
+      }
+    }
+    if (flush_wanted_.quiet_for(Store::cap_after)) cap_log();
+  }
+  cap_log();
+}
+
+void StoreThreads::index_when_asked() {
+  while (index_wanted_.wait()) index();
+}
+
+void StoreThreads::index() {
+  const std::scoped_lock lock(indexing_);
+  auto forced = store_.index();
+  if (!forced) return;
+  vitals_.archive().let_through(forced->state.commit());
+  core_.submit(std::move(*forced));
+}
+
+void StoreThreads::cap_log() {
+  if (!alarm_.sounded()) store_.cap_log();
+}
+
+void StoreThreads::maintain() {
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + maintainer_niceness);
+  for (std::uint64_t steps = 0; !stopping_ && !alarm_.sounded(); ++steps) {
+    if (!store_.clean()) std::this_thread::sleep_for(maintainer_rest);
+    if (steps % steps_per_report == 0) log_damage();
+  }
+}
+
+void StoreThreads::read_for_commits() {
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + maintainer_niceness);
+  while (!stopping_ && !alarm_.sounded()) {
+    if (store_.read_for_commits()) continue;
+    const std::scoped_lock lock(resting_);
+    if (!stopping_) std::this_thread::sleep_for(maintainer_rest / maintainers);
+  }
+}
+
+void StoreThreads::log_damage() {
+  const std::unique_lock lock(logging_, std::try_to_lock);
+  if (!lock) return;
+  const std::string damage = store_.status().damage;
+  if (damage == std::exchange(logged_damage_, damage)) return;
+  if (damage.empty()) return spdlog::info("no page is known to be damaged any more");
+  spdlog::error("{}", damage);
+}
+
+}  // namespace strake::server

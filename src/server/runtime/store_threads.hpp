@@ -1,0 +1,45 @@
+#pragma once
+#include <atomic>
+#include <thread>
+#include <vector>
+
+#include "runtime/core_runner.hpp"
+#include "runtime/vitals.hpp"
+
+namespace strake::server {
+
+// The threads that the store lacks: one forces the log, one indexes it, some clean and
+// checkpoint, and others read the pages that commits wait for.
+class StoreThreads {
+ public:
+  StoreThreads(Store& store, Signal& flush_wanted, CoreRunner& core, Vitals& vitals, Alarm& alarm,
+               const net::Cpus& cpus);
+  StoreThreads(const StoreThreads&) = delete;
+  StoreThreads& operator=(const StoreThreads&) = delete;
+  // Forces what has been appended, and tells the core, before it returns.
+  ~StoreThreads();
+
+ private:
+  void force();
+  void index_when_asked();
+  void index();
+  void cap_log();
+  void maintain();
+  void read_for_commits();
+  void log_damage();
+
+  Store& store_;
+  Signal& flush_wanted_;
+  CoreRunner& core_;
+  Vitals& vitals_;
+  Alarm& alarm_;
+  Signal index_wanted_;
+  std::mutex indexing_;  // Keeps the forced states in order on their way to the core.
+  std::mutex resting_;   // Idle readers take turns to look for work.
+  std::mutex logging_;   // Guards the next.
+  std::string logged_damage_;
+  std::atomic<bool> stopping_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace strake::server

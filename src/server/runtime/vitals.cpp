@@ -1,0 +1,76 @@
+#include "runtime/vitals.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace strake::server {
+namespace {
+
+constexpr std::chrono::seconds stalled{10};
+// A read that succeeds may be of another disk, or of none.
+constexpr std::chrono::seconds failed_read_counts{10};
+
+}  // namespace
+
+void Vitals::on_monitor(std::string address) {
+  const std::scoped_lock lock(mutex_);
+  report_.metrics_address = std::move(address);
+}
+
+void Vitals::on_flush(Duration took) {
+  const std::scoped_lock lock(mutex_);
+  report_.flushes.add(took);
+}
+
+void Vitals::on_credentials(const std::optional<std::string>& failure) {
+  const std::scoped_lock lock(mutex_);
+  if (failure) {
+    complain(Topic::credentials, "keeping the keys and accounts as they were: " + *failure);
+  } else {
+    problems_.erase(Topic::credentials);
+  }
+}
+
+void Vitals::on_damage(const std::string& message) {
+  const std::scoped_lock lock(mutex_);
+  complain(Topic::damage, message);
+}
+
+void Vitals::on_read(const std::optional<std::string>& failure) {
+  const std::scoped_lock lock(mutex_);
+  last_read_failed_ = failure.has_value();
+  if (!failure) return forget_failed_reads();
+  read_failed_at_ = LeaseClock::now();
+  complain(Topic::reading, *failure);
+}
+
+void Vitals::forget_failed_reads() {
+  if (last_read_failed_ || !problems_.contains(Topic::reading)) return;
+  if (LeaseClock::now() - read_failed_at_ < failed_read_counts) return;
+  problems_.erase(Topic::reading);
+  spdlog::info("the disk can be read again");
+}
+
+void Vitals::complain(Topic topic, std::string problem) {
+  if (problems_[topic] != problem) spdlog::error("{}", problem);
+  problems_[topic] = std::move(problem);
+}
+
+core::HostReport Vitals::report() {
+  const Time long_ago = LeaseClock::now() - stalled;
+  const std::scoped_lock lock(mutex_);
+  forget_failed_reads();
+  core::HostReport report = report_;
+  for (const auto& [topic, problem] : problems_) report.problems.push_back(problem);
+  archive_.add_to(report);
+  for (const std::string& folder : disk_.busy_since(long_ago)) {
+    report.problems.push_back(
+        folder == "log"
+            ? "the log's disk has stopped answering, so commits are waiting"
+            : fmt::format("the disk of {}/ has stopped answering, so requests will wait", folder));
+  }
+  return report;
+}
+
+protocol::Credentials Vitals::credentials() { return folder_.credentials(); }
+
+}  // namespace strake::server

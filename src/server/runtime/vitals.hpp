@@ -1,0 +1,50 @@
+#pragma once
+#include <map>
+#include <mutex>
+
+#include "core/premises.hpp"
+#include "folder/folder.hpp"
+#include "runtime/archive_gate.hpp"
+#include "runtime/watched_disk.hpp"
+
+namespace strake::server {
+
+// What the server's own threads have to tell an operator. Thread-safe.
+class Vitals final : public core::Premises {
+ public:
+  Vitals(const Folder& folder, WatchedDisk& disk) : folder_(folder), disk_(disk) {}
+
+  void on_monitor(std::string address);
+
+  void on_flush(Duration took);
+
+  [[nodiscard]] ArchiveGate& archive() { return archive_; }
+  // Why the keys or the accounts cannot be read, if they cannot.
+  void on_credentials(const std::optional<std::string>& failure);
+  void before_backup() override { archive_.before_backup(); }
+  void on_backup(CommitNumber commit) override { archive_.on_backup(commit); }
+  void on_damage(const std::string& message) override;
+  void on_read(const std::optional<std::string>& failure) override;
+
+  [[nodiscard]] core::HostReport report() override;
+  [[nodiscard]] protocol::Credentials credentials() override;
+  [[nodiscard]] std::chrono::system_clock::time_point time_of_day() const override {
+    return std::chrono::system_clock::now();
+  }
+
+ private:
+  enum class Topic : std::uint8_t { damage, reading, credentials };
+  void complain(Topic topic, std::string problem);
+  void forget_failed_reads();
+
+  const Folder& folder_;
+  WatchedDisk& disk_;
+  ArchiveGate archive_;
+  std::mutex mutex_;
+  core::HostReport report_;
+  std::map<Topic, std::string> problems_;
+  bool last_read_failed_ = false;
+  Time read_failed_at_;
+};
+
+}  // namespace strake::server

@@ -1,0 +1,218 @@
+#include "backup/take.hpp"
+
+#include <deque>
+#include <thread>
+
+#include "backup/new_folder.hpp"
+#include "engine/page_scan.hpp"
+#include "folder/accounts.hpp"
+
+namespace strake::backup {
+namespace {
+
+constexpr std::uint64_t page_file_bytes = std::uint64_t{1} << 30;
+// It gives up if no view has lasted for a whole lap of the pages within this many laps.
+constexpr int most_laps = 5;
+constexpr int most_fruitless_views = 3;
+
+// While others are committing, it rests in proportion to its work: so it takes a bounded share of
+// whichever disk, network or server is the slowest, with no rate to configure.
+class Pacer {
+ public:
+  explicit Pacer(client::Client& client) : client_(client) {}
+
+  void after(std::size_t bytes) {
+    since_rest_ += bytes;
+    if (since_rest_ < step_bytes) return;
+    since_rest_ = 0;
+    const CommitNumber newest = client_.newest_commit();
+    if (std::exchange(newest_, newest) != newest) {
+      std::this_thread::sleep_for(
+          std::min(rest_per_work * (client_.now() - rested_), longest_rest));
+    }
+    rested_ = client_.now();
+  }
+
+ private:
+  static constexpr std::size_t step_bytes = 512 << 10;
+  static constexpr int rest_per_work = 3;
+  static constexpr Duration longest_rest = std::chrono::milliseconds(200);
+
+  client::Client& client_;
+  CommitNumber newest_ = client_.newest_commit();
+  Time rested_ = client_.now();
+  std::size_t since_rest_ = 0;
+};
+
+class PageFiles {
+ public:
+  explicit PageFiles(NewFolder& folder) : folder_(folder) { begin(); }
+
+  // What follows may replace pages that it has.
+  void begin_next() {
+    end();
+    begin();
+  }
+
+  void add(const PageRecord& record) {
+    if (file_->end().offset >= page_file_bytes) begin_next();
+    file_->add(record);
+  }
+
+  [[nodiscard]] std::vector<RecordPoint> finish() {
+    end();
+    return std::move(ends_);
+  }
+
+ private:
+  void begin() { file_ = folder_.make_file(page_file_name(ends_.size()), pages_kind); }
+  void end() {
+    ends_.push_back(file_->end());
+    file_->seal();
+  }
+
+  NewFolder& folder_;
+  std::optional<RecordWriter> file_;
+  std::vector<RecordPoint> ends_;
+};
+
+// Copies the pages in laps. A view that is lost is followed by another, which carries on from there
+// and then copies again whatever has changed, so the backup ends as that view's state.
+class Copier {
+ public:
+  Copier(client::Client& client, NewFolder& folder, const OnProgress& progress)
+      : pacer_(std::in_place, client), files_(folder), progress_(progress) {}
+
+  // Brings every page up to the view's state, or as many as it can before it throws.
+  void copy(client::Work& view, const protocol::Inventory& state) {
+    if (std::exchange(history_, state.history).value_or(state.history) != state.history) {
+      throw HistoryDiscarded("the database was replaced during the backup; take it again");
+    }
+    if (std::exchange(copied_, false)) files_.begin_next();
+    done_ = total_ = 0;
+    for (const Extent& extent : state.extents) total_ += extent.pages;
+    for (std::size_t left = stretches_.size(); left > 0; --left) {
+      Stretch& from = stretches_.front();
+      Stretch& to = stretches_.emplace_back(Stretch{from.begin, from.begin, state.commit});
+      copy_stretch(view, state, from, to);
+      to.end = from.end;
+      laps_ += from.end == all_pages ? 1 : 0;
+      stretches_.pop_front();
+    }
+  }
+
+  // After a view was lost. Says whether another is worth trying.
+  [[nodiscard]] bool try_again() {
+    fruitless_ = std::exchange(done_, 0) == 0 ? fruitless_ + 1 : 0;
+    return laps_ < most_laps && fruitless_ < most_fruitless_views;
+  }
+  // The server cannot keep old versions for as long as the rests would take.
+  void hurry() { pacer_.reset(); }
+  [[nodiscard]] std::vector<RecordPoint> finish() { return files_.finish(); }
+
+ private:
+  static constexpr std::uint64_t all_pages = std::uint64_t{1} << 32;
+
+  // Pages that the backup has as they were at one commit.
+  struct Stretch {
+    std::uint64_t begin = 0;
+    std::uint64_t end = 0;
+    std::optional<CommitNumber> commit;  // Nothing if it has none of them.
+  };
+
+  void copy_stretch(client::Work& view, const protocol::Inventory& state, Stretch& from,
+                    Stretch& to) {
+    std::vector<PageRun> runs;
+    for (std::uint64_t first = 0; const Extent& extent : state.extents) {
+      const std::uint64_t begin = std::max(first, from.begin);
+      const std::uint64_t end = std::min(first + extent.pages, from.end);
+      if (begin < end)
+        runs.push_back({static_cast<PageId>(begin), static_cast<PageId>(end - begin)});
+      first += extent_pages;
+    }
+    client::PageScan scan(view, runs, from.commit);
+    scan.allow_queueing(std::chrono::milliseconds(500));
+    while (auto step = scan.next()) {
+      if (pacer_) pacer_->after(step->page.size());
+      // An empty page is recorded only if it may replace another.
+      if (step->changed && (from.commit || step->page.count() > 0)) {
+        files_.add({step->id, std::move(step->page)});
+        copied_ = true;
+      }
+      to.end = from.begin = std::uint64_t{step->id} + 1;
+      progress_(++done_, total_);
+    }
+  }
+
+  std::optional<Pacer> pacer_;
+  PageFiles files_;
+  const OnProgress& progress_;
+  std::deque<Stretch> stretches_{{0, all_pages}};  // They cover every page, the stalest first.
+  std::optional<std::uint64_t> history_;
+  bool copied_ = false;  // Into the present file.
+  std::uint64_t done_ = 0;
+  std::uint64_t total_ = 0;
+  int laps_ = 0;
+  int fruitless_ = 0;
+};
+
+// The archive then begins a file, so that no damage in its older ones can stop this backup.
+void announce(client::Client& client) {
+  client::Work view(client);
+  if (has_first_format(view.inventory(/*credentials=*/true).credentials.value().keys)) {
+    throw Denied("the server is of an earlier release; back it up with its own `strake`");
+  }
+  view.note_backup(protocol::BackupStage::coming);
+}
+
+Manifest take_in(client::Work& view, Copier& copier, NewFolder& folder) {
+  Manifest manifest{view.inventory(/*credentials=*/true)};
+  const protocol::BackupDate date = view.note_backup(protocol::BackupStage::begun);
+  manifest.taken = date.time;
+  copier.copy(view, manifest.inventory);
+  manifest.page_files = copier.finish();
+
+  RecordWriter file = folder.make_file(draft_of(manifest_name), manifest_kind);
+  file.add(manifest);
+  file.add(date.epoch);
+  file.seal();
+  // The name marks a whole backup, which no later one clears away.
+  folder.expect({manifest_name});
+  folder.directory().rename(draft_of(manifest_name), manifest_name);
+  folder.directory().force();
+  folder.keep();
+  try {
+    view.note_backup(protocol::BackupStage::finished);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+    // The backup is whole. The server goes on holding its archive to an earlier one.
+  }
+  return manifest;
+}
+
+}  // namespace
+
+Manifest take(client::Client& client, const std::filesystem::path& destination,
+              const OnProgress& progress) {
+  NewFolder folder(destination);
+  Copier copier(client, folder, progress);
+  for (;;) {
+    try {
+      announce(client);
+      client::Work view(client);
+      return take_in(view, copier, folder);
+    } catch (const SnapshotExpired&) {
+      if (!copier.try_again()) {
+        throw SnapshotExpired(
+            "the backup lost its snapshot each time that it tried, so it has no one state. Unless "
+            "an administrator ended them, pages change faster than it copies them, and the server "
+            "lacks the disk or memory to keep their old versions. Give it more, or back up over a "
+            "faster link or at a quieter time");
+      }
+      copier.hurry();
+    } catch (const Unavailable&) {
+      if (client.timed_out() || !copier.try_again()) throw;
+    }
+  }
+}
+
+}  // namespace strake::backup
