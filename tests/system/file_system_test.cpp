@@ -187,11 +187,12 @@ TEST_F(FileSystem, C5ADatabaseVerifiesOnAReadOnlyMount) {
 
 TEST_F(FileSystem, C5AnAccountIsRevokedThoughTheDiskIsFull) {
   Folder::create(home);
-  const Folder database(home);
-  database.add_account("leaver", Role::read_write);
+  PosixDisk disk(home);
   calls.no_room_for_name = [] { return true; };
-  database.revoke_account("leaver");
-  EXPECT_FALSE(database.accounts().by_name.contains("leaver"));
+  Store store(disk, {}, 1);
+  ASSERT_EQ(store.write_accounts({.revision = 1, .change = AccountRevoked{"admin"}}),
+            Admission::granted);
+  EXPECT_FALSE(Folder(home).accounts().by_name.contains("admin"));
 }
 
 TEST_F(FileSystem, E55AnOldDiskIsMarkedThoughItIsFull) {

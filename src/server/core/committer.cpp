@@ -330,6 +330,20 @@ void Committer::log_extent(ExtentIndex index) {
   host_.flush();
 }
 
+LogPosition Committer::log_accounts(const AccountRecord& record) {
+  const LogPosition position = store_.append_accounts(record);
+  deferred_.on_appended(position);
+  host_.flush();
+  return position;
+}
+
+bool Committer::may_be_logging_for(std::string_view account) const {
+  return std::ranges::any_of(deferred_.partly_logged(), [&](const Transaction* transaction) {
+    const Session* session = sessions_.find(transaction->session);
+    return session == nullptr || session->peer.account == account;
+  });
+}
+
 void Committer::on_forced(Forced forced, Time now) {
   const auto group = unforced_ | std::views::take_while([&](const Part& part) {
                        return part.position <= forced.through;

@@ -37,6 +37,9 @@ class Committer {
   // Whether no client can still trust a page or a claim from an earlier epoch.
   [[nodiscard]] bool is_open(Time now) const { return now >= opens_at_; }
   void log_extent(ExtentIndex index);
+  LogPosition log_accounts(const AccountRecord& record);
+  // Whether a commit that is only partly in the log may be that account's.
+  [[nodiscard]] bool may_be_logging_for(std::string_view account) const;
   // Sends the reply once all that is in the log is forced and visible (S1), but for large commits
   // that are only partly in it and do not concern the reply.
   void reply_when_forced(Asker asker, protocol::Reply reply, Outgoing rest = {},

@@ -351,17 +351,27 @@ void Core::on_forced(Forced forced, Time now) {
   State& core = *state_;
   if (core.halted) return;
   core.sessions.set_witness(core.notary.attest(forced.state.commit()));
+  const LogPosition through = forced.through;
   core.committer.on_forced(std::move(forced), now);
+  core.account_changer.on_forced(through);
   core.tell_store_of_views(now);
   core.settle(now);
 }
 
-void Core::on_revoked(std::string_view account, Time now) {
-  if (state_->halted) return;
-  state_->expel_if(
-      [&](const Session& session) { return session.peer.account == account; },
-      {Cause::denied, "the account has been revoked; ask the administrator for a new URL"}, now);
-  state_->settle(now);
+void Core::change_accounts(AccountRecord record, std::function<void(Admission)> done, Time now) {
+  State& core = *state_;
+  if (core.halted) return;
+  const Admission admission = core.store.admit_accounts(record);
+  if (admission != Admission::granted) return done(admission);
+  std::vector<ConnectionId> ended;
+  if (const auto* revoked = std::get_if<AccountRevoked>(&record.change)) {
+    for (const auto& [connection, session] : core.sessions.connected()) {
+      if (session->peer.account == revoked->name) ended.push_back(connection);
+    }
+  }
+  for (const ConnectionId connection : ended) core.end(*core.sessions.on(connection), now);
+  core.account_changer.begin(std::move(record), std::move(ended), std::move(done));
+  core.settle(now);
 }
 
 void Core::on_timer(Time now) {

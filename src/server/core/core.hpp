@@ -1,7 +1,7 @@
 #pragma once
+#include <functional>
 #include <limits>
 #include <memory>
-#include <string_view>
 
 #include "core/host.hpp"
 #include "core/settings.hpp"
@@ -30,8 +30,9 @@ class Core {
   void on_heartbeat(ConnectionId connection, Time heard);
   void on_close(ConnectionId connection, Time now);
   void on_forced(Forced forced, Time now);
-  // Ends the account's sessions.
-  void on_revoked(std::string_view account, Time now);
+  // Logs a change of the accounts, one at a time. `done` is told once it is durable, or why it was
+  // not admitted. A revocation ends the account's sessions, and the host must open no more.
+  void change_accounts(AccountRecord record, std::function<void(Admission)> done, Time now);
   // Due at next_timer(), which any event may move.
   void on_timer(Time now);
   [[nodiscard]] Time next_timer() const;

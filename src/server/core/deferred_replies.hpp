@@ -23,6 +23,9 @@ class DeferredReplies {
   void on_first_part(const Transaction& transaction) { partly_logged_.push_back(&transaction); }
   void on_last_part(const Transaction& transaction);
   void on_forced(LogPosition through);
+  [[nodiscard]] const std::vector<const Transaction*>& partly_logged() const {
+    return partly_logged_;
+  }
   [[nodiscard]] bool any_large_partly_logged() const {
     return std::ranges::any_of(partly_logged_, &Transaction::large);
   }

@@ -215,7 +215,7 @@ class Dispatcher : private Exchange {
     if (ask.credentials) reader->snapshot = reader->snapshot.for_backup();
     core.sessions.reply(
         asker, Inventory{core.store.history(), reader->snapshot.commit(), core.space.all()},
-        {.with_credentials = ask.credentials});
+        {.credentials_of = ask.credentials ? std::optional(reader->snapshot) : std::nullopt});
   }
 
   void operator()(NoteBackup note) {

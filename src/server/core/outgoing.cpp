@@ -79,7 +79,7 @@ bool fill_pages(Outgoing& outgoing, Store& store, Source source) {
 }  // namespace
 
 bool Outgoing::try_complete(Store& store) {
-  if (!pages_from) return !verdict_of && !status && !with_credentials && !backup;
+  if (!pages_from) return !verdict_of && !status && !credentials_of && !backup;
   return fill_pages(*this, store, Source::memory);
 }
 
@@ -93,8 +93,9 @@ void Outgoing::complete(Store& store, Premises* premises) {
     } else if (status) {
       const HostReport host = premises != nullptr ? premises->report() : HostReport{};
       reply_in(frame) = protocol::Status{status(store.status(), host)};
-    } else if (with_credentials && premises != nullptr) {
-      std::get<protocol::Inventory>(reply_in(frame)).credentials = premises->credentials();
+    } else if (credentials_of && premises != nullptr) {
+      std::get<protocol::Inventory>(reply_in(frame)).credentials =
+          premises->credentials(store.accounts_at(*credentials_of));
     } else if (backup && premises != nullptr) {
       std::get<protocol::BackupDate>(reply_in(frame)).time = premises->time_of_day();
       if (backup->stage == protocol::BackupStage::coming) premises->before_backup();
@@ -103,8 +104,7 @@ void Outgoing::complete(Store& store, Premises* premises) {
   } catch (const Error& error) {
     // A read that failed may succeed next time. One that gave the wrong bytes will not.
     const bool corrupt = dynamic_cast<const Corrupt*>(&error) != nullptr;
-    // The host watches the accounts itself, and knows when they have been put right.
-    if (premises != nullptr && !with_credentials) {
+    if (premises != nullptr && !credentials_of) {
       corrupt ? premises->on_damage(error.what()) : premises->on_read(error.what());
     }
     reply_in(frame) =

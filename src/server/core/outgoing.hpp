@@ -20,7 +20,7 @@ struct Outgoing {
   std::optional<TransactionId> verdict_of;
   std::function<std::string(const StoreStatus&, const HostReport&)> status;
   std::size_t status_bytes = 0;  // That `status` keeps in memory.
-  bool with_credentials = false;
+  std::optional<Snapshot> credentials_of;
   struct Backup {
     CommitNumber commit;
     protocol::BackupStage stage;

@@ -1,4 +1,5 @@
 #pragma once
+#include "core/account_changer.hpp"
 #include "core/adoptions.hpp"
 #include "core/committer.hpp"
 #include "core/notary.hpp"
@@ -30,6 +31,7 @@ struct Parts {
   Adoptions adoptions{settings, sessions, space, transactions};
   UploadTurns uploads{settings, store, sessions, transactions};
   Committer committer;
+  AccountChanger account_changer{host, committer};
   struct Dismissal {
     Session* session;
     const char* why;

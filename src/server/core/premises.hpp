@@ -5,6 +5,7 @@
 
 #include "base/latencies.hpp"
 #include "protocol/replies.hpp"
+#include "store/accounts.hpp"
 
 namespace strake::core {
 
@@ -25,8 +26,9 @@ class Premises {
  public:
   virtual ~Premises() = default;
   [[nodiscard]] virtual HostReport report() = 0;
-  // For a backup that is beginning. Throws Error.
-  [[nodiscard]] virtual protocol::Credentials credentials() = 0;
+  // For a backup that is beginning, given the store's accounts if it has any. Throws Error.
+  [[nodiscard]] virtual protocol::Credentials credentials(
+      const std::optional<Accounts>& accounts) = 0;
   [[nodiscard]] virtual std::chrono::system_clock::time_point time_of_day() const = 0;
   // A backup is about to take its snapshot.
   virtual void before_backup() = 0;

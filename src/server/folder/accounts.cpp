@@ -18,7 +18,6 @@ using Json = nlohmann::json;
 
 constexpr int first_accounts_format = 1;
 constexpr int accounts_format = 3;
-constexpr std::size_t most_ancestors = 32;
 
 std::string checksum_of_fields(const Json& fields) {
   return fmt::format("{:016x}", storage::checksum(bytes_of(fields.dump()), 0));
@@ -66,8 +65,24 @@ std::string hex_field(const Json& fields, const char* name, std::size_t bytes) {
 
 std::string verifier_of(std::string_view secret) { return net::derive_secret("verifier", secret); }
 
-std::uint64_t checksum_of(const protocol::Credentials& credentials) {
-  return storage::checksum(encode(credentials).bytes(), 0);
+std::string hash_of(const Keys& keys) { return net::derive_secret(keys.accounts, keys.tls); }
+
+std::string to_text(const Accounts& accounts) {
+  Json list = Json::object();
+  for (const auto& [name, account] : accounts.by_name) {
+    list[name] = {
+        {"role", name_of(account.role)}, {"salt", account.salt}, {"verifiers", account.verifiers}};
+  }
+  return with_version(
+      {{"accounts", list},
+       {"revision", accounts.revision},
+       {"origin", accounts.server.origin},
+       {"changed", accounts.changed.time_since_epoch() / std::chrono::nanoseconds(1)}});
+}
+
+void set_server_key(Accounts& accounts, const std::string& tls) {
+  accounts.server.tls = tls;
+  if (accounts.server.origin.empty()) accounts.server.origin = net::public_key_of(tls);
 }
 
 }  // namespace
@@ -85,63 +100,68 @@ Keys new_keys() {
           net::random_hex(net::key_bytes)};
 }
 
-Account new_account(Role role) { return {role, net::random_hex(net::secret_bytes)}; }
+std::string new_salt() { return net::random_hex(net::secret_bytes); }
 
-std::string secret_of(const Keys& keys, std::string_view name, const Account& account) {
-  return net::derive_secret(keys.accounts, fmt::format("{}:{}", name, account.salt));
+std::string secret_of(const Keys& keys, std::string_view name, std::string_view salt) {
+  return net::derive_secret(keys.accounts, fmt::format("{}:{}", name, salt));
 }
 
-bool proves(std::string_view secret, const Keys& keys, std::string_view name,
-            const Account& account) {
-  bool right = net::same_secret(secret, secret_of(keys, name, account));
+Account make_account(const Keys& keys, std::string_view name, Role role, std::string salt) {
+  std::string verifier = verifier_of(secret_of(keys, name, salt));
+  return {role, std::move(salt), {std::move(verifier)}};
+}
+
+bool proves(std::string_view secret, const Account& account) {
+  bool right = false;
   const std::string given = verifier_of(secret);
   for (const std::string& verifier : account.verifiers) right |= net::same_secret(given, verifier);
   return right;
 }
 
-protocol::Credentials export_credentials(const Keys& keys, Accounts accounts) {
+Accounts with_keys(Accounts accounts, const Keys& keys) {
+  set_server_key(accounts, keys.tls);
+  accounts.server.keys_hash = hash_of(keys);
   for (auto& [name, account] : accounts.by_name) {
-    account.verifiers.push_back(verifier_of(secret_of(keys, name, account)));
+    account.verifiers.push_back(verifier_of(secret_of(keys, name, account.salt)));
   }
-  return {with_version({{"tls", keys.tls}}), to_text(accounts)};
+  return accounts;
 }
 
-protocol::Credentials import_credentials(const protocol::Credentials& exported) {
-  const protocol::Credentials safe =
-      has_first_format(exported.keys)
-          ? export_credentials(parse_keys(exported.keys), parse_accounts(exported.accounts))
-          : exported;
+bool has_keys(const Accounts& accounts, const Keys& keys) {
+  return accounts.server.keys_hash == hash_of(keys);
+}
+
+Credentials new_credentials() {
+  const Keys keys = new_keys();
+  Accounts accounts{{{std::string(first_administrator), {Role::administrator, new_salt()}}}};
+  return {keys, with_keys(std::move(accounts), keys)};
+}
+
+Credentials import_credentials(Accounts accounts) {
   Keys keys = new_keys();
-  keys.tls = tls_key_of(safe);
-  return {to_text(keys), to_text(parse_accounts(safe.accounts))};
+  keys.tls = accounts.server.tls;
+  return {keys, with_keys(std::move(accounts), keys)};
 }
 
-std::uint64_t revision_of(const protocol::Credentials& credentials) {
-  return parse_accounts(credentials.accounts).revision;
+protocol::Credentials export_credentials(const Accounts& accounts) {
+  return {with_version({{"tls", accounts.server.tls}}), to_text(accounts)};
 }
 
-std::string tls_key_of(const protocol::Credentials& credentials) {
-  return parse_with(credentials.keys,
-                    [](const Json& fields) { return hex_field(fields, "tls", net::key_bytes); });
-}
-
-std::string origin_of(const protocol::Credentials& credentials) {
-  const std::string noted = parse_accounts(credentials.accounts).origin;
-  return noted.empty() ? net::public_key_of(tls_key_of(credentials)) : noted;
-}
-
-void descend(Accounts& accounts, const protocol::Credentials& parent) {
-  accounts.origin = origin_of(parent);
-  accounts.changed = std::chrono::system_clock::now();
-  auto& ancestors = accounts.ancestors;
-  if (ancestors.size() >= most_ancestors) ancestors.erase(ancestors.begin());
-  ancestors.push_back(checksum_of(parent));
+Accounts parse_credentials(const protocol::Credentials& exported) {
+  Accounts accounts = parse_accounts(exported.accounts);
+  if (has_first_format(exported.keys)) return with_keys(accounts, parse_keys(exported.keys));
+  set_server_key(accounts, parse_with(exported.keys, [](const Json& fields) {
+                   return hex_field(fields, "tls", net::key_bytes);
+                 }));
+  return accounts;
 }
 
 bool descends_from(const protocol::Credentials& credentials,
                    const protocol::Credentials& ancestor) {
-  return std::ranges::count(parse_accounts(credentials.accounts).ancestors, checksum_of(ancestor)) >
-         0;
+  const auto ancestors = parse_with(credentials.accounts, [](const Json& fields) {
+    return fields.value("ancestors", std::vector<std::uint64_t>());
+  });
+  return std::ranges::count(ancestors, storage::checksum(encode(ancestor).bytes(), 0)) > 0;
 }
 
 bool has_first_format(std::string_view text) {
@@ -151,28 +171,6 @@ bool has_first_format(std::string_view text) {
 
 std::string to_text(const Keys& keys) {
   return with_version({{"tls", keys.tls}, {"signing", keys.signing}, {"accounts", keys.accounts}});
-}
-
-std::string to_text(const Accounts& accounts) {
-  Json list = Json::object();
-  for (const auto& [name, account] : accounts.by_name) {
-    list[name] = {{"role", name_of(account.role)}, {"salt", account.salt}};
-    if (!account.verifiers.empty()) list[name]["verifiers"] = account.verifiers;
-  }
-  Json fields = {{"accounts", list}, {"revision", accounts.revision}};
-  if (!accounts.origin.empty()) fields["origin"] = accounts.origin;
-  if (!accounts.ancestors.empty()) {
-    fields["ancestors"] = accounts.ancestors;
-    fields["changed"] = accounts.changed.time_since_epoch() / std::chrono::nanoseconds(1);
-  }
-  return with_version(std::move(fields));
-}
-
-std::string to_first_format(const Accounts& accounts) {
-  Json fields = Json::parse(to_text(accounts));
-  fields.erase("checksum");
-  fields["format"] = first_accounts_format;
-  return fields.dump(2) + '\n';
 }
 
 Keys parse_keys(std::string_view text) {
@@ -186,8 +184,7 @@ Keys parse_keys(std::string_view text) {
 Accounts parse_accounts(std::string_view text) {
   return parse_with(text, [](const Json& fields) {
     Accounts accounts{.revision = fields.value("revision", std::uint64_t{0}),
-                      .ancestors = fields.value("ancestors", std::vector<std::uint64_t>()),
-                      .origin = fields.value("origin", std::string())};
+                      .server = {.origin = fields.value("origin", std::string())}};
     accounts.changed += std::chrono::nanoseconds(fields.value("changed", std::int64_t{0}));
     for (const auto& [name, account] : fields.at("accounts").get_ref<const Json::object_t&>()) {
       if (!net::is_account_name(name)) throw Malformed("an account's name is malformed");

@@ -6,14 +6,15 @@
 #include "folder/accounts.hpp"
 #include "folder/private_file.hpp"
 #include "net/url.hpp"
-#include "protocol/replies.hpp"
 
 namespace strake {
 
 // With the folders above it, for its owner alone. Throws WrongFolder.
 void make_folder(const std::filesystem::path& path);
-// New keys, and one administrator.
-[[nodiscard]] protocol::Credentials new_credentials();
+
+// SHIM
+using FileVersion = std::array<std::int64_t, 4>;
+// END SHIM
 
 // A database's folder, apart from what the store keeps there. Any number of processes may use it,
 // whether or not a server is running. Calls throw DiskError, or Corrupt for a damaged file.
@@ -22,15 +23,15 @@ class Folder {
   // Makes an empty database with one administrator. Throws WrongFolder if the folder holds a
   // database, a backup or an archive.
   static void create(const std::filesystem::path& path);
-  // Makes a database of a folder that holds only a store.
-  static void complete(const Directory& folder, const protocol::Credentials& credentials);
+  // Makes a database of a folder that holds only a store, with its accounts.
+  static void complete(const Directory& folder, const Keys& keys);
   // All that complete() may leave there.
   [[nodiscard]] static std::vector<std::string> completing_files();
-  // Throws Corrupt if the folder has a database's accounts but not its keys.
+  // Throws Corrupt if the folder is a database's but for its keys.
   static void require_keys(const Directory& folder);
   // Throws WrongFolder if there is no database.
   explicit Folder(const std::filesystem::path& path);
-  explicit Folder(Directory database);
+  explicit Folder(const Directory& database);
   [[nodiscard]] static bool is_in(const Directory& folder);
 
   [[nodiscard]] const std::filesystem::path& path() const { return directory_.path(); }
@@ -38,15 +39,13 @@ class Folder {
   [[nodiscard]] const Directory& directory() const { return directory_; }
   [[nodiscard]] const Keys& keys() const { return keys_; }
 
+  // With every change that has been confirmed. These two take no lock, and change nothing.
   [[nodiscard]] Accounts accounts() const;
-  // For a backup or an archive.
-  [[nodiscard]] protocol::Credentials credentials() const;
-  // Nothing if the accounts file still has the text `seen`, which this brings up to date.
-  [[nodiscard]] std::optional<Accounts> accounts_if_changed(std::string& seen) const;
-  [[nodiscard]] FileVersion accounts_version() const;
-  // What the last change made, if a copy was kept and can be read. If accounts() then gives a lower
-  // revision, an older file has been put back.
-  [[nodiscard]] std::optional<Accounts> newest_accounts() const;
+  // Throws NotFound.
+  [[nodiscard]] net::Url url(const std::string& account, const net::Address& address) const;
+  // For an account that is known to have this salt.
+  [[nodiscard]] net::Url url(const std::string& account, const std::string& salt,
+                             const net::Address& address) const;
   // Reads the keys' file again, only to find damage.
   void check_keys() const;
   // Likewise for the accounts, the address and what it records of its archive.
@@ -55,17 +54,20 @@ class Folder {
   [[nodiscard]] bool is_unmigrated() const;
   // Whether it began with 0.1, which kept no record of its archive.
   [[nodiscard]] bool is_inherited() const;
-  // Rewrites keys and accounts that have the first format.
-  void add_checksums() const;
-  // Leaves the accounts as they are, with a revision later than `revision`.
-  void raise_revision_past(std::uint64_t revision) const;
-  // Ends every URL. Throws FolderInUse.
-  void replace_keys();
-  // Throws Misuse or AlreadyExists.
-  void add_account(const std::string& name, Role role) const;
-  // Both throw NotFound.
-  void revoke_account(const std::string& name) const;
-  [[nodiscard]] net::Url url(const std::string& account, const net::Address& address) const;
+  // Rewrites keys that have the first format.
+  void add_checksum() const;
+
+  // Waits for the right to open the store, or to see that a server has it, which lasts as long as
+  // the result. A command keeps it while it has the store, and a server until it is announced.
+  [[nodiscard]] Descriptor take_turn() const;
+
+  // These three are for whoever has the store open. The first finishes or undoes a change of keys
+  // that was cut short, and says whether keys() are then those of `accounts`.
+  bool settle_keys(const Accounts& accounts);
+  // Throws Corrupt if they are not.
+  void require_keys_of(const Accounts& accounts);
+  // Durably keeps `keys` aside. They count once the store's accounts have them.
+  void propose_keys(const Keys& keys) const;
 
   // Tells other processes where the server can be reached, for as long as the result lives.
   [[nodiscard]] std::unique_ptr<PrivateFile> announce(const net::Address& address) const;
@@ -78,12 +80,21 @@ class Folder {
   // Lets a copy, or a folder that was marked behind, be served. Throws FolderInUse or CopiedFolder.
   void adopt(bool new_history) const;
 
+  // SHIM
+  protocol::Credentials credentials() const { return export_credentials(accounts()); }
+  std::optional<Accounts> accounts_if_changed(std::string&) const { return accounts(); }
+  FileVersion accounts_version() const { return {}; }
+  std::optional<Accounts> newest_accounts() const { return {}; }
+  void raise_revision_past(std::uint64_t) const {}
+  // END SHIM
+
  private:
-  template <class Change>
-  void change_accounts(Change change, const std::optional<Keys>& keys = std::nullopt) const;
+  [[nodiscard]] Keys read_keys(const std::string& file) const;
+  [[nodiscard]] std::optional<Keys> proposed_keys_of(const Accounts& accounts) const;
+  // Throws Corrupt if it has no such keys.
+  [[nodiscard]] Keys keys_of(const Accounts& accounts) const;
+  void note_inheritance() const;
   [[nodiscard]] bool noted_behind() const;
-  [[nodiscard]] bool lacks_checksum(const char* file) const;
-  [[nodiscard]] std::string read(const char* file) const;
 
   Directory directory_;
   Keys keys_;

@@ -137,42 +137,39 @@ bool is_link(const Directory& folder, const std::string& name) {
   return found && S_ISLNK(found->st_mode);
 }
 
-FileVersion version_of(const Directory& folder, const std::string& name) {
-  const auto found = find_status(folder, name);
-  if (!found) return {};
-  return {static_cast<std::int64_t>(found->st_ino), found->st_size, found->st_ctim.tv_sec,
-          found->st_ctim.tv_nsec};
+std::string read_needed_file(const Directory& folder, const std::string& name) {
+  if (folder.contains(name)) return PrivateFile(folder, name, O_RDONLY).read();
+  throw Corrupt(fmt::format("{} is missing; put back a good copy of the file",
+                            (folder.path() / name).string()));
 }
 
-void replace_file(const Directory& folder, const std::string& name, std::string_view text,
-                  const std::function<void()>& once_there_is_room) {
-  const auto replace_with = [&](const std::string& draft, int flags) {
-    const PrivateFile file(folder, draft, O_WRONLY | flags);
-    file.copy_access(folder, name);
-    file.write(text);
-    file.truncate(text.size());
-    file.force();
-    if (once_there_is_room) once_there_is_room();
-    folder.rename(draft, name);
-  };
+void report_unusable(const std::filesystem::path& path, std::string_view why) {
+  throw Corrupt(
+      fmt::format("cannot use {}: {}; put back a good copy of the file", path.string(), why));
+}
+
+void write_draft(const Directory& folder, const std::string& name, std::string_view text) {
   folder.remove(draft_of(name));  // A crash may have left one.
   try {
-    replace_with(draft_of(name), O_CREAT | O_EXCL);
+    const PrivateFile file(folder, draft_of(name), O_WRONLY | O_CREAT | O_EXCL);
+    file.copy_access(folder, name);
+    file.write(text);
+    file.force();
   } catch (const DiskError&) {
     folder.remove(draft_of(name));
-    if (!folder.contains(room_of(name))) throw;
-    replace_with(room_of(name), O_NOFOLLOW);
+    throw;
   }
-  folder.force();
 }
 
-void keep_room_for(const Directory& folder, const std::string& name, std::size_t size) {
+void replace_file(const Directory& folder, const std::string& name, std::string_view text) {
+  write_draft(folder, name, text);
   try {
-    const PrivateFile room(folder, room_of(name), O_WRONLY | O_CREAT | O_NOFOLLOW);
-    room.copy_access(folder, name);
-    if (room.size() < size) room.write(std::string(size, ' '));
-  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the next change tries again.
+    folder.rename(draft_of(name), name);
+  } catch (const DiskError&) {
+    folder.remove(draft_of(name));
+    throw;
   }
+  folder.force();
 }
 
 }  // namespace strake

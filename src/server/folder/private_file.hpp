@@ -1,14 +1,13 @@
 #pragma once
 #include <fcntl.h>
 
-#include <array>
 #include <filesystem>
-#include <functional>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 
+#include "base/codec.hpp"
 #include "store/directory.hpp"
 
 // Files other than the store's. Everything here throws DiskError.
@@ -56,21 +55,26 @@ class PrivateFile {
 
 [[nodiscard]] bool is_link(const Directory& folder, const std::string& name);
 
-// Differs once the file has been replaced or, in a later tick of the clock, written.
-using FileVersion = std::array<std::int64_t, 4>;
-[[nodiscard]] FileVersion version_of(const Directory& folder, const std::string& name);
+// Throws Corrupt if the file is missing.
+[[nodiscard]] std::string read_needed_file(const Directory& folder, const std::string& name);
+[[noreturn]] void report_unusable(const std::filesystem::path& path, std::string_view why);
+
+// Throws Corrupt if the file is missing, or `parse` finds its text Malformed.
+template <class Parse>
+[[nodiscard]] auto parse_file(const Directory& folder, const std::string& name, Parse parse) {
+  try {
+    return parse(read_needed_file(folder, name));
+  } catch (const Malformed& error) {
+    report_unusable(folder.path() / name, error.what());
+  }
+}
 
 // Where replace_file() puts the new text first.
 [[nodiscard]] inline std::string draft_of(const std::string& name) { return name + ".new"; }
+// Gives the draft this text and the file's owner and mode, or fails and leaves no draft.
+void write_draft(const Directory& folder, const std::string& name, std::string_view text);
 // Durably gives the file this text. A reader, or a crash, finds all of the old or all of the new.
 // Whoever could read the old file can read the new one, or else nothing is changed.
-// `once_there_is_room` is called just before the new text takes effect.
-void replace_file(const Directory& folder, const std::string& name, std::string_view text,
-                  const std::function<void()>& once_there_is_room = {});
-
-// Sets room aside, if there is any, so that replace_file() can give the file a text of `size` bytes
-// on a full disk.
-void keep_room_for(const Directory& folder, const std::string& name, std::size_t size);
-[[nodiscard]] inline std::string room_of(const std::string& name) { return name + ".room"; }
+void replace_file(const Directory& folder, const std::string& name, std::string_view text);
 
 }  // namespace strake

@@ -179,7 +179,9 @@ void CoreRunner::apply(Closed& event, Time now) {
   core_.on_close(event.connection, now);
   close(event.connection);
 }
-void CoreRunner::apply(Revoked& event, Time now) { core_.on_revoked(event.account, now); }
+void CoreRunner::apply(AccountsChanging& event, Time now) {
+  core_.change_accounts(std::move(*event.record), std::move(event.done), now);
+}
 void CoreRunner::apply(Inspection& event, Time now) { event.report.set_value(core_.report(now)); }
 void CoreRunner::apply(Draining& /*event*/, Time /*now*/) { draining_ = true; }
 

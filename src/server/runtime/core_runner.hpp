@@ -66,7 +66,7 @@ class CoreRunner final : private core::Host {
   void apply(Alive& event, Time now);
   void apply(Paused& event, Time now);
   void apply(Closed& event, Time now);
-  void apply(Revoked& event, Time now);
+  void apply(AccountsChanging& event, Time now);
   void apply(Inspection& event, Time now);
   void apply(Draining& event, Time now);
   template <class Item>

@@ -1,8 +1,10 @@
 #include "runtime/door.hpp"
 
 #include <fmt/core.h>
+#include <boost/asio/post.hpp>
 
 #include "base/codec.hpp"
+#include "net/crypto.hpp"
 #include "runtime/complaints.hpp"
 #include "runtime/errors.hpp"
 
@@ -67,12 +69,13 @@ tcp::acceptor listen_on(asio::io_context& context, const net::Address& address, 
 }
 
 Door::Door(asio::io_context& context, tcp::acceptor acceptor, const Folder& folder,
-           std::size_t capacity, CoreRunner& core, Vitals& vitals)
+           std::size_t capacity, CoreRunner& core, Registrar& registrar)
     : context_(context),
       acceptor_(std::move(acceptor)),
       patrol_timer_(context),
       tls_(net::TlsContext::server(folder.keys().tls)),
-      roster_(folder, vitals),
+      command_secret_(command_secret(folder.keys())),
+      registrar_(registrar),
       capacity_(capacity),
       core_(core) {
   patrol();
@@ -118,12 +121,17 @@ void Door::listen_to(std::uint64_t number) {
       guest.channel->when_readable([this, number] { listen_to(number); });
       return;
     }
+    if (Decoder(frame->bytes()).get<std::uint32_t>() == CommandHello::current) {
+      return take_command(number, frame->bytes());
+    }
     admit(guest, frame->bytes());
   } catch (const net::Disconnected& error) {
     complain(guest.address, fmt::format("its connection ended early: {}", error.what()));
   } catch (const Malformed& error) {
     refuse(guest, Cause::misuse,
            fmt::format("the server cannot accept the first message: {}", error.what()));
+  } catch (const Misuse& error) {
+    refuse(guest, Cause::misuse, error.what());
   } catch (const Refusal& refusal) {
     refuse(guest, refusal.cause, refusal.what());
   }
@@ -132,20 +140,43 @@ void Door::listen_to(std::uint64_t number) {
 
 void Door::admit(Guest& guest, Bytes first_frame) {
   protocol::Hello hello = decode_hello(first_frame);
-  end_revoked_sessions();
-  const auto role = roster_.verify(hello.account, hello.secret);
-  if (!role) {
+  const std::string account = hello.account;
+  const std::string secret = std::exchange(hello.secret, {});
+  const auto finding = registrar_.roster().verify(account, secret, [&](Role role) {
+    // The core chooses who gets the last seats. Half of the porch is for those that it is judging.
+    if (connections() - strangers_.size() + porch / 2 >= capacity_) {
+      throw Refusal(Cause::unavailable, core::server_full(true).message);
+    }
+    guest.peer = {account, role, guest.address};
+    core_.submit(Opened{std::move(guest), std::move(hello), capacity_ - porch});
+  });
+  if (finding == Roster::Finding::undecided) {
+    throw Refusal(Cause::unavailable, "the account is being revoked");
+  }
+  if (finding == Roster::Finding::denied) {
     throw Refusal(Cause::denied,
                   "the account is unknown or revoked, or its secret is wrong; ask the "
                   "administrator for a new URL");
   }
-  // The core chooses who gets the last seats. Half of the porch is for those that it is judging.
-  if (connections() - strangers_.size() + porch / 2 >= capacity_) {
-    throw Refusal(Cause::unavailable, core::server_full(true).message);
+}
+
+// If it is turned away while it waits, it asks again.
+void Door::take_command(std::uint64_t number, Bytes first_frame) {
+  auto hello = decode<CommandHello>(first_frame);
+  if (!net::same_secret(hello.secret, command_secret_)) {
+    throw Refusal(Cause::denied, "the command has another folder's keys than the server's");
   }
-  hello.secret.clear();
-  guest.peer = {hello.account, *role, guest.address};
-  core_.submit(Opened{std::move(guest), std::move(hello), capacity_ - porch});
+  check_request(hello.request);
+  // The context outlasts the registrar, and runs nothing once the door has gone.
+  registrar_.submit(std::move(hello.request),
+                    [this, &context = context_, number](const CommandReply& reply) {
+                      asio::post(context, [this, number, frame = encode(reply)] {
+                        const auto waiting = strangers_.extract(number);
+                        if (!waiting) return;
+                        waiting.mapped().guest.channel->queue(frame);
+                        waiting.mapped().guest.channel->flush();
+                      });
+                    });
 }
 
 void Door::turn_away_oldest(std::string_view reason) {
@@ -159,14 +190,9 @@ void Door::patrol() {
   while (!strangers_.empty() && strangers_.begin()->second.deadline <= now) {
     turn_away_oldest("it did not finish its handshake in time");
   }
-  end_revoked_sessions();
   if (!accepting_) accept();
   patrol_timer_.expires_after(patrol_interval);
   patrol_timer_.async_wait([this](error_code /*error*/) { patrol(); });
-}
-
-void Door::end_revoked_sessions() {
-  for (std::string& account : roster_.refresh()) core_.submit(Revoked{std::move(account)});
 }
 
 }  // namespace strake::server

@@ -4,8 +4,7 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "net/channel.hpp"
-#include "runtime/core_runner.hpp"
-#include "runtime/roster.hpp"
+#include "runtime/registrar.hpp"
 
 namespace strake::server {
 
@@ -14,12 +13,13 @@ namespace strake::server {
                                                      const net::Address& address, const char* flag);
 
 // Accepts connections, shakes hands and checks accounts, all on a thread that serves no admitted
-// client: whatever strangers do, they slow only each other. Also ends revoked accounts' sessions.
+// client: whatever strangers do, they slow only each other. Commands that change accounts stay
+// among them, and so need no seat.
 class Door {
  public:
   // Keeps at most `capacity` connections open, admitted ones included.
   Door(net::asio::io_context& context, net::asio::ip::tcp::acceptor acceptor, const Folder& folder,
-       std::size_t capacity, CoreRunner& core, Vitals& vitals);
+       std::size_t capacity, CoreRunner& core, Registrar& registrar);
 
  private:
   struct Stranger {
@@ -34,16 +34,17 @@ class Door {
   void greet(net::Socket socket);
   void listen_to(std::uint64_t number);
   void admit(Guest& guest, Bytes first_frame);
+  void take_command(std::uint64_t number, Bytes first_frame);
   void turn_away_oldest(std::string_view reason);
   void patrol();
-  void end_revoked_sessions();
   [[nodiscard]] std::size_t connections() const { return seats_.use_count() - 1; }
 
   net::asio::io_context& context_;
   net::asio::ip::tcp::acceptor acceptor_;
   net::asio::steady_timer patrol_timer_;
   net::TlsContext tls_;
-  Roster roster_;
+  const std::string command_secret_;
+  Registrar& registrar_;
   const std::size_t capacity_;
   CoreRunner& core_;
 

@@ -49,8 +49,10 @@ struct Closed {
   ConnectionId connection = 0;
 };
 
-struct Revoked {
-  std::string account;
+// See Core::change_accounts().
+struct AccountsChanging {
+  std::unique_ptr<AccountRecord> record;
+  std::function<void(Admission)> done;
 };
 
 // The server is stopping: messages from now on are dropped, as if the network had lost them.
@@ -60,7 +62,8 @@ struct Inspection {
   std::promise<std::shared_ptr<const core::Report>> report;
 };
 
-using Event = std::variant<Opened, Received, Alive, Paused, Closed, Revoked, Draining, Inspection>;
+using Event =
+    std::variant<Opened, Received, Alive, Paused, Closed, AccountsChanging, Draining, Inspection>;
 
 struct Resume {};
 struct Close {};

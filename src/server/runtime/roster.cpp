@@ -1,39 +1,29 @@
 #include "runtime/roster.hpp"
 
-#include <spdlog/spdlog.h>
-#include <strake/errors.hpp>
-
 namespace strake::server {
 
-std::vector<std::string> Roster::refresh() {
-  std::optional<Accounts> fresh;
-  try {
-    fresh = folder_.accounts_if_changed(seen_);
-    folder_.check_keys();
-    vitals_.on_credentials(std::nullopt);
-  } catch (const Error& error) {
-    vitals_.on_credentials(error.what());
-  }
-  if (!fresh) return {};
-
-  std::vector<std::string> revoked;
-  for (const auto& [name, account] : accounts_.by_name) {
-    const auto found = fresh->by_name.find(name);
-    if (found != fresh->by_name.end() && found->second == account) continue;
-    spdlog::info("the account {} is revoked", name);
-    revoked.push_back(name);
-  }
-  accounts_ = std::move(*fresh);
-  return revoked;
-}
-
-std::optional<Role> Roster::verify(const std::string& name, std::string_view secret) const {
+Roster::Finding Roster::verify(const std::string& name, std::string_view secret,
+                               const std::function<void(Role)>& admit) const {
   // An unknown name costs the same work, so the time taken does not tell which names exist.
+  static const Account nobody = make_account(new_keys(), "", Role::read_only, new_salt());
+  const std::scoped_lock lock(mutex_);
   const auto found = accounts_.by_name.find(name);
   const bool known = found != accounts_.by_name.end();
-  const Account account = known ? found->second : Account{};
-  const bool right = proves(secret, folder_.keys(), name, account);
-  return known && right ? std::optional(account.role) : std::nullopt;
+  if (!proves(secret, known ? found->second : nobody) || !known) return Finding::denied;
+  if (name == revoking_) return Finding::undecided;
+  admit(found->second.role);
+  return Finding::admitted;
+}
+
+void Roster::begin(const AccountRecord& record) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto* revoked = std::get_if<AccountRevoked>(&record.change)) revoking_ = revoked->name;
+}
+
+void Roster::end(const AccountRecord& record, bool durable) {
+  const std::scoped_lock lock(mutex_);
+  if (durable) apply_record(accounts_, record);
+  revoking_.reset();
 }
 
 }  // namespace strake::server

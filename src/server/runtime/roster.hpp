@@ -1,31 +1,35 @@
 #pragma once
-#include <optional>
-#include <string>
-#include <vector>
+#include <functional>
+#include <mutex>
 
-#include "folder/folder.hpp"
-#include "runtime/vitals.hpp"
+#include "folder/accounts.hpp"
 
 namespace strake::server {
 
-// The accounts that a running server honours, kept in step with their file.
+// The accounts that a running server honours: those that are durable. Thread-safe.
 class Roster {
  public:
-  Roster(const Folder& folder, Vitals& vitals)
-      : folder_(folder), vitals_(vitals), accounts_(folder.accounts()) {}
+  enum class Finding : std::uint8_t {
+    admitted,
+    denied,     // There is no such account, or the secret is wrong.
+    undecided,  // Its revocation is on the way to the log.
+  };
 
-  // Reads the file again, and names the accounts whose sessions must end. While the file cannot be
-  // used, the accounts stay as they were and a problem is reported. So is damage to the keys' file,
-  // which the next start will need.
-  [[nodiscard]] std::vector<std::string> refresh();
-  // Nothing if there is no such account or the secret is wrong.
-  [[nodiscard]] std::optional<Role> verify(const std::string& name, std::string_view secret) const;
+  explicit Roster(Accounts accounts) : accounts_(std::move(accounts)) {}
+
+  // If the secret proves the account it calls `admit`, and no revocation begins meanwhile.
+  [[nodiscard]] Finding verify(const std::string& name, std::string_view secret,
+                               const std::function<void(Role)>& admit) const;
+
+  // The rest is for the one thread that changes them, one record at a time.
+  [[nodiscard]] const Accounts& accounts() const { return accounts_; }
+  void begin(const AccountRecord& record);
+  void end(const AccountRecord& record, bool durable);
 
  private:
-  const Folder& folder_;
-  Vitals& vitals_;
+  mutable std::mutex mutex_;
   Accounts accounts_;
-  std::string seen_;
+  std::optional<std::string> revoking_;
 };
 
 }  // namespace strake::server

@@ -8,6 +8,7 @@
 #include "core/status.hpp"
 #include "folder/archive_accounts.hpp"
 #include "folder/errors.hpp"
+#include "folder/inherited_accounts.hpp"
 #include "net/crypto.hpp"
 #include "runtime/archiver.hpp"
 #include "runtime/cpu_plan.hpp"
@@ -132,7 +133,9 @@ void mark_if_behind(const Folder& folder, const Alarm& alarm) {
 
 void serve(const ServeOptions& options) {
   const std::size_t file_limit = raise_file_limit();
-  const Folder folder(options.folder);
+  Folder folder(options.folder);
+  Descriptor turn = folder.take_turn();
+  folder = Folder(folder.directory());  // A command may have replaced its keys.
   if (const auto address = folder.announced()) {
     throw FolderInUse(fmt::format("another server is using {}, at {}; stop it first",
                                   options.folder.string(), address->to_string()));
@@ -147,9 +150,13 @@ void serve(const ServeOptions& options) {
   auto acceptor = listen_on(context, options.listen, "--listen");
   const auto endpoint = acceptor.local_endpoint();
   const auto announcement = folder.announce(public_address(endpoint));
+  turn = Descriptor();
 
   spdlog::info("recovering");
+  require_inherited_accounts(folder, disk);
   Store store(disk, fitted(options.store), net::random_number());
+  Accounts accounts = import_accounts(folder, store);
+  folder.require_keys_of(accounts);
   try {
     if (options.archive) {
       expect_archive(folder.directory(), std::filesystem::absolute(*options.archive) /
@@ -159,9 +166,9 @@ void serve(const ServeOptions& options) {
     spdlog::warn("commands that change accounts are not told of the archive: {}", error.what());
   }
   try {
-    folder.add_checksums();
+    folder.add_checksum();
   } catch (const DiskError& error) {
-    spdlog::warn("the keys and accounts stay without checksums for now: {}", error.what());
+    spdlog::warn("the keys stay without a checksum for now: {}", error.what());
   }
   const auto stop = [&] {
     options.on_stopping(nullptr);
@@ -173,13 +180,14 @@ void serve(const ServeOptions& options) {
     std::optional<Archiver> archiver;
     if (options.archive) archiver.emplace(*options.archive, folder, store, vitals.archive());
     Engine engine(folder, store, options.store, vitals, alarm);
+    Registrar registrar(folder, store, std::move(accounts), engine.core(), vitals, alarm);
     const Monitor monitor(options.metrics,
                           [&] { return status_json(engine.core(), store, vitals); });
     vitals.on_monitor(monitor.address().to_string());
     spdlog::info("metrics on http://{}/metrics", monitor.address().to_string());
     std::optional<StopSignals> signals(stop);
     const std::size_t capacity = connections_within(file_limit);
-    Door door(context, std::move(acceptor), folder, capacity, engine.core(), vitals);
+    Door door(context, std::move(acceptor), folder, capacity, engine.core(), registrar);
     spdlog::info("ready on {} at commit {}, with room for {} connections",
                  net::Address{endpoint.address().to_string(), endpoint.port()}.to_string(),
                  store.newest().commit(), capacity);

@@ -21,12 +21,12 @@ void Vitals::on_flush(Duration took) {
   report_.flushes.add(took);
 }
 
-void Vitals::on_credentials(const std::optional<std::string>& failure) {
+void Vitals::on_keys(const std::optional<std::string>& failure) {
   const std::scoped_lock lock(mutex_);
   if (failure) {
-    complain(Topic::credentials, "keeping the keys and accounts as they were: " + *failure);
+    complain(Topic::keys, "keeping the keys as they were: " + *failure);
   } else {
-    problems_.erase(Topic::credentials);
+    problems_.erase(Topic::keys);
   }
 }
 
@@ -71,6 +71,8 @@ core::HostReport Vitals::report() {
   return report;
 }
 
-protocol::Credentials Vitals::credentials() { return folder_.credentials(); }
+protocol::Credentials Vitals::credentials(const std::optional<Accounts>& accounts) {
+  return export_credentials(accounts ? *accounts : folder_.accounts());
+}
 
 }  // namespace strake::server

@@ -19,21 +19,21 @@ class Vitals final : public core::Premises {
   void on_flush(Duration took);
 
   [[nodiscard]] ArchiveGate& archive() { return archive_; }
-  // Why the keys or the accounts cannot be read, if they cannot.
-  void on_credentials(const std::optional<std::string>& failure);
+  // Why the keys cannot be read, if they cannot.
+  void on_keys(const std::optional<std::string>& failure);
   void before_backup() override { archive_.before_backup(); }
   void on_backup(CommitNumber commit) override { archive_.on_backup(commit); }
   void on_damage(const std::string& message) override;
   void on_read(const std::optional<std::string>& failure) override;
 
   [[nodiscard]] core::HostReport report() override;
-  [[nodiscard]] protocol::Credentials credentials() override;
+  [[nodiscard]] protocol::Credentials credentials(const std::optional<Accounts>& accounts) override;
   [[nodiscard]] std::chrono::system_clock::time_point time_of_day() const override {
     return std::chrono::system_clock::now();
   }
 
  private:
-  enum class Topic : std::uint8_t { damage, reading, credentials };
+  enum class Topic : std::uint8_t { damage, reading, keys };
   void complain(Topic topic, std::string problem);
   void forget_failed_reads();
 

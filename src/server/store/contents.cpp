@@ -25,6 +25,7 @@ Contents::Contents(Disk& disk, const Root& root, const Segments& segments,
       last_commit_(root.replay.commit) {}
 
 void Contents::apply(Group& group, bool serving) {
+  ledger.accounts().add(group);
   Backlog::Entry entry;
   const std::uint64_t copied = reassembler_.read(group, [&]<class Item>(const Item& item) {
     if constexpr (std::is_same_v<Item, Reassembled>) {

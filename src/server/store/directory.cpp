@@ -61,8 +61,14 @@ std::optional<Directory> Directory::find(const fs::path& path) {
   return find_at(AT_FDCWD, path.c_str(), path);
 }
 
+std::optional<Directory> Directory::find_below(const char* name, fs::path path) const {
+  auto found = find_at(descriptor(), name, std::move(path));
+  if (found) found->owner_ = owner_;
+  return found;
+}
+
 std::optional<Directory> Directory::find_child(const std::string& name) const {
-  return find_at(descriptor(), name.c_str(), path_ / name);
+  return find_below(name.c_str(), path_ / name);
 }
 
 Directory Directory::make_child(const std::string& name) const {
@@ -77,7 +83,19 @@ Directory Directory::make_child(const std::string& name) const {
   return existing(find_child(name), path);
 }
 
-Directory Directory::reopened() const { return existing(find_at(descriptor(), ".", path_), path_); }
+Directory Directory::reopened() const { return existing(find_below(".", path_), path_); }
+
+Directory Directory::for_owner_of(const std::string& name) const {
+  Directory same = *this;
+  struct stat status{};
+  if (fstatat(descriptor(), name.c_str(), &status, 0) == 0)
+    same.owner_ = {status.st_uid, status.st_gid};
+  return same;
+}
+
+bool Directory::may_act_for_owner() const {
+  return !owner_ || geteuid() == 0 || geteuid() == owner_->user;
+}
 
 bool Directory::same_as(const Directory& other) const {
   const struct stat mine = status_of(*this);
@@ -130,7 +148,8 @@ Descriptor Directory::open(const std::string& name, int flags) const {
 bool Directory::give_to_owner(int file) const {
   if (geteuid() != 0) return true;
   const struct stat folder = status_of(*this);
-  return folder.st_uid == 0 || fchown(file, folder.st_uid, folder.st_gid) == 0;
+  const Owner owner = folder.st_uid == 0 && owner_ ? *owner_ : Owner{folder.st_uid, folder.st_gid};
+  return owner.user == 0 || fchown(file, owner.user, owner.group) == 0;
 }
 
 bool Directory::try_rename(const std::string& from, const std::string& to) const {

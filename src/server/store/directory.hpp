@@ -1,4 +1,6 @@
 #pragma once
+#include <sys/types.h>
+
 #include <cerrno>
 #include <filesystem>
 #include <memory>
@@ -54,6 +56,11 @@ class Directory {
   [[nodiscard]] Directory make_child(const std::string& name) const;
   // The same directory, through a descriptor that shares no lock with this one.
   [[nodiscard]] Directory reopened() const;
+  // The same directory. What root makes in it or below, in a directory of root's own such as a
+  // mount point, goes to the owner of the file `name`, if there is one.
+  [[nodiscard]] Directory for_owner_of(const std::string& name) const;
+  // Whether this process can make files for that owner.
+  [[nodiscard]] bool may_act_for_owner() const;
 
   // The path by which it was opened. For messages only.
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
@@ -78,13 +85,21 @@ class Directory {
   [[nodiscard]] std::uint64_t free_bytes() const;
 
  private:
+  struct Owner {
+    uid_t user;
+    gid_t group;
+  };
+
   Directory(Descriptor descriptor, std::filesystem::path path);
   [[nodiscard]] static std::optional<Directory> find_at(int parent, const char* name,
                                                         std::filesystem::path path);
+  [[nodiscard]] std::optional<Directory> find_below(const char* name,
+                                                    std::filesystem::path path) const;
   [[nodiscard]] bool give_to_owner(int file) const;
 
   std::shared_ptr<const Descriptor> descriptor_;
   std::filesystem::path path_;
+  std::optional<Owner> owner_;
 };
 
 }  // namespace strake

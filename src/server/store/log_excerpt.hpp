@@ -1,8 +1,10 @@
 #pragma once
 #include <chrono>
+#include <optional>
 #include <vector>
 
 #include "model/redo.hpp"
+#include "store/accounts.hpp"
 
 namespace strake {
 
@@ -24,6 +26,11 @@ struct LogExcerpt {
   std::vector<WholeCommit> commits;
   bool more = false;     // The log goes on.
   bool skipped = false;  // Some log lies between the last excerpt and this, if only grants of ids.
+  // The accounts where it begins, in a run's first excerpt and after a skip. The log of an older
+  // format has none.
+  std::optional<Accounts> accounts;
+  // In order. At first some may precede the commit `after`.
+  std::vector<AccountRecord> account_records;
 };
 
 }  // namespace strake

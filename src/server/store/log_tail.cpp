@@ -12,10 +12,11 @@ constexpr auto longest_stall = std::chrono::milliseconds(300);
 }  // namespace
 
 LogTail::LogTail(const Disk& disk, const Segments& segments, const LogWriter& log, const Root& root,
-                 std::uint64_t limit)
+                 const AccountHistory& accounts, std::uint64_t limit)
     : disk_(disk),
       segments_(segments),
       log_(log),
+      accounts_(accounts),
       identity_(root.identity),
       limit_(limit),
       followed_before_(root.followed),
@@ -26,6 +27,7 @@ LogTail::LogTail(const Disk& disk, const Segments& segments, const LogWriter& lo
 LogExcerpt LogTail::read() {
   const bool skipped = release_or_skip();
   LogExcerpt excerpt{.after = commit_, .skipped = skipped};
+  if (skipped) knows_accounts_ = false;
   const std::uint64_t forced = log_.forced();
   const std::uint64_t enough = std::min(forced, next_.address + excerpt_bytes);
   std::vector<Group> groups;
@@ -39,6 +41,7 @@ LogExcerpt LogTail::read() {
   } catch (const Corrupt&) {
     if (!left_behind()) throw;  // Otherwise its files have been reused.
   }
+  if (!std::exchange(knows_accounts_, true)) excerpt.accounts = accounts_.before(next_.address);
   for (Group& group : groups) take(std::move(group), excerpt);
   excerpt.more = next_.address < forced;
   return excerpt;
@@ -55,6 +58,11 @@ void LogTail::take(Group group, LogExcerpt& excerpt) {
       excerpt.extents.push_back(item);
     }
   });
+  for (const LogRecord& any : group.records) {
+    if (const auto* record = std::get_if<SharedAccountRecord>(&any)) {
+      excerpt.account_records.push_back(**record);
+    }
+  }
   next_ = group.end;
 }
 

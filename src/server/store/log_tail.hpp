@@ -13,7 +13,7 @@ namespace strake::storage {
 class LogTail {
  public:
   LogTail(const Disk& disk, const Segments& segments, const LogWriter& log, const Root& root,
-          std::uint64_t limit);
+          const AccountHistory& accounts, std::uint64_t limit);
 
   // For the follower, which thereby says that it has made the last excerpt safe. Throws Corrupt.
   [[nodiscard]] LogExcerpt read();
@@ -39,11 +39,13 @@ class LogTail {
   const Disk& disk_;
   const Segments& segments_;
   const LogWriter& log_;
+  const AccountHistory& accounts_;
   const Identity identity_;
   const std::uint64_t limit_;
   const std::uint64_t followed_before_;
 
   // The follower's.
+  bool knows_accounts_ = false;
   LogPoint next_;
   CommitNumber commit_;
   Reassembler reassembler_;

@@ -46,14 +46,18 @@ void avoid_copy_on_write(const Descriptor& file) {
 
 // A descriptor of its own, since the lock lasts as long as that does.
 PosixDisk::PosixDisk(const Directory& folder, Access access)
-    : root_(folder.reopened()), open_flags_(access == Access::write ? O_RDWR : O_RDONLY) {
-  lock(root_);
+    : root_(folder.reopened()), access_(access) {
+  if (access_ != Access::peek) lock(root_);
   for (const char* name : store_folders) {
     if (const auto found = root_.find_child(name)) hold(name, *found);
   }
 }
 
 void PosixDisk::hold(const std::string& name, const Directory& folder) {
+  if (access_ == Access::peek) {
+    folders_.emplace(name, folder);
+    return;
+  }
   const auto is_it = [&](const auto& held) { return held.second.same_as(folder); };
   if (!folder.same_as(root_) && std::ranges::none_of(folders_, is_it)) lock(folder);
   folders_.emplace(name, folder);
@@ -98,7 +102,8 @@ std::vector<std::string> PosixDisk::list(const std::string& folder) {
 
 std::unique_ptr<File> PosixDisk::open(const std::string& name) {
   if (find(name) == nullptr) return nullptr;
-  Descriptor file = held(name).try_open(file_of(name), open_flags_);
+  Descriptor file =
+      held(name).try_open(file_of(name), access_ == Access::write ? O_RDWR : O_RDONLY);
   if (file) return posix_file(std::move(file), path(name), ballast_for(name));
   if (const int error = errno; error != ENOENT) throw_disk_error("open", path(name), error);
   return nullptr;

@@ -9,7 +9,11 @@ namespace strake {
 // the subfolders log, pages and state; any of them may be a mount or a symbolic link.
 class PosixDisk : public Disk {
  public:
-  enum class Access : std::uint8_t { write, read };
+  enum class Access : std::uint8_t {
+    write,
+    read,
+    peek,  // Reads without any lock, while another process may be writing.
+  };
 
   // Holds and locks the folder and its subfolders for this object's lifetime. Throws FolderInUse.
   explicit PosixDisk(const Directory& folder, Access access = Access::write);
@@ -45,7 +49,7 @@ class PosixDisk : public Disk {
   [[nodiscard]] std::shared_ptr<Ballast> ballast_for(const std::string& name) const;
 
   Directory root_;
-  const int open_flags_;
+  const Access access_;
   std::map<std::string, Directory> folders_;
   // By subfolder. Those on one file system share theirs.
   std::map<std::string, std::shared_ptr<Ballast>> ballasts_;

@@ -47,6 +47,7 @@ class Space {
     std::uint64_t pages = 0;
     std::uint64_t new_extents = 0;  // That the page table has no rows for.
     bool empties = false;
+    std::uint64_t accounts = 0;  // What it adds to those in a checkpoint.
 
     [[nodiscard]] Effect effect() const {
       if (pages > 0) return Effect::grows;

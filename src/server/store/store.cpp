@@ -93,7 +93,7 @@ struct Store::State {
         log(segments, root.identity, epoch, replayed.end, tail_memory),
         end_mark(disk, checkpoints.root().parts_marked),
         space(disk, options, contents, segments, log, checkpoints),
-        tail(disk, segments, log, root, options.kept_log_bytes),
+        tail(disk, segments, log, root, contents.ledger.accounts(), options.kept_log_bytes),
         maintenance(disk, options, contents, segments, log, checkpoints, space, tail, tail_memory),
         log_begin(log.forced()) {
     if (replayed.applied.address < log_begin) replay_rest(root.identity);
@@ -267,7 +267,8 @@ struct Store::State {
   std::string failure;
 };
 
-void Store::create(Disk& disk, std::uint64_t history, const StoreOptions& options) {
+void Store::create(Disk& disk, std::uint64_t history, const StoreOptions& options,
+                   const std::optional<Accounts>& accounts) {
   for (const char* folder : store_folders) {
     if (holds_nothing(disk, folder)) continue;
     throw AlreadyExists(fmt::format(
@@ -282,15 +283,22 @@ void Store::create(Disk& disk, std::uint64_t history, const StoreOptions& option
     return file;
   };
 
-  const Root root{.identity = {history, disk.random(), options.segment_bytes, options.slab_bytes},
-                  .log_has_parity = true,
-                  .parts_marked = true};
+  Root root{.identity = {history, disk.random(), options.segment_bytes, options.slab_bytes},
+            .log_has_parity = true,
+            .parts_marked = true};
   Segments segments(disk, root.identity, 0);
   while (segments.writable_end() < segments.least_round_end()) {
     if (!segments.extend(true)) report_no_room(disk, Segments::folder);
   }
   make(PageFile::name, PageFile::folder, 0);
-  make(journal_name(root.journal), state_folder, 0);
+  const auto journal_file = make(journal_name(root.journal), state_folder, 0);
+  if (accounts) {
+    JournalWriter journal(*journal_file, root);
+    journal.add(std::vector{SharedAccountRecord(as_record(*accounts))});
+    const auto length = journal.finish();
+    if (!length) report_no_room(disk, state_folder);
+    root.journal_bytes = *length;
+  }
   if (!mark_parts(disk)) report_no_room(disk, state_folder);
   write_root(*make(root_name, state_folder, root_bytes), root);
 }
@@ -358,6 +366,14 @@ std::uint64_t Store::history() const { return state_->history; }
 const std::vector<Epoch>& Store::epochs() const { return state_->epochs; }
 std::vector<Extent> Store::recovered_extents() const { return state_->contents.ledger.extents(); }
 Snapshot Store::newest() const { return state_->contents.newest(); }
+
+std::optional<Accounts> Store::accounts() const {
+  return state_->contents.ledger.accounts().at(std::numeric_limits<CommitNumber>::max());
+}
+
+std::optional<Accounts> Store::accounts_at(const Snapshot& state) const {
+  return state_->contents.ledger.accounts().at(state.commit());
+}
 
 Admission Store::admit(std::span<const Redo> parts) {
   State& state = *state_;
@@ -428,6 +444,39 @@ LogPosition Store::append_commit(const TransactionId& id, CommitNumber commit,
 
 LogPosition Store::append_extent(ExtentIndex index, const Extent& extent) {
   return state_->log.append(ExtentRecord{index, extent});
+}
+
+Admission Store::admit_accounts(const AccountRecord& record) {
+  State& state = *state_;
+  const bool revokes = std::holds_alternative<AccountRevoked>(record.change);
+  const Space::Demand demand{.log = LogWriter::room_for(record),
+                             .accounts = revokes ? 0 : encoded_size(record)};
+  const bool urgent = revokes || state.contents.ledger.accounts().encoded_bytes() == 0;
+  const std::lock_guard lock(state.space.admitting);
+  // It leaves room for one restart.
+  const bool fits =
+      state.log.promised() + demand.log + LogWriter::room_for(0) <= state.segments.writable_end();
+  const Admission admission = urgent && fits ? Admission::granted : state.space.check(demand);
+  if (admission != Admission::granted) return admission;
+  state.space.admit(demand);
+  state.log.reserve(demand.log);
+  return Admission::granted;
+}
+
+LogPosition Store::append_accounts(AccountRecord record) {
+  record.epoch = state_->epochs.back().id;
+  record.after = state_->appended_commit;
+  record.time = state_->disk.now();
+  return state_->log.append(SharedAccountRecord(std::move(record)));
+}
+
+Admission Store::write_accounts(AccountRecord record) {
+  const Admission admission = admit_accounts(record);
+  if (admission != Admission::granted) return admission;
+  append_accounts(std::move(record));
+  while (flush()) {
+  }
+  return admission;
 }
 
 bool Store::force() {

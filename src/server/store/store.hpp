@@ -98,7 +98,8 @@ using OnProgress = std::function<void(std::uint64_t done, std::uint64_t total)>;
 class Store {
  public:
   // Makes an empty database. Refuses a disk that holds one.
-  static void create(Disk& disk, std::uint64_t history, const StoreOptions& options = {});
+  static void create(Disk& disk, std::uint64_t history, const StoreOptions& options = {},
+                     const std::optional<Accounts>& accounts = std::nullopt);
   // Recovers, forces what it found and durably begins `epoch`. Throws Corrupt, naming the place,
   // or CopiedFolder.
   Store(Disk& disk, const StoreOptions& options, std::uint64_t epoch);
@@ -117,6 +118,10 @@ class Store {
   [[nodiscard]] std::vector<Extent> recovered_extents() const;
   // The newest forced state.
   [[nodiscard]] Snapshot newest() const;
+  // The forced accounts: the newest, or those of a snapshot's state, with any changes before the
+  // next commit. Nothing if the store has never been given any. From any thread.
+  [[nodiscard]] std::optional<Accounts> accounts() const;
+  [[nodiscard]] std::optional<Accounts> accounts_at(const Snapshot& state) const;
 
   // Appending never waits for the disk. A transaction is admitted whole, then appended as any
   // number of leading parts, between other records, and a last part that commits it. Its parts
@@ -135,6 +140,12 @@ class Store {
   LogPosition append_commit(const TransactionId& id, CommitNumber commit, const Redo& last_part);
   // Needs an admit({}) that was granted. New extents come in the order of their indexes.
   LogPosition append_extent(ExtentIndex index, const Extent& extent);
+  // A revocation, or the first accounts, may use the room that a full disk keeps for restarts.
+  [[nodiscard]] Admission admit_accounts(const AccountRecord& record);
+  // Needs that to have been granted. It sets the record's epoch, place and time.
+  LogPosition append_accounts(AccountRecord record);
+  // Both of those and, if it is admitted, flush(). Only while no other thread writes.
+  [[nodiscard]] Admission write_accounts(AccountRecord record);
 
   // Forces one group of appended records, and says whether there were any. After it throws, stop
   // the server.

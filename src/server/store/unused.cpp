@@ -22,7 +22,9 @@ bool is_unused(Disk& disk, const std::string& name) {
   // The root is made after the log. Without that, it may be all that is mounted of a database.
   if (name == root_name) return !holds_nothing(disk, Segments::folder);
   if (name.starts_with(segment_prefix)) return is_all_zeros(*open_existing(disk, name));
-  return (name == PageFile::name || name == journal_name(0) || is_own_mark(disk, name)) &&
+  // It has the first account. Any checkpoint would have added to that block.
+  if (name == journal_name(0)) return open_existing(disk, name)->size() <= block_size;
+  return (name == PageFile::name || is_own_mark(disk, name)) &&
          open_existing(disk, name)->size() == 0;
 }
 

@@ -62,7 +62,7 @@ protocol::Credentials without_additions(const protocol::Credentials& earlier,
     const auto found = before.find(entry.first);
     return found == before.end() || found->second.salt != entry.second.salt;
   });
-  return {later.keys, to_text(kept)};
+  return {later.keys, export_credentials(kept).accounts};
 }
 
 }  // namespace

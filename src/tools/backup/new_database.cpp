@@ -44,9 +44,13 @@ void NewDatabase::keep_doing(const char* name, std::function<bool()> job) {
 }
 
 void NewDatabase::admit(std::span<const Redo> parts) {
+  await([&] { return store_.admit(parts); });
+}
+
+void NewDatabase::await(const std::function<Admission()>& ask) {
   for (;; std::this_thread::sleep_for(rest)) {
     alarm_.rethrow_if_sounded();
-    switch (store_.admit(parts)) {
+    switch (ask()) {
       case Admission::granted: return;
       case Admission::later:
       case Admission::page_awaited: continue;
@@ -92,13 +96,17 @@ void NewDatabase::stop() {
   threads_.clear();
 }
 
-void NewDatabase::finish(const protocol::Credentials& credentials) {
+void NewDatabase::finish(const Credentials& credentials) {
+  AccountRecord record = as_record(credentials.accounts);
+  ++record.revision;
+  await([&] { return store_.admit_accounts(record); });
+  store_.append_accounts(std::move(record));
   stop();
   flush();
   store_.draw_ids();
   store_.close();
   folder_.expect(Folder::completing_files());
-  Folder::complete(disk_.directory(), credentials);
+  Folder::complete(disk_.directory(), credentials.keys);
   folder_.keep();
 }
 

@@ -4,7 +4,7 @@
 
 #include "backup/new_folder.hpp"
 #include "base/alarm.hpp"
-#include "protocol/replies.hpp"
+#include "folder/accounts.hpp"
 #include "store/store.hpp"
 
 namespace strake::backup {
@@ -29,10 +29,12 @@ class NewDatabase {
   // Once that core has gone.
   void take_back() { last_commit_ = flush().state.commit(); }
 
-  void finish(const protocol::Credentials& credentials);
+  void finish(const Credentials& credentials);
 
  private:
   void admit(std::span<const Redo> parts);
+  // Asks until the store grants it.
+  void await(const std::function<Admission()>& ask);
   void keep_doing(const char* name, std::function<bool()> job);
   bool flush_a_group();
   void stop();

@@ -32,7 +32,9 @@ constexpr std::array kinds = {
     Kind{3, is<NotFound>, "no such name, account, session or snapshot"},
     Kind{4, is<Unavailable>, "the server is out of reach; nothing was committed"},
     Kind{5, is<Denied>, "the wrong server, account or secret, or the account lacks the right"},
-    Kind{6, is<OutcomeUnknown>, "a commit was not answered; ask `strake outcome ID`"},
+    Kind{6, is<OutcomeUnknown>,
+         "a commit was not answered, so ask `strake outcome ID`; or `strake user` was not, so "
+         "repeat it"},
     Kind{7, is<Conflict>, "the transaction kept losing to others"},
     Kind{8, is<Claimed>, "someone has claimed the object"},
     Kind{9, is<AlreadyExists>, "the name is taken"},

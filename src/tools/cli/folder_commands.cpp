@@ -1,17 +1,16 @@
 #include "cli/folder_commands.hpp"
 
 #include <csignal>
-#include <future>
 
 #include <spdlog/async.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 #include <strake/errors.hpp>
 
+#include "cli/account_desk.hpp"
 #include "cli/exit_codes.hpp"
 #include "cli/exit_deadline.hpp"
 #include "cli/streams.hpp"
-#include "folder/archive_accounts.hpp"
 #include "folder/folder.hpp"
 #include "heap/ready_memory.hpp"
 #include "net/threads.hpp"
@@ -45,29 +44,23 @@ net::Address address_for(const Folder& folder, const std::optional<std::string>&
   return address;
 }
 
-// A change holds whatever becomes of this, since a revocation must not wait for a repair.
-void archive_or_warn(const Folder& database, std::string_view warning) {
+// A change holds whatever becomes of the archive, since a revocation must not wait for a repair.
+// One that fails may be repeating a command that was killed.
+void change_accounts(const Folder& database, const std::function<void(AccountDesk&)>& change) {
+  std::ignore = std::signal(SIGXFSZ, SIG_IGN);
+  AccountDesk desk(database);
+  const auto close = [&](std::string_view warning) {
+    if (const auto why = desk.close()) {
+      fmt::print(stderr, "strake: {}: {}\n", warning, printable(*why));
+    }
+  };
   try {
-    archive_accounts(database.directory());
-  } catch (const Error& error) {
-    fmt::print(stderr, "strake: {}: {}\n", warning, printable(error.what()));
-  }
-}
-
-// One that fails may have made its change, or may be repeating a command that was killed.
-void change_accounts(const Folder& database, const std::function<void()>& change) {
-  constexpr std::chrono::seconds longest_wait{2};  // No revocation waits for an archive that hangs.
-  try {
-    // Held until the change is made. If a kill follows that, a restore knows that it lacks one.
-    const auto notice = std::async(give_notice_of_change, std::cref(database.directory()));
-    notice.wait_for(longest_wait);
-    change();
+    change(desk);
   } catch (const std::exception&) {
-    archive_or_warn(database, "a restore may undo recent changes to the accounts");
+    close("a restore may undo recent changes to the accounts");
     throw;
   }
-  archive_or_warn(database,
-                  "the change is made, but a restore will undo it until a server has archived it");
+  close("the change is made, but a restore will undo it until a server has archived it");
 }
 
 }  // namespace
@@ -115,8 +108,7 @@ void adopt(const std::string& folder, bool new_history) {
 }
 
 void rekey(const std::string& folder) {
-  Folder database(folder);
-  change_accounts(database, [&] { database.replace_keys(); });
+  change_accounts(Folder(folder), [](AccountDesk& desk) { desk.replace_keys(); });
   fmt::print(stderr,
              "Replaced the keys. Hand out new URLs from `strake url {} --account NAME`, and take a "
              "new backup.\n",
@@ -133,9 +125,8 @@ void add_user(const std::string& folder, const std::string& account, const std::
               const std::optional<std::string>& address) {
   const Folder database(folder);
   const net::Address where = address_for(database, address);
-  change_accounts(database, [&] {
-    database.add_account(account, role_named(role));
-    write_output(database.url(account, where).to_string() + '\n');
+  change_accounts(database, [&](AccountDesk& desk) {
+    write_output(desk.add(account, role_named(role), where).to_string() + '\n');
   });
 }
 
@@ -147,8 +138,7 @@ void list_users(const std::string& folder) {
 }
 
 void revoke_user(const std::string& folder, const std::string& account) {
-  const Folder database(folder);
-  change_accounts(database, [&] { database.revoke_account(account); });
+  change_accounts(Folder(folder), [&](AccountDesk& desk) { desk.revoke(account); });
 }
 
 }  // namespace strake::cli

@@ -57,9 +57,9 @@ class Reassembler {
         visit(whole);
       } else if (const auto* extent = std::get_if<ExtentRecord>(&record)) {
         visit(*extent);
-      } else {
+      } else if (const auto* epoch = std::get_if<EpochRecord>(&record)) {
         unfinished_.clear();
-        visit(std::get<EpochRecord>(record));
+        visit(*epoch);
       }
     }
     return copied;

@@ -1,6 +1,7 @@
 #pragma once
 #include <variant>
 
+#include "base/codec.hpp"
 #include "store/store.hpp"
 
 namespace strake::storage {
@@ -28,7 +29,36 @@ struct EpochRecord {
   Epoch epoch;
 };
 
-using LogRecord = std::variant<PartRecord, CommitRecord, ExtentRecord, EpochRecord>;
+// Keeps a type's number for a later use, and is refused when read.
+struct ReservedType {
+  [[nodiscard]] static std::uint8_t encoded() { return 0; }
+  [[noreturn]] static ReservedType parse(std::uint8_t /*byte*/) {
+    throw Malformed("it is of an unknown type");
+  }
+};
+
+// Held by pointer, so that the common records stay small.
+class SharedAccountRecord {
+ public:
+  SharedAccountRecord() = default;
+  explicit SharedAccountRecord(AccountRecord record)
+      : record_(std::make_shared<const AccountRecord>(std::move(record))) {}
+  const AccountRecord& operator*() const { return *record_; }
+
+  [[nodiscard]] const AccountRecord& encoded() const { return *record_; }
+  [[nodiscard]] static SharedAccountRecord parse(AccountRecord record) {
+    Accounts trial;
+    apply_record(trial, record);  // So that no later use can find it malformed.
+    return SharedAccountRecord(std::move(record));
+  }
+
+ private:
+  std::shared_ptr<const AccountRecord> record_;
+};
+
+// Type 4 is for a cluster's terms.
+using LogRecord = std::variant<PartRecord, CommitRecord, ExtentRecord, EpochRecord, ReservedType,
+                               SharedAccountRecord>;
 
 // Records that were forced together.
 struct Group {

@@ -9,6 +9,8 @@ namespace {
 std::size_t redo_size(const LogRecord& record) {
   if (const auto* part = std::get_if<PartRecord>(&record)) return part->redo.size();
   if (const auto* commit = std::get_if<CommitRecord>(&record)) return commit->redo.size();
+  // Its room is reserved ahead, as if it were all redo.
+  if (std::holds_alternative<SharedAccountRecord>(record)) return encoded_size(record);
   return 0;
 }
 
@@ -24,6 +26,10 @@ std::uint64_t LogWriter::room_for(std::size_t redo_size) {
   // A commit has the most besides its redo.
   static const std::size_t overhead = encoded_size(std::vector<LogRecord>{CommitRecord{}});
   return group_size(overhead + redo_size);
+}
+
+std::uint64_t LogWriter::room_for(const AccountRecord& record) {
+  return room_for(sizeof(std::uint8_t) + encoded_size(record));
 }
 
 LogWriter::LogWriter(const Segments& segments, const Identity& identity, std::uint64_t epoch,

@@ -18,8 +18,9 @@ class LogWriter {
 
   // The most log that a record with `redo_size` bytes of redo can take.
   [[nodiscard]] static std::uint64_t room_for(std::size_t redo_size);
+  [[nodiscard]] static std::uint64_t room_for(const AccountRecord& record);
 
-  // Room for a record with redo is reserved ahead; any other reserves its own when appended.
+  // Room for redo or accounts is reserved ahead; any other record reserves its own when appended.
   void reserve(std::uint64_t room) { reserved_ += room; }
   LogPosition append(LogRecord record);
 

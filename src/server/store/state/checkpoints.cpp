@@ -46,6 +46,10 @@ CommitNumber Checkpoints::load() {
         ledger_.receipts().restore(std::move(entry.files), entry.through);
       },
       [&](const std::vector<DamagedImage>& images) { index_.damage().restore(images); },
+      [](ReservedType /*refused when read*/) {},
+      [&](const std::vector<SharedAccountRecord>& records) {
+        for (const SharedAccountRecord& record : records) ledger_.accounts().restore(*record);
+      },
       [&]<class Record>(const std::vector<Record>& records) {
         for (const Record& record : records) ledger_.add(record);
       }};
@@ -105,7 +109,8 @@ void Checkpoints::record_log_end(std::uint64_t log_end, std::uint64_t followed) 
   publish(next);
 }
 
-void Checkpoints::publish(const Root& next) {
+void Checkpoints::publish(Root next) {
+  next.account_free = ledger_.accounts().free_log();
   write_root(*open_existing(disk_, root_name), next);
   const std::lock_guard lock(mutex_);
   root_ = next;
@@ -125,9 +130,9 @@ bool Checkpoints::write_either(const ReplayPoint& replay, const LogWriter& log, 
   ledger_.receipts().retire_files();
 
   Root next = root();
-  bool whole = whole_first && write_whole(next);
-  if (!whole && !write_changes(next)) {
-    whole = !whole_first && write_whole(next);
+  bool whole = whole_first && write_whole(next, replay);
+  if (!whole && !write_changes(next, replay)) {
+    whole = !whole_first && write_whole(next, replay);
     if (!whole) return false;
   }
   file_.force();  // After the rows are copied, so that it covers every image that they name.
@@ -236,7 +241,7 @@ void Checkpoints::gather_changes() {
   changed_extents_ = std::move(extents);
 }
 
-bool Checkpoints::write_whole(Root& root) {
+bool Checkpoints::write_whole(Root& root, const ReplayPoint& replay) {
   Root fresh = root;
   ++fresh.journal;
   fresh.journal_bytes = 0;
@@ -262,6 +267,7 @@ bool Checkpoints::write_whole(Root& root) {
     auto more = ledger_.sessions_after(some.back().key);
     journal.add(std::exchange(some, std::move(more)));
   }
+  journal.add(ledger_.accounts().whole_before(replay.resume.address));
   if (!finish(journal, fresh, 0, 0)) {
     retire_other_journals(disk_, root);
     return false;
@@ -274,7 +280,7 @@ bool Checkpoints::write_whole(Root& root) {
   return true;
 }
 
-bool Checkpoints::write_changes(Root& root) {
+bool Checkpoints::write_changes(Root& root, const ReplayPoint& replay) {
   const auto file = open_existing(disk_, journal_file());
   JournalWriter journal(*file, root);
   add_pages(journal, runs_of(changed_pages_));
@@ -282,6 +288,7 @@ bool Checkpoints::write_changes(Root& root) {
   extents.reserve(changed_extents_.size());
   for (const auto& [index, extent] : changed_extents_) extents.push_back({index, extent});
   journal.add(std::move(extents));
+  journal.add(ledger_.accounts().between(root.replay.resume.address, replay.resume.address));
   return finish(journal, root, receipts_through_, epochs_);
 }
 

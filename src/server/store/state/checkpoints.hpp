@@ -28,7 +28,7 @@ class Checkpoints {
   // Notes in the root how far the log is forced. It needs no room.
   void record_log_end(std::uint64_t log_end, std::uint64_t followed);
   // Durably replaces the root.
-  void publish(const Root& next);
+  void publish(Root next);
   // The pages must already be clean up to `replay`. Fails if the disk has no room.
   [[nodiscard]] bool write(const ReplayPoint& replay, const LogWriter& log,
                            std::size_t receipts_per_file);
@@ -68,8 +68,8 @@ class Checkpoints {
                                   bool whole_first);
   void gather_changes();
   // Both advance `root`, and fail if the disk has no room.
-  [[nodiscard]] bool write_whole(Root& root);
-  [[nodiscard]] bool write_changes(Root& root);
+  [[nodiscard]] bool write_whole(Root& root, const ReplayPoint& replay);
+  [[nodiscard]] bool write_changes(Root& root, const ReplayPoint& replay);
   void add_pages(JournalWriter& journal, std::span<const PageRun> runs);
   [[nodiscard]] bool finish(JournalWriter& journal, Root& root, CommitNumber receipts_after,
                             std::size_t first_epoch);

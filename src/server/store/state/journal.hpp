@@ -19,9 +19,11 @@ struct ReceiptFiles {
   CommitNumber through = 0;
 };
 
-using JournalEntry = std::variant<PageRuns, std::vector<ExtentRecord>, std::vector<EpochRecord>,
-                                  std::vector<SessionRecord>, std::vector<Receipt>, ReceiptFiles,
-                                  std::vector<DamagedImage>>;
+// Type 7 is for a cluster's term.
+using JournalEntry =
+    std::variant<PageRuns, std::vector<ExtentRecord>, std::vector<EpochRecord>,
+                 std::vector<SessionRecord>, std::vector<Receipt>, ReceiptFiles,
+                 std::vector<DamagedImage>, ReservedType, std::vector<SharedAccountRecord>>;
 
 [[nodiscard]] std::string journal_name(std::uint64_t number);
 // Keeps room for the next journal. What it holds is of no account.

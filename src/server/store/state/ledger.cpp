@@ -121,8 +121,8 @@ std::uint64_t Ledger::encoded_bytes() const {
   const std::uint64_t receipts = (receipts_.newest() - filed) * sizeof(Receipt) +
                                  receipts_.files().size() * sizeof(ReceiptFile);
   const std::lock_guard lock(mutex_);
-  return receipts + epochs_.size() * sizeof(EpochRecord) + extents_.size() * sizeof(ExtentRecord) +
-         sessions_.size() * encoded_size(SessionRecord{}) +
+  return receipts + accounts_.encoded_bytes() + epochs_.size() * sizeof(EpochRecord) +
+         extents_.size() * sizeof(ExtentRecord) + sessions_.size() * encoded_size(SessionRecord{}) +
          ranges_ * sizeof(SessionVerdicts::Range);
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 #include <map>
 
-#include "store/log/records.hpp"
+#include "store/state/account_history.hpp"
 #include "store/state/packed_ranges.hpp"
 
 namespace strake::storage {
@@ -23,8 +23,8 @@ struct SessionRecord {
   SessionVerdicts verdicts;
 };
 
-// All that is forced besides pages: epochs, extents and verdicts. Adding anything twice is
-// harmless, so a checkpoint may run ahead of its replay point. Thread-safe.
+// All that is forced besides pages: epochs, extents, verdicts and accounts. Adding any of the first
+// three twice is harmless, so a checkpoint may run ahead of its replay point. Thread-safe.
 class Ledger {
  public:
   Ledger(Disk& disk, std::uint64_t salt);
@@ -39,6 +39,7 @@ class Ledger {
   [[nodiscard]] std::vector<Extent> extents() const;
   [[nodiscard]] std::optional<FileId> file_of(PageId page) const;
   [[nodiscard]] Receipts& receipts() { return receipts_; }
+  [[nodiscard]] AccountHistory& accounts() { return accounts_; }
 
   // What it takes in a whole checkpoint, but for the headers of lists.
   [[nodiscard]] std::uint64_t encoded_bytes() const;
@@ -58,6 +59,7 @@ class Ledger {
   PackedRanges packed_;                             // The rest.
   std::uint64_t ranges_ = 0;                        // Of all sessions, in both.
   Receipts receipts_;
+  AccountHistory accounts_;
 };
 
 }  // namespace strake::storage

@@ -9,7 +9,7 @@ namespace strake::storage {
 namespace {
 
 constexpr std::uint64_t magic = 0x4244'454b'4152'5453;  // "STRAKEDB"
-constexpr std::uint32_t format_version = 3;             // Format 2 was never released.
+constexpr std::uint32_t format_version = 4;             // Format 2 was never released.
 
 struct Stamp {
   std::uint64_t magic = 0;
@@ -21,7 +21,7 @@ struct StampedRoot {
   Root root;
 };
 
-// Format 3 only adds to format 1, so every other file of such a database is read as it is.
+// Each format only adds to those before, so every other file of an older database is read as it is.
 struct Format1Root {
   Stamp stamp;
   Identity identity;
@@ -32,20 +32,32 @@ struct Format1Root {
   std::uint64_t log_end = 0;
 };
 
-Root upgrade(const Format1Root& old) {
-  return {old.identity, old.checkpoints, old.journal, old.journal_bytes, old.replay, old.log_end};
+struct Format3Root {
+  Format1Root first;
+  bool log_has_parity = false;
+  bool parts_marked = false;
+  bool must_draw_ids = false;
+  std::uint64_t followed = 0;
+};
+
+StampedRoot upgrade(const Format3Root& old) {
+  const Format1Root& first = old.first;
+  return {first.stamp,
+          {first.identity, first.checkpoints, first.journal, first.journal_bytes, first.replay,
+           first.log_end, old.log_has_parity, old.parts_marked, old.must_draw_ids, old.followed}};
 }
 
-std::optional<Root> decode_copy(const Disk& disk, Bytes block) {
+std::optional<StampedRoot> decode_copy(const Disk& disk, Bytes block) {
   const auto payload = unseal(block, 0);
   if (!payload) return std::nullopt;
   try {
     const auto stamp = Decoder(*payload).get<Stamp>();
     if (stamp.magic != magic) return std::nullopt;
-    if (stamp.version == format_version) return decode<StampedRoot>(*payload).root;
-    if (stamp.version == 1) return upgrade(decode<Format1Root>(*payload));
+    if (stamp.version == format_version) return decode<StampedRoot>(*payload);
+    if (stamp.version == 3) return upgrade(decode<Format3Root>(*payload));
+    if (stamp.version == 1) return upgrade({decode<Format1Root>(*payload)});
     throw Corrupt(
-        fmt::format("{} has format {}, and this server reads 1 and {}. Use a matching server",
+        fmt::format("{} has format {}, and this server reads 1, 3 and {}. Use a matching server",
                     disk.path(root_name), stamp.version, format_version));
   } catch (const Malformed&) {
     return std::nullopt;
@@ -69,9 +81,7 @@ bool plausible(const Identity& identity) {
   return fits(identity.segment_bytes) && fits(identity.slab_bytes);
 }
 
-}  // namespace
-
-Root read_root(Disk& disk) {
+StampedRoot read_stamped_root(Disk& disk) {
   if (disk.list(state_folder).empty() && disk.list(Segments::folder).empty() &&
       disk.list(PageFile::folder).empty()) {
     throw NotFound(
@@ -82,12 +92,18 @@ Root read_root(Disk& disk) {
   std::exception_ptr error;
   // The first is written first, so it is never the older.
   for (const std::uint64_t offset : {std::size_t{0}, block_size}) {
-    const auto root = decode_copy(disk, read_copy(*file, offset, memory, error));
-    if (root && plausible(root->identity)) return *root;
+    const auto copy = decode_copy(disk, read_copy(*file, offset, memory, error));
+    if (copy && plausible(copy->root.identity)) return *copy;
   }
   if (error) std::rethrow_exception(error);
   report_damage(disk, root_name, 0, "both of its copies are unreadable");
 }
+
+}  // namespace
+
+Root read_root(Disk& disk) { return read_stamped_root(disk).root; }
+
+bool has_older_format(Disk& disk) { return read_stamped_root(disk).stamp.version < format_version; }
 
 void write_root(File& file, const Root& root) {
   Blocks memory;

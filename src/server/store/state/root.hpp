@@ -2,6 +2,7 @@
 #include "store/backlog.hpp"
 #include "store/frame.hpp"
 #include "store/identity.hpp"
+#include "store/state/account_history.hpp"
 
 namespace strake::storage {
 
@@ -9,7 +10,8 @@ inline constexpr const char* state_folder = "state";
 inline constexpr const char* root_name = "state/root";
 
 // Names the current checkpoint. Everything else on disk is found from here. A database of
-// format 1 has the fields up to `log_end`, and the defaults of the rest.
+// format 1 has the fields up to `log_end`, one of format 3 those up to `followed`, and both the
+// defaults of the rest.
 struct Root {
   Identity identity;
   std::uint64_t checkpoints = 0;
@@ -22,15 +24,18 @@ struct Root {
   bool parts_marked = false;    // Whether each folder has its owner's mark. See ownership.hpp.
   bool must_draw_ids = false;   // The history is new, and has yet to draw its own ids.
   std::uint64_t followed = 0;   // The archive had made the log safe up to here.
+  AccountFreeLog account_free;
 };
 
 // Throws NotFound if the disk holds no database, and Corrupt or DiskError if neither copy of the
 // root can be used.
 [[nodiscard]] Root read_root(Disk& disk);
+// Whether an earlier release wrote it. Throws the same.
+[[nodiscard]] bool has_older_format(Disk& disk);
 // Writes two copies, one after the other, so that neither a crash nor damage to one loses it.
 void write_root(File& file, const Root& root);
 // Makes both copies durably equal to the root that was read, without risking a good one. This
-// is also the whole migration from format 1, so it comes before anything of format 3 is written.
+// is also the store's whole migration, so it comes before anything of format 4 is written.
 void repair_root(File& file, const Root& root);
 inline constexpr std::uint64_t root_bytes = 2 * block_size;
 

@@ -1,0 +1,36 @@
+#pragma once
+#include <functional>
+
+#include "core/committer.hpp"
+
+namespace strake::core {
+
+// Takes one change of the accounts at a time to the log. A revocation follows every commit of its
+// account, whose sessions have ended by then, but are told why only once it is durable.
+class AccountChanger {
+ public:
+  using Done = std::function<void(Admission)>;
+
+  AccountChanger(Host& host, Committer& committer) : host_(host), committer_(committer) {}
+
+  // The store has admitted the record, and the sessions on the `ended` connections have ended.
+  void begin(AccountRecord record, std::vector<ConnectionId> ended, Done done);
+  // After the committer has been told.
+  void on_forced(LogPosition through);
+
+ private:
+  struct Change {
+    AccountRecord record;
+    std::vector<ConnectionId> ended;
+    Done done;
+    std::optional<LogPosition> position;
+  };
+
+  void try_to_append(Change& change);
+
+  Host& host_;
+  Committer& committer_;
+  std::optional<Change> change_;
+};
+
+}  // namespace strake::core

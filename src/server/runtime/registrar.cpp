@@ -1,0 +1,115 @@
+#include "runtime/registrar.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "folder/inherited_accounts.hpp"
+#include "runtime/archive_hooks.hpp"
+
+namespace strake::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration check_interval = 200ms;
+constexpr Duration retry_interval = 10ms;
+
+}  // namespace
+
+Registrar::Registrar(const Folder& folder, const Store& store, Accounts accounts, CoreRunner& core,
+                     Vitals& vitals, Alarm& alarm)
+    : folder_(folder),
+      core_(core),
+      vitals_(vitals),
+      roster_(std::move(accounts)),
+      imported_(store.accounts().has_value()),
+      thread_(net::start_thread("strake-accounts",
+                                [this, &alarm] { alarm.guard([this] { run(); }); })) {}
+
+Registrar::~Registrar() {
+  const std::scoped_lock lock(mutex_);
+  stopping_ = true;
+  changed_.notify_one();
+}
+
+void Registrar::submit(AccountRequest request, Reply reply) {
+  const std::scoped_lock lock(mutex_);
+  jobs_.push_back({std::move(request), std::move(reply)});
+  changed_.notify_one();
+}
+
+void Registrar::run() {
+  try {
+    while (!stopping_) {
+      if (const auto job = next_job()) {
+        job->reply(carry_out(job->request));
+      } else if (!stopping_) {
+        import_accounts();
+        check_keys();
+      }
+    }
+  } catch (const Stopped&) {  // NOLINT(bugprone-empty-catch): the command asks whoever is next.
+  }
+}
+
+std::optional<Registrar::Job> Registrar::next_job() {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, check_interval, [&] { return stopping_ || !jobs_.empty(); });
+  if (stopping_ || jobs_.empty()) return std::nullopt;
+  Job job = std::move(jobs_.front());
+  jobs_.pop_front();
+  return job;
+}
+
+CommandReply Registrar::carry_out(const AccountRequest& request) {
+  const auto record = revoked_salts_.contains(request.salt)
+                          ? std::nullopt
+                          : record_for(request, roster_.accounts(), folder_.keys());
+  if (record) {
+    if (!import_accounts() || !log(*record)) return no_room_for_accounts();
+    const bool revoked = request.kind == AccountRequest::Kind::revoke;
+    if (revoked) revoked_salts_.insert(request.salt);
+    spdlog::info("the account {} is {}", request.name, revoked ? "revoked" : "added");
+  }
+  AccountAnswer answer = answer_to(request, roster_.accounts(), record.has_value());
+  // One that finds nothing to do may be repeating a command that was killed.
+  if (imported_ && (request.kind != AccountRequest::Kind::find || !answer.salt)) {
+    answer.unarchived = await_archive(vitals_.archive(), folder_, roster_.accounts().revision);
+  }
+  return answer;
+}
+
+bool Registrar::import_accounts() {
+  if (imported_) return true;
+  imported_ = log(as_record(roster_.accounts()));
+  if (imported_) remove_inherited_accounts(folder_.directory());
+  return imported_;
+}
+
+bool Registrar::log(const AccountRecord& record) {
+  for (;; std::this_thread::sleep_for(retry_interval)) {
+    const auto promise = std::make_shared<std::promise<Admission>>();
+    auto outcome = promise->get_future();
+    roster_.begin(record);
+    core_.submit(
+        AccountsChanging{std::make_unique<AccountRecord>(record),
+                         [promise](Admission admission) { promise->set_value(admission); }});
+    while (outcome.wait_for(retry_interval) != std::future_status::ready) {
+      if (stopping_) throw Stopped();
+    }
+    const Admission admission = outcome.get();
+    roster_.end(record, admission == Admission::granted);
+    if (admission != Admission::later) return admission == Admission::granted;
+    if (stopping_) throw Stopped();
+  }
+}
+
+void Registrar::check_keys() {
+  try {
+    folder_.check_keys();
+    vitals_.on_keys(std::nullopt);
+  } catch (const Error& error) {
+    vitals_.on_keys(error.what());
+  }
+}
+
+}  // namespace strake::server

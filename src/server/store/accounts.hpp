@@ -1,0 +1,76 @@
+#pragma once
+#include <chrono>
+#include <map>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "model/redo.hpp"
+#include "model/role.hpp"
+
+// Who may connect, and the log's records that change that. Nothing here lets its holder connect,
+// so it may go to backups and archives as it is.
+namespace strake {
+
+struct Account {
+  Role role = Role::read_only;
+  // Random. A name that is revoked and added again gets a new salt, and so a new secret.
+  std::string salt;
+  // Hashes of the secrets that prove it. Each restore adds one.
+  std::vector<std::string> verifiers;
+
+  bool operator==(const Account&) const = default;
+};
+
+struct ServerIdentity {
+  std::string tls;        // The private key whose public half is in every URL.
+  std::string keys_hash;  // Tells which file of keys the accounts' secrets are derived from.
+  std::string origin;     // The first public key, which neither restores nor rekeys alter.
+
+  bool operator==(const ServerIdentity&) const = default;
+};
+
+struct Accounts {
+  std::map<std::string, Account, std::less<>> by_name;
+  // These four are those of the last record.
+  std::uint64_t revision = 0;
+  std::uint64_t epoch = 0;
+  CommitNumber after = 0;
+  std::chrono::system_clock::time_point changed;
+  ServerIdentity server;
+
+  bool operator==(const Accounts&) const = default;
+};
+
+struct AccountAdded {
+  std::string name;
+  Account account;
+};
+
+struct AccountRevoked {
+  std::string name;
+};
+
+// For a new database, an upgraded one, or new keys.
+struct AccountsReplaced {
+  ServerIdentity server;
+  std::vector<AccountAdded> accounts;
+};
+
+// The order is that of their types on disk.
+using AccountChange = std::variant<AccountsReplaced, AccountAdded, AccountRevoked>;
+
+struct AccountRecord {
+  std::uint64_t revision = 0;  // Rises with each record.
+  std::uint64_t epoch = 0;     // The one that logged it.
+  CommitNumber after = 0;      // It lies between this commit and the next.
+  std::chrono::system_clock::time_point time;
+  AccountChange change;
+};
+
+// Throws Malformed for a role that this version does not know.
+void apply_record(Accounts& accounts, const AccountRecord& record);
+// The one record that makes these accounts of any others.
+[[nodiscard]] AccountRecord as_record(const Accounts& accounts);
+
+}  // namespace strake

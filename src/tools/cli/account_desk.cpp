@@ -1,0 +1,96 @@
+#include "cli/account_desk.hpp"
+
+#include <thread>
+
+#include <fmt/core.h>
+
+#include "cli/server_call.hpp"
+#include "store/state/root.hpp"
+
+namespace strake::cli {
+namespace {
+
+constexpr std::chrono::seconds patience{30};
+constexpr std::chrono::milliseconds retry_interval{20};
+
+}  // namespace
+
+net::Url AccountDesk::add(const std::string& name, Role role, const net::Address& address) {
+  const AccountRequest request{AccountRequest::Kind::add, name, new_salt(), role};
+  check_request(request);
+  if (ask(request).salt.value_or(request.salt) != request.salt) {
+    throw AlreadyExists(fmt::format(
+        "there is an account named {}; revoke it first to change its role or secret", name));
+  }
+  return (stopped_ ? stopped_->folder() : folder_).url(name, request.salt, address);
+}
+
+void AccountDesk::revoke(const std::string& name) {
+  const auto salt =
+      net::is_account_name(name) ? ask({AccountRequest::Kind::find, name}).salt : std::nullopt;
+  if (!salt || !(ask({AccountRequest::Kind::revoke, name, *salt}).changed || in_doubt_))
+    report_no_account(name);
+}
+
+void AccountDesk::replace_keys() {
+  if (open()) {
+    throw FolderInUse(fmt::format("{} is in use by another server. Stop that one first",
+                                  folder_.path().string()));
+  }
+  stopped_->replace_keys();
+}
+
+std::optional<std::string> AccountDesk::close() {
+  return stopped_ ? stopped_->close() : unarchived_;
+}
+
+std::optional<net::Address> AccountDesk::open() {
+  if (stopped_) return std::nullopt;
+  Descriptor turn = folder_.take_turn();
+  folder_ = Folder(folder_.directory());  // Its keys may have been replaced.
+  auto address = folder_.announced();
+  if (!address) stopped_.emplace(folder_, std::move(turn));
+  return address;
+}
+
+AccountAnswer AccountDesk::ask(const AccountRequest& request) {
+  const Time deadline = LeaseClock::now() + patience;
+  for (;; std::this_thread::sleep_for(retry_interval)) {
+    std::optional<net::Address> address;
+    try {
+      address = open();
+      if (!address) return stopped_->carry_out(request);
+      return take(call_server(*address, folder_.keys(), request, deadline));
+    } catch (const NoAnswer& silence) {
+      in_doubt_ |= silence.sent && request.kind != AccountRequest::Kind::find;
+      if (LeaseClock::now() < deadline) continue;
+      const std::string what = fmt::format("the server at {} did not answer within {} s: {}",
+                                           address->to_string(), patience.count(), silence.what());
+      if (!in_doubt_) throw Unavailable(what + ". Nothing was changed; try again");
+      throw OutcomeUnknown(what + ". It may yet make the change; repeat the command", {});
+    } catch (const Error& error) {
+      // Such as by a server that is still dying, or by `strake verify`.
+      const bool in_use = dynamic_cast<const FolderInUse*>(&error) != nullptr;
+      if (in_use && LeaseClock::now() < deadline) continue;
+      if (!in_doubt_) throw;
+      throw OutcomeUnknown(
+          fmt::format("the server went away, perhaps with the change made, and then: {}",
+                      error.what()),
+          {});
+    }
+  }
+}
+
+AccountAnswer AccountDesk::take(const CommandReply& reply) {
+  if (const auto* answer = std::get_if<AccountAnswer>(&reply)) {
+    unarchived_ = answer->unarchived;
+    return *answer;
+  }
+  PosixDisk disk(folder_.directory(), PosixDisk::Access::peek);
+  if (!storage::has_older_format(disk)) std::get<protocol::Failure>(reply).raise();
+  throw Denied(
+      "the server is of an earlier release, so nothing was changed; use its own `strake`, or "
+      "restart it with this one");
+}
+
+}  // namespace strake::cli

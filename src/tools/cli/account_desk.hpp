@@ -1,0 +1,35 @@
+#pragma once
+#include "cli/stopped_database.hpp"
+
+namespace strake::cli {
+
+// Changes a database's accounts through its server or, if it has none, in this process. If the
+// server goes away meanwhile it carries on with whoever has the folder next. A change is durable
+// once its call returns. For a server that does not answer, calls throw Unavailable if nothing was
+// changed, and otherwise OutcomeUnknown.
+class AccountDesk {
+ public:
+  explicit AccountDesk(Folder folder) : folder_(std::move(folder)) {}
+
+  // Throws Misuse or AlreadyExists.
+  [[nodiscard]] net::Url add(const std::string& name, Role role, const net::Address& address);
+  // Throws NotFound.
+  void revoke(const std::string& name);
+  // Throws FolderInUse if there is a server.
+  void replace_keys();
+  // Returns why the archive lacks changes, if it does.
+  [[nodiscard]] std::optional<std::string> close();
+
+ private:
+  [[nodiscard]] AccountAnswer ask(const AccountRequest& request);
+  // Opens the store, or else gives the server's address.
+  [[nodiscard]] std::optional<net::Address> open();
+  [[nodiscard]] AccountAnswer take(const CommandReply& reply);
+
+  Folder folder_;
+  std::optional<StoppedDatabase> stopped_;
+  bool in_doubt_ = false;  // A change was sent, and not answered.
+  std::optional<std::string> unarchived_;
+};
+
+}  // namespace strake::cli

@@ -1,0 +1,103 @@
+#include "cli/stopped_database.hpp"
+
+#include <thread>
+
+#include <fmt/core.h>
+
+#include "folder/inherited_accounts.hpp"
+#include "net/crypto.hpp"
+#include "runtime/archive_hooks.hpp"
+
+namespace strake::cli {
+namespace {
+
+// The machine may be small, and little is read. Soon it finds the store quiet, and cleans the log.
+constexpr StoreOptions options{.memory_bytes = 256 << 20, .quiet_steps = 4};
+// Enough to clean up after the last few commands, so that many in a row do not get slower.
+constexpr int upkeep_steps = 16;
+
+Disk& checked(const Folder& folder, Disk& disk) {
+  folder.require_current();
+  if (!folder.directory().may_act_for_owner()) {
+    throw DiskError(
+        fmt::format("the files of {} are another user's, whose server could not use "
+                    "any that this made; run it as that user or as root",
+                    folder.path().string()));
+  }
+  require_inherited_accounts(folder, disk);
+  return disk;
+}
+
+}  // namespace
+
+StoppedDatabase::StoppedDatabase(Folder folder, Descriptor turn)
+    : turn_(std::move(turn)),
+      folder_(std::move(folder)),
+      disk_(folder_.directory()),
+      store_(checked(folder_, disk_), server::with_log_kept_for_archive(folder_, options),
+             net::random_number()),
+      accounts_(import_accounts(folder_, store_)) {
+  folder_.directory().force_path();  // It may just have been renamed.
+}
+
+AccountAnswer StoppedDatabase::carry_out(const AccountRequest& request) {
+  if (request.kind == AccountRequest::Kind::add) folder_.require_keys_of(accounts_);
+  const auto record = record_for(request, accounts_, folder_.keys());
+  if (record) log(*record);
+  return answer_to(request, accounts_, record.has_value());
+}
+
+// The record decides. Until it is durable the new keys are only a draft, and if that is left behind
+// whoever next opens the store makes it the file of keys, or removes it.
+void StoppedDatabase::replace_keys() {
+  folder_.settle_keys(accounts_);
+  const Keys keys = new_keys();
+  Accounts rekeyed = accounts_;
+  for (auto& [name, account] : rekeyed.by_name) account.verifiers.clear();
+  ++rekeyed.revision;
+  folder_.propose_keys(keys);
+  try {
+    log(as_record(with_keys(std::move(rekeyed), keys)));
+  } catch (const StorageFull&) {
+    folder_.settle_keys(accounts_);
+    throw;
+  }
+  folder_.require_keys_of(accounts_);
+}
+
+void StoppedDatabase::log(const AccountRecord& record) {
+  const auto write = [&](const AccountRecord& next) {
+    for (Admission admission{}; (admission = store_.write_accounts(next)) != Admission::granted;) {
+      if (admission != Admission::later) no_room_for_accounts().raise();
+      if (!store_.maintain()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+  };
+  try {
+    if (!store_.accounts()) {
+      write(as_record(accounts_));
+      remove_inherited_accounts(folder_.directory());
+    }
+    write(record);
+  } catch (const DiskError& error) {
+    throw DiskError(fmt::format("{}. The change may or may not have been made; repeat the command",
+                                error.what()));
+  }
+  apply_record(accounts_, record);
+}
+
+std::optional<std::string> StoppedDatabase::close() {
+  std::optional<std::string> unarchived;
+  try {
+    server::catch_up_archive(folder_, store_);
+  } catch (const Error& error) {
+    unarchived = error.what();
+  }
+  try {
+    for (int step = 0; step < upkeep_steps; ++step) store_.clean();
+    store_.close();
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it is like a crash, and loses nothing.
+  }
+  return unarchived;
+}
+
+}  // namespace strake::cli

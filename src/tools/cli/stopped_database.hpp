@@ -1,0 +1,33 @@
+#pragma once
+#include "folder/account_request.hpp"
+#include "folder/folder.hpp"
+#include "store/posix_disk.hpp"
+#include "store/store.hpp"
+
+namespace strake::cli {
+
+// A database that has no server, opened in this process to change its accounts or keys. A server
+// that starts meanwhile waits. Calls throw what would stop a server's start.
+class StoppedDatabase {
+ public:
+  // `turn` is the folder's. Throws FolderInUse.
+  StoppedDatabase(Folder folder, Descriptor turn);
+
+  [[nodiscard]] const Folder& folder() const { return folder_; }
+  [[nodiscard]] AccountAnswer carry_out(const AccountRequest& request);
+  // Ends every URL.
+  void replace_keys();
+  // Gives the archive the changes, and returns why it lacks them if it does.
+  [[nodiscard]] std::optional<std::string> close();
+
+ private:
+  void log(const AccountRecord& record);
+
+  Descriptor turn_;
+  Folder folder_;
+  PosixDisk disk_;
+  Store store_;
+  Accounts accounts_;
+};
+
+}  // namespace strake::cli
