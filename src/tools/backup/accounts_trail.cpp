@@ -4,24 +4,13 @@
 
 #include <fmt/format.h>
 
+#include "backup/later_histories.hpp"
 #include "folder/accounts.hpp"
 
 namespace strake::backup {
 namespace {
 
 constexpr const char* undone = "these later changes are undone";
-
-// Databases may share an archive. Only those with one origin share a key or a salt, which tells for
-// accounts that were changed with no note of it.
-bool are_related(const protocol::Credentials& one, const protocol::Credentials& other) {
-  const auto others = parse_accounts(other.accounts).by_name;
-  const auto is_shared = [&](const auto& entry) {
-    const auto found = others.find(entry.first);
-    return found != others.end() && found->second.salt == entry.second.salt;
-  };
-  return origin_of(one) == origin_of(other) || tls_key_of(one) == tls_key_of(other) ||
-         std::ranges::any_of(parse_accounts(one.accounts).by_name, is_shared);
-}
 
 std::vector<std::string> changes(const protocol::Credentials& from,
                                  const protocol::Credentials& to) {

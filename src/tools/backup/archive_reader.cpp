@@ -79,6 +79,29 @@ std::pair<CommitNumber, CommitNumber> ArchiveReader::verify(const OnProgress& pr
   return {begin, reached.number};
 }
 
+std::optional<ArchiveReader::DatedCommit> ArchiveReader::last_commit() const {
+  std::optional<DatedCommit> last;
+  if (end_) {
+    skim(end_->through.number,
+         [&](const WholeCommit& commit) { last = {commit.number, commit.time}; });
+    if (!last && end_->through.number > 0) last = {end_->through.number, end_->time};
+  } else if (!files_.empty()) {
+    skim(files_.back(), [&](const WholeCommit& commit) { last = {commit.number, commit.time}; });
+  }
+  return last;
+}
+
+std::optional<std::uint64_t> ArchiveReader::first_epoch() const {
+  for (const CommitNumber file : files_) {
+    ArchiveFileReader reader(folder_, history_, file);
+    while (reader.through().number == 0 && reader.next()) {
+    }
+    if (reader.through().number == 1) return reader.through().epoch;
+    if (reader.through().number > 1) break;
+  }
+  return std::nullopt;
+}
+
 std::optional<protocol::Credentials> ArchiveReader::accounts() const {
   return archived_accounts(folder_);
 }

@@ -23,6 +23,15 @@ class ArchiveReader {
   // Gives whatever commits can be read from `from` on, ascending, past any gap or damage.
   void skim(CommitNumber from, const std::function<void(const WholeCommit&)>& each) const;
 
+  struct DatedCommit {
+    CommitNumber number = 0;
+    std::chrono::system_clock::time_point time;
+  };
+  // The newest. If no file has it any longer, its time is the last that the archive vouches for.
+  [[nodiscard]] std::optional<DatedCommit> last_commit() const;
+  // The one that made commit 1, if a file has that.
+  [[nodiscard]] std::optional<std::uint64_t> first_epoch() const;
+
   // What a command last wrote. The log may have older accounts, or newer ones.
   [[nodiscard]] std::optional<protocol::Credentials> accounts() const;
   [[nodiscard]] std::optional<protocol::Credentials> first_logged_accounts() const;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "backup/accounts_trail.hpp"
+#include "backup/later_histories.hpp"
 #include "backup/new_database.hpp"
 #include "folder/accounts.hpp"
 #include "folder/errors.hpp"
@@ -178,7 +179,11 @@ Restored restore(const RestoreOptions& options, const OnProgress& progress) {
   restorer.copy_pages(backup, progress);
   if (archive) restorer.roll_forward(*archive, backup.commit(), progress);
   if (options.archive) restorer.compare_accounts(*options.archive);
-  return restorer.finish();
+  std::vector<std::string> warnings;
+  if (options.archive) warnings = later_histories(*options.archive, backup.manifest());
+  Restored restored = restorer.finish();
+  restored.warnings = std::move(warnings);
+  return restored;
 }
 
 CommitNumber commit_at(WallTime time, const RestoreOptions& options) {

@@ -20,6 +20,7 @@ struct Restored {
   CommitNumber commit = 0;
   WallTime time;
   std::vector<std::string> cautions;  // About its accounts and keys.
+  std::vector<std::string> warnings;  // That the database has later commits in another history.
 };
 
 // Makes a database with a new history, at which the URLs of the restored state work, in a new or

@@ -100,6 +100,9 @@ void restore(const std::string& source, const std::string& folder,
   backup::RestoreOptions options{source, folder, archive};
   if (until) options.until = parse_until(*until, options);
   const auto restored = backup::restore(options, ProgressBar("Restoring").listener());
+  for (const std::string& warning : restored.warnings) {
+    fmt::print(stderr, "strake: {}\n", printable(warning));
+  }
   for (const std::string& caution : restored.cautions) {
     fmt::print(stderr, "strake: check the restored accounts: {}\n", printable(caution));
   }

@@ -1,0 +1,64 @@
+// A restore or an adoption carries a database on under another history, in the same archive.
+#include "operations/archive_fixture.hpp"
+
+namespace strake::test {
+namespace {
+
+class LaterHistory : public Archive {
+ protected:
+  // Commits, and stops the server. Returns what a restore must then say.
+  [[nodiscard]] testing::Matcher<Ran> go_on() {
+    const CommitNumber last = write("in the later history");
+    const std::string history = history_folder().filename();
+    server.stop();
+    return fails(Exit{},
+                 "went on as history " + history + ", to its commit " + std::to_string(last) + " ");
+  }
+};
+
+TEST_F(LaterHistory, IsNamedAfterARestore) {
+  const CommitNumber first = write("first");
+  replace_database({"restore", "--archive", archive, backup});
+  const auto names_it = go_on();
+  EXPECT_THAT(restore(), names_it);
+  EXPECT_THAT(restore_until(std::to_string(first)), names_it);
+}
+
+TEST_F(LaterHistory, IsNamedAfterAnAdoption) {
+  server.stop();
+  ASSERT_THAT(run_strake({"adopt", server.folder(), "--new-history"}), succeeds());
+  server.start();
+  const auto names_it = go_on();
+  EXPECT_THAT(restore(), names_it);
+}
+
+TEST_F(LaterHistory, IsNamedWhenItsFilesAreGone) {
+  replace_database({"restore", "--archive", archive, backup});
+  const fs::path folder = history_folder();
+  const auto names_it = go_on();
+  fs::remove(newest_file_in(folder));
+  EXPECT_THAT(restore(), names_it);
+}
+
+TEST_F(LaterHistory, IsNotNamedWithoutCommits) {
+  replace_database({"restore", "--archive", archive, backup});
+  ASSERT_TRUE(caught_up());
+  server.stop();
+  EXPECT_EQ(restore().err, "");
+}
+
+TEST_F(LaterHistory, NamesNeitherAnEarlierOneNorAnotherDatabase) {
+  write("first");
+  replace_database({"restore", "--archive", archive, backup});
+  back_up_again();
+  std::ignore = go_on();
+  ServerProcess other({.flags = {"--archive", archive}});
+  for (int run = 0; run < 2; ++run, other.restart()) {
+    ASSERT_THAT(run_at(other.url(), {"put", "note"}, std::to_string(run)), succeeds());
+  }
+  other.stop();
+  EXPECT_EQ(restore().err, "");
+}
+
+}  // namespace
+}  // namespace strake::test
