@@ -134,8 +134,10 @@ class Copier {
     scan.allow_queueing(std::chrono::milliseconds(500));
     while (auto step = scan.next()) {
       if (pacer_) pacer_->after(step->page.size());
+      // This throws Corrupt for a damaged page, which no restore could use.
+      const bool empty = step->page.count() == 0;
       // An empty page is recorded only if it may replace another.
-      if (step->changed && (from.commit || step->page.count() > 0)) {
+      if (step->changed && (from.commit || !empty)) {
         files_.add({step->id, std::move(step->page)});
         copied_ = true;
       }
