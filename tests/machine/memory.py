@@ -57,3 +57,12 @@ def test_restart_with_less():
 def test_dropped_files():
     grown = growth_over_dropped_files(24000)
     assert grown < 32, f"24,000 dropped files hold {grown:.0f} MiB"
+
+
+def test_allocator_settings_of_the_machine():
+    settings = "MALLOC_CONF=narenas:8,dirty_decay_ms:-1"
+    server = Server(memory="512MiB", launcher=("env", settings))
+    db = server.connect()
+    for round_number, size in enumerate([1500] * 15 + [60_000] * 15 + [7000] * 15):
+        make_objects(db, 16 * MIB // size, os.urandom(size), file=str(round_number))
+    expect_within(server, 560)

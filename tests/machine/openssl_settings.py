@@ -1,23 +1,37 @@
 """The system's OpenSSL settings do not matter."""
 
-import os
 from pathlib import Path
 
-from harness import Server, patient_cli
+from harness import Server, cli, patient_cli, succeed
 
 
-def connect_under(setting):
-    server = Server()
-    sections = "openssl_conf = all\n[all]\nssl_conf = ssl\n[ssl]\nsystem_default = system\n"
-    Path("openssl.cnf").write_text(f"{sections}[system]\n{setting}\n")
-    environment = {**os.environ, "OPENSSL_CONF": "openssl.cnf"}
-    done = patient_cli("status", "--url", server.url, "--timeout", 3, env=environment)
-    assert done.returncode == 0, done.stderr
+def work_under(sections):
+    """Each program that uses keys does so under these settings, and agrees with one that is not."""
+    Path("openssl.cnf").write_text(f"openssl_conf = all\n[all]\n{sections}\n")
+    launcher = ("env", "OPENSSL_CONF=openssl.cnf")
+    succeed(cli("init", "new", launcher=launcher))
+    server = Server(launcher=launcher)
+    url = succeed(cli("url", server.folder, "--address", server.address, launcher=launcher))
+    assert url == server.url
+    succeed(patient_cli("put", "frame", "--url", url, input="steel", launcher=launcher))
+    assert succeed(patient_cli("get", "frame", "--url", url)) == "steel"
+
+
+def tls_defaults(setting):
+    return f"ssl_conf = ssl\n[ssl]\nsystem_default = system\n[system]\n{setting}"
 
 
 def test_capped_at_tls_1_2():
-    connect_under("MaxProtocol = TLSv1.2")
+    work_under(tls_defaults("MaxProtocol = TLSv1.2"))
 
 
 def test_without_ed25519():
-    connect_under("SignatureAlgorithms = ECDSA+SHA256:RSA-PSS+SHA256")
+    work_under(tls_defaults("SignatureAlgorithms = ECDSA+SHA256:RSA-PSS+SHA256"))
+
+
+def test_fips_without_its_provider():
+    work_under("alg_section = algorithms\n[algorithms]\ndefault_properties = fips=yes")
+
+
+def test_provider_without_algorithms():
+    work_under("providers = providers\n[providers]\nbase = base\n[base]\nactivate = 1")

@@ -2,15 +2,16 @@
 
 #include <unistd.h>
 
-#include <array>
 #include <iterator>
 
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
-#include <openssl/hmac.h>
 #include <boost/algorithm/hex.hpp>
+#include <strake/errors.hpp>
 
 #include "base/check.hpp"
+#include "net/openssl_use.hpp"
+#include "net/tls.hpp"
 
 namespace strake::net {
 namespace {
@@ -50,13 +51,19 @@ std::uint64_t random_number() {
   return number;
 }
 
+std::array<char, 32> authenticate(std::string_view key, std::string_view message) {
+  const OpenSslUse use;
+  std::array<char, 32> code{};
+  if (EVP_Q_mac(OpenSslUse::library(), "HMAC", nullptr, "SHA256", nullptr, key.data(), key.size(),
+                reinterpret_cast<const unsigned char*>(message.data()), message.size(),
+                reinterpret_cast<unsigned char*>(code.data()), code.size(), nullptr) == nullptr) {
+    throw Error("OpenSSL cannot compute HMAC-SHA-256: " + take_tls_error());
+  }
+  return code;
+}
+
 std::string derive_secret(std::string_view key, std::string_view subject) {
-  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
-  check(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
-             reinterpret_cast<const unsigned char*>(subject.data()), subject.size(), digest.data(),
-             nullptr) != nullptr,
-        "OpenSSL has HMAC-SHA-256");
-  return to_hex({reinterpret_cast<const char*>(digest.data()), secret_bytes});
+  return to_hex({authenticate(key, subject).data(), secret_bytes});
 }
 
 bool same_secret(std::string_view a, std::string_view b) {

@@ -1,4 +1,5 @@
 #pragma once
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <string>
@@ -18,6 +19,8 @@ inline constexpr std::size_t secret_bytes = 16;
 [[nodiscard]] std::string random_hex(std::size_t bytes);
 [[nodiscard]] std::uint64_t random_number();
 
+// HMAC-SHA-256, of bytes as they are and not in hexadecimal.
+[[nodiscard]] std::array<char, 32> authenticate(std::string_view key, std::string_view message);
 // A secret for `subject` that only a holder of `key` can work out.
 [[nodiscard]] std::string derive_secret(std::string_view key, std::string_view subject);
 // Takes the same time wherever the two differ.

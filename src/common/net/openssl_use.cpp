@@ -47,6 +47,12 @@ OpenSslUse::OpenSslUse() : lock_(*openssl_state().mutex) {
   throw Error("cannot connect, since the program has shut OpenSSL down; connect before it exits");
 }
 
+OSSL_LIB_CTX* OpenSslUse::library() {
+  static OSSL_LIB_CTX* const own = OSSL_LIB_CTX_new();
+  if (own == nullptr) throw Error("cannot set up OpenSSL");
+  return own;
+}
+
 void free_connection(SSL* connection) {
   OpenSslState& state = openssl_state();
   if (const std::shared_lock lock(*state.mutex); state.usable) return SSL_free(connection);

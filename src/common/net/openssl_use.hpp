@@ -16,6 +16,10 @@ class OpenSslUse {
   // Throws Error if OpenSSL has been cleaned up.
   OpenSslUse();
 
+  // Has OpenSSL's own algorithms, whichever the system's settings provide or prefer. Every call
+  // that picks an algorithm must name it: the default context follows those settings.
+  [[nodiscard]] static OSSL_LIB_CTX* library();
+
  private:
   std::shared_lock<std::shared_mutex> lock_;
 };

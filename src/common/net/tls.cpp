@@ -16,13 +16,6 @@ void require(bool succeeded) {
   if (!succeeded) throw Error("cannot set up TLS: " + take_tls_error());
 }
 
-// Has OpenSSL's own algorithms, whichever the system's settings provide or prefer.
-OSSL_LIB_CTX* library() {
-  static OSSL_LIB_CTX* const own = OSSL_LIB_CTX_new();
-  require(own != nullptr);
-  return own;
-}
-
 // A new context has the system's settings. This replaces each that could prevent a connection.
 void replace_system_settings(SSL_CTX* context) {
   SSL_CTX_clear_options(context, SSL_OP_NO_SSL_MASK);
@@ -43,7 +36,7 @@ OpenSslPointer<EVP_PKEY> load_key(std::string_view private_key) {
   const OpenSslUse use;
   const std::string raw = from_hex(private_key);
   OpenSslPointer<EVP_PKEY> key(EVP_PKEY_new_raw_private_key_ex(
-                                   library(), "ED25519", nullptr,
+                                   OpenSslUse::library(), "ED25519", nullptr,
                                    reinterpret_cast<const unsigned char*>(raw.data()), raw.size()),
                                EVP_PKEY_free);
   require(key != nullptr);
@@ -61,7 +54,7 @@ std::string public_part(const EVP_PKEY* key) {
 
 // TLS wants a certificate, but this one only carries the key.
 OpenSslPointer<X509> certify(EVP_PKEY& key) {
-  OpenSslPointer<X509> certificate(X509_new_ex(library(), nullptr), X509_free);
+  OpenSslPointer<X509> certificate(X509_new_ex(OpenSslUse::library(), nullptr), X509_free);
   require(certificate != nullptr);
   X509_NAME* name = X509_get_subject_name(certificate.get());
   require(X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC,
@@ -79,7 +72,7 @@ OpenSslPointer<X509> certify(EVP_PKEY& key) {
 
 TlsContext::TlsContext(const SSL_METHOD* method) : context_(nullptr, SSL_CTX_free) {
   const OpenSslUse use;
-  context_.reset(SSL_CTX_new_ex(library(), nullptr, method));
+  context_.reset(SSL_CTX_new_ex(OpenSslUse::library(), nullptr, method));
   SSL_CTX* context = context_.get();
   require(context != nullptr);
   replace_system_settings(context);

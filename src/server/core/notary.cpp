@@ -2,11 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 
-#include <openssl/evp.h>
-#include <openssl/hmac.h>
-
-#include "base/check.hpp"
+#include "net/crypto.hpp"
 
 namespace strake::core {
 
@@ -53,13 +51,9 @@ std::uint64_t Notary::signature(const protocol::Witness& witness, std::uint64_t 
 }
 
 std::uint64_t Notary::mac(std::span<const std::uint64_t> statement) const {
-  std::array<std::uint64_t, EVP_MAX_MD_SIZE / 8> digest{};
-  const auto* signed_ok =
-      HMAC(EVP_sha256(), key_.data(), static_cast<int>(key_.size()),
-           reinterpret_cast<const unsigned char*>(statement.data()), statement.size_bytes(),
-           reinterpret_cast<unsigned char*>(digest.data()), nullptr);
-  check(signed_ok != nullptr, "HMAC-SHA-256 is available");
-  return digest[0];
+  const auto code = net::authenticate(
+      key_, {reinterpret_cast<const char*>(statement.data()), statement.size_bytes()});
+  return std::bit_cast<std::array<std::uint64_t, 4>>(code)[0];
 }
 
 }  // namespace strake::core

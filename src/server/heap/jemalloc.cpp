@@ -1,5 +1,7 @@
 #include <pthread.h>
+#include <sys/auxv.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,21 +10,28 @@
 #include <condition_variable>
 #include <csignal>
 #include <cstdint>
+#include <cstdlib>
 #include <fstream>
 #include <mutex>
+#include <string_view>
+#include <system_error>
 #include <thread>
 #include <utility>
 
+#include <fmt/format.h>
 #include <jemalloc/jemalloc.h>
+#include <strake/errors.hpp>
 
 #include "base/check.hpp"
 #include "heap/ready_memory.hpp"
 
 // One arena, so that what any thread frees every other can use. It asks for memory as it needs it.
 // By default a thread trims its cache after each 64 KiB that it allocates, which is every message.
+// The last line repeats defaults, so as to outrank an /etc/malloc.conf that would hold more memory.
 const char* malloc_conf =
     "narenas:1,retain:false,oversize_threshold:0,tcache_max:131072,lg_extent_max_active_fit:64,"
-    "tcache_nslots_small_min:128,tcache_gc_incr_bytes:8388608";
+    "tcache_nslots_small_min:128,tcache_gc_incr_bytes:8388608,"
+    "percpu_arena:disabled,thp:default,metadata_thp:disabled,muzzy_decay_ms:0";
 
 namespace strake::heap {
 namespace {
@@ -168,6 +177,23 @@ void run_for_ever(const char* name, Work work) {
 }
 
 }  // namespace
+
+void use_own_settings(char** arguments) {
+  // NOLINTBEGIN(concurrency-mt-unsafe): there is no other thread yet.
+  const char* variable = std::getenv("MALLOC_CONF");
+  struct stat link{};
+  const bool outranked = variable != nullptr ? std::string_view(variable) != malloc_conf
+                                             : lstat("/etc/malloc.conf", &link) == 0;
+  if (!outranked) return;
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): that is how the kernel gives it.
+  const auto* program = reinterpret_cast<const char*>(getauxval(AT_EXECFN));
+  if (setenv("MALLOC_CONF", malloc_conf, 1) == 0) execv(program, arguments);
+  // NOLINTEND(concurrency-mt-unsafe)
+  throw Misuse(
+      fmt::format("MALLOC_CONF or /etc/malloc.conf would defeat the bound on memory, and {} could "
+                  "not run again without them ({}); remove them",
+                  program, std::generic_category().message(errno)));
+}
 
 std::optional<HeapUse> measure() {
   using Clock = std::chrono::steady_clock;

@@ -6,6 +6,11 @@
 
 namespace strake::heap {
 
+// The machine's settings for the allocator outrank a program's, and are read before main(). If
+// there are any, this runs the program again in the same process, under its own. Call it first of
+// all. Throws Misuse if that fails.
+void use_own_settings(char** arguments);
+
 // From now on the heap grows into memory that a background thread has already touched, and keeps
 // what it has. Touching a fresh huge page takes up to a millisecond, and a filling cache would
 // otherwise spend that on the commit path a hundred times a second. Free memory goes back to the

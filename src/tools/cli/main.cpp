@@ -11,6 +11,7 @@
 #include "cli/streams.hpp"
 #include "cli/watch_commands.hpp"
 #include "folder/accounts.hpp"
+#include "heap/ready_memory.hpp"
 #include "net/url.hpp"
 
 namespace strake::cli {
@@ -268,6 +269,7 @@ void run(int argc, char** argv) {
 int main(int argc, char** argv) {
   using namespace strake::cli;
   try {
+    strake::heap::use_own_settings(argv);
     run(argc, argv);
     return 0;
   } catch (const std::exception& error) {
