@@ -15,7 +15,7 @@ for jemalloc, `strake` runs itself again with its own in `MALLOC_CONF`, which ou
 Debian's library does not export it. Trimming every arena would have mended `narenas` alone, and not the sizes of threads' caches.
 
 **Tests.** `Machine.openssl_settings.fips_without_its_provider` and `provider_without_algorithms`, and
-`Machine.memory.allocator_settings_of_the_machine`. Each fails without the fix. With `narenas:8` alone the last failed only once in
-three, so it also stops the other arenas from decaying. The two older tests of OpenSSL's settings now run the server and `url` under them too.
+`Machine.memory.allocator_settings_of_the_machine`. Without the fix the first two always fail. The last failed in two runs
+of three, since the peak varies. The two older tests of OpenSSL's settings now run the server and `url` under them too.
 
 **Cost.** A second `exec` where there are such settings. jemalloc's profiling cannot be turned on through `MALLOC_CONF`.
