@@ -44,8 +44,11 @@ class OldArchive : public testing::Test {
     return contents_of(db);
   }
 
-  [[nodiscard]] bool refused() const {
-    return eventually([&] { return server.log().find("old disk") != std::string::npos; });
+  void expect_refusal_with_the_archive() {
+    server.stop();
+    server.set_flags({"--archive", archive});
+    ASSERT_THROW(server.start(), std::runtime_error);
+    EXPECT_THAT(server.log(), HasSubstr("old disk"));
   }
 
   TempFolder copy;
@@ -264,12 +267,18 @@ TEST_F(OldArchive, KeysThatAreKeptElsewhereAreNotCopiedIn) {
   EXPECT_TRUE(fs::is_symlink(server.folder() / "keys.json"));
 }
 
+TEST_F(OldArchive, RefusesAnOlderCopy) {
+  EXPECT_THROW(serve("older"), std::runtime_error);
+  EXPECT_THAT(server.log(), HasSubstr("old disk"));
+  EXPECT_THAT(restore(), prints(HasSubstr("commit 4 ")));
+}
+
 // W15a, where the archive has only its commits to compare.
 TEST_F(OldArchive, RefusesAnOlderCopyThatHasPassedItsEnd) {
+  server.set_flags({});
   serve("older");
   for (int i = 0; i < 5; ++i) put("astray " + std::to_string(i));
-  server.restart();
-  EXPECT_TRUE(refused());
+  expect_refusal_with_the_archive();
   EXPECT_THAT(run_strake({"user", "add", server.folder(), "astray"}),
               fails(Exit{}, "a restore will undo it"));
   EXPECT_THAT(restore(), prints(HasSubstr("commit 4 ")));
@@ -280,11 +289,12 @@ TEST_F(OldArchive, CarriesNoBackupOfAnotherCopy) {
   put("upgraded");
   put("later");
   server.stop();
+  server.set_flags({});
   serve("older");
   for (int i = 0; i < 4; ++i) put("astray " + std::to_string(i));
   fs::remove_all(copy.path() / "backup");
   ASSERT_THAT(run_at(url, {"backup", copy.path() / "backup"}), succeeds());
-  EXPECT_TRUE(refused());
+  expect_refusal_with_the_archive();
   EXPECT_THAT(restore(), fails(corrupt, "another copy of the database"));
 }
 

@@ -1,6 +1,8 @@
 // While health is ok, a restore reaches every confirmed commit.
 #include <sys/stat.h>
 
+#include "api/connect/connect.hpp"
+#include "engine/work.hpp"
 #include "folder/archive_state.hpp"
 #include "operations/archive_fixture.hpp"
 
@@ -90,27 +92,6 @@ TEST_F(FaultyArchive, W15WritesAgainWhatAFailedForceCovered) {
   const CommitNumber last = write("in doubt");
   ASSERT_TRUE(caught_up());
   EXPECT_FALSE(faults.is_on("unwritten"));
-  EXPECT_THAT(restore(), reaches(last));
-}
-
-TEST_F(Archive, W15RefusesAnOlderCopyForGood) {
-  const fs::path older = scratch.path() / "older";
-  server.stop();
-  copy_folder(server.folder(), older);
-  server.start();
-  write("real");
-  const CommitNumber last = write("also real");
-  server.stop();
-  std::ignore = Database(std::move(db));  // What it has seen would stop the copy.
-
-  fs::remove_all(server.folder());
-  fs::rename(older, server.folder());
-  std::ignore = run_strake({"adopt", server.folder(), "--current"});
-  server.start();
-  db = connect();
-  for (int i = 0; i < 5; ++i) write("astray " + std::to_string(i));
-  server.restart();
-  EXPECT_TRUE(reports("old disk"));
   EXPECT_THAT(restore(), reaches(last));
 }
 
@@ -418,11 +399,11 @@ TEST_F(FaultyArchive, BQ8ABackupHidesNoUnreadableFileFromARestore) {
   server.start();
   ASSERT_TRUE(reports(unreadable));
   ASSERT_THAT(ask({"backup", scratch.path() / "later"}), succeeds());
-  for (int reads = 0; reads < 3 && fs::exists(unreadable); ++reads) {  // A whole attempt, at least.
-    faults.turn_on("sector-unread");
-    ASSERT_TRUE(
-        eventually([&] { return !faults.is_on("sector-unread") || !fs::exists(unreadable); }));
-  }
+  // It has got as far as it can.
+  ASSERT_TRUE(eventually([&] {
+    const fs::path newest = newest_file_in(folder);
+    return newest != unreadable && fs::file_size(newest) > 0;
+  }));
   server.kill();
   faults.turn_off("stall");
   EXPECT_THAT(restore({}, faults.wrapper()), fails(disk_error, unreadable));
@@ -443,11 +424,8 @@ TEST_F(FaultyArchive, BQ2ABackupDuringAReadOutageCostsNoFile) {
   server.start();
   ASSERT_TRUE(reports("is stuck"));
   ASSERT_THAT(ask({"backup", scratch.path() / "third"}), succeeds());
-  for (int reads = 0; reads < 3 && archived_files(folder) == files; ++reads) {
-    faults.turn_on("sector-unread");
-    ASSERT_TRUE(eventually([&] { return !faults.is_on("sector-unread"); }));
-  }
-  ASSERT_EQ(archived_files(folder), files);
+  ASSERT_TRUE(caught_up());
+  ASSERT_THAT(archived_files(folder), testing::IsSupersetOf(files));
   faults.turn_off("bad-sector");
   const CommitNumber last = write("after the outage");
   ASSERT_TRUE(caught_up());
@@ -565,6 +543,58 @@ TEST_F(Archive, AC4WithoutItsEndRestoresOnlyToACommitThatIsNamed) {
   fs::remove(end);
   EXPECT_THAT(restore(), fails(corrupt, end));
   EXPECT_THAT(restore_until(std::to_string(last)), reaches(last));
+}
+
+TEST_F(Archive, AfterARestoreLacksABackupUntilOneFinishes) {
+  replace_database({"restore", "--archive", archive, backup});
+  EXPECT_THAT(get("/health"), testing::EndsWith("503"));
+  write("in the new history");
+  ASSERT_NO_FATAL_FAILURE(fail_a_backup());
+  server.restart();
+  EXPECT_TRUE(reports("no backup"));
+  back_up_again();
+  const CommitNumber last = write("later");
+  server.restart();
+  EXPECT_TRUE(healthy());
+  EXPECT_THAT(restore(), reaches(last));
+}
+
+TEST_F(Operations, AnArchiveThatIsBegunLacksABackupUntilOneFinishes) {
+  ASSERT_THAT(ask({"backup", backup}), succeeds());
+  server.set_flags({"--archive", archive});
+  server.restart();
+  EXPECT_TRUE(eventually([&] { return get("/health").find("no backup") != std::string::npos; }));
+  ASSERT_THAT(ask({"backup", target}), succeeds());
+  EXPECT_TRUE(eventually([&] { return get("/health") == "ok\n200"; }));
+}
+
+TEST_F(Archive, ABackupGetsItPastDamageToBothBlocksOfItsState) {
+  server.stop();
+  for (const std::size_t block : {std::size_t{0}, block_size}) {
+    flip_byte(server.folder() / "archive-state", block + 20);
+  }
+  server.start();
+  ASSERT_TRUE(reports("is stuck"));
+  back_up_again();
+  const CommitNumber last = write("later");
+  EXPECT_TRUE(healthy());
+  EXPECT_THAT(restore(), reaches(last));
+}
+
+TEST_F(Archive, TakesNoNoteOfABackupOfAnotherHistoryOrCopy) {
+  const auto client = api::connect(server.url(), {});
+  const auto [inventory, epoch] = [&] {
+    client::Work view(*client);
+    return std::pair(view.inventory(false), view.note_backup(protocol::BackupStage::begun).epoch);
+  }();
+  const auto& [history, commit] = std::pair(inventory.history, inventory.commit);
+  EXPECT_THROW(client->note_finished({history + 1, commit, epoch}), HistoryDiscarded);
+  EXPECT_THROW(client->note_finished({history, commit + 1, epoch}), HistoryDiscarded);
+  EXPECT_THROW(client->note_finished({history, commit, epoch + 1}), HistoryDiscarded);
+  EXPECT_THROW(api::connect(server.add_user("ann", "read-write"), {})
+                   ->note_finished({history, commit, epoch}),
+               Denied);
+  EXPECT_NO_THROW(client->note_finished({history, commit, epoch}));
 }
 
 class EmptiedArchive : public Archive {

@@ -685,6 +685,7 @@ TEST_F(Credentials, BC2ASecondRestoreNamesWhatWasChangedAfterTheFirst) {
   ASSERT_TRUE(caught_up());
   EXPECT_EQ(restore().err, "");
   ASSERT_THAT(run_strake({"user", "revoke", server.folder(), "leaver"}), succeeds());
+  ASSERT_THAT(ask({"backup", scratch.path() / "of the new history"}), succeeds());
   ASSERT_TRUE(healthy());
   const std::string history = history_folder().filename();
   const auto names_it = fails(Exit{}, history + ", are left out: leaver was revoked\n");

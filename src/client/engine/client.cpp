@@ -106,6 +106,11 @@ std::string Client::status_json() {
   return insist<protocol::Status>(lock, protocol::AskStatus{}).json;
 }
 
+void Client::note_finished(protocol::BackupFinished backup) {
+  Lock lock(mutex_);
+  std::ignore = insist<protocol::Done>(lock, backup);
+}
+
 // Asked only once: after a restart, the same number would name someone else.
 void Client::end(protocol::End what) {
   Lock lock(mutex_);

@@ -43,6 +43,8 @@ class Client final : private Link::Listener {
   [[nodiscard]] TransactionId new_transaction_id();
   [[nodiscard]] Verdict outcome(const TransactionId& id);
   [[nodiscard]] std::string status_json();
+  // For an administrator. It waits out a restart of the server.
+  void note_finished(protocol::BackupFinished backup);
   // For an administrator. Throws Denied or NotFound.
   void end(protocol::End what);
 

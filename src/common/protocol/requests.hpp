@@ -174,6 +174,14 @@ struct NoteBackup {
   BackupStage stage = BackupStage::begun;
 };
 
+// What NoteBackup says with `finished`, for a backup whose view has been lost. Answered by Done, or
+// by a Failure if that is no state of this database.
+struct BackupFinished {
+  std::uint64_t history = 0;
+  CommitNumber commit = 0;
+  std::uint64_t epoch = 0;  // From BackupDate.
+};
+
 // Before an upload is published. Answered by Done, or by a Failure if one of these pages has been
 // found damaged.
 struct CheckChunks {
@@ -185,10 +193,10 @@ struct Ping {};       // Answered by Done.
 struct Goodbye {};    // The client no longer trusts its cache. Not answered.
 
 // No request at all just delivers the disclosure, and is not answered.
-using Request =
-    std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, Upload, Commit,
-                 AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch, JoinSnapshot,
-                 AskInventory, End, Identify, Enclose, NoteBackup, TakeFreshPages, CheckChunks>;
+using Request = std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, Upload,
+                             Commit, AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch,
+                             JoinSnapshot, AskInventory, End, Identify, Enclose, NoteBackup,
+                             TakeFreshPages, CheckChunks, BackupFinished>;
 
 struct ClientMessage {
   MessageNumber seen = 0;     // Answers the callbacks in the server's messages up to this one.

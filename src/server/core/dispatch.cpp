@@ -227,6 +227,15 @@ class Dispatcher : private Exchange {
                         {.backup = {{commit, note.stage}}});
   }
 
+  void operator()(BackupFinished backup) {
+    if (!is_administrator()) return reply(only_administrators());
+    if (backup.history != core.store.history() || backup.commit > core.caches.visible().commit() ||
+        backup.epoch != epoch_of(backup.commit, core.store.epochs())) {
+      return reply(Failure{Cause::history_discarded, "the backup is of another history or copy"});
+    }
+    core.sessions.reply(asker, Done{}, {.backup = {{backup.commit, BackupStage::finished}}});
+  }
+
   void operator()(const CheckChunks& chunks) {
     require(chunks.pages.size() <= limits::chunks_per_object, "an object has too many chunks");
     const auto damaged = [&](PageId page) { return core.store.is_damaged(page); };

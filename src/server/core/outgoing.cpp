@@ -96,7 +96,9 @@ void Outgoing::complete(Store& store, Premises* premises) {
     } else if (with_credentials && premises != nullptr) {
       std::get<protocol::Inventory>(reply_in(frame)).credentials = premises->credentials();
     } else if (backup && premises != nullptr) {
-      std::get<protocol::BackupDate>(reply_in(frame)).time = premises->time_of_day();
+      if (auto* date = std::get_if<protocol::BackupDate>(&reply_in(frame))) {
+        date->time = premises->time_of_day();
+      }
       if (backup->stage == protocol::BackupStage::coming) premises->before_backup();
       if (backup->stage == protocol::BackupStage::finished) premises->on_backup(backup->commit);
     }

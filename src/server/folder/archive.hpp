@@ -24,12 +24,25 @@ struct CommitId {
 // The first record of a file, except in format 1.
 struct ArchiveHeader {
   struct Previous {
+    static constexpr std::uint64_t unchecked = 1;  // No file with a record is so small.
+
     CommitNumber after = 0;
-    std::uint64_t size = 0;  // Zero if the writer could not read it.
+    // Zero if the writer could not read it, and `unchecked` if the end did not describe it either.
+    std::uint64_t size = 0;
+
+    [[nodiscard]] bool was_read() const { return size > unchecked; }
   };
 
+  // Whether this file may follow commit `reached`, for all that its writer knew. A commit of format
+  // 1 names no epoch, so only a writer that has read it can tell it from another copy's.
+  [[nodiscard]] bool may_follow(CommitId reached) const {
+    return reached.number == 0 || reached.epoch != 0 || !previous ||
+           previous->size != Previous::unchecked;
+  }
+
   CommitId after;
-  std::optional<Previous> previous;  // The file that this one continues with no gap.
+  std::optional<Previous>
+      previous;  // The file that this one continues: with no gap, if it was read.
 };
 
 // The commits that follow were made by this epoch.

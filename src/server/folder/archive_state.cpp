@@ -18,7 +18,7 @@ std::optional<ArchiveState> readable_state(const Directory& database) {
 
 ArchiveState ArchiveState::read(const Directory& database, std::uint64_t history) {
   const auto state = readable_state(database);
-  return state && state->history == history ? *state : ArchiveState{history};
+  return state && state->history == history ? *state : blank(history);
 }
 
 void ArchiveState::write(const Directory& database) const {

@@ -14,9 +14,16 @@ struct ArchiveState {
   std::optional<CommitNumber> needed_from;
   std::optional<CommitNumber> newest_file;  // No folder has a later one.
   std::uint64_t revision = 0;               // The highest that the accounts have had.
+  // No backup has finished since the archive began. Release 0.2 did not record that, and what it
+  // wrote reads as false.
+  bool lacks_backup = false;
 
   bool operator==(const ArchiveState&) const = default;
 
+  // Of a history that has yet to be archived or backed up.
+  [[nodiscard]] static ArchiveState blank(std::uint64_t history) {
+    return {.history = history, .lacks_backup = true};
+  }
   // A blank one if the database has none for this history. If one block is bad it takes the other,
   // which has the same unless a write was cut short. Throws Corrupt.
   [[nodiscard]] static ArchiveState read(const Directory& database, std::uint64_t history);

@@ -84,10 +84,11 @@ const ArchiveHeader& ArchiveSurvey::header(CommitNumber file) {
 }
 
 bool ArchiveSurvey::joins(CommitNumber earlier, CommitNumber later, std::uint64_t& unlinked_bytes) {
-  const CommitId start = header(later).after;
-  const auto previous = header(later).previous;
+  const ArchiveHeader next = header(later);
+  const auto& previous = next.previous;
   const std::uint64_t size = PrivateFile(folder_, archive_file_name(earlier), O_RDONLY).size();
-  if (previous && previous->after == earlier && previous->size == size) return true;
+  if (previous && previous->was_read() && previous->after == earlier && previous->size == size)
+    return true;
 
   // It has format 1, is from another folder, or is followed by a gap. Only reading it can tell.
   if (unlinked_bytes >= most_unlinked_bytes) {
@@ -96,14 +97,16 @@ bool ArchiveSurvey::joins(CommitNumber earlier, CommitNumber later, std::uint64_
   unlinked_bytes += size;
   const std::array key{earlier, size, later};
   if (joints_.contains(key)) return joints_[key];
-  const bool joined = read_sparingly(earlier, [this, earlier, start] {
+  const bool joined = read_sparingly(earlier, [this, earlier, next] {
     ArchiveFileReader reader(folder_, history_, earlier);
     try {
-      while (reader.through().number < start.number && reader.next()) {
+      while (reader.through().number < next.after.number && reader.next()) {
       }
     } catch (const Damage&) {  // NOLINT(bugprone-empty-catch): a restore stops there too.
     }
-    return reader.through().number >= start.number && !reader.through().contradicts(start);
+    const CommitId reached = reader.through();
+    return reached.number >= next.after.number && !reached.contradicts(next.after) &&
+           next.may_follow(reached);
   });
   return joints_[key] = joined;
 }

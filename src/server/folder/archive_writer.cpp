@@ -43,14 +43,14 @@ ArchiveWriter::ArchiveWriter(Directory folder, const ArchiveSource& source,
       file_bytes_(file_bytes),
       end_file_(open_end(folder_, for_backup)),
       end_(SlotFile::read<ArchiveEnd>(folder_, archive_end_name).value_or(ArchiveEnd{})) {
-  require_ours(end_.through);
+  require_own_commit(folder_, end_.through, source_.epochs);
   const std::vector<CommitNumber> files = archived_files(folder_);
   for (const CommitNumber after : std::views::reverse(files)) {
     try {
       if (resume(after)) break;
     } catch (const DiskError&) {
-      if (!for_backup || after != end_.file_after || end_.file_size == 0) throw;
-      resume_unread();
+      if (!for_backup) throw;
+      resume_unread(after);
       break;
     }
     if (!blank_file_) blank_file_ = after;
@@ -89,9 +89,14 @@ bool ArchiveWriter::resume(CommitNumber after) {
   } catch (const Damage& found) {  // Bytes that were read and are wrong. No other error cuts.
     damage = found;
     whole = found.frame();
+  } catch (const DiskError&) {
+    if (headed || through.number != start) require_own_commit(folder_, through, source_.epochs);
+    throw;
   }
   const bool blank = !headed && through.number == start;
-  if (!blank) require_ours(through);
+  // The archive is given only what the log has forced. So commits past its end count too: they were
+  // confirmed without it if it was behind.
+  if (!blank) require_own_commit(folder_, through, source_.epochs);
   if (damage && !end_.is_torn_write(after, whole.offset)) {
     save_damaged(after, blank ? 0 : whole.offset, *damage);
   }
@@ -122,12 +127,17 @@ bool ArchiveWriter::resume(CommitNumber after) {
   return true;
 }
 
-// Leaves the newest file as it is, and takes the word of `end` for what it holds.
-void ArchiveWriter::resume_unread() {
+// Leaves the newest file as it is, and takes the word of the end for what it holds. If the end does
+// not name it, it may hold any commit of an earlier run. The next file then begins after all of
+// those, so a restore of an earlier backup must read this one or fail, and cannot stop short.
+void ArchiveWriter::resume_unread(CommitNumber after) {
   file_.reset();
   through_checksum_.reset();
   through_ = end_.through.number;
-  file_after_ = end_.file_after;
+  file_after_ = after;
+  if (after == end_.file_after && end_.file_size > 0) return;
+  through_ = std::max(end_.through.number, source_.epochs.back().after);
+  unread_size_ = ArchiveHeader::Previous::unchecked;
 }
 
 // Keeps the bytes that are about to be cut off. What the log no longer has will show as a gap.
@@ -157,25 +167,11 @@ CommitId ArchiveWriter::id_of(CommitNumber commit) const {
   return {commit, epoch_of(commit, source_.epochs)};
 }
 
-void ArchiveWriter::require_ours(CommitId commit) const {
-  const bool of_this_run = commit.number > source_.epochs.back().after;
-  if (commit.contradicts(id_of(commit.number)) || (of_this_run && commit.epoch == 0)) {
-    refuse(commit.number);
-  }
-}
-
-void ArchiveWriter::refuse(CommitNumber commit) const {
-  throw ForeignArchive(fmt::format(
-      "{} has a commit {} that this database lacks: is the database on an old disk? If this is the "
-      "one to keep, give it a new folder for its archive, and take a backup",
-      folder_.path().string(), commit));
-}
-
 std::optional<CommitNumber> ArchiveWriter::join(const LogExcerpt& excerpt) {
   for (const WholeCommit& commit : excerpt.commits) {
     if (through_checksum_ && commit.number == through_ &&
         checksum_of(commit) != *through_checksum_) {
-      refuse(commit.number);
+      throw ForeignArchive(folder_, commit.number);
     }
   }
   const CommitNumber start = std::max(through_.value_or(0), excerpt.after);
@@ -240,8 +236,8 @@ void ArchiveWriter::begin_file(CommitNumber start) {
     if (file_->end().offset % block_size == 0) file_->seal();
     require_in_place();
     if (start == through_) header.previous = {file_after_, file_->end().offset};
-  } else if (start == through_) {
-    header.previous = {file_after_, 0};  // With no size, a survey that needs that file reads it.
+  } else if (through_) {
+    header.previous = {file_after_, unread_size_};  // So a survey that needs that file reads it.
   }
   const std::string name = archive_file_name(after);
   const auto blank = std::exchange(blank_file_, std::nullopt);

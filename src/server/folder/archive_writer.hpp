@@ -1,5 +1,5 @@
 #pragma once
-#include "folder/archive.hpp"
+#include "folder/archive_timeline.hpp"
 #include "folder/earlier_accounts.hpp"
 #include "folder/slot_file.hpp"
 #include "store/store.hpp"
@@ -18,16 +18,11 @@ struct ArchiveSource {
   EarlierAccounts earlier;  // For commits from before `credentials`.
 };
 
-// The archive has commits that the database lacks.
-class ForeignArchive : public Error {
- public:
-  using Error::Error;
-};
-
 // Adds to one history's folder. Throws Error, after which it must be made anew.
 class ArchiveWriter {
  public:
-  // Carries on after the last whole record that is there. Refuses the log of another copy.
+  // Carries on after the last whole record that is there. Throws ForeignArchive for the log of
+  // another copy.
   // `for_backup` lets it pass an end or a newest file that the disk will not give, since a backup
   // needs neither.
   ArchiveWriter(Directory folder, const ArchiveSource& source, std::uint64_t file_bytes,
@@ -54,11 +49,9 @@ class ArchiveWriter {
 
  private:
   [[nodiscard]] bool resume(CommitNumber after);
-  void resume_unread();
+  void resume_unread(CommitNumber after);
   void save_damaged(CommitNumber after, std::uint64_t from, const Damage& damage) const;
   [[nodiscard]] CommitId id_of(CommitNumber commit) const;
-  void require_ours(CommitId commit) const;
-  [[noreturn]] void refuse(CommitNumber commit) const;
   // The commit after which the excerpt has news. Nothing while the log repeats, after a restart.
   [[nodiscard]] std::optional<CommitNumber> join(const LogExcerpt& excerpt);
   void begin_file(CommitNumber start);
@@ -83,7 +76,8 @@ class ArchiveWriter {
 
   std::optional<RecordWriter> file_;
   CommitNumber file_after_ = 0;
-  CommitNumber file_start_ = 0;  // The commit before its first.
+  CommitNumber file_start_ = 0;    // The commit before its first.
+  std::uint64_t unread_size_ = 0;  // What the next header says of a file that was passed unread.
   bool appendable_ = false;
   bool current_ = false;
   std::optional<std::uint64_t> epoch_;  // Both are the last that the file was given.

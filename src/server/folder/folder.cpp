@@ -337,11 +337,13 @@ bool Folder::noted_behind() const {
 
 void Folder::require_current() const {
   if (!directory_.contains(behind_file) && !noted_behind()) return;
-  throw Halted(fmt::format(
-      "a client has shown that {0} is an old disk. Serve the current one, or start a new history "
-      "by restoring a backup or with `strake adopt {0} --new-history`. If this is the current one "
-      "after all, run `strake adopt {0} --current`",
-      path().string()));
+  throw Halted(
+      fmt::format("a client or the archive has shown that {0} is an old disk. Serve the current "
+                  "one, or start a "
+                  "new history by restoring a backup or with `strake adopt {0} --new-history`. If "
+                  "this is the current one "
+                  "after all, run `strake adopt {0} --current`",
+                  path().string()));
 }
 
 void Folder::adopt(bool new_history) const {

@@ -18,9 +18,9 @@ class SlotFile {
     const auto slot = newest_slot(PrivateFile(folder, name, O_RDONLY), unreadable);
     try {
       if (slot) {
-        std::vector<std::byte> bytes(std::max(slot->value.size(), encoded_size(T{})));
+        std::array<std::byte, block_size> bytes{};
         copy_bytes(slot->value.bytes(), bytes.data());
-        return decode<T>(bytes);
+        return Decoder(bytes).get<T>();
       }
     } catch (const Malformed&) {  // NOLINT(bugprone-empty-catch): reported below.
     }

@@ -58,7 +58,7 @@ void ArchiveGate::wait(std::unique_lock<std::mutex>& lock, CommitNumber commit, 
   changed_.wait_for(lock, deadline - LeaseClock::now(),
                     [&] { return !holding_ || archived_ >= commit; });
   let_through_ = commit;
-  if (archived_ >= commit) return;
+  if (archived_ >= commit || closed_) return;
   holding_ = false;
   set_problem(behind_, behind);
   if (!on_unarchived_) return;

@@ -5,6 +5,7 @@
 #include <strake/errors.hpp>
 
 #include "folder/archive_accounts.hpp"
+#include "folder/errors.hpp"
 #include "net/threads.hpp"
 
 namespace strake::server {
@@ -22,13 +23,21 @@ constexpr Duration quick_write = ArchiveGate::longest_wait / 4;
 
 }  // namespace
 
-Archiver::Archiver(const fs::path& archive, const Folder& folder, Store& store, ArchiveGate& gate)
+Archiver::Archiver(const fs::path& archive, const Folder& folder, Store& store, ArchiveGate& gate,
+                   Alarm& alarm)
     : archive_(fs::absolute(archive)),
       folder_(folder),
       store_(store),
       gate_(gate),
+      alarm_(alarm),
       source_{store.history(), store.epochs(), store.recovered_extents()} {
-  thread_ = net::start_thread("strake-archive", [this] { run(); });
+  thread_ = net::start_thread("strake-archive", [this] {
+    try {
+      run();
+    } catch (const ForeignArchive& proof) {
+      halt(proof);
+    }
+  });
   gate_.open(store.epochs().back().after,
              [&folder](CommitNumber commit) { note_unarchived(folder.directory(), commit); });
 }
@@ -63,7 +72,7 @@ bool Archiver::try_to_catch_up(bool last) {
       unwritten_.reset();
       if (!writer_->current_file()) {
         if (more) continue;
-        throw ForeignArchive("it goes further than this database: is the database on an old disk?");
+        throw ForeignArchive(writer_->folder(), writer_->through().value());
       }
       const bool surveying = began >= survey_due_;
       if (surveying) survey();
@@ -73,20 +82,36 @@ bool Archiver::try_to_catch_up(bool last) {
       if (gate_.backup() && !surveying && !last) break;
     }
     return true;
+  } catch (const ForeignArchive&) {
+    throw;
   } catch (const std::exception& error) {
     writer_.reset();
-    if (dynamic_cast<const ForeignArchive*>(&error) != nullptr) unlink_archive();
     gate_.on_failure(error.what());
     return false;
   }
 }
 
+void Archiver::halt(const ForeignArchive& proof) {
+  alarm_.guard([&] {
+    throw Halted(fmt::format(
+        "{0}, so {1} is an old disk. Serve the current one, or restore into a new folder with "
+        "`strake restore BACKUP DIR --archive {2}`. To give those commits up instead, run "
+        "`strake adopt {1} --new-history`",
+        proof.what(), folder_.path().string(), archive_.string()));
+  });
+  writer_.reset();
+  unlink_archive();
+  gate_.close();
+  gate_.on_failure(proof.what());  // Last, since it lets a start go on to look at the alarm.
+}
+
 // From now on the archive need only reach back to this backup.
 void Archiver::note_backup(CommitNumber commit) {
-  if (!state_) return;
+  if (!try_to_load_state()) return;
   read_credentials(
       /*surely=*/true);  // The backup has their revision, even if the archive is stuck.
-  state_->needed_from = std::max(state_->needed_from.value_or(0), commit);
+  const bool first = std::exchange(state_->lacks_backup, false);  // It may precede the first file.
+  state_->needed_from = first ? commit : std::max(state_->needed_from.value_or(0), commit);
   if (found_empty_) state_->place.reset();
   std::ignore = try_to_save();  // The next survey tries again, and reports.
   survey_due_ = {};
@@ -96,20 +121,36 @@ void Archiver::load_state() {
   const CommitNumber recovered = source_.epochs.back().after;
   const bool unrecorded =
       recovered > 0 && !ArchiveState::is_in(folder_.directory()) && folder_.is_inherited();
-  saved_ = state_ = ArchiveState::read(folder_.directory(), source_.history);
+  try {
+    saved_ = state_ = ArchiveState::read(folder_.directory(), source_.history);
+  } catch (const Corrupt&) {
+    if (gate_.announced() == 0 && !gate_.backup()) throw;
+    state_ = ArchiveState::blank(source_.history);  // The backup makes up for what it knew.
+  }
   if (!unrecorded) return;
   // A server of 0.1 may have given this folder files, up to any commit.
   state_->place = ArchiveState::place_of(archive_);
   state_->newest_file = recovered;
+  state_->lacks_backup = false;  // Nor did it record its backups.
   std::ignore = try_to_save();
 }
 
+bool Archiver::try_to_load_state() {
+  try {
+    if (!state_) load_state();
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): open() reports it.
+  }
+  return state_.has_value();
+}
+
 void Archiver::open() {
-  if (!state_) load_state();
-  noted_file_.reset();
-  source_.newest_file = state_->newest_file;
+  const bool loaded = try_to_load_state();  // Its failure must not hide an old disk.
   const std::string name = history_folder_name(source_.history);
   const auto found = Directory::find(archive_ / name);
+  if (found) require_confirmed_commits(*found, source_.history, source_.epochs);
+  if (!loaded) load_state();
+  noted_file_.reset();
+  source_.newest_file = state_->newest_file;
   found_empty_ = state_->place == ArchiveState::place_of(archive_) &&
                  (!found || archived_files(*found).empty());
   if (found_empty_) {
@@ -215,6 +256,11 @@ void Archiver::survey() {
     }
   } catch (const Error& error) {
     problem = fmt::format("the archive may have a gap, as {}; take a new backup", error.what());
+  }
+  if (!problem && state_->lacks_backup) {
+    problem =
+        "the archive has no backup to carry forward, so it cannot restore this history; take a new "
+        "backup";
   }
   gate_.on_survey(std::move(problem));
   survey_due_ = LeaseClock::now() + survey_interval;  // From its end, however long it took.

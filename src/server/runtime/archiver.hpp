@@ -1,6 +1,7 @@
 #pragma once
 #include <thread>
 
+#include "base/alarm.hpp"
 #include "folder/archive_state.hpp"
 #include "folder/archive_survey.hpp"
 #include "folder/archive_writer.hpp"
@@ -11,11 +12,13 @@ namespace strake::server {
 
 // Copies the forced log and the accounts to an archive, on a thread of its own, and watches that
 // the archive still carries the newest backup to the present. No failure of it stops the server:
-// it tells the gate, and keeps trying.
+// it tells the gate, and keeps trying. But if the archive proves the database an old copy, it
+// sounds the alarm with Halted: before the constructor returns, unless the archive cannot be read
+// by then.
 class Archiver {
  public:
   Archiver(const std::filesystem::path& archive, const Folder& folder, Store& store,
-           ArchiveGate& gate);
+           ArchiveGate& gate, Alarm& alarm);
   Archiver(const Archiver&) = delete;
   Archiver& operator=(const Archiver&) = delete;
   // Makes one last attempt to copy all that has been forced.
@@ -29,8 +32,10 @@ class Archiver {
 
   void run();
   [[nodiscard]] bool try_to_catch_up(bool last);
+  void halt(const ForeignArchive& proof);
   void note_backup(CommitNumber commit);
   void load_state();
+  [[nodiscard]] bool try_to_load_state();
   void open();
   [[nodiscard]] Reading read_log();
   void read_credentials(bool surely);
@@ -46,6 +51,7 @@ class Archiver {
   const Folder& folder_;
   Store& store_;
   ArchiveGate& gate_;
+  Alarm& alarm_;
 
   ArchiveSource source_;
   FileVersion accounts_version_{};

@@ -171,7 +171,9 @@ void serve(const ServeOptions& options) {
   {
     Vitals vitals(folder, disk);
     std::optional<Archiver> archiver;
-    if (options.archive) archiver.emplace(*options.archive, folder, store, vitals.archive());
+    if (options.archive) archiver.emplace(*options.archive, folder, store, vitals.archive(), alarm);
+    mark_if_behind(folder, alarm);  // The archive may have shown it, and then nobody is served.
+    alarm.rethrow_if_sounded();
     Engine engine(folder, store, options.store, vitals, alarm);
     const Monitor monitor(options.metrics,
                           [&] { return status_json(engine.core(), store, vitals); });

@@ -21,8 +21,11 @@ void require_one_timeline(CommitId found, CommitId reached, const std::filesyste
 
 void require_whole(CommitNumber file, const ArchiveFileReader& reader, const ArchiveHeader& next) {
   const RecordReader& records = reader.records();
-  if (!next.previous || next.previous->after != file || records.size() >= next.previous->size)
+  const auto& previous = next.previous;
+  if (!previous || !previous->was_read() || previous->after != file ||
+      records.size() >= previous->size) {
     return;
+  }
   throw Corrupt(fmt::format("{} is damaged at byte {}: it ends too soon. Use another copy",
                             records.path().string(), records.size()));
 }
@@ -205,6 +208,12 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
       if (rest_is_elsewhere() || is_unborn(files[i], own)) continue;
       report_gap(files.first(i + 1), reached.number, start);
     }
+    if (own && !own->may_follow(reached)) {
+      throw Corrupt(fmt::format(
+          "{} was begun while the file before it could not be read, so it may be another copy's. "
+          "Use a later backup, and remove the files that it does not need",
+          path_of(files[i])));
+    }
     if (tolerate == Tolerate::nothing && reader && own) require_whole(files[i - 1], *reader, *own);
     try {
       const RecordReader& records = reader.emplace(folder_, history_, files[i]).records();
@@ -269,7 +278,7 @@ bool ArchiveReader::is_torn(std::span<const CommitNumber> files,
   if (!reader || files.size() < 2) return false;
   const auto next = header(files[1]);
   return next && next->previous && next->previous->after == files.front() &&
-         next->previous->size == 0 && reader->through().number >= next->after.number;
+         !next->previous->was_read() && reader->through().number >= next->after.number;
 }
 
 // Whether one of them has all that follows commit `reached`, grants of ids included.

@@ -167,7 +167,17 @@ void announce(client::Client& client) {
   view.note_backup(protocol::BackupStage::coming);
 }
 
-Manifest take_in(client::Work& view, Copier& copier, NewFolder& folder) {
+// So that the server no longer holds its archive to an earlier backup.
+void report_finish(client::Client& client, client::Work& view, protocol::BackupFinished backup) {
+  try {
+    view.note_backup(protocol::BackupStage::finished);  // A server of 0.2 knows only this way.
+  } catch (const Error&) {
+    client.note_finished(backup);
+  }
+}
+
+Taken take_in(client::Client& client, Copier& copier, NewFolder& folder) {
+  client::Work view(client);
   Manifest manifest{view.inventory(/*credentials=*/true)};
   const protocol::BackupDate date = view.note_backup(protocol::BackupStage::begun);
   manifest.taken = date.time;
@@ -184,24 +194,24 @@ Manifest take_in(client::Work& view, Copier& copier, NewFolder& folder) {
   folder.directory().force();
   folder.keep();
   try {
-    view.note_backup(protocol::BackupStage::finished);
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
-    // The backup is whole. The server goes on holding its archive to an earlier one.
+    report_finish(client, view,
+                  {manifest.inventory.history, manifest.inventory.commit, date.epoch});
+  } catch (const Error& error) {
+    return {std::move(manifest), error.what()};
   }
-  return manifest;
+  return {std::move(manifest)};
 }
 
 }  // namespace
 
-Manifest take(client::Client& client, const std::filesystem::path& destination,
-              const OnProgress& progress) {
+Taken take(client::Client& client, const std::filesystem::path& destination,
+           const OnProgress& progress) {
   NewFolder folder(destination);
   Copier copier(client, folder, progress);
   for (;;) {
     try {
       announce(client);
-      client::Work view(client);
-      return take_in(view, copier, folder);
+      return take_in(client, copier, folder);
     } catch (const SnapshotExpired&) {
       if (!copier.try_again()) {
         throw SnapshotExpired(

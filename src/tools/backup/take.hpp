@@ -4,10 +4,16 @@
 
 namespace strake::backup {
 
+struct Taken {
+  Manifest manifest;
+  // Why the server could not be told that the backup had finished. It is whole all the same.
+  std::optional<std::string> unreported;
+};
+
 // Copies one committed state of a running server to a new or empty folder, as a view that scans
 // every page. It outlives a lost connection or snapshot. It needs an administrator's connection,
 // and leaves nothing behind if it throws.
-Manifest take(client::Client& client, const std::filesystem::path& destination,
-              const OnProgress& progress);
+Taken take(client::Client& client, const std::filesystem::path& destination,
+           const OnProgress& progress);
 
 }  // namespace strake::backup

@@ -90,7 +90,14 @@ backup::Until parse_until(const std::string& text, const backup::RestoreOptions&
 
 void take_backup(const Target& target, const std::string& destination) {
   const auto client = open_client(target, "strake backup");
-  const auto manifest = backup::take(*client, destination, ProgressBar("Backing up").listener());
+  const auto [manifest, unreported] =
+      backup::take(*client, destination, ProgressBar("Backing up").listener());
+  if (unreported) {
+    fmt::print(stderr,
+               "strake: the backup is whole, but the server was not told of it, and may go on "
+               "asking for one: {}\n",
+               printable(*unreported));
+  }
   write_output(fmt::format("Backed up commit {} to {}\n", manifest.inventory.commit,
                            printable(destination)));
 }

@@ -1,0 +1,25 @@
+#pragma once
+#include "folder/archive.hpp"
+#include "store/store.hpp"
+
+// Finds whether an archive proves a database to be an old copy. `epochs` are the database's, and
+// the last is the running one.
+namespace strake {
+
+// The archive has a commit that the database lacks, or has made differently.
+class ForeignArchive : public Error {
+ public:
+  ForeignArchive(const Directory& folder, CommitNumber commit);
+};
+
+// Throws ForeignArchive unless the database has `commit`, which was found in the archive's
+// `folder`.
+void require_own_commit(const Directory& folder, CommitId commit, std::span<const Epoch> epochs);
+
+// The same for the last commit that the folder records as confirmed. It only reads, so it can judge
+// by an archive that is read-only, full or in another server's use. What it cannot read proves
+// nothing, and is no error.
+void require_confirmed_commits(const Directory& folder, std::uint64_t history,
+                               std::span<const Epoch> epochs);
+
+}  // namespace strake

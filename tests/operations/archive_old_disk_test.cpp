@@ -1,0 +1,143 @@
+// A database that its archive proves to be old is not served.
+#include "operations/archive_fixture.hpp"
+
+namespace strake::test {
+namespace {
+
+constexpr int halted = 19;  // An exit code.
+
+// The folder is as it was before the last confirmed commit, and nothing in it shows that.
+class OldDisk : public FaultyArchive {
+ public:
+  OldDisk() {
+    write("old");
+    own_archive = history_folder();
+    server.stop();
+    fs::copy(server.folder(), older, fs::copy_options::recursive);
+    server.start();
+    last = write("confirmed");
+    EXPECT_TRUE(caught_up());
+    server.stop();
+    std::ignore = Database(std::move(db));  // What it has seen would stop the copy.
+    fs::rename(server.folder(), current);
+    fs::rename(older, server.folder());
+    EXPECT_THAT(run_strake({"adopt", server.folder(), "--current"}), succeeds());
+  }
+
+  [[nodiscard]] std::map<fs::path, std::string> archived() const {
+    std::map<fs::path, std::string> files;
+    for (const fs::path& path : fs::directory_iterator(own_archive)) files[path] = read_file(path);
+    return files;
+  }
+
+  void expect_refusal() {
+    const auto before = archived();
+    ASSERT_THROW(server.start(), std::runtime_error);
+    expect_halt();
+    EXPECT_TRUE(archived() == before);
+  }
+
+  void expect_halt() {
+    ASSERT_TRUE(eventually([&] { return !server.running(); }));
+    EXPECT_EQ(server.wait(), halted);
+    for (const char* words : {"old disk", "Serve the current one", "restor", "--new-history"}) {
+      EXPECT_THAT(server.log(), HasSubstr(words));
+    }
+  }
+
+  [[nodiscard]] std::string served() {
+    server.start();
+    db = connect();
+    return text(db, parts[0]);
+  }
+
+  const fs::path older = scratch.path() / "older";
+  const fs::path current = scratch.path() / "current";
+  fs::path own_archive;
+  CommitNumber last = 0;
+};
+
+TEST_F(OldDisk, IsRefusedAndTheCurrentOneIsStillServed) {
+  expect_refusal();
+  fs::remove_all(server.folder());
+  fs::rename(current, server.folder());
+  EXPECT_EQ(served(), "confirmed");
+  EXPECT_TRUE(healthy());
+}
+
+TEST_F(OldDisk, IsRefusedAndARestoreLosesNothing) {
+  expect_refusal();
+  fs::remove_all(server.folder());
+  EXPECT_THAT(run_strake({"restore", backup, server.folder(), "--archive", archive}),
+              reaches(last));
+  EXPECT_EQ(served(), "confirmed");
+}
+
+TEST_F(OldDisk, IsRefusedUntilItIsAdoptedAsANewHistory) {
+  expect_refusal();
+  ASSERT_THAT(run_strake({"adopt", server.folder(), "--current"}), succeeds());
+  expect_refusal();
+  ASSERT_THAT(run_strake({"adopt", server.folder(), "--new-history"}), succeeds());
+  EXPECT_EQ(served(), "old");
+  EXPECT_TRUE(reports("no backup"));
+  EXPECT_THAT(restore(), reaches(last));
+}
+
+TEST_F(OldDisk, StaysRefusedWithoutTheArchive) {
+  expect_refusal();
+  server.set_flags({});
+  expect_refusal();
+}
+
+TEST_F(OldDisk, IsRefusedAfterItHasMadeCommitsOfItsOwn) {
+  server.set_flags({});
+  ASSERT_EQ(served(), "old");
+  for (int i = 0; i < 5; ++i) write("astray " + std::to_string(i));
+  server.stop();
+  server.set_flags({"--archive", archive});
+  expect_refusal();
+  EXPECT_THAT(restore(), reaches(last));
+}
+
+TEST_F(OldDisk, IsRefusedByAnArchiveThatItCannotWrite) {
+  const PrivateFile other_server = lock_file(Directory(own_archive), archive_end_name);
+  expect_refusal();
+}
+
+TEST_F(OldDisk, IsRefusedByAnArchiveThatHasLostItsEnd) {
+  fs::remove(own_archive / archive_end_name);
+  expect_refusal();
+}
+
+TEST_F(OldDisk, IsRefusedByAnArchiveWhoseFilesCannotBeRead) {
+  faults.turn_on("sector-at", 0);
+  faults.turn_on("bad-sector");
+  expect_refusal();
+}
+
+TEST_F(OldDisk, StopsOnceAMissingArchiveIsBack) {
+  fs::rename(archive, scratch.path() / "away");
+  ASSERT_EQ(served(), "old");
+  write("astray");
+  EXPECT_TRUE(reports("is its disk mounted?"));
+  fs::rename(scratch.path() / "away", archive);
+  expect_halt();
+  EXPECT_THAT(restore(), reaches(last));
+  server.set_flags({});
+  expect_refusal();
+}
+
+TEST_F(OldDisk, StopsOnceAnArchiveThatHungAnswers) {
+  fs::remove(own_archive / archive_end_name);  // Only the other files can be made to hang.
+  faults.turn_on("sector-at", 0);
+  faults.turn_on("bad-sector");
+  faults.turn_on("held-sector");
+  ASSERT_EQ(served(), "old");
+  EXPECT_TRUE(reports("the archive is"));
+  faults.turn_off("bad-sector");
+  faults.turn_off("held-sector");
+  expect_halt();
+}
+
+}  // namespace
+}  // namespace strake::test
