@@ -1,4 +1,4 @@
-# BC3: two bad sectors that no backup got the archive past (one is open)
+# BC3: two bad sectors that no backup got the archive past
 
 **Found by** an independent test of the archive's fixes, by a model.
 
@@ -13,18 +13,25 @@ as lost, so it needs `--until`, and `verify` still names the sector.
 
 **What was rejected.** Letting a restore trust the other block. It may be the older, and rot in the last write would pass for a tear.
 
-**(a) is open.** A fix renamed the file to `.damaged` once a backup was announced. It was undone, as it caused
+**A failed fix of (a)** renamed the file to `.damaged` once a backup was announced. It was undone, as it caused
 [BQ8](BQ8-restore-without-a-renamed-file.md) and [BQ2](BQ2-sound-files-renamed.md), which are worse.
 
-Nor can the file be passed where it is. In format 1, only the last commit of that file shows that the archive is this copy's. A writer
-that passed it could add an older copy's commits, which a restore would join to the others if the error passed. Moving the file away
-and taking a backup ends the problem.
+**Fix of (a).** Once a backup is announced, the writer passes the file where it is, whether or not `.end` names it. That had two dangers:
 
-**Tests.** `FaultyArchive.BC3*`, which failed before, and the known test `BC3_bad_sector_at_the_upgrade`.
+- *A restore that stops short.* Nothing says how far the file goes, but it has no commit later than those that this run recovered or `.end` records.
+  So the next file begins after all of those. A restore of an earlier backup must then read the file through, or fail.
+- *Joining two copies.* In format 1, only the last commit of that file shows that the archive is this copy's. So the next header marks the file
+  as unchecked, and no restore or survey goes from a commit with no epoch into that next file. Later formats have epochs, which a restore compares.
 
-**Cost.** None.
+A backup also gets the archive past an `archive-state` with both blocks damaged, which kept it stuck in the same way.
 
-## BF2: the same in a file that `.end` does not name yet (open)
+**Tests.** `FaultyArchive.BC3*`, `Machine.unreadable_archive_file` and `Archive.ABackupGetsItPastDamageToBothBlocksOfItsState`, which failed
+before. The tests of BQ8 and BQ2 now wait for the new file, and expect the same of each restore.
+
+**Cost.** If the read error passes, an earlier backup of 0.1 still goes no further than that file. Nor does any earlier backup, if the archive was behind
+when the server started. The server does not read the file again to learn whether it proves the disk old.
+
+## BF2: the same in a file that `.end` does not name yet
 
 **Found by** a second independent test of the archive's fixes, by a model.
 
@@ -33,4 +40,4 @@ not be read. The archive stayed stuck after two backups, and said so. A restore 
 
 **Cause.** As in (a): `ArchiveWriter` passes only the file that `.end` names. From the code, a lost `.end` has the same effect.
 
-**It is open,** since it shared the fix of (a). Its known test is in the file of (a).
+**Fix and test.** Those of (a).

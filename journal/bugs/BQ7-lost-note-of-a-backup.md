@@ -1,4 +1,4 @@
-# BQ7: a backup whose last note is lost leaves a false gap (open)
+# BQ7: a backup whose last note is lost left a false gap
 
 **Found by** an independent test of the archive's fixes, by a model.
 
@@ -8,9 +8,14 @@ need were removed, health said "has a gap", though it restored to the end. No da
 **Cause.** `take_in` tells the server that the backup has finished through the backup's view, which a restart ends. The server goes on
 holding its archive to the backup before.
 
-**It is open,** and no fix was built. A fix needs a request that names the backup's history and commit.
+**Fix.** If the view has gone, the backup sends `BackupFinished`, which names its history, commit and epoch, and waits out a restart for up to
+`--timeout`. The server takes note only if that is a state of its own. If it cannot be told, the backup says so, and still exits with 0.
+The view is tried first, as a server of 0.2.0 knows no other way.
+
+**What remains.** The server does not learn of a backup that is killed just after its manifest, or if it is killed itself while a hung archive
+keeps it from recording the note. It then asks for another backup.
 
 **What was rejected.** Sending the note through a new view, whose later commit could hide a true gap. Failing the backup, which would
 throw a whole one away just as its server has gone.
 
-**Test.** The known test `BQ7_lost_note_of_a_backup`.
+**Tests.** `Machine.backup_across_a_restart`, which failed before, and `Archive.TakesNoNoteOfABackupOfAnotherHistoryOrCopy`.

@@ -12,6 +12,6 @@ The `.end` file was blank, so nothing told a reader that the archive had gone fu
 
 **What was rejected.** Renaming after the next file is forced. How far an unreadable file goes is not known, so nothing could record it.
 
-**Test.** `FaultyArchive.BQ8*`, which failed before. `FaultyArchive.BF2*` and `Machine.bad_sector_at_the_upgrade` are known tests again.
+**Test.** `FaultyArchive.BQ8*`, which failed before.
 
-**Cost.** BC3 (a) and BF2 are open again: the archive stays stuck, and says so, until that file is moved away.
+**Cost.** BC3 (a) and BF2 were open again, until a fix that leaves the file in place.

@@ -26,7 +26,9 @@ def back_up_at_the_upgrade(folder):
 def expect_the_present(server, backup, launcher):
     succeed(server.cli("put", "later", input="value"))
     assert within(10, lambda: server.health() == "ok"), server.health()
-    restored = succeed(cli("restore", backup, "restored", "--archive", "archive", launcher=launcher))
+    restored = succeed(
+        cli("restore", backup, "restored", "--archive", "archive", launcher=launcher)
+    )
     assert restored.startswith(f"Restored commit {server.status()['commit']} "), restored
 
 
