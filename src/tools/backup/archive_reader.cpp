@@ -21,8 +21,11 @@ void require_one_timeline(CommitId found, CommitId reached, const std::filesyste
 
 void require_whole(CommitNumber file, const ArchiveFileReader& reader, const ArchiveHeader& next) {
   const RecordReader& records = reader.records();
-  if (!next.previous || next.previous->after != file || records.size() >= next.previous->size)
+  const auto& previous = next.previous;
+  if (!previous || !previous->was_read() || previous->after != file ||
+      records.size() >= previous->size) {
     return;
+  }
   throw Corrupt(fmt::format("{} is damaged at byte {}: it ends too soon. Use another copy",
                             records.path().string(), records.size()));
 }
@@ -77,6 +80,29 @@ std::pair<CommitNumber, CommitNumber> ArchiveReader::verify(const OnProgress& pr
     throw Corrupt(fmt::format("{} is missing. Use a whole copy", accounts_path()));
   }
   return {begin, reached.number};
+}
+
+std::optional<ArchiveReader::DatedCommit> ArchiveReader::last_commit() const {
+  std::optional<DatedCommit> last;
+  if (end_) {
+    skim(end_->through.number,
+         [&](const WholeCommit& commit) { last = {commit.number, commit.time}; });
+    if (!last && end_->through.number > 0) last = {end_->through.number, end_->time};
+  } else if (!files_.empty()) {
+    skim(files_.back(), [&](const WholeCommit& commit) { last = {commit.number, commit.time}; });
+  }
+  return last;
+}
+
+std::optional<std::uint64_t> ArchiveReader::first_epoch() const {
+  for (const CommitNumber file : files_) {
+    ArchiveFileReader reader(folder_, history_, file);
+    while (reader.through().number == 0 && reader.next()) {
+    }
+    if (reader.through().number == 1) return reader.through().epoch;
+    if (reader.through().number > 1) break;
+  }
+  return std::nullopt;
 }
 
 std::optional<protocol::Credentials> ArchiveReader::accounts() const {
@@ -182,6 +208,12 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
       if (rest_is_elsewhere() || is_unborn(files[i], own)) continue;
       report_gap(files.first(i + 1), reached.number, start);
     }
+    if (own && !own->may_follow(reached)) {
+      throw Corrupt(fmt::format(
+          "{} was begun while the file before it could not be read, so it may be another copy's. "
+          "Use a later backup, and remove the files that it does not need",
+          path_of(files[i])));
+    }
     if (tolerate == Tolerate::nothing && reader && own) require_whole(files[i - 1], *reader, *own);
     try {
       const RecordReader& records = reader.emplace(folder_, history_, files[i]).records();
@@ -246,7 +278,7 @@ bool ArchiveReader::is_torn(std::span<const CommitNumber> files,
   if (!reader || files.size() < 2) return false;
   const auto next = header(files[1]);
   return next && next->previous && next->previous->after == files.front() &&
-         next->previous->size == 0 && reader->through().number >= next->after.number;
+         !next->previous->was_read() && reader->through().number >= next->after.number;
 }
 
 // Whether one of them has all that follows commit `reached`, grants of ids included.

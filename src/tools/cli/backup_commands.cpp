@@ -90,7 +90,14 @@ backup::Until parse_until(const std::string& text, const backup::RestoreOptions&
 
 void take_backup(const Target& target, const std::string& destination) {
   const auto client = open_client(target, "strake backup");
-  const auto manifest = backup::take(*client, destination, ProgressBar("Backing up").listener());
+  const auto [manifest, unreported] =
+      backup::take(*client, destination, ProgressBar("Backing up").listener());
+  if (unreported) {
+    fmt::print(stderr,
+               "strake: the backup is whole, but the server was not told of it, and may go on "
+               "asking for one: {}\n",
+               printable(*unreported));
+  }
   write_output(fmt::format("Backed up commit {} to {}\n", manifest.inventory.commit,
                            printable(destination)));
 }
@@ -100,6 +107,9 @@ void restore(const std::string& source, const std::string& folder,
   backup::RestoreOptions options{source, folder, archive};
   if (until) options.until = parse_until(*until, options);
   const auto restored = backup::restore(options, ProgressBar("Restoring").listener());
+  for (const std::string& warning : restored.warnings) {
+    fmt::print(stderr, "strake: {}\n", printable(warning));
+  }
   for (const std::string& caution : restored.cautions) {
     fmt::print(stderr, "strake: check the restored accounts: {}\n", printable(caution));
   }
