@@ -34,3 +34,5 @@ What is left is open: `Known.AV6_restore_has_other_accounts`.
 
 **Cost.** While the archive is behind, one unforced write for each group of commits, and a copy of the accounts for each change.
 With an archive, each change also forces `accounts-newest.json`, and the server reads it once a second.
+
+**Closed** by CA5, which made accounts records of the log: see [CA5-restores.md](CA5-restores.md).

@@ -143,7 +143,7 @@ TEST_F(OldArchive, AN1AChangeSaysSoAfterRunsWithoutTheArchive) {
   server.stop();
   const fs::path link = server.folder() / "archive-link";
   EXPECT_THAT(run_strake({"user", "revoke", server.folder(), "admin"}), fails(Exit{}, link));
-  EXPECT_THAT(restore(), fails(Exit{}, "cannot know of later changes"));
+  EXPECT_THAT(restore(), fails(Exit{}, "cannot know of all later changes"));
   fs::remove(link);
   server.start();
   EXPECT_EQ(run_strake({"user", "add", server.folder(), "ann"}).err, "");
@@ -159,23 +159,11 @@ TEST_F(OldArchive, CatchesUpAndCarriesOnAcrossTheUpgrade) {
   EXPECT_TRUE(
       eventually([&] { return run_at(url, {"status"}).out.find("PROBLEM") == std::string::npos; }));
   server.stop();
-  for (const char* name : {"keys.json", "accounts.json"}) {
-    EXPECT_THAT(read_file(server.folder() / name), HasSubstr("checksum"));
-  }
+  EXPECT_THAT(read_file(server.folder() / "keys.json"), HasSubstr("checksum"));
   EXPECT_THAT(run_strake({"verify", archive}), succeeds());
   ASSERT_THAT(restore(), succeeds());
   serve("restored");
   EXPECT_EQ(contents(), before);
-}
-
-// A server of 0.1 may still be running, and reads only its own format.
-TEST_F(OldArchive, D3AccountsKeepTheirFormatUntilANewServerStarts) {
-  const fs::path folder = copy.path() / "database";
-  ASSERT_THAT(run_strake({"user", "add", folder, "ann"}), succeeds());
-  ASSERT_THAT(run_strake({"user", "revoke", folder, "admin"}), succeeds());
-  EXPECT_EQ(nlohmann::json::parse(read_file(folder / "accounts.json")).at("format"), 1);
-  serve("database");
-  EXPECT_THAT(run_at(url, {"status"}), fails(denied, "revoked"));
 }
 
 TEST_F(OldArchive, W9IsMissedIfItsDiskIsNotMountedAtTheUpgrade) {
@@ -280,7 +268,7 @@ TEST_F(OldArchive, RefusesAnOlderCopyThatHasPassedItsEnd) {
   for (int i = 0; i < 5; ++i) put("astray " + std::to_string(i));
   expect_refusal_with_the_archive();
   EXPECT_THAT(run_strake({"user", "add", server.folder(), "astray"}),
-              fails(Exit{}, "a restore will undo it"));
+              fails(Exit::halted, "old disk"));
   EXPECT_THAT(restore(), prints(HasSubstr("commit 4 ")));
 }
 

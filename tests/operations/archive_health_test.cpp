@@ -233,7 +233,7 @@ TEST_F(FaultyArchive, AU3ABackupGetsItPastABadSectorThatAStartHasMet) {
 TEST_F(FaultyArchive, BC1ASlowBadSectorIsLeftAloneUntilABackupHasFinished) {
   write(noise(2 << 20));
   ASSERT_TRUE(caught_up());
-  const fs::path accounts = history_folder() / archive_accounts_name;
+  const fs::path end = history_folder() / archive_end_name;
   server.stop();
   faults.turn_on("bad-sector");
   faults.turn_on("slow-sector");
@@ -252,9 +252,14 @@ TEST_F(FaultyArchive, BC1ASlowBadSectorIsLeftAloneUntilABackupHasFinished) {
   faults.turn_on("sector-unread");
   write("while the retry waits");
   ASSERT_TRUE(caught_up());
-  for (int surveys = 0; surveys < 2; ++surveys) {  // Each writes that file again.
-    fs::remove(accounts);
-    ASSERT_TRUE(eventually([&] { return fs::exists(accounts); }));
+  // With no commits, only a survey forces the end, and only then does its other block change.
+  for (int surveys = 0; surveys < 3; ++surveys) {
+    const std::string before = read_file(end);
+    ASSERT_TRUE(eventually([&] {
+      const std::string now = read_file(end);
+      return now.substr(0, block_size) != before.substr(0, block_size) &&
+             now.substr(block_size) != before.substr(block_size);
+    }));
   }
   EXPECT_TRUE(faults.is_on("sector-unread"));
   EXPECT_TRUE(reports("may have a gap"));
@@ -476,7 +481,6 @@ TEST_F(Archive, AU1ACopyInTheOrderOfNamesIsWholeWhileOthersCommit) {
   const fs::path folder = history_folder();
   const fs::path copy = scratch.path() / "copy" / folder.filename();
   fs::create_directories(copy);
-  ASSERT_TRUE(eventually([&] { return fs::exists(folder / archive_accounts_name); }));
   for (const fs::path& file : std::set<fs::path>(fs::directory_iterator(folder), {})) {
     fs::copy(file, copy);
     write("meanwhile");

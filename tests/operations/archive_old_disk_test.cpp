@@ -100,7 +100,8 @@ TEST_F(OldDisk, IsRefusedAfterItHasMadeCommitsOfItsOwn) {
 }
 
 TEST_F(OldDisk, IsRefusedByAnArchiveThatItCannotWrite) {
-  const PrivateFile other_server = lock_file(Directory(own_archive), archive_end_name);
+  const PrivateFile other_server(Directory(own_archive), archive_end_name, O_RDWR);
+  other_server.lock();
   expect_refusal();
 }
 

@@ -22,7 +22,6 @@ namespace strake::test {
 //   list-stays     The removal of a new folder's `unfinished` fails.
 //   clock          The time of day is ahead by this many seconds.
 //   dies-at-manifest  The program ends at its first write to a backup's manifest, as if killed.
-//   dies-at-accounts  Or at its first write to an archive's accounts.
 class Faults {
  public:
   [[nodiscard]] Command wrapper() const {

@@ -73,8 +73,13 @@ std::string to_text(const Accounts& accounts) {
     list[name] = {
         {"role", name_of(account.role)}, {"salt", account.salt}, {"verifiers", account.verifiers}};
   }
+  Json sources = Json::array();
+  for (const auto& [history, commit] : accounts.server.sources)
+    sources.push_back({history, commit});
   return with_version(
       {{"accounts", list},
+       {"ended", accounts.server.ended},
+       {"sources", sources},
        {"revision", accounts.revision},
        {"origin", accounts.server.origin},
        {"changed", accounts.changed.time_since_epoch() / std::chrono::nanoseconds(1)}});
@@ -156,6 +161,11 @@ Accounts parse_credentials(const protocol::Credentials& exported) {
   return accounts;
 }
 
+bool predates_account_records(const protocol::Credentials& credentials) {
+  return parse_with(credentials.accounts,
+                    [](const Json& fields) { return !fields.contains("ended"); });
+}
+
 bool descends_from(const protocol::Credentials& credentials,
                    const protocol::Credentials& ancestor) {
   const auto ancestors = parse_with(credentials.accounts, [](const Json& fields) {
@@ -186,6 +196,10 @@ Accounts parse_accounts(std::string_view text) {
     Accounts accounts{.revision = fields.value("revision", std::uint64_t{0}),
                       .server = {.origin = fields.value("origin", std::string())}};
     accounts.changed += std::chrono::nanoseconds(fields.value("changed", std::int64_t{0}));
+    accounts.server.ended = fields.value("ended", std::vector<std::uint64_t>());
+    for (const Json& source : fields.value("sources", Json::array())) {
+      accounts.server.sources.push_back({source.at(0), source.at(1)});
+    }
     for (const auto& [name, account] : fields.at("accounts").get_ref<const Json::object_t&>()) {
       if (!net::is_account_name(name)) throw Malformed("an account's name is malformed");
       accounts.by_name[name] = {role_named(account.at("role").get<std::string>()),

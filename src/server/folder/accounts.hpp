@@ -52,27 +52,11 @@ inline constexpr std::array<std::string_view, 3> role_names = {"read-only", "rea
 [[nodiscard]] protocol::Credentials export_credentials(const Accounts& accounts);
 // Reads those of any release. This and the rest throw Malformed, and never repeat the text.
 [[nodiscard]] Accounts parse_credentials(const protocol::Credentials& exported);
+// Whether release 0.2 or 0.1 exported them.
+[[nodiscard]] bool predates_account_records(const protocol::Credentials& credentials);
 // Whether format 3 noted that `credentials` were made from `ancestor`.
 [[nodiscard]] bool descends_from(const protocol::Credentials& credentials,
                                  const protocol::Credentials& ancestor);
-
-// SHIM: until the archive takes accounts from the log.
-inline std::uint64_t revision_of(const protocol::Credentials& c) {
-  return parse_credentials(c).revision;
-}
-inline std::string tls_key_of(const protocol::Credentials& c) {
-  return parse_credentials(c).server.tls;
-}
-inline std::string origin_of(const protocol::Credentials& c) {
-  return parse_credentials(c).server.origin;
-}
-inline protocol::Credentials export_credentials(const Keys&, const Accounts& a) {
-  return export_credentials(a);
-}
-inline Credentials import_credentials(const protocol::Credentials& c) {
-  return import_credentials(parse_credentials(c));
-}
-// END SHIM
 
 // The file of keys.
 [[nodiscard]] std::string to_text(const Keys& keys);

@@ -98,6 +98,7 @@ std::optional<ArchiveRecord> ArchiveFileReader::next() {
       }
       through_ = {commit->number, epoch_};
     }
+    if (const auto* change = std::get_if<AccountRecord>(&*record)) accounts_ = mark_of(*change);
     return record;
   }
   return std::nullopt;
@@ -107,6 +108,9 @@ std::optional<ArchiveRecord> ArchiveFileReader::next_stored() {
   auto stored = records_.next<StoredRecord>();
   if (!stored) return std::nullopt;
   if (stored->history != history_) records_.report_damage("it belongs to another history");
+  if (std::holds_alternative<UnusedType>(stored->record)) {
+    records_.report_damage("a record's type is unknown");
+  }
   return std::move(stored->record);
 }
 

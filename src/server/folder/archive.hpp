@@ -21,6 +21,24 @@ struct CommitId {
   }
 };
 
+// Names one state of the accounts among all the copies of a history, since no two copies make a
+// change in the same nanosecond.
+struct AccountsMark {
+  std::uint64_t revision = 0;  // Zero before the first record.
+  std::chrono::system_clock::time_point time;
+
+  [[nodiscard]] bool contradicts(const AccountsMark& other) const {
+    return revision == other.revision && time != other.time;
+  }
+};
+
+[[nodiscard]] inline AccountsMark mark_of(const AccountRecord& record) {
+  return {record.revision, record.time};
+}
+[[nodiscard]] inline AccountsMark mark_of(const std::optional<Accounts>& accounts) {
+  return accounts ? AccountsMark{accounts->revision, accounts->changed} : AccountsMark{};
+}
+
 // The first record of a file, except in format 1.
 struct ArchiveHeader {
   struct Previous {
@@ -55,10 +73,14 @@ struct Padding {
   Buffer zeros;
 };
 
-// Format 1 has only the first two. In later files, all the extents and the credentials come before
-// the first commit, so that a file needs none before it.
-using ArchiveRecord = std::variant<ExtentRecord, WholeCommit, ArchiveHeader, EpochMark,
-                                   std::vector<Extent>, protocol::Credentials, Padding>;
+// Keeps a type's number free. A file that has one is damaged.
+struct UnusedType {};
+
+// Format 1 has only the first two, and only format 3 has credentials. All the extents and all the
+// accounts come before a file's first commit, so that it needs no file before it.
+using ArchiveRecord =
+    std::variant<ExtentRecord, WholeCommit, ArchiveHeader, EpochMark, std::vector<Extent>,
+                 protocol::Credentials, Padding, UnusedType, AccountRecord>;
 
 // What a file stores. Each record says whose it is, so no file can pass for another history's.
 struct StoredRecord {
@@ -73,7 +95,8 @@ struct ArchiveEnd {
   std::uint64_t file_size = 0;
   CommitId through;
   std::chrono::system_clock::time_point time;  // No other commit had been confirmed by then.
-  bool has_accounts = false;                   // The folder has been given that file.
+  bool has_released_accounts = false;          // Release 0.2 gave the folder that file.
+  AccountsMark accounts;
 
   // Whether damage to a file lies in a write that was never known to be forced.
   [[nodiscard]] bool is_torn_write(CommitNumber file, std::uint64_t offset) const;
@@ -82,7 +105,6 @@ struct ArchiveEnd {
 inline constexpr FileKind archive_kind = {'S', 'T', 'R', 'A', 'K', 'L', 'O', 'G'};
 // It sorts before the files in any locale, so a copy in that order has all that it speaks of.
 inline constexpr const char* archive_end_name = "00000000000000000000.end";
-inline constexpr const char* archive_accounts_name = "accounts";
 
 [[nodiscard]] std::string history_folder_name(std::uint64_t history);
 [[nodiscard]] std::string archive_file_name(CommitNumber after);
@@ -115,6 +137,8 @@ class ArchiveFileReader {
   [[nodiscard]] std::optional<ArchiveRecord> next();
   // The last commit that it has given, or else the one before the file.
   [[nodiscard]] CommitId through() const { return through_; }
+  // The last record of the accounts that it has given.
+  [[nodiscard]] AccountsMark accounts() const { return accounts_; }
   [[nodiscard]] const RecordReader& records() const { return records_; }
 
  private:
@@ -124,6 +148,7 @@ class ArchiveFileReader {
   std::uint64_t history_;
   std::optional<ArchiveHeader> header_;
   CommitId through_;
+  AccountsMark accounts_;
   std::uint64_t epoch_ = 0;
 };
 

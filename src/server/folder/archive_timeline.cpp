@@ -10,11 +10,11 @@ namespace strake {
 namespace {
 
 // The end is forced before a commit that waits for the archive is confirmed.
-std::optional<CommitId> last_in_end(const Directory& folder) {
+std::optional<ArchiveEnd> readable_end(const Directory& folder) {
   try {
     bool unreadable = false;  // Then the other block will do.
     const auto end = SlotFile::read<ArchiveEnd>(folder, end_name_in(folder), &unreadable);
-    if (end && end->file_size > 0) return end->through;
+    if (end && end->file_size > 0) return end;
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the writer reports it.
   }
   return std::nullopt;
@@ -45,6 +45,10 @@ ForeignArchive::ForeignArchive(const Directory& folder, CommitNumber commit)
     : Error(fmt::format("the archive in {} has a commit {} that this database lacks",
                         folder.path().string(), commit)) {}
 
+ForeignArchive::ForeignArchive(const Directory& folder)
+    : Error(fmt::format("the archive in {} has a change to the accounts that this database lacks",
+                        folder.path().string())) {}
+
 void require_own_commit(const Directory& folder, CommitId commit, std::span<const Epoch> epochs) {
   const bool of_this_run = commit.number > epochs.back().after;
   if (commit.contradicts({commit.number, epoch_of(commit.number, epochs)}) ||
@@ -55,9 +59,16 @@ void require_own_commit(const Directory& folder, CommitId commit, std::span<cons
 
 void require_confirmed_commits(const Directory& folder, std::uint64_t history,
                                std::span<const Epoch> epochs) {
-  auto last = last_in_end(folder);
-  if (!last) last = last_in_files(folder, history);
+  const auto end = readable_end(folder);
+  const auto last = end ? end->through : last_in_files(folder, history);
   if (last) require_own_commit(folder, *last, epochs);
+}
+
+void require_confirmed_accounts(const Directory& folder, AccountsMark own) {
+  const auto end = readable_end(folder);
+  if (end && (end->accounts.revision > own.revision || end->accounts.contradicts(own))) {
+    throw ForeignArchive(folder);
+  }
 }
 
 }  // namespace strake

@@ -6,10 +6,13 @@
 // the last is the running one.
 namespace strake {
 
-// The archive has a commit that the database lacks, or has made differently.
+// The archive has a commit or a change to the accounts that the database lacks, or has made
+// differently.
 class ForeignArchive : public Error {
  public:
   ForeignArchive(const Directory& folder, CommitNumber commit);
+  // For a change to the accounts.
+  explicit ForeignArchive(const Directory& folder);
 };
 
 // Throws ForeignArchive unless the database has `commit`, which was found in the archive's
@@ -21,5 +24,9 @@ void require_own_commit(const Directory& folder, CommitId commit, std::span<cons
 // nothing, and is no error.
 void require_confirmed_commits(const Directory& folder, std::uint64_t history,
                                std::span<const Epoch> epochs);
+
+// Likewise for the last change to the accounts, where the database's last is `own`. If that is
+// later, only its log can tell.
+void require_confirmed_accounts(const Directory& folder, AccountsMark own);
 
 }  // namespace strake

@@ -36,6 +36,15 @@ SlotFile open_end(const Directory& folder, bool for_backup) {
 
 }  // namespace
 
+std::optional<Accounts> accounts_after(CommitNumber commit, std::optional<Accounts> accounts,
+                                       const LogExcerpt& excerpt) {
+  for (const AccountRecord& record : excerpt.account_records) {
+    if (record.after > commit || record.revision <= mark_of(accounts).revision) continue;
+    apply_record(accounts ? *accounts : accounts.emplace(), record);
+  }
+  return accounts;
+}
+
 ArchiveWriter::ArchiveWriter(Directory folder, const ArchiveSource& source,
                              std::uint64_t file_bytes, bool for_backup)
     : folder_(std::move(folder)),
@@ -73,15 +82,19 @@ bool ArchiveWriter::resume(CommitNumber after) {
   RecordPoint whole;
   CommitId through{after};
   CommitNumber start = after;
+  AccountsMark accounts;
   bool headed = false;
+  bool of_this_format = false;
   std::optional<Damage> damage;
   try {
     ArchiveFileReader reader(folder_, source_.history, after);
     headed = reader.header().has_value();
+    of_this_format = reader.records().format() == record_format;
     through = reader.through();
     start = through.number;
     while (const auto record = reader.next()) {
       through = reader.through();
+      accounts = reader.accounts();
       const auto* commit = std::get_if<WholeCommit>(&*record);
       if (commit != nullptr && !headed) through_checksum_ = checksum_of(*commit);
     }
@@ -122,8 +135,9 @@ bool ArchiveWriter::resume(CommitNumber after) {
   file_after_ = after;
   file_start_ = start;
   through_ = through.number;
-  appendable_ = headed && !blank_file_;
+  appendable_ = headed && of_this_format && !blank_file_;
   epoch_ = through.epoch;
+  accounts_ = accounts;
   return true;
 }
 
@@ -134,6 +148,7 @@ void ArchiveWriter::resume_unread(CommitNumber after) {
   file_.reset();
   through_checksum_.reset();
   through_ = end_.through.number;
+  accounts_ = end_.accounts;
   file_after_ = after;
   if (after == end_.file_after && end_.file_size > 0) return;
   through_ = std::max(end_.through.number, source_.epochs.back().after);
@@ -177,7 +192,20 @@ std::optional<CommitNumber> ArchiveWriter::join(const LogExcerpt& excerpt) {
   const CommitNumber start = std::max(through_.value_or(0), excerpt.after);
   if (excerpt.after + excerpt.commits.size() < start) return std::nullopt;
   through_checksum_.reset();
-  return start;
+  return reaches_accounts(excerpt) ? std::optional(start) : std::nullopt;
+}
+
+// Whether the log has come to the last change that the archive has.
+bool ArchiveWriter::reaches_accounts(const LogExcerpt& excerpt) const {
+  std::uint64_t reached = 0;
+  const auto pass = [&](const AccountsMark& own) {
+    if (own.contradicts(accounts_) || own.contradicts(end_.accounts)) throw ForeignArchive(folder_);
+    reached = std::max(reached, own.revision);
+  };
+  pass(mark_of(source_.accounts));
+  for (const AccountRecord& record : excerpt.account_records) pass(mark_of(record));
+  if (reached < accounts_.revision && !excerpt.more) throw ForeignArchive(folder_);
+  return reached >= accounts_.revision;
 }
 
 void ArchiveWriter::append(const LogExcerpt& excerpt,
@@ -187,18 +215,29 @@ void ArchiveWriter::append(const LogExcerpt& excerpt,
   const CommitNumber start = *joint;
   const CommitNumber last = excerpt.after + excerpt.commits.size();
 
-  if (!appendable_ || start != through_) begin_file(start);
+  if (!appendable_ || start != through_) begin_file(start, excerpt);
   const RecordPoint before = file_->end();
-  add_source(/*with_extents=*/!current_ || excerpt.skipped);
+  if (!current_ || excerpt.skipped) add_extents();
+  // They stand in for any changes that were skipped.
+  if (mark_of(source_.accounts).revision > accounts_.revision) {
+    add_accounts(as_record(*source_.accounts));
+  }
   current_ = true;
   for (const ExtentRecord& extent : excerpt.extents) add(extent);
+  auto change = excerpt.account_records.begin();
+  const auto add_changes = [&] {
+    for (; change != excerpt.account_records.end() && change->after <= *through_; ++change) {
+      if (change->revision > accounts_.revision) add_accounts(*change);
+    }
+  };
+  add_changes();
   for (const WholeCommit& commit : std::span(excerpt.commits).subspan(start - excerpt.after)) {
     check(commit.number == *through_ + 1, "an archive's file has consecutive commits");
     const std::uint64_t epoch = id_of(commit.number).epoch;
     if (std::exchange(epoch_, epoch) != epoch) add(EpochMark{epoch});
     add(commit);
     through_ = commit.number;
-    if (source_.earlier.contains(commit.number)) add_credentials();
+    add_changes();
   }
   const bool added = file_->end() != before;
   if (added) force_file();
@@ -210,24 +249,17 @@ void ArchiveWriter::append(const LogExcerpt& excerpt,
   }
   note_end();
   if (added) end_file_.force();
-  if (file_->end().offset >= file_bytes_ && last > file_start_) begin_file(last);
+  if (file_->end().offset >= file_bytes_ && last > file_start_) begin_file(last, excerpt);
   require_in_place();
 }
 
 bool ArchiveWriter::begin_afresh(const LogExcerpt& next) {
   const auto start = join(next);
-  if (start) begin_file(*start);
+  if (start) begin_file(*start, next);
   return start.has_value();
 }
 
-void ArchiveWriter::note_accounts() {
-  if (end_.has_accounts) return;
-  folder_.force();
-  end_.has_accounts = true;
-  note_end();
-}
-
-void ArchiveWriter::begin_file(CommitNumber start) {
+void ArchiveWriter::begin_file(CommitNumber start, const LogExcerpt& excerpt) {
   ArchiveHeader header{id_of(start)};
   const CommitNumber after = std::max(start, next_file_);
   check(!file_ || after > file_after_, "no file of the archive is begun twice");
@@ -251,9 +283,10 @@ void ArchiveWriter::begin_file(CommitNumber start) {
   file_after_ = after;
   next_file_ = after + 1;
   epoch_ = header.after.epoch;
-  credentials_.reset();
   add(header);
-  add_source(/*with_extents=*/true);
+  add_extents();
+  const auto accounts = accounts_after(start, source_.accounts, excerpt);
+  if (accounts) add_accounts(as_record(*accounts));
   force_file();
   note_end();
   end_file_.force();
@@ -265,19 +298,13 @@ void ArchiveWriter::add(ArchiveRecord record) {
 }
 
 // All the extents stand in for any grants that were skipped, or written to another copy.
-void ArchiveWriter::add_source(bool with_extents) {
-  if (with_extents && !source_.extents.empty()) add(source_.extents);
-  add_credentials();
+void ArchiveWriter::add_extents() {
+  if (!source_.extents.empty()) add(source_.extents);
 }
 
-// Those under which the next commit was made, or will be.
-void ArchiveWriter::add_credentials() {
-  if (!source_.credentials) return;
-  const auto earlier = source_.earlier.upper_bound(*through_);
-  const auto& wanted = earlier != source_.earlier.end() ? earlier->second : *source_.credentials;
-  if (credentials_ == wanted) return;
-  add(wanted);
-  credentials_ = wanted;
+void ArchiveWriter::add_accounts(const AccountRecord& record) {
+  add(record);
+  accounts_ = mark_of(record);
 }
 
 void ArchiveWriter::force_file() {
@@ -305,6 +332,7 @@ void ArchiveWriter::note_end() {
   end_.file_size = file_->end().offset;
   // While it writes again what was lost, a restore must still be told of the rest.
   if (*through_ >= end_.through.number) end_.through = id_of(*through_);
+  if (accounts_.revision > end_.accounts.revision) end_.accounts = accounts_;
   end_file_.write(encode(end_));
 }
 

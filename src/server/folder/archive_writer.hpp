@@ -1,6 +1,5 @@
 #pragma once
 #include "folder/archive_timeline.hpp"
-#include "folder/earlier_accounts.hpp"
 #include "folder/slot_file.hpp"
 #include "store/store.hpp"
 
@@ -11,12 +10,18 @@ struct ArchiveSource {
   std::uint64_t history = 0;
   std::vector<Epoch> epochs;    // The last is the running one.
   std::vector<Extent> extents;  // With every grant up to the end of the excerpt being appended.
-  std::optional<protocol::Credentials> credentials;
+  // Where that excerpt begins. Nothing while the log is that of an earlier release.
+  std::optional<Accounts> accounts;
   // The last that was begun, in whichever folder. New names come after it, so that files which are
   // put back neither replace new ones nor lie among them.
   std::optional<CommitNumber> newest_file;
-  EarlierAccounts earlier;  // For commits from before `credentials`.
 };
+
+// Carries `accounts` through the excerpt, as far as the last change before the commit that follows
+// `commit`.
+[[nodiscard]] std::optional<Accounts> accounts_after(CommitNumber commit,
+                                                     std::optional<Accounts> accounts,
+                                                     const LogExcerpt& excerpt);
 
 // Adds to one history's folder. Throws Error, after which it must be made anew.
 class ArchiveWriter {
@@ -34,14 +39,14 @@ class ArchiveWriter {
   // Begins a file, so that `next` and all that follows can be read without any earlier one. Says
   // whether it could, which is once the log has reached what the archive had.
   [[nodiscard]] bool begin_afresh(const LogExcerpt& next);
-  // From the next force on, no copy of the folder is whole without the accounts that it now has.
-  void note_accounts();
   // Makes it durable that there was nothing to add, up to the time of the last append().
   void force_end() { end_file_.force(); }
 
   [[nodiscard]] const Directory& folder() const { return folder_; }
   // The newest commit that it has, unless it is empty.
   [[nodiscard]] std::optional<CommitNumber> through() const { return through_; }
+  // That of the newest change to the accounts that it has.
+  [[nodiscard]] std::uint64_t revision() const { return accounts_.revision; }
   // The file being written, once the log has reached what the archive had.
   [[nodiscard]] std::optional<CommitNumber> current_file() const {
     return current_ ? std::optional(file_after_) : std::nullopt;
@@ -54,10 +59,11 @@ class ArchiveWriter {
   [[nodiscard]] CommitId id_of(CommitNumber commit) const;
   // The commit after which the excerpt has news. Nothing while the log repeats, after a restart.
   [[nodiscard]] std::optional<CommitNumber> join(const LogExcerpt& excerpt);
-  void begin_file(CommitNumber start);
+  [[nodiscard]] bool reaches_accounts(const LogExcerpt& excerpt) const;
+  void begin_file(CommitNumber start, const LogExcerpt& excerpt);
   void add(ArchiveRecord record);
-  void add_source(bool with_extents);
-  void add_credentials();
+  void add_extents();
+  void add_accounts(const AccountRecord& record);
   void force_file();
   void require_in_place() const;
   void note_end();
@@ -81,7 +87,7 @@ class ArchiveWriter {
   bool appendable_ = false;
   bool current_ = false;
   std::optional<std::uint64_t> epoch_;  // Both are the last that the file was given.
-  std::optional<protocol::Credentials> credentials_;
+  AccountsMark accounts_;
 };
 
 }  // namespace strake

@@ -6,7 +6,7 @@
 #include <fmt/core.h>
 
 #include "folder/account_request.hpp"
-#include "folder/archive_accounts.hpp"
+#include "folder/archive_link.hpp"
 #include "folder/archive_state.hpp"
 #include "folder/errors.hpp"
 #include "folder/inherited_accounts.hpp"

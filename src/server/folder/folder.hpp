@@ -12,10 +12,6 @@ namespace strake {
 // With the folders above it, for its owner alone. Throws WrongFolder.
 void make_folder(const std::filesystem::path& path);
 
-// SHIM
-using FileVersion = std::array<std::int64_t, 4>;
-// END SHIM
-
 // A database's folder, apart from what the store keeps there. Any number of processes may use it,
 // whether or not a server is running. Calls throw DiskError, or Corrupt for a damaged file.
 class Folder {
@@ -79,14 +75,6 @@ class Folder {
   void require_current() const;
   // Lets a copy, or a folder that was marked behind, be served. Throws FolderInUse or CopiedFolder.
   void adopt(bool new_history) const;
-
-  // SHIM
-  protocol::Credentials credentials() const { return export_credentials(accounts()); }
-  std::optional<Accounts> accounts_if_changed(std::string&) const { return accounts(); }
-  FileVersion accounts_version() const { return {}; }
-  std::optional<Accounts> newest_accounts() const { return {}; }
-  void raise_revision_past(std::uint64_t) const {}
-  // END SHIM
 
  private:
   [[nodiscard]] Keys read_keys(const std::string& file) const;

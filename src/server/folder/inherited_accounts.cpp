@@ -49,6 +49,11 @@ void remove_inherited_accounts(const Directory& folder) {
         removed |= folder.contains(file) && folder.remove(file);
       }
     }
+    // These told the archive which accounts its missing commits were made under.
+    for (const std::string& file : folder.list()) {
+      if (file == "unarchived" || file.starts_with("accounts-until-"))
+        removed |= folder.remove(file);
+    }
     if (removed) folder.force();
   } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the next start tries again.
   }

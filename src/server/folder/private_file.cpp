@@ -124,14 +124,6 @@ void PrivateFile::require(bool succeeded, std::string_view action) const {
   if (!succeeded) throw_disk_error(action, path_);
 }
 
-PrivateFile lock_file(const Directory& folder, const std::string& name) {
-  for (;;) {
-    PrivateFile file(folder, name, O_RDWR);
-    file.lock();
-    if (file.is_at(folder)) return file;
-  }
-}
-
 bool is_link(const Directory& folder, const std::string& name) {
   const auto found = find_status(folder, name, AT_SYMLINK_NOFOLLOW);
   return found && S_ISLNK(found->st_mode);

@@ -50,9 +50,6 @@ class PrivateFile {
   Descriptor descriptor_;
 };
 
-// Waits for the lock of whichever file has that name, as it may be replaced meanwhile.
-[[nodiscard]] PrivateFile lock_file(const Directory& folder, const std::string& name);
-
 [[nodiscard]] bool is_link(const Directory& folder, const std::string& name);
 
 // Throws Corrupt if the file is missing.

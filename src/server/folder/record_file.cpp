@@ -1,6 +1,6 @@
 #include "folder/record_file.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <strake/errors.hpp>
 #include <strake/text.hpp>
 
@@ -106,21 +106,22 @@ RecordReader::RecordReader(const Directory& folder, const std::string& name, Fil
     report_damage("it is another kind of file");
   }
   format_ = stamp->version;
-  if (format_ != record_format && format_ != first_record_format) {
-    throw Corrupt(
-        fmt::format("{} has format {}, and this program reads {} and {}. Use a matching program",
-                    path().string(), format_, first_record_format, record_format));
+  if (std::ranges::count(readable_record_formats, format_) == 0) {
+    throw Corrupt(fmt::format("{} has format {}, and this program reads {}. Use a matching program",
+                              path().string(), format_, fmt::join(readable_record_formats, ", ")));
   }
 }
 
 std::optional<Bytes> RecordReader::next_frame() {
   frame_ = end_;
+  past_frame_.reset();
   const auto front = bytes_at(frame_.offset, sizeof(FrameHeader));
   if (!front) return std::nullopt;
   const auto header = load<FrameHeader>(front->data());
   if (header.size != ~header.complement) report_damage("a record's length is unreadable");
   const auto payload = bytes_at(frame_.offset + sizeof header, header.size);
   if (!payload) return std::nullopt;
+  past_frame_ = {frame_.offset + sizeof header + header.size, header.checksum};
   if (storage::checksum(*payload, end_.chain) != header.checksum) {
     report_damage("a record fails its checksum");
   }
@@ -129,8 +130,13 @@ std::optional<Bytes> RecordReader::next_frame() {
     sealed_ = true;
     return std::nullopt;
   }
-  end_ = {frame_.offset + sizeof header + header.size, header.checksum};
+  end_ = *past_frame_;
   return payload;
+}
+
+bool RecordReader::skip_damage() {
+  if (past_frame_) end_ = *past_frame_;
+  return past_frame_.has_value();
 }
 
 std::optional<Bytes> RecordReader::bytes_at(std::uint64_t offset, std::size_t size) {

@@ -1,4 +1,5 @@
 #pragma once
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -17,9 +18,11 @@ namespace strake {
 
 using FileKind = std::array<char, 8>;
 
-// Files of the first format are read, and only the present one is written.
+// Files of every released format are read, and only the present one is written.
 inline constexpr std::uint32_t first_record_format = 1;
-inline constexpr std::uint32_t record_format = 3;
+inline constexpr std::uint32_t record_format = 4;
+inline constexpr std::array<std::uint32_t, 3> readable_record_formats{first_record_format, 3,
+                                                                      record_format};
 inline constexpr std::size_t record_header = 16;
 
 // A boundary between frames.
@@ -99,6 +102,9 @@ class RecordReader {
     }
   }
 
+  // After Damage, goes on with the next frame if the bad one's length is sound. Says whether it is.
+  [[nodiscard]] bool skip_damage();
+
   [[nodiscard]] const std::filesystem::path& path() const { return file_.path(); }
   [[nodiscard]] std::uint64_t size() const { return size_; }
   [[nodiscard]] std::uint32_t format() const { return format_; }
@@ -120,6 +126,7 @@ class RecordReader {
   std::uint32_t format_ = record_format;
   RecordPoint end_;
   RecordPoint frame_;
+  std::optional<RecordPoint> past_frame_;
   std::vector<std::byte> buffer_;
 };
 

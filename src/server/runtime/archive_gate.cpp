@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration longest_start = 3s;
 constexpr Duration longest_backup_wait = 3s;
+constexpr Duration longest_change_wait = 2s;  // The change holds meanwhile, and no commit waits.
 constexpr Duration longest_silence = 10s;
 // A commit that comes this soon after a wait may have been queued behind it.
 constexpr Duration straight_after = 100ms;
@@ -27,13 +28,13 @@ void end_problem(std::optional<std::string>& problem, const char* news) {
 
 }  // namespace
 
-void ArchiveGate::open(CommitNumber recovered, std::function<void(CommitNumber)> on_unarchived) {
+void ArchiveGate::open(CommitNumber recovered, std::uint64_t revision) {
   std::unique_lock lock(mutex_);
-  on_unarchived_ = std::move(on_unarchived);
   open_ = true;
   const Time now = LeaseClock::now();
   if (!stuck_) heard_ = now;
   wait(lock, recovered, now + longest_start);
+  std::ignore = wait_for_change(lock, revision, now + longest_start);
 }
 
 void ArchiveGate::close() {
@@ -61,10 +62,44 @@ void ArchiveGate::wait(std::unique_lock<std::mutex>& lock, CommitNumber commit, 
   if (archived_ >= commit || closed_) return;
   holding_ = false;
   set_problem(behind_, behind);
-  if (!on_unarchived_) return;
-  lock.unlock();
-  on_unarchived_(commit);
-  lock.lock();
+}
+
+std::optional<std::string> ArchiveGate::let_change_through(std::uint64_t revision) {
+  std::unique_lock lock(mutex_);
+  if (!open_ || wait_for_change(lock, revision, LeaseClock::now() + longest_change_wait)) {
+    return std::nullopt;
+  }
+  note_silence();
+  return stuck_.value_or("the archive is behind");
+}
+
+// Says whether the archive has it.
+bool ArchiveGate::wait_for_change(std::unique_lock<std::mutex>& lock, std::uint64_t revision,
+                                  Time deadline) {
+  wanted_revision_ = std::max(wanted_revision_, revision);
+  changed_.notify_all();
+  changed_.wait_for(lock, deadline - LeaseClock::now(),
+                    [&] { return stuck_ || archived_revision_ >= revision; });
+  let_through_revision_ = std::max(let_through_revision_, revision);
+  if (archived_revision_ >= revision) return true;
+  if (!closed_) set_problem(behind_, behind);
+  return false;
+}
+
+bool ArchiveGate::is_open() {
+  const std::scoped_lock lock(mutex_);
+  return open_;
+}
+
+bool ArchiveGate::is_stuck() {
+  const std::scoped_lock lock(mutex_);
+  return stuck_.has_value();
+}
+
+void ArchiveGate::note_silence() {
+  if (heard_ < LeaseClock::now() - longest_silence) {
+    set_problem(stuck_, "the archive is stuck: its disk has stopped answering");
+  }
 }
 
 void ArchiveGate::before_backup() {
@@ -86,9 +121,7 @@ void ArchiveGate::on_backup(CommitNumber commit) {
 void ArchiveGate::add_to(core::HostReport& report) {
   const std::scoped_lock lock(mutex_);
   if (!open_) return;
-  if (heard_ < LeaseClock::now() - longest_silence) {
-    set_problem(stuck_, "the archive is stuck: its disk has stopped answering");
-  }
+  note_silence();
   report.archive = status_;
   for (const auto* problem : {&stuck_, &behind_, &gap_}) {
     if (*problem) report.problems.push_back(**problem);
@@ -98,7 +131,8 @@ void ArchiveGate::add_to(core::HostReport& report) {
 bool ArchiveGate::wait_for_work(Duration rest, bool eager) {
   std::unique_lock lock(mutex_);
   changed_.wait_for(lock, rest, [&] {
-    return closed_ || backup_ || prepared_ < announced_ || (eager && archived_ < wanted_);
+    const bool wanted = archived_ < wanted_ || archived_revision_ < wanted_revision_;
+    return closed_ || backup_ || prepared_ < announced_ || (eager && wanted);
   });
   return !closed_;
 }
@@ -125,14 +159,15 @@ void ArchiveGate::on_backup_noted(CommitNumber commit) {
   changed_.notify_all();
 }
 
-void ArchiveGate::on_archived(CommitNumber through, bool quick) {
+void ArchiveGate::on_archived(CommitNumber through, std::uint64_t revision, bool quick) {
   const std::scoped_lock lock(mutex_);
   archived_ = status_.through = through;
+  archived_revision_ = revision;
   heard_ = LeaseClock::now();
   end_problem(stuck_, "the archive is being written again");
   // Under load it can draw level only if commits wait for it again.
   holding_ |= quick;
-  if (through >= let_through_) {
+  if (through >= let_through_ && revision >= let_through_revision_) {
     holding_ = true;
     end_problem(behind_, "the archive has caught up");
   } else {
@@ -145,6 +180,7 @@ void ArchiveGate::on_failure(const std::string& reason) {
   const std::scoped_lock lock(mutex_);
   set_problem(stuck_, "the archive is stuck: " + reason);
   archived_.reset();
+  archived_revision_ = 0;
   heard_ = never;
   holding_ = false;
   changed_.notify_all();

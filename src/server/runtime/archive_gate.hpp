@@ -1,6 +1,5 @@
 #pragma once
 #include <condition_variable>
-#include <functional>
 #include <mutex>
 
 #include "core/premises.hpp"
@@ -8,7 +7,8 @@
 namespace strake::server {
 
 // Where the archiver meets the rest of the server. It keeps one rule: at every moment either the
-// archive has every commit that was let through, or a problem is reported. Thread-safe.
+// archive has every commit and every change to the accounts that was let through, or a problem is
+// reported. Thread-safe.
 class ArchiveGate {
  public:
   // The most that a commit waits, its wait behind the commit before it included.
@@ -16,19 +16,24 @@ class ArchiveGate {
 
   // Returns once the archive has `commit`, or is reported to be behind. With no archive, at once.
   void let_through(CommitNumber commit);
+  // Likewise for the change to the accounts that has this revision. Says why the archive lacks it.
+  [[nodiscard]] std::optional<std::string> let_change_through(std::uint64_t revision);
+  [[nodiscard]] bool is_open();
+  // Whether it has failed, or has not been heard from for long.
+  [[nodiscard]] bool is_stuck();
   // Gives the archiver a moment to begin a file, so that the backup needs none that is older.
   void before_backup();
   // Gives the archiver a moment to take note, so that health is true when the backup returns.
   void on_backup(CommitNumber commit);
   void add_to(core::HostReport& report);
 
-  // There is an archive. It is given a moment to catch up with the `recovered` commits.
-  // `on_unarchived` is told of each commit that is let through without it, beforehand.
-  void open(CommitNumber recovered, std::function<void(CommitNumber)> on_unarchived = {});
+  // There is an archive. It is given a moment to catch up with the commit and the accounts that
+  // were recovered.
+  void open(CommitNumber recovered, std::uint64_t revision);
   void close();
 
   // The rest is for the archiver. This waits for `rest` to pass, a backup, close() or, if it is
-  // `eager`, a commit. Says whether to go on.
+  // `eager`, a commit or a change. Says whether to go on.
   [[nodiscard]] bool wait_for_work(Duration rest, bool eager);
   // How many backups have been announced.
   [[nodiscard]] std::uint64_t announced();
@@ -37,8 +42,9 @@ class ArchiveGate {
   // The commit of the newest backup that it has not taken note of.
   [[nodiscard]] std::optional<CommitNumber> backup();
   void on_backup_noted(CommitNumber commit);
-  // The archive has all the log up to `through`. `quick` says that it could keep pace with commits.
-  void on_archived(CommitNumber through, bool quick);
+  // The archive has all the log up to `through` and `revision`. `quick` says that it could keep
+  // pace with commits.
+  void on_archived(CommitNumber through, std::uint64_t revision, bool quick);
   void on_failure(const std::string& reason);
   // Why a restore would not reach the present, if it would not.
   void on_survey(std::optional<std::string> problem);
@@ -47,16 +53,21 @@ class ArchiveGate {
 
  private:
   void wait(std::unique_lock<std::mutex>& lock, CommitNumber commit, Time deadline);
+  [[nodiscard]] bool wait_for_change(std::unique_lock<std::mutex>& lock, std::uint64_t revision,
+                                     Time deadline);
+  void note_silence();
 
   std::mutex mutex_;  // Guards all of the rest.
   std::condition_variable changed_;
-  std::function<void(CommitNumber)> on_unarchived_;  // Set once, and called without the lock.
   bool open_ = false;
   bool closed_ = false;
   bool holding_ = true;  // Whether commits wait.
   CommitNumber wanted_ = 0;
   CommitNumber let_through_ = 0;
   std::optional<CommitNumber> archived_;  // Nothing while it is in doubt.
+  std::uint64_t wanted_revision_ = 0;     // These three are the same for the accounts.
+  std::uint64_t let_through_revision_ = 0;
+  std::uint64_t archived_revision_ = 0;
   Time wait_began_;
   Time wait_ended_;
   Time heard_ = never;

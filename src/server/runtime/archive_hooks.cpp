@@ -1,16 +1,62 @@
 #include "runtime/archive_hooks.hpp"
 
-namespace strake::server {
+#include <limits>
 
-StoreOptions with_log_kept_for_archive(const Folder& /*folder*/, StoreOptions options) {
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include "folder/archive_link.hpp"
+#include "runtime/archiver.hpp"
+
+namespace strake::server {
+namespace {
+
+// Release 0.1 did not record it.
+bool may_have_archive(const Folder& folder) {
+  return has_archive(folder.directory()) || folder.is_unmigrated();
+}
+
+}  // namespace
+
+StoreOptions with_log_kept_for_archive(const Folder& folder, StoreOptions options) {
+  if (may_have_archive(folder)) options.kept_log_bytes = std::numeric_limits<std::uint64_t>::max();
   return options;
 }
 
-void catch_up_archive(const Folder& /*folder*/, Store& /*store*/) {}
+void catch_up_archive(const Folder& folder, Store& store, const OnUnarchived& on_unarchived) {
+  std::filesystem::path archive;
+  try {
+    if (!may_have_archive(folder)) return;
+    if (!has_archive(folder.directory())) {
+      throw DiskError("the earlier release did not record whether there is an archive, or where");
+    }
+    archive = linked_archive(folder.directory());
+  } catch (const Error& error) {
+    return on_unarchived(error.what());
+  }
 
-std::optional<std::string> await_archive(ArchiveGate& /*gate*/, const Folder& /*folder*/,
-                                         std::uint64_t /*revision*/) {
-  return std::nullopt;
+  spdlog::set_level(spdlog::level::off);  // Its problems are for a server to report.
+  ArchiveGate gate;
+  Alarm alarm([] {});
+  const Archiver archiver(archive, folder, store, gate, alarm);
+  const std::uint64_t revision = mark_of(store.accounts()).revision;
+  while (const auto why = gate.let_change_through(revision)) {
+    if (!gate.is_stuck()) continue;
+    return on_unarchived(alarm.sounded() ? *why + ", so this is an old disk" : *why);
+  }
+}
+
+std::optional<std::string> await_archive(ArchiveGate& gate, const Folder& folder,
+                                         std::uint64_t revision) {
+  if (gate.is_open()) return gate.let_change_through(revision);
+  try {
+    if (!may_have_archive(folder)) return std::nullopt;
+  } catch (const Error& error) {
+    return error.what();
+  }
+  return fmt::format(
+      "the server is running without an archive. If this database has none, remove {}",
+      link_path(folder.directory()).string());
 }
 
 }  // namespace strake::server

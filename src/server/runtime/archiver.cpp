@@ -1,10 +1,11 @@
 #include "runtime/archiver.hpp"
 
+#include <limits>
+
 #include <fmt/core.h>
-#include <spdlog/spdlog.h>
 #include <strake/errors.hpp>
 
-#include "folder/archive_accounts.hpp"
+#include "folder/archive_link.hpp"
 #include "folder/errors.hpp"
 #include "net/threads.hpp"
 
@@ -30,7 +31,9 @@ Archiver::Archiver(const fs::path& archive, const Folder& folder, Store& store, 
       store_(store),
       gate_(gate),
       alarm_(alarm),
-      source_{store.history(), store.epochs(), store.recovered_extents()} {
+      source_{store.history(), store.epochs(), store.recovered_extents()},
+      newest_accounts_(mark_of(store.accounts())) {
+  const std::uint64_t recovered_revision = newest_accounts_.revision;
   thread_ = net::start_thread("strake-archive", [this] {
     try {
       run();
@@ -38,8 +41,7 @@ Archiver::Archiver(const fs::path& archive, const Folder& folder, Store& store, 
       halt(proof);
     }
   });
-  gate_.open(store.epochs().back().after,
-             [&folder](CommitNumber commit) { note_unarchived(folder.directory(), commit); });
+  gate_.open(store.epochs().back().after, recovered_revision);
 }
 
 Archiver::~Archiver() { gate_.close(); }
@@ -65,8 +67,6 @@ bool Archiver::try_to_catch_up(bool last) {
       const Time began = LeaseClock::now();
       const bool stale = unwritten_.has_value();
       if (!stale) unwritten_ = read_log();
-      // After the log, so that a revocation comes before every commit that followed it.
-      read_credentials(/*surely=*/last || began >= survey_due_);
       write(*unwritten_);
       more = stale || unwritten_->excerpt.more;
       unwritten_.reset();
@@ -76,7 +76,8 @@ bool Archiver::try_to_catch_up(bool last) {
       }
       const bool surveying = began >= survey_due_;
       if (surveying) survey();
-      gate_.on_archived(*writer_->through(), !more && LeaseClock::now() - began < quick_write);
+      gate_.on_archived(*writer_->through(), writer_->revision(),
+                        !more && LeaseClock::now() - began < quick_write);
       if (surveying || last) writer_->force_end();
       // A backup is noted between passes, and under load the log may never end.
       if (gate_.backup() && !surveying && !last) break;
@@ -95,12 +96,11 @@ void Archiver::halt(const ForeignArchive& proof) {
   alarm_.guard([&] {
     throw Halted(fmt::format(
         "{0}, so {1} is an old disk. Serve the current one, or restore into a new folder with "
-        "`strake restore BACKUP DIR --archive {2}`. To give those commits up instead, run "
+        "`strake restore BACKUP DIR --archive {2}`. To give that up instead, run "
         "`strake adopt {1} --new-history`",
         proof.what(), folder_.path().string(), archive_.string()));
   });
   writer_.reset();
-  unlink_archive();
   gate_.close();
   gate_.on_failure(proof.what());  // Last, since it lets a start go on to look at the alarm.
 }
@@ -108,8 +108,6 @@ void Archiver::halt(const ForeignArchive& proof) {
 // From now on the archive need only reach back to this backup.
 void Archiver::note_backup(CommitNumber commit) {
   if (!try_to_load_state()) return;
-  read_credentials(
-      /*surely=*/true);  // The backup has their revision, even if the archive is stuck.
   const bool first = std::exchange(state_->lacks_backup, false);  // It may precede the first file.
   state_->needed_from = first ? commit : std::max(state_->needed_from.value_or(0), commit);
   if (found_empty_) state_->place.reset();
@@ -147,7 +145,10 @@ void Archiver::open() {
   const bool loaded = try_to_load_state();  // Its failure must not hide an old disk.
   const std::string name = history_folder_name(source_.history);
   const auto found = Directory::find(archive_ / name);
-  if (found) require_confirmed_commits(*found, source_.history, source_.epochs);
+  if (found) {
+    require_confirmed_commits(*found, source_.history, source_.epochs);
+    require_confirmed_accounts(*found, newest_accounts_);
+  }
   if (!loaded) load_state();
   noted_file_.reset();
   source_.newest_file = state_->newest_file;
@@ -182,42 +183,11 @@ Archiver::Reading Archiver::read_log() {
     }
   }
   for (const ExtentRecord& grant : reading.excerpt.extents) merge_grant(source_.extents, grant);
+  if (reading.excerpt.accounts) source_.accounts = std::move(reading.excerpt.accounts);
+  const auto& changes = reading.excerpt.account_records;
+  const AccountsMark last = changes.empty() ? mark_of(source_.accounts) : mark_of(changes.back());
+  if (last.revision > newest_accounts_.revision) newest_accounts_ = last;
   return reading;
-}
-
-void Archiver::read_credentials(bool surely) {
-  try {
-    const FileVersion version = folder_.accounts_version();
-    if (version == accounts_version_ && !surely) return;
-    const auto newest = folder_.newest_accounts();  // First, as a change writes it last.
-    if (auto accounts = folder_.accounts_if_changed(accounts_text_)) {
-      revision_ = accounts->revision;
-      if (revision_ != state_->revision) survey_due_ = {};  // It may be an older copy.
-      state_->revision = std::max(state_->revision, revision_);
-      source_.credentials = export_credentials(folder_.keys(), *std::move(accounts));
-      read_earlier_accounts(folder_.directory(), source_.earlier);  // They are written first.
-      // The archive's log will have those too, so an older copy must go past them.
-      for (const auto& [until, earlier] : source_.earlier) {
-        if (revision_of(earlier) > state_->revision) survey_due_ = {};
-        state_->revision = std::max(state_->revision, revision_of(earlier));
-      }
-    }
-    if (newest && newest->revision > revision_) note_overwritten(*newest);
-    accounts_version_ = version;
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the roster reports it.
-  }
-}
-
-// An older copy was put back over these, and nothing says when. So that it undoes no revocation too
-// early, they hold for all the commits that the archive lacks. The next survey raises the copy.
-void Archiver::note_overwritten(const Accounts& newest) {
-  if (newest.revision > state_->revision) survey_due_ = {};
-  state_->revision = std::max(state_->revision, newest.revision);
-  read_earlier_accounts(folder_.directory(), source_.earlier);
-  const CommitNumber until =
-      std::max(last_unarchived(folder_.directory()).value_or(0), source_.epochs.back().after);
-  if (folder_.accounts().revision >= newest.revision) return;  // A change may precede that commit.
-  source_.earlier.try_emplace(until, export_credentials(folder_.keys(), newest));
 }
 
 void Archiver::write(const Reading& reading) {
@@ -231,6 +201,8 @@ void Archiver::write(const Reading& reading) {
     gate_.on_prepared(announced);
   }
   writer_->append(reading.excerpt, reading.time);
+  source_.accounts = accounts_after(std::numeric_limits<CommitNumber>::max(),
+                                    std::move(source_.accounts), reading.excerpt);
   const auto file = writer_->current_file();
   if (std::exchange(noted_file_, file) == file) return;
   state_->place = ArchiveState::place_of(archive_);
@@ -241,9 +213,6 @@ void Archiver::write(const Reading& reading) {
 
 void Archiver::survey() {
   std::optional<std::string> problem = try_to_save();
-  if (!problem) problem = check_accounts();
-  if (!problem) writer_->note_accounts();
-  drop_archived_accounts();
   try {
     const auto gap =
         survey_->last_gap(state_->needed_from.value(), writer_->current_file().value());
@@ -264,49 +233,6 @@ void Archiver::survey() {
   }
   gate_.on_survey(std::move(problem));
   survey_due_ = LeaseClock::now() + survey_interval;  // From its end, however long it took.
-}
-
-void Archiver::drop_archived_accounts() {
-  const CommitNumber archived = writer_->through().value();
-  const auto needed = source_.earlier.upper_bound(archived);
-  if (needed == source_.earlier.begin()) return;
-  try {
-    drop_earlier_accounts(folder_.directory(), archived);
-    source_.earlier.erase(source_.earlier.begin(), needed);
-  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the next survey tries again.
-  }
-}
-
-// Commands write that file, but it may be damaged or out of date, or another copy's. Returns the
-// problem, if any.
-std::optional<std::string> Archiver::check_accounts() {
-  std::optional<std::string> damage;
-  try {
-    const auto archived = archived_accounts(writer_->folder());
-    if (archived && archived == source_.credentials && revision_ == state_->revision &&
-        change_notices(writer_->folder()).empty()) {
-      return std::nullopt;
-    }
-  } catch (const Error& error) {
-    damage = error.what();
-  }
-  try {
-    impose_accounts(folder_.directory(), writer_->folder(), state_->revision);
-    if (damage) spdlog::warn("wrote the archive's accounts again, since {}", *damage);
-    return std::nullopt;
-  } catch (const Error& error) {
-    linked_ = false;
-    return fmt::format("the archive cannot be given the present accounts: {}", error.what());
-  }
-}
-
-// So that commands add nothing to it either.
-void Archiver::unlink_archive() {
-  linked_ = false;
-  try {
-    link_archive(folder_.directory(), "");
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it is tried again in a second.
-  }
 }
 
 // Returns the problem, if there is one. It must not stop the archive, as the database's disk may

@@ -10,7 +10,7 @@
 
 namespace strake::server {
 
-// Copies the forced log and the accounts to an archive, on a thread of its own, and watches that
+// Copies the forced log to an archive, on a thread of its own, and watches that
 // the archive still carries the newest backup to the present. No failure of it stops the server:
 // it tells the gate, and keeps trying. But if the archive proves the database an old copy, it
 // sounds the alarm with Halted: before the constructor returns, unless the archive cannot be read
@@ -38,13 +38,8 @@ class Archiver {
   [[nodiscard]] bool try_to_load_state();
   void open();
   [[nodiscard]] Reading read_log();
-  void read_credentials(bool surely);
-  void note_overwritten(const Accounts& newest);
   void write(const Reading& reading);
   void survey();
-  void drop_archived_accounts();
-  [[nodiscard]] std::optional<std::string> check_accounts();
-  void unlink_archive();
   [[nodiscard]] std::optional<std::string> try_to_save();
 
   const std::filesystem::path archive_;
@@ -54,9 +49,7 @@ class Archiver {
   Alarm& alarm_;
 
   ArchiveSource source_;
-  FileVersion accounts_version_{};
-  std::string accounts_text_;
-  std::uint64_t revision_ = 0;  // Of those accounts.
+  AccountsMark newest_accounts_;  // The last that were recovered, or read from the log since.
   std::optional<ArchiveState> state_;
   std::optional<ArchiveState> saved_;
   bool linked_ = false;

@@ -6,7 +6,7 @@
 #include <boost/asio/ip/host_name.hpp>
 
 #include "core/status.hpp"
-#include "folder/archive_accounts.hpp"
+#include "folder/archive_link.hpp"
 #include "folder/errors.hpp"
 #include "folder/inherited_accounts.hpp"
 #include "net/crypto.hpp"

@@ -1,9 +1,14 @@
 #include "store/accounts.hpp"
 
+#include <strake/text.hpp>
+
 #include "base/codec.hpp"
+#include "store/frame.hpp"
 
 namespace strake {
 namespace {
+
+constexpr std::size_t most_ended = 4096;
 
 void change(Accounts& accounts, const AccountAdded& added) {
   if (added.account.role > Role::administrator) throw Malformed("an account's role is unknown");
@@ -11,7 +16,8 @@ void change(Accounts& accounts, const AccountAdded& added) {
 }
 
 void change(Accounts& accounts, const AccountRevoked& revoked) {
-  accounts.by_name.erase(revoked.name);
+  const auto entry = accounts.by_name.extract(revoked.name);
+  if (entry) note_ended(accounts.server, entry.mapped().salt);
 }
 
 void change(Accounts& accounts, const AccountsReplaced& replaced) {
@@ -21,6 +27,15 @@ void change(Accounts& accounts, const AccountsReplaced& replaced) {
 }
 
 }  // namespace
+
+std::uint64_t digest_of(std::string_view salt_or_key) {
+  return storage::checksum(bytes_of(salt_or_key), 0);
+}
+
+void note_ended(ServerIdentity& server, std::string_view salt_or_key) {
+  if (server.ended.size() >= most_ended) server.ended.erase(server.ended.begin());
+  server.ended.push_back(digest_of(salt_or_key));
+}
 
 void apply_record(Accounts& accounts, const AccountRecord& record) {
   std::visit([&](const auto& known) { change(accounts, known); }, record.change);

@@ -2,6 +2,7 @@
 #include <chrono>
 #include <map>
 #include <string>
+#include <string_view>
 #include <variant>
 #include <vector>
 
@@ -22,10 +23,21 @@ struct Account {
   bool operator==(const Account&) const = default;
 };
 
+struct RestoreSource {
+  std::uint64_t history = 0;
+  CommitNumber commit = 0;
+
+  bool operator==(const RestoreSource&) const = default;
+};
+
 struct ServerIdentity {
   std::string tls;        // The private key whose public half is in every URL.
   std::string keys_hash;  // Tells which file of keys the accounts' secrets are derived from.
   std::string origin;     // The first public key, which neither restores nor rekeys alter.
+  // These two are for a restore of an earlier history. The digests of the last few thousand salts
+  // and keys that were revoked or replaced, and the states that the database was restored from.
+  std::vector<std::uint64_t> ended;
+  std::vector<RestoreSource> sources;
 
   bool operator==(const ServerIdentity&) const = default;
 };
@@ -67,6 +79,9 @@ struct AccountRecord {
   std::chrono::system_clock::time_point time;
   AccountChange change;
 };
+
+[[nodiscard]] std::uint64_t digest_of(std::string_view salt_or_key);
+void note_ended(ServerIdentity& server, std::string_view salt_or_key);
 
 // Throws Malformed for a role that this version does not know.
 void apply_record(Accounts& accounts, const AccountRecord& record);

@@ -5,11 +5,19 @@
 
 #include <fmt/core.h>
 
-#include "folder/archive_accounts.hpp"
 #include "folder/slot_file.hpp"
 
 namespace strake::backup {
 namespace {
+
+constexpr const char* released_accounts_name = "accounts";
+constexpr FileKind released_accounts_kind = {'S', 'T', 'R', 'A', 'K', 'A', 'C', 'C'};
+
+bool is_whole_set(const ArchiveRecord& record) {
+  const auto* change = std::get_if<AccountRecord>(&record);
+  return change != nullptr ? std::holds_alternative<AccountsReplaced>(change->change)
+                           : std::holds_alternative<protocol::Credentials>(record);
+}
 
 void require_one_timeline(CommitId found, CommitId reached, const std::filesystem::path& where) {
   if (!found.contradicts(reached)) return;
@@ -31,8 +39,8 @@ void require_whole(CommitNumber file, const ArchiveFileReader& reader, const Arc
 }
 
 // Says whether to go on. What the disk will not give is passed if `rest_is_elsewhere`.
-bool read_file(ArchiveFileReader& reader, CommitId& reached, const ArchiveReader::Visit& visit,
-               const std::function<bool()>& rest_is_elsewhere) {
+bool read_file(ArchiveFileReader& reader, CommitId& reached, std::uint64_t& revision,
+               const ArchiveReader::Visit& visit, const std::function<bool()>& rest_is_elsewhere) {
   for (;;) {
     require_one_timeline(reader.through(), reached, reader.records().path());
     std::optional<ArchiveRecord> record;
@@ -42,6 +50,7 @@ bool read_file(ArchiveFileReader& reader, CommitId& reached, const ArchiveReader
       if (!rest_is_elsewhere()) throw;
     }
     if (!record) return true;
+    revision = std::max(revision, reader.accounts().revision);
     const auto* commit = std::get_if<WholeCommit>(&*record);
     if (commit != nullptr && commit->number <= reached.number) continue;
     if (!visit(*record)) return false;
@@ -76,8 +85,9 @@ std::pair<CommitNumber, CommitNumber> ArchiveReader::verify(const OnProgress& pr
   const CommitNumber begin = files_.empty() ? 0 : start_of(files_.front(), header(files_.front()));
   CommitId reached{begin};
   walk(files_, reached, Tolerate::nothing, [](const ArchiveRecord&) { return true; }, progress);
-  if (!accounts() && end_ && end_->has_accounts) {
-    throw Corrupt(fmt::format("{} is missing. Use a whole copy", accounts_path()));
+  const bool superseded = end_ && end_->accounts.revision > 0;
+  if (!superseded && !released_accounts() && end_ && end_->has_released_accounts) {
+    throw Corrupt(fmt::format("{} is missing. Use a whole copy", released_accounts_path()));
   }
   return {begin, reached.number};
 }
@@ -105,46 +115,87 @@ std::optional<std::uint64_t> ArchiveReader::first_epoch() const {
   return std::nullopt;
 }
 
-std::optional<protocol::Credentials> ArchiveReader::accounts() const {
-  return archived_accounts(folder_);
-}
-
-// Each file has them ahead of its first commit, so the newest that has any is enough.
-std::optional<protocol::Credentials> ArchiveReader::first_logged_accounts() const {
-  for (const CommitNumber file : files_) {
-    try {
-      ArchiveFileReader reader(folder_, history_, file);
-      if (!reader.header()) continue;
-      while (const auto record = reader.next()) {
-        if (const auto* logged = std::get_if<protocol::Credentials>(&*record)) return *logged;
-      }
-    } catch (const Damage& damage) {
-      if (!is_torn_write(file, damage.frame().offset)) throw;
-    }
+std::optional<ArchiveRecord> ArchiveReader::first_accounts() const {
+  std::optional<ArchiveRecord> first;
+  std::vector<std::string> ignored;
+  const auto find = [&](const ArchiveRecord& record) {
+    if (is_whole_set(record)) first = record;
+    return !first;
+  };
+  for (auto file = files_.begin(); file != files_.end() && !first; ++file) {
+    salvage_accounts(*file, find, ignored);
   }
-  return std::nullopt;
+  return first;
 }
 
-std::optional<protocol::Credentials> ArchiveReader::last_logged_accounts() const {
-  std::optional<protocol::Credentials> last;
+// Each file begins with a whole set, so the newest is enough unless it is damaged.
+std::vector<ArchiveRecord> ArchiveReader::last_accounts(std::vector<std::string>& doubts) const {
+  std::vector<ArchiveRecord> found;
+  std::uint64_t revision = 0;
   for (const CommitNumber file : std::views::reverse(files_)) {
-    try {
-      ArchiveFileReader reader(folder_, history_, file);
-      if (!reader.header()) continue;
-      while (const auto record = reader.next()) {
-        if (const auto* logged = std::get_if<protocol::Credentials>(&*record)) last = *logged;
-      }
-    } catch (const Damage& damage) {
-      if (!is_torn_write(file, damage.frame().offset)) throw;
-    }
-    if (last) break;
+    std::vector<ArchiveRecord> own;
+    const auto take = [&](const ArchiveRecord& record) {
+      if (is_whole_set(record)) own.clear();
+      const auto* change = std::get_if<AccountRecord>(&own.emplace_back(record));
+      if (change != nullptr) revision = std::max(revision, change->revision);
+      return true;
+    };
+    salvage_accounts(file, take, doubts);
+    found.insert(found.begin(), own.begin(), own.end());
+    if (!own.empty() && is_whole_set(own.front())) break;
   }
-  return last;
+  try {
+    if (end_error_) throw DiskError(*end_error_);
+    if (!found.empty()) require_end_file(last_commit().value_or(DatedCommit{}).number);
+    require_last_change(revision);
+  } catch (const Error& error) {
+    doubts.emplace_back(error.what());
+  }
+  return found;
 }
 
-bool ArchiveReader::awaits_accounts() const { return !change_notices(folder_).empty(); }
+void ArchiveReader::salvage_accounts(CommitNumber file, const Visit& visit,
+                                     std::vector<std::string>& doubts) const {
+  std::optional<RecordReader> records;
+  for (bool more = true, damaged = false; more;) {
+    try {
+      if (!records) records.emplace(folder_, archive_file_name(file), archive_kind, true);
+      if (records->format() == first_record_format) return;
+      const auto stored = records->next<StoredRecord>();
+      if (!stored) return;
+      if (stored->history != history_) records->report_damage("it belongs to another history");
+      const ArchiveRecord& record = stored->record;
+      if (is_whole_set(record) || std::holds_alternative<AccountRecord>(record))
+        more = visit(record);
+    } catch (const Damage& damage) {
+      if (is_torn_write(file, damage.frame().offset)) return;
+      if (!std::exchange(damaged, true)) doubts.emplace_back(damage.what());
+      more = records && records->skip_damage();
+    } catch (const Error& error) {
+      doubts.emplace_back(error.what());
+      return;
+    }
+  }
+}
 
-std::string ArchiveReader::accounts_path() const { return folder_.path() / archive_accounts_name; }
+std::optional<protocol::Credentials> ArchiveReader::released_accounts() const {
+  if (!folder_.contains(released_accounts_name)) return std::nullopt;
+  RecordReader file(folder_, released_accounts_name, released_accounts_kind);
+  auto credentials = file.next<protocol::Credentials>();
+  if (!credentials || file.next<protocol::Credentials>()) {
+    file.report_damage("it is not one set of accounts");
+  }
+  return credentials;
+}
+
+std::string ArchiveReader::released_accounts_path() const {
+  return folder_.path() / released_accounts_name;
+}
+
+bool ArchiveReader::has_unfinished_change() const {
+  return std::ranges::any_of(
+      folder_.list(), [](const std::string& name) { return name.starts_with("unfinished-"); });
+}
 
 void ArchiveReader::read(CommitId from, const Visit& visit, const OnProgress& progress) const {
   walk(files_after(from.number), from, Tolerate::damage_that_loses_nothing, visit, progress);
@@ -199,6 +250,7 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
                          const Visit& visit, const OnProgress& progress) const {
   std::optional<ArchiveFileReader> reader;
   bool needs_end = false;
+  std::uint64_t revision = 0;
   for (std::size_t i = 0; i < files.size(); progress(++i, files.size())) {
     const auto later = tolerate == Tolerate::nothing ? files.last(0) : files.subspan(i + 1);
     const auto rest_is_elsewhere = [&] { return one_stands_alone(later, reached.number); };
@@ -218,14 +270,21 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
     try {
       const RecordReader& records = reader.emplace(folder_, history_, files[i]).records();
       needs_end |= records.end().offset > 0 && records.format() != first_record_format;
-      if (!read_file(*reader, reached, visit, rest_is_elsewhere)) return;
+      if (!read_file(*reader, reached, revision, visit, rest_is_elsewhere)) return;
     } catch (const Damage& damage) {
       if (is_torn(files.subspan(i), reader, damage)) continue;
       if (!rest_is_elsewhere()) throw;
     }
   }
   check_end(reader ? &*reader : nullptr, reached);
+  require_last_change(revision);
   if (needs_end) require_end_file(reached.number);
+}
+
+void ArchiveReader::require_last_change(std::uint64_t revision) const {
+  if (!end_ || revision >= end_->accounts.revision) return;
+  throw Corrupt(fmt::format("{} lacks a change to the accounts. Use another copy",
+                            path_of(end_->file_after)));
 }
 
 void ArchiveReader::require_end_file(CommitNumber reached) const {

@@ -32,13 +32,19 @@ class ArchiveReader {
   // The one that made commit 1, if a file has that.
   [[nodiscard]] std::optional<std::uint64_t> first_epoch() const;
 
-  // What a command last wrote. The log may have older accounts, or newer ones.
-  [[nodiscard]] std::optional<protocol::Credentials> accounts() const;
-  [[nodiscard]] std::optional<protocol::Credentials> first_logged_accounts() const;
-  [[nodiscard]] std::optional<protocol::Credentials> last_logged_accounts() const;
-  // Whether a command has begun a change that those may lack.
-  [[nodiscard]] bool awaits_accounts() const;
-  [[nodiscard]] std::string accounts_path() const;
+  // The first whole set of accounts that can be read.
+  [[nodiscard]] std::optional<ArchiveRecord> first_accounts() const;
+  // The last whole set and the changes after it, past any damage. Adds to `doubts` why there may be
+  // others.
+  [[nodiscard]] std::vector<ArchiveRecord> last_accounts(std::vector<std::string>& doubts) const;
+
+  // The commands of release 0.2 wrote their changes to a file of its own, and not to the log.
+  [[nodiscard]] std::optional<protocol::Credentials> released_accounts() const;
+  [[nodiscard]] std::string released_accounts_path() const;
+  // Whether one of them had begun a change which that file may lack.
+  [[nodiscard]] bool has_unfinished_change() const;
+
+  [[nodiscard]] std::uint64_t history() const { return history_; }
   [[nodiscard]] const std::optional<ArchiveEnd>& end() const { return end_; }
 
  private:
@@ -49,6 +55,9 @@ class ArchiveReader {
   [[nodiscard]] std::span<const CommitNumber> files_after(CommitNumber commit) const;
   void walk(std::span<const CommitNumber> files, CommitId& reached, Tolerate tolerate,
             const Visit& visit, const OnProgress& progress) const;
+  // Gives the file's records of accounts, for as long as `visit` says to go on.
+  void salvage_accounts(CommitNumber file, const Visit& visit,
+                        std::vector<std::string>& doubts) const;
   [[nodiscard]] std::optional<ArchiveHeader> header(CommitNumber file) const;
   [[nodiscard]] bool is_torn_write(CommitNumber file, std::uint64_t offset) const;
   [[nodiscard]] bool is_torn(std::span<const CommitNumber> files,
@@ -62,6 +71,7 @@ class ArchiveReader {
   // `last` has read the newest file, unless that was torn before its first record.
   void check_end(const ArchiveFileReader* last, CommitId reached) const;
   [[nodiscard]] bool lacks_a_later_file() const;
+  void require_last_change(std::uint64_t revision) const;
   void require_end_file(CommitNumber reached) const;
   [[nodiscard]] std::string path_of(CommitNumber file) const;
 

@@ -2,8 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "backup/accounts_trail.hpp"
-#include "backup/later_histories.hpp"
+#include "backup/later_changes.hpp"
 #include "backup/new_database.hpp"
 #include "folder/accounts.hpp"
 #include "folder/errors.hpp"
@@ -19,11 +18,11 @@ class Restorer {
   Restorer(const std::filesystem::path& folder, const Manifest& manifest,
            std::optional<CommitNumber> until)
       : until_(until),
-        backup_(manifest.inventory),
-        reached_{backup_.commit, manifest.taken},
-        accounts_(backup_.credentials.value()),
+        backup_(manifest),
+        reached_{manifest.inventory.commit, manifest.taken},
+        replay_(manifest.inventory.credentials.value()),
         database_(folder) {
-    take(backup_.extents);
+    take(manifest.inventory.extents);
   }
 
   void copy_pages(const BackupReader& backup, const OnProgress& progress) {
@@ -45,15 +44,15 @@ class Restorer {
     commit();
   }
 
-  // It reads on to the commit after the last one wanted, for the revocations between the two.
+  // It reads on to the commit after the last one wanted, for the changes to the accounts between
+  // the two.
   void roll_forward(const ArchiveReader& archive, CommitId from, const OnProgress& progress) {
     bool taking = false;
-    std::optional<WallTime> next;
+    bool stopped = false;
     const auto visit = [&](const ArchiveRecord& record) {
-      if (const auto* commit = std::get_if<WholeCommit>(&record); commit != nullptr && arrived()) {
-        next = commit->time;
-        return false;
-      }
+      stopped = std::holds_alternative<WholeCommit>(record) && arrived();
+      if (stopped) return false;
+      replay_.take(record);
       taking = true;
       std::visit([this](const auto& known) { this->take(known); }, record);
       taking = false;
@@ -62,29 +61,23 @@ class Restorer {
     const auto advised = [&](const Error& error) {
       return fmt::format("{}, or stop with --until {}", error.what(), reached_.commit);
     };
-    bool sound = false;
     try {
       archive.read(from, visit, progress);
-      sound = true;
     } catch (const Corrupt& error) {
       if (taking || !arrived()) throw Corrupt(advised(error));
+      doubts_.emplace_back(error.what());
     } catch (const DiskError& error) {
       if (taking) throw;
       if (!arrived()) throw DiskError(advised(error));
+      doubts_.emplace_back(error.what());
     }
-    if (reached_.commit > backup_.commit) accounts_.caution_of_older();
-    if (next) {
-      accounts_.stop_before(*next, archive);
-    } else if (sound) {
-      accounts_.end(archive);
-    } else {
-      accounts_.break_off(archive);
-    }
-    if (until_) accounts_.look_at_the_rest(archive);
+    if (!stopped && doubts_.empty()) take_unlogged(archive);
   }
 
-  void compare_accounts(const std::filesystem::path& archive) {
-    accounts_.look_at_other_histories(archive, backup_.history);
+  void look_ahead(const std::filesystem::path& archive, const ArchiveReader& own) {
+    const LaterChanges later(archive, own, backup_, replay_, std::move(doubts_));
+    accounts_ = later.accounts();
+    reached_.warnings = later.warnings();
   }
 
   Restored finish() {
@@ -92,13 +85,27 @@ class Restorer {
       throw Misuse(fmt::format("the archive ends at commit {}; give that or less to --until",
                                reached_.commit));
     }
-    database_.finish(import_credentials(accounts_.credentials()));
-    reached_.cautions = accounts_.cautions();
+    Accounts accounts = accounts_.value_or(replay_.accounts().value());
+    accounts.server.sources.push_back({backup_.inventory.history, reached_.commit});
+    reached_.has_administrator = std::ranges::any_of(accounts.by_name, [](const auto& entry) {
+      return entry.second.role == Role::administrator;
+    });
+    database_.finish(import_credentials(std::move(accounts)));
     return reached_;
   }
 
  private:
   [[nodiscard]] bool arrived() const { return until_ == reached_.commit; }
+
+  void take_unlogged(const ArchiveReader& archive) {
+    try {
+      replay_.take_unlogged(archive, doubts_);
+    } catch (const Corrupt& error) {
+      throw Corrupt(fmt::format(
+          "{}, or remove that file, restore, and check `strake user list` for revoked accounts",
+          error.what()));
+    }
+  }
 
   [[noreturn]] static void report_lost_grant() {
     throw Corrupt("the archive lacks ids that were handed out after this backup. Use a later one");
@@ -126,18 +133,15 @@ class Restorer {
     reached_ = {commit.number, commit.time};
   }
 
-  void take(const protocol::Credentials& logged) {
-    accounts_.take(logged, reached_.commit > backup_.commit);
-  }
-
-  void take(const ArchiveHeader& /*header*/) {}
-  void take(const EpochMark& /*mark*/) {}
-  void take(const Padding& /*padding*/) {}
+  template <class Other>
+  void take(const Other& /*record*/) {}
 
   std::optional<CommitNumber> until_;
-  const protocol::Inventory& backup_;
+  const Manifest& backup_;
   Restored reached_;
-  AccountsTrail accounts_;
+  AccountReplay replay_;
+  std::vector<std::string> doubts_;   // Why that may lack changes.
+  std::optional<Accounts> accounts_;  // What later changes have left of those.
   std::vector<Extent> extents_;
   NewDatabase database_;
 };
@@ -177,13 +181,11 @@ Restored restore(const RestoreOptions& options, const OnProgress& progress) {
 
   Restorer restorer(options.folder, backup.manifest(), until);
   restorer.copy_pages(backup, progress);
-  if (archive) restorer.roll_forward(*archive, backup.commit(), progress);
-  if (options.archive) restorer.compare_accounts(*options.archive);
-  std::vector<std::string> warnings;
-  if (options.archive) warnings = later_histories(*options.archive, backup.manifest());
-  Restored restored = restorer.finish();
-  restored.warnings = std::move(warnings);
-  return restored;
+  if (archive) {
+    restorer.roll_forward(*archive, backup.commit(), progress);
+    restorer.look_ahead(options.archive.value(), *archive);
+  }
+  return restorer.finish();
 }
 
 CommitNumber commit_at(WallTime time, const RestoreOptions& options) {

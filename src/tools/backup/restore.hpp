@@ -19,13 +19,13 @@ struct RestoreOptions {
 struct Restored {
   CommitNumber commit = 0;
   WallTime time;
-  std::vector<std::string> cautions;  // About its accounts and keys.
-  std::vector<std::string> warnings;  // That the database has later commits in another history.
+  std::vector<std::string> warnings;  // Of what the archive has that came later.
+  bool has_administrator = false;
 };
 
 // Makes a database with a new history, at which the URLs of the restored state work, in a new or
-// empty folder. Leaves nothing behind if it throws: Corrupt, or Misuse if it cannot stop at
-// `until`.
+// empty folder. Later revocations and keys in the archive are kept. Leaves nothing behind if it
+// throws: Corrupt, or Misuse if it cannot stop at `until`.
 Restored restore(const RestoreOptions& options, const OnProgress& progress);
 // The last commit that it would restore for a `time`. Throws Misuse if it cannot tell.
 [[nodiscard]] CommitNumber commit_at(WallTime time, const RestoreOptions& options);

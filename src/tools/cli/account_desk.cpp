@@ -40,8 +40,9 @@ void AccountDesk::replace_keys() {
   stopped_->replace_keys();
 }
 
-std::optional<std::string> AccountDesk::close() {
-  return stopped_ ? stopped_->close() : unarchived_;
+void AccountDesk::close(const server::OnUnarchived& on_unarchived) {
+  if (stopped_) return stopped_->close(on_unarchived);
+  if (unarchived_) on_unarchived(*unarchived_);
 }
 
 std::optional<net::Address> AccountDesk::open() {

@@ -17,8 +17,7 @@ class AccountDesk {
   void revoke(const std::string& name);
   // Throws FolderInUse if there is a server.
   void replace_keys();
-  // Returns why the archive lacks changes, if it does.
-  [[nodiscard]] std::optional<std::string> close();
+  void close(const server::OnUnarchived& on_unarchived);
 
  private:
   [[nodiscard]] AccountAnswer ask(const AccountRequest& request);

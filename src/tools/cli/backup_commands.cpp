@@ -110,8 +110,11 @@ void restore(const std::string& source, const std::string& folder,
   for (const std::string& warning : restored.warnings) {
     fmt::print(stderr, "strake: {}\n", printable(warning));
   }
-  for (const std::string& caution : restored.cautions) {
-    fmt::print(stderr, "strake: check the restored accounts: {}\n", printable(caution));
+  if (!restored.has_administrator) {
+    fmt::print(stderr,
+               "strake: no administrator remains. Add one with `strake user add {} NAME --role "
+               "administrator`\n",
+               printable(folder));
   }
   write_output(fmt::format(
       "Restored commit {} of {} to {}, as a new history.\n"

@@ -19,6 +19,7 @@ namespace strake::cli {
 namespace {
 
 constexpr Duration time_to_stop = std::chrono::seconds(60);  // Less than systemd allows.
+constexpr Duration time_to_close = std::chrono::seconds(3);
 constexpr Duration time_for_last_words = std::chrono::seconds(10);
 
 // Sends the log to standard error from a thread of its own, so that no other waits for a terminal.
@@ -49,18 +50,20 @@ net::Address address_for(const Folder& folder, const std::optional<std::string>&
 void change_accounts(const Folder& database, const std::function<void(AccountDesk&)>& change) {
   std::ignore = std::signal(SIGXFSZ, SIG_IGN);
   AccountDesk desk(database);
-  const auto close = [&](std::string_view warning) {
-    if (const auto why = desk.close()) {
-      fmt::print(stderr, "strake: {}: {}\n", warning, printable(*why));
-    }
+  const auto close = [&](std::string_view warning, int code) {
+    desk.close([&](const std::string& why) {
+      fmt::print(stderr, "strake: {}: {}\n", warning, printable(why));
+      // An archive that hangs must keep out neither the next command nor a server.
+      ExitDeadline().set(time_to_close, code);
+    });
   };
   try {
     change(desk);
-  } catch (const std::exception&) {
-    close("a restore may undo recent changes to the accounts");
+  } catch (const std::exception& error) {
+    close("a restore may undo recent changes to the accounts", exit_code_of(error));
     throw;
   }
-  close("the change is made, but a restore will undo it until a server has archived it");
+  close("the change is made, but a restore will undo it until a server has archived it", 0);
 }
 
 }  // namespace

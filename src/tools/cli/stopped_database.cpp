@@ -6,7 +6,6 @@
 
 #include "folder/inherited_accounts.hpp"
 #include "net/crypto.hpp"
-#include "runtime/archive_hooks.hpp"
 
 namespace strake::cli {
 namespace {
@@ -54,6 +53,7 @@ void StoppedDatabase::replace_keys() {
   const Keys keys = new_keys();
   Accounts rekeyed = accounts_;
   for (auto& [name, account] : rekeyed.by_name) account.verifiers.clear();
+  note_ended(rekeyed.server, rekeyed.server.tls);
   ++rekeyed.revision;
   folder_.propose_keys(keys);
   try {
@@ -85,19 +85,13 @@ void StoppedDatabase::log(const AccountRecord& record) {
   apply_record(accounts_, record);
 }
 
-std::optional<std::string> StoppedDatabase::close() {
-  std::optional<std::string> unarchived;
-  try {
-    server::catch_up_archive(folder_, store_);
-  } catch (const Error& error) {
-    unarchived = error.what();
-  }
+void StoppedDatabase::close(const server::OnUnarchived& on_unarchived) {
+  server::catch_up_archive(folder_, store_, on_unarchived);
   try {
     for (int step = 0; step < upkeep_steps; ++step) store_.clean();
     store_.close();
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it is like a crash, and loses nothing.
   }
-  return unarchived;
 }
 
 }  // namespace strake::cli

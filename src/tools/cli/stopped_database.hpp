@@ -1,6 +1,7 @@
 #pragma once
 #include "folder/account_request.hpp"
 #include "folder/folder.hpp"
+#include "runtime/archive_hooks.hpp"
 #include "store/posix_disk.hpp"
 #include "store/store.hpp"
 
@@ -17,8 +18,8 @@ class StoppedDatabase {
   [[nodiscard]] AccountAnswer carry_out(const AccountRequest& request);
   // Ends every URL.
   void replace_keys();
-  // Gives the archive the changes, and returns why it lacks them if it does.
-  [[nodiscard]] std::optional<std::string> close();
+  // Gives the archive the changes.
+  void close(const server::OnUnarchived& on_unarchived);
 
  private:
   void log(const AccountRecord& record);

@@ -75,7 +75,6 @@ long read_at(int file, void* into, std::size_t size, off_t offset) {
 
 long write_at(int file, const void* from, std::size_t size, off_t offset) {
   if (is_on("dies-at-manifest") && name_of(file).starts_with("manifest")) _exit(EXIT_FAILURE);
-  if (is_on("dies-at-accounts") && name_of(file) == "accounts.new") _exit(EXIT_FAILURE);
   const std::string unwritten = link_text(switch_of("unwritten"));
   if (!unwritten.empty() && size > 0 && is_archived(file) && offset <= std::stol(unwritten) &&
       !is_on("failed-force")) {

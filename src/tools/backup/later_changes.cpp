@@ -1,0 +1,163 @@
+#include "backup/later_changes.hpp"
+
+#include <fmt/format.h>
+
+#include "backup/dating.hpp"
+
+namespace strake::backup {
+namespace {
+
+std::set<std::uint64_t> digests_in(const Accounts& accounts) {
+  std::set<std::uint64_t> digests{digest_of(accounts.server.tls)};
+  for (const auto& [name, account] : accounts.by_name) digests.insert(digest_of(account.salt));
+  return digests;
+}
+
+// Databases may share an archive. Only those with one origin share a key or a salt, which tells for
+// accounts that an earlier release changed with no note of it.
+bool are_related(const Accounts& one, const Accounts& other) {
+  const std::set<std::uint64_t> others = digests_in(other);
+  return one.server.origin == other.server.origin ||
+         std::ranges::any_of(digests_in(one), [&](auto digest) { return others.contains(digest); });
+}
+
+// Then it is later than the backup, whatever the clocks say.
+bool was_restored_past(const Accounts& accounts, const protocol::Inventory& backup) {
+  return std::ranges::any_of(accounts.server.sources, [&](const RestoreSource& source) {
+    return source.history == backup.history && source.commit >= backup.commit;
+  });
+}
+
+// A restore fills its database with commits of its own, all in one run.
+bool has_only_a_restore(const ArchiveReader& other) {
+  return other.end() && other.first_epoch() == other.end()->through.epoch;
+}
+
+// With the whole set that the archive of that history begins with.
+std::optional<Accounts> first_accounts(const ArchiveReader& archive) {
+  AccountReplay replay;
+  if (const auto record = archive.first_accounts()) replay.take(*record);
+  return replay.accounts();
+}
+
+// Adds to `doubts` why there may be newer ones.
+std::optional<Accounts> newest_accounts(const ArchiveReader& archive, AccountReplay replay,
+                                        std::vector<std::string>& doubts) {
+  try {
+    for (const ArchiveRecord& record : archive.last_accounts(doubts)) replay.take(record);
+    replay.take_unlogged(archive, doubts);
+  } catch (const Error& error) {
+    doubts.emplace_back(error.what());
+  }
+  return replay.accounts();
+}
+
+}  // namespace
+
+LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveReader& own,
+                           const Manifest& backup, const AccountReplay& restored,
+                           std::vector<std::string> doubts)
+    : backup_(backup),
+      accounts_(restored.accounts().value()),
+      known_(digests_in(accounts_)),
+      doubts_(std::move(doubts)) {
+  std::vector<Span> spans;
+  const auto doubting = [&](const auto& look) {
+    try {
+      look();
+    } catch (const std::runtime_error& error) {
+      doubts_.emplace_back(error.what());
+    }
+  };
+  doubting([&] {
+    for (const std::uint64_t history : archived_histories(Directory(archive))) {
+      if (history == backup.inventory.history) continue;
+      doubting([&] {
+        const auto other = ArchiveReader::open(archive, history);
+        if (auto span = other ? look_at(*other) : std::nullopt) spans.push_back(*std::move(span));
+      });
+    }
+  });
+  // In order, since each may have replaced the keys that the one before it made.
+  std::ranges::sort(spans, {}, [](const Span& span) { return span.newest.changed; });
+  spans.insert(spans.begin(), {accounts_, newest_accounts(own, restored, doubts_).value()});
+  for (const Span& span : spans) {
+    keep_revocations(span);
+    note_additions(span);
+  }
+}
+
+// Nothing unless it is a later history of this database.
+std::optional<LaterChanges::Span> LaterChanges::look_at(const ArchiveReader& other) {
+  // With no accounts at all, as in format 1, it may be of this database.
+  const auto first = first_accounts(other);
+  if (first && !are_related(*first, accounts_)) return std::nullopt;
+  std::vector<std::string> doubts;
+  const auto newest = newest_accounts(other, {}, doubts);
+  const auto last = other.last_commit();
+  const bool follows = newest && was_restored_past(*newest, backup_.inventory);
+  const bool went_on = last && (follows || last->time > backup_.taken);
+  const bool changed = newest && newest->changed > backup_.taken;
+  const bool may_have_changed = !doubts.empty() && other.end() && other.end()->time > backup_.taken;
+  if (!follows && !went_on && !changed && !may_have_changed) return std::nullopt;
+
+  const std::string name = history_folder_name(other.history());
+  if (went_on && (backup_.inventory.commit == 0 || !has_only_a_restore(other))) {
+    histories_.push_back(fmt::format(
+        "this is not the newest state: the database went on as history {}, to its commit {} of "
+        "{}. Only a backup of that history restores those commits",
+        name, last->number, to_string(last->time)));
+  }
+  doubts_.insert(doubts_.end(), doubts.begin(), doubts.end());
+  if (!newest) return std::nullopt;
+  return Span{first.value_or(*newest), *newest, " in history " + name};
+}
+
+void LaterChanges::keep_revocations(const Span& span) {
+  // No salt or key comes back, so the two ends of a span tell all that was ended within it.
+  std::set<std::uint64_t> ended = digests_in(span.first);
+  ended.insert(span.newest.server.ended.begin(), span.newest.server.ended.end());
+  for (const std::uint64_t digest : digests_in(span.newest)) ended.erase(digest);
+
+  std::erase_if(accounts_.by_name, [&](const auto& entry) {
+    const auto& [name, account] = entry;
+    if (!ended.contains(digest_of(account.salt))) return false;
+    note_ended(accounts_.server, account.salt);
+    kept_.push_back(fmt::format("{} was revoked{}", name, span.where));
+    return true;
+  });
+  if (!ended.contains(digest_of(accounts_.server.tls))) return;
+
+  note_ended(accounts_.server, std::exchange(accounts_.server.tls, span.newest.server.tls));
+  kept_.push_back(fmt::format("the keys were replaced{}", span.where));
+  for (auto& [name, account] : accounts_.by_name) {
+    const auto rekeyed = span.newest.by_name.find(name);
+    const bool same = rekeyed != span.newest.by_name.end() && rekeyed->second.salt == account.salt;
+    account.verifiers = same ? rekeyed->second.verifiers : std::vector<std::string>();
+  }
+}
+
+void LaterChanges::note_additions(const Span& span) {
+  for (const auto& [name, account] : span.newest.by_name) {
+    if (!known_.insert(digest_of(account.salt)).second) continue;
+    undone_.push_back(fmt::format("{} was added{}", name, span.where));
+  }
+}
+
+std::vector<std::string> LaterChanges::warnings() const {
+  std::vector<std::string> all = histories_;
+  const auto list = [&](const char* what, const std::vector<std::string>& changes) {
+    if (!changes.empty()) all.push_back(fmt::format("{}: {}", what, fmt::join(changes, ", ")));
+  };
+  list("these later changes are kept", kept_);
+  list("these later changes are undone", undone_);
+  for (const std::string& doubt : std::set(doubts_.begin(), doubts_.end())) {
+    all.push_back(
+        "it cannot know of all later changes, so check `strake user list` for revoked "
+        "accounts: " +
+        doubt);
+  }
+  return all;
+}
+
+}  // namespace strake::backup

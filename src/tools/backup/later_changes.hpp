@@ -1,0 +1,44 @@
+#pragma once
+#include <set>
+
+#include "backup/account_replay.hpp"
+#include "backup/format.hpp"
+
+namespace strake::backup {
+
+// What an archive knows of the time after a restored state: in the backup's history, and in those
+// under which a restore or an adoption carried the database on. What cannot be read is a warning.
+class LaterChanges {
+ public:
+  // `restored` has taken the log up to that state. `doubts` say why it may lack changes.
+  LaterChanges(const std::filesystem::path& archive, const ArchiveReader& own,
+               const Manifest& backup, const AccountReplay& restored,
+               std::vector<std::string> doubts);
+
+  // The restored accounts, less those that were revoked later, and with the newest keys.
+  [[nodiscard]] const Accounts& accounts() const { return accounts_; }
+  // They name each later history, and each later change to the accounts.
+  [[nodiscard]] std::vector<std::string> warnings() const;
+
+ private:
+  // How one history's accounts changed, as far as the archive has it.
+  struct Span {
+    Accounts first;
+    Accounts newest;
+    std::string where;  // For messages.
+  };
+
+  [[nodiscard]] std::optional<Span> look_at(const ArchiveReader& other);
+  void keep_revocations(const Span& span);
+  void note_additions(const Span& span);
+
+  const Manifest& backup_;
+  Accounts accounts_;
+  std::set<std::uint64_t> known_;  // Digests of the salts that need no naming as additions.
+  std::vector<std::string> histories_;
+  std::vector<std::string> kept_;
+  std::vector<std::string> undone_;
+  std::vector<std::string> doubts_;
+};
+
+}  // namespace strake::backup
