@@ -1,9 +1,10 @@
-// Cuts the power at each step of the first opening of format 1.
+// Cuts the power at each step of the first opening of an older format, and of importing accounts.
 #include <gmock/gmock.h>
 
 #include "base/buffer.hpp"
 #include "store/ownership.hpp"
 #include "store/state/root.hpp"
+#include "store/stored_accounts.hpp"
 #include "support/process.hpp"
 #include "support/sim_disk.hpp"
 
@@ -12,10 +13,10 @@ namespace {
 
 class Migration : public testing::Test {
  protected:
-  void SetUp() override {
+  void load(const std::string& fixture) {
     const TempFolder folder;
     ASSERT_EQ(run({STRAKE_CMAKE, "-E", "chdir", folder.path(), STRAKE_CMAKE, "-E", "tar", "xf",
-                   std::string(STRAKE_FIXTURES) + "/format-1.tar.xz"})
+                   std::string(STRAKE_FIXTURES) + "/" + fixture + ".tar.xz"})
                   .code,
               0);
     for (const char* part : store_folders) {
@@ -30,8 +31,22 @@ class Migration : public testing::Test {
       }
       old.force_folder(part);
     }
+    if (fixture != "format-1") mark_as_original();
     newest = Store::verify(old, [](auto, auto) {});
     ASSERT_GT(newest, 0);
+  }
+
+  // As `strake adopt --current` does, which leaves the format as it is.
+  void mark_as_original() {
+    Store::adopt(old, std::nullopt);
+    ASSERT_TRUE(storage::has_older_format(old));
+  }
+
+  static void open_and_import(SimDisk& disk, std::uint64_t epoch) {
+    Store store(disk, {}, epoch);
+    if (store.accounts()) return;
+    ASSERT_EQ(store.write_accounts({.revision = 7, .change = AccountsReplaced{{}, {{"ann"}}}}),
+              Admission::granted);
   }
 
   // Says whether there was such a step.
@@ -41,7 +56,7 @@ class Migration : public testing::Test {
       return operation.kind != examine && operation.kind != read && step-- == 0;
     };
     try {
-      const Store store(disk, {}, 1);
+      open_and_import(disk, 1);
     } catch (const DiskError&) {
       EXPECT_LT(step, 0);
     }
@@ -54,26 +69,36 @@ class Migration : public testing::Test {
   CommitNumber newest = 0;
 };
 
-class EachStep : public Migration, public testing::WithParamInterface<int> {};
+class EachStep : public Migration,
+                 public testing::WithParamInterface<std::tuple<std::string, int>> {};
 
-// The parameter is the copy of the root that an earlier power cut had torn, if any.
+// The number is the copy of the root that an earlier power cut had torn, if any.
 TEST_P(EachStep, APowerCutLosesNothingAndNeedsNoOperator) {
-  if (GetParam() >= 0)
-    old.contents(storage::root_name)[(GetParam() * block_size) + 30] ^= std::byte{1};
+  const auto& [fixture, torn] = GetParam();
+  load(fixture);
+  if (torn >= 0) old.contents(storage::root_name)[(torn * block_size) + 30] ^= std::byte{1};
   int step = 0;
   for (bool cut = true; cut; ++step) {
     std::ignore = old.random();  // So that each clone tears in its own way.
     const auto disk = old.clone();
     cut = cut_power_at(step, *disk);
-    ASSERT_EQ(Store(*disk, {}, 2).newest().commit(), newest) << step;
+    EXPECT_TRUE(cut || stored_accounts(*disk));
+    open_and_import(*disk, 2);
+    const Store store(*disk, {}, 3);
+    ASSERT_EQ(store.newest().commit(), newest) << step;
+    EXPECT_TRUE(store.accounts().value().by_name.contains("ann"));
+    EXPECT_FALSE(storage::has_older_format(*disk));
     EXPECT_TRUE(storage::read_root(*disk).parts_marked);
   }
   EXPECT_GT(step, 20);
 }
 
-INSTANTIATE_TEST_SUITE_P(Migration, EachStep, testing::Values(-1, 0, 1));
+INSTANTIATE_TEST_SUITE_P(Migration, EachStep,
+                         testing::Combine(testing::Values("format-1", "format-3"),
+                                          testing::Values(-1, 0, 1)));
 
 TEST_F(Migration, AnOldCopyWrittenOverTheMigratedFolderIsNoticed) {
+  load("format-1");
   const auto root = old.contents(storage::root_name);
   EXPECT_EQ(Store(old, {}, 1).newest().commit(), newest);
   old.contents(storage::root_name) = root;

@@ -42,11 +42,11 @@ def test_idle_sockets():
     assert within(HANG_TIME, answers_among_new_ones)
 
 
-def test_accounts_that_are_put_right():
+def test_keys_that_are_put_right():
     server = Server()
-    accounts = server.folder / "accounts.json"
-    sound = accounts.read_bytes()
-    accounts.write_text("{")
-    assert within(HANG_TIME, lambda: "accounts.json" in server.health())
-    accounts.write_bytes(sound)
+    keys = server.folder / "keys.json"
+    sound = keys.read_bytes()
+    keys.write_text("{")
+    assert within(HANG_TIME, lambda: "keys.json" in server.health())
+    keys.write_bytes(sound)
     assert within(HANG_TIME, lambda: server.health() == "ok"), server.health()

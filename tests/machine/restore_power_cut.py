@@ -1,35 +1,11 @@
 """A restore that a power cut ended can be run again, into the same folder."""
 
-import fcntl
 import os
 import shutil
-import struct
 import subprocess
 from pathlib import Path
 
-from harness import (
-    BIN,
-    HANG_TIME,
-    Server,
-    cli,
-    mount,
-    prepare_machine,
-    real_disk,
-    require,
-    succeed,
-    within,
-)
-
-SHUT_DOWN, WRITE_NOTHING_MORE = 0x8004587D, 2
-
-
-def cut_power(disk):
-    """Mounts the image again, with only what had reached it."""
-    root = os.open(disk, os.O_RDONLY)
-    fcntl.ioctl(root, SHUT_DOWN, struct.pack("I", WRITE_NOTHING_MORE))
-    os.close(root)
-    prepare_machine("umount", disk)
-    mount(disk, "-o", "loop", "image")
+from harness import BIN, HANG_TIME, Server, cli, cut_power, real_disk, require, succeed, within
 
 
 def test_power_cut_during_a_restore():

@@ -136,7 +136,7 @@ TEST_F(Folders, W7RenamesAndNewPermissionsNeedNoAdoption) {
   server.kill();
   fs::rename(db, other);
   fs::create_directory(db);
-  for (const char* name : {"log", "pages", "state", "keys.json", "accounts.json"}) {
+  for (const char* name : {"log", "pages", "state", "keys.json"}) {
     fs::rename(other / name, db / name);
   }
   ASSERT_THAT(run({"chmod", "-R", "g+r", db}), succeeds());
@@ -159,7 +159,7 @@ TEST_F(Folders, E49AServerThatHasYetToAnnounceItselfKeepsOthersOut) {
 
 TEST_F(Folders, E49VerifyNamesMissingKeysOrAccounts) {
   server.stop();
-  for (const char* name : {"keys.json", "accounts.json"}) {
+  for (const char* name : {"keys.json", "state/journal-0000000000000000"}) {
     fs::rename(db / name, aside);
     EXPECT_THAT(run_strake({"verify", db}), fails(corrupt, db / name));
     fs::rename(aside, db / name);

@@ -21,7 +21,8 @@ TEST(Init, MakesItsFolderAndKeepsEverythingPrivate) {
   const fs::path folder = home.path() / "a new" / "database";
   ASSERT_THAT(run_strake({"init", folder}), succeeds());
   const auto shared = fs::perms::group_all | fs::perms::others_all;
-  for (const fs::path& path : {folder, folder / "keys.json", folder / "accounts.json"}) {
+  for (const fs::path& path :
+       {folder, folder / "keys.json", folder / "state/journal-0000000000000000"}) {
     EXPECT_EQ(fs::status(path).permissions() & shared, fs::perms::none) << path;
   }
   EXPECT_THAT(run_strake({"url", folder}), prints(HasSubstr("@127.0.0.1:7461/")));

@@ -119,6 +119,8 @@ TEST_F(FewFiles, AFullServerSaysSoAndRecovers) {
   };
   EXPECT_THAT(fill, testing::ThrowsMessage<Unavailable>(HasSubstr("limit on open files")));
   expect_bystander_served();
+  EXPECT_EQ(run_strake({"user", "add", server.folder(), "ann"}).code, 0);
+  EXPECT_EQ(run_strake({"user", "revoke", server.folder(), "ann"}).code, 0);
   clients.clear();
   EXPECT_EQ(run_strake({"status", "--url", server.url()}).code, 0);
 }

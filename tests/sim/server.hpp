@@ -24,6 +24,9 @@ class Server {
   }
   [[nodiscard]] Store& store() { return process_->store(); }
   std::uint64_t take_longest_turn() { return process_->take_longest_turn(); }
+  void change_accounts(AccountRecord record, std::function<void(Admission)> done) {
+    process_->change_accounts(std::move(record), std::move(done));
+  }
 
   // Waits for the last process's threads to end, but not for recovery.
   void start();

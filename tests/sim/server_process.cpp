@@ -168,6 +168,12 @@ void ServerProcess::accept(Connection& connection) {
   connection.send(to_client, {Packet::Kind::open});
 }
 
+void ServerProcess::change_accounts(AccountRecord record, std::function<void(Admission)> done) {
+  later(latency(), [this, record = std::move(record), done = std::move(done)] {
+    core_->change_accounts(record, done, machine_.now());
+  });
+}
+
 void ServerProcess::each_connection(const std::function<void(Connection&)>& visit) const {
   for (const auto& [id, socket] : sockets_) {
     if (!socket.closing) visit(*socket.connection);

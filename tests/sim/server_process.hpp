@@ -43,6 +43,7 @@ class ServerProcess final : public core::Host, public std::enable_shared_from_th
   // The most steps that the core has taken for one event, since the last call.
   std::uint64_t take_longest_turn() { return std::exchange(longest_turn_, 0); }
 
+  void change_accounts(AccountRecord record, std::function<void(Admission)> done);
   // Takes a connection's first packet.
   void accept(Connection& connection);
   // Calls `visit` on each open connection.
