@@ -15,5 +15,4 @@ do not count as room for pages, and the archive's log goes only if the log canno
 
 **Cost.** None known.
 
-**Limit.** Two disks whose free space is within 8 MiB of each other are taken for one, for as long as that lasts. On a disk that the log shares with
-the pages, a save that does not fit counts as a full disk, even if the log's room would not be enough for it.
+**Limit.** Two disks whose free space is within 8 MiB of each other are taken for one, for as long as that lasts.

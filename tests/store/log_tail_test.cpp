@@ -148,6 +148,47 @@ TEST(LogTail, BR5AStalledFollowerDoesNotKeepTheLogsOwnDiskFull) {
   }
 }
 
+// Each size either commits, or is refused with the follower's log still kept.
+TEST(LogTail, OnlyACommitThatThenFitsCostsAStalledFollowerItsLog) {
+  for (const auto& layout : {SharedDisks::one, SharedDisks::log_apart, SharedDisks::three}) {
+    int refused = 0;
+    int fitted_in_its_place = 0;
+    for (PageId pages = 20; pages <= 600; pages += 10) {
+      SCOPED_TRACE(pages);
+      Rig rig(1, keeping(1 << 30));
+      SharedDisks disks(rig.disk, layout);
+      for (int i = 0; i < 200; ++i) {
+        rig.commit(Rig::put(object_id(1, 1), std::string(4000, 'x')));
+        rig.store->maintain();
+      }
+      disks.leave_free("log", 800 << 10);
+      RedoBuilder redo;
+      const std::vector<std::byte> bytes(7000);
+      for (PageId page = 0; page < pages; ++page) {
+        redo.put(object_id(5000 + page, 0), Kind::plain, bytes);
+      }
+      const std::array parts{redo.finish()};
+      const auto step = [&] {
+        rig.store->maintain();
+        rig.disk.set_now(rig.disk.now() + std::chrono::milliseconds(20));
+      };
+      step();
+      Admission admission = Admission::later;
+      for (int tries = 0; (admission = rig.store->admit(parts)) == Admission::later; ++tries) {
+        ASSERT_LT(tries, 5000);
+        step();
+      }
+      for (int i = 0; i < 300 && admission != Admission::granted; ++i) step();
+      const bool gap = rig.store->read_log().skipped;
+      EXPECT_TRUE(admission == Admission::granted || !gap);
+      refused += admission == Admission::disk_full ? 1 : 0;
+      fitted_in_its_place += gap ? 1 : 0;
+    }
+    EXPECT_GT(refused, 0);
+    EXPECT_GT(fitted_in_its_place, 0);
+  }
+}
+
 // E46. Every step of the follower is progress, but it never catches up.
 TEST(LogTail, SlowFollowerOnAFullDiskHoldsNoCommitForASecond) {
   using namespace std::chrono_literals;

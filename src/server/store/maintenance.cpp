@@ -60,7 +60,7 @@ struct Maintenance::Tally {
 // While space is short, one thread works at a time. Only then can a step that gets nothing done
 // conclude that nothing can be.
 bool Maintenance::step() {
-  const bool eager = space_.scarce;
+  const bool eager = space_.wants_room();
   const bool alone = ++stepping_ == 1;
   const bool progressed = (alone || !eager) && do_jobs(eager);
   --stepping_;
@@ -71,6 +71,7 @@ bool Maintenance::do_jobs(bool eager) {
   const std::uint64_t old = contents_.snapshots->can_release() ? contents_.old_version_bytes() : 0;
   space_.survey(excess(old, options_.old_version_bytes_when_short()),
                 [&] { return stepping_ == 1; });
+  space_.follower_keeps_log = tail_.held_bytes() > log_.forced() % segments_.size();
   share_memory();
 
   Tally tally;

@@ -38,6 +38,13 @@ Admission Space::check(const Demand& demand) {
   if (disk_.overwrites_lack_room()) return Admission::disk_full;
   const std::uint64_t survey = exact_survey_;
   const bool grows = demand.pages > 0;
+  if (const auto futile = check_with_log_gone(demand)) {
+    futile_.note(1);
+    if (*futile == Admission::later || survey == 0 || survey != exact_survey_)
+      return Admission::later;
+    note_refusal();
+    return Admission::disk_full;
+  }
   Admission admission = check_pages(demand.pages);
   if (admission == Admission::granted)
     admission = check_state(state_bytes(demand), demand.effect());
@@ -59,11 +66,28 @@ Admission Space::check(const Demand& demand) {
     return Admission::later;
   }
   if (admission == Admission::disk_full) {
-    room_wanted_ = free_for_log_ + free_for_pages_ + margin_;
+    note_refusal();
   } else if (admission == Admission::granted && grows && room_wanted_ != 0) {
     room_wanted_ = 0;
   }
   return admission;
+}
+
+// The other checks ask for room, and so would have the follower left behind.
+std::optional<Admission> Space::check_with_log_gone(const Demand& demand) const {
+  if (!follower_keeps_log) return std::nullopt;
+  const std::uint64_t end = log_end_needed(demand.log + LogWriter::room_for(0), demand.effect());
+  const std::uint64_t log =
+      round_up(end, segments_.size()) - round_down(log_.promised(), segments_.size());
+  if (log_apart_) return log > most_for_log_ ? std::optional(Admission::disk_full) : std::nullopt;
+
+  const auto fits = [&](std::uint64_t pages) {
+    return log + (demand.pages > 0 ? pages : 0) <= most_for_log_and_pages_;
+  };
+  if (!fits(as_stored(demand.pages) + margin_)) return Admission::disk_full;
+  // Only folding shows how much of what is promised the pages take.
+  if (!fits(page_room_needed(demand.pages)) && !stuck) return Admission::later;
+  return std::nullopt;
 }
 
 // A backup keeps room only on the pages' disk, which the log and the journal may or may not share.
@@ -157,8 +181,9 @@ Admission Space::check_log(std::uint64_t bytes, Effect effect, std::uint64_t gro
     growth_awaited_.note(growth);
   }
   if (!can_grow) note_log_lacks_room();
-  const bool can_recycle =
-      log_.promised() >= segments_.begin() + segments_.size() || lacking <= segments_.spare_bytes();
+  // The files that were retired since the last survey are not yet counted as free.
+  const bool can_recycle = log_.promised() >= surveyed_log_begin_ + segments_.size() ||
+                           lacking <= segments_.spare_bytes();
   return !stuck && (can_grow || can_gain || can_recycle) ? Admission::later : Admission::disk_full;
 }
 
@@ -183,13 +208,20 @@ void Space::survey(std::uint64_t expendable, const std::function<bool()>& alone)
   const bool began_alone = alone();
   exact_survey_ = 0;
   const std::uint64_t log_free = disk_.free_bytes(Segments::folder);
+  const std::uint64_t log_begin = segments_.begin();
   free_for_log_ = log_free + segments_.spare_bytes();
+  surveyed_log_begin_ = log_begin;
   const std::uint64_t free = disk_.free_bytes(PageFile::folder);
   log_apart_ = std::max(free, log_free) - std::min(free, log_free) > segments_.size();
   const Slabs::Usage slabs = contents_.file.slabs().usage();
   free_slab_bytes_ = slabs.free;
   free_for_pages_ = round_down(free, contents_.file.slabs().slab_bytes()) + slabs.free;
   reclaimable_ = slabs.dead + expendable;
+  const std::uint64_t most_for_log =
+      segments_.writable_end() - log_begin + contents_.kept_log.bytes() + free_for_log_;
+  const std::uint64_t current = excess(slabs.live, contents_.index.footprint().old_disk);
+  most_for_log_ = most_for_log;
+  most_for_log_and_pages_ = most_for_log + excess(slabs.file, current);
   const std::uint64_t whole =
       round_down(excess(log_.forced(), segments_.begin()), segments_.size());
   left_by_log_ = log_apart_ ? 0 : segments_.spare_bytes() + whole;
@@ -226,7 +258,7 @@ bool Space::log_in_the_way() const {
 
 void Space::age_refusals() {
   for (RecentDemand* demand : {&log_refused_, &log_lacked_, &log_end_awaited_, &state_refused_,
-                               &growth_refused_, &growth_awaited_}) {
+                               &growth_refused_, &growth_awaited_, &futile_}) {
     demand->age();
   }
 }

@@ -69,6 +69,8 @@ class Space {
   void note_compacted() { left_by_backups_ = 0; }
   // The log has to grow, and its disk has no room for that.
   void note_log_lacks_room();
+  // Whether maintenance should make all the room that it can.
+  [[nodiscard]] bool wants_room() const { return scarce || futile_.largest() > 0; }
   // Whether room is short on the log's disk, so that a shorter log could help.
   [[nodiscard]] bool log_in_the_way() const;
   // Call it now and then, so that no room is kept for a commit that has given up.
@@ -124,6 +126,8 @@ class Space {
   std::mutex admitting;
   // Set when space is short, until there is room or all that can be reclaimed has been.
   std::atomic<bool> scarce = false;
+  // Whether the follower has yet to read a file that the log has filled.
+  std::atomic<bool> follower_keeps_log = false;
   // Set for a commit that would be refused, but for the room that a backup can give up.
   std::atomic<bool> backup_in_the_way = false;
   // Whether maintenance itself has run out of room.
@@ -133,6 +137,9 @@ class Space {
 
  private:
   [[nodiscard]] static std::uint64_t state_bytes(const Demand& demand);
+  // The answer to a demand that might not fit even without the log that is kept for the follower.
+  [[nodiscard]] std::optional<Admission> check_with_log_gone(const Demand& demand) const;
+  void note_refusal() { room_wanted_ = free_for_log_ + free_for_pages_ + margin_; }
   [[nodiscard]] Admission check_log(std::uint64_t bytes, Effect effect, std::uint64_t growth);
   // Whether the log could grow by so much if the page file shrank, and kept room for `growth`.
   [[nodiscard]] bool pages_can_give(std::uint64_t log_bytes, std::uint64_t growth) const;
@@ -178,8 +185,13 @@ class Space {
   std::atomic<std::uint64_t> state_offset_ = 0;
   std::atomic<std::uint64_t> free_slab_bytes_ = 0;
   std::atomic<std::uint64_t> free_for_log_ = 0;
+  std::atomic<std::uint64_t> surveyed_log_begin_ = 0;
   std::atomic<std::uint64_t> free_for_pages_ = 0;
   std::atomic<std::uint64_t> reclaimable_ = 0;
+  // What there would be with nothing kept for the follower or for snapshots. The second is for a
+  // disk that they share.
+  std::atomic<std::uint64_t> most_for_log_ = 0;
+  std::atomic<std::uint64_t> most_for_log_and_pages_ = 0;
   std::atomic<std::uint64_t> kept_for_backups_ = 0;
   std::atomic<std::uint64_t> shelved_ = 0;  // At the last survey.
   // What has left the shelves, but still lies among live images.
@@ -189,6 +201,7 @@ class Space {
   // The segments on the pages' disk that the log has done with, or will have once they are folded.
   std::atomic<std::uint64_t> left_by_log_ = 0;
   std::atomic<std::uint64_t> room_wanted_ = 0;
+  RecentDemand futile_;  // Not zero if check_with_log_gone() has lately answered.
   RecentDemand log_refused_;
   RecentDemand log_lacked_;       // Not zero if its disk has lately had too little room.
   RecentDemand log_end_awaited_;  // By commits whose log needs the room of free slabs.

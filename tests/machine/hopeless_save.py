@@ -12,6 +12,7 @@ from harness import (
     fill,
     make_objects,
     mount,
+    prepare_machine,
     require,
     succeed,
     within,
@@ -52,7 +53,7 @@ def test_no_gap():
     require(not within(2, lambda: has_problem("has a gap")), "no gap before the save")
 
     require(is_refused(db, 95), "the save to be refused")
-    (archive / "filler").unlink()
+    prepare_machine("mount", "-o", "remount,size=100m", archive)  # Room for all that it lacks.
     write(db, part, b"last")
     commit = server.status()["commit"]
     archived = within(HANG_TIME, lambda: server.status()["archive"]["commit"] >= commit)
