@@ -15,7 +15,11 @@ remnants too. A patch whose page has been listed since has it read again.
 
 **Cost.** Up to three more reads when a reader or a patch meets a remnant. A sector that is known to be slow is not tried twice.
 
-**Open in part.** The cleaner still lists such pages as damaged, until it has read them again. Meanwhile `problems` names them,
-and `CheckChunks`, which reads nothing, refuses an upload that has one. The list is what keeps the image's place from being reused,
-so a fix needs a second, unconfirmed kind of entry that checkpoints keep, or folding that waits out the outage. Neither was tried.
-`BH4_outage_lists_sound_pages` shows it.
+**The second part.** The cleaner still listed such pages as damaged, until it had read them again. Meanwhile `problems` named them, and
+`CheckChunks`, which reads nothing, refused an upload that had one. The list is what keeps the image's place from being reused, so they must be on it.
+
+An entry with no text is now unconfirmed: checkpoints keep it, in the same format, and nobody is told. The cleaner applies `read_again` too, until
+a batch meets an outage, so real damage is still reported at once. A reader or the cleaner's retry confirms an entry that fails while the disk works.
+Folding that waits out the outage was not tried, since it would stop all commits once the backlog was full.
+
+`Machine.outage.status` and `StoreOutage.FoldingReportsNoSoundPageAsDamaged` cover it. Two more `StoreOutage` tests show that damage behind an outage is still reported.

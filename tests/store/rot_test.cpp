@@ -2,6 +2,7 @@
 #include <bit>
 
 #include <gmock/gmock.h>
+#include <strake/text.hpp>
 
 #include "base/probe.hpp"
 #include "store/frame.hpp"
@@ -236,7 +237,9 @@ class StoreOutage : public StoreBadImage {
       rig.commit(Rig::put(object_id(4000 + i, 0), std::string(6000, 'f')));
       rig.settle();
     }
-    ASSERT_TRUE(rig.store->is_damaged(page));
+    rig.disk.before = nullptr;
+    const Bytes images = rig.disk.contents("pages/images");
+    ASSERT_THAT(text_of(images), HasSubstr("page 2000 is unreadable"));
   }
 
   // Runs `check` after a restart, with an outage of each length at each read. Another may follow.
@@ -290,6 +293,39 @@ TEST_F(StoreOutage, BH4NorIsOneWhosePageWasListedSinceItWasRead) {
   ASSERT_EQ(rig.store->vouch_for(patch, vouchers), Admission::page_awaited);
   rig.store->read_for_commits();
   EXPECT_EQ(rig.store->vouch_for(patch, vouchers), Admission::granted);
+}
+
+TEST_F(StoreOutage, FoldingReportsNoSoundPageAsDamaged) {
+  store_a_remnant();
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_FALSE(rig.store->is_damaged(page));
+    EXPECT_EQ(rig.store->status().damage, "");
+    reopen();
+  }
+  EXPECT_EQ(read(second), "neighbour");
+}
+
+TEST_F(StoreOutage, AReaderReportsDamageThatAnOutageHid) {
+  store_a_remnant();
+  set_bad(true);
+  EXPECT_THROW(std::ignore = read(second), Corrupt);
+  EXPECT_TRUE(rig.store->is_damaged(page));
+  rig.settle();
+  reopen();
+  EXPECT_THAT(rig.store->status().damage, HasSubstr("page 2000"));
+}
+
+TEST_F(StoreOutage, SoDoesTheCleanerOnceTheDiskWorks) {
+  store_a_remnant();
+  set_bad(true);
+  rig.options.quiet_steps = 4;
+  reopen();
+  fail_reads([](int /*read*/) { return true; });
+  for (int i = 0; i < 100; ++i) rig.store->maintain();
+  EXPECT_EQ(rig.store->status().damage, "");
+  rig.disk.before = nullptr;
+  for (int i = 0; i < 100; ++i) rig.store->maintain();
+  EXPECT_THAT(rig.store->status().damage, HasSubstr("page 2000"));
 }
 
 TEST_F(StoreOutage, BH3ABackupListsNoSoundPageAsDamaged) {

@@ -310,9 +310,22 @@ Progress Cleaner::mend() {
   output.spare = Slabs::least_reserve;  // It gives back the damaged image's place.
   auto recipe = contents_.index.recipe(*page, contents_.newest().commit(), Use::no);
   const auto images = recipe ? contents_.builder.build({std::move(*recipe)}) : std::vector<Image>();
-  if (images.empty() || !images.front().page.whole()) return Progress::none;
+  if (images.empty()) return Progress::none;
+  if (!images.front().page.whole()) {
+    confirm_damage(images.front());
+    return Progress::none;
+  }
   return write(Stream::cleaned, images, options_.batch_bytes, output) ? Progress::some
                                                                       : output.last_write;
+}
+
+void Cleaner::confirm_damage(const Image& remnant) {
+  if (contents_.index.damage().is_confirmed(remnant.id)) return;
+  try {
+    std::ignore = contents_.builder.is_damaged(remnant);
+  } catch (const DiskError&) {
+    return;  // The outage goes on. The page will have another turn.
+  }
 }
 
 Progress Cleaner::warm() {

@@ -69,6 +69,8 @@ class Cleaner {
   [[nodiscard]] bool write_in_layers(Stream stream, const Image& image, Output& output);
   [[nodiscard]] bool needs_layers(const Page& page) const;
   [[nodiscard]] std::uint64_t layer_bytes() const;
+  // Has a page reported that was listed in an outage, if it still fails now that the disk works.
+  void confirm_damage(const Image& remnant);
   // A later version that would serve every snapshot that needs this image.
   [[nodiscard]] std::optional<Image> successor(const Image& image);
   [[nodiscard]] std::vector<Image> images_in(Slabs::Index slab, std::uint64_t bytes_per_read);

@@ -397,7 +397,9 @@ bool Store::is_large(std::uint64_t leading_bytes) const {
   return state_->contents.is_large(leading_bytes);
 }
 
-bool Store::is_damaged(PageId page) const { return state_->contents.index.damage().has(page); }
+bool Store::is_damaged(PageId page) const {
+  return state_->contents.index.damage().is_confirmed(page);
+}
 
 Admission Store::vouch_for(const Redo& part, Vouchers& vouchers) {
   Admission admission = Admission::granted;

@@ -8,8 +8,28 @@
 #include "base/codec.hpp"
 
 namespace strake::storage {
+namespace {
+
+const std::string* cause_of(const std::vector<DamagedImage>& images) {
+  const auto found = std::ranges::find_if(images, [](auto& image) { return !image.cause.empty(); });
+  return found == images.end() ? nullptr : &found->cause;
+}
+
+}  // namespace
+
+void Damage::confirm(const DamagedImage& image) {
+  const std::lock_guard lock(mutex_);
+  const auto page = pages_.find(image.page);
+  if (page == pages_.end() || image.cause.empty() || cause_of(page->second) != nullptr) return;
+  const auto known = std::ranges::find(page->second, image.location, &DamagedImage::location);
+  if (known == page->second.end()) return;
+  known->cause = image.cause;
+  encoded_bytes_ += image.cause.size();
+  changed_ = true;
+}
 
 void Damage::add(DamagedImage image) {
+  confirm(image);
   const std::lock_guard lock(mutex_);
   auto& known = pages_[image.page];
   if (std::ranges::count(known, image.location, &DamagedImage::location) > 0) return;
@@ -72,6 +92,13 @@ bool Damage::has(PageId page) const {
   return pages_.contains(page);
 }
 
+bool Damage::is_confirmed(PageId page) const {
+  if (!any_) return false;
+  const std::lock_guard lock(mutex_);
+  const auto found = pages_.find(page);
+  return found != pages_.end() && cause_of(found->second) != nullptr;
+}
+
 std::optional<PageId> Damage::next_after(PageId page) const {
   const std::lock_guard lock(mutex_);
   if (pages_.empty()) return std::nullopt;
@@ -81,9 +108,13 @@ std::optional<PageId> Damage::next_after(PageId page) const {
 
 std::string Damage::summary() const {
   const std::lock_guard lock(mutex_);
-  if (pages_.empty()) return {};
-  const std::string& first = pages_.begin()->second.front().cause;
-  return pages_.size() == 1 ? first : fmt::format("{} pages are damaged. {}", pages_.size(), first);
+  std::string first;
+  std::size_t count = 0;
+  for (const auto& images : std::views::values(pages_)) {
+    const std::string* cause = cause_of(images);
+    if (cause != nullptr && ++count == 1) first = *cause;
+  }
+  return count <= 1 ? first : fmt::format("{} pages are damaged. {}", count, first);
 }
 
 void Damage::begin_checkpoint() {

@@ -10,18 +10,21 @@ namespace strake::storage {
 struct DamagedImage {
   PageId page = 0;
   std::uint64_t location = 0;
-  std::string cause;
+  std::string cause;  // Empty unless it has failed while the disk worked.
 };
 
-// The pages that have been found damaged, until a whole image of each is stored. The place of a
-// damaged image is not reused meanwhile, since the error may pass, nor while an old version may
-// rest on it. No I/O. Thread-safe.
+// The pages whose images could not be read, until a whole image of each is stored. The place of
+// such an image is not reused meanwhile, since the error may pass, nor while an old version may
+// rest on it. A page that has failed only in an outage is listed, but not confirmed, and nobody is
+// told of it. No I/O. Thread-safe.
 class Damage {
  public:
   explicit Damage(Slabs& slabs) : slabs_(slabs) {}
 
   // The image's place must still be in use.
   void add(DamagedImage image);
+  // Gives the cause for an image, if it is listed.
+  void confirm(const DamagedImage& image);
   // During recovery: the list of a checkpoint. Their places are left for the caller to count.
   void restore(const std::vector<DamagedImage>& images);
   // Once the page's row names a whole image, of this commit.
@@ -33,13 +36,14 @@ class Damage {
 
   [[nodiscard]] bool empty() const { return !any_; }
   [[nodiscard]] bool has(PageId page) const;
+  [[nodiscard]] bool is_confirmed(PageId page) const;
   // The most that its list takes in a checkpoint.
   [[nodiscard]] std::uint64_t encoded_bytes() const { return encoded_bytes_; }
   // Counts the pages that have been mended.
   [[nodiscard]] std::uint64_t mends() const { return mends_; }
   // The first damaged page after this one, going round.
   [[nodiscard]] std::optional<PageId> next_after(PageId page) const;
-  // For the operator. Empty if there is no damage.
+  // For the operator. Empty if no damage is confirmed.
   [[nodiscard]] std::string summary() const;
 
   // A checkpoint calls the first of these before it copies any row, and the second after the last.

@@ -42,8 +42,8 @@ std::vector<Page> PageBuilder::read(std::span<const PageId> ids, const Snapshot&
 
   std::vector<Page> pages;
   pages.reserve(ids.size());
-  for (Recipe& recipe : recipes) {
-    if (!fetch(recipe, /*for_reader=*/true, Retry::yes, &untried)) report_expiry();
+  for (bool outage = false; Recipe & recipe : recipes) {
+    if (!fetch(recipe, /*for_reader=*/true, Retry::yes, outage, &untried)) report_expiry();
     if (!bulk && recipe.source.commit != 0) {
       index_.remember({recipe.id, recipe.source.commit, *recipe.start});
     }
@@ -88,7 +88,8 @@ void PageBuilder::fetch_starts(std::span<Recipe> recipes, bool for_reader, Retry
   }
 }
 
-bool PageBuilder::fetch(Recipe& recipe, bool for_reader, Retry retry, Untried* untried) {
+bool PageBuilder::fetch(Recipe& recipe, bool for_reader, Retry retry, bool& outage,
+                        Untried* untried) {
   // What it reads may move, and its place be reused, meanwhile. What stays put is damaged.
   for (int misses_here = 0;;) {
     if (!for_reader && std::ranges::any_of(recipe.changes, &Change::only_in_log)) return false;
@@ -98,10 +99,15 @@ bool PageBuilder::fetch(Recipe& recipe, bool for_reader, Retry retry, Untried* u
     const bool same = again->source.location == recipe.source.location &&
                       again->changes.size() == recipe.changes.size();
     misses_here = same ? misses_here + 1 : 0;
-    if (misses_here == 1 && for_reader && !again->start) {
+    if (misses_here == 1 && !outage && !again->start) {
       recipe = std::move(*again);
-      if (auto page = file_.read_again(recipe.source)) {
-        recipe.start = try_to_mend(recipe.id, std::move(*page), for_reader, retry, untried);
+      try {
+        if (auto page = file_.read_again(recipe.source)) {
+          recipe.start = try_to_mend(recipe.id, std::move(*page), for_reader, retry, untried);
+        }
+      } catch (const DiskError&) {
+        if (for_reader) throw;
+        outage = true;
       }
       continue;
     }
@@ -109,7 +115,7 @@ bool PageBuilder::fetch(Recipe& recipe, bool for_reader, Retry retry, Untried* u
       if (recipe.start) {
         log_.report_damage(std::ranges::find_if(recipe.changes, &Change::only_in_log)->place);
       }
-      again->start = remnant_for(recipe);
+      again->start = remnant_for(recipe, /*confirmed=*/!outage);
       misses_here = 0;
     }
     recipe = std::move(*again);
@@ -126,13 +132,13 @@ bool PageBuilder::fetch_changes(Recipe& recipe) {
   return true;
 }
 
-std::optional<Page> PageBuilder::remnant_for(const Recipe& recipe) {
+std::optional<Page> PageBuilder::remnant_for(const Recipe& recipe, bool confirmed) {
   const ImageAddress& damaged = recipe.source;
   const Remnant left{.loss = {.cause = file_.describe_damage(damaged),
                               .one_object = file_of_(damaged.id) == chunk_file,
                               .commit = damaged.commit,
                               .location = damaged.location.bits()}};
-  if (!index_.note_damage(recipe, left.loss.cause)) return std::nullopt;
+  if (!index_.note_damage(recipe, confirmed ? left.loss.cause : "")) return std::nullopt;
   probe<"damaged image met">();
   return left.as_page();
 }
@@ -148,7 +154,9 @@ Page PageBuilder::try_to_mend(PageId id, Page page, bool for_reader, Retry retry
     const ImageAddress address{id, loss.commit, Location(loss.location)};
     const bool fresh = seen.insert(loss.location).second;
     bottom = fresh ? file_.read({&address, 1}, retry, untried).front() : std::nullopt;
-    if (fresh && !bottom && for_reader) bottom = file_.read_again(address);
+    if (!fresh || bottom || !for_reader) continue;
+    bottom = file_.read_again(address);
+    if (!bottom) index_.damage().confirm({id, loss.location, loss.cause});
   }
   if (!bottom) {
     // Layers that hold only records are of no use yet, and stay as they are.
@@ -157,10 +165,14 @@ Page PageBuilder::try_to_mend(PageId id, Page page, bool for_reader, Retry retry
     bottom = layers.back().as_page();
     layers.pop_back();
   }
+  const DamagedImage lowest{id, layers.back().loss.location, layers.back().loss.cause};
   for (; !layers.empty(); layers.pop_back()) bottom = mend(layers.back(), *bottom);
   // What was written meanwhile may have filled the page twice over.
   const std::uint64_t room = bottom->whole() ? Location::largest : limits::spilled_page;
-  if (PageFile::stored_size({.page = Remnant::known_part(*bottom)}) > room) return page;
+  if (PageFile::stored_size({.page = Remnant::known_part(*bottom)}) > room) {
+    index_.damage().confirm(lowest);  // It stays lost, however well the disk works.
+    return page;
+  }
   probe<"damaged image read after all">();
   return *bottom;
 }
@@ -169,10 +181,14 @@ std::vector<Image> PageBuilder::build(std::vector<Recipe> recipes, Retry retry) 
   fetch_starts(recipes, /*for_reader=*/false, retry);
   std::vector<Image> images;
   images.reserve(recipes.size());
-  for (Recipe& recipe : recipes) {
-    if (fetch(recipe, /*for_reader=*/false, retry)) images.push_back(cook(recipe));
+  for (bool outage = false; Recipe & recipe : recipes) {
+    if (fetch(recipe, /*for_reader=*/false, retry, outage)) images.push_back(cook(recipe));
   }
   return images;
+}
+
+bool PageBuilder::is_damaged(const Image& image) {
+  return !try_to_mend(image.id, image.page, /*for_reader=*/true, Retry::yes).whole();
 }
 
 void PageBuilder::check_images(std::span<const PageId> ids) {
@@ -190,7 +206,8 @@ void PageBuilder::check_images(std::span<const PageId> ids) {
       return;  // An outage says nothing of these images, and the backup has them from memory.
     }
     // One that has moved meanwhile is not noted.
-    std::ignore = remnant_for({.id = base.id, .commit = base.commit, .source = base});
+    std::ignore =
+        remnant_for({.id = base.id, .commit = base.commit, .source = base}, /*confirmed=*/true);
   }
 }
 
@@ -227,17 +244,16 @@ bool PageBuilder::refresh_postponed() {
     index_.remember(image);
     const Finding if_whole = listed.contains(image.id) ? Finding::healed : Finding::whole;
     // build() makes a remnant in an outage too.
-    const auto is_damaged = [&] {
+    const auto fails_alone = [&] {
       try {
-        return disk_works &&
-               !try_to_mend(image.id, image.page, /*for_reader=*/true, Retry::yes).whole();
+        return disk_works && is_damaged(image);
       } catch (const DiskError&) {
         disk_works = false;
         return false;
       }
     };
     *pages.at(image.id) = image.page.whole() ? if_whole
-                          : is_damaged()     ? Finding::damaged
+                          : fails_alone()    ? Finding::damaged
                                              : Finding::disk_failed;
   }
   orders_.end(batch);

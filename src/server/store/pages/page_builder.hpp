@@ -20,6 +20,8 @@ class PageBuilder {
   [[nodiscard]] std::optional<Page> try_read(PageId id, const Snapshot& state, bool bulk);
   // Leaves out the versions that have been dropped meanwhile, or folded past and left in the log.
   [[nodiscard]] std::vector<Image> build(std::vector<Recipe> recipes, Retry retry = Retry::yes);
+  // For a remnant that build() has given. Throws DiskError if the whole disk fails.
+  [[nodiscard]] bool is_damaged(const Image& image);
   // As in Store.
   void check_images(std::span<const PageId> ids);
 
@@ -40,13 +42,14 @@ class PageBuilder {
   void fetch_starts(std::span<Recipe> recipes, bool for_reader, Retry retry,
                     Untried* untried = nullptr);
   // Reads what a recipe lacks after that. Fails if the version has been dropped. Only a reader has
-  // old redo read from the log, and gets DiskError if the whole disk fails.
-  [[nodiscard]] bool fetch(Recipe& recipe, bool for_reader, Retry retry,
+  // old redo read from the log, and gets DiskError if the whole disk fails. For others that sets
+  // `outage`, after which no image is tried twice.
+  [[nodiscard]] bool fetch(Recipe& recipe, bool for_reader, Retry retry, bool& outage,
                            Untried* untried = nullptr);
   // Says whether the recipe is then all in memory.
   [[nodiscard]] bool fetch_changes(Recipe& recipe);
   // To stand in for its source. Nothing if that has moved.
-  [[nodiscard]] std::optional<Page> remnant_for(const Recipe& recipe);
+  [[nodiscard]] std::optional<Page> remnant_for(const Recipe& recipe, bool confirmed);
   // As much of the page as can be had now that its damaged image has been tried again. Only a
   // reader gets DiskError if the whole disk fails.
   [[nodiscard]] Page try_to_mend(PageId id, Page page, bool for_reader, Retry retry,
