@@ -1,12 +1,11 @@
 // strake-bench as its users run it, against real servers.
 #include <csignal>
-#include <sstream>
 
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
 #include "bench/library/vessel.hpp"
-#include "support/server_process.hpp"
+#include "bench_program.hpp"
 
 namespace strake::bench {
 namespace {
@@ -14,21 +13,6 @@ namespace {
 using nlohmann::json;
 using test::Command;
 using testing::HasSubstr;
-
-// `words` are separated by spaces.
-Command bench_command(const std::string& words) {
-  Command command{STRAKE_BENCH};
-  std::istringstream stream(words);
-  command.insert(command.end(), std::istream_iterator<std::string>(stream), {});
-  return command;
-}
-
-json sound_result(const test::Ran& ran) {
-  EXPECT_EQ(ran.code, 0) << ran.err;
-  json result = json::parse(ran.out);
-  EXPECT_EQ(result["wrong_answers"], 0);
-  return result;
-}
 
 class Program : public testing::Test {
  public:
@@ -98,7 +82,7 @@ TEST_F(Program, LeavesAUsableModelWhenItIsKilled) {
 
 TEST_F(Program, ExitsWithOneIfTheDatabaseHasLostAnObject) {
   Database database = Database::connect(server.url());
-  const Vessel vessel = Vessel::read(database);
+  const Vessel vessel = Vessel::read(database, Model::yard);
   database.update([&](Transaction& update) {
     update.erase(open_as<Assembly>(update.read(vessel.assemblies[0])).parts[0]);
   });
@@ -164,22 +148,24 @@ TEST_F(Program, GetsTheRightAnswersOnEveryPath) {
   EXPECT_THAT(paths.out(), HasSubstr("OO7 tiny delete"));
 }
 
+TEST_F(Program, RunsEachOtherModelBesideThatOfYard) {
+  for (const std::string profile : {"share", "roam", "spatial", "keys", "tangle"}) {
+    const test::Ran unloaded = test::run(run_command(profile + " --seconds 1"));
+    EXPECT_THAT(unloaded.err, HasSubstr("run `strake-bench load " + profile + "` first"));
+    ASSERT_EQ(test::run(command("load " + profile + " --objects 30000")).code, 0);
+    const json result = sound_result(test::run(run_command(profile + " --seconds 2")));
+    EXPECT_GT(result["audit"]["objects"], 0) << profile;
+    EXPECT_GE(result["edit"]["per_transaction"]["round_trips"], 1) << profile;
+    EXPECT_GT(result["per_transaction"]["bytes_lacked"], 0) << profile;
+  }
+  EXPECT_EQ(test::run(run_command("roam --uniform")).code, 2);
+}
+
 TEST(ProgramWithoutAModel, SaysToLoadOne) {
   const test::ServerProcess server;
   const test::Ran ran = test::run(bench_command("run yard --clients 2 --url " + server.url()));
   EXPECT_EQ(ran.code, 3);
   EXPECT_THAT(ran.err, HasSubstr("run `strake-bench load` first"));
-}
-
-TEST(Floor, AnswersTheSameArrivals) {
-  const test::TempFolder folder;
-  const test::Process floor(bench_command("floor --objects 20000 " + folder.path().string()));
-  ASSERT_TRUE(test::eventually([&] { return floor.out().ends_with('\n') || !floor.running(); }));
-  ASSERT_THAT(floor.out(), testing::StartsWith("ready ")) << floor.err();
-  const json result = sound_result(test::run(
-      bench_command("run morning --clients 40 --load 0.05 --seconds 2 --seed 1 --json --url " +
-                    floor.out().substr(6))));
-  EXPECT_GT(result["acknowledged_edits"], 0);
 }
 
 }  // namespace

@@ -34,6 +34,18 @@ TEST(Histogram, NeverUnderstatesAndIsWithinOneThirtySecond) {
   }
 }
 
+TEST(Report, GivesEachSecondTheLongestGapBetweenCommitsOnAnyMachine) {
+  Scoreboard paused(ten_seconds);
+  Scoreboard steady(ten_seconds);
+  for (const Duration at : {1900ms, 3100ms, 3000ms, 3200ms}) paused.record({0, Job::edit, at, at});
+  paused.record({0, Job::view, 2500ms, 2500ms});
+  for (const Duration at : {2950ms, 3050ms}) steady.record({0, Job::edit, at, at});
+  Json sum;
+  add_counts(sum, counts_of(paused));
+  add_counts(sum, counts_of(steady));
+  EXPECT_EQ(summarize(sum)["timeline"]["commit_gap_ms"][2], 1200);
+}
+
 TEST(Report, MergesHistogramsAndNotPercentiles) {
   Scoreboard busy(ten_seconds);
   Scoreboard slow(ten_seconds);

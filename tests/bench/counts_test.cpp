@@ -1,0 +1,136 @@
+// Round trips and bytes hardly depend on the host, and they decide the waits on a real network.
+// These tests keep them from creeping back. Each bound is about a quarter above its count.
+// When a change lowers a count, lower its bound.
+#include <thread>
+
+#include <gmock/gmock.h>
+
+#include "bench/library/ship_target.hpp"
+#include "bench/library/vessel_target.hpp"
+#include "bench/work/planner.hpp"
+#include "bench_program.hpp"
+
+namespace strake::bench {
+namespace {
+
+struct Bound {
+  std::string_view subject;  // A profile.
+  const char* figure;        // A JSON pointer into its result.
+  double most;
+};
+
+// clang-format off
+constexpr auto bounds = std::to_array<Bound>({
+    {"yard",    "/view/per_transaction/round_trips",         0.2},
+    {"yard",    "/edit/per_transaction/round_trips",         1.3},
+    {"yard",    "/per_transaction/bytes_received",           2'300},
+    {"share",   "/view/per_transaction/round_trips",         5.5},
+    {"share",   "/edit/per_transaction/round_trips",         10.5},
+    {"share",   "/per_transaction/bytes_received",           195'000},
+    {"roam",    "/area_view/per_transaction/round_trips",    2.4},
+    {"roam",    "/route_view/per_transaction/round_trips",   40},
+    {"roam",    "/area_edit/per_transaction/round_trips",    4.7},
+    {"roam",    "/per_transaction/bytes_received",           96'000},
+    {"spatial", "/view/per_transaction/round_trips",         3.4},
+    {"spatial", "/edit/per_transaction/round_trips",         10},
+    {"spatial", "/per_transaction/bytes_received",           12'500},
+    {"keys",    "/view/per_transaction/round_trips",         3.6},
+    {"keys",    "/edit/per_transaction/round_trips",         22},
+    {"keys",    "/per_transaction/bytes_received",           10'000},
+    {"tangle",  "/view/per_transaction/round_trips",         2.3},
+    {"tangle",  "/edit/per_transaction/round_trips",         31},
+    {"tangle",  "/per_transaction/bytes_received",           26'000},
+});
+// clang-format on
+
+// Runs every transaction of the workload, one at a time and none early. So a slow host takes
+// longer, where in a real run it would count fewer of them, with colder caches.
+nlohmann::json costs_in_turn(const Workload& workload, Target& target, const std::string& url) {
+  struct Member {
+    std::unique_ptr<Client> client;
+    Planner planner;
+    Arrivals next;
+  };
+  const Territory territory(workload, target.shape());
+  Ledger ledger;
+  std::uint32_t attempts = 0;
+  std::vector<Member> members;
+  for (ClientNumber number = 0; number < workload.engineers; ++number) {
+    members.push_back({target.connect(url, ledger), {territory, number}, {workload, number}});
+    for (const Plan& plan : members.back().planner.cache_fillers())
+      members.back().client->execute(plan, attempts);
+  }
+
+  std::map<std::string, Costs> costs;  // By where a run's result has them.
+  for (const auto origin = Clock::now();;) {
+    auto& [client, planner, next] = *std::ranges::min_element(
+        members, {}, [](const Member& member) { return member.next.at(); });
+    if (next.over()) break;
+    std::this_thread::sleep_until(origin + next.at());
+    const Counters before = client->counters();
+    const Plan& plan = planner.plan(next.job(), next.at());
+    client->execute(plan, attempts);
+    if (next.at() >= workload.start()) {
+      const Traffic traffic = Traffic::between(before, client->counters());
+      const std::string kind = is_view(next.job()) ? "view" : "edit";
+      const std::string kind_in_roam = (plan.trip.follows_route ? "route_" : "area_") + kind;
+      costs["/" + (workload.profile == Profile::roam ? kind_in_roam : kind)].add(traffic, {});
+      costs[""].add(traffic, {});
+    }
+    next.advance(workload);
+  }
+
+  nlohmann::json result;
+  for (const auto& [kind, sums] : costs) {
+    result[nlohmann::json::json_pointer(kind + "/per_transaction")] = mean_costs(sums.counts());
+  }
+  return result;
+}
+
+class Counts : public testing::Test {
+ public:
+  [[nodiscard]] test::Ran run(const std::string& words) const {
+    return test::run(bench_command(words + " --url " + server.url()));
+  }
+
+  void check_profile(Profile profile, const std::string& objects) const {
+    const std::string name = name_of(profile);
+    ASSERT_EQ(run("load " + name + " --objects " + objects).code, 0);
+    const Model model = model_of(profile);
+    const auto target =
+        model == Model::roam ? open_ship(server.url()) : vessel_opener(model)(server.url());
+    const Workload workload{.profile = profile,
+                            .engineers = 8,
+                            .load = 0.007,
+                            .warmup_seconds = 1,
+                            .seconds = 2,
+                            .seed = 1};
+    EXPECT_GT(check(name, costs_in_turn(workload, *target, server.url())), 0);
+  }
+
+  // Returns how many bounds there were.
+  static std::size_t check(std::string_view subject, const nlohmann::json& result) {
+    std::size_t checked = 0;
+    for (const Bound& bound : bounds) {
+      if (bound.subject != subject) continue;
+      const double figure = result.at(nlohmann::json::json_pointer(bound.figure));
+      EXPECT_LE(figure, bound.most) << subject << ", " << bound.figure;
+      std::cout << subject << ", " << bound.figure << ": " << figure << " of " << bound.most
+                << '\n';
+      ++checked;
+    }
+    return checked;
+  }
+
+  test::ServerProcess server;
+};
+
+TEST_F(Counts, OfYard) { check_profile(Profile::yard, "200000"); }
+TEST_F(Counts, OfShare) { check_profile(Profile::share, "140000"); }
+TEST_F(Counts, OfRoam) { check_profile(Profile::roam, "200000"); }
+TEST_F(Counts, OfSpatial) { check_profile(Profile::spatial, "40000"); }
+TEST_F(Counts, OfKeys) { check_profile(Profile::keys, "40000"); }
+TEST_F(Counts, OfTangle) { check_profile(Profile::tangle, "140000"); }
+
+}  // namespace
+}  // namespace strake::bench
