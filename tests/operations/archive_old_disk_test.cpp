@@ -83,6 +83,18 @@ TEST_F(OldDisk, IsRefusedUntilItIsAdoptedAsANewHistory) {
   EXPECT_THAT(restore(), reaches(last));
 }
 
+TEST_F(OldDisk, CanBeKeptWithANewArchive) {
+  expect_refusal();
+  ASSERT_THAT(run_strake({"adopt", server.folder(), "--current"}), succeeds());
+  const fs::path new_archive = scratch.path() / "new-archive";
+  server.set_flags({"--archive", new_archive});
+  ASSERT_EQ(served(), "old");
+  back_up_again();
+  const CommitNumber later = write("later");
+  EXPECT_TRUE(healthy());
+  EXPECT_THAT(run_strake({"restore", backup, target, "--archive", new_archive}), reaches(later));
+}
+
 TEST_F(OldDisk, StaysRefusedWithoutTheArchive) {
   expect_refusal();
   server.set_flags({});

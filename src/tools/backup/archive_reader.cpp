@@ -30,6 +30,15 @@ void require_whole(CommitNumber file, const ArchiveFileReader& reader, const Arc
                             records.path().string(), records.size()));
 }
 
+void require_checked_join(const std::optional<ArchiveHeader>& next, CommitId reached,
+                          const std::string& path) {
+  if (!next || next->may_follow(reached)) return;
+  throw Corrupt(fmt::format(
+      "{} was begun while the file before it could not be read, so it may be another copy's. "
+      "Use a later backup, and remove the files that it does not need",
+      path));
+}
+
 // Says whether to go on. What the disk will not give is passed if `rest_is_elsewhere`.
 bool read_file(ArchiveFileReader& reader, CommitId& reached, const ArchiveReader::Visit& visit,
                const std::function<bool()>& rest_is_elsewhere) {
@@ -208,12 +217,7 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
       if (rest_is_elsewhere() || is_unborn(files[i], own)) continue;
       report_gap(files.first(i + 1), reached.number, start);
     }
-    if (own && !own->may_follow(reached)) {
-      throw Corrupt(fmt::format(
-          "{} was begun while the file before it could not be read, so it may be another copy's. "
-          "Use a later backup, and remove the files that it does not need",
-          path_of(files[i])));
-    }
+    require_checked_join(own, reached, path_of(files[i]));
     if (tolerate == Tolerate::nothing && reader && own) require_whole(files[i - 1], *reader, *own);
     try {
       const RecordReader& records = reader.emplace(folder_, history_, files[i]).records();
