@@ -1,8 +1,8 @@
-"""run.py MODULE CASE: runs one test of a known bug, so that it cannot fail a build.
+"""run.py MODULE CASE: runs one test of the suite $STRAKE_SUITE, and prints its verdict.
 
 The test gets a process group, a folder and, where the system allows, mounts of its own. All are
-gone when this ends. It prints the verdict, and exits with 0 if the test passed, or else SKIPPED.
-If $STRAKE_SUITE names another suite than Known, a failure exits with 1.
+gone when this ends. It exits with 0 if the test passed, SKIPPED if it cannot run here, or else 1.
+A test of the suite Known exits with SKIPPED instead of 1, so that it cannot fail a build.
 """
 
 import contextlib
@@ -22,8 +22,25 @@ SUITE = os.environ.get("STRAKE_SUITE", "Known")
 # A known bug may well hang. A test that must pass gets nearly as long as ctest gives any other.
 MOST_SECONDS = 120 if SUITE == "Known" else 540
 MOST_RESIDENT = 4 << 30
+
+# A verdict is one of these, and then its reason.
 PASSED = "passed"
-FAILURE = "expected failure" if SUITE == "Known" else "failure"
+CANNOT_RUN = "cannot run here"  # The machine lacks something, such as mounts or a tool.
+FAILED = "expected failure" if SUITE == "Known" else "FAILED"  # An assertion, or Strake's error.
+BROKEN = "BROKEN"  # The test or its harness went wrong, so it shows nothing.
+CRASHED = "CRASHED"
+HUNG = "HUNG"
+OUT_OF_MEMORY = "OUT OF MEMORY"
+
+
+def kind_of(error):
+    """The verdict on a test that raised this."""
+    if isinstance(error, unittest.SkipTest):
+        return CANNOT_RUN
+    if isinstance(error, subprocess.TimeoutExpired):
+        return HUNG
+    from_strake = type(error).__module__.partition(".")[0] == "strake"
+    return FAILED if from_strake or isinstance(error, AssertionError) else BROKEN
 
 
 def run_case(module, case, verdict_file):
@@ -31,11 +48,9 @@ def run_case(module, case, verdict_file):
     try:
         getattr(importlib.import_module(module), f"test_{case}")()
         verdict = PASSED
-    except unittest.SkipTest as reason:
-        verdict = f"could not run: {reason}"
     except BaseException as error:
         traceback.print_exc()
-        verdict = f"{FAILURE}: {type(error).__name__}: {error}"
+        verdict = f"{kind_of(error)}: {type(error).__name__}: {error}"
     Path(verdict_file).write_text(" ".join(verdict.split())[:400])
     os._exit(0)  # Threads of the test may be stuck.
 
@@ -52,20 +67,22 @@ def living(group):
     sizes = []
     for process in filter(str.isdigit, os.listdir("/proc")):
         with contextlib.suppress(OSError, IndexError):
+            if os.getpgid(int(process)) != group:
+                continue
             fields = Path("/proc", process, "stat").read_text().rpartition(")")[2].split()
-            if int(fields[2]) == group and fields[0] != "Z":
+            if fields[0] != "Z":
                 sizes.append(int(fields[21]) * os.sysconf("SC_PAGE_SIZE"))
     return sizes
 
 
 def watch(test):
-    """Waits for the test's process, without reaping it. Returns the bound that it broke, if any."""
+    """Waits for the test's process, but does not reap it. Gives a verdict at a broken bound."""
     deadline = time.monotonic() + MOST_SECONDS
     while not os.waitid(os.P_PID, test.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
         if time.monotonic() > deadline:
-            return f"it hung for {MOST_SECONDS} s"
+            return f"{HUNG}: it had not ended after {MOST_SECONDS} s"
         if sum(living(test.pid)) > MOST_RESIDENT:
-            return f"it took over {MOST_RESIDENT >> 30} GiB of memory"
+            return f"{OUT_OF_MEMORY}: it took over {MOST_RESIDENT >> 30} GiB"
         time.sleep(0.25)
     return None
 
@@ -94,13 +111,13 @@ def supervise(module, case):
                 start_new_session=True,
             )
         try:
-            broken = watch(test)
+            stopped = watch(test)
         finally:
             end(test)
         print(output.read_text(errors="replace")[-8000:])
         if verdict.exists():
             return verdict.read_text()
-        return f"{FAILURE}: {broken or f'its process ended with {test.returncode}'}"
+        return stopped or f"{CRASHED}: its process ended with {test.returncode}"
 
 
 def main(module, case):
@@ -108,11 +125,11 @@ def main(module, case):
     try:
         verdict = supervise(module, case)
     except Exception as error:
-        verdict = f"could not run: {error!r}"
+        verdict = f"{BROKEN}: {error!r}"
     print(f"{SUITE}.{module}.{case}: {verdict}")
-    if verdict.startswith("failure"):
-        return 1
-    return 0 if verdict == PASSED else SKIPPED
+    if verdict == PASSED:
+        return 0
+    return SKIPPED if SUITE == "Known" or verdict.startswith(CANNOT_RUN) else 1
 
 
 if __name__ == "__main__":
