@@ -22,7 +22,7 @@ their places are kept as the damaged image's is. Mending applies them from the b
 | A page that had grown past 4 MiB with what was written meanwhile was never mended | It is mended, up to the 8 MiB that an image can take. No test shows this one |
 
 **Tests.** `Machine.passing_read_errors.h4_*` on the real programs, `StoreBadImage.H4*`, `W5.H4*`, and the random walk
-`StoreBadImages.H4Spells*`. All failed before the fix. The walk has bursts of patches, restarts and open views during
+`Shard/StoreBadSpells.H4Spells*`. All failed before the fix. The walk has bursts of patches, restarts and open views during
 its spells of errors, which the older one lacked. A layer is at most a quarter of a slab, so small stores reach layers soon.
 
 **What was weighed.** Merging patches bounds a chunk's redo, but not a leaf's. Leaving the redo in the log lets one bad

@@ -36,14 +36,18 @@ bool struck(Work work) {
   }
 }
 
-class EveryOperation : public testing::TestWithParam<bool> {};
+// The operations are dealt out to several tests, which can run side by side.
+constexpr int operation_shards = 4;
+using EveryOperationOfWork = testing::TestWithParam<std::tuple<bool, int>>;
+INSTANTIATE_TEST_SUITE_P(KillAndShard, EveryOperationOfWork,
+                         testing::Combine(testing::Bool(), testing::Range(0, operation_shards)));
 
-TEST_P(EveryOperation, H10H14FailsInTurnAndNothingAcknowledgedIsLost) {
-  int n = 0;
-  for (; !HasFailure(); ++n) {
+TEST_P(EveryOperationOfWork, H10H14FailsInTurnAndNothingAcknowledgedIsLost) {
+  auto [kill, n] = GetParam();
+  for (; !HasFailure(); n += operation_shards) {
     SCOPED_TRACE(n);
     Rig rig(5);
-    plant_fault(rig.disk, n, GetParam());
+    plant_fault(rig.disk, n, kill);
     if (!struck([&] { rig.churn(80); })) break;
 
     // Nothing may be written or acknowledged on the strength of a retry.
@@ -55,6 +59,8 @@ TEST_P(EveryOperation, H10H14FailsInTurnAndNothingAcknowledgedIsLost) {
   }
   EXPECT_GT(n, 300);
 }
+
+class EveryOperation : public testing::TestWithParam<bool> {};
 
 TEST_P(EveryOperation, H14OfRecoveryFailsInTurn) {
   for (int first = 100; first < 300 && !HasFailure(); first += 3) {

@@ -113,10 +113,16 @@ class Walk {
   bool flushing_ = false;
 };
 
+// The seeds are dealt out to several tests, which can run side by side.
+constexpr int walk_shards = 6;
+using StoreModel = testing::TestWithParam<int>;
+INSTANTIATE_TEST_SUITE_P(Shard, StoreModel, testing::Range(0, walk_shards));
+
 // STRAKE_STORE_SEEDS=N walks further.
-TEST(StoreModel, RandomWalksMatchTheModel) {
+TEST_P(StoreModel, RandomWalksMatchTheModel) {
   const char* seeds = std::getenv("STRAKE_STORE_SEEDS");  // NOLINT(concurrency-mt-unsafe)
-  for (std::uint64_t seed = 0; seed < (seeds ? std::stoull(seeds) : 30) && !HasFailure(); ++seed) {
+  const std::uint64_t end = seeds ? std::stoull(seeds) : 30;
+  for (std::uint64_t seed = GetParam(); seed < end && !HasFailure(); seed += walk_shards) {
     SCOPED_TRACE(seed);
     Walk(seed, DiskState::quick).run(1000);
     SCOPED_TRACE("on a slow disk");

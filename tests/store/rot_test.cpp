@@ -624,8 +624,13 @@ class Spells {
   std::vector<Snapshot> views_;
 };
 
-TEST(StoreBadImages, H4SpellsOfReadErrorsCostNoPatchAndNoView) {
-  for (std::uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
+// The seeds are dealt out to several tests, which can run side by side.
+constexpr int spell_shards = 5;
+using StoreBadSpells = testing::TestWithParam<int>;
+INSTANTIATE_TEST_SUITE_P(Shard, StoreBadSpells, testing::Range(0, spell_shards));
+
+TEST_P(StoreBadSpells, H4SpellsOfReadErrorsCostNoPatchAndNoView) {
+  for (std::uint64_t seed = GetParam(); seed < 100 && !HasFailure(); seed += spell_shards) {
     SCOPED_TRACE(seed);
     Spells spells(seed);
     for (int i = 0; i < 4; ++i) spells.weather_one();
