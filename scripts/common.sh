@@ -43,13 +43,13 @@ install_packages() {
 }
 
 # configure FOLDER [CMAKE_OPTION...]
-configure() { cmake -S . -B "$@" --log-level=WARNING >/dev/null; }
+configure() { CMAKE_GENERATOR=${CMAKE_GENERATOR:-Ninja} cmake -S . -B "$@" --log-level=WARNING >/dev/null; }
 
-# build FOLDER [TARGET...]
+# build FOLDER [TARGET...]: at a low priority, since tests that keep real leases may run beside it.
 build() {
   local folder=$1
   shift
-  cmake --build "$folder" --parallel "$jobs" --target "${@:-all}"
+  nice cmake --build "$folder" --parallel "$jobs" --target "${@:-all}"
 }
 
 # Builds the programs and all tests, with the sanitizers in $SANITIZE. Sets $folder.

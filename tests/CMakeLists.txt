@@ -4,13 +4,24 @@ include(GoogleTest)
 # Most of the time that a test takes to compile goes on headers, so several files share a unit.
 set(CMAKE_UNITY_BUILD ON)
 
-# Declares a test program made of every source file in the calling folder.
+# strake_test(NAME [SIMULATED] [COST N] LIBRARY...) declares a test program made of every source file
+# in the calling folder. SIMULATED says that none of its tests depends on real time, so that they may
+# be starved of CPU. Tests with a higher COST, roughly the seconds of the longest, start first.
 function(strake_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 test SIMULATED COST "")
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name} ${sources})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name} PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
-  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST)
+  target_link_libraries(${name} PRIVATE GTest::gmock GTest::gtest_main ${test_UNPARSED_ARGUMENTS})
+  set(properties "")
+  if(test_SIMULATED)
+    list(APPEND properties LABELS simulated)
+  endif()
+  if(test_COST)
+    list(APPEND properties COST ${test_COST})
+  endif()
+  # The default gives a program 5 s to list its tests, which a busy machine can use up.
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 600 PROPERTIES ${properties})
 endfunction()
 
 # With clang and -DCMAKE_CXX_FLAGS=-fsanitize=fuzzer-no-link,address, declares a libFuzzer program
@@ -43,7 +54,7 @@ function(strake_harness_tests suite)
       add_test(NAME ${suite}.${module}.${case}
         COMMAND ${Python_EXECUTABLE} ${PROJECT_SOURCE_DIR}/tests/known/run.py ${module} ${case})
       set_tests_properties(${suite}.${module}.${case} PROPERTIES
-        LABELS ${label} SKIP_RETURN_CODE 77 PROCESSORS 2 ENVIRONMENT "${environment}")
+        LABELS ${label} SKIP_RETURN_CODE 77 PROCESSORS 2 COST 70 ENVIRONMENT "${environment}")
     endforeach()
   endforeach()
 endfunction()

@@ -1,4 +1,4 @@
-strake_test(compatibility_test strake_api strake_sim_disk strake_test_support strake_folder)
+strake_test(compatibility_test COST 60 strake_api strake_sim_disk strake_test_support strake_folder)
 target_compile_definitions(compatibility_test PRIVATE
   STRAKE_FIXTURES="${CMAKE_CURRENT_SOURCE_DIR}" STRAKE_CMAKE="${CMAKE_COMMAND}")
 

@@ -1,2 +1,2 @@
 add_subdirectory(fuzz)
-strake_test(model_test strake_fuzz_targets)
+strake_test(model_test SIMULATED strake_fuzz_targets)

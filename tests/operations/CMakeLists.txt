@@ -1,4 +1,4 @@
-strake_test(operations_test strake_api strake_backup strake_test_support)
+strake_test(operations_test COST 35 strake_api strake_backup strake_test_support)
 add_library(operations_faults MODULE preload/faults.cpp)
 # Its definitions must not meet the library's inline forms of the same calls, nor a sanitizer's.
 target_compile_options(operations_faults PRIVATE -U_FORTIFY_SOURCE -fno-lto -fno-sanitize=all)
@@ -9,4 +9,5 @@ target_compile_definitions(operations_test PRIVATE STRAKE_SOURCE="${PROJECT_SOUR
 
 add_test(NAME FullDisk.RefusesCommitsServesReadsAndRecovers
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/full_disk ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-set_tests_properties(FullDisk.RefusesCommitsServesReadsAndRecovers PROPERTIES SKIP_RETURN_CODE 77)
+set_tests_properties(FullDisk.RefusesCommitsServesReadsAndRecovers PROPERTIES
+  SKIP_RETURN_CODE 77 COST 50)

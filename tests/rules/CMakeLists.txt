@@ -2,4 +2,4 @@ if(STRAKE_SANITIZE MATCHES thread)
   return()  # The simulator has one thread.
 endif()
 
-strake_test(rules_test strake_sim strake_lost)
+strake_test(rules_test SIMULATED strake_sim strake_lost)

@@ -1,5 +1,5 @@
 add_subdirectory(fuzz)
-strake_test(store_test strake_store_fuzz_targets)
+strake_test(store_test SIMULATED COST 50 strake_store_fuzz_targets)
 if(STRAKE_PROGRAMS)
   add_subdirectory(driver)
 endif()

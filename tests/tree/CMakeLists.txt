@@ -1,1 +1,1 @@
-strake_test(tree_test strake_api strake_test_support)
+strake_test(tree_test COST 50 strake_api strake_test_support)

@@ -1,1 +1,1 @@
-strake_test(history_test strake_history)
+strake_test(history_test SIMULATED strake_history)
