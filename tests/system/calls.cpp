@@ -24,6 +24,7 @@ SystemCalls::SystemCalls() { calls = this; }
 SystemCalls::~SystemCalls() { calls = nullptr; }
 
 // Each has the symbol of the call that it replaces.
+// NOLINTBEGIN(misc-use-internal-linkage)
 long read_at(int file, void* into, std::size_t size, off_t offset) asm("pread");
 long force(int file) asm("fsync");
 long advise(int file, off_t offset, off_t size, int advice) asm("posix_fadvise");
@@ -31,6 +32,7 @@ long control(int file, int command, long argument) asm("fcntl");
 long allocate(int file, int mode, off_t offset, off_t size) asm("fallocate");
 long set_up_io(int depth, void* context) asm("io_setup");
 long open_at(int folder, const char* name, int flags, int mode) asm("openat");
+// NOLINTEND(misc-use-internal-linkage)
 
 long read_at(int file, void* into, std::size_t size, off_t offset) {
   const long got = syscall(SYS_pread64, file, into, size, offset);
