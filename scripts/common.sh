@@ -42,6 +42,11 @@ install_packages() {
     apt-get install -qq --yes --no-install-recommends "${missing[@]}"
 }
 
+# conda_install PREFIX PACKAGE...: one at a time, since the gate's stages share micromamba's cache.
+conda_install() {
+  flock scripts/packages.txt micromamba create --yes --quiet --prefix "$1" --channel conda-forge "${@:2}"
+}
+
 # configure FOLDER [CMAKE_OPTION...]
 configure() { CMAKE_GENERATOR=${CMAKE_GENERATOR:-Ninja} cmake -S . -B "$@" --log-level=WARNING >/dev/null; }
 
