@@ -17,7 +17,7 @@ foreach(test ${tests})
   cmake_path(GET test STEM name)
   add_test(NAME Python.${name} COMMAND ${Python_EXECUTABLE} -m unittest ${name}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  set_tests_properties(Python.${name} PROPERTIES ENVIRONMENT "${environment}")
+  set_tests_properties(Python.${name} PROPERTIES COST 30 ENVIRONMENT "${environment}")
 endforeach()
 
 if(NOT STRAKE_SANITIZE)
