@@ -40,6 +40,23 @@ TEST_F(LaterHistory, IsNamedWhenItsFilesAreGone) {
   EXPECT_THAT(restore(), names_it);
 }
 
+TEST_F(LaterHistory, IsNamedWithoutItsEndWhenItsNewestFileHasNoCommit) {
+  replace_database({"restore", "--archive", archive, backup});
+  const fs::path folder = history_folder();
+  const CommitNumber last = write("in the later history");
+  ASSERT_THAT(ask({"backup", scratch.path() / "later"}), succeeds());  // It begins a file.
+  ASSERT_TRUE(eventually([&] { return archived_files(Directory(folder)).size() > 1; }));
+  server.stop();
+  fs::remove(folder / archive_end_name);
+  const std::string history = folder.filename();
+  EXPECT_THAT(restore(), fails(Exit{}, history + ", to its commit " + std::to_string(last) + " "));
+
+  std::vector<CommitNumber> earlier = archived_files(Directory(folder));
+  earlier.pop_back();
+  for (const CommitNumber file : earlier) fs::remove(folder / archive_file_name(file));
+  EXPECT_THAT(restore(), fails(Exit{}, "cannot know whether history " + history));
+}
+
 TEST_F(LaterHistory, IsNotNamedWithoutCommits) {
   replace_database({"restore", "--archive", archive, backup});
   ASSERT_TRUE(caught_up());

@@ -98,7 +98,14 @@ std::optional<ArchiveReader::DatedCommit> ArchiveReader::last_commit() const {
          [&](const WholeCommit& commit) { last = {commit.number, commit.time}; });
     if (!last && end_->through.number > 0) last = {end_->through.number, end_->time};
   } else if (!files_.empty()) {
-    skim(files_.back(), [&](const WholeCommit& commit) { last = {commit.number, commit.time}; });
+    // The newest have no commit if only backups have followed the last.
+    for (const CommitNumber file : files_ | std::views::reverse) {
+      skim(file, [&](const WholeCommit& commit) { last = {commit.number, commit.time}; });
+      if (last) return last;
+    }
+    if (const auto own = header(files_.back()); own && own->after.number > 0) {
+      require_end_file(own->after.number);
+    }
   }
   return last;
 }
