@@ -42,14 +42,19 @@ install_packages() {
     apt-get install -qq --yes --no-install-recommends "${missing[@]}"
 }
 
-# configure FOLDER [CMAKE_OPTION...]
-configure() { cmake -S . -B "$@" --log-level=WARNING >/dev/null; }
+# conda_install PREFIX PACKAGE...: one at a time, since the gate's stages share micromamba's cache.
+conda_install() {
+  flock scripts/packages.txt micromamba create --yes --quiet --prefix "$1" --channel conda-forge "${@:2}"
+}
 
-# build FOLDER [TARGET...]
+# configure FOLDER [CMAKE_OPTION...]
+configure() { CMAKE_GENERATOR=${CMAKE_GENERATOR:-Ninja} cmake -S . -B "$@" --log-level=WARNING >/dev/null; }
+
+# build FOLDER [TARGET...]: at a low priority, since tests that keep real leases may run beside it.
 build() {
   local folder=$1
   shift
-  cmake --build "$folder" --parallel "$jobs" --target "${@:-all}"
+  nice cmake --build "$folder" --parallel "$jobs" --target "${@:-all}"
 }
 
 # Builds the programs and all tests, with the sanitizers in $SANITIZE. Sets $folder.
