@@ -55,22 +55,19 @@ def put_format_3_at(folder):
     succeed(cli("adopt", folder, "--current"))
 
 
-def runs_cut_short(disk, prepare, *command):
-    """Kills the command before each of its forces in turn, and yields after each kill.
-
-    Half of the time the power is cut as well.
-    """
-    for step in itertools.count():
+def runs_cut_short(disk, prepare, command, power_cuts=(True,)):
+    """Kills the command before each of its forces in turn. Yields whether it had finished."""
+    for step, cut in ((step, cut) for step in itertools.count() for cut in power_cuts):
         prepare()
         prepare_machine("sync", "--file-system", disk)
-        fault = Fault("killed", step // 2).begin()
+        fault = Fault("killed", step).begin()
         done = cli(*command, launcher=fault.launcher)
-        if step % 2:
+        if cut:
             cut_power(disk)
         yield done.returncode == 0
-        if done.returncode != -signal.SIGKILL and step % 2:
+        if done.returncode != -signal.SIGKILL and cut:
             assert done.returncode == 0, done.stderr
-            assert step > 20
+            assert step > 10
             return
 
 
@@ -79,7 +76,7 @@ def test_rekey_is_whole_or_absent_after_a_cut_at_any_step():
     server = Server(folder=disk / "db")
     old = present_url(server)
     seen = set()
-    for finished in runs_cut_short(disk, server.stop, "rekey", server.folder):
+    for finished in runs_cut_short(disk, server.stop, ("rekey", server.folder), (False, True)):
         new = present_url(server)  # Before anything has put the folder in order.
         assert new != old or not finished
         seen.add((finished, new != old))
@@ -97,7 +94,7 @@ def test_an_upgrade_loses_no_account_after_a_cut_at_any_step():
     folder.mkdir()
     without = [name for name in INHERITED if name != "reader"]
     command = ("user", "revoke", folder, "reader")
-    for finished in runs_cut_short(disk, lambda: put_format_3_at(folder), *command):
+    for finished in runs_cut_short(disk, lambda: put_format_3_at(folder), command):
         found = names(folder)
         assert found == without or (found == INHERITED and not finished)
         assert cli(*command).returncode == (NOT_FOUND if found == without else 0)

@@ -15,14 +15,14 @@ constexpr std::chrono::milliseconds retry_interval{20};
 
 }  // namespace
 
-net::Url AccountDesk::add(const std::string& name, Role role, const net::Address& address) {
+net::Url AccountDesk::add(const std::string& name, Role role) {
   const AccountRequest request{AccountRequest::Kind::add, name, new_salt(), role};
   check_request(request);
   if (ask(request).salt.value_or(request.salt) != request.salt) {
     throw AlreadyExists(fmt::format(
         "there is an account named {}; revoke it first to change its role or secret", name));
   }
-  return (stopped_ ? stopped_->folder() : folder_).url(name, request.salt, address);
+  return (stopped_ ? stopped_->folder() : folder_).url(name, request.salt, {});
 }
 
 void AccountDesk::revoke(const std::string& name) {

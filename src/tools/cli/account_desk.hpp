@@ -11,8 +11,8 @@ class AccountDesk {
  public:
   explicit AccountDesk(Folder folder) : folder_(std::move(folder)) {}
 
-  // Throws Misuse or AlreadyExists.
-  [[nodiscard]] net::Url add(const std::string& name, Role role, const net::Address& address);
+  // Gives its URL, with no address. Throws Misuse or AlreadyExists.
+  [[nodiscard]] net::Url add(const std::string& name, Role role);
   // Throws NotFound.
   void revoke(const std::string& name);
   // Throws FolderInUse if there is a server.

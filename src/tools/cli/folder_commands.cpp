@@ -127,9 +127,11 @@ void url(const std::string& folder, const std::string& account,
 void add_user(const std::string& folder, const std::string& account, const std::string& role,
               const std::optional<std::string>& address) {
   const Folder database(folder);
-  const net::Address where = address_for(database, address);
+  std::ignore = address_for(database, address);  // A bad one is refused before the change.
   change_accounts(database, [&](AccountDesk& desk) {
-    write_output(desk.add(account, role_named(role), where).to_string() + '\n');
+    net::Url made = desk.add(account, role_named(role));
+    made.address = address_for(database, address);  // A server may have started meanwhile.
+    write_output(made.to_string() + '\n');
   });
 }
 

@@ -5,7 +5,8 @@ namespace {
 
 // The most that it adds to a whole checkpoint.
 std::uint64_t growth_of(const AccountRecord& record) {
-  return std::holds_alternative<AccountRevoked>(record.change) ? 0 : encoded_size(record);
+  const bool revokes = std::holds_alternative<AccountRevoked>(record.change);
+  return revokes ? sizeof(std::uint64_t) : encoded_size(record);  // The digest of its salt.
 }
 
 }  // namespace
