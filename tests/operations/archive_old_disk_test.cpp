@@ -1,4 +1,6 @@
 // A database that its archive proves to be old is not served.
+#include <sys/stat.h>
+
 #include "operations/archive_fixture.hpp"
 
 namespace strake::test {
@@ -126,6 +128,43 @@ TEST_F(OldDisk, IsRefusedByAnArchiveWhoseFilesCannotBeRead) {
   faults.turn_on("sector-at", 0);
   faults.turn_on("bad-sector");
   expect_refusal();
+}
+
+// A backup gets the archive past its newest file, and nothing else says how far that goes.
+class OldDiskWithAnUnreadFile : public OldDisk {
+ public:
+  void SetUp() override {
+    fs::remove(own_archive / archive_end_name);
+    struct stat newest{};
+    ASSERT_EQ(stat(newest_file_in(own_archive).c_str(), &newest), 0);
+    faults.turn_on("bad-start", static_cast<std::int64_t>(newest.st_ino));
+    ASSERT_EQ(served(), "old");
+    ASSERT_THAT(ask({"backup", later_backup}), succeeds());
+    ASSERT_TRUE(healthy());
+  }
+
+  void expect_restores_to_lose_nothing() {
+    for (const fs::path& from : {backup, later_backup}) {
+      fs::remove_all(target);
+      EXPECT_THAT(run_strake({"restore", from, target, "--archive", archive}), reaches(last));
+    }
+  }
+
+  const fs::path later_backup = scratch.path() / "later";
+};
+
+TEST_F(OldDiskWithAnUnreadFile, StopsOnceThatCanBeRead) {
+  faults.turn_off("bad-start");
+  expect_halt();
+  expect_restores_to_lose_nothing();
+}
+
+TEST_F(OldDiskWithAnUnreadFile, IsRefusedAtALaterStart) {
+  server.stop();
+  faults.turn_off("bad-start");
+  expect_restores_to_lose_nothing();
+  ASSERT_THROW(server.start(), std::runtime_error);
+  expect_halt();
 }
 
 TEST_F(OldDisk, StopsOnceAMissingArchiveIsBack) {

@@ -500,7 +500,7 @@ TEST_F(RestoredAccounts, HaveAnAccountThatAnEarlierRestoreUndid) {
 TEST_F(RestoredAccounts, KnowAHistoryThatReplacedEverythingAndHasLostItsFirstFiles) {
   replace_database({"restore", "--archive", archive, backup});
   const fs::path first = newest_file_in(history_folder());
-  const std::string chief = server.add_user("chief", "administrator");
+  std::ignore = server.add_user("chief", "administrator");
   revoke_account("admin");
   server.stop();
   rekey();

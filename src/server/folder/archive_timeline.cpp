@@ -64,11 +64,12 @@ void require_confirmed_commits(const Directory& folder, std::uint64_t history,
   if (last) require_own_commit(folder, *last, epochs);
 }
 
+void require_own_change(const Directory& folder, AccountsMark change, AccountsMark own) {
+  if (change.revision > own.revision || change.contradicts(own)) throw ForeignArchive(folder);
+}
+
 void require_confirmed_accounts(const Directory& folder, AccountsMark own) {
-  const auto end = readable_end(folder);
-  if (end && (end->accounts.revision > own.revision || end->accounts.contradicts(own))) {
-    throw ForeignArchive(folder);
-  }
+  if (const auto end = readable_end(folder)) require_own_change(folder, end->accounts, own);
 }
 
 }  // namespace strake

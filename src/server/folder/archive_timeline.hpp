@@ -25,8 +25,9 @@ void require_own_commit(const Directory& folder, CommitId commit, std::span<cons
 void require_confirmed_commits(const Directory& folder, std::uint64_t history,
                                std::span<const Epoch> epochs);
 
-// Likewise for the last change to the accounts, where the database's last is `own`. If that is
+// Both of those for a change to the accounts, where the database's last is `own`. If that is
 // later, only its log can tell.
+void require_own_change(const Directory& folder, AccountsMark change, AccountsMark own);
 void require_confirmed_accounts(const Directory& folder, AccountsMark own);
 
 }  // namespace strake

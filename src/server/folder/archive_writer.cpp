@@ -89,6 +89,7 @@ bool ArchiveWriter::resume(CommitNumber after) {
   try {
     ArchiveFileReader reader(folder_, source_.history, after);
     headed = reader.header().has_value();
+    if (headed) unchecked_file_ = reader.header()->unchecked_file();
     of_this_format = reader.records().format() == record_format;
     through = reader.through();
     start = through.number;
@@ -153,6 +154,7 @@ void ArchiveWriter::resume_unread(CommitNumber after) {
   if (after == end_.file_after && end_.file_size > 0) return;
   through_ = std::max(end_.through.number, source_.epochs.back().after);
   unread_size_ = ArchiveHeader::Previous::unchecked;
+  unchecked_file_ = after;
 }
 
 // Keeps the bytes that are about to be cut off. What the log no longer has will show as a gap.

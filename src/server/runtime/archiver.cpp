@@ -165,6 +165,7 @@ void Archiver::open() {
   const Directory folder = Directory(archive_).make_child(name);
   writer_.emplace(folder, source_, file_bytes, /*for_backup=*/gate_.announced() > afresh_for_);
   survey_.emplace(folder, source_.history);
+  if (writer_->unchecked_file()) unchecked_file_ = writer_->unchecked_file();
   if (const auto files = archived_files(folder); !state_->needed_from && !files.empty()) {
     state_->needed_from =
         start_of(files.front(), header_of(folder, source_.history, files.front()));
@@ -211,7 +212,17 @@ void Archiver::write(const Reading& reading) {
   survey_due_ = {};
 }
 
+// An error of the disk may pass, and the file then show that the database is old.
+void Archiver::check_passed_file() {
+  const auto last = unchecked_file_ ? survey_->last_in(*unchecked_file_) : std::nullopt;
+  if (!last) return;
+  require_own_commit(writer_->folder(), last->commit, source_.epochs);
+  require_own_change(writer_->folder(), last->accounts, newest_accounts_);
+  unchecked_file_.reset();
+}
+
 void Archiver::survey() {
+  check_passed_file();
   std::optional<std::string> problem = try_to_save();
   try {
     const auto gap =

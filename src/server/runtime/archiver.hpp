@@ -40,6 +40,7 @@ class Archiver {
   [[nodiscard]] Reading read_log();
   void write(const Reading& reading);
   void survey();
+  void check_passed_file();
   [[nodiscard]] std::optional<std::string> try_to_save();
 
   const std::filesystem::path archive_;
@@ -57,7 +58,8 @@ class Archiver {
 
   std::optional<ArchiveWriter> writer_;
   std::optional<ArchiveSurvey> survey_;
-  std::optional<CommitNumber> noted_file_;  // The writer's, as `state_` has it.
+  std::optional<CommitNumber> noted_file_;      // The writer's, as `state_` has it.
+  std::optional<CommitNumber> unchecked_file_;  // Passed by a writer, and not read since.
   std::optional<Reading> unwritten_;
   std::uint64_t afresh_for_ = 0;  // How many backups had been announced when it began a file.
   Time survey_due_;

@@ -11,7 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration check_interval = 200ms;
-constexpr Duration retry_interval = 10ms;
+constexpr Duration poll_interval = 10ms;
 
 }  // namespace
 
@@ -86,14 +86,14 @@ bool Registrar::import_accounts() {
 }
 
 bool Registrar::log(const AccountRecord& record) {
-  for (;; std::this_thread::sleep_for(retry_interval)) {
+  for (;; std::this_thread::sleep_for(poll_interval)) {
     const auto promise = std::make_shared<std::promise<Admission>>();
     auto outcome = promise->get_future();
     roster_.begin(record);
     core_.submit(
         AccountsChanging{std::make_unique<AccountRecord>(record),
                          [promise](Admission admission) { promise->set_value(admission); }});
-    while (outcome.wait_for(retry_interval) != std::future_status::ready) {
+    while (outcome.wait_for(poll_interval) != std::future_status::ready) {
       if (stopping_) throw Stopped();
     }
     const Admission admission = outcome.get();

@@ -259,6 +259,16 @@ std::span<const CommitNumber> ArchiveReader::files_after(CommitNumber commit) co
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): walk() reports it, if it matters.
     }
   }
+  // But one that was passed unchecked may go further than the database did, so it counts if it can
+  // be read by now.
+  for (const CommitNumber file : files.first(std::min(first + 1, files.size()))) {
+    try {
+      const auto passed = header(file).value_or(ArchiveHeader{}).unchecked_file();
+      const auto found = std::ranges::find(files_, passed);
+      if (found != files_.end() && header(*found)) return {found, files_.end()};
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): then the backup needs none of it.
+    }
+  }
   return files.subspan(first);
 }
 

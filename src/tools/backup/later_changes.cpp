@@ -94,19 +94,25 @@ std::optional<LaterChanges::Span> LaterChanges::look_at(const ArchiveReader& oth
   if (first && !are_related(*first, accounts_)) return std::nullopt;
   std::vector<std::string> doubts;
   const auto newest = newest_accounts(other, {}, doubts);
-  const auto last = other.last_commit();
+  const std::string name = history_folder_name(other.history());
+  std::optional<ArchiveReader::DatedCommit> last;
+  try {
+    last = other.last_commit();
+  } catch (const Error& error) {
+    histories_.push_back(
+        fmt::format("it cannot know whether history {} has later commits: {}", name, error.what()));
+  }
   const bool follows = newest && was_restored_past(*newest, backup_.inventory);
   const bool went_on = last && (follows || last->time > backup_.taken);
   const bool changed = newest && newest->changed > backup_.taken;
   const bool may_have_changed = !doubts.empty() && other.end() && other.end()->time > backup_.taken;
   if (!follows && !went_on && !changed && !may_have_changed) return std::nullopt;
 
-  const std::string name = history_folder_name(other.history());
   if (went_on && (backup_.inventory.commit == 0 || !has_only_a_restore(other))) {
-    histories_.push_back(fmt::format(
-        "this is not the newest state: the database went on as history {}, to its commit {} of "
-        "{}. Only a backup of that history restores those commits",
-        name, last->number, to_string(last->time)));
+    histories_.push_back(
+        fmt::format("the database went on as history {}, to its commit {} of {}. This restore "
+                    "lacks those commits, which only a backup of that history gives",
+                    name, last->number, to_string(last->time)));
   }
   doubts_.insert(doubts_.end(), doubts.begin(), doubts.end());
   if (!newest) return std::nullopt;
