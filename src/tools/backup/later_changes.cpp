@@ -33,7 +33,17 @@ bool has_only_a_restore(const ArchiveReader& other) {
   return other.end() && other.first_epoch() == other.end()->through.epoch;
 }
 
-// With the whole set that the archive of that history begins with.
+std::optional<ArchiveReader::DatedCommit> last_commit_of(const ArchiveReader& archive,
+                                                         std::vector<std::string>& warnings) {
+  try {
+    return archive.last_commit();
+  } catch (const Error& error) {
+    warnings.push_back(fmt::format("it cannot know whether history {} has later commits: {}",
+                                   history_folder_name(archive.history()), error.what()));
+    return std::nullopt;
+  }
+}
+
 std::optional<Accounts> first_accounts(const ArchiveReader& archive) {
   AccountReplay replay;
   if (const auto record = archive.first_accounts()) replay.take(*record);
@@ -95,13 +105,7 @@ std::optional<LaterChanges::Span> LaterChanges::look_at(const ArchiveReader& oth
   std::vector<std::string> doubts;
   const auto newest = newest_accounts(other, {}, doubts);
   const std::string name = history_folder_name(other.history());
-  std::optional<ArchiveReader::DatedCommit> last;
-  try {
-    last = other.last_commit();
-  } catch (const Error& error) {
-    histories_.push_back(
-        fmt::format("it cannot know whether history {} has later commits: {}", name, error.what()));
-  }
+  const auto last = last_commit_of(other, histories_);
   const bool follows = newest && was_restored_past(*newest, backup_.inventory);
   const bool went_on = last && (follows || last->time > backup_.taken);
   const bool changed = newest && newest->changed > backup_.taken;
