@@ -55,6 +55,13 @@ TEST_F(Strangers, OfAnotherVersionAreToldBothVersions) {
               Optional(is_failure(Cause::denied, "version 99 of the protocol and the server")));
 }
 
+TEST_F(Strangers, WithTheFirstReleasesLibraryAreToldToUpgrade) {
+  auto hello = good_hello();
+  hello.protocol = 2;
+  EXPECT_THAT(answer_to(encode(hello)),
+              Optional(is_failure(Cause::denied, "upgrade the client library")));
+}
+
 TEST_F(Strangers, CannotTellAWrongSecretFromAWrongAccount) {
   auto wrong_secret = good_hello();
   wrong_secret.secret.back() ^= 1;

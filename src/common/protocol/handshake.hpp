@@ -8,8 +8,6 @@
 namespace strake::protocol {
 
 inline constexpr std::uint32_t version = 4;
-// Version 4 only adds to this one. There is no version 3.
-inline constexpr std::uint32_t oldest_version = 2;
 
 // The server's signed statement that it once had `commit`. Shown to a server that lacks that
 // commit, it proves that the server runs on an old disk.

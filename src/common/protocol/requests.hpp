@@ -74,13 +74,13 @@ struct ListPages {
   FileId file{};
 };
 
-// Fresh pages of `file`, or the first of a new file. Answered by PageList.
+// Fresh pages of `file`, or the first of a new file.
 struct TakePages {
   std::optional<FileId> file;
   std::uint32_t count = 0;
 };
 
-// The same, in any history. Answered by FreshPages.
+// Answered by FreshPages.
 struct TakeFreshPages {
   TakePages pages;
 };
@@ -192,11 +192,14 @@ struct AskStatus {};  // Answered by Status.
 struct Ping {};       // Answered by Done.
 struct Goodbye {};    // The client no longer trusts its cache. Not answered.
 
+// Keeps the numbers of the requests that follow it. No client sends it.
+struct Unused {};
+
 // No request at all just delivers the disclosure, and is not answered.
-using Request = std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, Upload,
-                             Commit, AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch,
-                             JoinSnapshot, AskInventory, End, Identify, Enclose, NoteBackup,
-                             TakeFreshPages, CheckChunks, BackupFinished>;
+using Request =
+    std::variant<std::monostate, Fetch, ListPages, Unused, TakeSerials, Upload, Commit, AskOutcome,
+                 TakeClaim, AskStatus, Ping, Goodbye, TakeWatch, JoinSnapshot, AskInventory, End,
+                 Identify, Enclose, NoteBackup, TakeFreshPages, CheckChunks, BackupFinished>;
 
 struct ClientMessage {
   MessageNumber seen = 0;     // Answers the callbacks in the server's messages up to this one.

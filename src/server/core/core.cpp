@@ -290,7 +290,6 @@ void Core::on_open(ConnectionId connection, Peer peer, const protocol::Hello& he
     return core.refuse(connection, server_full(seats < core.settings.sessions));
   }
   Session& session = core.sessions.open(connection, std::move(peer), hello.label, now);
-  session.refetches = hello.protocol != protocol::oldest_version;
   core.host.send(connection, {.frame = protocol::Welcome{core.sessions.witness(), session.id,
                                                          core.settings.read_lease,
                                                          core.settings.session_lease}});

@@ -59,18 +59,10 @@ class Dispatcher : private Exchange {
     }
   }
 
-  void operator()(const TakePages& take) {
-    if (is_drawn(id_origin(core.space.all()))) {
-      return reply(Failure{Cause::misuse,
-                           "this client library is too old to create anything in a database that "
-                           "was restored: upgrade it"});
-    }
-    take_pages(take, [](const FreshPages& fresh) { return PageList{{fresh.run}}; });
-  }
+  void operator()(Unused /*request*/) { throw Violation("there is no such request"); }
 
-  void operator()(const TakeFreshPages& take) { take_pages(take.pages, std::identity()); }
-
-  void take_pages(const TakePages& take, auto reply_of) {
+  void operator()(const TakeFreshPages& request) {
+    const TakePages& take = request.pages;
     if (take.file && !core.space.exists(*take.file)) return reply(no_such(*take.file));
     if (!may_allocate()) return;
     const auto fresh = core.space.take_pages(take.file, take.count);
@@ -78,7 +70,7 @@ class Dispatcher : private Exchange {
       return reply(Failure{Cause::limit_exceeded, "the database has used all its page numbers"});
     core.adoptions.note_grant(extent_of(fresh->run.first), session.id);
     core.committer.log_extent(extent_of(fresh->run.first));
-    core.committer.reply_when_forced(asker, reply_of(*fresh));
+    core.committer.reply_when_forced(asker, *fresh);
   }
 
   void operator()(TakeSerials take) {

@@ -25,17 +25,8 @@ protocol::Witness Notary::attest(CommitNumber commit) const {
 Notary::Finding Notary::judge(const protocol::Witness& witness, CommitNumber visible) const {
   if (witness.history != store_.history()) return Finding::consistent;
   const std::uint64_t maker = witness.signature & maker_bits;
-  bool same_maker = maker == maker_of(witness.commit);
-  if (witness.signature != signature(witness, maker)) {
-    // A client that stayed up through an upgrade has one that names no maker.
-    if (witness.signature != mac(std::array{witness.history, witness.epoch, witness.commit})) {
-      return Finding::forged;
-    }
-    const std::vector<Epoch>& epochs = store_.epochs();
-    const auto epoch = std::ranges::find(epochs, witness.epoch, &Epoch::id);
-    same_maker = epoch != epochs.end() &&
-                 (epoch + 1 == epochs.end() || witness.commit <= (epoch + 1)->after);
-  }
+  if (witness.signature != signature(witness, maker)) return Finding::forged;
+  const bool same_maker = maker == maker_of(witness.commit);
   return witness.commit <= visible && same_maker ? Finding::consistent : Finding::server_behind;
 }
 

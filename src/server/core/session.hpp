@@ -65,10 +65,9 @@ struct Session {
   std::string label;
   std::optional<std::uint64_t> identity;  // Its client's secret.
   bool open = true;
-  bool refetches = false;  // Its client knows of withheld pages, as version 2 does not.
 
   Time heard;            // Its lease runs from then.
-  bool beating = false;  // Only its heartbeats renew that. Version 2 has none.
+  bool beating = false;  // From its first heartbeat, only those renew that.
   Time read_lease_end;
   std::optional<Time> renewed;  // On the client's clock.
 

@@ -82,7 +82,7 @@ void Sessions::send(Session& session, MessageNumber reply_to, protocol::Reply re
   if (session.has_news) collect_(session);
   ++session.sent;
   ++messages_sent_;
-  if (session.refetches) rest.room = limits::reply_bytes;
+  rest.room = limits::reply_bytes;
   rest.frame = protocol::ServerMessage{.seen = session.received,
                                        .visible = visible_,
                                        .witness = witness_,

@@ -30,11 +30,12 @@ struct Refusal : std::runtime_error {
 
 protocol::Hello decode_hello(Bytes frame) {
   const auto version = Decoder(frame).get<std::uint32_t>();
-  if (version != protocol::version && version != protocol::oldest_version) {
+  if (version != protocol::version) {
     throw Refusal(Cause::denied,
                   fmt::format("the client speaks version {} of the protocol and the server version "
-                              "{}; use a client library that matches the server",
-                              version, protocol::version));
+                              "{}; upgrade the {}",
+                              version, protocol::version,
+                              version < protocol::version ? "client library" : "server"));
   }
   return decode<protocol::Hello>(frame);
 }
