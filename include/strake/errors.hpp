@@ -116,7 +116,8 @@ class Denied : public Error {
   using Error::Error;
 };
 
-// The transaction id, token or upload belongs to a history that this server does not have.
+// The transaction id, token or upload belongs to a history that this server does not have. Or the
+// server has gone back to one that this connection had left, and the connection is of no more use.
 class HistoryDiscarded : public Error {
  public:
   using Error::Error;

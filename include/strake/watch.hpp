@@ -43,8 +43,8 @@ class Watch {
   ~Watch();
 
   // Returns as soon as there is news, or with none after `wait`. With no wait it never blocks, so
-  // a screen may call it for each frame. Throws Denied, or LimitExceeded if the server has no room
-  // to resume the watch.
+  // a screen may call it for each frame. Throws Denied, HistoryDiscarded, or LimitExceeded if the
+  // server has no room to resume the watch.
   [[nodiscard]] News next(std::chrono::milliseconds wait = {});
 
  private:

@@ -71,7 +71,10 @@ class Denied(Error):
 
 
 class HistoryDiscarded(Error):
-    """The transaction id or token belongs to a history that this server does not have."""
+    """The transaction id or token belongs to a history that this server does not have.
+
+    Or the server has gone back to one that this connection had left: connect again.
+    """
 
 
 class Misuse(Error):

@@ -84,6 +84,11 @@ void Client::check_process() const {
 
 void Client::raise_if_barred() const {
   if (disowned_ || trouble_.cause == Cause::denied) trouble_.raise();
+  if (!went_back_) return;
+  throw HistoryDiscarded(
+      "the server has gone back to a database from before a restore, load or adoption that this "
+      "connection had followed, and lacks all that was saved since. Tell the administrator, and "
+      "connect again once the right one is served");
 }
 
 TransactionId Client::new_transaction_id() {
@@ -196,7 +201,12 @@ void Client::take(protocol::ServerFrame frame) {
   if (const auto* failure = std::get_if<Failure>(&frame)) return drop(*failure);
   if (const auto* welcome = std::get_if<protocol::Welcome>(&frame)) {
     if (current_) throw Malformed("a second welcome");
+    if (left_histories_.contains(welcome->state.history)) {
+      went_back_ = true;
+      return drop({Cause::history_discarded, {}});
+    }
     if (witness_ && witness_->history != welcome->state.history) {
+      left_histories_.insert(witness_->history);
       probe<"cache dropped for a new history">();
       ++counters_.restores;
       cache_.clear();
@@ -266,7 +276,7 @@ void Client::on_tick() {
       drop({Cause::unavailable, "it has stopped answering"});
     } else if (current_) {
       if (const auto message = current_->session.tick(time)) send(*message);
-    } else if (time >= next_step_) {
+    } else if (time >= next_step_ && !went_back_) {
       connect();
     }
     plan_ticks();

@@ -175,6 +175,8 @@ class Client final : private Link::Listener {
   std::optional<std::uint64_t> identity_;  // From its first claim on.
 
   std::optional<protocol::Witness> witness_;
+  HashSet<std::uint64_t> left_histories_;
+  bool went_back_ = false;     // The server has, to one of those. There is no session ever again.
   protocol::Failure trouble_;  // Why there is no session.
   Link::Attempt attempt_ = 0;
   bool connecting_ = false;
