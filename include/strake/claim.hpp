@@ -11,11 +11,14 @@ class Client;
 // Keeps other connections from writing some objects, across any number of transactions. Readers
 // are not affected. Whoever runs into it gets Claimed at once, and learns who holds it.
 //
-// Ownership  Move-only. It is released when destroyed, and keeps the connection open until then.
+// Ownership  Move-only. It frees its objects when it is destroyed or assigned to, and keeps the
+//            connection open until then.
 // Threads    One at a time.
 // Failures   It is lost with its session. While a lost Claim lives, a commit on its connection that
-//            would overwrite another's change to one of its objects throws ClaimLost. Claiming that
-//            object again ends this, and so does release(). Nothing here throws.
+//            would overwrite another's change to one of its objects throws ClaimLost. A later claim
+//            of that object inherits this check, even if the lost Claim is then destroyed, until
+//            that has caused ClaimLost or said false to held(). release() ends its check, for
+//            commits that begin afterwards. Nothing here throws.
 class Claim {
  public:
   Claim() = default;  // Holds nothing.

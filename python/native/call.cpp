@@ -30,13 +30,6 @@ class PythonLink final : public client::Link {
     if (born_ == forks()) link_->send(std::move(frame));
   }
   bool interrupted() override { return Call::current().is_giving_up() || born_ != forks(); }
-  // It keeps the interpreter's lock, so the call returns with no further wait.
-  void look_for_interruption() override {
-    Call& call = Call::current();
-    call.rejoin();
-    call.handle_signals();
-  }
-  bool unwinding() override { return std::exchange(python::unwinding(), false); }
 
   void wait(std::unique_lock<std::mutex>& lock, Time deadline) override {
     Call& call = Call::current();

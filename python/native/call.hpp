@@ -54,12 +54,6 @@ using Haste = std::atomic<bool>;
   return flag;
 }
 
-// Set while an exception makes this thread drop a claim.
-[[nodiscard]] inline bool& unwinding() {
-  static thread_local bool flag = false;
-  return flag;
-}
-
 template <class... Arguments>
 py::object invoke(py::handle function, Arguments&&... arguments) {
   const py::tuple tuple = py::make_tuple(std::forward<Arguments>(arguments)...);

@@ -17,7 +17,20 @@ namespace {
 using namespace py::literals;
 
 using PyDatabase = Handle<Database>;
-using PyClaim = Handle<Claim>;
+
+// Closing it releases the claim. Garbage collection only destroys that, as an assignment would.
+struct ScriptClaim {
+  explicit ScriptClaim(Claim made, std::shared_ptr<bool> flag)
+      : claim(std::move(made)), closed(std::move(flag)) {}
+  ScriptClaim(ScriptClaim&&) = default;
+  ~ScriptClaim() {
+    if (closed && *closed) claim.release();
+  }
+
+  Claim claim;
+  std::shared_ptr<bool> closed;
+};
+using PyClaim = Handle<ScriptClaim>;
 
 template <class T>
 std::shared_ptr<Handle<T>> handle(T value, const char* noun) {
@@ -229,8 +242,12 @@ py::object outcome(PyDatabase& self, TransactionId id) {
 
 std::shared_ptr<PyClaim> claim(PyDatabase& self, py::handle objects, const Text& label) {
   const auto ids = to_ids<ObjectId>(objects);
-  return self.adopt(self.share(
-      [&](Database& database) { return handle(database.claim(ids, label.text), "claim"); }));
+  const auto closed = std::make_shared<bool>();
+  const auto made = self.share([&](Database& database) {
+    return handle(ScriptClaim(database.claim(ids, label.text), closed), "claim");
+  });
+  made->report_close_to(closed);
+  return self.adopt(made);
 }
 
 std::shared_ptr<PyWatch> watch(PyDatabase& self, py::handle objects, py::handle files) {
@@ -267,26 +284,13 @@ void append(PyUpload& self, py::handle data) {
 bool held(PyClaim& self) {
   if (self.closed()) return false;
   const auto claim = self.try_hold();
-  return claim.value != nullptr && call([&] { return claim->held(); });
-}
-
-// A signal's handler can raise between a call's return and the storing of its result. pybind11
-// hides that exception from destructors, so it is noted before they run.
-void note_unwinding(py::handle claim_class) {
-  auto* type = reinterpret_cast<PyTypeObject*>(claim_class.ptr());
-  static const destructor free_claim = type->tp_dealloc;
-  type->tp_dealloc = [](PyObject* self) {
-    unwinding() = PyErr_Occurred() != nullptr;
-    free_claim(self);
-    unwinding() = false;
-  };
+  return claim.value != nullptr && call([&] { return claim->claim.held(); });
 }
 
 void define_holdings(py::module_& module) {
-  note_unwinding(
-      closable<PyClaim>(module, "Claim").def("held", held).def("release", [](PyClaim& self) {
-        self.close();
-      }));
+  closable<PyClaim>(module, "Claim").def("held", held).def("release", [](PyClaim& self) {
+    self.close();
+  });
 
   closable<PyUpload>(module, "Upload")
       .def("append", append, "data"_a)

@@ -6,6 +6,7 @@
 // NOLINTBEGIN(*-no-malloc, *-owning-memory, readability-inconsistent-declaration-parameter-name)
 [[gnu::noinline]] void* operator new(std::size_t size) {
   using strake::sim::allocation_fails;
+  if (strake::sim::before_allocation) strake::sim::before_allocation(size);
   void* block = allocation_fails && allocation_fails() ? nullptr : std::malloc(size);
   if (block == nullptr) throw std::bad_alloc();
   return block;

@@ -84,12 +84,38 @@ class LateSignals(ServerTest):
         db, lost = self.lose_claim_to_another()
         handler = signal.signal(signal.SIGINT, signal.default_int_handler)
         self.addCleanup(signal.signal, signal.SIGINT, handler)
-        with self.assertRaises(KeyboardInterrupt):
-            _ = db.claim(self.bolt), signal.raise_signal(signal.SIGINT)
-        self.assertRaises(strake.ClaimLost, db.update, lambda tx: tx.write(self.bolt, b"draft"))
-        db.claim(self.bolt)  # One that the script drops by itself does replace it.
-        db.update(lambda tx: tx.write(self.bolt, b"merged"))
+        for _ in range(2):  # Before the script has been told of the loss, and after.
+            with self.assertRaises(KeyboardInterrupt):
+                _ = db.claim(self.bolt), signal.raise_signal(signal.SIGINT)
+            self.assertRaises(strake.ClaimLost, db.update, lambda tx: tx.write(self.bolt, b"draft"))
+        with db.claim(self.bolt):
+            db.update(lambda tx: tx.write(self.bolt, b"merged"))
         self.assertFalse(lost.held())
+
+    def test_an_exception_that_drops_a_claim_revives_no_check_that_its_save_ended(self):
+        def merge():
+            db.update(lambda tx: tx.write(self.bolt, b"merged"))
+            raise TimeoutError
+
+        db, lost = self.lose_claim_to_another()
+        self.assertFalse(lost.held())
+        with self.assertRaises(TimeoutError):
+            _ = db.claim(self.bolt), merge()
+        self.connect().update(lambda tx: tx.write(self.bolt, b"theirs again"))
+        db.update(lambda tx: tx.write(self.bolt, b"unchecked"))
+
+    def test_a_claim_keeps_the_check_of_a_lost_one_whose_variable_it_takes(self):
+        db, claim = self.lose_claim_to_another()
+        claim = db.claim(self.bolt)
+        self.assertTrue(claim.held())
+        self.assertRaises(strake.ClaimLost, db.update, lambda tx: tx.write(self.bolt, b"draft"))
+        db.update(lambda tx: tx.write(self.bolt, b"merged"))
+
+    def test_releasing_a_lost_claim_ends_the_check_that_another_inherited(self):
+        db, lost = self.lose_claim_to_another()
+        with db.claim(self.bolt):
+            lost.release()
+            db.update(lambda tx: tx.write(self.bolt, b"unchecked"))
 
     def test_ay1_a_claim_that_raises_leaves_a_lost_one_on_guard(self):
         def give_up(*_):

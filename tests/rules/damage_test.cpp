@@ -188,6 +188,21 @@ TEST_F(W5, WhatIsLostCanBeErasedAndDropped) {
   expect_all_well();
 }
 
+TEST_F(W5, ADropIsRefusedUnderALostClaimOnlyIfItErasesAnothersEdit) {
+  clean();
+  const Claim claim = a.db.claim(p);
+  ASSERT_EQ(b.read(p), "0");
+  restart_server();
+  b.write({p}, text);
+  damage(page_of(p));
+  const auto drop = [&] { a.db.update([](Transaction& txn) { txn.drop_file("p"); }); };
+  EXPECT_THROW(drop(), ClaimLost);
+  b.db.update([&](Transaction& txn) { txn.erase(p); });
+  ASSERT_THROW((void)truth(p2), Corrupt);
+  drop();
+  expect_all_well();
+}
+
 TEST_F(W5, BE2AWatchRereadsWhenLostObjectsAreErased) {
   for (const bool dropping : {true, false}) {
     const std::string name = dropping ? "dropped" : "mended";

@@ -1,34 +1,7 @@
-#include "api/open.hpp"
-#include "engine/claimed_objects.hpp"
 #include "rules/stage.hpp"
 
 namespace strake::sim {
 namespace {
-
-// A link that runs `on_look` whenever a call looks for an interruption before its last step.
-class LookingLink final : public client::Link {
- public:
-  LookingLink(Scheduler& scheduler, Workstation& station, const Action& on_look)
-      : link_(scheduler, station), on_look_(on_look) {}
-
-  void look_for_interruption() override { on_look_(); }
-
-  void start(Listener& listener) override { link_.start(listener); }
-  void stop() override { link_.stop(); }
-  void connect(Attempt attempt) override { link_.connect(attempt); }
-  void send(Buffer frame) override { link_.send(std::move(frame)); }
-  void disconnect() override { link_.disconnect(); }
-  Time now() override { return link_.now(); }
-  std::uint64_t random() override { return link_.random(); }
-  void wait(std::unique_lock<std::mutex>& lock, Time until) override { link_.wait(lock, until); }
-  void wake() override { link_.wake(); }
-  bool interrupted() override { return link_.interrupted(); }
-  const void* thread() override { return link_.thread(); }
-
- private:
-  sim::Link link_;
-  const Action& on_look_;
-};
 
 class LostClaim : public Stage {
  protected:
@@ -123,11 +96,12 @@ TEST_F(LostClaim, W2LetsASaveThroughIfOnlyTheHolderHasChangedTheObject) {
   EXPECT_THROW(a.write({p}, "4"), ClaimLost);
 }
 
-TEST_F(LostClaim, W2EndsWithAReleaseOrAnotherClaim) {
+TEST_F(LostClaim, W2EndsWithAReleaseOrWithClaimLostAndAnotherClaim) {
   Claim first = a.db.claim(std::array{p, q});
   restart_server();
   b.write({p, q}, "B");
   const Claim again = a.db.claim(p);
+  EXPECT_THROW(a.write({p}, "A"), ClaimLost);
   a.write({p}, "A");
   EXPECT_THROW(a.write({q}, "A"), ClaimLost);
   first.release();
@@ -181,87 +155,6 @@ TEST_F(LostClaim, BB3StopsASaveWithAnUploadThatItsReleaseOvertakes) {
   claim.release();
   a.rejoin();
   EXPECT_THROW(commit.get(), ClaimLost);
-  EXPECT_EQ(truth(p), "B");
-}
-
-// Claims of one object, step by step. The first is lost, and the others are held.
-class Successors : public testing::Test {
- protected:
-  static bool is_held(protocol::Key key) { return key != 1; }
-
-  void claim(protocol::Key key) {
-    claimed.add(key, std::array{object});
-    claimed.fill(key, {.digests = {{}}}, is_held);
-  }
-
-  std::size_t checked() {
-    RedoBuilder redo;
-    redo.erase(object);
-    const std::array parts{redo.finish()};
-    return client::ClaimedObjects::Check(claimed, parts, is_held).entries().size();
-  }
-
-  const ObjectId object = object_id(PageId{7}, 1);
-  client::ClaimedObjects claimed;
-};
-
-TEST_F(Successors, BN1EitherOfTwoAtOnceEndsTheCheck) {
-  claim(1);
-  claim(2);
-  claim(3);
-  claimed.take_over(2);
-  EXPECT_EQ(checked(), 0);
-  claimed.remove(3);
-  claimed.remove(2);
-  EXPECT_EQ(checked(), 0);
-}
-
-TEST_F(Successors, BN1OneThatIsHandedBackLeavesTheOther) {
-  claim(1);
-  for (const protocol::Key key : {2, 3}) {
-    claim(key);
-    claimed.take_over(key);
-  }
-  claimed.hand_back(2);
-  claimed.remove(2);
-  EXPECT_EQ(checked(), 0);
-}
-
-TEST_F(Successors, BF1TheCheckLastsUntilTheVeryLastStepOfAnotherClaim) {
-  claim(1);
-  claim(2);
-  claimed.remove(2);  // It was interrupted.
-  EXPECT_EQ(checked(), 1);
-  claim(3);
-  claimed.take_over(3);
-  EXPECT_EQ(checked(), 0);
-  claimed.remove(3);
-  EXPECT_EQ(checked(), 0);
-}
-
-TEST_F(LostClaim, BF1AClaimLooksForAnInterruptionOnlyOnceItHasWalkedItsObjects) {
-  Action on_look = [] {};
-  Workstation& station = world.add_workstation("editor");
-  Database editor = api::open(std::make_unique<LookingLink>(scheduler, station, on_look),
-                              {.account = "editor", .cache_bytes = limits::mib, .timeout = 60s});
-  const auto save = [&](ObjectId id) {
-    editor.update([&](Transaction& txn) { set(txn, id, "A"); });
-  };
-  const auto lose_to_b = [&](ObjectId id) {
-    restart_server();
-    pass(10s);
-    b.write({id}, "B");
-  };
-  const Claim lost = editor.claim(p);
-  lose_to_b(p);
-  on_look = [&] {
-    lose_to_b(q);
-    EXPECT_THROW(save(q), ClaimLost) << "the walk has yet to note what was read";
-    station.interrupted = true;
-  };
-  EXPECT_THROW(std::ignore = editor.claim(std::array{p, q}), Unavailable);
-  station.interrupted = false;
-  EXPECT_THROW(save(p), ClaimLost);
   EXPECT_EQ(truth(p), "B");
 }
 

@@ -88,19 +88,23 @@ void Attempt::spoil(const char* reason) noexcept {
 }
 
 CommitNumber Attempt::commit() {
+  const std::shared_ptr<client::Client> client = open().client;
+  client::CommitStart start(*client);
+  return commit(start);
+}
+
+CommitNumber Attempt::commit(client::CommitStart& start) {
   Open& state = open();
   const std::shared_ptr<client::Client> client = state.client;
   std::vector<tree::Chore> chores;
   CommitNumber number = 0;
   try {
+    const auto began = start.take();
     // One that was begun by hand may have been passed into another's function since.
     if (!managed_) state.work.participant().enclose(false);
+    if (!state.published.empty()) unlist_published(state);
     chores = state.editor.chores();
-    const auto unlist = [&] {
-      unlist_published(state);
-      chores = state.editor.chores();
-    };
-    number = state.published.empty() ? state.work.commit() : state.work.commit(unlist);
+    number = state.work.commit(began);
   } catch (const OutcomeUnknown&) {
     may_have_committed_ = true;
     end();

@@ -7,6 +7,7 @@
 
 #include "api/key_errors.hpp"
 #include "api/objects.hpp"
+#include "engine/commit_start.hpp"
 #include "tree/editor.hpp"
 
 namespace strake::api {
@@ -87,6 +88,8 @@ class Attempt {
 
   // Ends it, whatever happens.
   CommitNumber commit();
+  // Likewise, for one of the attempts that share `start`.
+  CommitNumber commit(client::CommitStart& start);
   // Throws Misuse if it has committed, or may have.
   void abort();
   void end() noexcept;

@@ -14,7 +14,9 @@ Claim& Claim::operator=(Claim&& other) noexcept {
   return *this;
 }
 
-Claim::~Claim() { release(); }
+Claim::~Claim() {
+  if (client_) client_->release(key_, client::ClaimedObjects::Parting::dropped);
+}
 
 bool Claim::held() const { return client_ && client_->holds(key_); }
 

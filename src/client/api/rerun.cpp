@@ -99,9 +99,9 @@ bool has_committed(Client& client, const OutcomeUnknown& doubt) {
   }
 }
 
-void commit_and_settle(Client& client, Attempt& attempt) {
+void commit_and_settle(Client& client, Attempt& attempt, client::CommitStart& start) {
   try {
-    attempt.commit();
+    attempt.commit(start);
   } catch (const OutcomeUnknown& doubt) {
     if (has_committed(client, doubt)) return;
     throw Unavailable("the connection broke and the transaction did not commit: run it again");
@@ -156,12 +156,13 @@ void run_view(const std::shared_ptr<Client>& client, const Body& body,
 }
 
 void run_update(const std::shared_ptr<Client>& client, const Body& body, UpdateOptions options) {
+  client::CommitStart start(*client);
   run(
       *client, {*client, {.id = options.id, .label = std::move(options.label)}}, body,
       [&](const client::Lineage& lineage) {
         return std::make_shared<Attempt>(client, lineage, true);
       },
-      [&](Attempt& attempt) { commit_and_settle(*client, attempt); });
+      [&](Attempt& attempt) { commit_and_settle(*client, attempt, start); });
 }
 
 }  // namespace strake::api

@@ -45,54 +45,102 @@ ClaimedObjects::Digest ClaimedObjects::digest_of(const std::optional<Object>& ob
 }
 
 void ClaimedObjects::add(protocol::Key claim, std::span<const ObjectId> objects) {
-  claims_[claim].assign(objects.begin(), objects.end());
-  for (const ObjectId id : objects) known_.try_emplace({id, claim});
+  const std::size_t most = known_.size() + objects.size();
+  if (ended_.capacity() < most) ended_.reserve(std::max(most, 2 * ended_.capacity()));
+  Claim& added = claims_[claim];
+  added.objects.assign(objects.begin(), objects.end());
+  for (const ObjectId id : objects) added.entries += known_.try_emplace({id, claim}).second ? 1 : 0;
 }
 
-void ClaimedObjects::fill(protocol::Key claim, const Reading& reading, const IsHeld& is_held) {
-  const std::vector<ObjectId>& objects = claims_.at(claim);
+void ClaimedObjects::fill(protocol::Key claim, const Reading& reading) {
+  const std::vector<ObjectId>& objects = claims_.at(claim).objects;
+  ++now_;
   for (std::size_t i = 0; i < objects.size(); ++i) {
-    const auto entries = entries_of(known_, objects[i]);
-    for (auto next = entries.begin(); next != entries.end();) {
-      auto& [entry, known] = *next++;
-      if (entry.second == claim && !known.expected) {
-        known.expected = {reading.state, reading.digests[i]};
+    Known& known = known_.at({objects[i], claim});
+    if (!known.expected) known.expected = {reading.state, reading.digests[i]};
+    known.given = now_;
+  }
+}
+
+void ClaimedObjects::note_told(protocol::Key claim, const IsHeld& is_held) noexcept {
+  Claim* lost = find_in(claims_, claim);
+  if (lost == nullptr || std::exchange(lost->told, true)) return;
+  ++now_;
+  for (const ObjectId id : lost->objects) {
+    for (auto& [entry, known] : entries_of(known_, id)) {
+      if (entry.second <= claim && known.given != not_yet && !is_held(entry.second)) {
+        known.told = std::min(known.told, now_);
       }
-      // A later claim is not superseded by this one, whichever of them is read first.
-      if (entry.second < claim && !is_held(entry.second)) known.successors.push_back(claim);
     }
   }
 }
 
-void ClaimedObjects::remove(protocol::Key claim) {
-  const auto found = claims_.find(claim);
-  if (found == claims_.end()) return;
-  const bool took_over = taken_over_.erase(claim) > 0;
-  for (const ObjectId id : found->second) {
-    const auto entries = entries_of(known_, id);
-    for (auto next = entries.begin(); next != entries.end();) {
-      auto& [entry, known] = *next++;
-      const bool succeeded = std::erase(known.successors, claim) > 0;
-      if (entry.second == claim || (took_over && succeeded)) end(entry);
+void ClaimedObjects::remove(protocol::Key claim, Parting parting, bool held) noexcept {
+  const Claim* gone = find_in(claims_, claim);
+  if (gone == nullptr) return;
+  const bool released = parting == Parting::released;
+  ++now_;
+  for (const ObjectId id : gone->objects) {
+    Known* own = find_in(known_, Entry{id, claim});
+    if (own == nullptr) continue;
+    for (auto& [entry, known] : entries_of(known_, id)) {
+      if (released && entry.second < claim && known.told < own->given) end(entry, known);
+    }
+    own->parted = now_;
+    const bool never_lost = held || own->given == not_yet;
+    if (released || never_lost) end({id, claim}, *own);
+    if (never_lost) own->ended = 0;  // Not even a commit that has begun checks it.
+    prune(id);
+  }
+  if (gone->entries == 0) claims_.erase(claim);
+  sweep();
+}
+
+bool ClaimedObjects::has_heir(const Entry& entry, Moment at) const {
+  return std::ranges::any_of(entries_of(known_, entry.first), [&](const auto& other) {
+    return other.first > entry && other.second.given <= at && at < other.second.parted;
+  });
+}
+
+// The oldest check refuses all that a later one would, so an object keeps at most one of these.
+void ClaimedObjects::prune(ObjectId id) {
+  bool kept = false;
+  for (auto& [entry, known] : entries_of(known_, id)) {
+    if (known.parted == not_yet || known.ended != not_yet) continue;
+    if (!kept && known.told == not_yet && has_heir(entry, now_)) {
+      kept = true;
+    } else {
+      end(entry, known);
     }
   }
-  claims_.erase(found);
+}
+
+void ClaimedObjects::end(const Entry& entry, Known& known) {
+  if (known.ended != not_yet) return;
+  known.ended = now_;
+  ended_.emplace_back(now_, entry);
+}
+
+void ClaimedObjects::unpin(Moment moment) noexcept {
+  pins_.erase(pins_.find(moment));
+  sweep();
+}
+
+void ClaimedObjects::sweep() {
+  const Moment oldest = pins_.empty() ? now_ : *pins_.begin();
+  auto next = ended_.begin();
+  for (; next != ended_.end() && next->first <= oldest; ++next) {
+    const Entry& entry = next->second;
+    known_.erase(entry);
+    if (--claims_.at(entry.second).entries == 0) claims_.erase(entry.second);
+  }
+  if (next == ended_.begin()) return;
+  ended_.erase(ended_.begin(), next);
+  if (known_.empty()) ended_ = decltype(ended_)();
   std::erase_if(unanswered_, [&](const OwnCommit& commit) {
     return std::ranges::none_of(commit.changes,
                                 [&](const auto& change) { return known_.contains(change.first); });
   });
-}
-
-bool ClaimedObjects::is_superseded(const Known& known) const {
-  return std::ranges::any_of(known.successors,
-                             [&](protocol::Key claim) { return taken_over_.contains(claim); });
-}
-
-void ClaimedObjects::end(Entry entry) {
-  auto* known = find_in(known_, entry);
-  if (known == nullptr) return;
-  known->ended = true;
-  if (known->checks == 0) known_.erase(entry);
 }
 
 template <class Each>
@@ -162,27 +210,21 @@ void ClaimedObjects::apply(const OwnCommit& commit, const std::optional<Verdict>
   }
 }
 
-ClaimedObjects::Check::Check(ClaimedObjects& claimed, std::span<const Redo> parts,
-                             const IsHeld& is_held)
-    : claimed_(claimed) {
-  claimed_.for_each_changed(parts, [&](const Entry& entry) {
-    const Known& known = claimed_.known_.at(entry);
-    if (!is_held(entry.second) && !known.ended && !claimed_.is_superseded(known)) {
-      entries_.push_back(entry);
-    }
+std::vector<ClaimedObjects::Entry> ClaimedObjects::to_check(std::span<const Redo> parts,
+                                                            Moment began, const IsHeld& is_held) {
+  std::vector<Entry> entries;
+  ++now_;
+  for_each_changed(parts, [&](const Entry& entry) {
+    Known& known = known_.at(entry);
+    if (known.ended <= began || is_held(entry.second)) return;
+    if (known.told <= began && has_heir(entry, began)) return end(entry, known);
+    entries.push_back(entry);
   });
-  for (const Entry& entry : entries_) ++claimed_.known_.at(entry).checks;
+  return entries;
 }
 
-ClaimedObjects::Check::~Check() {
-  for (const Entry& entry : entries_) {
-    const auto found = claimed_.known_.find(entry);
-    if (--found->second.checks == 0 && found->second.ended) claimed_.known_.erase(found);
-  }
-}
-
-bool ClaimedObjects::Check::changed(const Entry& entry, const Digest& found) const {
-  const Known& known = claimed_.known_.at(entry);
+bool ClaimedObjects::changed(const Entry& entry, const Digest& found) const {
+  const Known& known = known_.at(entry);
   return known.expected &&
          (known.expected->digest != found || known.sightings.differ_after(*known.expected));
 }

@@ -1,6 +1,7 @@
 #pragma once
 #include <functional>
 #include <map>
+#include <set>
 
 #include "engine/session.hpp"
 
@@ -15,6 +16,14 @@ namespace strake::client {
 //
 // A large object's stub changes with each of its chunks, so it stands for them within one
 // history. In another, the object counts as changed.
+//
+// The rule: a commit is checked against every lost claim on what it writes, as the claims stood
+// when it began. A claim's *heir* is any later claim of the object that the program has.
+//
+// 1. An heir lifts the check only if the program has been told of the loss. That is for good once
+//    a commit has relied on it, or an heir that was taken after the telling has been released.
+// 2. Releasing a claim ends its check. Dropping it, by destruction or assignment, leaves the check
+//    to its heirs, and it ends with the last of them.
 class ClaimedObjects {
  public:
   using Digest = std::pair<std::uint64_t, std::uint64_t>;
@@ -31,6 +40,10 @@ class ClaimedObjects {
   };
   // Whether the present session has a claim.
   using IsHeld = std::function<bool(protocol::Key)>;
+  // Orders what the program does with its claims, and the beginnings of its commits.
+  using Moment = std::uint64_t;
+  using Entry = std::pair<ObjectId, protocol::Key>;
+  enum class Parting : std::uint8_t { released, dropped };
   // What a commit leaves under an id.
   using Written = std::function<std::optional<Object>(ObjectId)>;
 
@@ -39,13 +52,11 @@ class ClaimedObjects {
   [[nodiscard]] bool empty() const { return known_.empty(); }
   // Call once the claim is granted. From then on it follows this connection's commits.
   void add(protocol::Key claim, std::span<const ObjectId> objects);
-  // Gives what was read after add().
-  void fill(protocol::Key claim, const Reading& reading, const IsHeld& is_held);
-  // After fill(), in one quick step: the lost claims that it found no longer cover its objects.
-  void take_over(protocol::Key claim) { taken_over_.insert(claim); }
-  // Undoes that, before remove().
-  void hand_back(protocol::Key claim) { taken_over_.erase(claim); }
-  void remove(protocol::Key claim);
+  // Gives what was read after add(). From then on the program has the claim.
+  void fill(protocol::Key claim, const Reading& reading);
+  // The program has learned that the claim is lost, and so are those whose checks it inherited.
+  void note_told(protocol::Key claim, const IsHeld& is_held) noexcept;
+  void remove(protocol::Key claim, Parting parting, bool held) noexcept;
 
   // Call for every reply to a Fetch.
   void note_pages(const protocol::Pages& reply, std::uint64_t restores, std::uint64_t history);
@@ -59,26 +70,18 @@ class ClaimedObjects {
   // With no verdict to be had, its objects count as changed by someone else.
   void settle(const TransactionId& id, const std::optional<Verdict>& verdict);
 
-  using Entry = std::pair<ObjectId, protocol::Key>;
-  // The objects that some parts change, each with a lost claim that covers it. What is known of
-  // them is kept up while this lives, even if the claim goes. It is made and ended under the mutex.
-  class Check {
-   public:
-    Check(ClaimedObjects& claimed, std::span<const Redo> parts, const IsHeld& is_held);
-    Check(const Check&) = delete;
-    Check& operator=(const Check&) = delete;
-    ~Check();
-
-    [[nodiscard]] std::span<const Entry> entries() const { return entries_; }
-    // Whether someone else has changed the object, given what it holds now.
-    [[nodiscard]] bool changed(const Entry& entry, const Digest& found) const;
-
-   private:
-    ClaimedObjects& claimed_;
-    std::vector<Entry> entries_;
-  };
+  // Until unpin(), all that is known at this moment is kept up, even of claims that go.
+  [[nodiscard]] Moment pin() { return *pins_.insert(now_); }
+  void unpin(Moment moment) noexcept;
+  // What a commit of `parts` must check, in order, if it began at that pinned moment.
+  [[nodiscard]] std::vector<Entry> to_check(std::span<const Redo> parts, Moment began,
+                                            const IsHeld& is_held);
+  // Whether someone else has changed the object, given what it holds now.
+  [[nodiscard]] bool changed(const Entry& entry, const Digest& found) const;
 
  private:
+  static constexpr Moment not_yet = ~Moment{0};
+
   struct Version {
     State state;
     Digest digest{};
@@ -97,9 +100,15 @@ class ClaimedObjects {
   struct Known {
     std::optional<Version> expected;  // Nothing until the object has been read.
     Sightings sightings;
-    std::vector<protocol::Key> successors;  // Later claims of the object, once this one is lost.
-    unsigned checks = 0;
-    bool ended = false;  // Only those checks keep it.
+    Moment given = not_yet;   // The program has the claim from then...
+    Moment parted = not_yet;  // ...until then.
+    Moment told = not_yet;
+    Moment ended = not_yet;  // Commits that begin from then on do not check it.
+  };
+  struct Claim {
+    std::vector<ObjectId> objects;
+    std::size_t entries = 0;  // In `known_`.
+    bool told = false;
   };
   struct OwnCommit {
     TransactionId id;
@@ -110,14 +119,20 @@ class ClaimedObjects {
 
   template <class Each>
   void for_each_changed(std::span<const Redo> parts, Each each) const;
-  [[nodiscard]] bool is_superseded(const Known& known) const;
-  // Its claim no longer covers the object.
-  void end(Entry entry);
+  [[nodiscard]] bool has_heir(const Entry& entry, Moment at) const;
+  // Ends the checks of an object that dropped claims have no reason to leave behind.
+  void prune(ObjectId id);
+  void end(const Entry& entry, Known& known);
+  // Forgets what has ended, unless a pin needs it.
+  void sweep();
   void apply(const OwnCommit& commit, const std::optional<Verdict>& verdict);
 
-  HashMap<protocol::Key, std::vector<ObjectId>> claims_;
-  HashSet<protocol::Key> taken_over_;
+  HashMap<protocol::Key, Claim> claims_;
   std::map<Entry, Known> known_;
+  Moment now_ = 0;
+  std::multiset<Moment> pins_;
+  // Oldest first. It has room for all of `known_`, so that a release needs no memory.
+  std::vector<std::pair<Moment, Entry>> ended_;
   std::vector<OwnCommit> unanswered_;
 };
 

@@ -49,8 +49,8 @@ class Client final : private Link::Listener {
   void end(protocol::End what);
 
   [[nodiscard]] protocol::Key claim(std::span<const ObjectId> objects, const std::string& label);
-  // Until release(), no commit overwrites another's change to the objects, even once the claim has
-  // been lost. `read` gives their digests. False if it was lost too soon for that.
+  // Keeps commits from overwriting another's change to the objects once the claim has been lost, as
+  // ClaimedObjects says. `read` gives their digests. False if it was lost too soon for that.
   [[nodiscard]] bool guard(protocol::Key claim, std::span<const ObjectId> objects,
                            const std::function<ClaimedObjects::Reading()>& read);
   // Whether the claim's session is the present one, for all that the client has heard.
@@ -58,7 +58,8 @@ class Client final : private Link::Listener {
   // Whether the server honours the claim, which it asks if it is unsure. With no answer, or none
   // recent enough to prove anything, the claim is lost.
   [[nodiscard]] bool holds(protocol::Key claim);
-  void release(protocol::Key claim) noexcept;
+  void release(protocol::Key claim,
+               ClaimedObjects::Parting parting = ClaimedObjects::Parting::released) noexcept;
 
   [[nodiscard]] OpenUploads& uploads() { return uploads_; }
   [[nodiscard]] Counters counters();
@@ -77,6 +78,7 @@ class Client final : private Link::Listener {
   [[nodiscard]] bool in_touch();
 
  private:
+  friend class CommitStart;
   friend class Participant;
   friend class Reader;
   friend class Watcher;
@@ -156,6 +158,8 @@ class Client final : private Link::Listener {
 
   void identify();
   [[nodiscard]] bool has_claim(protocol::Key claim) const;
+  // Call as the program is about to get ClaimLost, or false from held().
+  void tell_of_loss(protocol::Key claim);
   // Says whether the server had to be told.
   bool give_up(protocol::Key claim) noexcept;
   // Learns how the unanswered commits to claimed objects ended.

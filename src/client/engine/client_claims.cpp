@@ -56,13 +56,7 @@ bool Client::guard(protocol::Key claim, std::span<const ObjectId> objects,
   lock.unlock();
   const ClaimedObjects::Reading reading = read();
   lock.lock();
-  claimed_.fill(claim, reading, std::bind_front(&Client::has_claim, this));
-  lock.unlock();
-  // An interrupted caller drops this claim, so it must not take over from a lost one.
-  link_->look_for_interruption();
-  if (link_->interrupted()) throw Unavailable("the claim was interrupted; try again");
-  lock.lock();
-  claimed_.take_over(claim);
+  claimed_.fill(claim, reading);
   return true;
 }
 
@@ -94,13 +88,18 @@ bool Client::holds(protocol::Key claim) {
         give_up(claim);
     }
   }
+  tell_of_loss(claim);
   return false;
 }
 
-void Client::release(protocol::Key claim) noexcept {
+void Client::tell_of_loss(protocol::Key claim) {
+  // An interrupted caller raises something else, and so tells nobody.
+  if (!link_->interrupted()) claimed_.note_told(claim, [this](auto key) { return has_claim(key); });
+}
+
+void Client::release(protocol::Key claim, ClaimedObjects::Parting parting) noexcept {
   Lock lock(mutex_);
-  if (link_->unwinding()) claimed_.hand_back(claim);
-  claimed_.remove(claim);
+  claimed_.remove(claim, parting, has_claim(claim));
   // Wait, so that whoever is told of the release next finds the objects free.
   if (give_up(claim) && !timed_out_) std::ignore = ping(lock);
 }

@@ -55,10 +55,6 @@ class Link {
   virtual void wake() = 0;
   // Whether the calling thread is to give up as though its time had run out, as after Ctrl-C.
   [[nodiscard]] virtual bool interrupted() { return false; }
-  // Brings interrupted() up to date, before a call's last step. The client's mutex is not held.
-  virtual void look_for_interruption() {}
-  // Whether an exception is dropping a call's result, which its caller may then never have had.
-  [[nodiscard]] virtual bool unwinding() { return false; }
   // Tells the calling thread from every other.
   [[nodiscard]] virtual const void* thread() {
     static thread_local const char token = 0;

@@ -107,9 +107,8 @@ class Work {
   [[nodiscard]] TransactionId id() const { return id_; }
   // Throws OutcomeUnknown if the commit may have been sent, and was not answered. After any other
   // exception, it has not committed.
-  // `last_writes` may wait, so it runs after the check of lost claims, which a release would end.
-  // It must write nothing that can be claimed.
-  CommitNumber commit(const std::function<void()>& last_writes = {});
+  // `began` is from a CommitStart. Only one that writes nothing that can be claimed may omit it.
+  CommitNumber commit(std::optional<ClaimedObjects::Moment> began = std::nullopt);
   // Throws unless the transaction may still write.
   void check_writable();
   // The object that it failed over, if it had written that.
@@ -144,7 +143,7 @@ class Work {
   void check_taken_ids();
   void take_serials(Lock& lock, PageId page);
   // Throws ClaimLost if the commit would overwrite another's change to an object of a lost claim.
-  void check_lost_claims(Lock& lock, std::span<const Redo> parts);
+  void check_lost_claims(Lock& lock, std::span<const Redo> parts, ClaimedObjects::Moment began);
   [[nodiscard]] bool send_commit(Lock& lock, protocol::Commit request,
                                  const std::shared_ptr<Call>& call) noexcept;
   void foresee(Lock& lock, Call& commit);

@@ -61,26 +61,29 @@ void Work::foresee(Lock& lock, Call& commit) {
 }
 
 // The transaction locks what it compares, so nobody can change that before it commits.
-void Work::check_lost_claims(Lock& lock, std::span<const Redo> parts) {
-  const ClaimedObjects::Check check(client_.claimed_, parts,
-                                    std::bind_front(&Client::has_claim, &client_));
-  if (!check.entries().empty()) client_.settle_claimed(lock);
-  for (const ClaimedObjects::Entry& entry : check.entries()) {
+void Work::check_lost_claims(Lock& lock, std::span<const Redo> parts,
+                             ClaimedObjects::Moment began) {
+  ClaimedObjects& claimed = client_.claimed_;
+  const auto entries =
+      claimed.to_check(parts, began, std::bind_front(&Client::has_claim, &client_));
+  if (!entries.empty()) client_.settle_claimed(lock);
+  for (const ClaimedObjects::Entry& entry : entries) {
     const ObjectId id = entry.first;
-    ClaimedObjects::Digest found;
     lock.unlock();
-    try {
-      found = ClaimedObjects::digest_of(reader_.find(id), id_.history);
-    } catch (...) {
-      lock.lock();  // For the end of the check.
-      throw;
-    }
+    const std::optional<Object> object = reader_.find(id);
+    const auto found = ClaimedObjects::digest_of(object, id_.history);
     lock.lock();
     participant_.raise_failure();
-    if (!check.changed(entry, found)) continue;
+    // Clearing a damaged page covers objects that have already gone, and does not change those.
+    const WriteSet::Write* write = writes_.find(id);
+    const bool stays_absent = !object && (write == nullptr || !write->kind);
+    if (stays_absent || !claimed.changed(entry, found)) continue;
+    for (const ClaimedObjects::Entry& other : entries) {
+      if (other.first == id && claimed.changed(other, found)) client_.tell_of_loss(other.second);
+    }
     probe<"save under a lost claim refused">();
     throw ClaimLost(fmt::format("the claim on object {} was lost, and someone else has changed it; "
-                                "claim it again, and merge their change",
+                                "claim it again, merge their change, and save under the new claim",
                                 fmt::underlying(id)),
                     id);
   }
@@ -103,19 +106,11 @@ bool Work::send_commit(Lock& lock, protocol::Commit request,
   return call->reply.has_value();
 }
 
-CommitNumber Work::commit(const std::function<void()>& last_writes) {
+CommitNumber Work::commit(std::optional<ClaimedObjects::Moment> began) {
   std::vector<Redo> parts = writes_.redo();
   Lock lock = participant_.lock();
   participant_.raise_failure();
-  if (!client_.claimed_.empty()) check_lost_claims(lock, parts);
-  if (last_writes) {
-    lock.unlock();
-    parts.clear();
-    last_writes();
-    parts = writes_.redo();
-    lock.lock();
-    participant_.raise_failure();
-  }
+  if (began) check_lost_claims(lock, parts, *began);
   Footprint& footprint = participant_.footprint();
   // An overruled reader was a view after all. It commits only to make its id's outcome true.
   if (footprint.overruled) participant_.start_afresh();
