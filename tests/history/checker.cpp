@@ -211,6 +211,7 @@ class Checker {
     report_.commits = writers_.size();
     if (report_.breaches.size() != earlier_breaches) return false;
     check_refusals();
+    check_saves();
     each<Telling>([&](const Telling& telling) {
       if (const auto fault = fault_in(telling, writers_, options_.clock_error)) {
         breach(Anomaly::mistold, "a watch of process {} from {:.6f} s {}", telling.process,
@@ -247,6 +248,38 @@ class Checker {
       breach(Anomaly::false_loss, "process {} was wrongly told at {:.6f} s that o{:x} had changed",
              refusal.process, seconds(refusal.until), key.index);
     });
+  }
+
+  void check_saves() {
+    boost::unordered_flat_map<TransactionId, const Save*, IdHash> saves;
+    each<Save>([&](const Save& save) { saves.emplace(save.id, &save); });
+    if (saves.empty()) return;
+    boost::unordered_flat_map<std::uint64_t, std::pair<Process, Value>> last_writes;
+    for (const auto& [commit, attempt] : writers_) {
+      if (const auto found = saves.find(*attempt->id); found != saves.end()) {
+        const Save& save = *found->second;
+        const auto [writer, value] = last_writes[fmt::underlying(save.object)];
+        if (writer != save.process && value != save.draft && !was_told(save, attempt->end)) {
+          breach(Anomaly::overwritten, "{} saved o{:x} over an edit by process {}",
+                 describe(*attempt), fmt::underlying(save.object), writer);
+        }
+      }
+      for (const Operation& operation : attempt->operations) {
+        if (operation.key.space == Key::Space::object && !is_read(operation)) {
+          last_writes[operation.key.index] = {attempt->process, operation.value};
+        }
+      }
+    }
+  }
+
+  // Whether another thread may have been given the ClaimLost that ends an inherited check.
+  bool was_told(const Save& save, Duration offered) const {
+    bool told = false;
+    each<Refusal>([&](const Refusal& refusal) {
+      told |= refusal.process == save.process && refusal.until > save.claimed &&
+              refusal.from <= offered;
+    });
+    return save.widened && told;
   }
 
   void learn(Machine machine, Knowledge::Fact fact) {

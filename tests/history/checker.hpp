@@ -18,6 +18,7 @@ enum class Anomaly : std::uint8_t {
   lock_outlived,  // P4
   two_holders,    // A claim was granted while another process still held one on its object.
   false_loss,     // ClaimLost, though no other process can have changed the object since the claim.
+  overwritten,    // A save under a claim replaced another process's edit that its draft lacked.
   mistold,        // A watch missed, invented or misordered a change.
   complaint,
 };

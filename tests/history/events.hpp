@@ -93,13 +93,26 @@ struct Holding {
   Duration confirmed{};
 };
 
-// An update that ran in this span threw ClaimLost. A process claims an object once at a time.
+// An update that ran in this span threw ClaimLost. A process has one long edit of an object at a
+// time, and records the first claim that the edit takes on it.
 struct Refusal {
   Machine machine = 0;
   Process process = 0;
   ObjectId object{};
   Duration from{};
   Duration until{};
+};
+
+// Transaction `id` replaces an object with the result of a long edit, which claimed it at `claimed`
+// and then read `draft`. If `widened`, it claimed the object again without knowing of any loss.
+struct Save {
+  Machine machine = 0;
+  Process process = 0;
+  ObjectId object{};
+  Value draft = absent;
+  Duration claimed{};
+  bool widened = false;
+  TransactionId id;
 };
 
 // The changes to some objects that a watch has told of since it began or last said "reread".
@@ -117,7 +130,7 @@ struct Complaint {
 };
 
 using Event =
-    std::variant<Attempt, Answer, Silence, Obstruction, Holding, Refusal, Telling, Complaint>;
+    std::variant<Attempt, Answer, Silence, Obstruction, Holding, Refusal, Save, Telling, Complaint>;
 // In any order, so histories merge by concatenation.
 using History = std::vector<Event>;
 

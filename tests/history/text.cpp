@@ -52,6 +52,12 @@ std::string line_of(const Refusal& refusal) {
                      fmt::underlying(refusal.object), refusal.from.count(), refusal.until.count());
 }
 
+std::string line_of(const Save& save) {
+  return fmt::format("save {} {} {:x} {:x} {} {:d} {}", save.machine, save.process,
+                     fmt::underlying(save.object), save.draft, save.claimed.count(), save.widened,
+                     save.id.to_string());
+}
+
 std::string line_of(const Telling& telling) {
   std::string line =
       fmt::format("telling {} {} {}", telling.machine, telling.process, telling.begin.count());
@@ -172,6 +178,15 @@ Event parse_line(std::string_view line) {
     return Refusal{words.number(), words.number(),
                    ObjectId{to_number<std::uint64_t>(words.next(), 16)}, words.time(),
                    words.time()};
+  }
+  if (type == "save") {
+    return Save{words.number(),
+                words.number(),
+                ObjectId{to_number<std::uint64_t>(words.next(), 16)},
+                to_number<Value>(words.next(), 16),
+                words.time(),
+                words.number() != 0,
+                parse_id(words.next())};
   }
   require(type == "complaint", "an event");
   return Complaint{std::string(words.rest())};

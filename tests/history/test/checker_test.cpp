@@ -279,6 +279,21 @@ TEST_F(Checker, CatchesAClaimLostThatNoEditExplains) {
   EXPECT_THAT(found(), ElementsAre(Anomaly::false_loss));
 }
 
+TEST_F(Checker, CatchesASaveOverAnEditThatItsDraftLacked) {
+  const ObjectId part{x.index};
+  commit(2, 4, 5, {write(x, 2)});
+  const TransactionId id = commit(3, 8, 9, {read(x, 2), write(x, 3)});
+  std::get<Attempt>(history.end()[-2]).process = 2;
+  history.emplace_back(Save{0, 2, part, 2, 3s, true, id});
+  EXPECT_THAT(found(), IsEmpty());
+  history.back() = Save{0, 2, part, 1, 3s, true, id};
+  EXPECT_THAT(found(), ElementsAre(Anomaly::overwritten));
+  history.insert(history.begin(), Refusal{0, 2, part, 6s, 7s});
+  EXPECT_THAT(found(), IsEmpty()) << "it was told, and had claimed again";
+  history.back() = Save{0, 2, part, 1, 3s, false, id};
+  EXPECT_THAT(found(), ElementsAre(Anomaly::overwritten));
+}
+
 TEST_F(Checker, FindsOneStaleReadAmongAMillionTransactions) {
   constexpr int rounds = 500'000;
   Dice dice(1);
@@ -296,9 +311,10 @@ TEST_F(Checker, ReadsBackWhatWasWrittenUpToATornLine) {
   commit(2, 2, 3, {read(x, 1), create(y, 0xabc), add(size, ~Value{0})});
   answer(4, offer(3, {}), std::nullopt);
   view(4, 5, {});
-  history.insert(history.end(), {Silence{1, 2, 3s}, Obstruction{1, 2, 4s, 5s},
-                                 Holding{1, 2, ObjectId{0xab}, 4s, 5s, 6s},
-                                 Refusal{1, 2, ObjectId{0xab}, 6s, 7s}, Complaint{"a\nb"}});
+  history.insert(history.end(),
+                 {Silence{1, 2, 3s}, Obstruction{1, 2, 4s, 5s},
+                  Holding{1, 2, ObjectId{0xab}, 4s, 5s, 6s}, Refusal{1, 2, ObjectId{0xab}, 6s, 7s},
+                  Save{1, 2, ObjectId{0xab}, 0xcd, 6s, true, {1, 2, 3, 4}}, Complaint{"a\nb"}});
   const auto path =
       std::filesystem::temp_directory_path() / ("history-" + std::to_string(getpid()));
   FileWriter writer(path);

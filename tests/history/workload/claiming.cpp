@@ -7,7 +7,7 @@ namespace strake::history {
 
 void Worker::work_under_claim() {
   const Layout::Fixture fixture = dice_.percent(60) ? steps_.first_fixture() : steps_.any_fixture();
-  // Another claim by this process would rightly end the protection that this one is checked for.
+  // Another edit by this process could rightly end the protection that this one is checked for.
   const auto turn = grapevine_.edits.take({world_.process, fixture.id});
   if (!turn) return;
   const auto complain = [&](const std::string& what) {
@@ -24,7 +24,8 @@ void Worker::work_under_claim() {
   };
 
   Holding holding{world_.machine, world_.process, fixture.id, world_.now()};
-  const Claim claim = database_.claim(fixture.id, fmt::format("{}{}", claim_label, world_.process));
+  const std::string label = fmt::format("{}{}", claim_label, world_.process);
+  Claim claim = database_.claim(fixture.id, label);
   holding.granted = holding.confirmed = world_.now();
   world_.record(holding);
   bool lost = false;
@@ -45,7 +46,18 @@ void Worker::work_under_claim() {
            Steps::writer_of(bytes_of(bytes)).value_or(world_.process) != world_.process;
   };
   steps_.think();
-  if (dice_.percent(50)) {
+  // Some edits claim more as they go, and never ask whether the first claim has been lost.
+  const ObjectId further = steps_.any_fixture().id;
+  const auto further_turn =
+      !lost && dice_.percent(40) ? grapevine_.edits.take({world_.process, further}) : nullptr;
+  const bool widened = further_turn != nullptr;
+  Claim wider;
+  if (widened) {
+    const Duration asked = world_.now();
+    (dice_.percent(50) ? wider : claim) = database_.claim(std::array{fixture.id, further}, label);
+    world_.record(
+        Holding{world_.machine, world_.process, further, asked, world_.now(), world_.now()});
+  } else if (dice_.percent(50)) {
     const std::string later = look();
     if (held() && is_anothers_edit(later)) complain("another wrote it while the claim was held");
   } else {
@@ -57,15 +69,18 @@ void Worker::work_under_claim() {
     update([&](Recording& txn) {
       replaced = read(txn);
       txn.write(fixture.id, steps_.fresh_bytes(fixture.file));
+      world_.record(Save{world_.machine, world_.process, fixture.id, value_of(bytes_of(draft)),
+                         holding.asked, widened, offered_.value()});
     });
   } catch (const ClaimLost&) {
     // Only bytes that name their writer are sure never to come back, but by an undo.
     const bool unchanged = replaced == draft && Steps::writer_of(bytes_of(draft)).has_value() &&
                            !grapevine_.restored.contains(draft);
-    if (held() || (drafted_under_claim && unchanged)) complain("was wrongly told of its loss");
+    if ((!widened && held()) || (drafted_under_claim && unchanged))
+      complain("was wrongly told of its loss");
     throw;
   }
-  if (is_anothers_edit(replaced)) complain("its save overwrote another's edit");
+  if (!widened && is_anothers_edit(replaced)) complain("its save overwrote another's edit");
 }
 
 void Worker::edit_and_undo() {

@@ -3,14 +3,16 @@
 #include <fmt/format.h>
 
 namespace strake::history {
+
+Value value_of(std::optional<Bytes> bytes) {
+  return bytes ? std::hash<std::string_view>{}(text_of(*bytes)) | 1 : absent;
+}
+
 namespace {
 
 Key key_of(ObjectId id) { return {Key::Space::object, static_cast<std::uint64_t>(id)}; }
 Key key_of(FileId file) { return {Key::Space::file_size, static_cast<std::uint64_t>(file)}; }
 
-Value value_of(std::optional<Bytes> bytes) {
-  return bytes ? std::hash<std::string_view>{}(text_of(*bytes)) | 1 : absent;
-}
 Value value_of(std::optional<ObjectId> id) { return static_cast<Value>(id.value_or(ObjectId{})); }
 Value value_of(std::optional<FileId> file) { return file ? static_cast<Value>(*file) + 1 : absent; }
 Value value_of(std::optional<IndexId> index) {

@@ -7,6 +7,9 @@
 
 namespace strake::history {
 
+// How a history names an object's bytes.
+[[nodiscard]] Value value_of(std::optional<Bytes> bytes);
+
 // Makes one attempt's calls and notes their results. It checks what needs no other client's
 // history: that the attempt reads its own writes, and that bytes stay as they were read.
 // Names are given as numbers. Destroy it before the transaction ends.
