@@ -132,7 +132,8 @@ void ClaimedObjects::sweep() {
   for (; next != ended_.end() && next->first <= oldest; ++next) {
     const Entry& entry = next->second;
     known_.erase(entry);
-    if (--claims_.at(entry.second).entries == 0) claims_.erase(entry.second);
+    const auto claim = claims_.find(entry.second);
+    if (--claim->second.entries == 0) claims_.erase(claim);
   }
   if (next == ended_.begin()) return;
   ended_.erase(ended_.begin(), next);

@@ -5,15 +5,50 @@
 
 namespace strake::history {
 
+Claim Worker::take_claim(std::span<const ObjectId> objects) {
+  return database_.claim(objects, fmt::format("{}{}", claim_label, world_.process));
+}
+
+void Worker::complain_of_claim(ObjectId object, std::string_view what) {
+  world_.record(Complaint{fmt::format("process {} claimed o{:x}, and {}", world_.process,
+                                      static_cast<std::uint64_t>(object), what)});
+}
+
+// Calls held(), and records a true answer. `lost` says whether it has ever been false.
+bool Worker::confirm(const Claim& claim, Holding& holding, bool& lost) {
+  holding.confirmed = world_.now();
+  const bool answer = claim.held();
+  if (answer) world_.record(holding);
+  if (answer && lost) complain_of_claim(holding.object, "held it again after losing it");
+  lost = lost || !answer;
+  return answer;
+}
+
+std::shared_ptr<void> Worker::turn_to_widen(ObjectId further) {
+  return dice_.percent(40) ? grapevine_.edits.take({world_.process, further}) : nullptr;
+}
+
+// The new claim either joins the first or is assigned to it.
+void Worker::widen(ObjectId object, ObjectId further, Claim& first, Claim& wider) {
+  const Duration asked = world_.now();
+  Claim taken = take_claim(std::array{object, further});
+  (dice_.percent(50) ? wider : first) = std::move(taken);
+  world_.record(
+      Holding{world_.machine, world_.process, further, asked, world_.now(), world_.now()});
+}
+
+// Only bytes that name their writer are sure never to come back, but by an undo.
+bool Worker::is_unchanged(const std::string& draft, const std::string& found) {
+  return found == draft && Steps::writer_of(bytes_of(draft)).has_value() &&
+         !grapevine_.restored.contains(draft);
+}
+
 void Worker::work_under_claim() {
   const Layout::Fixture fixture = dice_.percent(60) ? steps_.first_fixture() : steps_.any_fixture();
   // Another edit by this process could rightly end the protection that this one is checked for.
   const auto turn = grapevine_.edits.take({world_.process, fixture.id});
   if (!turn) return;
-  const auto complain = [&](const std::string& what) {
-    world_.record(Complaint{fmt::format("process {} claimed o{:x}, and {}", world_.process,
-                                        static_cast<std::uint64_t>(fixture.id), what)});
-  };
+  const auto complain = [&](const char* what) { complain_of_claim(fixture.id, what); };
   const auto read = [&](Recording& txn) {
     return std::string(text_of(txn.find(fixture.id).value_or(Bytes{})));
   };
@@ -24,19 +59,11 @@ void Worker::work_under_claim() {
   };
 
   Holding holding{world_.machine, world_.process, fixture.id, world_.now()};
-  const std::string label = fmt::format("{}{}", claim_label, world_.process);
-  Claim claim = database_.claim(fixture.id, label);
+  Claim claim = take_claim(std::array{fixture.id});
   holding.granted = holding.confirmed = world_.now();
   world_.record(holding);
   bool lost = false;
-  const auto held = [&] {
-    holding.confirmed = world_.now();
-    const bool answer = claim.held();
-    if (answer) world_.record(holding);
-    if (answer && lost) complain("held it again after losing it");
-    lost = lost || !answer;
-    return answer;
-  };
+  const auto held = [&] { return confirm(claim, holding, lost); };
 
   if (shape_.undos > 0) steps_.think();  // So that the draft may hold an edit that will be undone.
   const std::string draft = look();
@@ -48,15 +75,11 @@ void Worker::work_under_claim() {
   steps_.think();
   // Some edits claim more as they go, and never ask whether the first claim has been lost.
   const ObjectId further = steps_.any_fixture().id;
-  const auto further_turn =
-      !lost && dice_.percent(40) ? grapevine_.edits.take({world_.process, further}) : nullptr;
+  const auto further_turn = lost ? nullptr : turn_to_widen(further);
   const bool widened = further_turn != nullptr;
   Claim wider;
   if (widened) {
-    const Duration asked = world_.now();
-    (dice_.percent(50) ? wider : claim) = database_.claim(std::array{fixture.id, further}, label);
-    world_.record(
-        Holding{world_.machine, world_.process, further, asked, world_.now(), world_.now()});
+    widen(fixture.id, further, claim, wider);
   } else if (dice_.percent(50)) {
     const std::string later = look();
     if (held() && is_anothers_edit(later)) complain("another wrote it while the claim was held");
@@ -73,11 +96,8 @@ void Worker::work_under_claim() {
                          holding.asked, widened, offered_.value()});
     });
   } catch (const ClaimLost&) {
-    // Only bytes that name their writer are sure never to come back, but by an undo.
-    const bool unchanged = replaced == draft && Steps::writer_of(bytes_of(draft)).has_value() &&
-                           !grapevine_.restored.contains(draft);
-    if ((!widened && held()) || (drafted_under_claim && unchanged))
-      complain("was wrongly told of its loss");
+    const bool unchanged = drafted_under_claim && is_unchanged(draft, replaced);
+    if ((!widened && held()) || unchanged) complain("was wrongly told of its loss");
     throw;
   }
   if (!widened && is_anothers_edit(replaced)) complain("its save overwrote another's edit");

@@ -40,6 +40,12 @@ class Worker {
   void update(const Body& body, const UpdateOptions& options = {});
   void update_once(const Body& body);
   void work_under_claim();
+  Claim take_claim(std::span<const ObjectId> objects);
+  void complain_of_claim(ObjectId object, std::string_view what);
+  bool confirm(const Claim& claim, Holding& holding, bool& lost);
+  std::shared_ptr<void> turn_to_widen(ObjectId further);
+  void widen(ObjectId object, ObjectId further, Claim& first, Claim& wider);
+  bool is_unchanged(const std::string& draft, const std::string& found);
   void edit_and_undo();
   void upload();
   void watch();
