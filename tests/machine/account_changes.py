@@ -117,6 +117,7 @@ def test_revoking_on_a_full_disk():
     server.kill()
     fill(disk)
     succeed(cli("user", "revoke", server.folder, "user1"))
+    fill(disk)  # That command may have given back a free slab.
     assert cli("rekey", server.folder).returncode != 0
     server.start()
     assert [status_code(url) for url in urls] == [DENIED, DENIED, 0]

@@ -106,7 +106,7 @@ void Outgoing::complete(Store& store, Premises* premises) {
   } catch (const Error& error) {
     // A read that failed may succeed next time. One that gave the wrong bytes will not.
     const bool corrupt = dynamic_cast<const Corrupt*>(&error) != nullptr;
-    if (premises != nullptr && !credentials_of) {
+    if (premises != nullptr) {
       corrupt ? premises->on_damage(error.what()) : premises->on_read(error.what());
     }
     reply_in(frame) =
