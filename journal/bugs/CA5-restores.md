@@ -28,6 +28,12 @@ the whole set. A command waits for the archive as a commit does, and with the se
 **What changed for the worse.** `--until` no longer undoes a mistaken revocation: add the account again, or restore with no archive. A server that runs
 without its archive cannot archive a change, so the command warns. A restore no longer says that a killed command may have made a change.
 
+**Found later,** by an independent test, by a model. Each has a test that failed before.
+- A later history of 0.2 whose first files were gone hid its revocations. A restore now names the accounts that such a history lacks.
+- A change to a restored or newly adopted folder, before its first start, reached no archive and gave no warning. It now warns.
+- `--until TIME` had an account that was added after that time, before the next commit. `adopt --new-history` did not say that it may undo revocations.
+- Left as it is: a URL that a first restore printed does not work after a second. Taking a later history's hashes would let a trial copy's URLs in.
+
 **What is left of the old design.** `AccountReplay` reads what 0.2 wrote: its logged credentials, its file `accounts` and its notices. Additions that 0.2
 had not archived at the upgrade count from the upgrade's commit.
 

@@ -81,6 +81,14 @@ TEST_F(ReleasedAccounts, KeepARevocationOfALaterHistory) {
   EXPECT_EQ(accounts_in(target), "admin offline-joiner online-joiner stayer");
 }
 
+TEST_F(ReleasedAccounts, NameWhatALaterHistoryLacksIfItsLogIsGone) {
+  for (const fs::path& folder : fs::directory_iterator(with_second_history)) {
+    if (!fs::exists(archive / folder.filename())) fs::remove(folder / "00000000000000000007.log");
+  }
+  EXPECT_THAT(restore(with_second_history),
+              warns("second-leaver may have been revoked in history"));
+}
+
 TEST_F(ReleasedAccounts, ThatAreDamagedOrMissingAreReported) {
   const fs::path file = accounts_file();
   flip_byte(file, 100);

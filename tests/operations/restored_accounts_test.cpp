@@ -1,4 +1,5 @@
 // A restore has the accounts of its point, but keeps the archive's later revocations and keys.
+#include "backup/dating.hpp"
 #include "folder/folder.hpp"
 #include "operations/accounts_fixture.hpp"
 #include "operations/archive_fixture.hpp"
@@ -37,6 +38,17 @@ TEST_F(RestoredAccounts, AreThoseOfTheCommitWithTheChangesBeforeTheNext) {
     EXPECT_THAT(run_at(url, {"status"}), fails(denied, "revoked"));
   for (const std::string& url : {joiner, just_after})
     EXPECT_THAT(run_at(url, {"status"}), succeeds());
+}
+
+TEST_F(RestoredAccounts, LackOneThatWasAddedAfterTheTime) {
+  write("wanted");
+  add_account("timely");
+  const std::string time = backup::to_string(std::chrono::system_clock::now());
+  add_account("intruder");
+  write("damage");
+  ASSERT_TRUE(caught_up());
+  EXPECT_THAT(restore_until(time), warns("undone: intruder was added\n"));
+  EXPECT_EQ(accounts_in(target), "admin timely");
 }
 
 TEST_F(RestoredAccounts, HaveEachChangeOnceItsCommandHasReturned) {
@@ -457,7 +469,7 @@ TEST_F(RestoredAccounts, ASnapshotLeavesTheOriginalsArchiveAlone) {
 TEST_F(RestoredAccounts, ANewHistoryLeavesTheOldOnesArchiveAlone) {
   server.stop();
   ASSERT_THAT(run_strake({"adopt", server.folder(), "--new-history"}), succeeds());
-  add_account("contractor");
+  EXPECT_THAT(add(server.folder(), "contractor"), warns("a restore will undo it"));
   EXPECT_THAT(restore(), is_silent());
   EXPECT_EQ(accounts_in(target), "admin");
 }
@@ -481,8 +493,9 @@ TEST_F(RestoredAccounts, KeepWhatWasRevokedAfterAnEarlierRestore) {
 TEST_F(RestoredAccounts, KeepWhatWasRevokedAfterAnAdoption) {
   add_account("leaver");
   server.stop();
-  ASSERT_THAT(run_strake({"adopt", server.folder(), "--new-history"}), succeeds());
-  revoke_account("leaver");
+  ASSERT_THAT(run_strake({"adopt", server.folder(), "--new-history"}),
+              warns("check `strake user list"));
+  EXPECT_THAT(revoke(server.folder(), "leaver"), warns("a restore will undo it"));
   server.start();
   EXPECT_THAT(restore(), warns("kept: leaver was revoked in history"));
   EXPECT_EQ(accounts_in(target), "admin");
@@ -523,7 +536,7 @@ TEST_F(RestoredAccounts, KnowWhatAHistoryChangedBeforeItWasFirstServed) {
   fs::remove_all(server.folder());
   fs::rename(target, server.folder());
   std::ignore = server.add_user("chief", "administrator");
-  revoke_account("admin");
+  EXPECT_THAT(revoke(server.folder(), "admin"), warns("a restore will undo it"));
   rekey();
   server.start();
   server.stop();

@@ -286,7 +286,8 @@ void Folder::adopt(bool new_history) const {
   directory_.force();
   directory_.force_path();
   Store::adopt(disk, new_history ? std::optional(net::random_number()) : std::nullopt);
-  if (new_history) link_archive(directory_, std::nullopt);  // That is the old one's.
+  // The folder that it names is the old history's.
+  if (new_history && has_archive(directory_)) link_archive(directory_, "");
   if (noted_behind()) {
     const PrivateFile file(directory_, address_file, O_WRONLY);
     file.truncate(behind_offset);

@@ -95,6 +95,7 @@ LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveRe
     keep_revocations(span);
     note_additions(span);
   }
+  for (const Span& span : std::span(spans).subspan(1)) note_absences(span);
 }
 
 // Nothing unless it is a later history of this database.
@@ -151,6 +152,25 @@ void LaterChanges::note_additions(const Span& span) {
   for (const auto& [name, account] : span.newest.by_name) {
     if (!known_.insert(digest_of(account.salt)).second) continue;
     undone_.push_back(fmt::format("{} was added{}", name, span.where));
+  }
+}
+
+// A history that release 0.2 began has no list of what it ended, and its first files may be gone.
+void LaterChanges::note_absences(const Span& span) {
+  if (!span.newest.server.sources.empty()) return;
+  const std::set<std::uint64_t> present = digests_in(span.newest);
+  std::vector<std::string> absent;
+  for (const auto& [name, account] : accounts_.by_name) {
+    if (!present.contains(digest_of(account.salt))) absent.push_back(name);
+  }
+  if (!absent.empty()) {
+    doubts_.push_back(
+        fmt::format("{} may have been revoked{}", fmt::join(absent, ", "), span.where));
+  }
+  const std::uint64_t theirs = digest_of(span.newest.server.tls);
+  if (span.newest.server.tls != accounts_.server.tls &&
+      std::ranges::count(accounts_.server.ended, theirs) == 0) {
+    doubts_.push_back(fmt::format("the keys may have been replaced{}", span.where));
   }
 }
 

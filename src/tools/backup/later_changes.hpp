@@ -31,6 +31,7 @@ class LaterChanges {
   [[nodiscard]] std::optional<Span> look_at(const ArchiveReader& other);
   void keep_revocations(const Span& span);
   void note_additions(const Span& span);
+  void note_absences(const Span& span);
 
   const Manifest& backup_;
   Accounts accounts_;

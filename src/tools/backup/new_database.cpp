@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "folder/archive_link.hpp"
 #include "folder/folder.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
@@ -94,6 +95,12 @@ Forced NewDatabase::flush() {
 void NewDatabase::stop() {
   stopping_ = true;
   threads_.clear();
+}
+
+void NewDatabase::expect_archive() {
+  const std::string link = link_path(folder_.directory()).filename();
+  folder_.expect({link, draft_of(link)});
+  link_archive(folder_.directory(), "");
 }
 
 void NewDatabase::finish(const Credentials& credentials) {

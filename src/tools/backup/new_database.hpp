@@ -29,6 +29,8 @@ class NewDatabase {
   // Once that core has gone.
   void take_back() { last_commit_ = flush().state.commit(); }
 
+  // Commands that change accounts then warn, until a server has reached an archive.
+  void expect_archive();
   void finish(const Credentials& credentials);
 
  private:

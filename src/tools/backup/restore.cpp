@@ -45,12 +45,15 @@ class Restorer {
   }
 
   // It reads on to the commit after the last one wanted, for the changes to the accounts between
-  // the two.
-  void roll_forward(const ArchiveReader& archive, CommitId from, const OnProgress& progress) {
+  // the two, but not past `latest`.
+  void roll_forward(const ArchiveReader& archive, CommitId from, WallTime latest,
+                    const OnProgress& progress) {
     bool taking = false;
     bool stopped = false;
     const auto visit = [&](const ArchiveRecord& record) {
-      stopped = std::holds_alternative<WholeCommit>(record) && arrived();
+      const auto* change = std::get_if<AccountRecord>(&record);
+      stopped = arrived() && (change != nullptr ? change->time > latest
+                                                : std::holds_alternative<WholeCommit>(record));
       if (stopped) return false;
       replay_.take(record);
       taking = true;
@@ -78,6 +81,7 @@ class Restorer {
     const LaterChanges later(archive, own, backup_, replay_, std::move(doubts_));
     accounts_ = later.accounts();
     reached_.warnings = later.warnings();
+    database_.expect_archive();
   }
 
   Restored finish() {
@@ -182,7 +186,9 @@ Restored restore(const RestoreOptions& options, const OnProgress& progress) {
   Restorer restorer(options.folder, backup.manifest(), until);
   restorer.copy_pages(backup, progress);
   if (archive) {
-    restorer.roll_forward(*archive, backup.commit(), progress);
+    const auto* time = options.until ? std::get_if<WallTime>(&*options.until) : nullptr;
+    restorer.roll_forward(*archive, backup.commit(), time != nullptr ? *time : WallTime::max(),
+                          progress);
     restorer.look_ahead(options.archive.value(), *archive);
   }
   return restorer.finish();

@@ -108,6 +108,11 @@ void adopt(const std::string& folder, bool new_history) {
   fmt::print(stderr, "Adopted{}. Start it with `strake serve {}`.\n",
              new_history ? ", as a new history. Take a new backup once it runs" : "",
              printable(folder));
+  if (!new_history) return;
+  fmt::print(
+      stderr,
+      "Any revocation or rekey that came after this copy is undone: check `strake user list {}`.\n",
+      printable(folder));
 }
 
 void rekey(const std::string& folder) {
