@@ -17,6 +17,7 @@
 #include <filesystem>
 #include <fstream>
 #include <mutex>
+#include <span>
 #include <string>
 #include <thread>
 
@@ -80,6 +81,22 @@ void wait_for_a_stuck_sector(int file, off_t offset) {
   while (strikes("stuck-sector")) std::this_thread::sleep_for(20ms);
 }
 
+// Each line of the switch's file has a place and its text. It is bad until that is overwritten.
+bool meets_a_bad_sector(int file, std::uint64_t offset, std::uint64_t size) {
+  if (!strikes("bad-sectors", file)) return false;
+  std::ifstream places(setting("FAULT_SWITCH"));
+  std::string text;
+  for (std::uint64_t place = 0; std::getline(places >> place >> std::ws, text);) {
+    if (place < offset || place >= offset + size) continue;
+    std::string found(text.size(), '\0');
+    std::ifstream("/proc/self/fd/" + std::to_string(file))
+        .seekg(static_cast<std::streamoff>(place))
+        .read(found.data(), std::ssize(found));
+    if (found == text) return true;
+  }
+  return false;
+}
+
 }  // namespace
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's are reserved.
 #pragma GCC visibility push(default)
@@ -90,7 +107,7 @@ ssize_t pread(int file, void* into, size_t size, off_t offset) {
   wait_for_a_stuck_sector(file, offset);
   const bool slow = strikes("slow-bad-read", file);
   if (slow) std::this_thread::sleep_for(2s);
-  if (slow || strikes("bad-read", file)) {
+  if (slow || strikes("bad-read", file) || meets_a_bad_sector(file, offset, size)) {
     errno = EIO;
     return -1;
   }
@@ -158,6 +175,9 @@ int io_submit(void* context, long count, iocb** requests) {
   const int file = static_cast<int>((*requests)->aio_fildes);
   wait_for_reads(file, count);
   if (strikes("bad-read", file)) return -EIO;
+  for (const iocb* read : std::span(requests, count)) {
+    if (meets_a_bad_sector(file, read->aio_offset, read->aio_nbytes)) return -EIO;
+  }
   return real(io_submit, "io_submit")(context, count, requests);
 }
 

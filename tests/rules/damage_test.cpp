@@ -5,7 +5,7 @@
 #include "api/chunks.hpp"
 #include "api/index_ids.hpp"
 #include "engine/page_scan.hpp"
-#include "lost/losses.hpp"
+#include "lost/aside.hpp"
 #include "rules/stage.hpp"
 #include "tree/cursor.hpp"
 #include "tree/reshape.hpp"
@@ -17,6 +17,7 @@ using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::Not;
 
 class W5 : public Stage {
  protected:
@@ -90,6 +91,51 @@ class W5 : public Stage {
     return all;
   }
 
+  // Says whether nothing is left aside. What it told is then in `told`.
+  bool put_back() {
+    told.clear();
+    return lost::put_back(
+        *connect(), [](auto, auto) {}, [&](const auto& found) { told.push_back(found.what); });
+  }
+  void give_up() {
+    lost::give_up(*connect(), [](auto, auto) {});
+  }
+  std::vector<std::string> aside() { return lost::list_aside(*connect()); }
+
+  // The pages fail for as long as it takes to erase them and to do `meanwhile`.
+  void erase_while_failing(const std::vector<PageId>& pages, const Action& meanwhile = {}) {
+    auto& images = server.disk().contents("pages/images");
+    std::vector<std::size_t> places;
+    server.stop(Crash::kill);
+    for (std::size_t at = 0; at < images.size(); at += 64) {
+      if (std::ranges::count(pages, load<PageId>(&images[at + 12])) > 0) places.push_back(at);
+    }
+    std::vector<std::uint64_t> sound;
+    for (const std::size_t at : places) {
+      sound.push_back(load<std::uint64_t>(&images[at]));
+      store(&images[at], ~sound.back());
+    }
+    start_server();
+    EXPECT_THAT(losses(true), Not(IsEmpty()));
+    if (meanwhile) meanwhile();
+    auto& later = server.disk().contents("pages/images");
+    for (std::size_t i = 0; i < places.size(); ++i) {
+      const std::size_t at = places[i];
+      if (at < later.size() && load<std::uint64_t>(&later[at]) == ~sound[i])
+        store(&later[at], sound[i]);
+    }
+  }
+
+  // Enough for every place that is free to be used again.
+  void churn() {
+    for (int round = 0; round < 3; ++round) {
+      for (const ObjectId id : objects.many) c.write({id}, std::string(1500, 'c'));
+      clean();
+      pass(5s);
+      restart_server();
+    }
+  }
+
   void expect_all_well() {
     EXPECT_THAT(losses(false), IsEmpty());
     pass(5s);
@@ -98,6 +144,7 @@ class W5 : public Stage {
   }
 
   const std::string text = std::string(200, 'a');
+  std::vector<std::string> told;
   std::optional<Duration> distance;  // Of the operator from the server.
 };
 
@@ -308,6 +355,104 @@ TEST_F(W5, D6ErasingGetsPastAnEditor) {
   expect_all_well();
 }
 
+class SetAside : public W5 {
+ protected:
+  SetAside() {
+    a.write({p, p2}, text);
+    clean();
+  }
+};
+
+TEST_F(SetAside, APageOutlastsCleaningAndRestartsAndIsPutBack) {
+  erase_while_failing({page_of(p)}, [&] {
+    EXPECT_THROW((void)truth(p), NotFound);
+    EXPECT_FALSE(put_back());
+    EXPECT_THAT(told, ElementsAre(HasSubstr("still cannot be read")));
+    churn();
+    EXPECT_THAT(aside(), ElementsAre(HasSubstr("still cannot be read")));
+  });
+  EXPECT_THAT(aside(), ElementsAre(HasSubstr("which can be read")));
+  EXPECT_TRUE(put_back());
+  EXPECT_THAT(told, ElementsAre(HasSubstr("2 objects")));
+  expect_all_well();
+  EXPECT_THAT(aside(), IsEmpty());
+  EXPECT_EQ(truth(p), text);
+  EXPECT_EQ(truth(p2), text);
+}
+
+TEST_F(SetAside, ItIsKeptIfThePageReadsAgainBeforeTheEraseIsFolded) {
+  erase_while_failing({page_of(p)}, [&] { server.stop(Crash::kill); });
+  start_server();
+  churn();
+  EXPECT_TRUE(put_back());
+  EXPECT_EQ(truth(p), text);
+}
+
+TEST_F(SetAside, WhatUsersHaveWrittenOrErasedSinceStays) {
+  erase_while_failing({page_of(p)}, [&] {
+    b.db.update([&](Transaction& txn) {
+      for (const ObjectId id : {p, p2}) txn.create_at(id, bytes_of("again"));
+    });
+    churn();
+    b.db.update([&](Transaction& txn) { txn.erase(p2); });
+    restart_server();
+  });
+  EXPECT_TRUE(put_back());
+  EXPECT_THAT(told, ElementsAre(HasSubstr("written since"), HasSubstr("erased since")));
+  EXPECT_EQ(truth(p), "again");
+  EXPECT_THROW((void)truth(p2), NotFound);
+}
+
+TEST_F(SetAside, WhatWasErasedWhileThePageWasDamagedStaysErased) {
+  ASSERT_EQ(a.read(p2), text);
+  damage(page_of(p));
+  a.db.update([&](Transaction& txn) { txn.erase(p2); });
+  clean();
+  ASSERT_EQ(losses(true).size(), 1U);
+  churn();
+  // The remnant's own image was never flipped.
+  auto& images = server.disk().contents("pages/images");
+  for (std::size_t at = 0; at < images.size(); at += 64) {
+    const bool remnant = load<std::uint64_t>(&images[at + 24]) >> 63 == 1;
+    if (load<PageId>(&images[at + 12]) == page_of(p) && !remnant) images[at] ^= std::byte{1};
+  }
+  EXPECT_TRUE(put_back());
+  EXPECT_EQ(truth(p), text);
+  EXPECT_THROW((void)truth(p2), NotFound);
+}
+
+TEST_F(SetAside, APageThatIsErasedTwiceGetsBothBack) {
+  erase_while_failing({page_of(p)});
+  b.db.update([&](Transaction& txn) { txn.create_at(p2, bytes_of("again")); });
+  clean();
+  erase_while_failing({page_of(p)});
+  EXPECT_TRUE(put_back());
+  EXPECT_EQ(truth(p), text);
+  EXPECT_EQ(truth(p2), "again");
+}
+
+TEST_F(SetAside, ADroppedFileStaysEmpty) {
+  erase_while_failing({page_of(p)});
+  b.db.update([&](Transaction& txn) { txn.drop_file("p"); });
+  EXPECT_TRUE(put_back());
+  EXPECT_THAT(told, ElementsAre(HasSubstr("the file does not exist")));
+  EXPECT_THROW((void)truth(p), NotFound);
+}
+
+TEST_F(SetAside, GivingUpIsForGood) {
+  erase_while_failing({page_of(p)});
+  churn();
+  const std::uint64_t before = status()["store"]["live_bytes"];
+  give_up();
+  EXPECT_LT(status()["store"]["live_bytes"], before);
+  for (int round = 0; round < 2; ++round, churn()) {
+    restart_server();
+    EXPECT_THAT(aside(), IsEmpty());
+  }
+  EXPECT_TRUE(put_back());
+  EXPECT_THROW((void)truth(p), NotFound);
+}
+
 class W5Large : public W5 {
  protected:
   W5Large() {
@@ -398,6 +543,7 @@ TEST_F(LeftChunks, AF2GoWithTheirLostStubAndNoOthersDo) {
   damage(page_of(p));
   ASSERT_GT(chunks_of('D'), 0);
   EXPECT_EQ(losses(true).size(), 1U);
+  give_up();
   EXPECT_EQ(chunks_of('D'), 0);
   b.db.update([&](Transaction& txn) { txn.write(r, upload); });
   EXPECT_TRUE(truth(q) == kept && truth(r) == sent);
@@ -418,6 +564,33 @@ TEST_F(LeftChunks, AF2StayWhileTheirStubMayBeReadAgain) {
   EXPECT_THAT(losses(true, 1, [&] { damage(page_of(p)); }), IsEmpty());
   flip(page_of(p));
   EXPECT_TRUE(truth(p) == doomed);
+}
+
+TEST_F(LeftChunks, AnObjectComesBackWhicheverOfItsPagesFailed) {
+  const auto client = connect();
+  const auto [list, chunk] = [&] {
+    client::Work view(*client);
+    const api::Chunks chunks(view, view.find(p)->bytes);
+    return std::pair(chunks.directory().front(), chunks.pages().back());
+  }();
+  for (const auto& pages : {std::vector{page_of(p)}, {list}, {chunk}, {page_of(p), list, chunk}}) {
+    erase_while_failing(pages, [&] {
+      EXPECT_FALSE(put_back());
+      EXPECT_THROW((void)truth(p), NotFound);
+      EXPECT_THAT(losses(true), IsEmpty());
+    });
+    EXPECT_TRUE(put_back());
+    EXPECT_TRUE(truth(p) == doomed);
+    clean();
+  }
+}
+
+TEST_F(LeftChunks, ThoseOfAnObjectThatIsNotWantedBackAreFreed) {
+  erase_while_failing({page_with(std::string(100, 'D'))});
+  b.db.update([&](Transaction& txn) { txn.create_at(p, bytes_of("again")); });
+  EXPECT_TRUE(put_back());
+  EXPECT_EQ(truth(p), "again");
+  EXPECT_EQ(chunks_of('D'), 0);
 }
 
 class DamagedUpload : public W5 {
@@ -496,6 +669,38 @@ TEST_F(W5Index, ALostLeafCostsOnlyItsKeys) {
   expect_all_well();
 }
 
+TEST_F(W5Index, KeysArePutBackUnlessUsersHaveChangedThem) {
+  erase_while_failing({page_with(key(keys - 1))}, [&] {
+    b.db.update([&](Transaction& txn) {
+      for (const int n : {keys - 1, keys - 2}) txn.bind(index, key(n), q);
+    });
+    b.db.update([&](Transaction& txn) { txn.unbind(index, key(keys - 2)); });
+    churn();
+  });
+  EXPECT_TRUE(put_back());
+  EXPECT_EQ(keys_found(), keys - 1);
+  b.db.view([&](View& view) {
+    EXPECT_EQ(view.lookup(index, key(keys - 1)), q);
+    EXPECT_EQ(view.lookup(index, key(keys - 2)), std::nullopt);
+  });
+}
+
+TEST_F(W5Index, AKeyThatWasUnboundInAnotherLeafIsNotRevived) {
+  erase_while_failing({page_with(key(keys - 1))});
+  for (int round = 0; round < 20; ++round) {
+    b.db.update([&](Transaction& txn) {
+      for (int n = 0; n < 100; ++n) {
+        txn.bind(index, fmt::format("{}-{}-{}", key(keys - 2), round, n), q);
+      }
+    });
+  }
+  b.db.update([&](Transaction& txn) { txn.bind(index, key(keys - 1), q); });
+  b.db.update([&](Transaction& txn) { txn.unbind(index, key(keys - 1)); });
+  EXPECT_FALSE(put_back());
+  EXPECT_THAT(told, Contains(HasSubstr(key(keys - 1))));
+  b.db.view([&](View& view) { EXPECT_EQ(view.lookup(index, key(keys - 1)), std::nullopt); });
+}
+
 TEST_F(W5Index, AY3LossesAreListedWhileItIsWritten) {
   damage(page_with(key(keys - 1)));
   distance = 100ms;
@@ -568,6 +773,53 @@ class Catalogue : public W5Index {
   const IndexId other{api::least_drawn_index + 9};
   const PageId drawn_root = make_drawn(drawn, "drawn", p);
 };
+
+// Each bit of the parameter loses one page.
+class ReturnedCatalogue : public Catalogue, public testing::WithParamInterface<int> {};
+
+TEST_P(ReturnedCatalogue, IsAsItWas) {
+  const auto listing = [&] {
+    return Actor(world, "lister").db.view([](View& view) {
+      std::set<std::pair<std::string, std::uint64_t>> all;
+      for (const auto& named : view.files()) all.emplace(named.key, fmt::underlying(named.id));
+      for (const auto& named : view.indexes()) all.emplace(named.key, fmt::underlying(named.id));
+      return all;
+    });
+  };
+  const auto before = listing();
+  const std::array pages{api::roots::files + 1,
+                         api::roots::file_ids + 1,
+                         api::roots::indexes + 1,
+                         api::roots::index_ids + 1,
+                         drawn_root,
+                         page_with("keel"),
+                         page_of(p)};
+  std::vector<PageId> failing;
+  for (std::size_t bit = 0; bit < pages.size(); ++bit) {
+    if ((GetParam() >> bit) % 2 == 1) failing.push_back(pages.at(bit));
+  }
+  erase_while_failing(failing);
+  EXPECT_TRUE(put_back()) << testing::PrintToString(told);
+  EXPECT_EQ(listing(), before);
+  expect_all_usable(p);
+}
+
+INSTANTIATE_TEST_SUITE_P(Mixes, ReturnedCatalogue, testing::Range(1, 128));
+
+TEST_F(Catalogue, WhatIsDroppedUnderItsStandInNameIsNotPutBack) {
+  erase_while_failing({api::roots::files + 1, api::roots::file_ids + 1, api::roots::indexes + 1,
+                       drawn_root, static_cast<PageId>(index)});
+  b.db.update([&](Transaction& txn) {
+    txn.drop_file(name_of(txn.files(), file));
+    for (const IndexId id : {index, drawn}) txn.drop_index(name_of(txn.indexes(), id));
+  });
+  EXPECT_TRUE(put_back());
+  b.db.view([&](View& view) {
+    EXPECT_EQ(name_of(view.files(), file), "");
+    for (const IndexId id : {index, drawn}) EXPECT_EQ(name_of(view.indexes(), id), "");
+    EXPECT_TRUE(view.file("q"));
+  });
+}
 
 TEST_F(Catalogue, O1TheListOfFilesIsRebuilt) {
   damage(api::roots::file_ids + 1);
@@ -882,6 +1134,26 @@ TEST_P(LostNodes, AJ1AJ5CostOnlyTheKeysOnTheirOwnPages) {
     });
     expect_keys(root, kept[root]);
   }
+}
+
+TEST_P(LostNodes, AreAllPutBack) {
+  std::mt19937 random(GetParam());
+  std::vector<PageId> doomed{roots[0]};
+  if (GetParam() % 3 == 0) doomed.push_back(api::roots::indexes + 1);
+  std::map<PageId, Keys> all;
+  {
+    const auto client = connect();
+    client::Work view(*client);
+    for (const PageId root : roots) {
+      for (const Node& node : nodes_of(view, root)) {
+        if (std::cmp_less(random() % 35, GetParam())) doomed.push_back(node.page);
+        all[root].merge(keys_on(view, node.page));
+      }
+    }
+  }
+  erase_while_failing(doomed);
+  EXPECT_TRUE(put_back());
+  for (const PageId root : roots) expect_keys(root, all[root]);
 }
 
 INSTANTIATE_TEST_SUITE_P(Mixes, LostNodes, testing::Range(1, 36));

@@ -38,6 +38,7 @@ struct Answer {
   Reply operator()(const AskStatus& /*request*/) const { return Status{}; }
   Reply operator()(const AskInventory& /*request*/) const { return Inventory{}; }
   Reply operator()(const NoteBackup& /*request*/) const { return BackupDate{}; }
+  Reply operator()(const AskAside& /*request*/) const { return AsidePages{}; }
   Reply operator()(const auto& /*request*/) const { return Done{}; }
 };
 

@@ -130,6 +130,13 @@ void Work::check_chunks(std::span<const PageId> pages) {
   std::ignore = expect<protocol::Done>(participant_.await(lock, *call));
 }
 
+AsidePages Work::aside(std::optional<PageId> page) {
+  Lock lock = participant_.lock();
+  participant_.raise_failure();
+  const auto call = participant_.ask(protocol::AskAside{page});
+  return std::move(expect<AsidePages>(participant_.await(lock, *call)));
+}
+
 void Work::release() {
   lent_.clear();
   ++releases_;

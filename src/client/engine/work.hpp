@@ -56,6 +56,8 @@ class Work {
   [[nodiscard]] protocol::Inventory inventory(bool credentials);
   // Throws Corrupt if the server has found one of these pages damaged.
   void check_chunks(std::span<const PageId> pages);
+  // As protocol::AskAside. It shows every commit that is visible by now, not only this one's state.
+  [[nodiscard]] AsidePages aside(std::optional<PageId> page = {});
   // Of an administrator's view.
   protocol::BackupDate note_backup(protocol::BackupStage stage);
   // Lets go of the bytes returned so far.

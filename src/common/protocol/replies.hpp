@@ -1,4 +1,5 @@
 #pragma once
+#include "model/aside.hpp"
 #include "protocol/handshake.hpp"
 #include "protocol/requests.hpp"
 
@@ -76,7 +77,7 @@ struct BackupDate {
 struct Done {};
 
 using Reply = std::variant<Done, Failure, Pages, PageList, Serials, Committed, Verdict, Status,
-                           Inventory, BackupDate, FreshPages>;
+                           Inventory, BackupDate, FreshPages, AsidePages>;
 
 struct Anchor {
   Key key = 0;

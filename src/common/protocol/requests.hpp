@@ -188,6 +188,11 @@ struct CheckChunks {
   std::vector<PageId> pages;
 };
 
+// All the pages that are set aside, or one page's with their objects. Answered by AsidePages.
+struct AskAside {
+  std::optional<PageId> page;
+};
+
 struct AskStatus {};  // Answered by Status.
 struct Ping {};       // Answered by Done.
 struct Goodbye {};    // The client no longer trusts its cache. Not answered.
@@ -196,10 +201,10 @@ struct Goodbye {};    // The client no longer trusts its cache. Not answered.
 struct Unused {};
 
 // No request at all just delivers the disclosure, and is not answered.
-using Request =
-    std::variant<std::monostate, Fetch, ListPages, Unused, TakeSerials, Upload, Commit, AskOutcome,
-                 TakeClaim, AskStatus, Ping, Goodbye, TakeWatch, JoinSnapshot, AskInventory, End,
-                 Identify, Enclose, NoteBackup, TakeFreshPages, CheckChunks, BackupFinished>;
+using Request = std::variant<std::monostate, Fetch, ListPages, Unused, TakeSerials, Upload, Commit,
+                             AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch,
+                             JoinSnapshot, AskInventory, End, Identify, Enclose, NoteBackup,
+                             TakeFreshPages, CheckChunks, BackupFinished, AskAside>;
 
 struct ClientMessage {
   MessageNumber seen = 0;     // Answers the callbacks in the server's messages up to this one.

@@ -236,6 +236,8 @@ class Dispatcher : private Exchange {
                   "part of this upload is damaged on the server's disk: start another"});
   }
 
+  void operator()(AskAside ask) { core.sessions.reply(asker, AsidePages{}, {.aside = ask}); }
+
   void operator()(End end) {
     if (!is_administrator()) return reply(only_administrators());
     Session* target = core.sessions.find(end.session);

@@ -79,7 +79,7 @@ bool fill_pages(Outgoing& outgoing, Store& store, Source source) {
 }  // namespace
 
 bool Outgoing::try_complete(Store& store) {
-  if (!pages_from) return !verdict_of && !status && !with_credentials && !backup;
+  if (!pages_from) return !verdict_of && !status && !with_credentials && !backup && !aside;
   return fill_pages(*this, store, Source::memory);
 }
 
@@ -90,6 +90,8 @@ void Outgoing::complete(Store& store, Premises* premises) {
       if (premises != nullptr) premises->on_read(std::nullopt);
     } else if (verdict_of) {
       reply_in(frame) = store.outcome(*verdict_of);
+    } else if (aside) {
+      reply_in(frame) = store.read_aside(aside->page);
     } else if (status) {
       const HostReport host = premises != nullptr ? premises->report() : HostReport{};
       reply_in(frame) = protocol::Status{status(store.status(), host)};

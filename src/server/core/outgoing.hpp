@@ -26,6 +26,7 @@ struct Outgoing {
     protocol::BackupStage stage;
   };
   std::optional<Backup> backup;
+  std::optional<protocol::AskAside> aside;
   std::vector<Redo> spent;  // Goes back to be freed by the thread that allocated it.
 
   // Completes `frame` if that needs no wait for the disk.

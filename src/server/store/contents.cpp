@@ -57,6 +57,10 @@ void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serv
   const bool large = is_large(leading);
   if (serving && !large) small_leading_bytes -= leading;
 
+  SmallVector<const Redo*, 4> redos;
+  for (const auto& part : parts) redos.push_back(&part.redo);
+  index.aside().note(number, {redos.data(), redos.size()});
+
   for (const auto& [part, logged, address] : parts) {
     SmallVector<PageId, 16> ids;
     for (const PageRedo& page : part.pages()) ids.push_back(page.page);

@@ -533,6 +533,10 @@ void Store::check_images(std::span<const PageId> pages) {
   state_->contents.builder.check_images(pages);
 }
 
+AsidePages Store::read_aside(std::optional<PageId> page) {
+  return state_->contents.builder.read_aside(page);
+}
+
 bool Store::cleaner_behind() const {
   const State& state = *state_;
   const std::uint64_t limit = state.maintenance.backlog_limit();

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "model/aside.hpp"
 #include "model/redo.hpp"
 #include "store/disk_state.hpp"
 #include "store/log_excerpt.hpp"
@@ -178,6 +179,9 @@ class Store {
   // Reads the stored images of those pages that a read would find in memory. One that is damaged is
   // reported, and then written anew.
   void check_images(std::span<const PageId> pages);
+  // All the pages that are set aside, or one page's with their objects. From any thread. Throws
+  // DiskError if the whole disk fails.
+  [[nodiscard]] AsidePages read_aside(std::optional<PageId> page);
   // Whether commits are about to wait for the cleaner while reads queue, so that it should have the
   // disk.
   [[nodiscard]] bool cleaner_behind() const;

@@ -14,7 +14,7 @@
 #include "dump/dump.hpp"
 #include "dump/load.hpp"
 #include "folder/accounts.hpp"
-#include "lost/losses.hpp"
+#include "lost/aside.hpp"
 
 namespace strake::cli {
 namespace {
@@ -128,14 +128,37 @@ void verify(const std::string& path) {
 void list_losses(const Target& target, bool erase) {
   const auto client = open_client(target, "strake lost");
   bool any = false;
+  // First, as a server that cannot set pages aside refuses this, and must not erase them.
+  const std::vector<std::string> aside = lost::list_aside(*client);
+  for (const std::string& page : aside) write_output(fmt::format("Set aside: {}\n", page));
   lost::find_losses(
       *client, erase, ProgressBar("Reading").listener(), [&](const std::string& loss) {
         any = true;
         write_output(fmt::format("{}: {}\n", erase ? "Erased" : "Lost", printable(loss)));
       });
   if (!any) return write_output("No page is damaged\n");
-  if (erase) return;
-  throw Corrupt("pages are damaged. Restore a backup, or give up what is listed with --erase");
+  if (erase) return write_output("It is set aside, for --put-back or --give-up\n");
+  throw Corrupt(
+      "pages are damaged. Restore a backup, or go on without what is listed with --erase");
+}
+
+void put_losses_back(const Target& target) {
+  const auto tell = [](const lost::Finding& finding) {
+    const char* fate = finding.fate == lost::Fate::put_back     ? "Put back"
+                       : finding.fate == lost::Fate::superseded ? "Not wanted"
+                                                                : "Left aside";
+    write_output(fmt::format("{}: {}\n", fate, printable(finding.what)));
+  };
+  const auto client = open_client(target, "strake lost");
+  if (!lost::put_back(*client, ProgressBar("Putting back").listener(), tell)) {
+    throw Corrupt("some is still set aside. Try again later, or give it up with --give-up");
+  }
+  write_output("Nothing is set aside\n");
+}
+
+void give_losses_up(const Target& target) {
+  lost::give_up(*open_client(target, "strake lost"), ProgressBar("Reading").listener());
+  write_output("Nothing is set aside\n");
 }
 
 void dump(const Target& target) {

@@ -12,6 +12,8 @@ void restore(const std::string& source, const std::string& folder,
              const std::optional<std::string>& archive, const std::optional<std::string>& until);
 void verify(const std::string& path);
 void list_losses(const Target& target, bool erase);
+void put_losses_back(const Target& target);
+void give_losses_up(const Target& target);
 void dump(const Target& target);
 void load(const std::string& path, const std::string& folder);
 

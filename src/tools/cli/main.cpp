@@ -39,6 +39,8 @@ struct Arguments {
   std::optional<std::string> until;
 
   bool erase = false;
+  bool put_back = false;
+  bool give_up = false;
   bool json = false;
   double interval_seconds = 1;
   std::optional<unsigned> count;
@@ -230,8 +232,14 @@ void add_backup_commands(CLI::App& app, Arguments& args) {
   checking.callback([&] { verify(args.path); });
 
   auto& listing = client_command(app, "lost", "List what damaged pages have cost", args);
-  listing.add_flag("--erase", args.erase, "Erase it for good, so that backups work again");
-  listing.callback([&] { list_losses(args.target, args.erase); });
+  auto* erase = listing.add_flag("--erase", args.erase, "Set it aside, so that backups work again");
+  auto* back = listing.add_flag("--put-back", args.put_back, "Bring back what reads again");
+  listing.add_flag("--give-up", args.give_up, "Destroy what is set aside")
+      ->excludes(erase, back->excludes(erase));
+  listing.callback([&] {
+    if (args.put_back) return put_losses_back(args.target);
+    args.give_up ? give_losses_up(args.target) : list_losses(args.target, args.erase);
+  });
 
   client_command(app, "dump", "Write one state to standard output, as JSON Lines", args)
       .callback([&] { dump(args.target); });

@@ -68,12 +68,7 @@ class CatalogueMender {
   [[nodiscard]] const MendedCatalogue& result() const { return result_; }
 
  private:
-  std::vector<std::pair<std::string, Value>> items(PageId root) {
-    std::vector<std::pair<std::string, Value>> all;
-    tree::Cursor cursor({update_, root}, {}, std::nullopt);
-    while (const tree::Item* item = cursor.next()) all.emplace_back(item->key, item->value);
-    return all;
-  }
+  Items items(PageId root) { return all_items(update_, root); }
 
   void assign(PageId root, tree::Key key, Value value) {
     editor_.assign({update_, root}, key, value);
@@ -85,7 +80,7 @@ class CatalogueMender {
   }
 
   void give_name(PageId root, const char* noun, Value id) {
-    std::string name = fmt::format("lost {} {}", noun, id);
+    std::string name = stand_in_name(noun, id);
     while (!editor_.insert({update_, root}, name, id)) name += '+';
     result_.news.push_back(
         fmt::format("{} {}: its name, which becomes {}", noun, id, api::quoted(name)));
@@ -98,6 +93,17 @@ class CatalogueMender {
 };
 
 }  // namespace
+
+Items all_items(client::Work& work, PageId root) {
+  Items all;
+  tree::Cursor cursor({work, root}, {}, std::nullopt);
+  while (const tree::Item* item = cursor.next()) all.emplace_back(item->key, item->value);
+  return all;
+}
+
+std::string stand_in_name(const char* noun, Value id) {
+  return fmt::format("lost {} {}", noun, id);
+}
 
 MendedCatalogue mend_catalogue(const Wreck& wreck, client::Work& update,
                                const std::set<FileId>& filled, bool names_lost) {

@@ -16,6 +16,12 @@ struct MendedCatalogue {
   }
 };
 
+using Items = std::vector<std::pair<std::string, tree::Value>>;
+[[nodiscard]] Items all_items(client::Work& work, PageId root);
+
+// What a "file" or an "index" is called whose name is lost. A '+' is added while that is taken.
+[[nodiscard]] std::string stand_in_name(const char* noun, tree::Value id);
+
 // Makes the catalogue's trees agree again with each other and with what is stored, after the update
 // has erased what they lost. A file or index whose name is lost is given one. `filled` are the
 // files that had objects a while ago, and `names_lost` is whether an index may have lost its name.

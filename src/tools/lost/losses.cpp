@@ -86,7 +86,8 @@ bool fails_on_the_disk(client::Client& client, PageId page) {
                  object_id(page, 0));
 }
 
-// Erasing is final, so damage must be steady. If any has passed, the rest may pass too.
+// Users see what is erased as gone, so damage must be steady. If any has passed, the rest may pass
+// too.
 void confirm_damage(client::Client& client, const Survey& survey) {
   for (unsigned reads = 0; reads < reads_before_erasing; ++reads) {
     for (const PageId page : survey.damaged) {
@@ -111,7 +112,7 @@ class Eraser {
     }
     for (const PageId page : damaged) {
       name_page(page);
-      update_.erase_lost(page, wreck_.page(page));
+      erase_lost(page);
     }
   }
 
@@ -128,6 +129,24 @@ class Eraser {
     return pages;
   }
 
+  void set_aside(PageId page) { update_.erase(order_to_set_aside(page)); }
+
+  void erase_lost(PageId page) {
+    set_aside(page);
+    update_.erase_lost(page, wreck_.page(page));
+  }
+
+  // The leaves that now cover the lost keys. The server then notes what users do to them.
+  void set_heirs_of_lost_keys_aside() {
+    wreck_.for_each_tree_page([&](PageId id) {
+      const Page page = update_.read_page(id);
+      const auto leaf = tree::Leaf::parse(id, page.find(tree::header_serial));
+      if (!leaf) return;
+      const bool changed = update_.own_page(id).find(tree::header_serial).has_value();
+      if (changed || wreck_.damaged().contains(leaf->donor)) set_aside(id);
+    });
+  }
+
   void erase_in_system(const Survey& survey, std::span<const PageId> damaged) {
     const bool trees = std::ranges::any_of(
         damaged, [&](PageId page) { return wreck_.file_of(page) == tree_file; });
@@ -142,7 +161,7 @@ class Eraser {
       index_names_ = surviving_keys(wreck_, api::roots::indexes);
       holes = mender.mend();
     }
-    for (const PageId page : damaged) update_.erase_lost(page, wreck_.page(page));
+    for (const PageId page : damaged) erase_lost(page);
     mender.recover_bequests();
     for (const ObjectId id : uploads) {
       tree::Editor().erase({update_, api::roots::uploads}, api::key_of(fmt::underlying(id)));
@@ -158,6 +177,7 @@ class Eraser {
         losses_.emplace_back("perhaps all keys of an index whose name is lost");
       }
       std::ranges::copy(catalogue.news, std::back_inserter(losses_));
+      set_heirs_of_lost_keys_aside();
     }
     if (losses_.empty()) losses_.emplace_back("pages whose loss costs no object and no key");
   }
@@ -210,7 +230,8 @@ class Eraser {
         upload ? "an unfinished upload"
                : fmt::format("{}: object {}", file_title(page_of(id)), fmt::underlying(id));
     losses_.push_back(fmt::format("{}, of {} bytes", title, api::Chunks::size_of(stub->bytes)));
-    api::Chunks::erase_readable(update_, stub->bytes);
+    // An object's other chunks stay for as long as it may be put back.
+    upload ? api::Chunks::erase_readable(update_, stub->bytes) : set_aside(page_of(id));
     update_.erase(id);
     return true;
   }

@@ -46,6 +46,9 @@ void erase_orphans(client::Client& client, const Progress& progress) {
     client::Work view(client);
     const protocol::Inventory inventory = view.inventory(/*credentials=*/false);
     history = inventory.history;
+    // What was set aside in the view's state may list any chunk, and may be put back.
+    const AsidePages aside = view.aside();
+    if (!aside.pages.empty() || aside.changed > inventory.commit) return;
     orphans = find_orphans(view, inventory.extents, progress);
   } catch (const Corrupt&) {
     return;  // The server reports it, and the command is run again.

@@ -19,14 +19,6 @@ std::optional<Branch> branch_in(const Page& page) {
   return object ? std::optional(Branch(object->bytes)) : std::nullopt;
 }
 
-// Short keys of different trees often share a hash, so it must be the key's own bucket.
-bool is_of_tree(const Page& page, const tree::Item& item, PageId root) {
-  const auto bucket = page.find(tree::Bucket::serial_for(root, item.key));
-  const std::byte* const key = bytes_of(item.key).data();
-  return bucket && key >= bucket->bytes.data() &&
-         key <= bucket->bytes.data() + bucket->bytes.size();
-}
-
 std::optional<tree::Leaf> leaf_in(PageId id, const Page& page) {
   return tree::Leaf::parse(id, page.find(tree::header_serial));
 }
@@ -84,6 +76,14 @@ std::set<PageId> named_roots(const Wreck& wreck) {
 }
 
 }  // namespace
+
+// Short keys of different trees often share a hash, so it must be the key's own bucket.
+bool is_of_tree(const Page& page, const tree::Item& item, PageId root) {
+  const auto bucket = page.find(tree::Bucket::serial_for(root, item.key));
+  const std::byte* const key = bytes_of(item.key).data();
+  return bucket && key >= bucket->bytes.data() &&
+         key <= bucket->bytes.data() + bucket->bytes.size();
+}
 
 std::map<tree::Value, std::string> surviving_keys(const Wreck& wreck, PageId root) {
   std::map<tree::Value, std::string> keys;

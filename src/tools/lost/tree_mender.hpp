@@ -69,6 +69,9 @@ class TreeMender {
   std::vector<Bequest> bequests_;
 };
 
+// The item points into the page.
+[[nodiscard]] bool is_of_tree(const Page& page, const tree::Item& item, PageId root);
+
 // The keys of a tree's leaves that are left, by their values, even below a lost branch.
 [[nodiscard]] std::map<tree::Value, std::string> surviving_keys(const Wreck& wreck, PageId root);
 

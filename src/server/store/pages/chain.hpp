@@ -73,6 +73,9 @@ class Chain {
   [[nodiscard]] std::span<const Version> up_to_base() const {
     return std::span(versions_).first(base_ + 1);
   }
+  [[nodiscard]] std::span<const Version> unfolded() const {
+    return std::span(versions_).subspan(base_ + 1);
+  }
   [[nodiscard]] const Version& base() const { return versions_[base_]; }
   [[nodiscard]] const Version& newest() const { return versions_.back(); }
   [[nodiscard]] bool dirty() const { return base_ + 1 < versions_.size(); }

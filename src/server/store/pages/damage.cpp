@@ -99,6 +99,15 @@ bool Damage::is_confirmed(PageId page) const {
   return found != pages_.end() && cause_of(found->second) != nullptr;
 }
 
+std::vector<std::uint64_t> Damage::locations(PageId page) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::uint64_t> all;
+  if (const auto found = pages_.find(page); found != pages_.end()) {
+    for (const DamagedImage& image : found->second) all.push_back(image.location);
+  }
+  return all;
+}
+
 std::optional<PageId> Damage::next_after(PageId page) const {
   const std::lock_guard lock(mutex_);
   if (pages_.empty()) return std::nullopt;

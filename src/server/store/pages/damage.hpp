@@ -37,6 +37,7 @@ class Damage {
   [[nodiscard]] bool empty() const { return !any_; }
   [[nodiscard]] bool has(PageId page) const;
   [[nodiscard]] bool is_confirmed(PageId page) const;
+  [[nodiscard]] std::vector<std::uint64_t> locations(PageId page) const;
   // The most that its list takes in a checkpoint.
   [[nodiscard]] std::uint64_t encoded_bytes() const { return encoded_bytes_; }
   // Counts the pages that have been mended.

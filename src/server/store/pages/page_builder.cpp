@@ -101,14 +101,7 @@ bool PageBuilder::fetch(Recipe& recipe, bool for_reader, Retry retry, bool& outa
     misses_here = same ? misses_here + 1 : 0;
     if (misses_here == 1 && !outage && !again->start) {
       recipe = std::move(*again);
-      try {
-        if (auto page = file_.read_again(recipe.source)) {
-          recipe.start = try_to_mend(recipe.id, std::move(*page), for_reader, retry, untried);
-        }
-      } catch (const DiskError&) {
-        if (for_reader) throw;
-        outage = true;
-      }
+      outage = !fetch_start_again(recipe, for_reader, retry, untried);
       continue;
     }
     if (misses_here == 2) {
@@ -120,6 +113,19 @@ bool PageBuilder::fetch(Recipe& recipe, bool for_reader, Retry retry, bool& outa
     }
     recipe = std::move(*again);
     fetch_starts({&recipe, 1}, for_reader, retry, untried);
+  }
+}
+
+bool PageBuilder::fetch_start_again(Recipe& recipe, bool for_reader, Retry retry,
+                                    Untried* untried) {
+  try {
+    if (auto page = file_.read_again(recipe.source)) {
+      recipe.start = try_to_mend(recipe.id, std::move(*page), for_reader, retry, untried);
+    }
+    return true;
+  } catch (const DiskError&) {
+    if (for_reader) throw;
+    return false;
   }
 }
 
@@ -209,6 +215,28 @@ void PageBuilder::check_images(std::span<const PageId> ids) {
     std::ignore =
         remnant_for({.id = base.id, .commit = base.commit, .source = base}, /*confirmed=*/true);
   }
+}
+
+AsidePages PageBuilder::read_aside(std::optional<PageId> id) {
+  AsideImages list = index_.aside().list(id);
+  AsidePages found{list.through};
+  for (auto& [about, version] : list.images) {
+    if (id) {
+      const Page page = about.taken.empty() ? Page() : read_kept(*id, version);
+      if (page.whole()) about.objects = page.select(about.taken);
+    }
+    found.pages.push_back(std::move(about));
+  }
+  return found;
+}
+
+Page PageBuilder::read_kept(PageId id, const KeptVersion& version) {
+  const ImageAddress base{id, version.base_commit, Location(version.base_location)};
+  auto start = base.location.size() == 0 ? Page() : file_.read({&base, 1}, Retry::yes).front();
+  if (!start) start = file_.read_again(base);
+  if (!start) start = Remnant{.loss = {.one_object = file_of_(id) == chunk_file}}.as_page();
+  const std::vector<Bytes> changes(version.changes.begin(), version.changes.end());
+  return apply_redo(try_to_mend(id, std::move(*start), /*for_reader=*/true, Retry::yes), changes);
 }
 
 std::optional<Recipe> PageBuilder::newest_recipe(PageId id) {

@@ -24,6 +24,7 @@ class PageBuilder {
   [[nodiscard]] bool is_damaged(const Image& image);
   // As in Store.
   void check_images(std::span<const PageId> ids);
+  [[nodiscard]] AsidePages read_aside(std::optional<PageId> id);
 
   // Builds a page's newest version, so that the index learns its size and readers find it ready.
   // Never waits for the disk: what needs that is left for refresh_postponed().
@@ -46,6 +47,9 @@ class PageBuilder {
   // `outage`, after which no image is tried twice.
   [[nodiscard]] bool fetch(Recipe& recipe, bool for_reader, Retry retry, bool& outage,
                            Untried* untried = nullptr);
+  // For one that has just failed. Says whether the disk works.
+  [[nodiscard]] bool fetch_start_again(Recipe& recipe, bool for_reader, Retry retry,
+                                       Untried* untried);
   // Says whether the recipe is then all in memory.
   [[nodiscard]] bool fetch_changes(Recipe& recipe);
   // To stand in for its source. Nothing if that has moved.
@@ -55,6 +59,8 @@ class PageBuilder {
   [[nodiscard]] Page try_to_mend(PageId id, Page page, bool for_reader, Retry retry,
                                  Untried* untried = nullptr);
   [[nodiscard]] std::optional<Recipe> newest_recipe(PageId id);
+  // Not whole if it cannot be read. Throws DiskError if the whole disk fails.
+  [[nodiscard]] Page read_kept(PageId id, const KeptVersion& version);
 
   PageIndex& index_;
   PageFile& file_;

@@ -208,6 +208,19 @@ bool PageIndex::note_damage(const Recipe& recipe, const std::string& cause) {
   return true;
 }
 
+KeptVersion PageIndex::keep_newest(PageId id) {
+  const Access access(*this, id);
+  const Version& base = access.chain().base();
+  KeptVersion kept{base.commit, base.location.bits(), damage_.locations(id)};
+  if (base.location.size() > 0) kept.places.push_back(base.location.bits());
+  for (const std::uint64_t place : kept.places) slabs_.retain(Location(place));
+  for (const Version& version : access.chain().unfolded()) {
+    const Bytes redo = version.change.redo.bytes();
+    kept.changes.emplace_back(redo.begin(), redo.end());
+  }
+  return kept;
+}
+
 void PageIndex::remember(const Image& image) {
   Access access(*this, image.id);
   access.chain().note_size(image.commit, image.page.size());

@@ -1,6 +1,7 @@
 #pragma once
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "store/pages/aside.hpp"
 #include "store/pages/chain.hpp"
 #include "store/pages/damage.hpp"
 #include "store/pages/memory_budget.hpp"
@@ -53,6 +54,7 @@ class PageIndex {
   [[nodiscard]] bool in_memory(PageId id);
   [[nodiscard]] Damage& damage() { return damage_; }
   [[nodiscard]] const Damage& damage() const { return damage_; }
+  [[nodiscard]] Aside& aside() { return aside_; }
   // Keeps the place of the recipe's source, and adds it to the damage unless only snapshots see it.
   // Fails if it has moved.
   [[nodiscard]] bool note_damage(const Recipe& recipe, const std::string& cause);
@@ -107,12 +109,14 @@ class PageIndex {
   [[nodiscard]] PageRow row(Shard& shard, PageId id) const;
   [[nodiscard]] std::int64_t shards_in_use() const;
   void trim(Shard& shard);
+  [[nodiscard]] KeptVersion keep_newest(PageId id);
 
   MemoryBudget budget_;
   Snapshots& snapshots_;
   Slabs& slabs_;
   KeptLog& log_;
   Damage damage_{slabs_};
+  Aside aside_{slabs_, [this](PageId id) { return keep_newest(id); }};
   PageTable table_;
   std::array<Shard, shard_count> shards_;
   std::atomic<std::uint64_t> backlog_room_ = 0;

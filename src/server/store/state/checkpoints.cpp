@@ -46,6 +46,8 @@ CommitNumber Checkpoints::load() {
         ledger_.receipts().restore(std::move(entry.files), entry.through);
       },
       [&](const std::vector<DamagedImage>& images) { index_.damage().restore(images); },
+      [&](const AsideImages& list) { index_.aside().restore(list); },
+      []<int type>(UnusedEntry<type>) { throw Malformed("an entry is of no known type"); },
       [&]<class Record>(const std::vector<Record>& records) {
         for (const Record& record : records) ledger_.add(record);
       }};
@@ -66,6 +68,9 @@ CommitNumber Checkpoints::load() {
   }
   for (const DamagedImage& image : index_.damage().for_checkpoint()) {
     file_.restore(Location(image.location));
+  }
+  for (const AsideImage& image : index_.aside().list().images) {
+    for (const std::uint64_t place : image.version.places) file_.restore(Location(place));
   }
   file_.slabs().finish_restoring();
   return newest;
@@ -218,7 +223,7 @@ bool Checkpoints::lodge_receipts(std::uint64_t least, std::uint64_t most, const 
 
 std::uint64_t Checkpoints::whole_size() const {
   const std::uint64_t entries = index_.table_extents() * extent_bytes + ledger_.encoded_bytes() +
-                                index_.damage().encoded_bytes();
+                                index_.damage().encoded_bytes() + index_.aside().encoded_bytes();
   return round_up(entries + entries / 128) + block_size;  // With the frames' headers and padding.
 }
 
@@ -310,6 +315,7 @@ bool Checkpoints::finish(JournalWriter& journal, Root& root, CommitNumber receip
   journal.add(std::move(new_epochs));
 
   journal.add(index_.damage().for_checkpoint());
+  if (AsideImages aside = index_.aside().list(); aside.through != 0) journal.add(std::move(aside));
 
   const Receipts& receipts = ledger_.receipts();
   journal.add(ReceiptFiles{receipts.files(), receipts.filed_through()});

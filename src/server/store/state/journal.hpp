@@ -19,9 +19,14 @@ struct ReceiptFiles {
   CommitNumber through = 0;
 };
 
+// Holds the place of a type of entry that this release does not have.
+template <int type>
+struct UnusedEntry {};
+
 using JournalEntry = std::variant<PageRuns, std::vector<ExtentRecord>, std::vector<EpochRecord>,
                                   std::vector<SessionRecord>, std::vector<Receipt>, ReceiptFiles,
-                                  std::vector<DamagedImage>>;
+                                  std::vector<DamagedImage>, UnusedEntry<7>, UnusedEntry<8>,
+                                  UnusedEntry<9>, UnusedEntry<10>, UnusedEntry<11>, AsideImages>;
 
 [[nodiscard]] std::string journal_name(std::uint64_t number);
 // Keeps room for the next journal. What it holds is of no account.

@@ -1,0 +1,105 @@
+#include "store/pages/aside.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/codec.hpp"
+
+namespace strake::storage {
+namespace {
+
+// A busy leaf of an index would otherwise list keys' hashes without end.
+constexpr std::size_t most_touched_ranges = 4096;
+
+// They come first in a part, since its pages ascend. Redo that adds anything is not an order.
+const PageRedo* orders_in(const Redo& part, PageId page) {
+  for (const PageRedo& redo : part.pages()) {
+    if (redo.page >= page) return redo.page == page && redo.growth == 0 ? &redo : nullptr;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+void Aside::note(CommitNumber commit, std::span<const Redo* const> parts) {
+  const auto sets_aside = [](const Redo* part) { return orders_in(*part, set_aside_orders); };
+  if (!any_ && std::ranges::none_of(parts, sets_aside)) return;
+  const std::lock_guard lock(mutex_);
+  if (commit <= through_) return;
+  through_ = commit;
+  for (const PageId page : {give_up_orders, set_aside_orders}) {
+    for (const Redo* part : parts) {
+      if (const PageRedo* orders = orders_in(*part, page)) obey(commit, *orders);
+    }
+  }
+  for (const Redo* part : parts) {
+    for (const PageRedo& redo : part->pages()) note_change(commit, redo);
+  }
+}
+
+void Aside::obey(CommitNumber commit, const PageRedo& orders) {
+  if (orders.page == give_up_orders) {
+    for (const AsideImage& image : pages_ | std::views::values | std::views::join) {
+      for (const std::uint64_t place : image.version.places) slabs_.release(Location(place));
+    }
+    pages_.clear();
+    any_ = false;
+    encoded_bytes_ = 0;
+    return;
+  }
+  for (const auto [first, last] : orders.objects.ranges()) {
+    // Page 0 never holds anything.
+    for (std::uint64_t serial = std::max<Serial>(first, 1); serial <= last; ++serial) {
+      const auto page = static_cast<PageId>(serial);
+      add({{.page = page, .commit = commit}, keep_(page)});
+    }
+  }
+}
+
+void Aside::note_change(CommitNumber commit, const PageRedo& redo) {
+  const auto found = pages_.find(redo.page);
+  if (found == pages_.end()) return;
+  // Clearing a page that is set aside once more is no wish to be rid of what it had before.
+  const bool again = found->second.front().about.commit == commit;
+  const ObjectSet touched = !again ? redo.changed() : redo.empties ? ObjectSet() : redo.objects;
+  for (AsideImage& image : found->second) {
+    AsidePage& about = image.about;
+    const std::size_t before = encoded_size(about);
+    if (about.commit == commit) {
+      about.taken = redo.changed();
+    } else {
+      about.touched.add(touched);
+      if (about.touched.ranges().size() > most_touched_ranges) about.touched = ObjectSet::all();
+    }
+    encoded_bytes_ += encoded_size(about) - before;  // It wraps around if that has shrunk.
+  }
+}
+
+void Aside::add(AsideImage image) {
+  encoded_bytes_ += encoded_size(image);
+  auto& images = pages_[image.about.page];
+  images.insert(images.begin(), std::move(image));
+  any_ = true;
+}
+
+AsideImages Aside::list(std::optional<PageId> page) const {
+  const std::lock_guard lock(mutex_);
+  AsideImages list{through_};
+  const auto [begin, end] =
+      page ? pages_.equal_range(*page) : std::pair(pages_.begin(), pages_.end());
+  for (const auto& [id, images] : std::ranges::subrange(begin, end)) {
+    list.images.insert(list.images.end(), images.begin(), images.end());
+  }
+  return list;
+}
+
+void Aside::restore(const AsideImages& list) {
+  const std::lock_guard lock(mutex_);
+  pages_.clear();
+  any_ = false;
+  encoded_bytes_ = 0;
+  through_ = list.through;
+  for (const AsideImage& image : std::views::reverse(list.images)) add(image);
+}
+
+}  // namespace strake::storage

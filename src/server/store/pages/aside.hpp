@@ -1,0 +1,62 @@
+#pragma once
+#include <functional>
+#include <map>
+
+#include "model/aside.hpp"
+#include "model/redo.hpp"
+#include "store/pages/slabs.hpp"
+
+namespace strake::storage {
+
+// A version of a page that takes no read to keep: where its image is, and the redo since.
+struct KeptVersion {
+  CommitNumber base_commit = 0;
+  std::uint64_t base_location = 0;
+  std::vector<std::uint64_t> places;  // Of the base, and of any images that it rests on.
+  std::vector<std::vector<std::byte>> changes;
+};
+
+struct AsideImage {
+  AsidePage about;
+  KeptVersion version;
+};
+
+struct AsideImages {
+  CommitNumber through = 0;  // They show the effect of all commits up to this one.
+  std::vector<AsideImage> images;
+};
+
+// The pages that commits have set aside (see model/aside.hpp). The places of their images are not
+// reused until they are given up. No I/O. Thread-safe, but only one thread may note commits.
+class Aside {
+ public:
+  // Gives the page's newest version, and retains its places.
+  using Keep = std::function<KeptVersion(PageId)>;
+  Aside(Slabs& slabs, Keep keep) : slabs_(slabs), keep_(std::move(keep)) {}
+
+  // Call it before any of the commit is indexed. So a checkpoint that takes this list after its
+  // rows has each version that replaying the log could no longer find.
+  void note(CommitNumber commit, std::span<const Redo* const> parts);
+  // Of one page, or of all.
+  [[nodiscard]] AsideImages list(std::optional<PageId> page = {}) const;
+  // During recovery: the list of a checkpoint. Their places are left for the caller to count.
+  void restore(const AsideImages& list);
+  // The most that its list takes in a checkpoint.
+  [[nodiscard]] std::uint64_t encoded_bytes() const { return encoded_bytes_; }
+
+ private:
+  // These need the mutex.
+  void obey(CommitNumber commit, const PageRedo& orders);
+  void note_change(CommitNumber commit, const PageRedo& redo);
+  void add(AsideImage image);
+
+  Slabs& slabs_;
+  const Keep keep_;
+  mutable std::mutex mutex_;                         // Guards the next two.
+  std::map<PageId, std::vector<AsideImage>> pages_;  // The newest first.
+  CommitNumber through_ = 0;
+  std::atomic<bool> any_ = false;
+  std::atomic<std::uint64_t> encoded_bytes_ = 0;
+};
+
+}  // namespace strake::storage
