@@ -218,6 +218,16 @@ TEST_F(Accounts, DamagedKeysAreReportedAndLockNobodyOutOfARunningServer) {
   EXPECT_THAT(run_serve(server.folder()), fails(corrupt, "keys.json"));
 }
 
+TEST_F(Accounts, AFileOfThemThatIsPutBackIsAProblemUntilItIsRemoved) {
+  const auto reported = [&] {
+    return run_at(server.url(), {"status"}).out.find("no longer counts") != std::string::npos;
+  };
+  write_file(server.folder() / "accounts.json", "{}");
+  EXPECT_TRUE(eventually(reported));
+  fs::remove(server.folder() / "accounts.json");
+  EXPECT_TRUE(eventually([&] { return !reported(); }));
+}
+
 TEST_F(Accounts, DamageToThemIsNamedAndStopsAStart) {
   server.stop();
   const fs::path journal = server.folder() / "state/journal-0000000000000000";

@@ -1,5 +1,6 @@
 #include "runtime/registrar.hpp"
 
+#include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
 #include "folder/inherited_accounts.hpp"
@@ -106,9 +107,13 @@ bool Registrar::log(const AccountRecord& record) {
 void Registrar::check_keys() {
   try {
     folder_.check_keys();
-    vitals_.on_keys(std::nullopt);
+    // An earlier release's `strake user` asks for that file, and then edits it to no effect.
+    if (!imported_ || !folder_.directory().contains(accounts_file)) return vitals_.on_keys({});
+    vitals_.on_keys(fmt::format(
+        "{} no longer counts; remove it, and repeat any change with this release's `strake user`",
+        (folder_.path() / accounts_file).string()));
   } catch (const Error& error) {
-    vitals_.on_keys(error.what());
+    vitals_.on_keys(fmt::format("keeping the keys as they were: {}", error.what()));
   }
 }
 

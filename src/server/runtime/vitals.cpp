@@ -24,7 +24,7 @@ void Vitals::on_flush(Duration took) {
 void Vitals::on_keys(const std::optional<std::string>& failure) {
   const std::scoped_lock lock(mutex_);
   if (failure) {
-    complain(Topic::keys, "keeping the keys as they were: " + *failure);
+    complain(Topic::keys, *failure);
   } else {
     problems_.erase(Topic::keys);
   }

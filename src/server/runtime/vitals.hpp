@@ -19,7 +19,7 @@ class Vitals final : public core::Premises {
   void on_flush(Duration took);
 
   [[nodiscard]] ArchiveGate& archive() { return archive_; }
-  // Why the keys cannot be read, if they cannot.
+  // What is wrong with the folder's files of keys or accounts, if anything.
   void on_keys(const std::optional<std::string>& failure);
   void before_backup() override { archive_.before_backup(); }
   void on_backup(CommitNumber commit) override { archive_.on_backup(commit); }

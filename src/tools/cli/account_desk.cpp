@@ -11,6 +11,8 @@ namespace strake::cli {
 namespace {
 
 constexpr std::chrono::seconds patience{30};
+// A shorter one might run out of time, and hide why the others failed.
+constexpr std::chrono::seconds shortest_try{1};
 constexpr std::chrono::milliseconds retry_interval{20};
 
 }  // namespace
@@ -64,10 +66,13 @@ AccountAnswer AccountDesk::ask(const AccountRequest& request) {
       return take(call_server(*address, folder_.keys(), request, deadline));
     } catch (const NoAnswer& silence) {
       in_doubt_ |= silence.sent && request.kind != AccountRequest::Kind::find;
-      if (LeaseClock::now() < deadline) continue;
+      if (LeaseClock::now() + shortest_try < deadline) continue;
       const std::string what = fmt::format("the server at {} did not answer within {} s: {}",
                                            address->to_string(), patience.count(), silence.what());
-      if (!in_doubt_) throw Unavailable(what + ". Nothing was changed; try again");
+      if (!in_doubt_)
+        throw Unavailable(what +
+                          ". Nothing was changed; try again, on the server's machine and in its "
+                          "container if it has one");
       throw OutcomeUnknown(what + ". It may yet make the change; repeat the command", {});
     } catch (const Error& error) {
       // Such as by a server that is still dying, or by `strake verify`.
