@@ -29,11 +29,7 @@ A backup also gets the archive past an `archive-state` with both blocks damaged,
 before. The tests of BQ8 and BQ2 now wait for the new file, and expect the same of each restore.
 
 **Cost.** If the read error passes, an earlier backup of 0.1 still goes no further than that file. Nor does any earlier backup, if the archive was behind
-when the server started.
-
-**What that fix broke.** Found by an independent test, by a model. An old disk took a backup while the archive's `.end` and newest file could not be read. Nothing looked
-at that file again, so the disk was served for good, and a restore skipped the file and stopped short with 0. The server now retries an unchecked file, sparingly, and at each
-start for as long as the next file is the newest. A restore reads it if it can. `OldDiskWithAnUnreadFile.*` failed before.
+when the server started. The bound on that file is false of an old disk: [that bug](CA2-a-passed-file-hid-an-old-disk.md).
 
 ## BF2: the same in a file that `.end` does not name yet
 

@@ -53,6 +53,19 @@ class OldDisk : public FaultyArchive {
     return text(db, parts[0]);
   }
 
+  // Serves the old disk, and has a backup get the archive past the file that would prove it old.
+  void pass_the_proof() {
+    fs::remove(own_archive / archive_end_name);
+    faults.turn_on("sector-at", 0);
+    faults.turn_on("bad-sector");
+    ASSERT_EQ(served(), "old");
+    ASSERT_TRUE(reports("is stuck"));
+    for (const char* name : {"second", "third"}) {
+      ASSERT_THAT(ask({"backup", scratch.path() / name}), succeeds());
+      ASSERT_TRUE(caught_up());
+    }
+  }
+
   const fs::path older = scratch.path() / "older";
   const fs::path current = scratch.path() / "current";
   fs::path own_archive;
@@ -177,6 +190,40 @@ TEST_F(OldDisk, StopsOnceAMissingArchiveIsBack) {
   EXPECT_THAT(restore(), reaches(last));
   server.set_flags({});
   expect_refusal();
+}
+
+TEST_F(OldDisk, StopsOnceAFileThatABackupPassedCanBeRead) {
+  pass_the_proof();
+  faults.turn_off("bad-sector");
+  expect_halt();
+  EXPECT_THAT(restore(), reaches(last));
+}
+
+TEST_F(OldDisk, IsRefusedByAFileThatAnEarlierRunPassed) {
+  pass_the_proof();
+  server.stop();
+  faults.turn_off("bad-sector");
+  EXPECT_THAT(restore(), reaches(last));
+  EXPECT_THAT(run_strake({"restore", scratch.path() / "third", scratch.path() / "other",
+                          "--archive", archive}),
+              reaches(last));
+  try {
+    server.start();
+  } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): unless its disk is slow.
+  }
+  expect_halt();
+}
+
+TEST_F(OldDisk, HidesNoPassedCommitBehindItsOwn) {
+  pass_the_proof();
+  for (int i = 0; i < 3; ++i) write("astray " + std::to_string(i));
+  ASSERT_TRUE(caught_up());
+  server.stop();
+  faults.turn_off("bad-sector");
+  EXPECT_THAT(run_strake({"restore", scratch.path() / "third", scratch.path() / "other",
+                          "--archive", archive}),
+              fails(corrupt, "another copy"));
+  EXPECT_THAT(restore_until(std::to_string(last)), reaches(last));
 }
 
 TEST_F(OldDisk, StopsOnceAnArchiveThatHungAnswers) {

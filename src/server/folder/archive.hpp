@@ -51,16 +51,11 @@ struct ArchiveHeader {
     [[nodiscard]] bool was_read() const { return size > unchecked; }
   };
 
-  // The file before this one, if nothing showed its writer whose commits that has.
-  [[nodiscard]] std::optional<CommitNumber> unchecked_file() const {
-    if (!previous || previous->size != Previous::unchecked) return std::nullopt;
-    return previous->after;
-  }
-
   // Whether this file may follow commit `reached`, for all that its writer knew. A commit of format
   // 1 names no epoch, so only a writer that has read it can tell it from another copy's.
   [[nodiscard]] bool may_follow(CommitId reached) const {
-    return reached.number == 0 || reached.epoch != 0 || !unchecked_file();
+    return reached.number == 0 || reached.epoch != 0 || !previous ||
+           previous->size != Previous::unchecked;
   }
 
   CommitId after;

@@ -73,23 +73,6 @@ auto ArchiveSurvey::read_sparingly(CommitNumber file, Read read) {
   return std::get<0>(std::move(result));
 }
 
-std::optional<ArchiveSurvey::Last> ArchiveSurvey::last_in(CommitNumber file) {
-  try {
-    return read_sparingly(file, [this, file] {
-      Last last;
-      try {
-        for (ArchiveFileReader reader(folder_, history_, file); reader.next();) {
-          last = {reader.through(), reader.accounts()};
-        }
-      } catch (const Corrupt&) {  // NOLINT(bugprone-empty-catch): it is gone, or goes no further.
-      }
-      return last;
-    });
-  } catch (const DiskError&) {
-    return std::nullopt;
-  }
-}
-
 const ArchiveHeader& ArchiveSurvey::header(CommitNumber file) {
   if (!headers_.contains(file)) {
     const ArchiveHeader found = read_sparingly(file, [this, file] {

@@ -17,13 +17,6 @@ class ArchiveSurvey {
   // Throws Error if it cannot tell.
   [[nodiscard]] std::optional<CommitNumber> last_gap(CommitNumber from, CommitNumber newest);
 
-  struct Last {
-    CommitId commit;
-    AccountsMark accounts;
-  };
-  // How far a file goes. Nothing for as long as the disk refuses it.
-  [[nodiscard]] std::optional<Last> last_in(CommitNumber file);
-
  private:
   struct Failure {
     std::string message;

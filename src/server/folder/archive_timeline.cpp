@@ -20,26 +20,29 @@ std::optional<ArchiveEnd> readable_end(const Directory& folder) {
   return std::nullopt;
 }
 
-// For an archive of format 1, or one that has lost its end.
-std::optional<CommitId> last_in_files(const Directory& folder, std::uint64_t history) {
-  const std::vector<CommitNumber> files = archived_files(folder);
-  std::optional<CommitId> last;
+}  // namespace
+
+Readable last_readable(const Directory& folder, std::uint64_t history,
+                       std::span<const CommitNumber> files) {
+  Readable found;
   // The newest may have been made just before a crash, and hold nothing.
   for (const CommitNumber file : files | std::views::reverse | std::views::take(2)) {
+    found.file = file;
     try {
       ArchiveFileReader reader(folder, history, file);
-      if (reader.header()) last = reader.through();
+      if (reader.header()) found.last = reader.through();
       while (const auto record = reader.next()) {
-        if (std::holds_alternative<WholeCommit>(*record)) last = reader.through();
+        if (std::holds_alternative<WholeCommit>(*record)) found.last = reader.through();
+        found.accounts = reader.accounts();
       }
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the writer reports it.
+    } catch (const DiskError&) {
+      found.refused = true;
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): whoever needs the file reports it.
     }
-    if (last) break;
+    if (found.last) break;
   }
-  return last;
+  return found;
 }
-
-}  // namespace
 
 ForeignArchive::ForeignArchive(const Directory& folder, CommitNumber commit)
     : Error(fmt::format("the archive in {} has a commit {} that this database lacks",
@@ -60,7 +63,9 @@ void require_own_commit(const Directory& folder, CommitId commit, std::span<cons
 void require_confirmed_commits(const Directory& folder, std::uint64_t history,
                                std::span<const Epoch> epochs) {
   const auto end = readable_end(folder);
-  const auto last = end ? end->through : last_in_files(folder, history);
+  // An archive of format 1 has no end, and another may have lost it.
+  const auto last =
+      end ? end->through : last_readable(folder, history, archived_files(folder)).last;
   if (last) require_own_commit(folder, *last, epochs);
 }
 

@@ -15,6 +15,16 @@ class ForeignArchive : public Error {
   explicit ForeignArchive(const Directory& folder);
 };
 
+// How far some files go, for all that can be read of them.
+struct Readable {
+  std::optional<CommitId> last;
+  CommitNumber file = 0;  // The one that has it.
+  AccountsMark accounts;
+  bool refused = false;  // The disk did not give all, so they may go further.
+};
+[[nodiscard]] Readable last_readable(const Directory& folder, std::uint64_t history,
+                                     std::span<const CommitNumber> files);
+
 // Throws ForeignArchive unless the database has `commit`, which was found in the archive's
 // `folder`.
 void require_own_commit(const Directory& folder, CommitId commit, std::span<const Epoch> epochs);

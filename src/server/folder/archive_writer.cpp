@@ -89,7 +89,6 @@ bool ArchiveWriter::resume(CommitNumber after) {
   try {
     ArchiveFileReader reader(folder_, source_.history, after);
     headed = reader.header().has_value();
-    if (headed) unchecked_file_ = reader.header()->unchecked_file();
     of_this_format = reader.records().format() == record_format;
     through = reader.through();
     start = through.number;
@@ -142,9 +141,10 @@ bool ArchiveWriter::resume(CommitNumber after) {
   return true;
 }
 
-// Leaves the newest file as it is, and takes the word of the end for what it holds. If the end does
+// Leaves the newest file as it is, and goes on where the end says that it stops. If the end does
 // not name it, it may hold any commit of an earlier run. The next file then begins after all of
-// those, so a restore of an earlier backup must read this one or fail, and cannot stop short.
+// those, so a restore of an earlier backup must read this one or fail. If the database is old, this
+// one holds more still: see archive_passed.hpp.
 void ArchiveWriter::resume_unread(CommitNumber after) {
   file_.reset();
   through_checksum_.reset();
@@ -154,7 +154,6 @@ void ArchiveWriter::resume_unread(CommitNumber after) {
   if (after == end_.file_after && end_.file_size > 0) return;
   through_ = std::max(end_.through.number, source_.epochs.back().after);
   unread_size_ = ArchiveHeader::Previous::unchecked;
-  unchecked_file_ = after;
 }
 
 // Keeps the bytes that are about to be cut off. What the log no longer has will show as a gap.

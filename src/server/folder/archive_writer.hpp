@@ -47,8 +47,6 @@ class ArchiveWriter {
   [[nodiscard]] std::optional<CommitNumber> through() const { return through_; }
   // That of the newest change to the accounts that it has.
   [[nodiscard]] std::uint64_t revision() const { return accounts_.revision; }
-  // One that it has passed unread, and that may yet prove the database old.
-  [[nodiscard]] std::optional<CommitNumber> unchecked_file() const { return unchecked_file_; }
   // The file being written, once the log has reached what the archive had.
   [[nodiscard]] std::optional<CommitNumber> current_file() const {
     return current_ ? std::optional(file_after_) : std::nullopt;
@@ -79,8 +77,7 @@ class ArchiveWriter {
   std::optional<CommitNumber> through_;
   // In format 1, whose commits name no epoch: the checksum of the last.
   std::optional<std::uint64_t> through_checksum_;
-  CommitNumber next_file_ = 0;  // No earlier name is free in every folder.
-  std::optional<CommitNumber> unchecked_file_;
+  CommitNumber next_file_ = 0;              // No earlier name is free in every folder.
   std::optional<CommitNumber> blank_file_;  // One with nothing in it, which may be written over.
 
   std::optional<RecordWriter> file_;

@@ -19,6 +19,8 @@ constexpr std::uint64_t file_bytes = 256 << 20;
 constexpr Duration interval = 100ms;
 constexpr Duration retry_interval = 1s;
 constexpr Duration survey_interval = 1s;
+// How long a start waits for files that were once unreadable.
+constexpr Duration passed_files_wait = 1s;
 // A commit waits for the write that is under way, for its own, and behind a commit that did both.
 constexpr Duration quick_write = ArchiveGate::longest_wait / 4;
 
@@ -148,6 +150,8 @@ void Archiver::open() {
   if (found) {
     require_confirmed_commits(*found, source_.history, source_.epochs);
     require_confirmed_accounts(*found, newest_accounts_);
+    passed_.look(*found, source_.history, source_.epochs, newest_accounts_,
+                 std::exchange(starting_, false) ? passed_files_wait : Duration());
   }
   if (!loaded) load_state();
   noted_file_.reset();
@@ -165,7 +169,6 @@ void Archiver::open() {
   const Directory folder = Directory(archive_).make_child(name);
   writer_.emplace(folder, source_, file_bytes, /*for_backup=*/gate_.announced() > afresh_for_);
   survey_.emplace(folder, source_.history);
-  if (writer_->unchecked_file()) unchecked_file_ = writer_->unchecked_file();
   if (const auto files = archived_files(folder); !state_->needed_from && !files.empty()) {
     state_->needed_from =
         start_of(files.front(), header_of(folder, source_.history, files.front()));
@@ -205,6 +208,7 @@ void Archiver::write(const Reading& reading) {
   source_.accounts = accounts_after(std::numeric_limits<CommitNumber>::max(),
                                     std::move(source_.accounts), reading.excerpt);
   const auto file = writer_->current_file();
+  if (file && !noted_file_) passed_.renew();
   if (std::exchange(noted_file_, file) == file) return;
   state_->place = ArchiveState::place_of(archive_);
   state_->newest_file = file;
@@ -212,17 +216,8 @@ void Archiver::write(const Reading& reading) {
   survey_due_ = {};
 }
 
-// An error of the disk may pass, and the file then show that the database is old.
-void Archiver::check_passed_file() {
-  const auto last = unchecked_file_ ? survey_->last_in(*unchecked_file_) : std::nullopt;
-  if (!last) return;
-  require_own_commit(writer_->folder(), last->commit, source_.epochs);
-  require_own_change(writer_->folder(), last->accounts, newest_accounts_);
-  unchecked_file_.reset();
-}
-
 void Archiver::survey() {
-  check_passed_file();
+  passed_.look(writer_->folder(), source_.history, source_.epochs, newest_accounts_);
   std::optional<std::string> problem = try_to_save();
   try {
     const auto gap =

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "base/alarm.hpp"
+#include "folder/archive_passed.hpp"
 #include "folder/archive_state.hpp"
 #include "folder/archive_survey.hpp"
 #include "folder/archive_writer.hpp"
@@ -40,7 +41,6 @@ class Archiver {
   [[nodiscard]] Reading read_log();
   void write(const Reading& reading);
   void survey();
-  void check_passed_file();
   [[nodiscard]] std::optional<std::string> try_to_save();
 
   const std::filesystem::path archive_;
@@ -53,13 +53,14 @@ class Archiver {
   AccountsMark newest_accounts_;  // The last that were recovered, or read from the log since.
   std::optional<ArchiveState> state_;
   std::optional<ArchiveState> saved_;
+  bool starting_ = true;
   bool linked_ = false;
   bool found_empty_ = false;  // Where it had files.
 
   std::optional<ArchiveWriter> writer_;
   std::optional<ArchiveSurvey> survey_;
-  std::optional<CommitNumber> noted_file_;      // The writer's, as `state_` has it.
-  std::optional<CommitNumber> unchecked_file_;  // Passed by a writer, and not read since.
+  PassedFileWatch passed_;
+  std::optional<CommitNumber> noted_file_;  // The writer's, as `state_` has it.
   std::optional<Reading> unwritten_;
   std::uint64_t afresh_for_ = 0;  // How many backups had been announced when it began a file.
   Time survey_due_;

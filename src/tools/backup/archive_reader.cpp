@@ -1,10 +1,12 @@
 #include "backup/archive_reader.hpp"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 
 #include <fmt/core.h>
 
+#include "folder/archive_passed.hpp"
 #include "folder/slot_file.hpp"
 
 namespace strake::backup {
@@ -46,12 +48,20 @@ void require_checked_join(const std::optional<ArchiveHeader>& next, CommitId rea
       "Use a later backup, and remove the files that it does not need",
       path));
 }
+// Which epoch made each commit that a walk has reached: an entry for the first that it has of each.
+using Runs = std::map<CommitNumber, std::uint64_t>;
 
 // Says whether to go on. What the disk will not give is passed if `rest_is_elsewhere`.
-bool read_file(ArchiveFileReader& reader, CommitId& reached, std::uint64_t& revision,
+bool read_file(ArchiveFileReader& reader, CommitId& reached, Runs& runs, std::uint64_t& revision,
                const ArchiveReader::Visit& visit, const std::function<bool()>& rest_is_elsewhere) {
   for (;;) {
-    require_one_timeline(reader.through(), reached, reader.records().path());
+    if (runs.empty() || runs.rbegin()->second != reached.epoch)
+      runs[reached.number] = reached.epoch;
+    const CommitId found = reader.through();
+    if (const auto run = runs.upper_bound(found.number);
+        run != runs.begin() && found.number <= reached.number) {
+      require_one_timeline(found, {found.number, std::prev(run)->second}, reader.records().path());
+    }
     std::optional<ArchiveRecord> record;
     try {
       record = reader.next();
@@ -214,14 +224,23 @@ bool ArchiveReader::has_unfinished_change() const {
 }
 
 void ArchiveReader::read(CommitId from, const Visit& visit, const OnProgress& progress) const {
-  walk(files_after(from.number), from, Tolerate::damage_that_loses_nothing, visit, progress);
+  std::span<const CommitNumber> files = files_after(from.number, files_);
+  // The files that follow one which was passed unread cannot stand in for it.
+  for (const auto& [readable, next_start] : PassedFiles::in(folder_, history_).files) {
+    if (readable.last->number <= std::max(from.number, next_start)) continue;
+    const std::span<const CommitNumber> with_it = files_after(
+        from.number, std::span(files_.begin(), std::ranges::upper_bound(files_, readable.file)));
+    files = {with_it.data(), files_.data() + files_.size()};
+    break;
+  }
+  walk(files, from, Tolerate::damage_that_loses_nothing, visit, progress);
 }
 
 void ArchiveReader::skim(CommitNumber from,
                          const std::function<void(const WholeCommit&)>& each) const {
-  const std::span<const CommitNumber> needed = files_after(from);
+  const std::span<const CommitNumber> needed = files_after(from, files_);
   CommitNumber reached = from;
-  for (const CommitNumber file : files_from(from)) {
+  for (const CommitNumber file : files_from(from, files_)) {
     try {
       ArchiveFileReader reader(folder_, history_, file);
       while (const auto record = reader.next()) {
@@ -241,14 +260,16 @@ void ArchiveReader::skim(CommitNumber from,
 }
 
 // From the one that holds the commit: in format 1, ids may have been handed out just after that.
-std::span<const CommitNumber> ArchiveReader::files_from(CommitNumber commit) const {
-  const auto later = std::ranges::lower_bound(files_, commit);
-  return {later == files_.begin() ? later : later - 1, files_.end()};
+std::span<const CommitNumber> ArchiveReader::files_from(CommitNumber commit,
+                                                        std::span<const CommitNumber> among) {
+  const auto later = std::ranges::lower_bound(among, commit);
+  return {later == among.begin() ? later : later - 1, among.end()};
 }
 
 // A file that a backup began needs nothing of those before it, which may be unreadable.
-std::span<const CommitNumber> ArchiveReader::files_after(CommitNumber commit) const {
-  const std::span<const CommitNumber> files = files_from(commit);
+std::span<const CommitNumber> ArchiveReader::files_after(
+    CommitNumber commit, std::span<const CommitNumber> among) const {
+  const std::span<const CommitNumber> files = files_from(commit, among);
   std::size_t first = 0;
   for (std::size_t i = 1; i < files.size(); ++i) {
     try {
@@ -259,16 +280,6 @@ std::span<const CommitNumber> ArchiveReader::files_after(CommitNumber commit) co
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): walk() reports it, if it matters.
     }
   }
-  // But one that was passed unchecked may go further than the database did, so it counts if it can
-  // be read by now.
-  for (const CommitNumber file : files.first(std::min(first + 1, files.size()))) {
-    try {
-      const auto passed = header(file).value_or(ArchiveHeader{}).unchecked_file();
-      const auto found = std::ranges::find(files_, passed);
-      if (found != files_.end() && header(*found)) return {found, files_.end()};
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): then the backup needs none of it.
-    }
-  }
   return files.subspan(first);
 }
 
@@ -276,6 +287,7 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
                          const Visit& visit, const OnProgress& progress) const {
   std::optional<ArchiveFileReader> reader;
   bool needs_end = false;
+  Runs runs;
   std::uint64_t revision = 0;
   for (std::size_t i = 0; i < files.size(); progress(++i, files.size())) {
     const auto later = tolerate == Tolerate::nothing ? files.last(0) : files.subspan(i + 1);
@@ -291,7 +303,7 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
     try {
       const RecordReader& records = reader.emplace(folder_, history_, files[i]).records();
       needs_end |= records.end().offset > 0 && records.format() != first_record_format;
-      if (!read_file(*reader, reached, revision, visit, rest_is_elsewhere)) return;
+      if (!read_file(*reader, reached, runs, revision, visit, rest_is_elsewhere)) return;
     } catch (const Damage& damage) {
       if (is_torn(files.subspan(i), reader, damage)) continue;
       if (!rest_is_elsewhere()) throw;
@@ -366,7 +378,10 @@ bool ArchiveReader::one_stands_alone(std::span<const CommitNumber> files,
                                      CommitNumber reached) const {
   return std::ranges::any_of(files, [&](CommitNumber file) {
     const auto own = header(file);
-    return own ? own->after.number <= reached : file < reached;
+    if (!own) return file < reached;
+    // If a passed file goes beyond where its writer thought, nothing says how far.
+    const bool guessed = own->previous && own->previous->size == ArchiveHeader::Previous::unchecked;
+    return guessed ? own->after.number == reached : own->after.number <= reached;
   });
 }
 

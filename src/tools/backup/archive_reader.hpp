@@ -51,8 +51,10 @@ class ArchiveReader {
   enum class Tolerate : std::uint8_t { nothing, damage_that_loses_nothing };
 
   ArchiveReader(Directory folder, std::uint64_t history);
-  [[nodiscard]] std::span<const CommitNumber> files_from(CommitNumber commit) const;
-  [[nodiscard]] std::span<const CommitNumber> files_after(CommitNumber commit) const;
+  [[nodiscard]] static std::span<const CommitNumber> files_from(
+      CommitNumber commit, std::span<const CommitNumber> among);
+  [[nodiscard]] std::span<const CommitNumber> files_after(
+      CommitNumber commit, std::span<const CommitNumber> among) const;
   void walk(std::span<const CommitNumber> files, CommitId& reached, Tolerate tolerate,
             const Visit& visit, const OnProgress& progress) const;
   // Gives the file's records of accounts, for as long as `visit` says to go on.
