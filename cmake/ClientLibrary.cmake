@@ -2,6 +2,7 @@
 # dependencies' headers or flags. Strake's own programs and tests link its static parts instead.
 add_library(strake_shared SHARED
   $<TARGET_OBJECTS:strake_api>
+  $<TARGET_OBJECTS:strake_c>
   $<TARGET_OBJECTS:strake_api_core>
   $<TARGET_OBJECTS:strake_model>)
 add_library(Strake::client ALIAS strake_shared)

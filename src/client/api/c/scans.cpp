@@ -1,0 +1,115 @@
+#include <functional>
+
+#include "api/c/objects.hpp"
+
+using namespace strake;
+using namespace strake::c;
+
+// Only a call that is using the transaction touches it. So any thread may close its handle.
+struct strake::c::Cursor {
+  const strake_txn* txn = nullptr;  // These two are handles.
+  const strake_scan* handle = nullptr;
+  using Entries = std::variant<Scan<Entry>, Scan<Binding<ObjectId>>, Scan<Binding<FileId>>,
+                               Scan<Binding<IndexId>>>;
+  std::optional<Entries> entries;  // Until the transaction ends.
+  strake_entry entry{};
+};
+
+struct strake_scan : Holder<std::shared_ptr<Cursor>> {
+  static constexpr c::Kind kind{"strake_scan"};
+  using Holder::Holder;
+};
+
+Cursors::~Cursors() {
+  for (const auto& cursor : all_) {
+    cursor->entries.reset();
+    handles::take_back(cursor->handle).reset();
+  }
+}
+
+void Cursors::add(const std::shared_ptr<Cursor>& cursor) {
+  if (all_.size() == all_.capacity()) {
+    std::erase_if(all_, [](const auto& known) { return known.use_count() == 1; });
+    all_.reserve(2 * all_.size());
+  }
+  all_.push_back(cursor);
+}
+
+namespace {
+
+strake_entry to_entry(const Entry& entry) { return {to_c(entry.id), to_c(entry.bytes)}; }
+
+template <class Id>
+strake_entry to_entry(const Binding<Id>& binding) {
+  return {to_c(binding.id), to_c(bytes_of(binding.key))};
+}
+
+// `begin` makes a Scan from a View.
+template <class Begin>
+strake_code open_scan(strake_txn* txn, strake_scan** scan, Begin begin) {
+  return give(scan, [&](Call& call) {
+    strake_txn& owner = call.use(txn);
+    const auto cursor = std::make_shared<Cursor>(Cursor{.txn = txn, .entries = begin(owner.view)});
+    owner.cursors.add(cursor);
+    strake_scan* handle = open_handle(std::make_unique<strake_scan>(cursor), &owner);
+    cursor->handle = handle;
+    return handle;
+  });
+}
+
+// The keys that meet all of its bounds.
+KeyRange to_range(const strake_range& given) {
+  KeyRange range = KeyRange::prefix(to_key(given.prefix));
+  range.from = std::max(range.from, std::string(to_key(given.from)));
+  if (given.before.data != nullptr || given.before.size != 0) {
+    const std::string_view before = to_key(given.before);
+    if (!range.before || before < *range.before) range.before = before;
+  }
+  return range;
+}
+
+// Here `begin` takes a KeyRange too.
+template <class Begin>
+strake_code open_key_scan(strake_txn* txn, const strake_range* range, strake_scan** scan,
+                          Begin begin) {
+  return open_scan(txn, scan, [&](View& view) {
+    return std::invoke(begin, view, to_range(to_options(range)));
+  });
+}
+
+}  // namespace
+
+strake_code strake_scan_file(strake_txn* txn, strake_file_id file, strake_scan** scan) {
+  return open_scan(txn, scan, [&](View& view) { return view.scan(FileId{file}); });
+}
+
+strake_code strake_scan_index(strake_txn* txn, strake_index_id index, const strake_range* range,
+                              strake_scan** scan) {
+  return open_key_scan(txn, range, scan, [&](View& view, KeyRange keys) {
+    return view.scan(IndexId{index}, std::move(keys));
+  });
+}
+
+strake_code strake_scan_names(strake_txn* txn, const strake_range* range, strake_scan** scan) {
+  return open_key_scan(txn, range, scan, &View::names);
+}
+
+strake_code strake_scan_files(strake_txn* txn, const strake_range* range, strake_scan** scan) {
+  return open_key_scan(txn, range, scan, &View::files);
+}
+
+strake_code strake_scan_indexes(strake_txn* txn, const strake_range* range, strake_scan** scan) {
+  return open_key_scan(txn, range, scan, &View::indexes);
+}
+
+strake_code strake_scan_next(strake_scan* scan, const strake_entry** entry) {
+  return give(entry, [&](Call& call) {
+    Cursor& cursor = *call.use_even_if_cancelled(scan).value;
+    std::ignore = call.use(cursor.txn);
+    const auto step = [&](auto& entries) {
+      const auto* next = entries.next();
+      return next != nullptr ? &(cursor.entry = to_entry(*next)) : nullptr;
+    };
+    return std::visit(step, cursor.entries.value());
+  });
+}

@@ -1,0 +1,1 @@
+strake_test(c_test strake_c strake_test_support)
