@@ -30,6 +30,17 @@ struct UpdateOptions {
   std::string label{};
 };
 
+// What an update's function returned, and the commit that made it last.
+template <class T>
+struct Numbered {
+  T result;
+  CommitNumber commit = 0;
+};
+template <>
+struct Numbered<void> {
+  CommitNumber commit = 0;
+};
+
 // One connection and one cache. It reconnects by itself.
 //
 // Ownership  Move-only. The connection closes once the Database, its transactions, claims and
@@ -90,6 +101,21 @@ class Database {
         f, [&](const auto& body) { run_update(body, std::move(options)); });
   }
 
+  // The same, and it also returns the number of the commit.
+  template <class F>
+    requires OutlivesItsTransaction<api::Result<F, Transaction>>
+  auto update_numbered(F&& f, UpdateOptions options = {}) {
+    CommitNumber commit = 0;
+    const auto run = [&](const auto& body) { commit = run_update(body, std::move(options)); };
+    if constexpr (std::is_void_v<api::Result<F, Transaction>>) {
+      api::last_result<Transaction>(f, run);
+      return Numbered<void>{commit};
+    } else {
+      auto result = api::last_result<Transaction>(f, run);
+      return Numbered<decltype(result)>{std::move(result), commit};
+    }
+  }
+
   // Single attempts, which the caller reruns.
   [[nodiscard]] View begin_view();
   [[nodiscard]] View begin_view(std::string_view token);
@@ -120,7 +146,7 @@ class Database {
 
  private:
   void run_view(const std::function<void(View&)>& body, std::optional<std::string_view> token = {});
-  void run_update(const std::function<void(Transaction&)>& body, UpdateOptions options);
+  CommitNumber run_update(const std::function<void(Transaction&)>& body, UpdateOptions options);
   [[nodiscard]] const std::shared_ptr<client::Client>& client() const;
 
   std::shared_ptr<client::Client> client_;

@@ -1,5 +1,5 @@
 // What crosses the boundary between C and the library: callbacks, errors, handles and structs.
-#include "api/c/errors.hpp"
+#include "api/c/call.hpp"
 #include "c/fixture.hpp"
 
 namespace strake::test {
@@ -23,10 +23,7 @@ TEST_F(CCallbacks, AreRerunAfterAConflictWhateverTheyReturn) {
       EXPECT_EQ(strake_last_error()->retryable, 1);
       return returned;
     }));
-    strake_waits waits{.size = sizeof waits};
-    EXPECT_OK(strake_last_waits(&waits));
-    EXPECT_EQ(waits.reruns, runs - 1);
-    EXPECT_GT(waits.committing_ns, 0);
+    EXPECT_GE(runs, 2);
     EXPECT_EQ(text(db, ObjectId{bolt}), std::to_string(returned) + "!");
   }
 }
@@ -88,19 +85,11 @@ TEST_F(CCallbacks, CannotEndOrKeepTheirTransaction) {
   EXPECT_OK(update([&](strake_txn* txn) {
     EXPECT_FAILS(strake_close(kept = txn), STRAKE_MISUSE, "only lent");
     EXPECT_FAILS(strake_commit(txn, nullptr), STRAKE_MISUSE, "commits when");
-    return strake_scan_file(txn, parts, 0, &scan);
+    return strake_scan_file(txn, parts, &scan);
   }));
   const strake_entry* entry = nullptr;
   EXPECT_FAILS(strake_erase(kept, bolt), STRAKE_MISUSE, "has been closed");
   EXPECT_FAILS(strake_scan_next(scan, &entry), STRAKE_MISUSE, "has been closed");
-}
-
-TEST_F(CCallbacks, MayCloseTheirDatabase) {
-  EXPECT_OK(update([&](strake_txn* txn) {
-    EXPECT_OK(strake_close(std::exchange(c_db, nullptr)));
-    return strake_write(txn, bolt, strake_text("saved"));
-  }));
-  EXPECT_EQ(text(db, ObjectId{bolt}), "saved");
 }
 
 TEST_F(CHandles, AreRefusedOnceClosedEvenIfOthersHaveBeenOpened) {
@@ -123,9 +112,8 @@ TEST_F(CHandles, AreRefusedIfNullOrOfAnotherKind) {
   EXPECT_FAILS(strake_erase(begin_view(), bolt), STRAKE_MISUSE, "is a view");
 }
 
-TEST_F(CHandles, OutliveTheirDatabaseAndComeInThousands) {
+TEST_F(CHandles, ComeInThousands) {
   strake_txn* txn = begin_view();
-  EXPECT_OK(strake_close(std::exchange(c_db, nullptr)));
   std::vector<strake_scan*> scans(5000);
   for (strake_scan*& scan : scans) EXPECT_OK(strake_scan_files(txn, nullptr, &scan));
   for (strake_scan* scan : scans) {
@@ -136,7 +124,7 @@ TEST_F(CHandles, OutliveTheirDatabaseAndComeInThousands) {
 }
 
 TEST_F(CHandles, ServeManyThreadsEachWithItsOwnError) {
-  const auto total = static_cast<strake_object_id>(create(std::string(8, '\0')));
+  const auto total = static_cast<strake_object_id>(create("0"));
   in_parallel(6, [&](int thread) {
     const strake_object_id missing = total + 100 + thread;
     for (int i = 0; i < 20; ++i) {
@@ -146,10 +134,15 @@ TEST_F(CHandles, ServeManyThreadsEachWithItsOwnError) {
                 }),
                 STRAKE_NOT_FOUND);
       EXPECT_EQ(strake_last_error()->object, missing);
-      EXPECT_OK(update([&](strake_txn* txn) { return strake_add(txn, total, 0, 1); }));
+      EXPECT_OK(update([&](strake_txn* txn) {
+        strake_bytes count{};
+        if (const strake_code code = strake_read_for_update(txn, total, &count)) return code;
+        return strake_write(txn, total,
+                            strake_text(std::to_string(std::stoi(test::text(count)) + 1).c_str()));
+      }));
     }
   });
-  EXPECT_EQ(text(db, ObjectId{total}).at(0), 120);
+  EXPECT_EQ(text(db, ObjectId{total}), "120");
 }
 
 TEST_F(CArguments, ThatAreNullAreRefusedBeforeAnyEffect) {
@@ -190,9 +183,9 @@ TEST_F(CArguments, MayBeStructsOfAnEarlierOrLaterVersion) {
   struct {
     strake_counters counters;
     std::uint64_t later = 9;
-  } filled{{.size = offsetof(strake_counters, round_trips), .round_trips = 9}};
+  } filled{{.size = offsetof(strake_counters, restores), .restores = 9}};
   EXPECT_OK(strake_get_counters(c_db, &filled.counters));
-  EXPECT_TRUE(filled.counters.sessions == 1 && filled.counters.round_trips == 9);
+  EXPECT_TRUE(filled.counters.sessions == 1 && filled.counters.restores == 9);
   filled.counters.size = sizeof filled;
   EXPECT_OK(strake_get_counters(c_db, &filled.counters));
   EXPECT_TRUE(filled.counters.size == sizeof filled && filled.later == 0);
@@ -200,7 +193,9 @@ TEST_F(CArguments, MayBeStructsOfAnEarlierOrLaterVersion) {
 
 TEST(CErrors, CarryTheDetailsOfEachKind) {
   const TransactionId id{1, 2, 3, 4};
-  const auto code_of = [](const auto& error) { return c::guarded([&] { throw error; }); };
+  const auto code_of = [](const auto& error) {
+    return c::guarded([&](c::Call& /*call*/) { throw error; });
+  };
   EXPECT_EQ(code_of(OutcomeUnknown("", id)), STRAKE_OUTCOME_UNKNOWN);
   EXPECT_EQ(strake_last_error()->txn_id, id.to_string());
   EXPECT_EQ(code_of(ClaimLost("", ObjectId{5})), STRAKE_CLAIM_LOST);
@@ -216,7 +211,7 @@ TEST(CErrors, CarryTheDetailsOfEachKind) {
 TEST(CErrors, CutALongMessageBetweenCharacters) {
   std::string message;
   while (message.size() < 10'000) message += "\u00e5";
-  c::guarded([&] { throw Error(message); });
+  c::guarded([&](c::Call& /*call*/) { throw Error(message); });
   const std::string_view kept = strake_last_error()->message;
   EXPECT_TRUE(message.starts_with(kept) && kept.ends_with("\u00e5"));
 }

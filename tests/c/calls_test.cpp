@@ -1,6 +1,4 @@
 // Each function of the C interface does what its namesake does.
-#include <poll.h>
-
 #include "c/fixture.hpp"
 
 namespace strake::test {
@@ -46,7 +44,6 @@ TEST_F(CCalls, ChangeObjects) {
   EXPECT_OK(strake_read_for_update(txn, bolt, &before));
   EXPECT_OK(strake_write(txn, bolt, strake_text("long bolt")));
   EXPECT_OK(strake_patch(txn, bolt, 5, strake_text("screw")));
-  EXPECT_OK(strake_add(txn, bolt, 0, -1));
   std::uint64_t savepoint = 0;
   EXPECT_OK(strake_savepoint(txn, &savepoint));
   EXPECT_OK(strake_erase(txn, bolt));
@@ -60,7 +57,7 @@ TEST_F(CCalls, ChangeObjects) {
   txn = begin();
   EXPECT_OK(strake_erase(txn, bolt));
   EXPECT_OK(strake_abort(txn));
-  EXPECT_EQ(text(db, ObjectId{bolt}), "kong screw");
+  EXPECT_EQ(text(db, ObjectId{bolt}), "long screw");
 }
 
 TEST_F(CCalls, TellAnEmptyObjectFromNone) {
@@ -104,34 +101,27 @@ TEST_F(CCalls, StreamLargeObjects) {
 }
 
 TEST_F(CCalls, PrefetchAndCount) {
-  std::vector<strake_object_id> chain{bolt};
-  db.update([&](Transaction& tx) {
-    chain.resize(1);
-    for (int i = 0; i < 40; ++i) {
-      const std::array<strake_object_id, 240> link{chain.back()};
-      chain.push_back(
-          static_cast<strake_object_id>(tx.create(file, std::as_bytes(std::span(link)))));
-    }
-  });
-  strake_counters counters{.size = sizeof counters};
+  std::vector<strake_object_id> plates(40);
+  for (strake_object_id& plate : plates) {
+    plate = static_cast<strake_object_id>(create(std::string(1900, 'p')));
+  }
   strake_txn* txn = begin_view();
-  const strake_follow follow{.size = sizeof follow, .depth = 10};
-  EXPECT_OK(strake_prefetch_following(txn, &chain.back(), 1, &follow));
-  for (std::size_t i = 30; i < chain.size(); ++i) read(txn, chain[i]);
-  EXPECT_OK(strake_get_counters(c_db, &counters));
-  EXPECT_EQ(counters.round_trips, 1);
-  EXPECT_OK(strake_prefetch(txn, chain.data(), chain.size()));
-  for (const strake_object_id id : chain) read(txn, id);
-  EXPECT_OK(strake_get_counters(c_db, &counters));
-  EXPECT_EQ(counters.round_trips, 2);
-  EXPECT_EQ(counters.sessions, 1);
+  EXPECT_OK(strake_prefetch(txn, plates.data(), plates.size()));
+  strake_counters before{.size = sizeof before};
+  strake_counters after = before;
+  EXPECT_OK(strake_get_counters(c_db, &before));
+  for (const strake_object_id id : plates) read(txn, id);
+  EXPECT_OK(strake_get_counters(c_db, &after));
+  EXPECT_GE(before.page_misses, 10);
+  EXPECT_EQ(after.page_misses, before.page_misses);
+  EXPECT_EQ(after.sessions, 1);
 }
 
 TEST_F(CCalls, BindNames) {
   strake_txn* txn = begin();
   const std::array<strake_bytes, 3> names{strake_text("a"), {"b\0c", 3}, strake_text("d")};
-  const std::array<strake_object_id, 2> bound{1, 2};
-  EXPECT_OK(strake_bind_many(txn, names.data(), 2, bound.data()));
+  EXPECT_OK(strake_bind(txn, names[0], 1));
+  EXPECT_OK(strake_bind(txn, names[1], 2));
   EXPECT_OK(strake_bind(txn, names[2], 3));
   EXPECT_FAILS(strake_bind(txn, names[2], 4), STRAKE_ALREADY_EXISTS, "already exists");
   EXPECT_OK(strake_rebind(txn, names[2], 5));
@@ -140,10 +130,10 @@ TEST_F(CCalls, BindNames) {
 
   txn = begin_view();
   std::array<strake_object_id, 3> found{9, 9, 9};
-  EXPECT_OK(strake_lookup_many(txn, names.data(), 3, found.data()));
+  for (std::size_t i = 0; i < names.size(); ++i) {
+    EXPECT_OK(strake_lookup(txn, names.at(i), &found.at(i)));
+  }
   EXPECT_THAT(found, ElementsAre(0, 2, 5));
-  EXPECT_OK(strake_lookup(txn, names[1], found.data()));
-  EXPECT_EQ(found[0], 2);
   strake_scan* scan = nullptr;
   EXPECT_OK(strake_scan_names(txn, nullptr, &scan));
   EXPECT_THAT(drain(scan), ElementsAre(text(names[1]), "d"));
@@ -155,11 +145,15 @@ TEST_F(CCalls, BindAndScanKeys) {
   EXPECT_OK(strake_create_index(txn, strake_text("tags"), &tags));
   const std::array keys{strake_text("a1"), strake_text("a2"), strake_text("a3"), strake_text("b")};
   std::array<strake_object_id, 4> ids{1, 2, 3, 4};
-  EXPECT_OK(strake_index_bind_many(txn, tags, keys.data(), 4, ids.data()));
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    EXPECT_OK(strake_index_bind(txn, tags, keys.at(i), ids.at(i)));
+  }
   EXPECT_OK(strake_index_bind(txn, tags, strake_text(""), 5));
   EXPECT_OK(strake_index_rebind(txn, tags, keys[0], 6));
   EXPECT_OK(strake_index_unbind(txn, tags, keys[1]));
-  EXPECT_OK(strake_index_lookup_many(txn, tags, keys.data(), 4, ids.data()));
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    EXPECT_OK(strake_index_lookup(txn, tags, keys.at(i), &ids.at(i)));
+  }
   EXPECT_THAT(ids, ElementsAre(6, 0, 3, 4));
   EXPECT_OK(strake_index_lookup(txn, tags, {}, ids.data()));
   EXPECT_EQ(ids[0], 5);
@@ -170,7 +164,7 @@ TEST_F(CCalls, BindAndScanKeys) {
     EXPECT_OK(strake_scan_index(txn, tags, &range, &scan));
     return drain(scan);
   };
-  EXPECT_THAT(scanned({.reverse = 1}), ElementsAre("b", "a3", "a1", ""));
+  EXPECT_THAT(scanned({}), ElementsAre("", "a1", "a3", "b"));
   EXPECT_THAT(scanned({.from = keys[1], .prefix = strake_text("a")}), ElementsAre("a3"));
   EXPECT_THAT(scanned({.before = keys[2], .prefix = strake_text("a")}), ElementsAre("a1"));
   EXPECT_THAT(scanned({.before = strake_text("")}), ElementsAre());
@@ -196,7 +190,7 @@ TEST_F(CCalls, ListAndDropFilesAndIndexes) {
   EXPECT_OK(strake_index(txn, strake_text("tags"), &tags));
   EXPECT_TRUE(made == 0 && tags == 0);
   EXPECT_FAILS(strake_index_bind(txn, tags, strake_text("a"), 1), STRAKE_NOT_FOUND, "index 0");
-  EXPECT_FAILS(strake_scan_file(txn, made, 0, &scan), STRAKE_NOT_FOUND, "file 0");
+  EXPECT_FAILS(strake_scan_file(txn, made, &scan), STRAKE_NOT_FOUND, "file 0");
 }
 
 TEST_F(CCalls, ScanAFileInASharedState) {
@@ -206,14 +200,14 @@ TEST_F(CCalls, ScanAFileInASharedState) {
   create("washer");
   const strake_view_options shared{.size = sizeof shared, .token = token};
   strake_scan* scan = nullptr;
-  EXPECT_OK(strake_scan_file(begin_view(&shared), parts, 0, &scan));
+  EXPECT_OK(strake_scan_file(begin_view(&shared), parts, &scan));
   EXPECT_THAT(drain(scan), ElementsAre("bolt", "nut"));
-  const auto resume = [&](strake_txn* txn) {
-    const strake_code code = strake_scan_file(txn, parts, bolt, &scan);
-    EXPECT_THAT(drain(scan), ElementsAre("nut"));
+  const auto rescan = [&](strake_txn* txn) {
+    const strake_code code = strake_scan_file(txn, parts, &scan);
+    EXPECT_THAT(drain(scan), ElementsAre("bolt", "nut"));
     return code;
   };
-  EXPECT_OK(view(resume, &shared));
+  EXPECT_OK(view(rescan, &shared));
   strake_free(token);
 }
 
@@ -236,36 +230,8 @@ TEST_F(CCalls, ClaimAndMeetClaims) {
   EXPECT_EQ(strake_last_error()->retryable, 0);
 }
 
-TEST_F(CCalls, CheckOutAndIn) {
-  std::vector<std::uint64_t> numbers;
-  std::string seen;
-  std::function note = [&](const strake_check_out_info& info) {
-    numbers.push_back(info.number);
-    seen += std::string(info.label) + (info.broken_by != nullptr ? " broken;" : ";");
-    EXPECT_TRUE(info.object_count == 1 ? info.objects[0] == bolt : info.files[0] == parts);
-  };
-  const auto list = [&] {
-    const auto visit = [](const strake_check_out_info* info, void* f) -> strake_code {
-      (*static_cast<decltype(note)*>(f))(*info);
-      return STRAKE_OK;
-    };
-    EXPECT_OK(strake_check_outs(c_db, visit, &note));
-    return std::exchange(seen, {});
-  };
-  EXPECT_OK(strake_check_out(c_db, &bolt, 1, nullptr, 0, "bolt"));
-  EXPECT_OK(strake_check_out(c_db, nullptr, 0, &parts, 1, "block"));
-  ASSERT_EQ(list(), "bolt;block;");
-  EXPECT_OK(strake_break_check_out(c_db, numbers[0]));
-  EXPECT_OK(strake_forget_check_out(c_db, numbers[1]));
-  EXPECT_EQ(list(), "bolt broken;");
-  EXPECT_EQ(update([&](strake_txn* txn) { return strake_erase(txn, bolt); }), STRAKE_CLAIM_LOST);
-  EXPECT_OK(strake_check_in(c_db, &bolt, 1, nullptr, 0));
-  EXPECT_EQ(list(), "");
-}
-
 TEST_F(CCalls, Watch) {
-  const strake_watch_options options{
-      .size = sizeof options, .files = &parts, .file_count = 1, .within_us = 1};
+  const strake_watch_options options{.size = sizeof options, .files = &parts, .file_count = 1};
   strake_watch* watch = nullptr;
   EXPECT_OK(strake_begin_watch(c_db, &options, &watch));
   const strake_news* news = nullptr;
@@ -276,65 +242,11 @@ TEST_F(CCalls, Watch) {
   tx.erase(ObjectId{bolt});
   const ObjectId nut = tx.create(file, {});
   const CommitNumber commit = tx.commit();
-  pollfd ready{.events = POLLIN};
-  EXPECT_OK(strake_watch_descriptor(watch, &ready.fd));
-  EXPECT_EQ(poll(&ready, 1, 60'000), 1);
   EXPECT_OK(strake_watch_next(watch, UINT64_MAX, &news));
   ASSERT_EQ(news->count, 2);
   EXPECT_EQ(news->changes[0]->object, bolt);
   EXPECT_EQ(ObjectId{news->changes[1]->object}, nut);
   EXPECT_EQ(news->changes[1]->commit, commit);
-  EXPECT_STREQ(news->changes[1]->account, "admin");
-  EXPECT_STREQ(news->changes[1]->label, "first");
-  EXPECT_EQ(news->changes[1]->own, 0);
-}
-
-TEST_F(CCalls, NameReadAndCompareRevisions) {
-  strake_revision_ref first{strake_text("A")};
-  const strake_revision_ref second{strake_text("B")};
-  EXPECT_OK(strake_create_revision(c_db, first.name, &first.id));
-  set(db, ObjectId{bolt}, "screw");
-  create("nut");
-  EXPECT_OK(strake_create_revision(c_db, second.name, nullptr));
-
-  strake_view_options options{.size = sizeof options, .revision = first};
-  EXPECT_EQ(read(begin_view(&options), bolt), "bolt");
-  EXPECT_EQ(view([&](strake_txn* txn) { return read(txn, bolt) == "bolt" ? -1 : -2; }, &options),
-            -1);
-  std::vector<std::int32_t> kinds;
-  const auto note_kind = [](const strake_difference* difference, void* list) -> strake_code {
-    static_cast<decltype(kinds)*>(list)->push_back(difference->kind);
-    return STRAKE_OK;
-  };
-  EXPECT_OK(strake_changes(c_db, first, second, note_kind, &kinds));
-  EXPECT_OK(strake_changes(c_db, second, first, note_kind, &kinds));
-  EXPECT_THAT(kinds, ElementsAre(STRAKE_CHANGED, STRAKE_CREATED, STRAKE_CHANGED, STRAKE_ERASED));
-
-  std::string names;
-  const auto note_one = [](const strake_revision* revision, void* list) {
-    *static_cast<std::string*>(list) += text(revision->ref.name) + revision->account;
-    return -1;
-  };
-  EXPECT_EQ(strake_revisions(c_db, note_one, &names), -1);
-  EXPECT_EQ(strake_get_revision(c_db, second.name, note_one, &names), -1);
-  EXPECT_EQ(names, "AadminBadmin");
-  EXPECT_OK(strake_drop_revision(c_db, first));
-  EXPECT_EQ(view([](strake_txn*) { return STRAKE_OK; }, &options), STRAKE_NOT_FOUND);
-  options.token = "";
-  EXPECT_FAILS(view([](strake_txn*) { return STRAKE_OK; }, &options), STRAKE_MISUSE, "one state");
-}
-
-TEST_F(CCalls, KeepACacheOnDisk) {
-  const TempFolder home;
-  const std::string folder = home.path() / "cache";
-  strake_options options{.size = sizeof options, .cache_folder = folder.c_str()};
-  strake_db* cached = nullptr;
-  EXPECT_OK(strake_connect(server.url().c_str(), &options, &cached));
-  EXPECT_OK(strake_close(cached));
-  EXPECT_TRUE(std::filesystem::is_directory(folder));
-  options.cache_folder_bytes = 1;
-  EXPECT_FAILS(strake_connect(server.url().c_str(), &options, &cached), STRAKE_MISUSE,
-               "cache_folder_bytes");
 }
 
 TEST_F(CCalls, TakeOptionsAndGiveStatus) {

@@ -74,7 +74,9 @@ TEST_F(CCancelling, ClosingATransactionEndsOnlyItsOwnCall) {
 
 TEST_F(CCancelling, ACancellationEndsOnlyTheCallsOfThreadsThatObeyIt) {
   strake_cancellation* cancellation = new_cancellation();
-  const auto erase = [&] { return update([&](strake_txn* txn) { return strake_erase(txn, bolt); }); };
+  const auto erase = [&] {
+    return update([&](strake_txn* txn) { return strake_erase(txn, bolt); });
+  };
   EXPECT_EQ(closing_during(cancellation, [&] { return strake_obey(cancellation), erase(); }),
             STRAKE_CANCELLED);
   strake_obey(cancellation);

@@ -27,12 +27,13 @@ void Database::run_view(const std::function<void(View&)>& body,
   api::run_view(client(), run, token ? std::optional(api::parse_token(*token)) : std::nullopt);
 }
 
-void Database::run_update(const std::function<void(Transaction&)>& body, UpdateOptions options) {
+CommitNumber Database::run_update(const std::function<void(Transaction&)>& body,
+                                  UpdateOptions options) {
   const auto run = [&](const auto& attempt) {
     Transaction transaction(attempt);
     body(transaction);
   };
-  api::run_update(client(), run, std::move(options));
+  return api::run_update(client(), run, std::move(options));
 }
 
 View Database::begin_view() { return View(std::make_shared<api::Attempt>(client())); }

@@ -91,19 +91,20 @@ void run_body(Client& client, const Body& body, const std::shared_ptr<Attempt>& 
   }
 }
 
-bool has_committed(Client& client, const OutcomeUnknown& doubt) {
+Verdict resolve(Client& client, const OutcomeUnknown& doubt) {
   try {
-    return client.outcome(doubt.id()).outcome == Outcome::committed;
+    return client.outcome(doubt.id());
   } catch (const std::exception&) {
     throw OutcomeUnknown(doubt);
   }
 }
 
-void commit_and_settle(Client& client, Attempt& attempt, client::CommitStart& start) {
+CommitNumber commit_and_settle(Client& client, Attempt& attempt, client::CommitStart& start) {
   try {
-    attempt.commit(start);
+    return attempt.commit(start);
   } catch (const OutcomeUnknown& doubt) {
-    if (has_committed(client, doubt)) return;
+    const Verdict verdict = resolve(client, doubt);
+    if (verdict.outcome == Outcome::committed) return verdict.commit.value_or(0);
     throw Unavailable("the connection broke and the transaction did not commit: run it again");
   }
 }
@@ -155,14 +156,17 @@ void run_view(const std::shared_ptr<Client>& client, const Body& body,
       [](Attempt& attempt) { attempt.end(); });
 }
 
-void run_update(const std::shared_ptr<Client>& client, const Body& body, UpdateOptions options) {
+CommitNumber run_update(const std::shared_ptr<Client>& client, const Body& body,
+                        UpdateOptions options) {
   client::CommitStart start(*client);
+  CommitNumber commit = 0;
   run(
       *client, {*client, {.id = options.id, .label = std::move(options.label)}}, body,
       [&](const client::Lineage& lineage) {
         return std::make_shared<Attempt>(client, lineage, true);
       },
-      [&](Attempt& attempt) { commit_and_settle(*client, attempt, start); });
+      [&](Attempt& attempt) { commit = commit_and_settle(*client, attempt, start); });
+  return commit;
 }
 
 }  // namespace strake::api

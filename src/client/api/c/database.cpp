@@ -70,7 +70,8 @@ strake_code strake_update(strake_db* db, const strake_update_options* options, s
     UpdateOptions chosen{.label = std::string(or_empty(given.label))};
     if (given.txn_id != nullptr) chosen.id = TransactionId::parse(given.txn_id);
     strake_db& source = call.use(db);
-    return source.value.update_numbered(as_body(call, source, body, context), std::move(chosen)).commit;
+    return source.value.update_numbered(as_body(call, source, body, context), std::move(chosen))
+        .commit;
   });
 }
 

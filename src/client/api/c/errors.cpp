@@ -67,7 +67,9 @@ Failure failure_of(const Error& error) {
 }
 
 Failure current_failure(bool gave_up) {
-  constexpr const char* cancelled = "the call was cancelled: its handle, its database or the cancellation that this thread obeys has been closed";
+  constexpr const char* cancelled =
+      "the call was cancelled: its handle, its database or the cancellation that this thread obeys "
+      "has been closed";
   try {
     throw;
   } catch (const Error& error) {

@@ -24,11 +24,14 @@ strake_code strake_find(strake_txn* txn, strake_object_id id, strake_bytes* byte
 }
 
 strake_code strake_read_for_update(strake_txn* txn, strake_object_id id, strake_bytes* bytes) {
-  return give(bytes, [&](Call& call) { return to_c(call.use(txn).update().read_for_update(ObjectId{id})); });
+  return give(bytes, [&](Call& call) {
+    return to_c(call.use(txn).update().read_for_update(ObjectId{id}));
+  });
 }
 
 strake_code strake_contains(strake_txn* txn, strake_object_id id, int32_t* exists) {
-  return give(exists, [&](Call& call) { return call.use(txn).view.contains(ObjectId{id}) ? 1 : 0; });
+  return give(exists,
+              [&](Call& call) { return call.use(txn).view.contains(ObjectId{id}) ? 1 : 0; });
 }
 
 strake_code strake_size(strake_txn* txn, strake_object_id id, uint64_t* size) {
@@ -57,22 +60,27 @@ strake_code strake_share(strake_txn* txn, char** token) {
 
 strake_code strake_create(strake_txn* txn, strake_file_id file, strake_bytes bytes,
                           strake_object_id* id) {
-  return give(id, [&](Call& call) { return to_c(call.use(txn).update().create(FileId{file}, to_bytes(bytes))); });
+  return give(id, [&](Call& call) {
+    return to_c(call.use(txn).update().create(FileId{file}, to_bytes(bytes)));
+  });
 }
 
 strake_code strake_create_near(strake_txn* txn, strake_object_id neighbour, strake_bytes bytes,
                                strake_object_id* id) {
-  return give(id,
-              [&](Call& call) { return to_c(call.use(txn).update().create_near(ObjectId{neighbour}, to_bytes(bytes))); });
+  return give(id, [&](Call& call) {
+    return to_c(call.use(txn).update().create_near(ObjectId{neighbour}, to_bytes(bytes)));
+  });
 }
 
 strake_code strake_reserve(strake_txn* txn, strake_file_id file, size_t size,
                            strake_object_id* id) {
-  return give(id, [&](Call& call) { return to_c(call.use(txn).update().reserve(FileId{file}, size)); });
+  return give(id,
+              [&](Call& call) { return to_c(call.use(txn).update().reserve(FileId{file}, size)); });
 }
 
 strake_code strake_create_at(strake_txn* txn, strake_object_id id, strake_bytes bytes) {
-  return guarded([&](Call& call) { call.use(txn).update().create_at(ObjectId{id}, to_bytes(bytes)); });
+  return guarded(
+      [&](Call& call) { call.use(txn).update().create_at(ObjectId{id}, to_bytes(bytes)); });
 }
 
 strake_code strake_write(strake_txn* txn, strake_object_id id, strake_bytes bytes) {
@@ -81,7 +89,8 @@ strake_code strake_write(strake_txn* txn, strake_object_id id, strake_bytes byte
 
 strake_code strake_patch(strake_txn* txn, strake_object_id id, uint64_t offset,
                          strake_bytes bytes) {
-  return guarded([&](Call& call) { call.use(txn).update().patch(ObjectId{id}, offset, to_bytes(bytes)); });
+  return guarded(
+      [&](Call& call) { call.use(txn).update().patch(ObjectId{id}, offset, to_bytes(bytes)); });
 }
 
 strake_code strake_erase(strake_txn* txn, strake_object_id id) {
@@ -97,8 +106,10 @@ strake_code strake_roll_back(strake_txn* txn, uint64_t savepoint) {
 }
 
 strake_code strake_begin_upload(strake_db* db, strake_upload** upload) {
-  return give(upload, [&](Call& call) { strake_db& source = call.use(db);
- return open_handle(std::make_unique<strake_upload>(source.value.upload()), &source); });
+  return give(upload, [&](Call& call) {
+    strake_db& source = call.use(db);
+    return open_handle(std::make_unique<strake_upload>(source.value.upload()), &source);
+  });
 }
 
 strake_code strake_upload_append(strake_upload* upload, strake_bytes bytes) {
@@ -111,9 +122,12 @@ strake_code strake_upload_size(strake_upload* upload, uint64_t* size) {
 
 strake_code strake_create_uploaded(strake_txn* txn, strake_file_id file, strake_upload* upload,
                                    strake_object_id* id) {
-  return give(id, [&](Call& call) { return to_c(call.use(txn).update().create(FileId{file}, call.use(upload).value)); });
+  return give(id, [&](Call& call) {
+    return to_c(call.use(txn).update().create(FileId{file}, call.use(upload).value));
+  });
 }
 
 strake_code strake_write_uploaded(strake_txn* txn, strake_object_id id, strake_upload* upload) {
-  return guarded([&](Call& call) { call.use(txn).update().write(ObjectId{id}, call.use(upload).value); });
+  return guarded(
+      [&](Call& call) { call.use(txn).update().write(ObjectId{id}, call.use(upload).value); });
 }

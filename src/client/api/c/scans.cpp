@@ -72,9 +72,8 @@ KeyRange to_range(const strake_range& given) {
 template <class Begin>
 strake_code open_key_scan(strake_txn* txn, const strake_range* range, strake_scan** scan,
                           Begin begin) {
-  return open_scan(txn, scan, [&](View& view) {
-    return std::invoke(begin, view, to_range(to_options(range)));
-  });
+  return open_scan(
+      txn, scan, [&](View& view) { return std::invoke(begin, view, to_range(to_options(range))); });
 }
 
 }  // namespace

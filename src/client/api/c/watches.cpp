@@ -28,7 +28,8 @@ strake_code strake_begin_watch(strake_db* db, const strake_watch_options* option
 strake_code strake_watch_next(strake_watch* watch, uint64_t wait_ms, const strake_news** news) {
   return give(news, [&](Call& call) {
     strake_watch& open = call.use(watch);
-    const News next = open.dropped_news ? News{.reread = true} : open.value.next(to_milliseconds(wait_ms));
+    const News next =
+        open.dropped_news ? News{.reread = true} : open.value.next(to_milliseconds(wait_ms));
     if (!next && call.gave_up()) throw Cancelled();
     open.dropped_news = true;
     open.changes.clear();

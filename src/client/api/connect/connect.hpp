@@ -5,6 +5,28 @@
 
 namespace strake::api {
 
+// A link that passes every call on, for a binding to change some.
+class WrappedLink : public client::Link {
+ public:
+  explicit WrappedLink(std::unique_ptr<Link> link) : link_(std::move(link)) {}
+
+  void start(Listener& listener) override { link_->start(listener); }
+  void stop() override { link_->stop(); }
+  void connect(Attempt attempt) override { link_->connect(attempt); }
+  void send(Buffer frame) override { link_->send(std::move(frame)); }
+  void disconnect() override { link_->disconnect(); }
+  void rest_until(Time time) override { link_->rest_until(time); }
+  Time now() override { return link_->now(); }
+  std::uint64_t random() override { return link_->random(); }
+  void wait(std::unique_lock<std::mutex>& lock, Time deadline) override {
+    link_->wait(lock, deadline);
+  }
+  void wake() override { link_->wake(); }
+
+ private:
+  std::unique_ptr<Link> link_;
+};
+
 using WrapLink = std::function<std::unique_ptr<client::Link>(std::unique_ptr<client::Link>)>;
 
 // Database::connect, for tools that work beneath the public library, and for language bindings
