@@ -31,6 +31,6 @@ function(strake_library name)
 endfunction()
 
 # In a unity build GCC takes source files for headers.
-add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
+add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-subobject-linkage>)
 # GCC 12 sees overreads that cannot happen in Boost's small_vector.
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overread>)

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include "api/connect/connect.hpp"
 #include "native/errors.hpp"
 
 namespace strake::python {
@@ -12,36 +13,26 @@ constexpr Duration signal_interval = std::chrono::milliseconds(50);
 unsigned fork_count = 0;
 [[maybe_unused]] const int counting_forks = pthread_atfork(nullptr, nullptr, [] { ++fork_count; });
 
-class PythonLink final : public client::Link {
+class PythonLink final : public api::WrappedLink {
  public:
-  explicit PythonLink(std::unique_ptr<Link> link) : link_(std::move(link)) {}
-
-  void start(Listener& listener) override { link_->start(listener); }
-  void stop() override { link_->stop(); }
-  void connect(Attempt attempt) override { link_->connect(attempt); }
-  void disconnect() override { link_->disconnect(); }
-  void rest_until(Time time) override { link_->rest_until(time); }
-  Time now() override { return link_->now(); }
-  std::uint64_t random() override { return link_->random(); }
-  void wake() override { link_->wake(); }
+  using WrappedLink::WrappedLink;
 
   // A child that was forked inside view() or update() must not write to its parent's socket.
   void send(Buffer frame) override {
-    if (born_ == forks()) link_->send(std::move(frame));
+    if (born_ == forks()) WrappedLink::send(std::move(frame));
   }
   bool interrupted() override { return Call::current().is_giving_up() || born_ != forks(); }
 
   void wait(std::unique_lock<std::mutex>& lock, Time deadline) override {
     Call& call = Call::current();
     call.leave();
-    link_->wait(lock, std::min(deadline, now() + signal_interval));
+    WrappedLink::wait(lock, std::min(deadline, now() + signal_interval));
     lock.unlock();
     call.mind_signals();
     lock.lock();
   }
 
  private:
-  std::unique_ptr<Link> link_;
   unsigned born_ = forks();
 };
 
