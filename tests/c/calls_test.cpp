@@ -1,0 +1,265 @@
+// Each function of the C interface does what its namesake does.
+#include "c/fixture.hpp"
+
+namespace strake::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using CCalls = CTest;
+
+std::vector<std::string> drain(strake_scan* scan) {
+  std::vector<std::string> all;
+  const strake_entry* entry = nullptr;
+  while (strake_scan_next(scan, &entry) == STRAKE_OK && entry != nullptr) {
+    all.push_back(text(entry->bytes));
+  }
+  EXPECT_OK(strake_close(scan));
+  return all;
+}
+
+TEST_F(CCalls, CreateObjects) {
+  strake_txn* txn = begin();
+  strake_object_id nut = 0;
+  strake_object_id empty = 0;
+  strake_object_id washer = 0;
+  EXPECT_OK(strake_create(txn, parts, strake_text("nut"), &nut));
+  EXPECT_OK(strake_create_near(txn, bolt, strake_text(nullptr), &empty));
+  EXPECT_OK(strake_reserve(txn, parts, 6, &washer));
+  EXPECT_OK(strake_create_at(txn, washer, strake_text("washer")));
+  strake_commit_number commit = 0;
+  EXPECT_OK(strake_commit(txn, &commit));
+
+  strake_txn_id id{};
+  EXPECT_OK(strake_get_txn_id(txn, &id));
+  EXPECT_EQ(db.outcome(TransactionId::parse(id.text)).commit, commit);
+  EXPECT_EQ(text(db, ObjectId{nut}), "nut");
+  EXPECT_EQ(text(db, ObjectId{empty}), "");
+  EXPECT_EQ(text(db, ObjectId{washer}), "washer");
+}
+
+TEST_F(CCalls, ChangeObjects) {
+  strake_txn* txn = begin();
+  strake_bytes before{};
+  EXPECT_OK(strake_read_for_update(txn, bolt, &before));
+  EXPECT_OK(strake_write(txn, bolt, strake_text("long bolt")));
+  EXPECT_OK(strake_patch(txn, bolt, 5, strake_text("screw")));
+  std::uint64_t savepoint = 0;
+  EXPECT_OK(strake_savepoint(txn, &savepoint));
+  EXPECT_OK(strake_erase(txn, bolt));
+  std::int32_t exists = 1;
+  EXPECT_OK(strake_contains(txn, bolt, &exists));
+  EXPECT_EQ(exists, 0);
+  EXPECT_OK(strake_roll_back(txn, savepoint));
+  EXPECT_EQ(text(before), "bolt");
+  EXPECT_OK(strake_commit(txn, nullptr));
+
+  txn = begin();
+  EXPECT_OK(strake_erase(txn, bolt));
+  EXPECT_OK(strake_abort(txn));
+  EXPECT_EQ(text(db, ObjectId{bolt}), "long screw");
+}
+
+TEST_F(CCalls, TellAnEmptyObjectFromNone) {
+  const auto empty = static_cast<strake_object_id>(create(""));
+  strake_txn* txn = begin_view();
+  strake_bytes bytes{};
+  EXPECT_OK(strake_find(txn, empty, &bytes));
+  EXPECT_TRUE(bytes.data != nullptr && bytes.size == 0);
+  EXPECT_OK(strake_find(txn, empty + 99, &bytes));
+  EXPECT_EQ(bytes.data, nullptr);
+  EXPECT_FAILS(strake_read(txn, empty + 99, &bytes), STRAKE_NOT_FOUND, "does not exist");
+  EXPECT_EQ(strake_last_error()->object, empty + 99);
+}
+
+TEST_F(CCalls, StreamLargeObjects) {
+  const auto upload_of = [&](const std::string& piece) {
+    strake_upload* upload = nullptr;
+    EXPECT_OK(strake_begin_upload(c_db, &upload));
+    for (int i = 0; i < 3; ++i)
+      EXPECT_OK(strake_upload_append(upload, {piece.data(), piece.size()}));
+    return keep(upload);
+  };
+  strake_upload* large = upload_of(std::string(99'999, 'a') + "z");
+  std::uint64_t size = 0;
+  EXPECT_OK(strake_upload_size(large, &size));
+  EXPECT_EQ(size, 300'000);
+  strake_txn* txn = begin();
+  strake_object_id mesh = 0;
+  EXPECT_OK(strake_create_uploaded(txn, parts, large, &mesh));
+  EXPECT_OK(strake_write_uploaded(txn, bolt, upload_of("ab")));
+  EXPECT_OK(strake_commit(txn, nullptr));
+
+  txn = begin_view();
+  std::array<char, 8> end{};
+  std::size_t copied = 0;
+  EXPECT_OK(strake_size(txn, mesh, &size));
+  EXPECT_OK(strake_read_range(txn, mesh, size - 3, end.data(), end.size(), &copied));
+  EXPECT_EQ(std::string(end.data(), copied), "aaz");
+  EXPECT_OK(strake_release(txn));
+  EXPECT_EQ(read(txn, bolt), "ababab");
+}
+
+TEST_F(CCalls, PrefetchAndCount) {
+  std::vector<strake_object_id> plates(40);
+  for (strake_object_id& plate : plates) {
+    plate = static_cast<strake_object_id>(create(std::string(1900, 'p')));
+  }
+  strake_txn* txn = begin_view();
+  EXPECT_OK(strake_prefetch(txn, plates.data(), plates.size()));
+  strake_counters before{.size = sizeof before};
+  strake_counters after = before;
+  EXPECT_OK(strake_get_counters(c_db, &before));
+  for (const strake_object_id id : plates) read(txn, id);
+  EXPECT_OK(strake_get_counters(c_db, &after));
+  EXPECT_GE(before.page_misses, 10);
+  EXPECT_EQ(after.page_misses, before.page_misses);
+  EXPECT_EQ(after.sessions, 1);
+}
+
+TEST_F(CCalls, BindNames) {
+  strake_txn* txn = begin();
+  const std::array<strake_bytes, 3> names{strake_text("a"), {"b\0c", 3}, strake_text("d")};
+  EXPECT_OK(strake_bind(txn, names[0], 1));
+  EXPECT_OK(strake_bind(txn, names[1], 2));
+  EXPECT_OK(strake_bind(txn, names[2], 3));
+  EXPECT_FAILS(strake_bind(txn, names[2], 4), STRAKE_ALREADY_EXISTS, "already exists");
+  EXPECT_OK(strake_rebind(txn, names[2], 5));
+  EXPECT_OK(strake_unbind(txn, names[0]));
+  EXPECT_OK(strake_commit(txn, nullptr));
+
+  txn = begin_view();
+  std::array<strake_object_id, 3> found{9, 9, 9};
+  for (std::size_t i = 0; i < names.size(); ++i) {
+    EXPECT_OK(strake_lookup(txn, names.at(i), &found.at(i)));
+  }
+  EXPECT_THAT(found, ElementsAre(0, 2, 5));
+  strake_scan* scan = nullptr;
+  EXPECT_OK(strake_scan_names(txn, nullptr, &scan));
+  EXPECT_THAT(drain(scan), ElementsAre(text(names[1]), "d"));
+}
+
+TEST_F(CCalls, BindAndScanKeys) {
+  strake_txn* txn = begin();
+  strake_index_id tags = 0;
+  EXPECT_OK(strake_create_index(txn, strake_text("tags"), &tags));
+  const std::array keys{strake_text("a1"), strake_text("a2"), strake_text("a3"), strake_text("b")};
+  std::array<strake_object_id, 4> ids{1, 2, 3, 4};
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    EXPECT_OK(strake_index_bind(txn, tags, keys.at(i), ids.at(i)));
+  }
+  EXPECT_OK(strake_index_bind(txn, tags, strake_text(""), 5));
+  EXPECT_OK(strake_index_rebind(txn, tags, keys[0], 6));
+  EXPECT_OK(strake_index_unbind(txn, tags, keys[1]));
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    EXPECT_OK(strake_index_lookup(txn, tags, keys.at(i), &ids.at(i)));
+  }
+  EXPECT_THAT(ids, ElementsAre(6, 0, 3, 4));
+  EXPECT_OK(strake_index_lookup(txn, tags, {}, ids.data()));
+  EXPECT_EQ(ids[0], 5);
+
+  const auto scanned = [&](strake_range range) {
+    range.size = sizeof range;
+    strake_scan* scan = nullptr;
+    EXPECT_OK(strake_scan_index(txn, tags, &range, &scan));
+    return drain(scan);
+  };
+  EXPECT_THAT(scanned({}), ElementsAre("", "a1", "a3", "b"));
+  EXPECT_THAT(scanned({.from = keys[1], .prefix = strake_text("a")}), ElementsAre("a3"));
+  EXPECT_THAT(scanned({.before = keys[2], .prefix = strake_text("a")}), ElementsAre("a1"));
+  EXPECT_THAT(scanned({.before = strake_text("")}), ElementsAre());
+}
+
+TEST_F(CCalls, ListAndDropFilesAndIndexes) {
+  strake_txn* txn = begin();
+  strake_file_id made = 0;
+  strake_index_id tags = 0;
+  EXPECT_OK(strake_create_file(txn, strake_text("pipes"), &made));
+  EXPECT_OK(strake_create_index(txn, strake_text("tags"), &tags));
+  strake_scan* scan = nullptr;
+  EXPECT_OK(strake_scan_files(txn, nullptr, &scan));
+  EXPECT_THAT(drain(scan), ElementsAre("parts", "pipes"));
+  const strake_entry* entry = nullptr;
+  EXPECT_OK(strake_scan_indexes(txn, nullptr, &scan));
+  EXPECT_OK(strake_scan_next(scan, &entry));
+  EXPECT_EQ(entry->id, tags);
+
+  EXPECT_OK(strake_drop_file(txn, strake_text("pipes")));
+  EXPECT_OK(strake_drop_index(txn, strake_text("tags")));
+  EXPECT_OK(strake_file(txn, strake_text("pipes"), &made));
+  EXPECT_OK(strake_index(txn, strake_text("tags"), &tags));
+  EXPECT_TRUE(made == 0 && tags == 0);
+  EXPECT_FAILS(strake_index_bind(txn, tags, strake_text("a"), 1), STRAKE_NOT_FOUND, "index 0");
+  EXPECT_FAILS(strake_scan_file(txn, made, &scan), STRAKE_NOT_FOUND, "file 0");
+}
+
+TEST_F(CCalls, ScanAFileInASharedState) {
+  create("nut");
+  char* token = nullptr;
+  EXPECT_OK(strake_share(begin_view(), &token));
+  create("washer");
+  const strake_view_options shared{.size = sizeof shared, .token = token};
+  strake_scan* scan = nullptr;
+  EXPECT_OK(strake_scan_file(begin_view(&shared), parts, &scan));
+  EXPECT_THAT(drain(scan), ElementsAre("bolt", "nut"));
+  const auto rescan = [&](strake_txn* txn) {
+    const strake_code code = strake_scan_file(txn, parts, &scan);
+    EXPECT_THAT(drain(scan), ElementsAre("bolt", "nut"));
+    return code;
+  };
+  EXPECT_OK(view(rescan, &shared));
+  strake_free(token);
+}
+
+TEST_F(CCalls, ClaimAndMeetClaims) {
+  strake_claim* claim = nullptr;
+  EXPECT_OK(strake_claim_objects(c_db, &bolt, 1, "Ana", &claim));
+  std::int32_t held = 0;
+  EXPECT_OK(strake_claim_held(claim, &held));
+  EXPECT_EQ(held, 1);
+  EXPECT_THAT(thrown<Claimed>([&] { set(db, ObjectId{bolt}, "x"); }).holder(), HasSubstr("Ana"));
+  EXPECT_OK(strake_close(claim));
+
+  const ObjectId nut = create("nut");
+  const Claim rival = db.claim(nut, "Ben");
+  const auto id = static_cast<strake_object_id>(nut);
+  EXPECT_FAILS(update([&](strake_txn* txn) { return strake_erase(txn, id); }), STRAKE_CLAIMED,
+               "Ben");
+  EXPECT_THAT(strake_last_error()->holder, HasSubstr("Ben"));
+  EXPECT_EQ(strake_last_error()->object, id);
+  EXPECT_EQ(strake_last_error()->retryable, 0);
+}
+
+TEST_F(CCalls, Watch) {
+  const strake_watch_options options{.size = sizeof options, .files = &parts, .file_count = 1};
+  strake_watch* watch = nullptr;
+  EXPECT_OK(strake_begin_watch(c_db, &options, &watch));
+  const strake_news* news = nullptr;
+  EXPECT_OK(strake_watch_next(keep(watch), 0, &news));
+  EXPECT_EQ(news->count, 0);
+
+  Transaction tx = db.begin();
+  tx.erase(ObjectId{bolt});
+  const ObjectId nut = tx.create(file, {});
+  const CommitNumber commit = tx.commit();
+  EXPECT_OK(strake_watch_next(watch, UINT64_MAX, &news));
+  ASSERT_EQ(news->count, 2);
+  EXPECT_EQ(news->changes[0]->object, bolt);
+  EXPECT_EQ(ObjectId{news->changes[1]->object}, nut);
+  EXPECT_EQ(news->changes[1]->commit, commit);
+}
+
+TEST_F(CCalls, TakeOptionsAndGiveStatus) {
+  const strake_options options{
+      .size = sizeof options, .timeout_ms = UINT64_MAX, .label = "plug-in"};
+  strake_db* labelled = nullptr;
+  EXPECT_OK(strake_connect(server.url().c_str(), &options, &labelled));
+  char* json = nullptr;
+  EXPECT_OK(strake_status_json(keep(labelled), &json));
+  EXPECT_THAT(json, HasSubstr("plug-in"));
+  strake_free(json);
+  EXPECT_THAT(run_strake({"--version"}).out, HasSubstr(strake_version()));
+}
+
+}  // namespace
+}  // namespace strake::test
