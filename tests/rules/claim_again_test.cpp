@@ -152,5 +152,42 @@ TEST_F(ClaimAgain, ARerunIsCheckedThoughTheClaimWasReleasedDuringTheCommit) {
   a.write({p2}, "unchecked");
 }
 
+TEST_F(ClaimAgain, ARerunIsCheckedThoughTheReleaseCameBeforeTheLossWasNoticed) {
+  Claim claim = a.db.claim(p2);
+  a.retain({p2});
+  a.isolate();
+  auto save = a.start_write(p2, "draft");
+  auto release = a.start([&] { claim.release(); });
+  restart_server();
+  pass(2 * lease);
+  b.write({p2}, "B");
+  a.rejoin();
+  release.get();
+  EXPECT_THROW(save.get(), ClaimLost);
+  EXPECT_EQ(truth(p2), "B");
+  a.write({p2}, "unchecked");
+}
+
+TEST_F(ClaimAgain, ARerunIsNotCheckedAgainstAClaimThatWasHeldUntilItsRelease) {
+  Claim claim = a.db.claim(p2);
+  int runs = 0;
+  a.db.update([&](Transaction& txn) {
+    if (++runs == 2) {
+      claim.release();
+      b.write({p2}, "B");
+      restart_server();
+    }
+    set(txn, p2, "A");
+    if (runs == 1) {
+      set(txn, r, "A");
+      a.hold(to_client);
+      b.write({r}, "B");  // So the commit begins, and loses a conflict.
+      a.rejoin();
+    }
+  });
+  EXPECT_GT(runs, 1);
+  EXPECT_EQ(truth(p2), "A");
+}
+
 }  // namespace
 }  // namespace strake::sim

@@ -75,7 +75,8 @@ void ClaimedObjects::note_told(protocol::Key claim, const IsHeld& is_held) noexc
   }
 }
 
-void ClaimedObjects::remove(protocol::Key claim, Parting parting, bool held) noexcept {
+void ClaimedObjects::remove(protocol::Key claim, Parting parting,
+                            std::optional<std::uint64_t> held_in) noexcept {
   const Claim* gone = find_in(claims_, claim);
   if (gone == nullptr) return;
   const bool released = parting == Parting::released;
@@ -87,13 +88,22 @@ void ClaimedObjects::remove(protocol::Key claim, Parting parting, bool held) noe
       if (released && entry.second < claim && known.told < own->given) end(entry, known);
     }
     own->parted = now_;
-    const bool never_lost = held || own->given == not_yet;
-    if (released || never_lost) end({id, claim}, *own);
-    if (never_lost) own->ended = 0;  // Not even a commit that has begun checks it.
+    own->held_in = held_in;
+    const bool never_given = own->given == not_yet;
+    if (released || held_in || never_given) end({id, claim}, *own);
+    if (never_given) own->ended = 0;  // Not even a commit that has begun checks it.
     prune(id);
   }
   if (gone->entries == 0) claims_.erase(claim);
   sweep();
+}
+
+void ClaimedObjects::note_never_lost(protocol::Key claim) noexcept {
+  const Claim* gone = find_in(claims_, claim);
+  if (gone == nullptr) return;
+  for (const ObjectId id : gone->objects) {
+    if (Known* known = find_in(known_, Entry{id, claim})) known->ended = 0;
+  }
 }
 
 bool ClaimedObjects::has_heir(const Entry& entry, Moment at) const {
@@ -212,12 +222,13 @@ void ClaimedObjects::apply(const OwnCommit& commit, const std::optional<Verdict>
 }
 
 std::vector<ClaimedObjects::Entry> ClaimedObjects::to_check(std::span<const Redo> parts,
-                                                            Moment began, const IsHeld& is_held) {
+                                                            Moment began, std::uint64_t session,
+                                                            const IsHeld& is_held) {
   std::vector<Entry> entries;
   ++now_;
   for_each_changed(parts, [&](const Entry& entry) {
     Known& known = known_.at(entry);
-    if (known.ended <= began || is_held(entry.second)) return;
+    if (known.ended <= began || known.held_in == session || is_held(entry.second)) return;
     if (known.told <= began && has_heir(entry, began)) return end(entry, known);
     entries.push_back(entry);
   });

@@ -56,7 +56,10 @@ class ClaimedObjects {
   void fill(protocol::Key claim, const Reading& reading);
   // The program has learned that the claim is lost, and so are those whose checks it inherited.
   void note_told(protocol::Key claim, const IsHeld& is_held) noexcept;
-  void remove(protocol::Key claim, Parting parting, bool held) noexcept;
+  // `held_in` is the present session, if that has the claim for all that the client has heard.
+  void remove(protocol::Key claim, Parting parting, std::optional<std::uint64_t> held_in) noexcept;
+  // That session has answered since, so the claim was never lost, and no commit checks it.
+  void note_never_lost(protocol::Key claim) noexcept;
 
   // Call for every reply to a Fetch.
   void note_pages(const protocol::Pages& reply, std::uint64_t restores, std::uint64_t history);
@@ -73,9 +76,10 @@ class ClaimedObjects {
   // Until unpin(), all that is known at this moment is kept up, even of claims that go.
   [[nodiscard]] Moment pin() { return *pins_.insert(now_); }
   void unpin(Moment moment) noexcept;
-  // What a commit of `parts` must check, in order, if it began at that pinned moment.
+  // What a commit of `parts` must check, in order, if it began at that pinned moment, and goes
+  // out in `session`.
   [[nodiscard]] std::vector<Entry> to_check(std::span<const Redo> parts, Moment began,
-                                            const IsHeld& is_held);
+                                            std::uint64_t session, const IsHeld& is_held);
   // Whether someone else has changed the object, given what it holds now.
   [[nodiscard]] bool changed(const Entry& entry, const Digest& found) const;
 
@@ -104,6 +108,8 @@ class ClaimedObjects {
     Moment parted = not_yet;  // ...until then.
     Moment told = not_yet;
     Moment ended = not_yet;  // Commits that begin from then on do not check it.
+    // The session that seemed to have it at its parting. A commit that this takes proves it right.
+    std::optional<std::uint64_t> held_in;
   };
   struct Claim {
     std::vector<ObjectId> objects;

@@ -99,9 +99,10 @@ void Client::tell_of_loss(protocol::Key claim) {
 
 void Client::release(protocol::Key claim, ClaimedObjects::Parting parting) noexcept {
   Lock lock(mutex_);
-  claimed_.remove(claim, parting, has_claim(claim));
+  claimed_.remove(claim, parting,
+                  has_claim(claim) ? std::optional(counters_.sessions) : std::nullopt);
   // Wait, so that whoever is told of the release next finds the objects free.
-  if (give_up(claim) && !timed_out_) std::ignore = ping(lock);
+  if (give_up(claim) && !timed_out_ && ping(lock) != Echo::missing) claimed_.note_never_lost(claim);
 }
 
 bool Client::give_up(protocol::Key claim) noexcept {

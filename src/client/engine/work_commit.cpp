@@ -64,8 +64,8 @@ void Work::foresee(Lock& lock, Call& commit) {
 void Work::check_lost_claims(Lock& lock, std::span<const Redo> parts,
                              ClaimedObjects::Moment began) {
   ClaimedObjects& claimed = client_.claimed_;
-  const auto entries =
-      claimed.to_check(parts, began, std::bind_front(&Client::has_claim, &client_));
+  const auto entries = claimed.to_check(parts, began, client_.counters_.sessions,
+                                        std::bind_front(&Client::has_claim, &client_));
   if (!entries.empty()) client_.settle_claimed(lock);
   for (const ClaimedObjects::Entry& entry : entries) {
     const ObjectId id = entry.first;
