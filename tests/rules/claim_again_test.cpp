@@ -52,6 +52,18 @@ TEST_F(ClaimAgain, ItKeepsTheCheckOfAClaimThatItIsAssignedTo) {
   a.write({p}, "merged");
 }
 
+TEST_F(ClaimAgain, ClaimLostFromAnOlderAndWiderClaimDoesNotTellOfALaterOne) {
+  Claim of_p = a.db.claim(p);
+  const Claim of_q = a.db.claim(q);
+  lost = {};
+  restart_server();
+  b.write({p}, "B again");
+  of_p = a.db.claim(p);
+  expect_refused(q);
+  expect_refused(p);
+  a.write({p}, "merged");
+}
+
 TEST_F(ClaimAgain, AnInheritedCheckEndsWithTheLastClaimOfTheObject) {
   Claim second = a.db.claim(std::array{p, q});
   const Claim third = a.db.claim(q);

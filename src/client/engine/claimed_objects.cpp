@@ -5,6 +5,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <boost/container_hash/hash.hpp>
+
 namespace strake::client {
 namespace {
 
@@ -49,6 +51,7 @@ void ClaimedObjects::add(protocol::Key claim, std::span<const ObjectId> objects)
   if (ended_.capacity() < most) ended_.reserve(std::max(most, 2 * ended_.capacity()));
   Claim& added = claims_[claim];
   added.objects.assign(objects.begin(), objects.end());
+  added.hash = boost::hash_unordered_range(objects.begin(), objects.end());
   for (const ObjectId id : objects) added.entries += known_.try_emplace({id, claim}).second ? 1 : 0;
 }
 
@@ -112,14 +115,22 @@ bool ClaimedObjects::has_heir(const Entry& entry, Moment at) const {
   });
 }
 
-// The oldest check refuses all that a later one would, so an object keeps at most one of these.
+// An older check refuses all that a later one would. But it stands for that only if their claims
+// have the same objects, since ClaimLost for any of its objects ends it.
 void ClaimedObjects::prune(ObjectId id) {
-  bool kept = false;
-  for (auto& [entry, known] : entries_of(known_, id)) {
-    if (known.parted == not_yet || known.ended != not_yet) continue;
-    if (!kept && known.told == not_yet && has_heir(entry, now_)) {
-      kept = true;
-    } else {
+  const auto entries = entries_of(known_, id);
+  const auto is_left = [](const Known& known) {
+    return known.parted != not_yet && known.ended == not_yet;
+  };
+  const auto has_stand_in = [&](const Entry& entry) {
+    return std::ranges::any_of(entries, [&](const auto& older) {
+      return older.first < entry && is_left(older.second) &&
+             claims_.at(older.first.second).hash == claims_.at(entry.second).hash;
+    });
+  };
+  for (auto& [entry, known] : entries) {
+    if (is_left(known) &&
+        (known.told != not_yet || !has_heir(entry, now_) || has_stand_in(entry))) {
       end(entry, known);
     }
   }

@@ -113,6 +113,7 @@ class ClaimedObjects {
   };
   struct Claim {
     std::vector<ObjectId> objects;
+    std::size_t hash = 0;     // Of those.
     std::size_t entries = 0;  // In `known_`.
     bool told = false;
   };
