@@ -261,5 +261,23 @@ TEST_F(CCalls, TakeOptionsAndGiveStatus) {
   EXPECT_THAT(run_strake({"--version"}).out, HasSubstr(strake_version()));
 }
 
+TEST_F(CCalls, AnUpdateIsRerunIfABreakTakesTheUploadThatItMade) {
+  const std::string mesh(3 << 20, 'm');
+  int runs = 0;
+  EXPECT_OK(update([&](strake_txn* txn) {
+    strake_upload* upload = nullptr;
+    EXPECT_OK(strake_begin_upload(c_db, &upload));
+    EXPECT_OK(strake_upload_append(keep(upload), {mesh.data(), mesh.size()}));
+    if (++runs == 1) {
+      server.restart();
+      Upload sweeper = db.upload();  // It discards the uploads of sessions that have ended.
+      sweeper.append(bytes_of(mesh));
+    }
+    const strake_code code = strake_upload_append(upload, {mesh.data(), mesh.size()});
+    return code != STRAKE_OK ? code : strake_write_uploaded(txn, bolt, upload);
+  }));
+  EXPECT_EQ(runs, 2);
+}
+
 }  // namespace
 }  // namespace strake::test

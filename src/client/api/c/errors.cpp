@@ -110,10 +110,15 @@ void throw_code(strake_code code, std::uint64_t failures_before) {
   const char* message = last_failure.message.data();
   switch (code) {
     case STRAKE_CONFLICT: throw Conflict(message, last_failure.object);
+    case STRAKE_NOT_FOUND: throw NotFound(message, last_failure.object);
+    case STRAKE_OUTCOME_UNKNOWN:
+      if (last_failure.txn_id.text[0] == '\0') break;  // An inner callback made the code up.
+      throw OutcomeUnknown(message, TransactionId::parse(last_failure.txn_id.text));
     case STRAKE_UNAVAILABLE: throw Unavailable(message);
     case STRAKE_SNAPSHOT_EXPIRED: throw SnapshotExpired(message);
-    default: throw CallbackFailed(last_failure);
+    default: break;
   }
+  throw CallbackFailed(last_failure);
 }
 
 }  // namespace strake::c
