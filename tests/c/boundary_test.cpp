@@ -1,4 +1,7 @@
 // What crosses the boundary between C and the library: callbacks, errors, handles and structs.
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include "api/c/call.hpp"
 #include "c/fixture.hpp"
 
@@ -214,6 +217,20 @@ TEST(CErrors, CutALongMessageBetweenCharacters) {
   c::guarded([&](c::Call& /*call*/) { throw Error(message); });
   const std::string_view kept = strake_last_error()->message;
   EXPECT_TRUE(message.starts_with(kept) && kept.ends_with("\u00e5"));
+}
+
+TEST_F(CHandles, AForkedChildIsRefusedEvenWhereNoServerIsNeeded) {
+  strake_claim* claim = nullptr;
+  EXPECT_OK(strake_claim_objects(c_db, &bolt, 1, nullptr, &claim));
+  keep(claim);
+  std::int32_t held = 0;
+  const pid_t child = fork();
+  if (child == 0) _exit(strake_claim_held(claim, &held));
+  int status = 0;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(WEXITSTATUS(status), STRAKE_MISUSE);
+  EXPECT_OK(strake_claim_held(claim, &held));
+  EXPECT_EQ(held, 1);
 }
 
 }  // namespace

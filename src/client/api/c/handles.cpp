@@ -49,6 +49,11 @@ class Table {
     return block != nullptr ? block + (index % slots_per_block) : nullptr;
   }
 
+  // Whether a handle that was once open is from before the fork that made this process.
+  [[nodiscard]] bool is_inherited(const void* handle) const {
+    return std::bit_cast<std::uint64_t>(handle) / most_slots <= inherited_;
+  }
+
   [[nodiscard]] void* open(const Kind& kind, std::unique_ptr<Resource>& resource, Closer closer) {
     const std::scoped_lock lock(mutex_);
     const std::uint32_t index = first_free_ != 0 ? first_free_ : add_slot();
@@ -72,7 +77,11 @@ class Table {
  private:
   Table() {
     const auto unlock = [] { get().mutex_.unlock(); };
-    if (pthread_atfork([] { get().mutex_.lock(); }, unlock, unlock) != 0) throw std::bad_alloc();
+    const auto in_child = [] {
+      get().inherited_ = get().serials_;
+      get().mutex_.unlock();
+    };
+    if (pthread_atfork([] { get().mutex_.lock(); }, unlock, in_child) != 0) throw std::bad_alloc();
   }
 
   std::uint32_t add_slot() {
@@ -84,6 +93,7 @@ class Table {
   }
 
   std::array<std::atomic<Slot*>, most_slots / slots_per_block> blocks_{};
+  std::uint64_t inherited_ = 0;  // The parent's last serial. Set before a child has other threads.
   std::mutex mutex_;  // Guards the rest, and the adding of blocks. It is held during a fork.
   std::uint32_t slots_ = 1;
   std::uint32_t first_free_ = 0;
@@ -126,6 +136,10 @@ bool shut(Slot& slot) {
   }
   const Kind& kind = *pinned->kind;
   Call::end(unpin(*pinned));
+  if (Table::get().is_inherited(handle)) {
+    throw Misuse(fmt::format("this {} belongs to the process that forked this one: connect again",
+                             kind.name));
+  }
   if (&kind != &wanted) {
     throw Misuse(fmt::format("this handle is a {}: pass a {}", kind.name, wanted.name));
   }
@@ -146,7 +160,8 @@ bool is_open(const void* handle) {
 
 Slot& pin(const Kind& kind, const void* handle) {
   const auto [slot, alone] = try_pin(handle);
-  if (slot == nullptr || slot->kind != &kind || !(alone || kind.shared)) [[unlikely]] {
+  if (slot == nullptr || slot->kind != &kind || !(alone || kind.shared) ||
+      Table::get().is_inherited(handle)) [[unlikely]] {
     refuse(kind, handle, slot);
   }
   return *slot;
