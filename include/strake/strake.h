@@ -107,9 +107,10 @@ typedef struct strake_watch strake_watch;
 typedef struct strake_cancellation strake_cancellation;
 
 /* Ends a handle of any kind, or does nothing with null. A transaction aborts unless it has
- * committed, and its scans are closed with it. A claim is released. It cancels any call that is
- * using the handle, and waits at most 0.25 s for the server. It fails only for a handle that is
- * closed already, or that a callback was lent.
+ * committed, and its scans are closed with it. A claim ends as a Claim that is destroyed: if it was
+ * lost, later claims of its objects keep its check. It cancels any call that is using the handle,
+ * and waits at most 0.25 s for the server. It fails only for a handle that is closed already, or
+ * that a callback was lent.
  *
  * Closing a database also cancels every call, then or later, on the handles that came from it.
  * Those are still to be closed, and the connection ends with the last. */
