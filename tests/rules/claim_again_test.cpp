@@ -52,6 +52,18 @@ TEST_F(ClaimAgain, ItKeepsTheCheckOfAClaimThatItIsAssignedTo) {
   a.write({p}, "merged");
 }
 
+TEST_F(ClaimAgain, ClaimLostFromAnOlderAndWiderClaimDoesNotTellOfALaterOne) {
+  Claim of_p = a.db.claim(p);
+  const Claim of_q = a.db.claim(q);
+  lost = {};
+  restart_server();
+  b.write({p}, "B again");
+  of_p = a.db.claim(p);
+  expect_refused(q);
+  expect_refused(p);
+  a.write({p}, "merged");
+}
+
 TEST_F(ClaimAgain, AnInheritedCheckEndsWithTheLastClaimOfTheObject) {
   Claim second = a.db.claim(std::array{p, q});
   const Claim third = a.db.claim(q);
@@ -150,6 +162,43 @@ TEST_F(ClaimAgain, ARerunIsCheckedThoughTheClaimWasReleasedDuringTheCommit) {
   EXPECT_THROW(save.get(), ClaimLost);
   EXPECT_EQ(truth(p2), "B");
   a.write({p2}, "unchecked");
+}
+
+TEST_F(ClaimAgain, ARerunIsCheckedThoughTheReleaseCameBeforeTheLossWasNoticed) {
+  Claim claim = a.db.claim(p2);
+  a.retain({p2});
+  a.isolate();
+  auto save = a.start_write(p2, "draft");
+  auto release = a.start([&] { claim.release(); });
+  restart_server();
+  pass(2 * lease);
+  b.write({p2}, "B");
+  a.rejoin();
+  release.get();
+  EXPECT_THROW(save.get(), ClaimLost);
+  EXPECT_EQ(truth(p2), "B");
+  a.write({p2}, "unchecked");
+}
+
+TEST_F(ClaimAgain, ARerunIsNotCheckedAgainstAClaimThatWasHeldUntilItsRelease) {
+  Claim claim = a.db.claim(p2);
+  int runs = 0;
+  a.db.update([&](Transaction& txn) {
+    if (++runs == 2) {
+      claim.release();
+      b.write({p2}, "B");
+      restart_server();
+    }
+    set(txn, p2, "A");
+    if (runs == 1) {
+      set(txn, r, "A");
+      a.hold(to_client);
+      b.write({r}, "B");  // So the commit begins, and loses a conflict.
+      a.rejoin();
+    }
+  });
+  EXPECT_GT(runs, 1);
+  EXPECT_EQ(truth(p2), "A");
 }
 
 }  // namespace

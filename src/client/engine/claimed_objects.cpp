@@ -5,6 +5,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <boost/container_hash/hash.hpp>
+
 namespace strake::client {
 namespace {
 
@@ -49,6 +51,7 @@ void ClaimedObjects::add(protocol::Key claim, std::span<const ObjectId> objects)
   if (ended_.capacity() < most) ended_.reserve(std::max(most, 2 * ended_.capacity()));
   Claim& added = claims_[claim];
   added.objects.assign(objects.begin(), objects.end());
+  added.hash = boost::hash_unordered_range(objects.begin(), objects.end());
   for (const ObjectId id : objects) added.entries += known_.try_emplace({id, claim}).second ? 1 : 0;
 }
 
@@ -75,7 +78,8 @@ void ClaimedObjects::note_told(protocol::Key claim, const IsHeld& is_held) noexc
   }
 }
 
-void ClaimedObjects::remove(protocol::Key claim, Parting parting, bool held) noexcept {
+void ClaimedObjects::remove(protocol::Key claim, Parting parting,
+                            std::optional<std::uint64_t> held_in) noexcept {
   const Claim* gone = find_in(claims_, claim);
   if (gone == nullptr) return;
   const bool released = parting == Parting::released;
@@ -87,13 +91,22 @@ void ClaimedObjects::remove(protocol::Key claim, Parting parting, bool held) noe
       if (released && entry.second < claim && known.told < own->given) end(entry, known);
     }
     own->parted = now_;
-    const bool never_lost = held || own->given == not_yet;
-    if (released || never_lost) end({id, claim}, *own);
-    if (never_lost) own->ended = 0;  // Not even a commit that has begun checks it.
+    own->held_in = held_in;
+    const bool never_given = own->given == not_yet;
+    if (released || held_in || never_given) end({id, claim}, *own);
+    if (never_given) own->ended = 0;  // Not even a commit that has begun checks it.
     prune(id);
   }
   if (gone->entries == 0) claims_.erase(claim);
   sweep();
+}
+
+void ClaimedObjects::note_never_lost(protocol::Key claim) noexcept {
+  const Claim* gone = find_in(claims_, claim);
+  if (gone == nullptr) return;
+  for (const ObjectId id : gone->objects) {
+    if (Known* known = find_in(known_, Entry{id, claim})) known->ended = 0;
+  }
 }
 
 bool ClaimedObjects::has_heir(const Entry& entry, Moment at) const {
@@ -102,14 +115,22 @@ bool ClaimedObjects::has_heir(const Entry& entry, Moment at) const {
   });
 }
 
-// The oldest check refuses all that a later one would, so an object keeps at most one of these.
+// An older check refuses all that a later one would. But it stands for that only if their claims
+// have the same objects, since ClaimLost for any of its objects ends it.
 void ClaimedObjects::prune(ObjectId id) {
-  bool kept = false;
-  for (auto& [entry, known] : entries_of(known_, id)) {
-    if (known.parted == not_yet || known.ended != not_yet) continue;
-    if (!kept && known.told == not_yet && has_heir(entry, now_)) {
-      kept = true;
-    } else {
+  const auto entries = entries_of(known_, id);
+  const auto is_left = [](const Known& known) {
+    return known.parted != not_yet && known.ended == not_yet;
+  };
+  const auto has_stand_in = [&](const Entry& entry) {
+    return std::ranges::any_of(entries, [&](const auto& older) {
+      return older.first < entry && is_left(older.second) &&
+             claims_.at(older.first.second).hash == claims_.at(entry.second).hash;
+    });
+  };
+  for (auto& [entry, known] : entries) {
+    if (is_left(known) &&
+        (known.told != not_yet || !has_heir(entry, now_) || has_stand_in(entry))) {
       end(entry, known);
     }
   }
@@ -212,12 +233,13 @@ void ClaimedObjects::apply(const OwnCommit& commit, const std::optional<Verdict>
 }
 
 std::vector<ClaimedObjects::Entry> ClaimedObjects::to_check(std::span<const Redo> parts,
-                                                            Moment began, const IsHeld& is_held) {
+                                                            Moment began, std::uint64_t session,
+                                                            const IsHeld& is_held) {
   std::vector<Entry> entries;
   ++now_;
   for_each_changed(parts, [&](const Entry& entry) {
     Known& known = known_.at(entry);
-    if (known.ended <= began || is_held(entry.second)) return;
+    if (known.ended <= began || known.held_in == session || is_held(entry.second)) return;
     if (known.told <= began && has_heir(entry, began)) return end(entry, known);
     entries.push_back(entry);
   });
