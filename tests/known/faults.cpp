@@ -133,6 +133,15 @@ int fsync(int file) {
   return real(fsync, "fsync")(file);
 }
 
+// Here $FAULT_DETAIL is the new name.
+int renameat(int from_folder, const char* from, int to_folder, const char* to) noexcept {
+  if (strikes("bad-rename") && setting("FAULT_DETAIL") == to) {
+    errno = EIO;
+    return -1;
+  }
+  return real(renameat, "renameat")(from_folder, from, to_folder, to);
+}
+
 int syncfs(int file) noexcept {
   if (!synced.exchange(true) && strikes("lost-write")) {
     errno = ENOSPC;

@@ -88,6 +88,17 @@ def test_rekey_is_whole_or_absent_after_a_cut_at_any_step():
     assert seen == {(False, False), (False, True), (True, True)}
 
 
+def test_rekey_that_took_effect_succeeds_though_its_last_rename_fails():
+    server = Server()
+    server.stop()
+    done = cli("rekey", server.folder, launcher=Fault("bad-rename", "keys.json").begin().launcher)
+    assert done.returncode == 0, done.stderr
+    assert "keys.json.new" in done.stderr
+    server.start()
+    assert status_code(present_url(server)) == 0
+    assert status_code(server.url) == DENIED
+
+
 def test_an_upgrade_loses_no_account_after_a_cut_at_any_step():
     disk = real_disk("mkfs.ext4", "-q")
     folder = disk / "db"

@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "cli/streams.hpp"
 #include "folder/inherited_accounts.hpp"
 #include "net/crypto.hpp"
 
@@ -62,7 +63,12 @@ void StoppedDatabase::replace_keys() {
     folder_.settle_keys(accounts_);
     throw;
   }
-  folder_.require_keys_of(accounts_);
+  try {
+    folder_.require_keys_of(accounts_);
+  } catch (const DiskError& error) {
+    fmt::print(stderr, "strake: the new keys count, and the next start renames their file: {}\n",
+               printable(error.what()));
+  }
 }
 
 void StoppedDatabase::log(const AccountRecord& record) {
