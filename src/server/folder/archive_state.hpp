@@ -17,6 +17,8 @@ struct ArchiveState {
   // No backup has finished since the archive began. Release 0.2 did not record that, and what it
   // wrote reads as false.
   bool lacks_backup = false;
+  // One that began while this history was not served, and since its newest backup.
+  std::optional<std::uint64_t> later_history;
 
   bool operator==(const ArchiveState&) const = default;
 

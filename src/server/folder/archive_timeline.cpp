@@ -20,6 +20,26 @@ std::optional<ArchiveEnd> readable_end(const Directory& folder) {
   return std::nullopt;
 }
 
+// Whether the history has that origin, and its first commit is later than `time`. An adopted one
+// may begin by repeating some of those that `epochs` made, which do not count.
+bool began_after(const Directory& folder, std::uint64_t history, const std::string& origin,
+                 std::chrono::system_clock::time_point time, std::span<const Epoch> epochs) {
+  std::optional<Accounts> accounts;
+  for (const CommitNumber file : archived_files(folder)) {
+    ArchiveFileReader reader(folder, history, file);
+    while (const auto record = reader.next()) {
+      if (const auto* change = std::get_if<AccountRecord>(&*record);
+          change != nullptr && !accounts) {
+        apply_record(accounts.emplace(), *change);
+      } else if (const auto* commit = std::get_if<WholeCommit>(&*record)) {
+        if (reader.through().epoch == epoch_of(commit->number, epochs)) continue;
+        return accounts && accounts->server.origin == origin && commit->time > time;
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 Readable last_readable(const Directory& folder, std::uint64_t history,
@@ -75,6 +95,26 @@ void require_own_change(const Directory& folder, AccountsMark change, AccountsMa
 
 void require_confirmed_accounts(const Directory& folder, AccountsMark own) {
   if (const auto end = readable_end(folder)) require_own_change(folder, end->accounts, own);
+}
+
+std::optional<std::uint64_t> later_history(const Directory& archive, std::uint64_t history,
+                                           const std::string& origin,
+                                           std::span<const Epoch> epochs) {
+  const auto folder_of = [&](std::uint64_t of) {
+    return Directory(archive.path() / history_folder_name(of));
+  };
+  const auto own = readable_end(folder_of(history));
+  if (!own) return std::nullopt;
+  for (const std::uint64_t other : archived_histories(archive)) {
+    try {
+      const Directory folder = folder_of(other);
+      const auto end = readable_end(folder);
+      if (end && end->time > own->time && began_after(folder, other, origin, own->time, epochs))
+        return other;
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): this history needs none of it.
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace strake

@@ -40,4 +40,11 @@ void require_confirmed_commits(const Directory& folder, std::uint64_t history,
 void require_own_change(const Directory& folder, AccountsMark change, AccountsMark own);
 void require_confirmed_accounts(const Directory& folder, AccountsMark own);
 
+// Another history of the database with that `origin`, all of whose commits were made after this one
+// was last served with the archive. What cannot be read shows none.
+[[nodiscard]] std::optional<std::uint64_t> later_history(const Directory& archive,
+                                                         std::uint64_t history,
+                                                         const std::string& origin,
+                                                         std::span<const Epoch> epochs);
+
 }  // namespace strake

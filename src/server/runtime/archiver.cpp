@@ -112,6 +112,7 @@ void Archiver::note_backup(CommitNumber commit) {
   if (!try_to_load_state()) return;
   const bool first = std::exchange(state_->lacks_backup, false);  // It may precede the first file.
   state_->needed_from = first ? commit : std::max(state_->needed_from.value_or(0), commit);
+  state_->later_history.reset();
   if (found_empty_) state_->place.reset();
   std::ignore = try_to_save();  // The next survey tries again, and reports.
   survey_due_ = {};
@@ -154,6 +155,7 @@ void Archiver::open() {
                  std::exchange(starting_, false) ? passed_files_wait : Duration());
   }
   if (!loaded) load_state();
+  if (found && !survey_) look_for_a_later_history();
   noted_file_.reset();
   source_.newest_file = state_->newest_file;
   found_empty_ = state_->place == ArchiveState::place_of(archive_) &&
@@ -177,6 +179,17 @@ void Archiver::open() {
     std::ignore = try_to_save();
   }
   survey_due_ = {};
+}
+
+// It must be recorded before this run writes to the archive, which then no longer shows it.
+void Archiver::look_for_a_later_history() {
+  const auto accounts = store_.accounts();
+  if (!accounts) return;
+  const auto later =
+      later_history(Directory(archive_), source_.history, accounts->server.origin, source_.epochs);
+  if (!later) return;
+  state_->later_history = later;
+  std::ignore = try_to_save();
 }
 
 Archiver::Reading Archiver::read_log() {
@@ -236,6 +249,14 @@ void Archiver::survey() {
     problem =
         "the archive has no backup to carry forward, so it cannot restore this history; take a new "
         "backup";
+  }
+  if (state_->later_history) {
+    problem = fmt::format(
+        "the database went on as history {} after this folder was last served, so this may be an "
+        "old "
+        "disk. Serve that history's folder, or restore a backup of it. To keep this one, take a "
+        "new backup{}",
+        history_folder_name(*state_->later_history), problem ? ". Also, " + *problem : "");
   }
   gate_.on_survey(std::move(problem));
   survey_due_ = LeaseClock::now() + survey_interval;  // From its end, however long it took.

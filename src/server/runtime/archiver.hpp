@@ -38,6 +38,7 @@ class Archiver {
   void load_state();
   [[nodiscard]] bool try_to_load_state();
   void open();
+  void look_for_a_later_history();
   [[nodiscard]] Reading read_log();
   void write(const Reading& reading);
   void survey();
