@@ -21,3 +21,19 @@ retired files had left the log, and the last survey did not yet count them as fr
 layouts of disks. The first could not have passed as it was written, since its archive's disk of 20 MiB had to take 31 MiB in the end. That disk now grows.
 
 **Limit.** Erases that are not yet folded do not count as room, so a save straight after them may be refused once. The refusal has them folded.
+
+## The same for an upload
+
+**Found by** an independent test of that fix, by a model.
+
+**How it showed.** A streamed `strake put` of 300 MiB, which could never fit, was refused, and yet left a gap.
+
+**Cause.** An upload is a series of commits of 2 MB. Each would fit once the kept log was gone, and the server does not know how many will follow.
+
+**Fix.** A commit that adds to an upload's record is provisional. While log is kept for the archive, it must fit beside that log, and leave the room that the log
+keeps in hand, since maintenance would otherwise find the disk short by itself. It waits until the archive has kept log for a second, and is then refused.
+So an upload that would have fitted in the kept log's place is refused too, until the archive is mended or room is made.
+
+**Tests.** `Machine.hopeless_save.no_gap_for_an_upload*`. Before, both failed even sooner than at the gap: the commit after the refusal found the disk full.
+
+**Limit.** The rule begins once a whole file of the log is kept, so it does not help an archive that sticks when the disk is already that nearly full.

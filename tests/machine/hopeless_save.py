@@ -32,10 +32,33 @@ def is_refused(db, mebibytes):
     return False
 
 
+def upload_is_refused(db, mebibytes):
+    try:
+        upload = db.upload()
+        for _ in range(mebibytes):
+            upload.append(os.urandom(MIB))
+    except strake.StorageFull:
+        return True
+    return False
+
+
 def test_no_gap():
-    logs, pages, archive = disk("logs", "200m"), disk("pages", "500m"), disk("archive", "20m")
+    check_no_gap(lambda db: is_refused(db, 95), pages_apart=True)
+
+
+def test_no_gap_for_an_upload():
+    check_no_gap(lambda db: upload_is_refused(db, 300), pages_apart=False)
+
+
+def test_no_gap_for_an_upload_with_the_pages_apart():
+    check_no_gap(lambda db: upload_is_refused(db, 600), pages_apart=True)
+
+
+def check_no_gap(save_is_refused, pages_apart):
+    logs, archive = disk("logs", "200m"), disk("archive", "20m")
     (logs / "db").mkdir()
-    (logs / "db/pages").symlink_to(pages)
+    if pages_apart:
+        (logs / "db/pages").symlink_to(disk("pages", "500m"))
     server = Server("--archive", archive / "archive", folder=logs / "db", memory="1GiB")
     db = server.connect(timeout=HANG_TIME)
 
@@ -52,8 +75,8 @@ def test_no_gap():
         os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(logs).free - 40 * MIB)
     require(not within(2, lambda: has_problem("has a gap")), "no gap before the save")
 
-    require(is_refused(db, 95), "the save to be refused")
-    prepare_machine("mount", "-o", "remount,size=100m", archive)  # Room for all that it lacks.
+    require(save_is_refused(db), "the save to be refused")
+    prepare_machine("mount", "-o", "remount,size=200m", archive)  # Room for all that it lacks.
     write(db, part, b"last")
     commit = server.status()["commit"]
     archived = within(HANG_TIME, lambda: server.status()["archive"]["commit"] >= commit)

@@ -3,8 +3,6 @@
 
 namespace strake::api {
 
-// An upload's record is this object of a page of chunk_file.
-inline constexpr Serial record_serial = 3;
 [[nodiscard]] inline bool is_record(FileId file, const Object& object) {
   return file == chunk_file && object.serial == record_serial;
 }

@@ -49,6 +49,7 @@ inline constexpr FileId tree_file{0};
 inline constexpr FileId chunk_file{1};
 // A page of chunk_file holds one object. A chunk has a serial that no tree node has.
 inline constexpr Serial chunk_serial = 2;
+inline constexpr Serial record_serial = 3;  // Of an upload's record, which lists its chunks.
 inline constexpr std::uint32_t system_files = 2;
 inline constexpr std::uint32_t system_pages = 16;
 

@@ -235,6 +235,16 @@ bool Committer::is_behind_a_measurement(const Transaction& transaction) {
   });
 }
 
+// Only such a batch adds to an upload's record. Publishing and discarding erase it.
+bool Committer::is_batch_of_upload(const Transaction& transaction) const {
+  return std::ranges::any_of(transaction.parts, [&](const Redo& part) {
+    return std::ranges::any_of(part.pages(), [&](const PageRedo& redo) {
+      return redo.growth > 0 && space_[extent_of(redo.page)].file == chunk_file &&
+             redo.objects.contains(record_serial);
+    });
+  });
+}
+
 Admission Committer::admit(Transaction& transaction) {
   Admission admission = Admission::granted;
   for (const Redo& part : transaction.parts) {
@@ -242,7 +252,7 @@ Admission Committer::admit(Transaction& transaction) {
   }
   if (admission != Admission::granted) return admission;
   if (is_behind_a_measurement(transaction)) return Admission::page_awaited;
-  admission = store_.admit(transaction.parts);
+  admission = store_.admit(transaction.parts, is_batch_of_upload(transaction));
   if (admission != Admission::page_awaited) return admission;
   for (const Redo& part : transaction.parts) {
     for (const PageId page : store_.unmeasured(part)) measured_for_[page] = transaction.id();

@@ -77,6 +77,7 @@ class Committer {
   // Between two tries at admission.
   [[nodiscard]] Duration pause_for(const Transaction& transaction) const;
   [[nodiscard]] bool is_behind_a_measurement(const Transaction& transaction);
+  [[nodiscard]] bool is_batch_of_upload(const Transaction& transaction) const;
   [[nodiscard]] Admission admit(Transaction& transaction);
   // Says whether the transaction has stopped waiting for room in the store.
   bool enter_log(Transaction& transaction, Time now);

@@ -71,7 +71,7 @@ bool Maintenance::do_jobs(bool eager) {
   const std::uint64_t old = contents_.snapshots->can_release() ? contents_.old_version_bytes() : 0;
   space_.survey(excess(old, options_.old_version_bytes_when_short()),
                 [&] { return stepping_ == 1; });
-  space_.follower_keeps_log = tail_.held_bytes() > log_.forced() % segments_.size();
+  space_.note_follower(tail_.held_bytes() > log_.forced() % segments_.size());
   share_memory();
 
   Tally tally;

@@ -6,6 +6,8 @@ namespace strake::storage {
 namespace {
 
 constexpr std::uint64_t most_spare_segments = 32;
+// A follower that has kept log for this long is not about to give it back.
+constexpr auto wait_for_follower = std::chrono::seconds(1);
 
 // With the images' frames, and the unused ends of slabs.
 std::uint64_t as_stored(std::uint64_t growth) { return growth + growth / 32; }
@@ -75,7 +77,16 @@ Admission Space::check(const Demand& demand) {
 
 // The other checks ask for room, and so would have the follower left behind.
 std::optional<Admission> Space::check_with_log_gone(const Demand& demand) const {
-  if (!follower_keeps_log) return std::nullopt;
+  const Time kept_since = follower_keeps_log_since_;
+  if (kept_since == never) return std::nullopt;
+  if (demand.provisional) {
+    // It leaves what the log keeps in hand, or maintenance would find the disk short in its place.
+    const std::uint64_t bytes = demand.log + wanted_spare() + segments_.size();
+    if (log_apart_ ? !log_can_grow_by(bytes, 0) : short_after(bytes + demand.pages)) {
+      const bool waited = disk_.steady_now() - kept_since > wait_for_follower;
+      return waited ? Admission::disk_full : Admission::later;
+    }
+  }
   const std::uint64_t end = log_end_needed(demand.log + LogWriter::room_for(0), demand.effect());
   const std::uint64_t log =
       round_up(end, segments_.size()) - round_down(log_.promised(), segments_.size());
@@ -243,6 +254,11 @@ void Space::survey(std::uint64_t expendable, const std::function<bool()>& alone)
   const std::uint64_t admitted = state_admitted_;
   state_offset_ = checkpoints_.whole_size() - admitted;
   exact_survey_ = began_alone && alone() ? ++surveys_ : 0;
+}
+
+void Space::note_follower(bool keeps_log) {
+  follower_keeps_log_since_ =
+      keeps_log ? std::min(follower_keeps_log_since_.load(), disk_.steady_now()) : never;
 }
 
 void Space::note_log_lacks_room() {

@@ -48,6 +48,7 @@ class Space {
     std::uint64_t new_extents = 0;  // That the page table has no rows for.
     bool empties = false;
     std::uint64_t accounts = 0;  // What it adds to those in a checkpoint.
+    bool provisional = false;    // It is not worth the log that is kept for the follower.
 
     [[nodiscard]] Effect effect() const {
       if (pages > 0) return Effect::grows;
@@ -70,6 +71,8 @@ class Space {
   void note_compacted() { left_by_backups_ = 0; }
   // The log has to grow, and its disk has no room for that.
   void note_log_lacks_room();
+  // Whether the follower has yet to read a file that the log has filled.
+  void note_follower(bool keeps_log);
   // Whether maintenance should make all the room that it can.
   [[nodiscard]] bool wants_room() const { return scarce || futile_.largest() > 0; }
   // Whether room is short on the log's disk, so that a shorter log could help.
@@ -127,8 +130,6 @@ class Space {
   std::mutex admitting;
   // Set when space is short, until there is room or all that can be reclaimed has been.
   std::atomic<bool> scarce = false;
-  // Whether the follower has yet to read a file that the log has filled.
-  std::atomic<bool> follower_keeps_log = false;
   // Set for a commit that would be refused, but for the room that a backup can give up.
   std::atomic<bool> backup_in_the_way = false;
   // Whether maintenance itself has run out of room.
@@ -202,6 +203,7 @@ class Space {
   // The segments on the pages' disk that the log has done with, or will have once they are folded.
   std::atomic<std::uint64_t> left_by_log_ = 0;
   std::atomic<std::uint64_t> room_wanted_ = 0;
+  std::atomic<Time> follower_keeps_log_since_ = never;
   RecentDemand futile_;  // Not zero if check_with_log_gone() has lately answered.
   RecentDemand log_refused_;
   RecentDemand log_lacked_;       // Not zero if its disk has lately had too little room.

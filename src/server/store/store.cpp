@@ -375,10 +375,10 @@ std::optional<Accounts> Store::accounts_at(const Snapshot& state) const {
   return state_->contents.ledger.accounts().at(state.commit());
 }
 
-Admission Store::admit(std::span<const Redo> parts) {
+Admission Store::admit(std::span<const Redo> parts, bool provisional) {
   State& state = *state_;
   if (parts.empty()) return state.space.check_small_record();
-  Space::Demand demand;
+  Space::Demand demand{.provisional = provisional};
   std::optional<ExtentIndex> extent;
   Admission admission = Admission::granted;
   for (const Redo& part : parts) {

@@ -127,7 +127,8 @@ class Store {
   // Appending never waits for the disk. A transaction is admitted whole, then appended as any
   // number of leading parts, between other records, and a last part that commits it. Its parts
   // change different pages. Commit numbers count up by one.
-  [[nodiscard]] Admission admit(std::span<const Redo> parts);
+  // A `provisional` one may never be of use, so it takes no room that the follower's log needs.
+  [[nodiscard]] Admission admit(std::span<const Redo> parts, bool provisional = false);
   // Whether leading parts of this size make a transaction one that others are admitted past.
   [[nodiscard]] bool is_large(std::uint64_t leading_bytes) const;
   // Whether what the part writes could be read. It may have to read a page first, which it leaves
