@@ -10,7 +10,8 @@ So it was for the folder from before a restore.
 **Fix.** Before a run first writes to the archive, it looks for another history with the same origin, whose first commit is later than the time in its own
 `.end`. `archive-state` records it, so a restart does not clear the problem, and a backup does.
 
-A first try failed its test: an adopted history's archive begins by repeating the old one's last commits, so those no longer count.
+A first try failed its test: an adopted history's archive begins by repeating the old one's last commits, so those no longer count. A second missed
+restores, which log the accounts after their commits.
 
 **What was rejected.** Halting: a trial restore that was served with the same archive while the original was stopped looks just the same, and so
 does going back on purpose after a bad restore. A problem that nothing clears, for the same reason. Comparing only the two `.end` files: a trial that

@@ -89,6 +89,20 @@ TEST_F(LaterHistory, IsAProblemForTheFolderThatItLeftUntilABackup) {
   EXPECT_THAT(restored.err, testing::Not(HasSubstr("not the newest")));
 }
 
+TEST_F(LaterHistory, IsAProblemForTheFolderFromBeforeARestore) {
+  server.stop();
+  ASSERT_THAT(restore(), succeeds());
+  ServerProcess restored;
+  restored.stop();
+  fs::remove_all(restored.folder());
+  fs::rename(target, restored.folder());
+  restored.set_flags({"--archive", archive});
+  restored.start();
+  restored.stop();
+  server.start();
+  EXPECT_TRUE(reports("went on as history"));
+}
+
 TEST_F(LaterHistory, IsNoProblemIfItIsATrialBesideTheOriginalOrAnotherDatabase) {
   ASSERT_THAT(restore(), succeeds());
   ServerProcess trial({.flags = {"--archive", archive}});

@@ -24,17 +24,23 @@ std::optional<ArchiveEnd> readable_end(const Directory& folder) {
 // may begin by repeating some of those that `epochs` made, which do not count.
 bool began_after(const Directory& folder, std::uint64_t history, const std::string& origin,
                  std::chrono::system_clock::time_point time, std::span<const Epoch> epochs) {
-  std::optional<Accounts> accounts;
+  bool related = false;
+  bool later = false;
   for (const CommitNumber file : archived_files(folder)) {
     ArchiveFileReader reader(folder, history, file);
     while (const auto record = reader.next()) {
-      if (const auto* change = std::get_if<AccountRecord>(&*record);
-          change != nullptr && !accounts) {
-        apply_record(accounts.emplace(), *change);
-      } else if (const auto* commit = std::get_if<WholeCommit>(&*record)) {
-        if (reader.through().epoch == epoch_of(commit->number, epochs)) continue;
-        return accounts && accounts->server.origin == origin && commit->time > time;
+      const auto* change = std::get_if<AccountRecord>(&*record);
+      const auto* commit = std::get_if<WholeCommit>(&*record);
+      if (change != nullptr && !related) {  // A restore logs the accounts after its commits.
+        Accounts accounts;
+        apply_record(accounts, *change);
+        if (accounts.server.origin != origin) return false;
+        related = true;
+      } else if (commit != nullptr && reader.through().epoch != epoch_of(commit->number, epochs)) {
+        if (commit->time <= time) return false;
+        later = true;
       }
+      if (related && later) return true;
     }
   }
   return false;
