@@ -69,6 +69,15 @@ TEST_F(OldArchive, RestoresWhole) {
   EXPECT_THAT(run_at(url, {"get", "large"}), prints(testing::EndsWith("\n99999\n100000\n")));
 }
 
+TEST_F(OldArchive, TakesANewHistoryOfItsDatabase) {
+  ASSERT_THAT(run_strake({"adopt", copy.path() / "database", "--new-history"}), succeeds());
+  serve("database");
+  put("later");
+  server.stop();
+  EXPECT_THAT(server.log(), testing::Not(HasSubstr("no longer has its files")));
+  EXPECT_EQ(archived_histories(Directory(archive)).size(), 2);
+}
+
 // A power cut has left the file's new size, but not all of its blocks.
 TEST_F(OldArchive, AF7BlocksThatWereNeverWrittenAreItsEndAndRotIsNot) {
   const Directory folder(fs::directory_iterator(archive)->path());

@@ -285,7 +285,12 @@ void Folder::adopt(bool new_history) const {
   }
   directory_.force();
   directory_.force_path();
-  Store::adopt(disk, new_history ? std::optional(net::random_number()) : std::nullopt);
+  const auto history = new_history ? std::optional(net::random_number()) : std::nullopt;
+  Store::adopt(disk, history);
+  // A server of 0.1 may have given an archive files, but none of this history.
+  if (history && is_inherited() && !ArchiveState::is_in(directory_)) {
+    ArchiveState::blank(*history).write(directory_);
+  }
   // The folder that it names is the old history's.
   if (new_history && has_archive(directory_)) link_archive(directory_, "");
   if (noted_behind()) {
