@@ -33,5 +33,5 @@ finds what the first put back unchanged, and passes over it.
 **A wrong guess.** Names were thought to be all that the catalogue needed back. Trying all 127 mixes of seven lost pages showed that an index can also
 lose every trace of its drawn id, which now returns too.
 
-**Limits.** The list is in memory and in every checkpoint, and has no bound but the commits that add to it. If several indexes of a restored database lost
+**Limits.** The list is in memory and in every checkpoint, and has no bound but the administrator's commits that add to it. If several indexes of a restored database lost
 their links at once, their keys return to the trees named `lost index N`, not to the empty ones that got their names.

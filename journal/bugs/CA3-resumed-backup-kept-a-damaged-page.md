@@ -11,7 +11,6 @@ page's remnant and exited with 0, but could not be verified or restored. Pruning
 
 **Other ways to the same end,** all looked at by reading. A server of another history is noticed by the backup, and one on an old
 disk by the client's witness. A later pass gets whole pages, never only their changed objects, and a page that a reply withheld is
-fetched again in full. One way is left: a page that was filled to its limit of 4 MiB, and filled again while it was damaged, is larger
-than that limit once it is mended. A restore refuses such a page.
+fetched again in full. The last was [a very full page](CA3b-a-full-page-could-not-be-restored-or-loaded.md).
 
 **Test.** `Machine.backup_reconnects.a_damaged_page_that_it_copies_again_fails_it` fails without the fix.

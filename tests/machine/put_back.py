@@ -97,3 +97,14 @@ def test_not_once_they_are_given_up():
     succeed(server.cli("lost", "--give-up"))
     assert succeed(server.cli("lost")) == "No page is damaged"
     assert succeed(server.cli("lost", "--put-back")) == "Nothing is set aside"
+
+
+def test_only_by_an_administrator():
+    yard = Yard()
+    server = yard.server
+    server.account("ann", "read-write")
+    editor = succeed(cli("url", server.folder, "--account", "ann", "--address", server.address))
+    assert within(HANG_TIME, lambda: cli("status", "--url", editor).returncode == 0)
+    assert "only an administrator" in cli("lost", "--give-up", "--url", editor).stderr
+    yard.errors.end()
+    yard.expect_all_back()

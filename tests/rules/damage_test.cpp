@@ -6,6 +6,7 @@
 #include "api/index_ids.hpp"
 #include "engine/page_scan.hpp"
 #include "lost/aside.hpp"
+#include "lost/passes.hpp"
 #include "rules/stage.hpp"
 #include "tree/cursor.hpp"
 #include "tree/reshape.hpp"
@@ -451,6 +452,14 @@ TEST_F(SetAside, GivingUpIsForGood) {
   }
   EXPECT_TRUE(put_back());
   EXPECT_THROW((void)truth(p), NotFound);
+}
+
+TEST_F(SetAside, OnlyPagesThatWereHandedOutCanBe) {
+  const auto client = connect();
+  EXPECT_THROW(lost::run_update(*client, /*trial=*/false,
+                                [](auto& update) { update.erase(order_to_set_aside(1U << 30)); }),
+               Misuse);
+  EXPECT_THAT(aside(), IsEmpty());
 }
 
 class W5Large : public W5 {

@@ -37,6 +37,21 @@ Failure failure_for(Admission admission) {
   return overloaded();
 }
 
+// What is set aside stays in memory and in every checkpoint, and giving it up is final.
+std::optional<Failure> refusal_of_orders(const PageRedo& redo, Role role, const SpaceMap& space) {
+  if (redo.page != set_aside_orders && redo.page != give_up_orders) return std::nullopt;
+  if (role != Role::administrator) return only_administrators();
+  if (redo.page == give_up_orders) return std::nullopt;
+  for (const auto [first, last] : redo.objects.ranges()) {
+    for (std::uint64_t page = first; page <= last; ++page) {
+      if (redo.clears || !space.issued(object_id(static_cast<PageId>(page), 0))) {
+        return Failure{Cause::misuse, "only pages that were handed out can be set aside"};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 // For a transaction whose newest part, of `bytes`, has yet to be added.
 std::size_t leading_bytes(const Transaction& transaction, std::size_t bytes) {
   return transaction.redo_bytes + (transaction.phase == Phase::running ? bytes : 0);
@@ -78,6 +93,10 @@ std::optional<Failure> Committer::refusal(const Transaction& transaction, const 
   if (!follows || !issued) {
     return Failure{Cause::misuse,
                    "the redo is out of order, or names ids that were never handed out"};
+  }
+  const Role role = sessions_.find(transaction.session)->peer.role;
+  for (const PageRedo& redo : part.pages()) {
+    if (auto refused = refusal_of_orders(redo, role, space_)) return refused;
   }
   for (const PageRedo& redo : part.pages()) {  // Before its locks can overrule the holder.
     if (auto claimed = claims_.obstacle(transaction.session, redo.page, redo.changed()))

@@ -257,10 +257,6 @@ class Dispatcher : private Exchange {
   }
 
  private:
-  static Failure only_administrators() {
-    return {Cause::denied,
-            "only an administrator may do that; use the URL that `strake url DIR` prints"};
-  }
   static Failure no_such(FileId file) {
     return {Cause::not_found, fmt::format("there is no file {}", fmt::underlying(file))};
   }

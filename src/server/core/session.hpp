@@ -105,6 +105,11 @@ struct Session {
   return {Cause::denied, "this account is read-only; ask the administrator for one that can write"};
 }
 
+[[nodiscard]] inline Failure only_administrators() {
+  return {Cause::denied,
+          "only an administrator may do that; use the URL that `strake url DIR` prints"};
+}
+
 [[nodiscard]] inline Failure settled_as_aborted() {
   return {Cause::settled,
           "the transaction was aborted when its outcome was asked for; take a new id"};

@@ -20,6 +20,7 @@ class SpaceMap {
   [[nodiscard]] std::vector<PageRun> pages_of(FileId file) const;
   // Whether the page and the serials have been handed out.
   [[nodiscard]] bool issued(const PageRedo& redo) const;
+  [[nodiscard]] bool issued(ObjectId id) const { return strake::issued(extents_, id); }
 
   // From 1 to `count` pages of an existing file, or of a new one. Nothing if numbers have run out.
   [[nodiscard]] std::optional<protocol::FreshPages> take_pages(std::optional<FileId> file,

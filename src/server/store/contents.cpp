@@ -13,14 +13,14 @@ constexpr std::uint64_t index_overhead = 192;
 }  // namespace
 
 Contents::Contents(Disk& disk, const Root& root, const Segments& segments,
-                   std::uint64_t memory_bytes)
+                   std::uint64_t memory_bytes, bool importing)
     : file(disk, root.identity, memory_bytes),
       kept_log(segments),
       index(memory_bytes, *snapshots, file.slabs(), kept_log),
       builder(index, file, kept_log, [this](PageId page) { return ledger.file_of(page); }),
       ledger(disk, root.identity.salt),
       backlog(root.replay),
-      page_limit(index, builder),
+      page_limit(index, builder, importing),
       small_commit_bytes_(std::min<std::uint64_t>(limits::small_commit, memory_bytes / 128)),
       last_commit_(root.replay.commit) {}
 

@@ -12,7 +12,8 @@ namespace strake::storage {
 class Contents {
  public:
   // Empty until the checkpoint is loaded into it.
-  Contents(Disk& disk, const Root& root, const Segments& segments, std::uint64_t memory_bytes);
+  Contents(Disk& disk, const Root& root, const Segments& segments, std::uint64_t memory_bytes,
+           bool importing = false);
 
   // Throws Malformed if commit numbers skip. `serving` keeps hot pages built.
   void apply(Group& group, bool serving);

@@ -87,7 +87,7 @@ struct Store::State {
         options(the_options),
         history(root.identity.history),
         segments(disk, root.identity, root.replay.resume.address),
-        contents(disk, root, segments, options.memory_bytes),
+        contents(disk, root, segments, options.memory_bytes, options.importing),
         checkpoints(disk, root, contents.index, contents.file, contents.ledger),
         replayed(recover(disk, root, segments, checkpoints, contents, options.memory_bytes / 2)),
         log(segments, root.identity, epoch, replayed.end, tail_memory),

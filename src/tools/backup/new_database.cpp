@@ -13,7 +13,8 @@ constexpr int maintainers = 3;
 constexpr auto rest = std::chrono::milliseconds(1);
 
 // Most pages are written once, so a long tail of log would save nothing, and slow the first start.
-constexpr StoreOptions options{.memory_bytes = std::size_t{1} << 30, .max_tail_bytes = 256 << 20};
+constexpr StoreOptions options{
+    .memory_bytes = std::size_t{1} << 30, .importing = true, .max_tail_bytes = 256 << 20};
 
 Disk& with_empty_store(Disk& disk) {
   Store::create(disk, net::random_number());

@@ -9,17 +9,35 @@ namespace strake::storage {
 namespace {
 
 // An empty page has no header, so growth does not count one.
-constexpr std::uint64_t limit = limits::spilled_page - sizeof(std::uint64_t);
+constexpr std::uint64_t page_header = sizeof(std::uint64_t);
+// Leaves room for an image's frame.
+constexpr std::uint64_t largest_storable = Location::largest - Location::unit;
 
 }  // namespace
+
+PageLimit::PageLimit(PageIndex& index, PageBuilder& builder, bool importing)
+    : index_(index),
+      builder_(builder),
+      limit_((importing ? largest_storable : limits::spilled_page) - page_header) {}
+
+std::uint64_t PageLimit::lost_bytes(PageId page) const {
+  if (index_.damage().empty()) return 0;
+  std::uint64_t bytes = 0;
+  for (const std::uint64_t place : index_.damage().locations(page)) bytes += Location(place).size();
+  return bytes;
+}
 
 Admission PageLimit::check(const PageRedo& redo) {
   if (redo.growth == 0) return Admission::granted;
   // Growth leaves this counter only after it has entered the bound, so it is read first.
   const std::uint64_t growth = admitted(redo.page) + redo.growth;
-  if (index_.head(redo.page).size_bound() + growth <= limit) return Admission::granted;
+  const std::uint64_t bound = index_.head(redo.page).size_bound();
+  const auto room = [&] { return excess(limit_, lost_bytes(redo.page)); };
+  // An image is listed as damaged before the page's size leaves it out, so this comes after.
+  if (bound + growth <= room()) return Admission::granted;
 
   const auto size = index_.measured_size(redo.page);
+  const std::uint64_t limit = room();
   if (size.value_or(0) + redo.growth > limit) return check_by_trial(redo);
   if (!size) builder_.postpone_refresh(redo.page);
   return size && *size + growth <= limit ? Admission::granted : Admission::page_awaited;
@@ -38,8 +56,8 @@ Admission PageLimit::check_by_trial(const PageRedo& redo) {
     return Admission::page_awaited;
   }
   if (trial->after <= trial->before) return Admission::granted;
-  if (trial->after <= limit) {
-    return trial->after + others <= limit ? Admission::granted : Admission::page_awaited;
+  if (trial->after <= limit_) {
+    return trial->after + others <= limit_ ? Admission::granted : Admission::page_awaited;
   }
   trials_.erase(key);
   return Admission::page_too_large;
@@ -60,8 +78,12 @@ bool PageLimit::run_trials() {
   const std::vector<Image> images = recipe ? builder_.build({*recipe}) : std::vector<Image>();
   std::optional<Trial> trial;  // None if a later version has replaced it.
   if (!images.empty()) {
+    const PageId page_id = key.first;
     const Page& before = images.front().page;
-    trial = {newest, before.size(), apply_redo(before, std::array{records.bytes()}).size()};
+    const auto size_of = [&](const Page& page) {
+      return page.size() + (page.whole() ? 0 : lost_bytes(page_id));
+    };
+    trial = {newest, size_of(before), size_of(apply_redo(before, std::array{records.bytes()}))};
   }
 
   lock.lock();

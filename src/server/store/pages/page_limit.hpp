@@ -9,9 +9,11 @@ namespace strake::storage {
 // Keeps every page within limits::spilled_page without reading any on the commit path: it adds
 // up the most that redo can grow a page, and has the page measured if that comes near the limit.
 // Redo that might pass the limit is tried on the page, since it may replace or erase as much.
+// A damaged page counts with its lost images, which may be read again.
 class PageLimit {
  public:
-  PageLimit(PageIndex& index, PageBuilder& builder) : index_(index), builder_(builder) {}
+  // See StoreOptions::importing.
+  PageLimit(PageIndex& index, PageBuilder& builder, bool importing);
 
   [[nodiscard]] Admission check(const PageRedo& redo);
   // Growth counts here from when it is admitted until it has been indexed.
@@ -29,6 +31,7 @@ class PageLimit {
     std::uint64_t after = 0;
   };
 
+  [[nodiscard]] std::uint64_t lost_bytes(PageId page) const;
   [[nodiscard]] Admission check_by_trial(const PageRedo& redo);
   void forget_trials(const Redo& part);
   // Pages share counters, which can delay a commit but never refuses one.
@@ -38,6 +41,7 @@ class PageLimit {
 
   PageIndex& index_;
   PageBuilder& builder_;
+  const std::uint64_t limit_;
   std::array<std::atomic<std::uint64_t>, 4093> admitted_{};
   std::mutex mutex_;           // Guards the next three.
   std::set<PageId> on_trial_;  // So that a slow read keeps only one thread.
