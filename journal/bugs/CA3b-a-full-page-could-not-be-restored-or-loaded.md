@@ -19,3 +19,6 @@ stored, which is 128 bytes short of 8 MiB, so they also take what 0.2.0 mended.
 **Left.** From 0.2.0: a dump of a page that was mended to within 32 KiB of 8 MiB, or an archive in which one was damaged and filled twice.
 
 **Tests.** `Machine.full_pages.*` all fail without the fix.
+
+**A wrong guess.** Lost images were first counted for all redo. `StoreBadSpells` then had a patch refused, since a chunk's lost remnants held megabytes of
+patches. Redo that needs the image is refused anyway while that is lost, so it is exempt.

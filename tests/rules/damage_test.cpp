@@ -1165,6 +1165,63 @@ TEST_P(LostNodes, AreAllPutBack) {
   for (const PageId root : roots) expect_keys(root, all[root]);
 }
 
+class WholeLostIndex : public LostNodes {
+ protected:
+  // Its name, and then its nodes. The last is a leaf.
+  std::vector<PageId> pages() {
+    const auto client = connect();
+    client::Work view(*client);
+    std::vector<PageId> found{api::roots::indexes + 1};
+    for (const Node& node : nodes_of(view, roots[0])) found.push_back(node.page);
+    std::ranges::stable_partition(found.begin() + 1, found.end(),
+                                  [&](PageId page) { return keys_on(view, page).empty(); });
+    return found;
+  }
+
+  Keys keys_on_all(const std::vector<PageId>& pages) {
+    const auto client = connect();
+    client::Work view(*client);
+    Keys all;
+    for (const PageId page : pages) {
+      if (page >= system_pages) all.merge(keys_on(view, page));
+    }
+    return all;
+  }
+
+  void bind_and_unbind(const std::string& key) {
+    const auto id = static_cast<IndexId>(roots[0]);
+    b.db.update([&](Transaction& txn) { txn.bind(id, key, q); });
+    b.db.update([&](Transaction& txn) { txn.unbind(id, key); });
+  }
+};
+
+TEST_F(WholeLostIndex, ComesBackInStages) {
+  const std::vector<PageId> doomed = pages();
+  Keys all = keys_on_all(doomed);
+  const std::string unwanted = *keys_on_all({doomed.back()}).begin();
+  erase_while_failing(doomed);
+  flip(doomed.back());
+  EXPECT_FALSE(put_back());
+  bind_and_unbind(unwanted);
+  flip(doomed.back());
+  EXPECT_TRUE(put_back()) << testing::PrintToString(told);
+  all.erase(unwanted);
+  expect_keys(roots[0], all);
+}
+
+TEST_F(WholeLostIndex, AKeyThatWasUnboundAfterAnEarlierLossIsNotRevived) {
+  const PageId leaf = pages().back();
+  const std::string unwanted = *keys_on_all({leaf}).begin();
+  erase_while_failing({leaf});
+  bind_and_unbind(unwanted);
+  churn();
+  erase_while_failing(pages());
+  std::ignore = put_back();
+  b.db.view([&](View& view) {
+    EXPECT_EQ(view.lookup(static_cast<IndexId>(roots[0]), unwanted), std::nullopt);
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(Mixes, LostNodes, testing::Range(1, 36));
 
 }  // namespace

@@ -187,7 +187,8 @@ bool put_back(client::Client& client, const Progress& progress,
   run_update(client, /*trial=*/false, [&](client::Work& update) {
     std::ignore = update.read_page(set_aside_orders);  // So no more is set aside meanwhile.
     const auto key = [](const AsidePage& aside) { return std::pair(aside.page, aside.commit); };
-    settled = std::ranges::equal(update.aside().pages, sorted.listed, {}, key, key);
+    const std::vector<AsidePage> now = update.aside().pages;  // None, if another run has finished.
+    settled = now.empty() || std::ranges::equal(now, sorted.listed, {}, key, key);
     if (settled) order_giving_up(update);
   });
   if (settled) erase_orphans(client, progress);

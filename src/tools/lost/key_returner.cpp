@@ -42,6 +42,10 @@ class KeyReturner {
     for (const auto& [root, count] : counts) {
       tell(Fate::put_back, root, fmt::format("{} key{}", count, count == 1 ? "" : "s"));
     }
+    const auto unread = [](const AsidePage& one) { return one.taken.is_all() && !one.objects; };
+    if (std::ranges::any_of(pages_, unread)) {
+      for (const auto& [root, lost] : revived_) set_nodes_aside(root);
+    }
     return ids_returned_ || !revived_.empty() || counts.contains(roots::file_ids);
   }
 
@@ -109,7 +113,28 @@ class KeyReturner {
       api::record_drawn_id(update_, editor_, static_cast<std::uint32_t>(index), aside.page);
     trees_[aside.page] = aside.page;
     titles_[aside.page] = fmt::format("index {}", index);
-    revived_.insert(aside.page);
+    revived_[aside.page] = aside.commit;
+  }
+
+  // More keys may follow, so the server must note what users do to the tree's new leaves.
+  void set_nodes_aside(PageId root) {
+    update_.erase(order_to_set_aside(root));
+    std::string low;
+    do {
+      const auto [leaf, page] = tree::Tree(update_, root).whole_leaf(low);
+      update_.erase(order_to_set_aside(leaf.page));
+      low = leaf.bounds.high;
+    } while (!low.empty());
+  }
+
+  // The commit that set aside the leaves which took the key over. If its tree was lost whole, that
+  // is the one that made it again: no other sets a root aside without clearing it.
+  [[nodiscard]] CommitNumber watched_since(const Returning& one) const {
+    const auto lost = by_page_.find({one.root, one.commit});
+    const auto next = lost == by_page_.end() ? lost : std::next(lost);
+    const bool revival =
+        next != by_page_.end() && next->second->page == one.root && !next->second->taken.is_all();
+    return revival ? next->second->commit : one.commit;
   }
 
   void judge_keys(const AsidePage& aside) {
@@ -139,8 +164,11 @@ class KeyReturner {
       if (spot.value != one.item.value) tell(Fate::superseded, one, "it has been bound since");
       return;
     }
-    if (revived_.contains(one.root)) return returning_.push_back(one);
-    const auto leaf = by_page_.find({page_of(spot.bucket.id()), one.commit});
+    // A key of an earlier loss may have been unbound before the tree was lost.
+    const auto revived = revived_.find(one.root);
+    if (revived != revived_.end() && revived->second == one.commit)
+      return returning_.push_back(one);
+    const auto leaf = by_page_.find({page_of(spot.bucket.id()), watched_since(one)});
     if (leaf == by_page_.end() || leaf->second->touched.contains(tree::header_serial)) {
       tell(Fate::left_aside, one, "its leaf has changed too much to tell whether it was unbound");
     } else if (leaf->second->touched.contains(serial_of(spot.bucket.id()))) {
@@ -193,7 +221,8 @@ class KeyReturner {
   std::map<std::pair<PageId, CommitNumber>, const AsidePage*> by_page_;
   std::map<PageId, PageId> trees_;  // From the root that seeded its keys' hashes to its root now.
   std::map<PageId, std::string> titles_;
-  std::set<PageId> revived_;  // Roots that this update has made again.
+  // Roots that this update has made again, and the commits that erased them.
+  std::map<PageId, CommitNumber> revived_;
   std::vector<Returning> returning_;
   bool ids_returned_ = false;
 };

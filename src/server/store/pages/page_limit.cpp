@@ -20,10 +20,12 @@ PageLimit::PageLimit(PageIndex& index, PageBuilder& builder, bool importing)
       builder_(builder),
       limit_((importing ? largest_storable : limits::spilled_page) - page_header) {}
 
-std::uint64_t PageLimit::lost_bytes(PageId page) const {
-  if (index_.damage().empty()) return 0;
+std::uint64_t PageLimit::lost_bytes(const PageRedo& redo) const {
+  // Redo that needs the image is refused while that is lost: see PageBuilder::vouch_for().
+  if (redo.needs_image || index_.damage().empty()) return 0;
   std::uint64_t bytes = 0;
-  for (const std::uint64_t place : index_.damage().locations(page)) bytes += Location(place).size();
+  for (const std::uint64_t place : index_.damage().locations(redo.page))
+    bytes += Location(place).size();
   return bytes;
 }
 
@@ -32,7 +34,7 @@ Admission PageLimit::check(const PageRedo& redo) {
   // Growth leaves this counter only after it has entered the bound, so it is read first.
   const std::uint64_t growth = admitted(redo.page) + redo.growth;
   const std::uint64_t bound = index_.head(redo.page).size_bound();
-  const auto room = [&] { return excess(limit_, lost_bytes(redo.page)); };
+  const auto room = [&] { return excess(limit_, lost_bytes(redo)); };
   // An image is listed as damaged before the page's size leaves it out, so this comes after.
   if (bound + growth <= room()) return Admission::granted;
 
@@ -47,6 +49,7 @@ Admission PageLimit::check(const PageRedo& redo) {
 Admission PageLimit::check_by_trial(const PageRedo& redo) {
   const std::uint64_t others = admitted(redo.page);
   const CommitNumber newest = index_.head(redo.page).newest;
+  const std::uint64_t lost = lost_bytes(redo);
   const TrialKey key{redo.page, std::hash<std::string_view>{}(text_of(redo.records))};
   const std::scoped_lock lock(mutex_);
   const Trial* trial = find_in(trials_, key);
@@ -56,8 +59,9 @@ Admission PageLimit::check_by_trial(const PageRedo& redo) {
     return Admission::page_awaited;
   }
   if (trial->after <= trial->before) return Admission::granted;
-  if (trial->after <= limit_) {
-    return trial->after + others <= limit_ ? Admission::granted : Admission::page_awaited;
+  const std::uint64_t limit = excess(limit_, trial->whole ? 0 : lost);
+  if (trial->after <= limit) {
+    return trial->after + others <= limit ? Admission::granted : Admission::page_awaited;
   }
   trials_.erase(key);
   return Admission::page_too_large;
@@ -78,12 +82,9 @@ bool PageLimit::run_trials() {
   const std::vector<Image> images = recipe ? builder_.build({*recipe}) : std::vector<Image>();
   std::optional<Trial> trial;  // None if a later version has replaced it.
   if (!images.empty()) {
-    const PageId page_id = key.first;
     const Page& before = images.front().page;
-    const auto size_of = [&](const Page& page) {
-      return page.size() + (page.whole() ? 0 : lost_bytes(page_id));
-    };
-    trial = {newest, size_of(before), size_of(apply_redo(before, std::array{records.bytes()}))};
+    const Page after = apply_redo(before, std::array{records.bytes()});
+    trial = {newest, before.size(), after.size(), after.whole()};
   }
 
   lock.lock();

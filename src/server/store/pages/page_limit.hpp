@@ -29,9 +29,10 @@ class PageLimit {
     CommitNumber version = 0;  // Of the page that they were tried on.
     std::uint64_t before = 0;
     std::uint64_t after = 0;
+    bool whole = true;  // Afterwards.
   };
 
-  [[nodiscard]] std::uint64_t lost_bytes(PageId page) const;
+  [[nodiscard]] std::uint64_t lost_bytes(const PageRedo& redo) const;
   [[nodiscard]] Admission check_by_trial(const PageRedo& redo);
   void forget_trials(const Redo& part);
   // Pages share counters, which can delay a commit but never refuses one.
