@@ -9,17 +9,37 @@ namespace strake::storage {
 namespace {
 
 // An empty page has no header, so growth does not count one.
-constexpr std::uint64_t limit = limits::spilled_page - sizeof(std::uint64_t);
+constexpr std::uint64_t page_header = sizeof(std::uint64_t);
+// Leaves room for an image's frame.
+constexpr std::uint64_t largest_storable = Location::largest - Location::unit;
 
 }  // namespace
+
+PageLimit::PageLimit(PageIndex& index, PageBuilder& builder, bool importing)
+    : index_(index),
+      builder_(builder),
+      limit_((importing ? largest_storable : limits::spilled_page) - page_header) {}
+
+std::uint64_t PageLimit::lost_bytes(const PageRedo& redo) const {
+  // Redo that needs the image is refused while that is lost: see PageBuilder::vouch_for().
+  if (redo.needs_image || index_.damage().empty()) return 0;
+  std::uint64_t bytes = 0;
+  for (const std::uint64_t place : index_.damage().locations(redo.page))
+    bytes += Location(place).size();
+  return bytes;
+}
 
 Admission PageLimit::check(const PageRedo& redo) {
   if (redo.growth == 0) return Admission::granted;
   // Growth leaves this counter only after it has entered the bound, so it is read first.
   const std::uint64_t growth = admitted(redo.page) + redo.growth;
-  if (index_.head(redo.page).size_bound() + growth <= limit) return Admission::granted;
+  const std::uint64_t bound = index_.head(redo.page).size_bound();
+  const auto room = [&] { return excess(limit_, lost_bytes(redo)); };
+  // An image is listed as damaged before the page's size leaves it out, so this comes after.
+  if (bound + growth <= room()) return Admission::granted;
 
   const auto size = index_.measured_size(redo.page);
+  const std::uint64_t limit = room();
   if (size.value_or(0) + redo.growth > limit) return check_by_trial(redo);
   if (!size) builder_.postpone_refresh(redo.page);
   return size && *size + growth <= limit ? Admission::granted : Admission::page_awaited;
@@ -29,6 +49,7 @@ Admission PageLimit::check(const PageRedo& redo) {
 Admission PageLimit::check_by_trial(const PageRedo& redo) {
   const std::uint64_t others = admitted(redo.page);
   const CommitNumber newest = index_.head(redo.page).newest;
+  const std::uint64_t lost = lost_bytes(redo);
   const TrialKey key{redo.page, std::hash<std::string_view>{}(text_of(redo.records))};
   const std::scoped_lock lock(mutex_);
   const Trial* trial = find_in(trials_, key);
@@ -38,6 +59,7 @@ Admission PageLimit::check_by_trial(const PageRedo& redo) {
     return Admission::page_awaited;
   }
   if (trial->after <= trial->before) return Admission::granted;
+  const std::uint64_t limit = excess(limit_, trial->whole ? 0 : lost);
   if (trial->after <= limit) {
     return trial->after + others <= limit ? Admission::granted : Admission::page_awaited;
   }
@@ -61,7 +83,8 @@ bool PageLimit::run_trials() {
   std::optional<Trial> trial;  // None if a later version has replaced it.
   if (!images.empty()) {
     const Page& before = images.front().page;
-    trial = {newest, before.size(), apply_redo(before, std::array{records.bytes()}).size()};
+    const Page after = apply_redo(before, std::array{records.bytes()});
+    trial = {newest, before.size(), after.size(), after.whole()};
   }
 
   lock.lock();
