@@ -76,6 +76,15 @@ bool fill_pages(Outgoing& outgoing, Store& store, Source source) {
   return true;
 }
 
+void note_backup(Outgoing& outgoing, Premises& premises) {
+  if (auto* date = std::get_if<protocol::BackupDate>(&reply_in(outgoing.frame))) {
+    date->time = premises.time_of_day();
+  }
+  const auto& backup = outgoing.backup.value();
+  if (backup.stage == protocol::BackupStage::coming) premises.before_backup();
+  if (backup.stage == protocol::BackupStage::finished) premises.on_backup(backup.commit);
+}
+
 }  // namespace
 
 bool Outgoing::try_complete(Store& store) {
@@ -99,11 +108,7 @@ void Outgoing::complete(Store& store, Premises* premises) {
       std::get<protocol::Inventory>(reply_in(frame)).credentials =
           premises->credentials(store.accounts_at(*credentials_of));
     } else if (backup && premises != nullptr) {
-      if (auto* date = std::get_if<protocol::BackupDate>(&reply_in(frame))) {
-        date->time = premises->time_of_day();
-      }
-      if (backup->stage == protocol::BackupStage::coming) premises->before_backup();
-      if (backup->stage == protocol::BackupStage::finished) premises->on_backup(backup->commit);
+      note_backup(*this, *premises);
     }
   } catch (const Error& error) {
     // A read that failed may succeed next time. One that gave the wrong bytes will not.

@@ -105,15 +105,18 @@ bool PageBuilder::fetch(Recipe& recipe, bool for_reader, Retry retry, bool& outa
       continue;
     }
     if (misses_here == 2) {
-      if (recipe.start) {
-        log_.report_damage(std::ranges::find_if(recipe.changes, &Change::only_in_log)->place);
-      }
+      report_damaged_log(recipe);
       again->start = remnant_for(recipe, /*confirmed=*/!outage);
       misses_here = 0;
     }
     recipe = std::move(*again);
     fetch_starts({&recipe, 1}, for_reader, retry, untried);
   }
+}
+
+void PageBuilder::report_damaged_log(const Recipe& recipe) {
+  if (!recipe.start) return;  // It is the image that could not be read.
+  log_.report_damage(std::ranges::find_if(recipe.changes, &Change::only_in_log)->place);
 }
 
 bool PageBuilder::fetch_start_again(Recipe& recipe, bool for_reader, Retry retry,

@@ -52,6 +52,7 @@ class PageBuilder {
                                        Untried* untried);
   // Says whether the recipe is then all in memory.
   [[nodiscard]] bool fetch_changes(Recipe& recipe);
+  void report_damaged_log(const Recipe& recipe);
   // To stand in for its source. Nothing if that has moved.
   [[nodiscard]] std::optional<Page> remnant_for(const Recipe& recipe, bool confirmed);
   // As much of the page as can be had now that its damaged image has been tried again. Only a
