@@ -7,7 +7,7 @@ cleared those pages, and their places were reused. It also erased the sound chun
 
 **Cause.** Erasing was final, and rested on a judgement that cannot be made. BH9, BR1 and BR2 had each made that judgement stricter.
 
-**Fix.** Erasing no longer has to be right. Its commit has the server [set the pages aside](../setting-pages-aside.md), and
+**Fix.** Erasing no longer has to be right. Its commit has the server [set the pages aside](../36-setting-pages-aside.md), and
 `strake lost --put-back` returns what reads again. Only `--give-up` destroys anything.
 
 **Tests.** `Machine.put_back.*` uses the real programs, and fails on 0.2.0. `SetAside.*`, `ReturnedCatalogue.*`, `LostNodes.AreAllPutBack` and
