@@ -15,7 +15,7 @@ the whole set. A command waits for the archive as a commit does, and with the se
   in its place, as it does for commits. The `.end` file has that mark too, so a copy that lacks only a revocation does not verify.
 - No salt or key ever comes back. So an account that the restored state has, and the history's newest set lacks, was revoked later. Only
   the newest file need be read, whatever gaps lie between. Damage in it is skipped where the frame's length is sound.
-- That does not hold across histories: a first restore may have undone the account's addition. So the accounts list digests of the last 4,096
+- That does not hold across histories: a first restore may have undone the account's addition. So the accounts list digests of all
   salts and keys that were ended, and the commits that they were restored from. For a history of 0.2, its first and last sets tell instead.
 
 **What was rejected.**
@@ -76,3 +76,9 @@ had not archived at the upgrade count from the upgrade's commit.
 `FaultyArchive.BC1ASlowBadSector...` counted surveys by the file `accounts`, and now does so by the `.end` file. `Archive.AU1ACopy...` no longer waits for that file.
 In `OldArchive.RefusesAnOlderCopyThatHasPassedItsEnd` the command now refuses the old disk, where it made its change and warned.
 `E15*` and `E18*` now cover only `keys.json`, and `OldArchive.D3*` is gone, since there is no `accounts.json`.
+
+## A list that forgot
+
+The list of ended salts first kept only the last 4,096. An independent test, by a model, revoked 4,100 more accounts in a later history and removed its
+first files, and a restore then had the first one again, in silence. The list now keeps all, at 8 bytes for each revocation.
+`Revocations.AreRememberedHoweverManyFollow` fails with the limit.

@@ -250,5 +250,15 @@ TEST(StoredAccounts, HaveTheirTypesAndReservedTypesAreRefused) {
                Malformed);
 }
 
+// A restore of an earlier history learns from this list whom to leave out.
+TEST(Revocations, AreRememberedHoweverManyFollow) {
+  Accounts accounts;
+  for (int i = 0; i < 10'000; ++i) {
+    apply_record(accounts, {.change = AccountAdded{"temp", {Role::read_only, std::to_string(i)}}});
+    apply_record(accounts, {.change = AccountRevoked{"temp"}});
+  }
+  EXPECT_THAT(accounts.server.ended, testing::Contains(digest_of("0")));
+}
+
 }  // namespace
 }  // namespace strake::test

@@ -8,8 +8,6 @@
 namespace strake {
 namespace {
 
-constexpr std::size_t most_ended = 4096;
-
 void change(Accounts& accounts, const AccountAdded& added) {
   if (added.account.role > Role::administrator) throw Malformed("an account's role is unknown");
   accounts.by_name[added.name] = added.account;
@@ -33,7 +31,6 @@ std::uint64_t digest_of(std::string_view salt_or_key) {
 }
 
 void note_ended(ServerIdentity& server, std::string_view salt_or_key) {
-  if (server.ended.size() >= most_ended) server.ended.erase(server.ended.begin());
   server.ended.push_back(digest_of(salt_or_key));
 }
 
