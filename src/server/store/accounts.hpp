@@ -34,7 +34,7 @@ struct ServerIdentity {
   std::string tls;        // The private key whose public half is in every URL.
   std::string keys_hash;  // Tells which file of keys the accounts' secrets are derived from.
   std::string origin;     // The first public key, which neither restores nor rekeys alter.
-  // These two are for a restore of an earlier history. The digests of the last few thousand salts
+  // These two are for a restore of an earlier history. The digests of all the salts
   // and keys that were revoked or replaced, and the states that the database was restored from.
   std::vector<std::uint64_t> ended;
   std::vector<RestoreSource> sources;
