@@ -32,7 +32,7 @@ struct HotCase {
   Use::How how = Use::raise;  // For those and the tops.
   double round_trip_ms = 0;   // Added for everyone,
   double far_ms = 0;          // or for every tenth client.
-  double viewer_ms = 0;  // One more client this far away views a top and a part, twice a second.
+  double viewer_ms = 0;  // One more client this far away views a top and a part, once a second.
   double others = 0;     // Private edits a second by 50 more clients, to keep the log busy.
   double burst = 1;      // Multiplies the rate for 3 s, before the measured time.
 };
@@ -146,7 +146,7 @@ class HotRun {
   }
 
   [[nodiscard]] double rate_of(Crowd group) const {
-    if (group == viewer) return 2;
+    if (group == viewer) return 1;
     return options_.load *
            (group == others ? case_.others / other_clients : case_.rate / case_.clients);
   }
