@@ -137,6 +137,13 @@ So parts pass their names round. The assembly keeps masked links, which gives ea
 **Loading uses no `create_at`,** which is slow in 02f84ef. The tree is built from its leaves up, and chains are joined in
 a second pass. `keys` is the dear one: its row takes about 45 s more than `spatial`'s, for its 19 million names.
 
+**The index of names is seeded.** At first eight connections bound their names into the empty index. They all filled one
+leaf, at a round trip for each key, and overruled each other. Under ThreadSanitizer on a busy machine, three loads of three gave
+up after the timeout, with "held for too long". That is a weakness of Strake too: large batches of binds into one leaf can starve.
+The transaction that creates the index now binds the first names of each connection's range. For 30,000 objects, that took
+32,216 messages and 20 overrulings to 315 and none. A million objects still cause about 60. One connection causes none, and takes
+twice as long on four cores. The tables above were taken before this change, which alters only how the index was loaded.
+
 **Round trips without a counter.** 02f84ef's benchmark fell back on messages sent since the last transaction. That counts
 heartbeats and answers to callbacks, and calls a cached view an asking one. The fallback is now the requests answered
 during the transaction. In the small `share` it gives 4.4 for a view, as [the exact count did](unreleased/37-yardstick.md)

@@ -191,13 +191,13 @@ auto find_in(Database& database, Model model, std::string_view name, Find find) 
 
 void Loading::in_stretches(
     std::uint32_t count, std::uint32_t each,
-    const std::function<void(Transaction&, std::uint32_t, std::uint32_t)>& body) const {
+    const std::function<void(Transaction&, std::uint32_t, std::uint32_t)>& body,
+    std::uint32_t skipped) const {
   // Each connection has one long range, so that they seldom meet.
   in_parallel(connections, [&](std::size_t connection) {
     Database database = Database::connect(url, {.cache_bytes = loader_cache_bytes});
-    const auto end = static_cast<std::uint32_t>(count * (connection + 1) / connections);
-    for (auto first = static_cast<std::uint32_t>(count * connection / connections); first < end;
-         first += each) {
+    const std::uint32_t end = range_start(count, connection + 1);
+    for (auto first = range_start(count, connection) + skipped; first < end; first += each) {
       database.update(
           [&](Transaction& transaction) { body(transaction, first, std::min(first + each, end)); });
     }

@@ -40,10 +40,16 @@ struct Loading {
   Shape shape;
   std::string prefix;  // Of its names.
 
-  // Runs `body` for stretches of up to `each` of the numbers below `count`, each in a transaction.
+  // Where a connection's range of the numbers below `count` begins, and the one before it ends.
+  [[nodiscard]] std::uint32_t range_start(std::uint32_t count, std::size_t connection) const {
+    return static_cast<std::uint32_t>(count * connection / connections);
+  }
+  // Runs `body` for stretches of up to `each` of those numbers, each in a transaction. It leaves
+  // out the first `skipped` of every range.
   void in_stretches(
       std::uint32_t count, std::uint32_t each,
-      const std::function<void(Transaction&, std::uint32_t first, std::uint32_t end)>& body) const;
+      const std::function<void(Transaction&, std::uint32_t first, std::uint32_t end)>& body,
+      std::uint32_t skipped = 0) const;
 };
 
 // What a loaded model has under its prefix and `name`. These throw WrongAnswer if it is gone.

@@ -7,6 +7,7 @@ import pathlib
 import random
 import shlex
 import subprocess
+import sys
 import tempfile
 
 from servers import PEERS, pinned
@@ -104,7 +105,7 @@ class Bench:
             raise NoResult(f"strake-bench {words[0]} did not end in {timeout:.0f} s") from None
         for line in (done.stderr or "").splitlines():
             if line.startswith(("WRONG", "failed", "strake")):
-                print(f"    {line}")
+                print(f"    {line}", file=sys.stderr)
         self.sound &= done.returncode == 0
         if not done.stdout:
             raise NoResult(f"strake-bench {words[0]} gave no result\n{(done.stderr or '')[-500:]}")

@@ -2,6 +2,7 @@
 #include <map>
 
 #include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
 
 #include "bench/hot/totals.hpp"
 #include "bench/library/keys.hpp"
@@ -192,6 +193,13 @@ TEST(KeysChecks, CatchALostEntry) {
   EXPECT_THAT([&] { planted.audit(); }, is_caught("lacks an acknowledged edit"));
   lose(entries.begin());
   EXPECT_THAT([&] { planted.view(); }, is_caught("lack an acknowledged edit"));
+}
+
+TEST(KeysLoader, TakesNoLockForEachNameOfASmallModel) {
+  const test::ServerProcess server;
+  load_vessel(server.url(), Model::keys, Shape(smallest_model), 8);
+  const auto status = nlohmann::json::parse(Database::connect(server.url()).status_json());
+  EXPECT_LT(status["counters"]["messages_received"], 1000);
 }
 
 TEST(TangleChecks, CatchPartOfAChainsEditAndAllOfIt) {

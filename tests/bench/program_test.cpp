@@ -148,16 +148,25 @@ TEST_F(Program, GetsTheRightAnswersOnEveryPath) {
   EXPECT_THAT(paths.out(), HasSubstr("OO7 tiny delete"));
 }
 
-TEST_F(Program, RunsEachOtherModelBesideThatOfYard) {
-  for (const std::string profile : {"share", "roam", "spatial", "keys", "tangle"}) {
-    const test::Ran unloaded = test::run(run_command(profile + " --seconds 1"));
-    EXPECT_THAT(unloaded.err, HasSubstr("run `strake-bench load " + profile + "` first"));
-    ASSERT_EQ(test::run(command("load " + profile + " --objects 30000")).code, 0);
-    const json result = sound_result(test::run(run_command(profile + " --seconds 2")));
-    EXPECT_GT(result["audit"]["objects"], 0) << profile;
-    EXPECT_GE(result["edit"]["per_transaction"]["round_trips"], 1) << profile;
-    EXPECT_GT(result["per_transaction"]["bytes_lacked"], 0) << profile;
-  }
+class ProgramWith : public Program, public testing::WithParamInterface<std::string> {};
+
+TEST_P(ProgramWith, RunsItsModelBesideThatOfYard) {
+  const std::string& profile = GetParam();
+  const test::Ran unloaded = test::run(run_command(profile + " --seconds 1"));
+  EXPECT_THAT(unloaded.err, HasSubstr("run `strake-bench load " + profile + "` first"));
+  const test::Ran loaded = test::run(command("load " + profile + " --objects 30000"));
+  ASSERT_EQ(loaded.code, 0) << loaded.err;
+  const json result = sound_result(test::run(run_command(profile + " --seconds 2")));
+  EXPECT_GT(result["audit"]["objects"], 0);
+  EXPECT_GE(result["edit"]["per_transaction"]["round_trips"], 1);
+  EXPECT_GT(result["per_transaction"]["bytes_lacked"], 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, ProgramWith,
+                         testing::Values("share", "roam", "spatial", "keys", "tangle"),
+                         [](const auto& test) { return test.param; });
+
+TEST_F(Program, RefusesAVariantThatIsNotForRoam) {
   EXPECT_EQ(test::run(run_command("roam --uniform")).code, 2);
 }
 

@@ -37,7 +37,7 @@ TEST(Yardstick, KeepsEachResultAsJson) {
 TEST(Yardstick, GivesUpOnARunThatTakesTooLong) {
   const test::Ran ran = yardstick({"--patience", "1", "hot one-object --clients 2 --seconds 3000"});
   EXPECT_EQ(ran.code, 1);
-  EXPECT_THAT(ran.out, HasSubstr("did not end in 1 s"));
+  EXPECT_THAT(ran.err, HasSubstr("did not end in 1 s"));
 }
 
 TEST(Yardstick, RunsAndAuditsHotCases) {
