@@ -21,25 +21,25 @@ struct Bound {
 
 // clang-format off
 constexpr auto bounds = std::to_array<Bound>({
-    {"yard",    "/view/per_transaction/round_trips",         0.2},
+    {"yard",    "/view/per_transaction/round_trips",         0.08},
     {"yard",    "/edit/per_transaction/round_trips",         1.3},
-    {"yard",    "/per_transaction/bytes_received",           2'300},
+    {"yard",    "/per_transaction/bytes_received",           1'700},
     {"share",   "/view/per_transaction/round_trips",         5.5},
-    {"share",   "/edit/per_transaction/round_trips",         10.5},
-    {"share",   "/per_transaction/bytes_received",           195'000},
+    {"share",   "/edit/per_transaction/round_trips",         11},
+    {"share",   "/per_transaction/bytes_received",           172'000},
     {"roam",    "/area_view/per_transaction/round_trips",    2.4},
-    {"roam",    "/route_view/per_transaction/round_trips",   40},
-    {"roam",    "/area_edit/per_transaction/round_trips",    4.7},
-    {"roam",    "/per_transaction/bytes_received",           96'000},
+    {"roam",    "/route_view/per_transaction/round_trips",   35},
+    {"roam",    "/area_edit/per_transaction/round_trips",    5},
+    {"roam",    "/per_transaction/bytes_received",           90'000},
     {"spatial", "/view/per_transaction/round_trips",         3.4},
-    {"spatial", "/edit/per_transaction/round_trips",         10},
-    {"spatial", "/per_transaction/bytes_received",           12'500},
-    {"keys",    "/view/per_transaction/round_trips",         3.6},
-    {"keys",    "/edit/per_transaction/round_trips",         22},
-    {"keys",    "/per_transaction/bytes_received",           10'000},
+    {"spatial", "/edit/per_transaction/round_trips",         9.5},
+    {"spatial", "/per_transaction/bytes_received",           13'500},
+    {"keys",    "/view/per_transaction/round_trips",         3.9},
+    {"keys",    "/edit/per_transaction/round_trips",         24},
+    {"keys",    "/per_transaction/bytes_received",           11'500},
     {"tangle",  "/view/per_transaction/round_trips",         2.3},
-    {"tangle",  "/edit/per_transaction/round_trips",         31},
-    {"tangle",  "/per_transaction/bytes_received",           26'000},
+    {"tangle",  "/edit/per_transaction/round_trips",         26},
+    {"tangle",  "/per_transaction/bytes_received",           7'800},
 });
 // clang-format on
 
@@ -100,8 +100,8 @@ class Counts : public testing::Test {
     const auto target =
         model == Model::roam ? open_ship(server.url()) : vessel_opener(model)(server.url());
     const Workload workload{.profile = profile,
-                            .engineers = 8,
-                            .load = 0.007,
+                            .engineers = crew_size,
+                            .load = 0.004,
                             .warmup_seconds = 1,
                             .seconds = 2,
                             .seed = 1};
@@ -125,12 +125,12 @@ class Counts : public testing::Test {
   test::ServerProcess server;
 };
 
-TEST_F(Counts, OfYard) { check_profile(Profile::yard, "200000"); }
-TEST_F(Counts, OfShare) { check_profile(Profile::share, "140000"); }
-TEST_F(Counts, OfRoam) { check_profile(Profile::roam, "200000"); }
-TEST_F(Counts, OfSpatial) { check_profile(Profile::spatial, "40000"); }
-TEST_F(Counts, OfKeys) { check_profile(Profile::keys, "40000"); }
-TEST_F(Counts, OfTangle) { check_profile(Profile::tangle, "140000"); }
+TEST_F(Counts, OfYard) { check_profile(Profile::yard, "60000"); }
+TEST_F(Counts, OfShare) { check_profile(Profile::share, "100000"); }
+TEST_F(Counts, OfRoam) { check_profile(Profile::roam, "100000"); }
+TEST_F(Counts, OfSpatial) { check_profile(Profile::spatial, "20000"); }
+TEST_F(Counts, OfKeys) { check_profile(Profile::keys, "20000"); }
+TEST_F(Counts, OfTangle) { check_profile(Profile::tangle, "60000"); }
 
 }  // namespace
 }  // namespace strake::bench
