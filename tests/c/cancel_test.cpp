@@ -190,7 +190,9 @@ TEST_F(CCancelling, AnUpdateInDoubtThroughItsCallbackGivesItsOwnId) {
       while (messages() == before) std::this_thread::yield();
       EXPECT_OK(strake_close(inner));
     });
-    return strake_commit(inner, nullptr);
+    const strake_code committed = strake_commit(inner, nullptr);
+    closing.wait();
+    return committed;
   };
   // A message that keeps a lease may bring the close before the commit has been sent.
   strake_code code = update(body);
