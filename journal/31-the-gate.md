@@ -47,6 +47,12 @@ Before, the three tests that compile the client each ran 32 compilers beside the
 under `nice`. Sanitized processes come nearest to their limits, so they still have no computing behind them, although that
 leaves some cores idle. One whole run with `JOBS=16`, on the machine at a load of 40 to 115 and with the sanitizers' builds warm, passed all 3,517 tests.
 
+## Measured
+
+One run of 5da0343 on the idle machine, in a clean clone with no compiler cache, took **757 s**, for 4,435 tests that must pass. The estimate was too low.
+The first part kept every core busy until 419 s, but ended only at 552: `Seeds.ReachEveryProbe` takes 148 s under AddressSanitizer, and began last,
+since its suite had no `COST`. It now has one. The second part took 205 s, and its longest test, `Migration/EachStep`, 106.
+
 ## What bounds the rest
 
 The first part is now bound by CPU, so 32 s of new compiling or simulating add one second. The second is bound by its 32 places:
