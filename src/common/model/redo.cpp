@@ -60,6 +60,8 @@ PageRedo next_section(Decoder& redo) {
     }
     if (!clears) least_serial = std::uint64_t{object.serial} + 1;
     section.clears |= clears;
+    section.erases |= clears || operation == Operation::erase;
+    section.patches |= !section.clears && operation == Operation::patch;
     section.empties = clears || (section.empties && operation == Operation::erase);
     section.blind = section.clears && (clears || !section.empties);
     if (!clears || records.done()) section.objects.add(object.serial);
@@ -221,6 +223,16 @@ void RedoBuilder::add(ObjectId id, std::span<const std::uint32_t> header, Bytes 
 Redo RedoBuilder::finish() {
   const auto owner = std::make_shared<std::vector<std::byte>>(std::exchange(bytes_, {}));
   return Redo::parse({owner, *owner});
+}
+
+ObjectSet replaced_by(const PageRedo& redo) {
+  if (!redo.patches) return redo.changed();
+  ObjectSet serials;
+  for (Decoder records(redo.records); !records.done();) {
+    const Record record = next_record(records);
+    if (record.operation != Operation::patch) serials.add(record.object.serial);
+  }
+  return serials;
 }
 
 Page apply_redo(const Page& base, std::span<const Bytes> changes) {
