@@ -54,6 +54,20 @@ void erase_objects(Open& open, FileId file) {
   }
 }
 
+void bind_all(Open& open, PageId root, std::span<const Binding<ObjectId>> bindings,
+              const char* noun) {
+  for (const auto& binding : bindings) api::check_key(binding.key);
+  // A batch at a time, since its own splits change where the later keys go.
+  while (!bindings.empty()) {
+    const auto batch = bindings.first(std::min(bindings.size(), limits::seeks_per_fetch));
+    std::vector<tree::Key> keys(batch.size());
+    std::ranges::transform(batch, keys.begin(), &Binding<ObjectId>::key);
+    tree::Tree(open.work, root).prefetch(keys);
+    for (const auto& [key, id] : batch) api::insert_key(open, root, key, value_of(id), noun);
+    bindings = bindings.subspan(batch.size());
+  }
+}
+
 }  // namespace
 
 Transaction::Transaction(std::shared_ptr<api::Attempt> attempt) : View(std::move(attempt)) {}
@@ -61,8 +75,9 @@ Transaction::Transaction(std::shared_ptr<api::Attempt> attempt) : View(std::move
 TransactionId Transaction::id() const { return attempt().id(); }
 
 Bytes Transaction::read_for_update(ObjectId id) & {
-  Objects& objects = attempt().open().objects;
-  return objects.bytes(id, objects.get_for_update(id));
+  Open& open = attempt().open();
+  const client::WithChunks whole(open.work.wishes());
+  return open.objects.bytes(id, open.objects.get_for_update(id));
 }
 
 FileId Transaction::create_file(std::string_view name) {
@@ -160,6 +175,10 @@ void Transaction::bind(std::string_view name, ObjectId id) & {
       [&](Open& open) { api::insert_key(open, roots::names, name, value_of(id), "name"); });
 }
 
+void Transaction::bind_many(std::span<const Binding<ObjectId>> bindings) & {
+  attempt().change([&](Open& open) { bind_all(open, roots::names, bindings, "name"); });
+}
+
 void Transaction::rebind(std::string_view name, ObjectId id) & {
   attempt().change([&](Open& open) { api::assign_key(open, roots::names, name, value_of(id)); });
 }
@@ -189,6 +208,10 @@ void Transaction::bind(IndexId index, std::string_view key, ObjectId id) & {
   attempt().change([&](Open& open) {
     api::insert_key(open, api::root_of(open, index), key, value_of(id), "key");
   });
+}
+
+void Transaction::bind_many(IndexId index, std::span<const Binding<ObjectId>> bindings) & {
+  attempt().change([&](Open& open) { bind_all(open, api::root_of(open, index), bindings, "key"); });
 }
 
 void Transaction::rebind(IndexId index, std::string_view key, ObjectId id) & {
