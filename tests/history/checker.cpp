@@ -272,14 +272,16 @@ class Checker {
     }
   }
 
-  // Whether another thread may have been given the ClaimLost that ends an inherited check.
+  // Whether another thread may have been given the ClaimLost that ends an inherited check. Only
+  // one about an object of the edit's claims does.
   bool was_told(const Save& save, Duration offered) const {
     bool told = false;
     each<Refusal>([&](const Refusal& refusal) {
       told |= refusal.process == save.process && refusal.until > save.claimed &&
-              refusal.from <= offered;
+              refusal.from <= offered &&
+              (refusal.object == save.object || refusal.object == save.further);
     });
-    return save.widened && told;
+    return save.further != ObjectId{} && told;
   }
 
   void learn(Machine machine, Knowledge::Fact fact) {
