@@ -356,10 +356,10 @@ TEST_F(ColdReads, OfAnIndexFetchManyLeavesAtOnceAndNoneBeyondTheRange) {
 
 TEST_F(ClientLimits, TheServerForgetsAnOutdatedCopyOnceItIsEvicted) {
   client::PageCache cache(0);
-  cache.install(page_of(p), {}, 1, protocol::Standing::unretained);
-  cache.outdate(page_of(p), 2);
+  const protocol::PageReply reply{.page = page_of(p), .standing = protocol::Standing::unretained};
+  cache.outdate(*cache.merge(reply, {}), ObjectSet(serial_of(p)));
   cache.trim();
-  EXPECT_THAT(cache.take_evicted(), testing::ElementsAre(page_of(p)));
+  EXPECT_THAT(cache.take_evicted(1), testing::ElementsAre(page_of(p)));
 }
 
 }  // namespace
