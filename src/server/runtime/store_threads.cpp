@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "net/threads.hpp"
 #include "runtime/flush_pace.hpp"
 
 namespace strake::server {
@@ -20,13 +21,17 @@ constexpr std::uint64_t steps_per_report = 64;
 
 }  // namespace
 
-StoreThreads::StoreThreads(Store& store, Signal& flush_wanted, CoreRunner& core, Vitals& vitals,
-                           Alarm& alarm, const net::Cpus& cpus)
-    : store_(store), flush_wanted_(flush_wanted), core_(core), vitals_(vitals), alarm_(alarm) {
+StoreThreads::StoreThreads(Store& store, Signal& flush_wanted, std::function<void(Forced)> publish,
+                           Vitals& vitals, Alarm& alarm)
+    : store_(store),
+      flush_wanted_(flush_wanted),
+      publish_(std::move(publish)),
+      vitals_(vitals),
+      alarm_(alarm) {
   const auto start = [&](const char* name, void (StoreThreads::*job)()) {
     alarm_.guard([&] {
       threads_.push_back(
-          net::start_thread(name, [this, job] { alarm_.guard([&] { (this->*job)(); }); }, cpus));
+          net::start_thread(name, [this, job] { alarm_.guard([&] { (this->*job)(); }); }));
     });
   };
   start("strake-log", &StoreThreads::force);
@@ -73,7 +78,7 @@ void StoreThreads::index() {
   auto forced = store_.index();
   if (!forced) return;
   vitals_.archive().let_through(forced->state.commit());
-  core_.submit(std::move(*forced));
+  publish_(std::move(*forced));
 }
 
 void StoreThreads::cap_log() {

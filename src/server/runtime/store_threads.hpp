@@ -3,8 +3,10 @@
 #include <thread>
 #include <vector>
 
-#include "runtime/core_runner.hpp"
+#include "base/alarm.hpp"
+#include "runtime/signal.hpp"
 #include "runtime/vitals.hpp"
+#include "store/store.hpp"
 
 namespace strake::server {
 
@@ -12,11 +14,11 @@ namespace strake::server {
 // checkpoint, and others read the pages that commits wait for.
 class StoreThreads {
  public:
-  StoreThreads(Store& store, Signal& flush_wanted, CoreRunner& core, Vitals& vitals, Alarm& alarm,
-               const net::Cpus& cpus);
+  StoreThreads(Store& store, Signal& flush_wanted, std::function<void(Forced)> publish,
+               Vitals& vitals, Alarm& alarm);
   StoreThreads(const StoreThreads&) = delete;
   StoreThreads& operator=(const StoreThreads&) = delete;
-  // Forces what has been appended, and tells the core, before it returns.
+  // Forces what has been appended, and publishes it, before it returns.
   ~StoreThreads();
 
  private:
@@ -30,7 +32,7 @@ class StoreThreads {
 
   Store& store_;
   Signal& flush_wanted_;
-  CoreRunner& core_;
+  const std::function<void(Forced)> publish_;
   Vitals& vitals_;
   Alarm& alarm_;
   Signal index_wanted_;
