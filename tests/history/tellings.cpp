@@ -31,7 +31,8 @@ std::optional<std::string> fault_in(const Telling& telling, Writers writers, Dur
     return "told of changes out of order, or twice";
   }
   for (const auto& [commit, author] : telling.authors) {
-    const auto writer = std::ranges::lower_bound(writers, commit, {}, [](auto& it) { return it.first; });
+    const auto writer =
+        std::ranges::lower_bound(writers, commit, {}, [](auto& it) { return it.first; });
     if (writer != writers.end() && writer->first == commit && writer->second->process != author) {
       return fmt::format("named process {} as the author of commit {}", author, commit);
     }

@@ -54,8 +54,8 @@ std::string line_of(const Refusal& refusal) {
 
 std::string line_of(const Save& save) {
   return fmt::format("save {} {} {:x} {:x} {} {:x} {}", save.machine, save.process,
-                     fmt::underlying(save.object), save.draft, save.claimed.count(), fmt::underlying(save.further),
-                     save.id.to_string());
+                     fmt::underlying(save.object), save.draft, save.claimed.count(),
+                     fmt::underlying(save.further), save.id.to_string());
 }
 
 std::string line_of(const Telling& telling) {
@@ -65,7 +65,8 @@ std::string line_of(const Telling& telling) {
   for (const auto& [commit, id] : telling.changes) {
     line += fmt::format(" {:x}@{}", fmt::underlying(id), commit);
   }
-  for (const auto& [commit, author] : telling.authors) line += fmt::format(" p{}@{}", author, commit);
+  for (const auto& [commit, author] : telling.authors)
+    line += fmt::format(" p{}@{}", author, commit);
   return line;
 }
 

@@ -48,8 +48,8 @@ void ClientSocket::take(const Packet& packet) {
   if (session_)
     return owner_.service().on_message(*session_, decode<protocol::ClientMessage>(frame));
   const auto hello = decode<protocol::Hello>(frame);
-  session_ = owner_.service().on_open(
-      shared_from_this(), peer_of(hello, connection_.route().name()), hello);
+  session_ = owner_.service().on_open(shared_from_this(),
+                                      peer_of(hello, connection_.route().name()), hello);
   respond();
 }
 

@@ -328,10 +328,11 @@ TEST_F(Checker, ReadsBackWhatWasWrittenUpToATornLine) {
   commit(2, 2, 3, {read(x, 1), create(y, 0xabc), add(size, ~Value{0})});
   answer(4, offer(3, {}), std::nullopt);
   view(4, 5, {});
-  history.insert(history.end(),
-                 {Silence{1, 2, 3s}, Obstruction{1, 2, 4s, 5s},
-                  Holding{1, 2, ObjectId{0xab}, 4s, 5s, 6s}, Refusal{1, 2, ObjectId{0xab}, 6s, 7s},
-                  Save{1, 2, ObjectId{0xab}, 0xcd, 6s, ObjectId{0xef}, {1, 2, 3, 4}}, Complaint{"a\nb"}});
+  history.insert(
+      history.end(),
+      {Silence{1, 2, 3s}, Obstruction{1, 2, 4s, 5s}, Holding{1, 2, ObjectId{0xab}, 4s, 5s, 6s},
+       Refusal{1, 2, ObjectId{0xab}, 6s, 7s},
+       Save{1, 2, ObjectId{0xab}, 0xcd, 6s, ObjectId{0xef}, {1, 2, 3, 4}}, Complaint{"a\nb"}});
   const auto path =
       std::filesystem::temp_directory_path() / ("history-" + std::to_string(getpid()));
   FileWriter writer(path);

@@ -50,7 +50,8 @@ void Worker::watch() {
       telling.changes.emplace_back(commit, object);
     }
     for (const Author& author : news.authors) {
-      if (const auto process = process_in(author.label)) telling.authors.emplace_back(author.commit, *process);
+      if (const auto process = process_in(author.label))
+        telling.authors.emplace_back(author.commit, *process);
     }
     if (!news.changes.empty()) world_.record(telling);
     return static_cast<bool>(news);

@@ -116,7 +116,8 @@ void Steps::read_named(Recording& txn) {
   if (dice_.percent(10)) {
     use_spare_file(txn);
   } else if (dice_.percent(shape_.scans * 2)) {
-    txn.scan_names(dice_.percent(30) ? "" : std::to_string(dice_.below(10)), shape_.names, any_order());
+    txn.scan_names(dice_.percent(30) ? "" : std::to_string(dice_.below(10)), shape_.names,
+                   any_order());
   } else if (dice_.percent(15)) {
     txn.lookup_many(some_below(shape_.names));
   } else if (const auto id = txn.lookup(dice_.below(shape_.names))) {
