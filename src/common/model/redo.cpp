@@ -245,6 +245,16 @@ Page apply_redo(const Page& base, std::span<const Bytes> changes) {
   return draft.finish();
 }
 
+bool add_changed(Bytes records, ObjectSet& changed, std::size_t& budget) {
+  for (Decoder decoder(records); !decoder.done(); --budget) {
+    if (budget == 0) return false;
+    const Record record = next_record(decoder);
+    if (record.operation == Operation::clear) changed = ObjectSet::all();
+    changed.add(record.object.serial);
+  }
+  return true;
+}
+
 Bytes first_records(Bytes records, std::size_t size) {
   std::size_t end = 0;
   for (Decoder decoder(records); !decoder.done() && end < size;) {

@@ -74,6 +74,9 @@ class RedoBuilder {
 
 // The serials that `redo` puts, erases or clears, so that what they held before does not matter.
 [[nodiscard]] ObjectSet replaced_by(const PageRedo& redo);
+// Adds to `changed` the serials that a PageRedo's `records` change, and deducts their number from
+// `budget`. Fails if that runs out.
+[[nodiscard]] bool add_changed(Bytes records, ObjectSet& changed, std::size_t& budget);
 // `base` after each of `changes`, the `records` of its PageRedos, oldest first.
 [[nodiscard]] Page apply_redo(const Page& base, std::span<const Bytes> changes);
 // The fewest whole records at the front that take `size` bytes, or else all.

@@ -179,6 +179,15 @@ class Store {
   // The last commit in `state` that changed the page, or zero. Never waits for the disk.
   // If `state` has expired and the version is gone, it is later than any commit.
   [[nodiscard]] CommitNumber version(PageId page, const Snapshot& state) const;
+  // The newest indexed commit to the page. It moves before a Forced holds that commit. No lock.
+  [[nodiscard]] CommitNumber head(PageId page) const;
+  // At least the serials that were written or erased after `since`, up to `state`. Nothing if that
+  // is not known, as when the changes have been folded into the page. Never waits for the disk.
+  [[nodiscard]] std::optional<ObjectSet> changed_since(PageId page, CommitNumber since,
+                                                       const Snapshot& state) const;
+  // The size of the page's image at its head: zero if it has no objects, and a little too high if
+  // it is not cached. Nothing if that takes building it, or it is damaged or set aside. No I/O.
+  [[nodiscard]] std::optional<std::size_t> page_size(PageId page) const;
   // From any thread. A page that was never written is empty. A `bulk` read leaves the cache as it
   // is. A damaged page is not whole(). All throw Corrupt or SnapshotExpired; try_read gives nothing
   // where read would wait.

@@ -104,6 +104,10 @@ class Chain {
   [[nodiscard]] Version* exactly(CommitNumber commit);
   [[nodiscard]] ImageCache::Tier tier_of(const Version& version) const;
   [[nodiscard]] Recipe recipe(PageId id, const Version& version, Use use) const;
+  // The serials that the commits in that span changed. Nothing if some of those have been folded,
+  // or they are too many to go through.
+  [[nodiscard]] std::optional<ObjectSet> changed_between(CommitNumber after,
+                                                         CommitNumber through) const;
   // The versions that snapshots would be too far from, if the one at `commit` became the base.
   // A backup's is always too far, since only a stored one can be shelved. Ascending.
   [[nodiscard]] std::vector<CommitNumber> to_store_before(CommitNumber commit,

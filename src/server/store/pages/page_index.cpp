@@ -139,6 +139,17 @@ CommitNumber PageIndex::version(PageId id, CommitNumber as_of) {
   return version ? version->commit : std::numeric_limits<CommitNumber>::max();
 }
 
+std::optional<ObjectSet> PageIndex::changed_between(PageId id, CommitNumber after,
+                                                    CommitNumber through) {
+  const auto known = head(id);
+  if (known.newest <= after) return ObjectSet();
+  if (!known.dirty) return std::nullopt;
+  Shard& shard = shard_of(id);
+  const std::lock_guard lock(shard.mutex);
+  const Chain* chain = find_in(shard.chains, id);
+  return chain != nullptr ? chain->changed_between(after, through) : std::nullopt;
+}
+
 CommitNumber PageIndex::base_commit(PageId id) {
   if (const auto known = head(id); !known.dirty) return known.newest;
   return Access(*this, id).chain().base().commit;
