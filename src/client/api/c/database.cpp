@@ -45,7 +45,8 @@ strake_code strake_get_counters(strake_db* db, strake_counters* counters) {
                     .callbacks = now.callbacks,
                     .sessions = now.sessions,
                     .cached_bytes = now.cached_bytes,
-                    .restores = now.restores});
+                    .restores = now.restores,
+                    .round_trips = now.round_trips});
   });
 }
 
