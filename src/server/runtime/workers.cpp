@@ -89,10 +89,14 @@ class Worker {
     tasks_.erase(task.number_);
   }
 
-  // Of a task's workers, the one that will come to it soonest.
-  static Worker& readiest(const Task& task) {
-    if (&task == running_here) return *on_this_thread;
-    return !task.home_->asleep_ && task.deputy_->asleep_ ? *task.deputy_ : *task.home_;
+  // Puts the task in line where it will have its turn soonest. If both of its workers are busy,
+  // either may be for long.
+  static void line_up(Task& task, Place place) {
+    if (&task == running_here) return on_this_thread->post(task, place);
+    if (task.home_->asleep_) return task.home_->post(task, place);
+    const bool both = !task.deputy_->asleep_ && task.deputy_ != task.home_;
+    task.deputy_->post(task, place);
+    if (both) task.home_->post(task, place);
   }
 
   void post(Task& task, Place place) {
@@ -201,6 +205,7 @@ class Worker {
   // then give it another turn.
   static Reasons begin_turn(Task& task, Place place) {
     for (std::uint8_t was = task.state_;;) {
+      if (place == Place::behind && (was & waits_behind) == 0) return 0;
       const std::uint8_t now = place == Place::behind ? (was & ~waits_behind) | reason::spare : was;
       const Reasons reasons = (now & (running | absent)) == 0 ? now & any_reason : 0;
       const std::uint8_t next = reasons != 0 ? (now & ~reasons) | running : now;
@@ -233,12 +238,12 @@ Task::Task() : state_(absent) {}
 
 void Task::wake() {
   if ((state_.fetch_or(reason::woken) & (reason::woken | running | absent)) != 0) return;
-  Worker::readiest(*this).post(*this, Worker::Place::front);
+  Worker::line_up(*this, Worker::Place::front);
 }
 
 void Task::continue_later() {
   if ((state_ & absent) != 0 || (state_.fetch_or(waits_behind) & waits_behind) != 0) return;
-  Worker::readiest(*this).post(*this, Worker::Place::behind);
+  Worker::line_up(*this, Worker::Place::behind);
 }
 
 void Task::watch(int descriptor) {
