@@ -3,10 +3,11 @@
 #include <deque>
 
 #include "core/claim_table.hpp"
+#include "core/commit_times.hpp"
 #include "core/deferred_replies.hpp"
 #include "core/polling.hpp"
+#include "core/publisher.hpp"
 #include "core/transactions.hpp"
-#include "core/watch_table.hpp"
 
 namespace strake::core {
 
@@ -22,9 +23,9 @@ namespace strake::core {
 // page of its own is in neither queue, and asks again by itself.
 class Committer {
  public:
-  Committer(const Settings& settings, Store& store, Host& host, Sessions& sessions,
-            Transactions& transactions, Callbacks& callbacks, Caches& caches,
-            const ClaimTable& claims, const SpaceMap& space, WatchTable& watches, Time now);
+  Committer(const Settings& settings, Store& store, Sessions& sessions, Transactions& transactions,
+            Callbacks& callbacks, Publisher& publisher, const ClaimTable& claims,
+            const SpaceMap& space, Time now);
 
   // These say whether the transaction survived.
   bool upload(Transaction& transaction, Redo part, Time now);
@@ -40,17 +41,26 @@ class Committer {
   LogPosition log_accounts(const AccountRecord& record);
   // Whether a commit that is only partly in the log may be that account's.
   [[nodiscard]] bool may_be_logging_for(std::string_view account) const;
-  // Sends the reply once all that is in the log is forced and visible (S1), but for large commits
+  // Runs `reply` once all that is in the log is forced and visible (S1), but for large commits
   // that are only partly in it and do not concern the reply.
-  void reply_when_forced(Asker asker, protocol::Reply reply, Outgoing rest = {},
-                         const DeferredReplies::Concerns& concerns = {}) {
-    deferred_.add(asker, std::move(reply), std::move(rest), concerns);
+  using Concerns = DeferredReplies::Concerns;
+  void when_forced(std::function<void()> reply, const Concerns& concerns = {}) {
+    deferred_.add(std::move(reply), concerns);
   }
+  void reply_when_forced(Asker asker, protocol::Reply reply, const Concerns& concerns = {});
+  // Whether anything has entered the log since the last call.
+  [[nodiscard]] bool take_appended() {
+    return std::exchange(reported_, deferred_.appended()) != deferred_.appended();
+  }
+  // The redo of large commits that have become visible since the last call.
+  [[nodiscard]] std::vector<Redo> take_spent() { return std::exchange(spent_, {}); }
 
   void on_forced(Forced forced, Time now);
   void on_timer(Time now);
   [[nodiscard]] Time next_timer() const { return std::min(queues_due(), aside_.next_timer()); }
   [[nodiscard]] std::uint64_t commits() const { return commits_; }
+  [[nodiscard]] const CommitTimes& times() const { return times_; }
+  [[nodiscard]] std::optional<std::string> take_slow_commit() { return times_.take_line(); }
 
  private:
   struct Part {
@@ -84,23 +94,24 @@ class Committer {
   void admit_throttled(Time now);
   void admit_from(Queue& queue, Time now);
   void append(Transaction& transaction, std::size_t index);
-  void publish(Transaction& transaction, CommitNumber commit, Time now);
+  void announce(Transaction& transaction, CommitNumber commit, Time now);
+  void finish(Transaction& transaction);
 
   const Settings& settings_;
   Store& store_;
-  Host& host_;
   Sessions& sessions_;
   Transactions& transactions_;
   Callbacks& callbacks_;
-  Caches& caches_;
+  Publisher& publisher_;
   const ClaimTable& claims_;
   const SpaceMap& space_;
-  WatchTable& watches_;
 
   Time opens_at_;  // By then, every read lease of an earlier epoch has ended.
   CommitNumber last_commit_;
   std::deque<Part> unforced_;
-  DeferredReplies deferred_{sessions_};
+  DeferredReplies deferred_;
+  LogPosition reported_ = 0;
+  std::vector<Redo> spent_;
   Queue small_;
   Queue large_;
   Polling aside_;  // Those that wait for their pages.
@@ -111,6 +122,7 @@ class Committer {
   Time next_admission_;
   Time next_large_admission_;
   std::uint64_t commits_ = 0;
+  CommitTimes times_{sessions_};
 };
 
 }  // namespace strake::core

@@ -18,10 +18,12 @@ Transaction& owner(const Blocker& blocker) { return static_cast<Transaction&>(*b
 }  // namespace
 
 void Transactions::review(Transaction& waiter, Time now) {
+  waiter.timeline.enter(Timeline::Stage::locks, now);
   Time next = never;
   std::vector<std::pair<std::uint64_t, ObjectId>> overruled;
   for (const Blocker& blocker : LockTable::watch(waiter)) {
     Transaction& holder = owner(blocker);
+    waiter.timeline.blame({holder.session, holder.label});
     if (holder.phase != Phase::running) continue;
     if (holder.session == waiter.session && std::ranges::count(waiter.outer, holder.key) > 0) {
       return abort(waiter, {Cause::misuse,
@@ -59,7 +61,7 @@ Time Transactions::safe_until(Transaction& holder, Time since, const Transaction
   Session& session = *sessions_.find(holder.session);
   const Time answered_by = std::min(spent + round_trip_allowance(holder), limit);
   if (!waiter.yields) holder.overruled_at = std::min(holder.overruled_at, answered_by);
-  if (now < spent || session.round_trip.answered() >= spent) return spent;
+  if (now < spent || session.answered >= spent) return spent;
   if (now < answered_by) {
     ask_for_answer(session, now);
     session.awaiting_answer.insert(waiter.id());
@@ -68,7 +70,7 @@ Time Transactions::safe_until(Transaction& holder, Time since, const Transaction
 }
 
 Duration Transactions::round_trip_allowance(const Transaction& transaction) const {
-  return std::min(2 * sessions_.find(transaction.session)->round_trip.bound(),
+  return std::min(2 * sessions_.find(transaction.session)->mailbox().summary().round_trip,
                   settings_.read_lease);
 }
 
@@ -101,13 +103,13 @@ void Transactions::abandon(Transaction& transaction, const Failure& failure, Mes
 }
 
 void Transactions::ask_for_answer(Session& session, Time now) {
-  if (!session.round_trip.ask(session.sent + 1, now)) return;
-  session.notices.answer = true;
-  sessions_.hurry(session);
+  if (session.mailbox().ask_for_answer(now)) sessions_.wake(session);
 }
 
-void Transactions::on_answer(Session& session, MessageNumber seen, Time now) {
-  if (!session.round_trip.on_message(seen, session.sent + 1, now)) return;
+// The mailbox has the answer sooner, but the same message may hold the commit that is in time.
+void Transactions::on_answer(Session& session, Time now) {
+  const Time answered = session.mailbox().summary().answered;
+  if (std::exchange(session.answered, answered) == answered) return;
   for (const std::uint64_t id : std::exchange(session.awaiting_answer, {})) wake_at(id, now);
 }
 
@@ -157,8 +159,10 @@ void Transactions::overrule(Transaction& holder, const Transaction& waiter, Obje
 
 // C11: all that it has read is still current, so it can read on in this state.
 void Transactions::make_view(Transaction& holder, const Failure& failure, Time now) {
-  sessions_.find(holder.session)->readers[holder.key] = {caches_.visible(), now};
-  lose(holder, failure, caches_.visible().commit());
+  const Session& session = *sessions_.find(holder.session);
+  session.mailbox().overrule(holder.key, failure, now);
+  sessions_.wake(session);
+  withdraw(holder, failure);
 }
 
 }  // namespace strake::core
