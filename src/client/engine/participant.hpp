@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "engine/client.hpp"
+#include "engine/wait_record.hpp"
 
 namespace strake::client {
 
@@ -34,6 +35,12 @@ class Participant {
   void enclose(bool encloses_others);
   // Calls `inner`, whose updates must not defeat this one, however it was begun.
   void enclose_during(const std::function<void()>& inner);
+  // For an update that relies on something that it has seen in `state`, and has not locked. Before
+  // it reads anything newer, `look_again` is called on its thread with no mutex held, and must
+  // either raise the ceiling or fail the transaction. The first function that it is given stays.
+  void set_ceiling(CommitNumber state, std::function<void()> look_again = {});
+  // Fails the transaction, unless it has failed already, and throws.
+  [[noreturn]] void fail(const protocol::Failure& why);
   // For views. share() anchors it, and join() anchors one that has read nothing at another's state.
   [[nodiscard]] protocol::SnapshotName share();
   void join(const protocol::SnapshotName& name);
@@ -49,7 +56,7 @@ class Participant {
   // Makes the transaction known to the server, if it is not yet. It must not have failed.
   [[nodiscard]] std::shared_ptr<Call> ask(protocol::Request request);
   // Waits for a reply, and says whether it came.
-  [[nodiscard]] bool answered(Lock& lock, const Call& call);
+  [[nodiscard]] bool answered(Lock& lock, Call& call);
   // Waits for a reply. Throws if the transaction has failed, as it does if none comes.
   protocol::Reply& await(Lock& lock, Call& call);
   // Call after adding a read or write to the footprint. Discloses before too many pile up.
@@ -66,6 +73,7 @@ class Participant {
 
  private:
   void fetch_withheld(Lock& lock, Call& call);
+  void mind_ceiling(Lock& lock, const protocol::Reply& reply);
 
   Client& client_;
   const bool is_view_;
@@ -77,6 +85,8 @@ class Participant {
   mutable bool failure_raised_ = false;
   std::vector<protocol::Key> outer_;  // As the server was last told.
   Reword reword_ = std::identity();
+  std::function<void()> look_again_;
+  WaitRecord waits_;
   Footprint footprint_;
 };
 

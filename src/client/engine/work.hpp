@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "engine/baseline.hpp"
-#include "engine/reader.hpp"
+#include "engine/page_stream.hpp"
 #include "engine/sought_keys.hpp"
 
 namespace strake::client {
@@ -14,6 +14,8 @@ struct Lineage {
   std::string label;
   std::optional<Time> born;
   std::uint32_t retries = 0;
+  Duration longest_run{};           // Of those that lost a conflict, once two have.
+  ObjectId last_loss{};             // Likewise.
   std::vector<ObjectId> contested;  // It locks these for update as it reads them.
   bool yields = false;              // Housekeeping: it never makes another transaction lose.
 };
@@ -43,6 +45,13 @@ class Work {
   }
   // Says whether any of the objects may be a stub.
   bool prefetch(std::span<const ObjectId> ids, std::size_t page_bytes = limits::page);
+  // These two are as in Reader.
+  void follow(std::span<const ObjectId> ids, std::uint32_t depth, std::size_t bytes) {
+    reader_.follow(ids, depth, bytes);
+  }
+  [[nodiscard]] Wishes& wishes() { return reader_.wishes(); }
+  // It must not outlive the Work.
+  [[nodiscard]] PageStream stream() { return {participant_, reader_}; }
   // Whole pages with this transaction's changes, absences locked too. The caller's copies keep
   // their bytes alive. A `bulk` read leaves the caches as they are.
   [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk,
@@ -78,7 +87,10 @@ class Work {
   void note_emptied(PageId page) { writes_.note_emptied(page); }
   // The next `bytes` that it writes do not count against its limit. False if too many have not.
   [[nodiscard]] bool exempt(std::size_t bytes) { return writes_.exempt(bytes); }
+  // For a change that is kept aside until the commit. It throws what a write would.
+  void will_write();
   // As in WriteSet.
+  void check_room(std::size_t bytes) const { writes_.check_room(bytes); }
   void set_aside(std::size_t bytes) { writes_.set_aside(bytes); }
   void use_what_is_set_aside() { writes_.use_what_is_set_aside(); }
   // About how large the page is with this transaction's changes. Locks nothing.
@@ -94,8 +106,11 @@ class Work {
   // New ids, for objects that will store `size` bytes.
   [[nodiscard]] ObjectId place(FileId file, std::size_t size);
   [[nodiscard]] ObjectId place_near(ObjectId neighbour, std::size_t size);
-  // One that may be used only through adopt(), by any transaction.
+  // One that may be used only through take_reserved() or adopt(), by any transaction.
   [[nodiscard]] ObjectId reserve(FileId file, std::size_t size);
+  // If this session reserved the id and knows of no use of it, makes it like one from place(), and
+  // gives its file. That needs no message: the commit fails if another has adopted it (S7).
+  [[nodiscard]] std::optional<FileId> take_reserved(ObjectId id);
   // Call before put() under an id that the user chose, and that find() has found absent (S7).
   void adopt(ObjectId id);
   // An empty page that nobody else will be given.
@@ -120,6 +135,13 @@ class Work {
   [[nodiscard]] bool timed_out() const { return participant_.timed_out(); }
   // Throws if the transaction has failed.
   void verify() { participant_.verify(); }
+  // These two are as in Participant.
+  [[noreturn]] void fail(const protocol::Failure& why) { participant_.fail(why); }
+  void set_ceiling(CommitNumber state, std::function<void()> look_again = {}) {
+    participant_.set_ceiling(state, std::move(look_again));
+  }
+  // A state that all its reads so far fit. Throws if it has failed.
+  [[nodiscard]] CommitNumber state();
   // For views, as in Participant.
   [[nodiscard]] protocol::SnapshotName share() { return participant_.share(); }
   void join(const protocol::SnapshotName& name) { participant_.join(name); }

@@ -48,6 +48,8 @@ class WriteSet {
   bool set(PageId page, Write write, const std::optional<Object>& committed);
   // Raises the limit by `bytes`, unless that takes it past what the server allows for uploads.
   [[nodiscard]] bool exempt(std::size_t bytes);
+  // Throws LimitExceeded unless it could take this much more redo.
+  void check_room(std::size_t bytes) const { check_limit(redo_bytes_ + bytes); }
   // Keeps part of the limit for its last writes. Throws LimitExceeded, changing nothing.
   void set_aside(std::size_t bytes);
   void use_what_is_set_aside() { set_aside_ = 0; }
@@ -71,6 +73,8 @@ class WriteSet {
   void forget_marks() { undo_.clear(); }
 
   [[nodiscard]] bool empty() const { return pages_.empty() && !reading_at_; }
+  // Those that it has changed, ascending.
+  [[nodiscard]] std::vector<PageId> pages() const;
   // What the writes add to the page's size.
   [[nodiscard]] std::ptrdiff_t growth(PageId page) const;
   [[nodiscard]] Page overlay(PageId page, Page committed) const;
