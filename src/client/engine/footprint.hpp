@@ -1,5 +1,4 @@
 #pragma once
-#include <limits>
 #include <optional>
 #include <vector>
 
@@ -29,8 +28,6 @@ struct Footprint {
     }
   };
 
-  static constexpr CommitNumber no_ceiling = std::numeric_limits<CommitNumber>::max();
-
   protocol::Key key = 0;
   Time began;
   // Whether it reads under locks. A view does not, nor an update that has been overruled.
@@ -46,8 +43,6 @@ struct Footprint {
   std::optional<CommitNumber> snapshot;
   HashMap<PageId, std::optional<Part>> seen;
 
-  // It may not read a page that has changed after this commit. Only its own thread uses this.
-  CommitNumber ceiling = no_ceiling;
   protocol::Begin begin;
   // N11: once this message or a later one is answered, it may read unretained copies.
   protocol::MessageNumber first_exchange = 0;

@@ -78,13 +78,6 @@ ClaimedObjects::State Participant::state() const {
           footprint_.snapshot.value_or(client_.current_->session.horizon())};
 }
 
-void Participant::fail(const protocol::Failure& why) {
-  const Lock lock(client_.mutex_);
-  footprint_.fail(why);
-  raise_failure();
-  why.raise();
-}
-
 void Participant::verify() {
   const Lock lock(client_.mutex_);
   raise_failure();
@@ -165,7 +158,6 @@ protocol::Reply& Participant::await(Lock& lock, Call& call) {
   }
   raise_failure();
   fetch_withheld(lock, call);
-  if (footprint_.ceiling != Footprint::no_ceiling) mind_ceiling(lock, *call.reply);
   return *call.reply;
 }
 

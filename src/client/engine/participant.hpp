@@ -35,12 +35,6 @@ class Participant {
   void enclose(bool encloses_others);
   // Calls `inner`, whose updates must not defeat this one, however it was begun.
   void enclose_during(const std::function<void()>& inner);
-  // For an update that relies on something that it has seen in `state`, and has not locked. Before
-  // it reads anything newer, `look_again` is called on its thread with no mutex held, and must
-  // either raise the ceiling or fail the transaction. The first function that it is given stays.
-  void set_ceiling(CommitNumber state, std::function<void()> look_again = {});
-  // Fails the transaction, unless it has failed already, and throws.
-  [[noreturn]] void fail(const protocol::Failure& why);
   // For views. share() anchors it, and join() anchors one that has read nothing at another's state.
   [[nodiscard]] protocol::SnapshotName share();
   void join(const protocol::SnapshotName& name);
@@ -73,7 +67,6 @@ class Participant {
 
  private:
   void fetch_withheld(Lock& lock, Call& call);
-  void mind_ceiling(Lock& lock, const protocol::Reply& reply);
 
   Client& client_;
   const bool is_view_;
@@ -85,7 +78,6 @@ class Participant {
   mutable bool failure_raised_ = false;
   std::vector<protocol::Key> outer_;  // As the server was last told.
   Reword reword_ = std::identity();
-  std::function<void()> look_again_;
   WaitRecord waits_;
   Footprint footprint_;
 };

@@ -165,7 +165,7 @@ bool Reader::hold_cached(PageId page, Footprint::Hold& hold, Time now) {
   if (hold.cached_in == client_.cache_.generation() && session.use_lease(now)) return true;
   PageCache::Copy* copy =
       hold.covered ? session.tracked(page) : session.for_update(footprint_, page, now);
-  if (copy == nullptr || copy->version > footprint_.ceiling) return false;
+  if (copy == nullptr) return false;
   hold.cached_in = 0;
   note_use(page, *copy, !hold.part);
   replace(hold.part, static_cast<const Part&>(*copy), hold.locked);
@@ -436,8 +436,7 @@ std::optional<Page> Reader::whole_page(PageId page) {
   } else {  // An update that read a whole unretained page unlocked would lose to any write to it.
     copy = hold->covered ? session.tracked(page) : session.retained(page, client_.now());
   }
-  if (copy == nullptr || !copy->known.is_all() || copy->version > footprint_.ceiling)
-    return std::nullopt;
+  if (copy == nullptr || !copy->known.is_all()) return std::nullopt;
   session.note_use(page, *copy, footprint_.began);
   if (hold == nullptr) {
     viewed_ = nullptr;

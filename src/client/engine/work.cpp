@@ -185,18 +185,6 @@ void Work::check_writable() {
   std::ignore = writable();
 }
 
-void Work::will_write() {
-  const Lock lock = participant_.lock();
-  std::ignore = writable();
-  participant_.footprint().wrote = true;
-}
-
-CommitNumber Work::state() {
-  const Lock lock = participant_.lock();
-  participant_.raise_failure();
-  return participant_.state().commit;
-}
-
 std::size_t Work::page_size(PageId page) {
   const Lock lock = participant_.lock();
   return std::max<std::ptrdiff_t>(

@@ -87,10 +87,7 @@ class Work {
   void note_emptied(PageId page) { writes_.note_emptied(page); }
   // The next `bytes` that it writes do not count against its limit. False if too many have not.
   [[nodiscard]] bool exempt(std::size_t bytes) { return writes_.exempt(bytes); }
-  // For a change that is kept aside until the commit. It throws what a write would.
-  void will_write();
   // As in WriteSet.
-  void check_room(std::size_t bytes) const { writes_.check_room(bytes); }
   void set_aside(std::size_t bytes) { writes_.set_aside(bytes); }
   void use_what_is_set_aside() { writes_.use_what_is_set_aside(); }
   // About how large the page is with this transaction's changes. Locks nothing.
@@ -135,13 +132,6 @@ class Work {
   [[nodiscard]] bool timed_out() const { return participant_.timed_out(); }
   // Throws if the transaction has failed.
   void verify() { participant_.verify(); }
-  // These two are as in Participant.
-  [[noreturn]] void fail(const protocol::Failure& why) { participant_.fail(why); }
-  void set_ceiling(CommitNumber state, std::function<void()> look_again = {}) {
-    participant_.set_ceiling(state, std::move(look_again));
-  }
-  // A state that all its reads so far fit. Throws if it has failed.
-  [[nodiscard]] CommitNumber state();
   // For views, as in Participant.
   [[nodiscard]] protocol::SnapshotName share() { return participant_.share(); }
   void join(const protocol::SnapshotName& name) { participant_.join(name); }

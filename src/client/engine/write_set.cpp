@@ -129,7 +129,7 @@ bool WriteSet::exempt(std::size_t bytes) {
 }
 
 void WriteSet::set_aside(std::size_t bytes) {
-  check_room(bytes);
+  check_limit(redo_bytes_ + bytes);
   set_aside_ += bytes;
 }
 

@@ -48,8 +48,6 @@ class WriteSet {
   bool set(PageId page, Write write, const std::optional<Object>& committed);
   // Raises the limit by `bytes`, unless that takes it past what the server allows for uploads.
   [[nodiscard]] bool exempt(std::size_t bytes);
-  // Throws LimitExceeded unless it could take this much more redo.
-  void check_room(std::size_t bytes) const { check_limit(redo_bytes_ + bytes); }
   // Keeps part of the limit for its last writes. Throws LimitExceeded, changing nothing.
   void set_aside(std::size_t bytes);
   void use_what_is_set_aside() { set_aside_ = 0; }
