@@ -4,6 +4,7 @@
 #include <boost/asio/post.hpp>
 
 #include "base/codec.hpp"
+#include "core/core.hpp"
 #include "net/crypto.hpp"
 #include "runtime/complaints.hpp"
 #include "runtime/errors.hpp"

@@ -46,9 +46,6 @@ class Task : public std::enable_shared_from_this<Task> {
 
  private:
   friend class Worker;
-
-  // Takes the result of a call that makes a descriptor. Throws std::system_error if that failed.
-  [[nodiscard]] Descriptor own_descriptor(int number, const char* failure);
   friend class Workers;
 
   // The task hears that its descriptor is readable or writable only when it becomes so.
