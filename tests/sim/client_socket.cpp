@@ -58,7 +58,7 @@ void ClientSocket::send(const protocol::ServerFrame& frame) {
   connection_.send(to_client, {Packet::Kind::frame, encode(frame)});
 }
 
-bool ClientSocket::congested() {
+bool ClientSocket::congested(unsigned /*under_way*/) {
   if (congestion_ == 0 || !dice_.percent(congestion_)) return false;
   owner_.hand_over([self = shared_from_this()] { self->respond(); });
   return true;

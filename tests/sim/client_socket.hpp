@@ -33,7 +33,7 @@ class ClientSocket final : public serving::Outlet,
   void forget_session() { session_.reset(); }
 
   void send(const protocol::ServerFrame& frame) override;
-  bool congested() override;
+  bool congested(unsigned under_way) override;
   void wake() override;
   void resume() override;
   void close() override;
