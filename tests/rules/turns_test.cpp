@@ -72,11 +72,17 @@ TEST_F(Turns, AreNotTakenAtAnObjectThatNobodyHasLost) {
   EXPECT_FALSE(queues(reader));
 }
 
-TEST_F(Turns, KeepAMereReaderWaitingAtMostOnce) {
+TEST_F(Turns, NeverKeepAMereReaderWaiting) {
   contest();
-  EXPECT_TRUE(queues(reader));
+  EXPECT_FALSE(queues(reader));
   EXPECT_EQ(race(), 0);
   EXPECT_FALSE(queues(reader));
+}
+
+TEST_F(Turns, KeepAWriterThatHasTakenToReadingWaitingOnlyOnce) {
+  contest();
+  EXPECT_TRUE(queues(b));
+  EXPECT_FALSE(queues(b));
 }
 
 TEST_F(Turns, AreNotTakenAtAnObjectThatIsMostlyRead) {
@@ -99,12 +105,12 @@ TEST_F(Turns, NeverKeepAViewOrANeighbourWaiting) {
 TEST_F(Turns, EndWhenTheContestDoes) {
   contest();
   pass(protocol::contested_for + 1s);
-  EXPECT_FALSE(queues(reader));
+  EXPECT_FALSE(queues(b));
 }
 
 TEST_F(Turns, LeaveAnOverruledReaderFreeToReadOn) {
   contest();
-  Transaction slow = reader.db.begin();
+  Transaction slow = c.db.begin();
   const std::string before = get(slow, p);
   b.increment(p);
   EXPECT_EQ(get(slow, q), "0");
@@ -114,11 +120,99 @@ TEST_F(Turns, LeaveAnOverruledReaderFreeToReadOn) {
 
 TEST_F(Turns, DoNotMakeAnUpdateWaitForTheOneThatEnclosesIt) {
   contest();
-  reader.db.update([&](Transaction& outer) {
+  c.db.update([&](Transaction& outer) {
     outer.read(p);
-    reader.db.update([&](Transaction& inner) { set(inner, q, get(inner, p)); });
+    c.db.update([&](Transaction& inner) { set(inner, q, get(inner, p)); });
   });
   EXPECT_EQ(truth(q), std::to_string(raised));
+}
+
+// A turn takes a round trip, which here is longer than a holder's patience.
+using DistantTurns = Stage;
+
+TEST_F(DistantTurns, GoAsFastAsTheLinkAllows) {
+  std::deque<Actor> far;
+  for (int i = 0; i < 6; ++i) {
+    Route& route = far.emplace_back(world, std::to_string(i)).station.route;
+    route.least_delay = route.most_delay = 20ms;
+  }
+  int saves = 0;
+  const auto edit_for = [&](Duration span) {
+    const Duration end = now() + span;
+    std::vector<Pending<void>> editors;
+    editors.reserve(far.size());
+    for (Actor& actor : far) {
+      editors.push_back(actor.start([&] {
+        for (; now() < end; ++saves) actor.increment(p);
+      }));
+    }
+    for (auto& editor : editors) editor.get();
+  };
+  edit_for(3s);
+  const int before = saves;
+  const std::uint64_t overrulings = counter("overrulings");
+  edit_for(5s);
+  EXPECT_GE(saves - before, 5 * 20);
+  EXPECT_EQ(counter("overrulings"), overrulings);
+  EXPECT_EQ(truth(p), std::to_string(saves));
+}
+
+// Updates that have lost twice, and then take their time over a third run.
+class Reruns : public Stage {
+ protected:
+  // In each of its first two runs it reads `lost`, and writes it if `writes`, and c then changes
+  // it. Its third run writes `own`, and holds its locks for `thought`.
+  Pending<void> start_losing(Actor& actor, ObjectId lost, bool writes, ObjectId own,
+                             Duration thought) {
+    return actor.start([=, this, &actor] {
+      int run = 0;
+      actor.db.update([&](Transaction& txn) {
+        ++runs;
+        if (++run <= 2) {
+          txn.read(lost);
+          set(txn, writes ? lost : own, "1");
+          txn.read(objects.many.at(run));
+          c.increment(lost);
+          return;
+        }
+        txn.read_for_update(own);
+        most_at_once = std::max(most_at_once, ++at_once);
+        pass(thought);
+        --at_once;
+        set(txn, own, "1");
+      });
+    });
+  }
+
+  // Both lose on one page, and go on to write in different files.
+  void lose_together(bool writes, Duration thought) {
+    auto first = start_losing(a, p, writes, q, thought);
+    auto second = start_losing(b, p2, writes, r, thought);
+    first.get();
+    second.get();
+  }
+
+  int runs = 0;
+  int at_once = 0;
+  int most_at_once = 0;
+};
+
+TEST_F(Reruns, OfWritersThatLostInOneNeighbourhoodGoOneAtATime) {
+  lose_together(true, 100ms);
+  EXPECT_EQ(runs, 6);
+  EXPECT_EQ(most_at_once, 1);
+}
+
+TEST_F(Reruns, OfThoseThatMerelyReadWhatTheyLostDoNotQueue) {
+  lose_together(false, 100ms);
+  EXPECT_EQ(runs, 6);
+  EXPECT_EQ(most_at_once, 2);
+}
+
+TEST_F(Reruns, ThatTakeLongLoseTheirTurnButNotTheirWork) {
+  lose_together(true, 2s);
+  EXPECT_EQ(runs, 6);
+  EXPECT_EQ(most_at_once, 2);
 }
 
 }  // namespace

@@ -23,7 +23,7 @@ class Reruns {
       throw;
     } catch (const Conflict&) {
       if (is_late_since(client_.now())) throw;
-      note_loss(attempt != nullptr ? attempt->lost_write() : std::nullopt, client_.now() - began);
+      note_loss(attempt != nullptr ? attempt->lost_write() : std::nullopt);
     } catch (const SnapshotExpired&) {
       if (one_state_ || is_late_since(client_.now())) throw;
     } catch (const Unavailable&) {
@@ -48,13 +48,10 @@ class Reruns {
   }
 
  private:
-  // One loss may be bad luck. After two, it asks for the patience that so long a run needs. If it
-  // wrote the object that it lost, it also queues with others that lose thereabouts.
-  void note_loss(std::optional<ObjectId> written, Duration run) {
-    longest_loss_ = std::max(longest_loss_, run);
-    if (++losses_ < 2) return;
-    lineage_.longest_run = longest_loss_;
-    lineage_.last_loss = written.value_or(ObjectId{});
+  // One loss may be bad luck. After two, an update that wrote the object that it lost queues with
+  // others that lose thereabouts.
+  void note_loss(std::optional<ObjectId> written) {
+    if (++losses_ >= 2) lineage_.last_loss = written.value_or(ObjectId{});
   }
 
   bool is_late_since(Time start) {
@@ -68,7 +65,6 @@ class Reruns {
   Time deadline_ = never;
   unsigned breaks_ = 0;
   unsigned losses_ = 0;
-  Duration longest_loss_{};
 };
 
 // Once the body has met the attempt's failure, that is what it throws, whatever the body made of

@@ -24,7 +24,6 @@ protocol::Begin introduce(const Lineage& lineage, Time now) {
           .retries = lineage.retries,
           .yields = lineage.yields,
           .label = lineage.label,
-          .longest_run = lineage.longest_run,
           .last_loss = lineage.last_loss};
 }
 

@@ -14,8 +14,7 @@ struct Lineage {
   std::string label;
   std::optional<Time> born;
   std::uint32_t retries = 0;
-  Duration longest_run{};           // Of those that lost a conflict, once two have.
-  ObjectId last_loss{};             // Likewise.
+  ObjectId last_loss{};             // The write over which it last lost, once it has lost twice.
   std::vector<ObjectId> contested;  // It locks these for update as it reads them.
   bool yields = false;              // Housekeeping: it never makes another transaction lose.
 };

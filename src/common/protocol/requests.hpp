@@ -27,8 +27,7 @@ struct Begin {
   std::uint32_t retries = 0;
   bool yields = false;  // It loses every deadlock, and aborts rather than overrule anyone.
   std::string label;
-  Duration longest_run{};  // Of its attempts that lost a conflict, once two have.
-  ObjectId last_loss{};    // Over which it last lost, once it has lost twice.
+  ObjectId last_loss{};  // The write over which it last lost, once it has lost twice.
 };
 
 // What an update transaction has done on its own since the client's last message.

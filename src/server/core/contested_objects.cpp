@@ -1,7 +1,6 @@
 #include "core/contested_objects.hpp"
 
 #include <algorithm>
-#include <limits>
 
 #include "base/probe.hpp"
 
@@ -13,7 +12,7 @@ namespace {
 constexpr int enough_evidence = 2;
 constexpr int most_evidence = 16;
 constexpr int mere_reader_cost = 2;
-constexpr std::size_t most_mere_readers = 4096;
+constexpr std::size_t most_writers = 4096;
 
 // Calls `each(Serial, record)` for those of the page's `serials` that have a record.
 template <class Records, class Each>
@@ -26,7 +25,14 @@ void for_each_record(Records& records, PageId page, const ObjectSet& serials, Ea
 
 }  // namespace
 
-void ContestedObjects::note_loss(PageId page, const ObjectSet& objects, Time now) {
+// Those that have left are forgotten with all the rest, who soon show themselves again.
+void ContestedObjects::Record::add_writer(SessionId session) {
+  if (writers.size() == most_writers && !writers.contains(session)) writers.clear();
+  writers.insert(session);
+}
+
+void ContestedObjects::note_loss(SessionId session, PageId page, const ObjectSet& objects,
+                                 Time now) {
   if (objects.empty()) return;
   const ObjectId id = object_id(page, objects.ranges().front().first);  // A rerun names just one.
   if (objects_.size() >= capacity_ && !objects_.contains(id)) return;
@@ -34,6 +40,7 @@ void ContestedObjects::note_loss(PageId page, const ObjectSet& objects, Time now
   if (record.until <= now) record = {};
   record.evidence = std::min(record.evidence + 1, most_evidence);
   record.until = now + memory;
+  record.add_writer(session);
 }
 
 ObjectSet ContestedObjects::among(PageId page, const ObjectSet& objects) const {
@@ -48,7 +55,7 @@ ObjectSet ContestedObjects::turns_for(SessionId session, PageId page, const Obje
   ObjectSet turns;
   for_each_record(objects_, page, objects, [&](Serial serial, const Record& record) {
     if (record.evidence >= enough_evidence && now < record.until &&
-        !record.mere_readers.contains(session)) {
+        record.writers.contains(session)) {
       turns.add(serial);
     }
   });
@@ -58,7 +65,7 @@ ObjectSet ContestedObjects::turns_for(SessionId session, PageId page, const Obje
 void ContestedObjects::note_writes(SessionId session, PageId page, const ObjectSet& objects,
                                    Time now) {
   for_each_record(objects_, page, objects, [&](Serial /*serial*/, Record& record) {
-    record.mere_readers.erase(session);
+    record.add_writer(session);
     if (record.evidence < enough_evidence || record.until <= now) return;
     record.evidence = std::min(record.evidence + 1, most_evidence);
     if (std::exchange(record.last_writer, session) != session) record.until = now + memory;
@@ -69,10 +76,9 @@ void ContestedObjects::note_mere_read(SessionId session, ObjectId object) {
   const auto found = objects_.find(object);
   if (found == objects_.end()) return;
   Record& record = found->second;
-  if (record.mere_readers.contains(session)) return;
+  if (record.writers.erase(session) == 0) return;
   probe<"contested object merely read">();
   record.evidence = std::max(record.evidence - mere_reader_cost, 0);
-  if (record.mere_readers.size() < most_mere_readers) record.mere_readers.insert(session);
 }
 
 void ContestedObjects::forget_calm(Time now) {

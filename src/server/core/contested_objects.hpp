@@ -11,9 +11,10 @@ namespace strake::core {
 //
 // 1. An object becomes contested when updates keep losing their writes to it.
 // 2. It stays so while different sessions read it and go on to write it.
-// 3. A session that has fetched it and not written it is a mere reader, and takes no turns until it
-//    does write the object. Each new one counts against the contest, turn or no turn, so no queue
-//    forms at an object that is mostly read.
+// 3. Only a session that wrote the object when it last used it takes turns. So mere readers never
+//    join the writers' queue, however long a backlog makes it.
+// 4. Each writer that then merely reads counts against the contest, which so ends at an object that
+//    is mostly read.
 class ContestedObjects {
  public:
   // How long an object is remembered after the last sign of a contest.
@@ -22,7 +23,7 @@ class ContestedObjects {
   explicit ContestedObjects(std::size_t capacity) : capacity_(capacity) {}
 
   // An update is running again because it lost its write to these.
-  void note_loss(PageId page, const ObjectSet& objects, Time now);
+  void note_loss(SessionId session, PageId page, const ObjectSet& objects, Time now);
   // Those of `objects` that have lately been lost.
   [[nodiscard]] ObjectSet among(PageId page, const ObjectSet& objects) const;
   // Those of `objects` that the session should lock for writing as it reads them.
@@ -41,7 +42,9 @@ class ContestedObjects {
     int evidence = 0;  // That its readers go on to write it.
     Time until;
     SessionId last_writer = 0;
-    HashSet<SessionId> mere_readers;
+    HashSet<SessionId> writers;
+
+    void add_writer(SessionId session);
   };
 
   std::size_t capacity_;

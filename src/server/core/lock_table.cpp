@@ -130,6 +130,15 @@ void LockTable::release_reads(Locker& locker) {
   wake_watchers(locker);
 }
 
+void LockTable::revoke(Locker& locker, Granule granule) {
+  Hold& hold = *locker.holds_.at(granule);
+  locker.runs_ -= hold.lock.runs();
+  locker.weight_ -= hold.lock.weight();
+  drop(hold);
+  locker.holds_.erase(granule);
+  wake_watchers(locker);
+}
+
 bool LockTable::release(Locker& locker, std::size_t most) {
   const auto end_pass = [&] {
     locker.pass_.clear();

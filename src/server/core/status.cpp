@@ -79,7 +79,7 @@ void Report::add_waits(const Transactions& transactions, const Sessions& session
       const auto& holder = static_cast<const Transaction&>(*blocker.locker);
       waits.push_back({waiter->session, sessions.name(waiter->session, waiter->label),
                        now - waiter->waiting_since, blocker.object, holder.session,
-                       sessions.name(holder.session, holder.label), holder.retries});
+                       sessions.name(holder.session, holder.label)});
       // Every waiter is listed, but a crowd that waits for a crowd names one holder each.
       if (waits.size() >= most_waits) break;
     }

@@ -24,7 +24,6 @@ struct Report {
     ObjectId object{};
     SessionId holder_session = 0;
     std::string holder;
-    std::uint32_t holder_reruns = 0;
   };
   struct Laggard {
     SessionId session = 0;

@@ -33,8 +33,7 @@ Json describe(const Report::Wait& wait) {
           {"seconds", seconds(wait.waited)},
           {"object", in_quotes(wait.object)},
           {"holder_session", wait.holder_session},
-          {"holder", wait.holder},
-          {"holder_reruns", wait.holder_reruns}};
+          {"holder", wait.holder}};
 }
 
 Json describe(const Report::Laggard& laggard) {

@@ -81,6 +81,10 @@ struct Transaction : Locker {
   bool throttled = false;
   Vouchers vouchers;
 
+  [[nodiscard]] bool queues_to_rerun() const {
+    return awaited.level == Level::neighbourhood && awaits(awaited);
+  }
+
   template <class Each>
   void for_each_page(Each each) const {
     for (const Redo& part : parts) {

@@ -214,7 +214,7 @@ bool Transactions::outwait(Transaction& transaction, Time now) {
 }
 
 SmallVector<Granule, 2> Transactions::above(Granule granule) const {
-  if (granule.level == Level::database) return {};
+  if (granule.level == Level::database || granule.level == Level::neighbourhood) return {};
   if (granule.level == Level::file || !space_.exists(extent_of(granule.id))) return {Granule{}};
   return {Granule{}, Granule::of(space_[extent_of(granule.id)].file)};
 }

@@ -98,6 +98,8 @@ class Transactions {
   void break_deadlock(Transaction& waiter, const std::vector<Blocker>& cycle, Time now);
   void overrule(Transaction& holder, const Transaction& waiter, ObjectId object, Time now);
   void make_view(Transaction& holder, const Failure& failure, Time now);
+  // For a lock that it took at `since`.
+  [[nodiscard]] Time patience_spent(const Transaction& holder, Time since) const;
   [[nodiscard]] Time safe_until(Transaction& holder, Time since, const Transaction& waiter,
                                 Time now);
   [[nodiscard]] Duration round_trip_allowance(const Transaction& transaction) const;

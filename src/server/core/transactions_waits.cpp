@@ -25,6 +25,17 @@ void Transactions::review(Transaction& waiter, Time now) {
     Transaction& holder = owner(blocker);
     waiter.timeline.blame({holder.session, holder.label});
     if (holder.phase != Phase::running) continue;
+    if (waiter.queues_to_rerun()) {
+      // They may have nothing in common, so one that takes long loses only its turn.
+      const Time spent = patience_spent(holder, *blocker.held_since) + round_trip_allowance(holder);
+      if (now < spent) {
+        next = spent;
+        continue;
+      }
+      locks_.revoke(holder, waiter.awaited);
+      recount(holder);
+      return wake(waiter.id());
+    }
     if (holder.session == waiter.session && std::ranges::count(waiter.outer, holder.key) > 0) {
       return abort(waiter, {Cause::misuse,
                             fmt::format("this update needs {}, which an update that encloses it "
@@ -51,13 +62,17 @@ void Transactions::review(Transaction& waiter, Time now) {
   if (!cycle.empty()) break_deadlock(waiter, cycle, now);
 }
 
+Time Transactions::patience_spent(const Transaction& holder, Time since) const {
+  return since + std::min(settings_.first_patience * (1 << std::min(holder.retries, 20U)),
+                          settings_.longest_patience);
+}
+
 // Patience is time for the holder's own work. So once it is spent, the holder's client is asked for
 // an answer, and whatever it sent before that is in time.
 Time Transactions::safe_until(Transaction& holder, Time since, const Transaction& waiter,
                               Time now) {
   const Time limit = since + settings_.longest_patience;
-  const Time spent =
-      std::min(since + settings_.first_patience * (1 << std::min(holder.retries, 20U)), limit);
+  const Time spent = patience_spent(holder, since);
   Session& session = *sessions_.find(holder.session);
   const Time answered_by = std::min(spent + round_trip_allowance(holder), limit);
   if (!waiter.yields) holder.overruled_at = std::min(holder.overruled_at, answered_by);
@@ -126,10 +141,15 @@ void Transactions::break_deadlock(Transaction& waiter, const std::vector<Blocker
   ++deadlocks_;
   probe<"deadlock">();
   wake(waiter.id());
-  const Failure failure{Cause::conflict,
-                        fmt::format("deadlocked with an older transaction over {}; run it again",
-                                    describe(youngest.object)),
-                        youngest.object};
+  // One that is only awaited for its turn has lost over what that waiter holds.
+  const auto queued = std::ranges::find_if(
+      cycle, [](const Blocker& blocker) { return owner(blocker).queues_to_rerun(); });
+  const ObjectId object =
+      youngest.object == ObjectId{} && queued != cycle.end() ? queued->object : youngest.object;
+  const Failure failure{
+      Cause::conflict,
+      fmt::format("deadlocked with an older transaction over {}; run it again", describe(object)),
+      object};
   Transaction& loser = owner(youngest);
   if (only_reads(loser) && loser.phase == Phase::running) return make_view(loser, failure, now);
   abort(loser, failure);

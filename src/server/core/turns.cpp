@@ -9,7 +9,8 @@ ObjectSet to_lock_for_writing(const Exchange& exchange, Transaction& transaction
   const auto& [core, session, asker, now] = exchange;
   if (for_update) {
     // A rerun locks for update what it wrote and lost.
-    if (transaction.retries > 0) core.contested.note_loss(request.page, request.objects, now);
+    if (transaction.retries > 0)
+      core.contested.note_loss(session.id, request.page, request.objects, now);
     return request.objects;
   }
   // An update within another must not come to wait for it, and housekeeping locks what it needs.
@@ -26,15 +27,11 @@ ObjectSet to_lock_for_writing(const Exchange& exchange, Transaction& transaction
 }
 
 void queue_rerun(Parts& core, Transaction& transaction, ObjectId last_loss) {
-  constexpr PageId neighbourhood = 64;
-  // The queue is for the write lock on a serial that is never given to an object.
-  constexpr Serial no_object = std::numeric_limits<Serial>::max();
   if (last_loss == ObjectId{} || transaction.yields) return;
   probe<"rerun queued">();
-  const Granule first_page = Granule::of(page_of(last_loss) / neighbourhood * neighbourhood);
   // If its session has too many locks, it runs without queueing.
   std::ignore = core.transactions.add_step(
-      transaction, {.wanted = {{first_page, Lock::writing(ObjectSet(no_object))}}});
+      transaction, {.wanted = {{Granule::near(last_loss), Lock::of(Mode::x)}}});
 }
 
 void learn_from_end(Parts& core, const Transaction& transaction, Time now) {

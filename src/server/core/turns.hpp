@@ -8,8 +8,9 @@ namespace strake::core {
 [[nodiscard]] ObjectSet to_lock_for_writing(const Exchange& exchange, Transaction& transaction,
                                             const protocol::PageRequest& request, bool for_update);
 
-// Updates that keep losing in one neighbourhood run one at a time. A crowd that reads many objects
-// and writes a few would otherwise deadlock in ever new ways, and do less the larger it grew.
+// Updates that keep losing their writes in one neighbourhood run one at a time. A crowd that reads
+// many objects and writes a few would otherwise deadlock in ever new ways, and do less the larger
+// it grew.
 void queue_rerun(Parts& core, Transaction& transaction, ObjectId last_loss);
 
 // The transaction's client has asked to commit it, or has given it up.
