@@ -132,8 +132,8 @@ std::optional<protocol::FreshPages> Occupancy::take_pages(std::uint64_t session,
         marks_[extent_of(page)].held.reset(page % extent_pages);
     }
     given = {.file = *file,
-             .id_origin = id_origin(space_.all()),
-             .vacancies = find_vacancies(*file, std::clamp(count, 1U, extent_pages))};
+             .vacancies = find_vacancies(*file, std::clamp(count, 1U, extent_pages)),
+             .id_origin = id_origin(space_.all())};
   }
   if (given && !given->vacancies.empty()) {
     probe<"pages filled again">();
