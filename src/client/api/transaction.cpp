@@ -136,11 +136,15 @@ ObjectId Transaction::reserve(FileId file, std::size_t size) & {
 void Transaction::create_at(ObjectId id, Bytes bytes) & {
   attempt().change([&](Open& open) {
     api::check_write(bytes);
-    api::require_file(open, open.work.file_of(page_of(id)));
-    if (open.objects.find(id)) {
-      throw AlreadyExists(fmt::format("object {} exists: write it instead", value_of(id)));
+    if (const auto file = open.work.take_reserved(id)) {
+      api::require_file(open, *file);
+    } else {
+      api::require_file(open, open.work.file_of(page_of(id)));
+      if (open.objects.find(id)) {
+        throw AlreadyExists(fmt::format("object {} exists: write it instead", value_of(id)));
+      }
+      open.work.adopt(id);
     }
-    open.work.adopt(id);
     open.objects.put(id, std::nullopt, bytes);
   });
 }

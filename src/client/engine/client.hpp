@@ -71,6 +71,11 @@ class Client final : private Link::Listener {
   [[nodiscard]] Time now() { return link_->now(); }
   // Whether it is time to stop waiting or rerunning.
   [[nodiscard]] bool over(Time deadline) { return now() >= deadline || link_->interrupted(); }
+  // Has each thread that waits look whether it is to give up.
+  void wake_waiters() {
+    const std::scoped_lock lock(mutex_);
+    link_->wake();
+  }
   [[nodiscard]] std::uint64_t random();
   // Waits a random time that grows with `retries`.
   void back_off(unsigned retries);

@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 constexpr std::size_t most_chores_waiting = 4096;
 // Enough for a few splits from far away.
 constexpr auto longest_finish = 2s;
+constexpr unsigned pause_doublings = 4;  // So closing looks about once a millisecond.
 // Pauses double from a millisecond to about two seconds, so it tries for most of a minute.
 constexpr unsigned most_doublings = 11;
 constexpr unsigned most_retries = 32;
@@ -42,8 +43,16 @@ Janitor::~Janitor() {
   std::unique_lock lock(mutex_);
   closing_ = true;
   changed_.notify_all();
-  changed_.wait_for(lock, longest_finish, [&] { return !working_; });
+  // It waits through the client, so that a language binding can cut that short.
+  for (const Time until = client_.now() + longest_finish; working_ && !client_.over(until);) {
+    lock.unlock();
+    client_.back_off(pause_doublings);
+    lock.lock();
+  }
+  if (!working_) return;
+  lock.unlock();
   abandoned_ = true;
+  client_.wake_waiters();
 }
 
 bool Janitor::take(std::span<const Chore> chores) noexcept {
