@@ -613,7 +613,7 @@ class LeftChunks : public W5 {
     return count;
   }
 
-  static constexpr std::size_t size = (api::Chunks::direct_chunks + 1) * api::Chunks::chunk_size;
+  static constexpr std::size_t size = (Stub::direct_chunks + 1) * api::Chunks::chunk_size;
   const std::string doomed = std::string(size, 'D');
   const std::string kept = std::string(size, 'K');
 };
