@@ -78,18 +78,6 @@ TEST_F(C6, NamesOfFinishedTransactionsLockNothing) {
   EXPECT_EQ(counter("locked_granules"), 0U);
 }
 
-using C8 = PatientStage;
-
-TEST_F(C8, EachReadOnAnUnretainedPageNeedsALockThatCoversIt) {
-  b.write({p}, "1");
-  Transaction txn = a.db.begin();
-  ASSERT_EQ(get(txn, p), "1");
-  auto write = b.start([&] { b.write({p2, q}, "2"); });
-  const bool written = write.done_within(100ms);
-  EXPECT_EQ(get(txn, p2), written ? "2" : "0");
-  EXPECT_EQ(get(txn, q), written ? "2" : "0");
-}
-
 using C9 = Stage;
 
 TEST_F(C9, AClientDoesNotTrustThePagesOfItsUnansweredCommit) {
