@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "base/steps.hpp"
 #include "support/database_test.hpp"
 
 namespace strake::test {
@@ -126,6 +127,27 @@ TEST_F(ReverseScans, TakeAsFewRoundTripsAsForwards) {
   EXPECT_EQ(round_trips(Order::descending, 1), round_trips(Order::ascending, 1));
   // Where its windows meet the ends of branches differs.
   EXPECT_LE(round_trips(Order::descending, 30'000), round_trips(Order::ascending, 30'000) + 2);
+}
+
+TEST_F(ReverseScans, TakeKeysFromEitherEndInFewStepsAndSeeThoseThatComeBack) {
+  constexpr int count = 4000;
+  bind_even_numbers(count);
+  Transaction tx = db.begin();
+  const auto take = [&](Order order) {
+    std::string first(tx.scan(index, {}, order).next()->key);
+    tx.unbind(index, first);
+    return first;
+  };
+  const std::uint64_t before = steps_taken;
+  for (int low = 0, high = count - 1; low < high; ++low, --high) {
+    ASSERT_EQ(take(Order::descending), key(2 * high));
+    const std::string returning = key((2 * high) + 1 + (low * 7 % ((2 * low) + 1)));
+    tx.bind(index, returning, ObjectId{1});
+    ASSERT_EQ(take(Order::descending), returning);
+    ASSERT_EQ(take(Order::ascending), key(2 * low));
+  }
+  EXPECT_LT(steps_taken - before, 10U * count);
+  EXPECT_EQ(tx.scan(index, {}, Order::descending).next(), nullptr);
 }
 
 TEST_F(ReverseScans, LockWhatTheyHavePassedAndNoMore) {

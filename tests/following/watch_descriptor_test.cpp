@@ -55,7 +55,7 @@ TEST_F(WatchDescriptor, LeadsThroughARestart) {
 TEST_F(WatchDescriptor, LeadsToTheErrorOfARevokedAccount) {
   Watch watch = Database::connect(server.add_user("guest", "read-only")).watch(bolt);
   std::ignore = watch.descriptor();
-  server.revoke_user("guest");
+  ASSERT_EQ(run_strake({"user", "revoke", server.folder(), "guest"}).code, 0);
   EXPECT_THROW(polled_news(watch), Denied);
 }
 

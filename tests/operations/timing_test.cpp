@@ -69,6 +69,17 @@ TEST_F(Timing, TellsAProgramWhatItsLastTransactionWaitedFor) {
   EXPECT_EQ(last_waits().waited_for, "");
 }
 
+TEST_F(Timing, HidesTheLibrarysOwnUpdatesFromAProgram) {
+  Waits saved;
+  {
+    Upload unused = db.upload();
+    unused.append(bytes_of(std::string(3 << 20, 'u')));
+    set(db, parts[0], "new");
+    saved = last_waits();
+  }
+  EXPECT_EQ(last_waits().committing, saved.committing);
+}
+
 // A server that has just restarted admits no commit until earlier read leases have ended.
 TEST_F(Timing, LogsASlowCommitWithoutObeyingItsLabel) {
   ASSERT_TRUE(eventually([&] {

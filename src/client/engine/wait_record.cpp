@@ -34,6 +34,7 @@ void client::WaitRecord::add(protocol::CommitWaits at_server) noexcept {
 }
 
 void client::WaitRecord::publish(std::uint32_t reruns) const {
+  if (hidden_ > 0) return;
   LastWaits& kept = latest_waits;
   kept.reruns = reruns;
   kept.reading = waits_.reading;

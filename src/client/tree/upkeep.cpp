@@ -111,6 +111,7 @@ std::optional<std::vector<Chore>> perform(client::Client& client, std::span<cons
 }  // namespace
 
 std::vector<Chore> keep_up(client::Client& client, std::vector<Chore> chores) noexcept {
+  const client::WaitRecord::Hidden hidden;
   try {
     std::vector<Chore> lost;
     while (!chores.empty()) {
