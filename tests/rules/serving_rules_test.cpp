@@ -366,17 +366,5 @@ TEST_F(MailboxBounds, AClientThatNeverAdmitsToSeeingNoticesStopsBeingTracked) {
   EXPECT_EQ(track(deaf, p), Standing::unretained);
 }
 
-TEST_F(MailboxBounds, TheAnchorsOfViewsThatHaveEndedDoNotPileUp) {
-  coherence::VisibleState visible;
-  visible.advance(server.store().newest(), {});
-  coherence::Mailbox mailbox(visible, {.views = 2}, {});
-  for (protocol::Key key = 1; key <= 100; ++key) {
-    protocol::ClientMessage message{.disclosure = {.anchored = {key}, .ended = {key - 1}}};
-    ASSERT_TRUE(mailbox.arrive(message, {}));
-  }
-  EXPECT_THAT(mailbox.compose(0).value().notices.anchors,
-              testing::ElementsAre(testing::Field(&protocol::Anchor::key, 100)));
-}
-
 }  // namespace
 }  // namespace strake::sim

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.hpp"
+#include "model/limits.hpp"
 
 namespace strake::coherence {
 namespace {
@@ -30,17 +31,13 @@ std::optional<Mailbox::Arrival> Mailbox::arrive(protocol::ClientMessage& message
 
   protocol::Disclosure& disclosure = message.disclosure;
   auto& ended = disclosure.ended;
-  const auto end_view = [&](Key key) STRAKE_REQUIRES(latch_) { return views_.erase(key) > 0; };
-  ended.erase(std::ranges::remove_if(ended, end_view).begin(), ended.end());
-  // Anchors wait for a reply to carry them, and a client need never ask for one.
-  std::erase_if(notices_.anchors, [&](const protocol::Anchor& anchor) STRAKE_REQUIRES(latch_) {
-    return !views_.contains(anchor.key);
-  });
+  end_views(ended);  // These make room.
   for (const Key key : disclosure.anchored) {
     Snapshot state = visible_.pin();
     notices_.anchors.push_back({key, state.commit()});
     add_view(key, std::move(state), now);
   }
+  end_views(ended);
   if (const auto* fetch = std::get_if<protocol::Fetch>(&message.request)) {
     if (const View* view = find_in(views_, fetch->key)) arrival.view = *view;
   }
@@ -48,6 +45,10 @@ std::optional<Mailbox::Arrival> Mailbox::arrive(protocol::ClientMessage& message
   arrival.for_core |=
       summoned_ || !ended.empty() || !disclosure.begun.empty() || !disclosure.progress.empty();
   return arrival;
+}
+
+void Mailbox::end_views(std::vector<Key>& ended) {
+  std::erase_if(ended, [this](Key key) STRAKE_REQUIRES(latch_) { return views_.erase(key) > 0; });
 }
 
 void Mailbox::note_receipt(const protocol::ClientMessage& message, Time now) {
@@ -83,6 +84,8 @@ Mailbox::Outlook Mailbox::look(bool take_errand) {
 }
 
 bool Mailbox::is_urgent() const {
+  // Otherwise they would pile up for as long as the client asks for nothing.
+  if (notices_.anchors.size() > limits::open_transactions) return true;
   if (notices_.answer || !notices_.losses.empty() || !notices_.touches.empty() ||
       !notices_.lapsed.empty()) {
     return true;

@@ -146,6 +146,8 @@ class Mailbox {
 
   void add_view(Key key, Snapshot snapshot, Time now) STRAKE_REQUIRES(latch_);
   void drop_all() STRAKE_REQUIRES(latch_);
+  // Leaves the keys that are not of views.
+  void end_views(std::vector<Key>& ended) STRAKE_REQUIRES(latch_);
   void note_receipt(const protocol::ClientMessage& message, Time now) STRAKE_REQUIRES(latch_);
   [[nodiscard]] bool is_urgent() const STRAKE_REQUIRES(latch_);
 
