@@ -98,6 +98,10 @@ bool Mailbox::is_urgent() const {
 std::optional<protocol::ServerMessage> Mailbox::compose(std::size_t errands) {
   const Latched latched(latch_);
   if (!open_) return std::nullopt;
+  return next_message(errands);
+}
+
+protocol::ServerMessage Mailbox::next_message(std::size_t errands) {
   // Loaded under the latch, so it is no older than any snapshot that has been posted.
   const auto [visible, attested] = visible_.heading();
   protocol::ServerMessage message{.visible = visible,
@@ -282,7 +286,7 @@ void Mailbox::end_read_lease(Time now) {
 void Mailbox::close(std::optional<protocol::Failure> farewell) {
   const Latched latched(latch_);
   if (std::exchange(closed_, true)) return;
-  farewell_ = std::move(farewell);
+  parting_.farewell = std::move(farewell);
   drop_all();
 }
 
@@ -292,6 +296,7 @@ void Mailbox::silence() {
 }
 
 void Mailbox::drop_all() {
+  if (!answers_.empty()) parting_.message = next_message(0);
   open_ = false;
   notices_ = {};
   changes_ = std::vector<Changes>();
@@ -301,9 +306,9 @@ void Mailbox::drop_all() {
   views_.clear();
 }
 
-std::optional<protocol::Failure> Mailbox::farewell() const {
+Mailbox::Parting Mailbox::take_parting() {
   const Latched latched(latch_);
-  return farewell_;
+  return std::exchange(parting_, {});
 }
 
 }  // namespace strake::coherence

@@ -64,6 +64,11 @@ class Mailbox {
     Duration round_trip{};  // At most.
     Time answered;          // When the last ask_for_answer() that it has answered was called.
   };
+  // The last that a closed session is sent, in this order.
+  struct Parting {
+    std::optional<protocol::ServerMessage> message;  // With the answers that were ready.
+    std::optional<protocol::Failure> farewell;
+  };
   struct Outlook {
     bool closed = false;
     bool urgent = false;  // Whether a message is due even without pages.
@@ -128,7 +133,7 @@ class Mailbox {
   // Drops all, and takes and says no more, but leaves the connection open until close().
   void silence();
   void close(std::optional<protocol::Failure> farewell);
-  [[nodiscard]] std::optional<protocol::Failure> farewell() const;
+  [[nodiscard]] Parting take_parting();
 
  private:
   // The same objects have changed in page `first + i`, for each bit `i` of `pages`.
@@ -145,6 +150,7 @@ class Mailbox {
   };
 
   void add_view(Key key, Snapshot snapshot, Time now) STRAKE_REQUIRES(latch_);
+  [[nodiscard]] protocol::ServerMessage next_message(std::size_t errands) STRAKE_REQUIRES(latch_);
   void drop_all() STRAKE_REQUIRES(latch_);
   // Leaves the keys that are not of views.
   void end_views(std::vector<Key>& ended) STRAKE_REQUIRES(latch_);
@@ -178,7 +184,7 @@ class Mailbox {
   bool beating_ STRAKE_GUARDED_BY(latch_) = false;
   Time read_lease_end_ STRAKE_GUARDED_BY(latch_);
   std::optional<Time> renewed_ STRAKE_GUARDED_BY(latch_);  // On the client's clock.
-  std::optional<protocol::Failure> farewell_ STRAKE_GUARDED_BY(latch_);
+  Parting parting_ STRAKE_GUARDED_BY(latch_);
 };
 
 }  // namespace strake::coherence

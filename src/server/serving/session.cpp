@@ -50,7 +50,9 @@ std::optional<Errand> Session::next_errand() {
   auto [closed, urgent, errand] =
       mailbox.look(errands_ < most_errands && !outlet_->congested(errands_));
   if (closed) {
-    if (const auto farewell = mailbox.farewell()) outlet_->send(*farewell);
+    auto [last, farewell] = mailbox.take_parting();
+    if (last) send(std::move(*last));
+    if (farewell) outlet_->send(*farewell);
     std::exchange(outlet_, nullptr)->close();
   } else if (errand) {
     ++errands_;
