@@ -87,12 +87,12 @@ struct Credentials {
   bool operator==(const Credentials&) const = default;
 };
 
+// Backups store this, and archives store Credentials, so a change to either changes those formats.
 struct Inventory {
   std::uint64_t history = 0;
   CommitNumber commit = 0;
   std::vector<Extent> extents;  // All that has been handed out, in that state or since.
   std::optional<Credentials> credentials;
-  std::optional<std::uint64_t> epoch;  // The one that made `commit`.
 };
 
 struct BackupDate {

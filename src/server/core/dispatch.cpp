@@ -219,10 +219,8 @@ class Dispatcher : private Exchange {
     Mailbox& mailbox = session.mailbox();
     const auto state = ask.credentials ? mailbox.hold_for_backup(ask.key) : mailbox.view(ask.key);
     if (!state) return reply(lost());
-    Inventory inventory{.history = core.store.history(),
-                        .commit = state->commit(),
-                        .extents = core.space.all(),
-                        .epoch = epoch_of(state->commit(), core.store.epochs())};
+    Inventory inventory{
+        .history = core.store.history(), .commit = state->commit(), .extents = core.space.all()};
     if (!ask.credentials) return reply(std::move(inventory));
     core.sessions.reply_with(asker, [inventory = std::move(inventory), state = *state](
                                         Store& store, Premises* premises) mutable {
