@@ -39,12 +39,12 @@ void learn_from_end(Parts& core, const Transaction& transaction, Time now) {
   const SessionId session = transaction.session;
   std::vector<ObjectId> only_read = transaction.contested;
   transaction.for_each_page([&](const PageRedo& redo) {
-    core.contested.note_writes(session, redo.page, redo.objects, now);
-    for_each_id(redo.page, core.contested.turns_for(session, redo.page, redo.objects, now),
+    const ObjectSet written = core.contested.among(redo.page, redo.objects);
+    if (written.empty()) return;
+    core.contested.note_writes(session, redo.page, written, now);
+    for_each_id(redo.page, core.contested.turns_for(session, redo.page, written, now),
                 [&](ObjectId id) { core.sessions.find(session)->mailbox().post_contested(id); });
-    std::erase_if(only_read, [&](ObjectId id) {
-      return page_of(id) == redo.page && redo.objects.contains(serial_of(id));
-    });
+    for_each_id(redo.page, written, [&](ObjectId id) { std::erase(only_read, id); });
   });
   for (const ObjectId id : only_read) core.contested.note_mere_read(session, id);
   core.contested.forget_calm(now);
