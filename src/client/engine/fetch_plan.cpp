@@ -15,6 +15,9 @@ constexpr std::uint32_t later_follow_bytes = 32 * limits::kib;
 constexpr std::size_t search_bytes = 4 * limits::kib;
 constexpr std::uint32_t most_follow_bytes = 512 * limits::kib;
 
+// A few guessed objects must not hide a page from the reading ahead, which would have brought it all.
+bool lacks_most(const PageCache::Copy* copy) { return copy == nullptr || !copy->was_whole(); }
+
 }  // namespace
 
 protocol::PageRequest FetchPlan::request(protocol::PageObjects wanted,
@@ -71,7 +74,7 @@ FetchPlan::Planned FetchPlan::for_read(ObjectId id, PageId page_limit) {
   if (plan.pages.size() == 1 && !has) {
     const PageRun ahead = read_ahead_.after(page);
     for (std::uint32_t i = 0; i < ahead.count; ++i) plan.pages.push_back({ahead.first + i});
-    if (ahead.count == 0 && copy == nullptr) add_neighbours(plan.pages);
+    if (ahead.count == 0 && lacks_most(copy)) add_neighbours(plan.pages);
   }
   plan.miss = std::exchange(has_missed_, true) ? Miss::later : Miss::first;
   plan.follow_bytes = follow_bytes(plan.miss);
@@ -122,7 +125,7 @@ void FetchPlan::add_neighbours(Requests& pages) {
   const PageId missed = pages.front().page;
   const PageRun around = read_ahead_.around(missed);
   for (PageId page = around.first; page - around.first < around.count; ++page) {
-    if (page != missed && cache_.find(page) == nullptr) pages.push_back({page});
+    if (page != missed && lacks_most(cache_.find(page))) pages.push_back({page});
   }
 }
 
