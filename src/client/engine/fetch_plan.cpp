@@ -15,7 +15,8 @@ constexpr std::uint32_t later_follow_bytes = 32 * limits::kib;
 constexpr std::size_t search_bytes = 4 * limits::kib;
 constexpr std::uint32_t most_follow_bytes = 512 * limits::kib;
 
-// A few guessed objects must not hide a page from the reading ahead, which would have brought it all.
+// A few guessed objects must not hide a page from the reading ahead, which would have brought it
+// all.
 bool lacks_most(const PageCache::Copy* copy) { return copy == nullptr || !copy->was_whole(); }
 
 }  // namespace
@@ -149,6 +150,12 @@ std::uint32_t FetchPlan::widen(Miss miss, std::size_t siblings) {
 std::uint32_t FetchPlan::most_to_follow() const {
   return static_cast<std::uint32_t>(
       std::min<std::size_t>(most_follow_bytes, cache_.capacity() / 4));
+}
+
+void FetchPlan::note_hint(std::size_t bytes) {
+  has_missed_ = true;
+  last_follow_bytes_ = static_cast<std::uint32_t>(std::min<std::size_t>(bytes, most_to_follow()));
+  saved_trips_ += last_follow_bytes_ / Guesses::bytes_for_a_trip;
 }
 
 void FetchPlan::note_saved_trip(Miss miss) {

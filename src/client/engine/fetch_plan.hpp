@@ -27,6 +27,8 @@ class FetchPlan {
   [[nodiscard]] std::uint32_t follow_bytes_for(std::span<const protocol::PageRequest> prefetch);
   // For a miss that has siblings: how much to follow, instead of what for_read() said.
   [[nodiscard]] std::uint32_t widen(Miss miss, std::size_t siblings);
+  // A hint has spent its `bytes`. Guesses go on from there.
+  void note_hint(std::size_t bytes);
   // What was followed from that miss has spared a round trip.
   void note_saved_trip(Miss miss);
 

@@ -30,18 +30,16 @@ const Page* Holdings::image_with(ObjectId id) const {
   return usable ? if_it_has(copy, serial) : nullptr;
 }
 
-Frontier find_frontier(const Holdings& holdings, std::span<const ObjectId> ids, std::uint32_t depth,
-                       std::size_t bytes, PageId page_limit) {
-  Frontier frontier{.bytes = bytes};
-  HashSet<ObjectId> reached;
-  std::vector<protocol::Lead> queue;
-  const auto reach = [&](ObjectId id, std::uint32_t further) {
-    if (reached.insert(id).second) queue.push_back({id, further});
-  };
+void Walk::add(ObjectId id, std::uint32_t depth) {
+  if (reached_.insert(id).second) unvisited_.push_back({id, depth});
+}
+
+std::size_t Walk::go_on(const Holdings& holdings, std::size_t bytes, std::size_t most_edge,
+                        PageId page_limit) {
   const auto read = [&](Bytes content, std::uint32_t further) {
-    frontier.bytes -= std::min(frontier.bytes, followed_overhead + content.size());
+    bytes -= std::min(bytes, followed_overhead + content.size());
     if (further == 0) return;
-    for_each_reference(content, page_limit, [&](ObjectId id) { reach(id, further - 1); });
+    for_each_reference(content, page_limit, [&](ObjectId id) { add(id, further - 1); });
   };
   // Says whether it holds all of the object that it could be sent.
   const auto visit = [&](const protocol::Lead lead) {
@@ -50,7 +48,7 @@ Frontier find_frontier(const Holdings& holdings, std::span<const ObjectId> ids, 
     const auto object = image->find(serial_of(lead.id));
     read(object && object->kind == Kind::plain ? object->bytes : Bytes(), lead.depth);
     const auto stub = object ? Stub::direct(*object) : std::nullopt;
-    if (!stub || stub->size > frontier.bytes) return true;
+    if (!stub || stub->size > bytes) return true;
     return std::ranges::all_of(stub->pages, [&](PageId page) {
       const Page* chunks = holdings.image_with(object_id(page, chunk_serial));
       const auto chunk = chunks != nullptr ? chunks->find(chunk_serial) : std::nullopt;
@@ -59,13 +57,14 @@ Frontier find_frontier(const Holdings& holdings, std::span<const ObjectId> ids, 
     });
   };
 
-  for (const ObjectId id : ids) reach(id, depth);
-  for (std::size_t next = 0;
-       next < queue.size() && frontier.bytes > 0 && frontier.leads.size() < limits::leads_per_fetch;
-       ++next) {
-    if (!visit(queue[next])) frontier.leads.push_back(queue[next]);
+  unvisited_.insert(unvisited_.begin(), edge_.begin(), edge_.end());
+  edge_.clear();
+  std::size_t next = 0;
+  for (; next < unvisited_.size() && bytes > 0 && edge_.size() < most_edge; ++next) {
+    if (!visit(unvisited_[next])) edge_.push_back(unvisited_[next]);
   }
-  return frontier;
+  unvisited_.erase(unvisited_.begin(), unvisited_.begin() + static_cast<std::ptrdiff_t>(next));
+  return bytes;
 }
 
 }  // namespace strake::client

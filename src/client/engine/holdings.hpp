@@ -18,15 +18,24 @@ class Holdings {
   PageCache& cache_;
 };
 
-// Where following must be left to the server.
-struct Frontier {
-  std::vector<protocol::Lead> leads;  // By descending depth.
-  std::size_t bytes = 0;              // What is left of the budget.
-};
+// Follows references breadth first, as far as a transaction's holdings go. It can go on once they
+// have grown, and meets each object once.
+class Walk {
+ public:
+  // Starts from this object too, and goes `depth` references from it.
+  void add(ObjectId id, std::uint32_t depth = std::numeric_limits<std::uint32_t>::max());
+  // Reads objects for about `bytes`, and says what is left of those. It stops early at an edge of
+  // `most_edge` objects. Pages from `page_limit` on do not exist.
+  std::size_t go_on(const Holdings& holdings, std::size_t bytes, std::size_t most_edge,
+                    PageId page_limit);
+  // What it has reached and the holdings lack, in the order that it reached them.
+  [[nodiscard]] const std::vector<protocol::Lead>& edge() const { return edge_; }
 
-// Follows references from `ids` as far as the holdings go. Pages from `page_limit` on do not exist.
-[[nodiscard]] Frontier find_frontier(const Holdings& holdings, std::span<const ObjectId> ids,
-                                     std::uint32_t depth, std::size_t bytes, PageId page_limit);
+ private:
+  HashSet<ObjectId> reached_;
+  std::vector<protocol::Lead> edge_;
+  std::vector<protocol::Lead> unvisited_;
+};
 
 // Says which keys a transaction is looking for, when it has to ask the server for a tree's node.
 class Seeker {

@@ -278,8 +278,11 @@ void Reader::follow(std::span<const ObjectId> ids, std::uint32_t depth, std::siz
   for (std::size_t received = 0; received < bytes;) {
     participant_.raise_failure();
     const PageId limit = client_.current_->session.page_limit();
-    auto [leads, left] = find_frontier({footprint_, client_.cache_}, ids, depth, bytes, limit);
-    if (leads.empty() || left == 0) return;
+    Walk walk;
+    for (const ObjectId id : ids) walk.add(id, depth);
+    const std::size_t left =
+        walk.go_on({footprint_, client_.cache_}, bytes, limits::leads_per_fetch, limit);
+    if (walk.edge().empty() || left == 0) return;
     const auto allowed =
         static_cast<std::uint32_t>(std::min<std::size_t>(left, most_reach_bytes()));
     const bool locking = footprint_.locking;
@@ -287,16 +290,19 @@ void Reader::follow(std::span<const ObjectId> ids, std::uint32_t depth, std::siz
     const auto call = participant_.ask(protocol::Fetch{.key = footprint_.key,
                                                        .bulk = would_flush_cache(),
                                                        .reach_bytes = allowed,
-                                                       .leads = std::move(leads)});
+                                                       .leads = walk.edge()});
     protocol::Reply& reply = participant_.await(lock, *call);
     if (footprint_.locking != locking) continue;
     auto& pages = expect<protocol::Pages>(reply);
     client_.pace_.note(pages.cut_short ? allowed : 0, client_.counters_.bytes_received - before,
                        call->answered - call->sent);
     const std::size_t came = take_reached(pages.reached);
-    if (!pages.cut_short || allowed == left || came == 0) return;
+    if (!pages.cut_short || came == 0) return;
+    if (allowed == left) break;
     received += came;
   }
+  siblings_.note_hint(ids, bytes);
+  plan_.note_hint(bytes);
 }
 
 // It all comes in one message, behind which the session's others wait.
@@ -579,6 +585,7 @@ void Reader::release() {
   viewed_ = nullptr;
   retired_.clear();
   glanced_.clear();
+  siblings_ = {};
   // Until a view knows its snapshot, it must remember which pages it has read.
   if (footprint_.snapshot) footprint_.seen.clear();
   for (auto& [page, part] : footprint_.seen) part.reset();

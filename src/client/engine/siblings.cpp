@@ -1,7 +1,5 @@
 #include "engine/siblings.hpp"
 
-#include <limits>
-
 #include "base/probe.hpp"
 
 namespace strake::client {
@@ -10,34 +8,53 @@ namespace {
 // These bound the time that a miss spends in the cache, and the size of its request.
 constexpr std::size_t most_misses = 16;
 constexpr std::size_t most_bytes_walked = 512 * limits::kib;
-constexpr std::size_t most_siblings = 2048;
+constexpr std::size_t most_siblings = 4096;
+constexpr std::size_t most_edge = 4 * most_siblings;
 // A walk can cost more than a round trip, so after a few in vain they are made only now and then.
 constexpr std::size_t eager_walks = 4;
 constexpr std::size_t misses_for_a_walk = 8;
 
 }  // namespace
 
+bool Siblings::is_at_edge(ObjectId id) const {
+  return std::ranges::count(walk_.edge(), id, &protocol::Lead::id) > 0;
+}
+
+void Siblings::note_hint(std::span<const ObjectId> ids, std::size_t bytes) {
+  for (const ObjectId id : ids) walk_.add(id);
+  unwalked_ += bytes;
+  in_vain_ = 0;
+  widened_ = true;
+}
+
 std::vector<ObjectId> Siblings::on_miss(ObjectId missed, const Holdings& holdings,
                                         PageId page_limit) {
-  const bool came_back = std::ranges::count(edge_, missed) > 0;
-  edge_.clear();
+  bool came_back = is_at_edge(missed);
   in_vain_ = came_back ? 0 : in_vain_ + 1;
-  if (!misses_.empty() && (in_vain_ <= eager_walks || in_vain_ % misses_for_a_walk == 0)) {
+  // Pointers back to parents would lead on through the whole cache, so it walks only as far as
+  // the transaction has been sent.
+  if (in_vain_ > eager_walks) {
+    walk_ = {};
+    unwalked_ = std::min(unwalked_, most_bytes_walked);
+  }
+  if ((!misses_.empty() || widened_) &&
+      (in_vain_ <= eager_walks || in_vain_ % misses_for_a_walk == 0)) {
     probe<"edge of the misses sought">();
-    const std::vector<ObjectId> from(misses_.begin(), misses_.end());
-    // Pointers back to parents would lead on through the whole cache.
-    const std::size_t bytes = std::min(reach_, most_bytes_walked);
-    const Frontier frontier =
-        find_frontier(holdings, from, std::numeric_limits<std::uint32_t>::max(), bytes, page_limit);
-    for (const protocol::Lead& lead : frontier.leads) {
-      if (lead.id != missed && edge_.size() < most_siblings) edge_.push_back(lead.id);
-    }
+    for (const ObjectId id : misses_) walk_.add(id);
+    unwalked_ = walk_.go_on(holdings, unwalked_, most_edge, page_limit);
+    came_back |= widened_ && is_at_edge(missed);
   }
   if (misses_.size() == most_misses) misses_.erase(misses_.begin());
   misses_.push_back(missed);
+  widened_ = came_back;
   if (!came_back) return {};
   probe<"siblings of a miss guessed">();
-  return edge_;
+  in_vain_ = 0;
+  std::vector<ObjectId> siblings;
+  for (const protocol::Lead& lead : walk_.edge()) {
+    if (lead.id != missed && siblings.size() < most_siblings) siblings.push_back(lead.id);
+  }
+  return siblings;
 }
 
 }  // namespace strake::client

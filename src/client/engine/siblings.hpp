@@ -10,17 +10,22 @@ namespace strake::client {
 class Siblings {
  public:
   // Call for each miss. Gives the other objects at the edge of what the transaction's earlier
-  // misses lead to, if this one was at that edge the last time too.
+  // misses lead to, if this one shows that it is reading its way along that edge.
   [[nodiscard]] std::vector<ObjectId> on_miss(ObjectId missed, const Holdings& holdings,
                                               PageId page_limit);
   // Call after on_miss(), with how much the server is to follow from that miss.
-  void note_reach(std::size_t bytes) { reach_ += bytes; }
+  void note_reach(std::size_t bytes) { unwalked_ += bytes; }
+  // A hint for these objects has spent its `bytes`, so one miss beyond it is evidence enough.
+  void note_hint(std::span<const ObjectId> ids, std::size_t bytes);
 
  private:
+  [[nodiscard]] bool is_at_edge(ObjectId id) const;
+
   std::vector<ObjectId> misses_;  // The last few.
-  std::vector<ObjectId> edge_;    // As it was at the last miss, if it was sought then.
-  std::size_t reach_ = 0;         // Of all the misses together.
-  std::size_t in_vain_ = 0;       // Misses since the last that had siblings.
+  Walk walk_;
+  std::size_t unwalked_ = 0;  // Of what has come.
+  std::size_t in_vain_ = 0;   // Misses since the last that had siblings.
+  bool widened_ = false;      // The last miss had siblings, or a hint has come since.
 };
 
 }  // namespace strake::client
