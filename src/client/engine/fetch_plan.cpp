@@ -78,7 +78,8 @@ FetchPlan::Planned FetchPlan::for_read(ObjectId id, PageId page_limit) {
     if (ahead.count == 0 && lacks_most(copy)) add_neighbours(plan.pages);
   }
   plan.miss = std::exchange(has_missed_, true) ? Miss::later : Miss::first;
-  plan.follow_bytes = follow_bytes(plan.miss);
+  plan.follow_bytes =
+      follow_bytes(plan.miss, plan.pages.size() * limits::page >= 2 * later_follow_bytes);
   return plan;
 }
 
@@ -132,13 +133,14 @@ void FetchPlan::add_neighbours(Requests& pages) {
 
 // The reach grows for as long as the transaction uses what it is sent, but not beyond what the
 // round trips that this last saved were worth. One that is saved for a prefetch is a whole level's.
-std::uint32_t FetchPlan::follow_bytes(Miss miss) {
+std::uint32_t FetchPlan::follow_bytes(Miss miss, bool reads_ahead) {
   const std::uint32_t least = miss == Miss::first ? first_follow_bytes : later_follow_bytes;
   const std::size_t worth = miss == Miss::prefetch ? most_follow_bytes : Guesses::bytes_for_a_trip;
   const auto grown = static_cast<std::uint32_t>(
       std::min(std::size_t{2} * last_follow_bytes_, std::exchange(saved_trips_, 0) * worth));
-  last_follow_bytes_ =
-      guesses_.may_follow(miss) ? std::min(std::max(least, grown), most_to_follow()) : 0;
+  last_follow_bytes_ = guesses_.may_follow(miss) || reads_ahead
+                           ? std::min(std::max(least, grown), most_to_follow())
+                           : 0;
   return last_follow_bytes_;
 }
 

@@ -40,7 +40,8 @@ class FetchPlan {
                                                               PageId page_limit);
   void complete_parts(Requests& pages, PageId missed);
   void add_neighbours(Requests& pages);
-  [[nodiscard]] std::uint32_t follow_bytes(Miss miss);
+  // A fetch that reads ahead is large anyway, and so needs no credit.
+  [[nodiscard]] std::uint32_t follow_bytes(Miss miss, bool reads_ahead = false);
 
   [[nodiscard]] std::uint32_t most_to_follow() const;
 

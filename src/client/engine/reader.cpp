@@ -120,6 +120,7 @@ void Reader::fetch_object(Lock& lock, ObjectId id, bool for_update) {
                        .gaps = std::move(gaps),
                        .seeks = seeks()};
   if (follow_bytes > 0 && wishes_.seeker == nullptr) {
+    siblings_.note_reach(fetched_bytes_ - std::exchange(fetched_by_last_miss_, fetched_bytes_));
     options.siblings = siblings_.on_miss(id, {footprint_, client_.cache_}, page_limit);
     if (!options.siblings.empty())
       options.follow_bytes = plan_.widen(miss, options.siblings.size());

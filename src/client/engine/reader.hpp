@@ -136,6 +136,7 @@ class Reader {
   const bool is_view_;
   SmallVector<Page, 4> retired_;  // Images that bytes have been lent from.
   std::size_t fetched_bytes_ = 0;
+  std::size_t fetched_by_last_miss_ = 0;
   std::size_t last_page_bytes_ = 0;  // Of the last page fetched. Its successors may be like it.
   FetchPlan plan_;
   Siblings siblings_;

@@ -13,7 +13,7 @@ class Siblings {
   // misses lead to, if this one shows that it is reading its way along that edge.
   [[nodiscard]] std::vector<ObjectId> on_miss(ObjectId missed, const Holdings& holdings,
                                               PageId page_limit);
-  // Call after on_miss(), with how much the server is to follow from that miss.
+  // This much more has come, or is to be followed from the last miss.
   void note_reach(std::size_t bytes) { unwalked_ += bytes; }
   // A hint for these objects has spent its `bytes`, so one miss beyond it is evidence enough.
   void note_hint(std::span<const ObjectId> ids, std::size_t bytes);
