@@ -184,6 +184,11 @@ void Reader::note_use(PageId page, PageCache::Copy& copy, bool first) {
   client_.current_->session.note_use(page, copy, footprint_.began);
 }
 
+void Reader::note_fetched_use(PageId page) {
+  PageCache::Copy* copy = footprint_.has_used(page) ? nullptr : client_.cache_.find(page);
+  if (copy != nullptr) client_.current_->session.note_use(page, *copy, footprint_.began);
+}
+
 void Reader::credit_guess() {
   if (guess_used_) plan_.note_saved_trip(*std::exchange(guess_used_, std::nullopt));
 }
@@ -386,7 +391,7 @@ bool Reader::warm_objects(std::span<const ObjectId> ids) {
   bool stubs = false;
   for_each_run(ids, [&](PageId page, auto run) {
     const Part* part = part_of(page);
-    if (part == nullptr || !part->image.whole()) return;
+    if (part == nullptr) return;
     stubs |= part->image.has_stubs();
     if (run.data() - ids.data() >= most_warmed) return;
     for (const ObjectId id : run) {
@@ -537,10 +542,7 @@ std::optional<Reader::Fetched> Reader::fetch(Lock& lock, Requests wanted,
       }
       last_page_bytes_ = part.page_size;
       fetched_bytes_ += part.image.size();
-      if (options.keep && !request.objects.empty() && !footprint_.has_used(page.page)) {
-        PageCache::Copy* copy = client_.cache_.find(page.page);
-        if (copy != nullptr) client_.current_->session.note_use(page.page, *copy, footprint_.began);
-      }
+      if (!options.bulk && !request.objects.empty()) note_fetched_use(page.page);
       if (locking) {
         hold_fetched(request, part, options.keep);
       } else if (options.keep) {
@@ -564,7 +566,12 @@ void Reader::fetch_and_keep(Lock& lock, Requests wanted, FetchOptions options) {
   options.bulk = would_flush_cache();
   options.chunks = wishes_.chunks;
   options.keep = true;
-  if (auto fetched = fetch(lock, wanted, options)) take_reached(fetched->reached);
+  auto fetched = fetch(lock, wanted, options);
+  if (!fetched) return;
+  if (options.chunks) {
+    for (const protocol::PageReply& chunk : fetched->reached) note_fetched_use(chunk.page);
+  }
+  take_reached(fetched->reached);
 }
 
 // A long view may fill the cache, but not empty it.

@@ -100,6 +100,8 @@ class Reader {
   [[nodiscard]] bool hold_cached(PageId page, Footprint::Hold& hold, Time now);
   void note_read(PageId page, Footprint::Hold& hold, ObjectSet::Range range);
   void note_use(PageId page, PageCache::Copy& copy, bool first);
+  // Call before the transaction takes a page that it had to fetch.
+  void note_fetched_use(PageId page);
   // Call when the cache has served a read or a prefetch.
   void credit_guess();
   // Replaces a part, but keeps what the new one lacks of `kept`, and the bytes that were lent.
