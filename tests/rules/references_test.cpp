@@ -1,4 +1,6 @@
 // Following references, with a hint and without.
+#include <deque>
+
 #include "base/probe.hpp"
 #include "rules/traffic_stage.hpp"
 
@@ -230,6 +232,61 @@ TEST_F(References, AGuessNeverWaitsForTheDisk) {
   EXPECT_EQ(cost_of_view(cold.db, [&](View& view) { view.contains(ids[0]); }).round_trips, 1);
   EXPECT_EQ(disk_reads, 0);
   cost_of_walk(ids[0], 60);
+}
+
+// A block of a design: many small objects, side by side on their pages, that a program reads all
+// of.
+class DenseBlock
+    : public References,
+      public testing::WithParamInterface<std::tuple<bool /*shuffled*/, bool /*deep*/>> {
+ protected:
+  static constexpr std::size_t objects = 30'000;
+  static constexpr std::size_t parts = 1500;
+
+  // The root refers to every part. Each other object belongs to an earlier one, or to a part. With
+  // `visible` false the ids are not aligned, so the library can only read whole pages, and ahead.
+  ObjectId store(bool visible) {
+    std::vector<ObjectId> ids = fill(new_file(), objects, 80);
+    std::mt19937_64 shape(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): both blocks are alike.
+    if (std::get<0>(GetParam())) std::ranges::shuffle(ids, shape);
+    std::vector<std::vector<ObjectId>> targets(objects);
+    for (std::size_t i = 1; i < objects; ++i) {
+      const std::size_t place_in_part = (i - 1) % (objects / parts);
+      targets[place_in_part == 0 ? 0 : i - 1 - (shape() % place_in_part)].push_back(ids[i]);
+    }
+    a.db.update([&](Transaction& txn) {
+      for (std::size_t i = 0; i < objects; ++i) {
+        set(txn, ids[i], std::string(visible ? 8 : 3, '\0') + node(targets[i], 72));
+      }
+    });
+    return ids[0];
+  }
+
+  std::uint64_t trips_to_read(ObjectId root, bool visible, std::optional<Follow> hint = {}) {
+    Actor reader(world, "reader", 16 * limits::mib);
+    const Cost cost = cost_of_view(reader.db, [&](View& view) {
+      if (hint) view.prefetch({&root, 1}, *hint);
+      const bool deep = std::get<1>(GetParam());
+      std::size_t read = 0;
+      for (std::deque unread{root}; !unread.empty(); ++read) {
+        const Bytes bytes = view.read(deep ? unread.back() : unread.front());
+        deep ? unread.pop_back() : unread.pop_front();
+        std::ranges::copy(targets_of(bytes.subspan(visible ? 8 : 3)), std::back_inserter(unread));
+      }
+      EXPECT_EQ(read, objects);
+    });
+    return cost.round_trips;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Layouts, DenseBlock, testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(DenseBlock, GuessingIsNoWorseThanWholePagesNorAHintThanNone) {
+  const std::uint64_t whole_pages = trips_to_read(store(false), false);
+  const ObjectId root = store(true);
+  const std::uint64_t unaided = trips_to_read(root, true);
+  EXPECT_LE(unaided, whole_pages);
+  EXPECT_LE(trips_to_read(root, true, Follow{}), unaided);
+  EXPECT_LE(trips_to_read(root, true, Follow{.bytes = 8 * limits::mib}), 3);
 }
 
 // Each is run unaided, and with a hint.
