@@ -74,10 +74,14 @@ class Trees : public DatabaseTest {
     return other.view([&](View& view) { return scanned(view); });
   }
 
-  void bind_numbers(std::size_t from, std::size_t count) {
+  void bind_without_waiting(std::size_t from, std::size_t count) {
     db.update([&](Transaction& tx) {
       for (auto i = from; i < from + count; ++i) tx.bind(index, numbered(i), ObjectId{i + 1});
     });
+  }
+
+  void bind_numbers(std::size_t from, std::size_t count) {
+    bind_without_waiting(from, count);
     await_upkeep();
   }
 
@@ -220,6 +224,7 @@ TEST_F(Trees, KeepTheFirstLeafOfNamesWhenItIsEmptied) {
   db.update([&](Transaction& tx) {
     for (std::size_t i = 0; i < 2000; ++i) tx.bind(numbered(i), ObjectId{i + 1});
   });
+  await_upkeep();
   Transaction stale = other.begin();  // Its hints will be out of date.
   ASSERT_TRUE(stale.lookup(numbered(1999)));
   db.update([&](Transaction& tx) {
@@ -261,7 +266,7 @@ TEST_F(Trees, ShowAViewItsOwnStateThroughSplits) {
   bind_numbers(0, 100);
   View view = db.begin_view();
   EXPECT_TRUE(view.lookup(index, numbered(0)));
-  for (int batch = 1; batch < 20; ++batch) bind_numbers(batch * 100, 100);
+  for (int batch = 1; batch < 20; ++batch) bind_without_waiting(batch * 100, 100);
   EXPECT_EQ(scanned(view).size(), 100);
   EXPECT_FALSE(view.lookup(index, numbered(1500)));
 }

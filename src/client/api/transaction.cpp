@@ -54,17 +54,21 @@ void erase_objects(Open& open, FileId file) {
   }
 }
 
-void bind_all(Open& open, PageId root, std::span<const Binding<ObjectId>> bindings,
-              const char* noun) {
-  for (const auto& binding : bindings) api::check_key(binding.key);
-  // A batch at a time, since its own splits change where the later keys go.
-  while (!bindings.empty()) {
-    const auto batch = bindings.first(std::min(bindings.size(), limits::seeks_per_fetch));
-    std::vector<tree::Key> keys(batch.size());
-    std::ranges::transform(batch, keys.begin(), &Binding<ObjectId>::key);
-    tree::Tree(open.work, root).prefetch(keys);
-    for (const auto& [key, id] : batch) api::insert_key(open, root, key, value_of(id), noun);
-    bindings = bindings.subspan(batch.size());
+// With no index, they are names.
+void bind_all(Open& open, std::optional<IndexId> index,
+              std::span<const Binding<ObjectId>> bindings) {
+  std::vector<tree::Key> keys;
+  keys.reserve(bindings.size());
+  for (const auto& binding : bindings) api::check_key(keys.emplace_back(binding.key));
+  const PageId root = index ? api::root_of(open, *index, keys) : roots::names;
+  for (std::size_t done = 0; const auto& [key, id] : bindings) {
+    // A batch at a time, since its own splits change where the later keys go.
+    if (done % limits::seeks_per_fetch == 0) {
+      const std::size_t count = std::min(keys.size() - done, limits::seeks_per_fetch);
+      tree::Tree(open.work, root).prefetch(std::span(keys).subspan(done, count));
+    }
+    api::insert_key(open, root, key, value_of(id), index ? "key" : "name");
+    ++done;
   }
 }
 
@@ -180,7 +184,7 @@ void Transaction::bind(std::string_view name, ObjectId id) & {
 }
 
 void Transaction::bind_many(std::span<const Binding<ObjectId>> bindings) & {
-  attempt().change([&](Open& open) { bind_all(open, roots::names, bindings, "name"); });
+  attempt().change([&](Open& open) { bind_all(open, std::nullopt, bindings); });
 }
 
 void Transaction::rebind(std::string_view name, ObjectId id) & {
@@ -210,22 +214,23 @@ void Transaction::drop_index(std::string_view name) {
 
 void Transaction::bind(IndexId index, std::string_view key, ObjectId id) & {
   attempt().change([&](Open& open) {
-    api::insert_key(open, api::root_of(open, index), key, value_of(id), "key");
+    api::insert_key(open, api::root_of(open, index, key), key, value_of(id), "key");
   });
 }
 
 void Transaction::bind_many(IndexId index, std::span<const Binding<ObjectId>> bindings) & {
-  attempt().change([&](Open& open) { bind_all(open, api::root_of(open, index), bindings, "key"); });
+  attempt().change([&](Open& open) { bind_all(open, index, bindings); });
 }
 
 void Transaction::rebind(IndexId index, std::string_view key, ObjectId id) & {
-  attempt().change(
-      [&](Open& open) { api::assign_key(open, api::root_of(open, index), key, value_of(id)); });
+  attempt().change([&](Open& open) {
+    api::assign_key(open, api::root_of(open, index, key), key, value_of(id));
+  });
 }
 
 void Transaction::unbind(IndexId index, std::string_view key) & {
   attempt().change(
-      [&](Open& open) { api::remove_key(open, api::root_of(open, index), key, "key"); });
+      [&](Open& open) { api::remove_key(open, api::root_of(open, index, key), key, "key"); });
 }
 
 Savepoint Transaction::savepoint() { return Savepoint{attempt().savepoint()}; }

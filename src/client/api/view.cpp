@@ -73,11 +73,13 @@ std::optional<Id> find_id(Attempt& attempt, PageId root, std::string_view key) {
   return value ? std::optional(static_cast<Id>(*value)) : std::nullopt;
 }
 
+// With no index, they are names.
 template <class Text>
-std::vector<std::optional<ObjectId>> find_ids(Attempt& attempt, PageId root,
+std::vector<std::optional<ObjectId>> find_ids(Attempt& attempt, std::optional<IndexId> index,
                                               std::span<const Text> texts) {
   const std::vector<tree::Key> keys(texts.begin(), texts.end());
   std::ranges::for_each(keys, api::check_key);
+  const PageId root = index ? api::root_of(attempt.open(), *index, keys) : api::roots::names;
   tree::Tree(attempt.open().work, root).prefetch(keys);
   std::vector<std::optional<ObjectId>> ids;
   ids.reserve(keys.size());
@@ -148,11 +150,11 @@ std::optional<ObjectId> View::lookup(std::string_view name) {
 }
 
 View::Found View::lookup_many(std::span<const std::string_view> names) {
-  return find_ids(attempt(), api::roots::names, names);
+  return find_ids(attempt(), std::nullopt, names);
 }
 
 View::Found View::lookup_many(std::span<const std::string> names) {
-  return find_ids(attempt(), api::roots::names, names);
+  return find_ids(attempt(), std::nullopt, names);
 }
 
 std::optional<FileId> View::file(std::string_view name) {
@@ -173,20 +175,21 @@ std::optional<IndexId> View::index(std::string_view name) {
 }
 
 std::optional<ObjectId> View::lookup(IndexId index, std::string_view key) {
-  return find_id<ObjectId>(attempt(), api::root_of(attempt().open(), index), key);
+  return find_id<ObjectId>(attempt(), api::root_of(attempt().open(), index, key), key);
 }
 
 View::Found View::lookup_many(IndexId index, std::span<const std::string_view> keys) {
-  return find_ids(attempt(), api::root_of(attempt().open(), index), keys);
+  return find_ids(attempt(), index, keys);
 }
 
 View::Found View::lookup_many(IndexId index, std::span<const std::string> keys) {
-  return find_ids(attempt(), api::root_of(attempt().open(), index), keys);
+  return find_ids(attempt(), index, keys);
 }
 
 Scan<Binding<ObjectId>> View::scan(IndexId index, KeyRange range, Order order) & {
-  return scan_keys<ObjectId>(attempt_, api::root_of(attempt().open(), index), std::move(range),
-                             order);
+  const std::string first = tree::Cursor::first_key(range.from, range.before, order);
+  const PageId root = api::root_of(attempt().open(), index, first);
+  return scan_keys<ObjectId>(attempt_, root, std::move(range), order);
 }
 
 Scan<Binding<ObjectId>> View::names(KeyRange range, Order order) & {

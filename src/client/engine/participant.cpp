@@ -139,8 +139,9 @@ std::shared_ptr<Call> Participant::ask(protocol::Request request) {
 bool Participant::answered(Lock& lock, Call& call) {
   const Time began = client_.now();
   const bool came = client_.await(lock, call);
-  const Duration waited = client_.now() - began;
-  call.parts.empty() ? waits_.add_reading(waited) : waits_.add_committing(waited);
+  // The server may be well into a commit before this thread begins to wait.
+  call.parts.empty() ? waits_.add_reading(client_.now() - began)
+                     : waits_.add_committing(client_.now() - std::min(began, call.sent));
   if (auto* committed = came ? std::get_if<protocol::Committed>(&*call.reply) : nullptr) {
     waits_.add(std::move(committed->waits));
   }

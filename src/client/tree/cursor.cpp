@@ -36,6 +36,11 @@ Cursor::Cursor(Tree tree, Key from, std::optional<std::string> before, Order ord
   load();
 }
 
+std::string Cursor::first_key(Key from, const std::optional<std::string>& before, Order order) {
+  return order == Order::ascending ? std::string(from)
+                                   : last_key_before(before.value_or(beyond_all_keys()));
+}
+
 const Item* Cursor::next() {
   for (;;) {
     while (rest_.empty() && more_leaves_) began_.as_it_was([this] { load(); });

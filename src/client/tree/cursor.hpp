@@ -16,6 +16,10 @@ class Cursor {
   Cursor(Tree tree, Key from, std::optional<std::string> before, Order order = Order::ascending,
          Gaps* gaps = nullptr);
 
+  // The key whose leaf such a cursor reads first.
+  [[nodiscard]] static std::string first_key(Key from, const std::optional<std::string>& before,
+                                             Order order);
+
   // Null at the end. The item lasts until the next call.
   [[nodiscard]] const Item* next();
 

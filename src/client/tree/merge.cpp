@@ -28,10 +28,10 @@ using Plan = std::variant<std::monostate, Merge, Collapse>;
 
 // A `bare` node has next to nothing to move, so its neighbour's size is neither read nor locked.
 std::optional<Merge> find_taker(Work& work, const Tree::Step& parent, Key key, std::size_t size,
-                                bool bare) {
+                                bool bare, const Spared& spared = {}) {
   const std::size_t index = parent.branch.index_for(key);
   for (const std::size_t other : {index - 1, index + 1}) {
-    if (other >= parent.branch.count()) continue;
+    if (other >= parent.branch.count() || spared.contains(parent.branch.page(other))) continue;
     if (bare || size + work.read_page(parent.branch.page(other)).size() <= merged_node) {
       return Merge{parent, index, other};
     }
@@ -53,10 +53,11 @@ Leaf leaf_at(Work& work, PageId page) {
   return *leaf;
 }
 
-std::optional<Merge> plan_for_leaf(Work& work, const Tree::Step& parent, Key key,
-                                   const Page& page) {
+std::optional<Merge> plan_for_leaf(Work& work, const Tree::Step& parent, Key key, const Page& page,
+                                   const Spared& spared) {
+  if (spared.contains(parent.branch.child_for(key))) return std::nullopt;
   const bool empty = page.lower_bound(first_bucket_serial) == page.count();
-  auto merge = find_taker(work, parent, key, page.size(), empty);
+  auto merge = find_taker(work, parent, key, page.size(), empty, spared);
   if (!merge) return std::nullopt;
   // With no header, a system tree's first leaf would seem to cover every key. So it stays.
   if (parent.branch.page(merge->giver) < system_pages) std::swap(merge->giver, merge->taker);
@@ -64,13 +65,13 @@ std::optional<Merge> plan_for_leaf(Work& work, const Tree::Step& parent, Key key
   return stands_alone(leaf_at(work, giver), work.read_page(giver)) ? merge : std::nullopt;
 }
 
-Plan plan(const Tree& tree, Key key) {
+Plan plan(const Tree& tree, Key key, const Spared& spared) {
   Work& work = tree.work();
   const std::vector<Tree::Step> path = tree.path(key);
   const Branch& lowest = path.back().branch;
   const Page leaf = work.read_page(lowest.page(lowest.index_for(key)));
   if (leaf.size() <= thin_node || leaf.count() == 1) {
-    if (const auto merge = plan_for_leaf(work, path.back(), key, leaf)) return *merge;
+    if (const auto merge = plan_for_leaf(work, path.back(), key, leaf, spared)) return *merge;
   }
   for (std::size_t depth = path.size() - 1; depth > 0; --depth) {
     const auto& [page, branch] = path[depth];
@@ -129,12 +130,12 @@ void carry_out(const Tree& tree, const Collapse& collapse) {
 
 }  // namespace
 
-bool can_merge(const Tree& tree, Key key) {
-  return !std::holds_alternative<std::monostate>(plan(tree, key));
+bool can_merge(const Tree& tree, Key key, const Spared& spared) {
+  return !std::holds_alternative<std::monostate>(plan(tree, key, spared));
 }
 
-bool merge(const Tree& tree, Key key) {
-  const Plan next = plan(tree, key);
+bool merge(const Tree& tree, Key key, const Spared& spared) {
+  const Plan next = plan(tree, key, spared);
   if (const auto* merge = std::get_if<Merge>(&next)) carry_out(tree, *merge);
   if (const auto* collapse = std::get_if<Collapse>(&next)) carry_out(tree, *collapse);
   return !std::holds_alternative<std::monostate>(next);

@@ -1,5 +1,7 @@
 #include "tree/seeking.hpp"
 
+#include <strake/limits.hpp>
+
 namespace strake::tree {
 
 Seeking::Seeking(client::Work& work, PageId root, std::span<const Key> keys)
@@ -14,6 +16,7 @@ Seeking::~Seeking() {
 std::vector<protocol::Seek> Seeking::seeks(const client::Holdings& holdings) const {
   std::vector<protocol::Seek> seeks;
   for (const Key key : keys_.first(std::min(keys_.size(), limits::seeks_per_fetch))) {
+    if (key.size() > max_key) continue;  // A scan may begin at a key of any length.
     const Serial bucket = Bucket::serial_for(root_, key);
     if (const auto gap = first_gap(holdings, key, bucket)) {
       seeks.push_back({*gap, std::string(key), bucket, keys_.size() == 1});

@@ -75,16 +75,26 @@ class Round {
 
   // What a merge leaves may be thin too, so this also mends what earlier upkeep gave up on.
   void thin_out(const Chore& chore) {
-    if (!can_merge(Tree(view_, chore.root), chore.key)) return;
+    const Tree seen(view_, chore.root);
+    if (!can_merge(seen, chore.key, {}) || !can_merge(seen, chore.key, set_aside())) return;
     for (; merges_ < merges_per_commit; ++merges_) {
-      if (!merge(Tree(update_, chore.root), chore.key)) return;
+      if (!merge(Tree(update_, chore.root), chore.key, set_aside())) return;
       changed_ = true;
     }
     next_.push_back(chore);
   }
 
+  // Lost keys can be put back only into leaves that have kept their bounds since the loss.
+  const Spared& set_aside() {
+    if (set_aside_) return *set_aside_;
+    Spared pages;
+    for (const AsidePage& aside : view_.aside().pages) pages.insert(aside.page);
+    return set_aside_.emplace(std::move(pages));
+  }
+
   Work view_;
   Work update_;
+  std::optional<Spared> set_aside_;
   bool changed_ = false;
   std::size_t merges_ = 0;
   std::vector<Chore> next_;
