@@ -255,11 +255,16 @@ class Checker {
     each<Save>([&](const Save& save) { saves.emplace(save.id, &save); });
     if (saves.empty()) return;
     boost::unordered_flat_map<std::uint64_t, std::pair<Process, Value>> last_writes;
+    // By object and process: when it last asked to commit a write, and of what.
+    std::map<std::pair<std::uint64_t, Process>, std::pair<Duration, Value>> own_writes;
     for (const auto& [commit, attempt] : writers_) {
       if (const auto found = saves.find(*attempt->id); found != saves.end()) {
         const Save& save = *found->second;
         const auto [writer, value] = last_writes[fmt::underlying(save.object)];
-        if (writer != save.process && value != save.draft && !was_told(save, attempt->end)) {
+        // Others may have undone their edits, back to the draft or to a later write of its own.
+        const auto [offered, own] = own_writes[{fmt::underlying(save.object), save.process}];
+        const bool undone = value == save.draft || (value == own && offered > save.claimed);
+        if (writer != save.process && !undone && !was_told(save, attempt->end)) {
           breach(Anomaly::overwritten, "{} saved o{:x} over an edit by process {}",
                  describe(*attempt), fmt::underlying(save.object), writer);
         }
@@ -267,6 +272,7 @@ class Checker {
       for (const Operation& operation : attempt->operations) {
         if (operation.key.space == Key::Space::object && !is_read(operation)) {
           last_writes[operation.key.index] = {attempt->process, operation.value};
+          own_writes[{operation.key.index, attempt->process}] = {attempt->end, operation.value};
         }
       }
     }

@@ -311,6 +311,20 @@ TEST_F(Checker, CatchesASaveOverAnEditThatItsDraftLacked) {
   EXPECT_THAT(found(), ElementsAre(Anomaly::overwritten));
 }
 
+TEST_F(Checker, LetsASaveReplaceAnEditThatWasUndoneToItsOwnLaterWrite) {
+  const ObjectId part{x.index};
+  commit(2, 4, 5, {write(x, 2)});
+  std::get<Attempt>(history.end()[-2]).process = 2;
+  commit(3, 6, 7, {write(x, 3)});
+  commit(4, 8, 9, {write(x, 2)});
+  const TransactionId id = commit(5, 10, 11, {read(x, 2), write(x, 5)});
+  std::get<Attempt>(history.end()[-2]).process = 2;
+  history.emplace_back(Save{0, 2, part, 1, 3s, {}, id});
+  EXPECT_THAT(found(), IsEmpty());
+  history.back() = Save{0, 2, part, 3, 7s, {}, id};
+  EXPECT_THAT(found(), ElementsAre(Anomaly::overwritten)) << "its draft is newer than that write";
+}
+
 TEST_F(Checker, FindsOneStaleReadAmongAMillionTransactions) {
   constexpr int rounds = 500'000;
   Dice dice(1);
