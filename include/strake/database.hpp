@@ -30,15 +30,16 @@ struct UpdateOptions {
   std::string label{};
 };
 
-// What an update's function returned, and the commit that made it last.
+// What an update's function returned, and the commit that made it last. The number is missing only
+// if the acknowledgement was lost, and the server then could not read it back from its disk.
 template <class T>
 struct Numbered {
   T result;
-  CommitNumber commit = 0;
+  std::optional<CommitNumber> commit;
 };
 template <>
 struct Numbered<void> {
-  CommitNumber commit = 0;
+  std::optional<CommitNumber> commit;
 };
 
 // One connection and one cache. It reconnects by itself.
@@ -106,7 +107,7 @@ class Database {
   template <class F>
     requires OutlivesItsTransaction<api::Result<F, Transaction>>
   auto update_numbered(F&& f, UpdateOptions options = {}) {
-    CommitNumber commit = 0;
+    std::optional<CommitNumber> commit;
     const auto run = [&](const auto& body) { commit = run_update(body, std::move(options)); };
     if constexpr (std::is_void_v<api::Result<F, Transaction>>) {
       api::last_result<Transaction>(f, run);
@@ -148,7 +149,8 @@ class Database {
 
  private:
   void run_view(const std::function<void(View&)>& body, std::optional<std::string_view> token = {});
-  CommitNumber run_update(const std::function<void(Transaction&)>& body, UpdateOptions options);
+  std::optional<CommitNumber> run_update(const std::function<void(Transaction&)>& body,
+                                         UpdateOptions options);
   [[nodiscard]] const std::shared_ptr<client::Client>& client() const;
 
   std::shared_ptr<client::Client> client_;

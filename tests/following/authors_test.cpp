@@ -13,8 +13,8 @@ TEST_F(Authors, EachCommitToOneObjectHasItsOwn) {
     tx.write(bolt, bytes_of("edited"));
     tx.create(file, bytes_of(std::string(3000, 'x')));
   };
-  const CommitNumber theirs = writer.update_numbered(edit, {.label = "drag"}).commit;
-  const CommitNumber mine = ana.update_numbered(edit).commit;
+  const CommitNumber theirs = writer.update_numbered(edit, {.label = "drag"}).commit.value();
+  const CommitNumber mine = ana.update_numbered(edit).commit.value();
 
   std::vector<Author> authors;
   while (authors.size() < 2) {

@@ -78,6 +78,24 @@ TEST_F(PromptWatches, AnUpdateKnowsItsNumberThoughTheAcknowledgementWasLost) {
   EXPECT_EQ(update.get(), watch.next().changes.at(0).commit);
 }
 
+TEST_F(PromptWatches, AnUpdateIsGivenNoNumberRatherThanAWrongOne) {
+  stall_disk();
+  auto update = b.start(
+      [&] { return b.db.update_numbered([&](Transaction& txn) { set(txn, p, "1"); }).commit; });
+  b.isolate();
+  resume_disk();
+  for (int i = 0; i < 200; ++i) a.write({q}, std::string(1500, static_cast<char>(i)));
+  pass(10s);  // Its receipt has left memory for a file.
+  restart_server();
+  server.before_disk = [](const SimDisk::Operation& operation) {
+    return operation.kind == SimDisk::Operation::Kind::read &&
+           operation.name.starts_with("state/receipts");
+  };
+  b.rejoin();
+  EXPECT_EQ(update.get(), std::nullopt);
+  EXPECT_EQ(truth(p), "1");
+}
+
 class ScarcePromptWatches : public PromptWatches {
  protected:
   ScarcePromptWatches() : PromptWatches(scarce()) {}

@@ -27,8 +27,8 @@ void Database::run_view(const std::function<void(View&)>& body,
   api::run_view(client(), run, token ? std::optional(api::parse_token(*token)) : std::nullopt);
 }
 
-CommitNumber Database::run_update(const std::function<void(Transaction&)>& body,
-                                  UpdateOptions options) {
+std::optional<CommitNumber> Database::run_update(const std::function<void(Transaction&)>& body,
+                                                 UpdateOptions options) {
   const auto run = [&](const auto& attempt) {
     Transaction transaction(attempt);
     body(transaction);

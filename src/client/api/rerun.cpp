@@ -107,12 +107,13 @@ Verdict resolve(Client& client, const OutcomeUnknown& doubt) {
   }
 }
 
-CommitNumber commit_and_settle(Client& client, Attempt& attempt, client::CommitStart& start) {
+std::optional<CommitNumber> commit_and_settle(Client& client, Attempt& attempt,
+                                              client::CommitStart& start) {
   try {
     return attempt.commit(start);
   } catch (const OutcomeUnknown& doubt) {
     const Verdict verdict = resolve(client, doubt);
-    if (verdict.outcome == Outcome::committed) return verdict.commit.value_or(0);
+    if (verdict.outcome == Outcome::committed) return verdict.commit;
     throw Unavailable("the connection broke and the transaction did not commit: run it again");
   }
 }
@@ -164,10 +165,10 @@ void run_view(const std::shared_ptr<Client>& client, const Body& body,
       [](Attempt& attempt) { attempt.end(); });
 }
 
-CommitNumber run_update(const std::shared_ptr<Client>& client, const Body& body,
-                        UpdateOptions options) {
+std::optional<CommitNumber> run_update(const std::shared_ptr<Client>& client, const Body& body,
+                                       UpdateOptions options) {
   client::CommitStart start(*client);
-  CommitNumber commit = 0;
+  std::optional<CommitNumber> commit;
   run(
       *client, {*client, {.id = options.id, .label = std::move(options.label)}}, body,
       [&](const client::Lineage& lineage) {

@@ -14,7 +14,7 @@ using Body = std::function<void(const std::shared_ptr<Attempt>&)>;
 
 void run_view(const std::shared_ptr<client::Client>& client, const Body& body,
               const std::optional<protocol::SnapshotName>& shared = {});
-CommitNumber run_update(const std::shared_ptr<client::Client>& client, const Body& body,
-                        UpdateOptions options);
+std::optional<CommitNumber> run_update(const std::shared_ptr<client::Client>& client,
+                                       const Body& body, UpdateOptions options);
 
 }  // namespace strake::api

@@ -72,7 +72,7 @@ strake_code strake_update(strake_db* db, const strake_update_options* options, s
     if (given.txn_id != nullptr) chosen.id = TransactionId::parse(given.txn_id);
     strake_db& source = call.use(db);
     return source.value.update_numbered(as_body(call, source, body, context), std::move(chosen))
-        .commit;
+        .commit.value_or(0);
   });
 }
 
