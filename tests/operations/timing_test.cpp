@@ -10,7 +10,7 @@ using testing::ContainsRegex;
 using Timing = Operations;
 
 TEST_F(Timing, ShowsHowBusyTheThreadsAre) {
-  const auto workers = status().at("threads").at("work");
+  const auto workers = status().at("threads").at("net");
   EXPECT_GE(workers.at("count"), 1);
   EXPECT_GT(workers.at("running_seconds"), 0);
   EXPECT_THAT(ask({"top", "--count", "2", "--interval", "0.1"}),

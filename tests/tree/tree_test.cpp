@@ -266,7 +266,7 @@ TEST_F(Trees, ShowAViewItsOwnStateThroughSplits) {
   bind_numbers(0, 100);
   View view = db.begin_view();
   EXPECT_TRUE(view.lookup(index, numbered(0)));
-  for (int batch = 1; batch < 20; ++batch) bind_without_waiting(batch * 100, 100);
+  for (int batch = 1; batch < 20; ++batch) bind_numbers(batch * 100, 100);
   EXPECT_EQ(scanned(view).size(), 100);
   EXPECT_FALSE(view.lookup(index, numbered(1500)));
 }
@@ -274,7 +274,7 @@ TEST_F(Trees, ShowAViewItsOwnStateThroughSplits) {
 TEST_F(Trees, LetASlowInserterCommitWhileOthersFillItsLeaf) {
   Transaction slow = other.begin();
   slow.bind(index, "slow", ObjectId{1});
-  for (int batch = 0; batch < 20; ++batch) bind_numbers(batch * 100, 100);
+  for (int batch = 0; batch < 20; ++batch) bind_without_waiting(batch * 100, 100);
   slow.commit();
   bind_numbers(2000, 1000);
   EXPECT_EQ(scanned().size(), 3001);
