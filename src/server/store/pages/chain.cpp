@@ -108,6 +108,15 @@ void Chain::note_size(CommitNumber commit, std::size_t size) {
   growth_ = 0;
 }
 
+void Chain::drop_image_before(const Version& version) {
+  for (std::size_t index = index_of(version); index > base_ + 1;) {
+    auto& cached = versions_[--index].cached;
+    if (!cached) continue;
+    if (cached->tier() == ImageCache::Tier::derived) cached.reset();
+    return;
+  }
+}
+
 Location Chain::store(Version& version, Location location) {
   version.change = {};
   const Location former = std::exchange(version.location, location);

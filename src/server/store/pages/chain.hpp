@@ -116,6 +116,8 @@ class Chain {
   // Says whether the new version should be built at once, as a milestone or to measure it.
   bool append(CommitNumber commit, Change change, std::size_t growth);
   void note_size(CommitNumber commit, std::size_t size);
+  // For a version that has just been cached: the derived image that it was built from is spent.
+  void drop_image_before(const Version& version);
   // Records where a version is now stored. Returns where it was before.
   Location store(Version& version, Location location);
   // Has the redo of the old versions after `commit` let go of the log in memory. It is copied, or

@@ -59,6 +59,7 @@ class PageIndex::Access {
     if (version.cached || !image.page.whole() || version.commit == 0) return;
     version.cached = std::make_unique<ImageCache::Entry>(shard_.cache, chain().tier_of(version),
                                                          id_, version.commit, image.page);
+    chain().drop_image_before(version);
     cache_grew_ = true;
   }
 
