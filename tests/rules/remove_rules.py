@@ -89,7 +89,7 @@ def main():
     with tempfile.TemporaryDirectory() as folder:
         copy = Copy(folder)
         copy.build()
-        if copy.tests_fail("*"):
+        if any(map(copy.tests_fail, options.rules)):
             sys.exit("the tests fail with every rule in place")
         for removal in removals:
             path = copy.source / removal["file"]
