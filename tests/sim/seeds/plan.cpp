@@ -126,6 +126,9 @@ Plan draw_plan(Dice& dice) {
     plan.server.store.old_version_bytes = dice.below(4 * kib);
   }
   if (dice.percent(10)) strain_claims(dice, plan);
+  if (Dice spare = dice; plan.ending == Ending::none && spare.percent(20)) {
+    plan.ending = spare.percent(70) ? Ending::adopted_disk : Ending::old_then_real;
+  }
   return plan;
 }
 
