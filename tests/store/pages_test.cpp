@@ -598,13 +598,17 @@ TEST(StorePages, AVersionFromDiskIsKeptBuiltOnlyOnceItIsReadAgain) {
 TEST(StorePages, WithMemoryToSpareTheNewestVersionOfEachPageStaysBuilt) {
   StoreOptions options = StoreOptions::tiny();
   options.memory_bytes = 16 << 20;
+  options.min_tail_bytes = options.max_tail_bytes = 4 << 20;
   Rig rig(1, options);
   const auto read = [&](PageId page) { return rig.store->read(page, rig.store->newest(), false); };
   std::vector<Page> built;
   for (PageId page = 1; page <= 100; ++page) {
     rig.commit(Rig::put(object_id(page, 1), std::string(7000, 'x')));
   }
+  rig.idle();
   for (PageId page = 1; page <= 100; ++page) {
+    std::ignore = read(page);
+    rig.commit(Rig::put(object_id(page, 2), "unfolded"));
     std::ignore = read(page);
     built.push_back(read(page));
   }
