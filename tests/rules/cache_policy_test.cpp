@@ -28,7 +28,7 @@ class CacheUpkeep : public testing::Test {
 
   [[nodiscard]] std::vector<protocol::PageRequest> take_requests() {
     protocol::Fetch fetch;
-    upkeep.add_requests(fetch);
+    upkeep.add_requests(fetch, now);
     return fetch.upkeep;
   }
 

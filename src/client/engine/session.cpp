@@ -307,7 +307,7 @@ void Session::prepare(Fetch& fetch, Footprint& reader, Call& call, Time now) {
     }
     call.gaps = fetch.upkeep.size();
     // An old snapshot's pages would not be cached.
-    if (now - reader.began < read_lease_ || !reader.snapshot) upkeep_.add_requests(fetch);
+    if (now - reader.began < read_lease_ || !reader.snapshot) upkeep_.add_requests(fetch, now);
   }
   add_bases(fetch, reader, call);
 }

@@ -14,6 +14,8 @@ using protocol::Keep;
 constexpr PageId neighbours = Neighbourhoods::pages;
 constexpr unsigned busy_changes_a_second = 8;
 constexpr Duration busy_for = 10s;
+// The server refuses to have a page retained because of writes that are no older than this.
+constexpr Duration refusal_lasts = 10s;
 
 constexpr unsigned most_credit = 8;
 constexpr unsigned credit_to_refresh = 2;
@@ -31,14 +33,17 @@ bool are_clustered(const ObjectSet& objects) {
   return count_of(objects) >= 2 * objects.ranges().size();
 }
 
-Keep ask_to_retain(Usage& usage) {
+Keep ask_to_retain(Usage& usage, Time now) {
   usage.to_retain = false;
   usage.quiet_uses = 0;
+  usage.asked_to_retain = now;
   count_up(usage.refusals, 5);  // Until the reply says otherwise.
   return Keep::retained;
 }
 
-Keep wish_for(Usage& usage) { return usage.to_retain ? ask_to_retain(usage) : Keep::tracked; }
+Keep wish_for(Usage& usage, Time now) {
+  return usage.to_retain ? ask_to_retain(usage, now) : Keep::tracked;
+}
 
 }  // namespace
 
@@ -46,6 +51,7 @@ void Upkeep::on_use(PageId page, Copy& copy, Time now) {
   Usage& usage = copy.usage;
   copy.referenced = usage.credit > 0;  // One use may be a glance.
   usage.unheeded = 0;
+  if (usage.asked_to_retain < now - refusal_lasts) usage.refusals = 0;
   count_up(usage.credit, most_credit);
   count_up(usage.quiet_uses, long_streak);
   if (copy.standing != Standing::unretained) return;
@@ -147,10 +153,10 @@ Keep Upkeep::keep_for(const protocol::PageRequest& request, Copy* copy, Time now
   const unsigned uses = usage.quiet_uses + (counts ? 1 : 0);
   const bool retain = copy->standing != Standing::retained &&
                       (usage.to_retain || deserves_retaining(request.page, usage, uses, now));
-  return retain ? ask_to_retain(usage) : Keep::tracked;
+  return retain ? ask_to_retain(usage, now) : Keep::tracked;
 }
 
-void Upkeep::add_requests(protocol::Fetch& fetch) {
+void Upkeep::add_requests(protocol::Fetch& fetch, Time now) {
   std::vector<protocol::PageRequest>& requests = fetch.upkeep;
   while (requests.size() < most_refreshes) {
     const auto due = refreshes_.take();
@@ -165,18 +171,18 @@ void Upkeep::add_requests(protocol::Fetch& fetch) {
     }
     if (lacking.empty() || lacking.ranges().size() > most_ranges_refreshed) continue;
     probe<"copy refreshed ahead of its use">();
-    requests.push_back({due->page, std::move(lacking), true, wish_for(copy->usage)});
+    requests.push_back({due->page, std::move(lacking), true, wish_for(copy->usage, now)});
   }
   for (; !to_retain_.empty() && requests.size() < limits::upkeep_per_fetch; to_retain_.pop_back()) {
     Copy* copy = cache_.find(to_retain_.back());
     if (copy == nullptr || !copy->tracked() || !copy->usage.to_retain) continue;
-    requests.push_back({to_retain_.back(), {}, true, ask_to_retain(copy->usage)});
+    requests.push_back({to_retain_.back(), {}, true, ask_to_retain(copy->usage, now)});
   }
   while (requests.size() < limits::upkeep_per_fetch) {
     const auto page = cache_.take_unconfirmed();
     if (!page) break;
     probe<"untracked copy confirmed">();
-    requests.push_back({*page, {}, true, wish_for(cache_.find(*page)->usage)});
+    requests.push_back({*page, {}, true, wish_for(cache_.find(*page)->usage, now)});
   }
 }
 

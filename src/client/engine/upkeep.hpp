@@ -37,7 +37,7 @@ class Upkeep {
   [[nodiscard]] protocol::Keep keep_for(const protocol::PageRequest& request, Copy* copy, Time now,
                                         bool in_use = false);
   // Adds to the fetch's upkeep what is to go along with it, with no bases yet.
-  void add_requests(protocol::Fetch& fetch);
+  void add_requests(protocol::Fetch& fetch, Time now);
 
  private:
   [[nodiscard]] bool deserves_retaining(PageId page, const Usage& usage, unsigned uses,

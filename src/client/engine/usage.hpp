@@ -13,6 +13,7 @@ enum class Miss : std::uint8_t { first, later, prefetch, gap };
 struct Usage {
   Time counting_since = Time::min();
   Time busy_until = Time::min();
+  Time asked_to_retain = Time::min();
   std::uint8_t recent_changes = 0;  // Since `counting_since`.
   std::uint8_t unheeded = 0;        // Changes since its last use.
   std::uint8_t quiet_uses = 0;      // Since its last change, or the last request to retain it.
