@@ -29,13 +29,20 @@ class Stream final : public Scan<T>::Source {
 
   const T* next() override {
     std::ignore = attempt_->open();
-    return cursor_->next();
+    if (lost_place_) throw Misuse("this scan lost its place when memory ran out: begin another");
+    try {
+      return cursor_->next();
+    } catch (const std::bad_alloc&) {
+      lost_place_ = true;
+      throw;
+    }
   }
 
  private:
   std::shared_ptr<Attempt> attempt_;
   Cursor* cursor_;
   std::list<std::shared_ptr<void>>::iterator place_;
+  bool lost_place_ = false;
 };
 
 template <class Id>
