@@ -67,6 +67,20 @@ TEST_F(Turns, AreTakenEvenWithTheObjectInTheCache) {
   EXPECT_EQ(truth(p), std::to_string(raised));
 }
 
+TEST_F(Turns, SpendNoTimeOnCallingBackNewcomers) {
+  contest();
+  const std::uint64_t callbacks = counter("callbacks");
+  std::deque<Actor> newcomers;
+  for (int round = 0; round < 4; ++round) {
+    std::array racers{start_raising(a),
+                      start_raising(newcomers.emplace_back(world, std::to_string(round))),
+                      start_raising(b)};
+    for (auto& racer : racers) racer.get();
+    EXPECT_EQ(race(), 0);
+  }
+  EXPECT_EQ(counter("callbacks"), callbacks);
+}
+
 TEST_F(Turns, AreNotTakenAtAnObjectThatNobodyHasLost) {
   for (Actor* actor : {&a, &b, &c, &a}) actor->increment(p);
   EXPECT_FALSE(queues(reader));

@@ -37,13 +37,17 @@ class Dispatcher : private Exchange {
     Transaction* transaction = running_or_reply(fetch.key);
     if (transaction == nullptr) return;
     Transaction::Step step{.request = asker.request};
-    for (const PageRequest& request : fetch.pages) {
+    for (PageRequest& request : fetch.pages) {
       if (request.objects.empty()) continue;
       Lock lock = Lock::reading(request.objects);
       if (may_write()) {
         ObjectSet writes = to_lock_for_writing(*this, *transaction, request, fetch.for_update);
         // An X lock that could never be used must not overrule a claim's holder.
         if (!writes.empty() && !core.claims.obstacle(session.id, request.page, writes)) {
+          // The next in the queue would spend a round trip of its turn on the callback.
+          if (!core.contested.among(request.page, writes).empty()) {
+            request.keep = std::min(request.keep, Keep::tracked);
+          }
           lock.write.objects = std::move(writes);
         }
       }
