@@ -211,6 +211,36 @@ TEST_F(Gathering, OnlyABackupsScanChecksTheStoredImagesOfCachedPages) {
   EXPECT_THAT(server.store().status().damage, HasSubstr("damaged"));
 }
 
+TEST_F(Gathering, AChainOnASlowDiskIsCutShortInTime) {
+  const ObjectId head = b.db.update([](Transaction& txn) {
+    const FileId links = txn.create_file("links");
+    std::array<ObjectId, 500> link{};
+    for (int i = 0; i < 2000; ++i) link[0] = txn.create(links, std::as_bytes(std::span(link)));
+    return link[0];
+  });
+  server.options.store.memory_bytes = StoreOptions::tiny().memory_bytes;
+  restart_after([] {});
+  server.before_disk = [&](const SimDisk::Operation& operation) {
+    if (operation.kind == SimDisk::Operation::Kind::read) pass(45ms);
+    return false;
+  };
+  protocol::Pages reply;
+  const protocol::Fetch hint{.reach_bytes = limits::follow_bytes, .leads = {{head, 2000}}};
+  EXPECT_LT(timed([&] { reply = pages_of(hint); }), 10s);
+  EXPECT_TRUE(reply.cut_short);
+  EXPECT_GT(reply.reached.size(), 60U);
+}
+
+TEST_F(Gathering, ANoticeOfManyScatteredObjectsNamesTheWholePage) {
+  coherence::VisibleState visible;
+  visible.advance(server.store().newest(), {});
+  coherence::Mailbox mailbox(visible, {.unseen_changes = 8}, {});
+  PageRedo redo{.page = page_of(p)};
+  for (Serial serial = 0; serial < 1000; ++serial) redo.objects.add(2 * serial);
+  EXPECT_FALSE(mailbox.post_change(redo, newest()));
+  EXPECT_TRUE(mailbox.compose(0).value().notices.changes.at(0).objects.is_all());
+}
+
 TEST_F(Gathering, ACoarseNoticeSpeaksOfJustItsPages) {
   coherence::VisibleState visible;
   visible.advance(server.store().newest(), {});

@@ -10,6 +10,8 @@ namespace {
 
 // The core shares memory out among sessions, and need not hear of one that keeps only this many.
 constexpr std::size_t few_records = 4;
+// Each holder has its own copy of a notice. One with more ranges than this names the whole page.
+constexpr std::size_t most_ranges = 64;
 
 bool is_ready(const protocol::Answer& answer, CommitNumber visible) {
   const auto* committed = std::get_if<protocol::Committed>(&answer.reply);
@@ -168,9 +170,9 @@ bool Mailbox::post_change(const PageRedo& redo, CommitNumber commit) {
   if (!open_) return false;
   const bool behind = changes_.size() >= limits_.unseen_changes;
   if (behind) probe<"copy dropped for a client that is behind">();
-  changes_.push_back({.first = redo.page,
-                      .commit = commit,
-                      .objects = behind ? ObjectSet::all() : redo.changed()});
+  const bool whole = behind || redo.objects.ranges().size() > most_ranges;
+  changes_.push_back(
+      {.first = redo.page, .commit = commit, .objects = whole ? ObjectSet::all() : redo.changed()});
   return !changes_.back().objects.is_all();
 }
 

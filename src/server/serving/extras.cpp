@@ -13,13 +13,16 @@ namespace {
 // These bound the memory and the disk reads of one reply, whatever its request and the pages hold.
 constexpr std::size_t most_extra_pages = 4096;
 constexpr std::size_t most_bytes_read = 64 * limits::mib;
+// A chain on a slow disk would otherwise take longer than its client waits for a reply.
+constexpr std::size_t most_waits = 128;
 constexpr std::size_t most_bytes_sent_whole = 2 * limits::follow_bytes;
 constexpr std::size_t usual_pages = 100;
 
 }  // namespace
 
 bool Extras::is_full() const {
-  return pages_.size() >= most_extra_pages || bytes_read_ >= most_bytes_read;
+  return pages_.size() >= most_extra_pages || bytes_read_ >= most_bytes_read ||
+         waits_ >= most_waits;
 }
 
 bool Extras::load_from_memory(PageId page) {
@@ -44,6 +47,7 @@ void Extras::load_from_disk(std::span<const PageId> pages) {
 
 void Extras::read(std::span<const PageId> pages) try {
   if (disk_failed_) return;
+  ++waits_;
   for (auto page = pages.begin(); const Page* image : source_.read(pages)) keep(*page++, *image);
 } catch (const DiskError&) {
   disk_failed_ = true;  // The whole disk fails, and each further try could take long.

@@ -56,6 +56,7 @@ class Extras {
   HashMap<PageId, Addition> pages_;
   std::size_t bytes_read_ = 0;
   std::size_t bytes_sent_whole_ = 0;
+  std::size_t waits_ = 0;  // For the disk.
   bool gave_up_ = false;
   bool disk_failed_ = false;
 };

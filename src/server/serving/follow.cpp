@@ -55,7 +55,9 @@ class Follower {
   }
 
   void add_references(Bytes bytes) {
-    for_each_reference(bytes, extras_.reply().page_limit, [&](ObjectId id) { add_to_next(id); });
+    for_each_reference(bytes, extras_.reply().page_limit, [&](ObjectId id) {
+      if (next_.size() < most_in_a_level()) add_to_next(id);
+    });
   }
 
   // Takes the live objects of the next level if they all fit, and says whether there were any.
@@ -74,7 +76,7 @@ class Follower {
   // Takes as much of the next level as fits, and says whether that was all of it.
   bool take_level(bool descend) {
     begin_level();
-    level_.resize(std::min(level_.size(), (budget_ / followed_overhead) + 1));
+    level_.resize(std::min(level_.size(), most_in_a_level()));
     const bool all = std::ranges::all_of(level_, [&](const ObjectId& id) {
       if ((&id - level_.data()) % loaded_together == 0) load_from(&id);
       const Page* image = extras_.image(page_of(id));
@@ -95,6 +97,9 @@ class Follower {
     ObjectId id{};
     Bytes bytes;  // If it is plain. They point into an image that `extras_` keeps.
   };
+
+  // One more than could fit, so that it shows if they do not.
+  [[nodiscard]] std::size_t most_in_a_level() const { return (budget_ / followed_overhead) + 1; }
 
   [[nodiscard]] bool could_fit(const std::vector<ObjectId>& level) const {
     return level.size() * (followed_overhead + least_object) <= budget_;
