@@ -125,7 +125,7 @@ void ClaimedObjects::prune(ObjectId id) {
   const auto has_stand_in = [&](const Entry& entry) {
     return std::ranges::any_of(entries, [&](const auto& older) {
       return older.first < entry && is_left(older.second) &&
-             claims_.at(older.first.second).hash == claims_.at(entry.second).hash;
+             find_in(claims_, older.first.second)->hash == find_in(claims_, entry.second)->hash;
     });
   };
   for (auto& [entry, known] : entries) {

@@ -8,6 +8,7 @@ namespace {
 // These bound the time that a miss spends in the cache, and the size of its request.
 constexpr std::size_t most_misses = 16;
 constexpr std::size_t most_bytes_walked = 512 * limits::kib;
+constexpr std::size_t most_bytes_walked_on = 2 * limits::mib;  // By a walk that has paid so far.
 constexpr std::size_t most_siblings = 4096;
 constexpr std::size_t most_edge = 4 * most_siblings;
 // A walk can cost more than a round trip, so after a few in vain they are made only now and then.
@@ -41,7 +42,8 @@ std::vector<ObjectId> Siblings::on_miss(ObjectId missed, const Holdings& holding
       (in_vain_ <= eager_walks || in_vain_ % misses_for_a_walk == 0)) {
     probe<"edge of the misses sought">();
     for (const ObjectId id : misses_) walk_.add(id);
-    unwalked_ = walk_.go_on(holdings, unwalked_, most_edge, page_limit);
+    const std::size_t bytes = std::min(unwalked_, most_bytes_walked_on);
+    unwalked_ -= bytes - walk_.go_on(holdings, bytes, most_edge, page_limit);
     came_back |= widened_ && is_at_edge(missed);
   }
   if (misses_.size() == most_misses) misses_.erase(misses_.begin());
