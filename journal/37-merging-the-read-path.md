@@ -100,3 +100,36 @@ The workers replaced the core's runner and the network threads. The release's do
 - A connection sends nothing until a worker watches its socket, so a client that cannot be served is never welcomed (E34).
 - 02f84ef put a woken task in one worker's line, where a worker that was held up kept it waiting. It now waits at both of its workers when both are busy.
 - No thread is pinned to a CPU. In unreleased 40 pinning won no run clearly. That was not measured again.
+
+## Gathering replies
+
+`serving` and `coherence` came whole, onto a store that they were not written for. They too gave no conflict, so the changes to the caches, copy table and readers since 1af5ea3 were read and put back.
+The first six rows were each undone, all in one build, and each failed its test (`Gathering.*`, `E29.AReplyIsBoundedInBytes`, `BoundedWork.Q6Dropping*`).
+
+| Fix | In the new code |
+|---|---|
+| W5, D5 | A clear's notice names every object, and so does the list of changes since a base. A remnant goes whole, and is not tracked |
+| Q4 | Named pages past 512 KiB are withheld. Upkeep is bounded too, and pages in memory that can find no room are not built |
+| C2 | The view that asked for a backup's inventory has its stored images checked. So two backups at once now both check |
+| Bulk reads | A changed page comes whole, since an incremental backup names a base that it does not hold |
+| Outages | After the whole disk has failed one read, a hint reads no more. 02f84ef tried each page again by itself |
+| Q6 | Once a commit has posted a turn's notices, it posts one for each holder and run of 64 pages, and those copies are dropped |
+| E21, U7, P4 | The table's load and the writers' quarter of it, distrust of a slow holder, heartbeats, and anchors that are sent before they pile up |
+
+Three bounds are new. A hint waits for the disk at most 128 times: with reads of 45 ms, a chain of 2,000 links got no answer in a minute. A notice names at most 64 ranges, since every holder has a copy of it.
+A level of references stops growing once it cannot fit, which has no test.
+
+**What changed since a base** is read from the page's unfolded redo, up to 512 records. 02f84ef kept a stamp for each object beside each cached image, and the release kept a history of the pages that others cached.
+Reading the redo needs no memory and no work at a commit, and takes under 1% of the server's samples in `roam`. The price is that a copy from before the page's last fold comes again whole. The three were not compared.
+
+**Building pages** was the cost that the merge added. A reply now takes a few objects from many pages, and a changed page's newest image had only a thirty-second of the cache, so it was built again and again.
+Since dc5701f such images may fill spare memory, and each replaces the one that it was built from. These are the store's reads, with all copying and mutexes, as a share of the server's samples.
+They are single runs, with 100 clients, a million objects and two cores of a very busy machine.
+
+| | Before | After |
+|---|---|---|
+| `roam` at 0.06 of peak | 31% | 18.5% |
+| `share` at 0.1 | 12% | 11% |
+
+Half of what is left is misses of the processor's cache on the way to an image, under the mutex of its extent's shard. 02f84ef read a current image with no lock, and overlapped those misses. That was not brought,
+and is the next thing to try, above all with many workers on one area.
