@@ -45,8 +45,7 @@ bool Worker::is_unchanged(const std::string& draft, const std::string& found) {
          !grapevine_.restored.contains(draft);
 }
 
-void Worker::work_under_claim() {
-  const Layout::Fixture fixture = dice_.percent(60) ? steps_.first_fixture() : steps_.any_fixture();
+void Worker::work_under_claim(Layout::Fixture fixture) {
   // Another edit by this process could rightly end the protection that this one is checked for.
   const auto turn = grapevine_.edits.take({world_.process, fixture.id});
   if (!turn) return;
@@ -81,6 +80,7 @@ void Worker::work_under_claim() {
   const ObjectId further = steps_.any_fixture().id;
   if (!lost) further_turn = turn_to_widen(further);
   const bool widened = further_turn != nullptr;
+  const ObjectId also_claimed = widened ? further : ObjectId{};
   Claim wider;
   const bool reassigned = widened && widen(fixture.id, further, claim, wider);
   if (!widened && dice_.percent(50)) {
@@ -90,20 +90,22 @@ void Worker::work_under_claim() {
     for (auto looks = dice_.below(8); looks > 0 && held(); --looks) steps_.think();
   }
 
+  // A claim that took the first one's place speaks for it only if both are of one session.
+  const auto never_lost = [&] {
+    if (!reassigned) return held();
+    return claim.held() && database_.counters().sessions == session;
+  };
   std::string replaced;
   try {
     update([&](Recording& txn) {
       replaced = read(txn);
       txn.write(fixture.id, steps_.fresh_bytes(fixture.file));
       world_.record(Save{world_.machine, world_.process, fixture.id, value_of(bytes_of(draft)),
-                         holding.asked, widened ? further : ObjectId{}, offered_.value()});
+                         holding.asked, also_claimed, offered_.value()});
     });
   } catch (const ClaimLost&) {
     const bool unchanged = drafted_under_claim && is_unchanged(draft, replaced);
-    // A claim that took the first one's place speaks for it only if both are of one session.
-    const bool never_lost =
-        reassigned ? claim.held() && database_.counters().sessions == session : held();
-    if (never_lost || unchanged) complain("was wrongly told of its loss");
+    if (never_lost() || unchanged) complain("was wrongly told of its loss");
     throw;
   }
   if (!widened && is_anothers_edit(replaced)) complain("its save overwrote another's edit");

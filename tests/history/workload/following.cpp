@@ -22,6 +22,16 @@ bool has_its_authors(const News& news) {
 
 }  // namespace
 
+void Worker::note_authors(const News& news, Telling& telling) {
+  if (!has_its_authors(news)) {
+    world_.record(Complaint{fmt::format("a watch of process {} lacked authors", world_.process)});
+  }
+  for (const Author& author : news.authors) {
+    const std::optional<Process> process = process_in(author.label);
+    if (process) telling.authors.emplace_back(author.commit, *process);
+  }
+}
+
 void Worker::watch() {
   std::vector<Layout::Fixture> fixtures(dice_.scale(1, 12));
   std::ranges::generate(fixtures, [&] { return steps_.any_fixture(); });
@@ -41,18 +51,12 @@ void Worker::watch() {
   telling.begin = world_.now();
   const auto listen = [&](std::chrono::milliseconds wait) {
     const News news = watch.next(wait);
-    if (!has_its_authors(news)) {
-      world_.record(Complaint{fmt::format("a watch of process {} lacked authors", world_.process)});
-    }
     if (news.reread) telling = {world_.machine, world_.process, world_.now(), telling.watched};
     for (const auto [commit, object] : news.changes) {
       if (!files.empty() && std::ranges::count(telling.watched, object) == 0) continue;
       telling.changes.emplace_back(commit, object);
     }
-    for (const Author& author : news.authors) {
-      if (const auto process = process_in(author.label))
-        telling.authors.emplace_back(author.commit, *process);
-    }
+    note_authors(news, telling);
     if (!news.changes.empty()) world_.record(telling);
     return static_cast<bool>(news);
   };

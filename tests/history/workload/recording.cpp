@@ -297,8 +297,8 @@ void Recording::bind_many(IndexId index, std::uint64_t from, std::span<const Obj
   std::iota(keys.begin(), keys.end(), from);
   std::vector<std::string> texts(keys.size());
   std::ranges::transform(keys, texts.begin(), index_key);
-  std::vector<Binding<ObjectId>> bindings;
-  for (std::size_t i = 0; i < ids.size(); ++i) bindings.push_back({texts[i], ids[i]});
+  std::vector<Binding<ObjectId>> bindings(ids.size());
+  for (std::size_t i = 0; i < ids.size(); ++i) bindings[i] = {texts[i], ids[i]};
   try {
     transaction_->bind_many(index, bindings);
   } catch (const AlreadyExists&) {

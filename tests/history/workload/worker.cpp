@@ -68,7 +68,9 @@ void Worker::audit(std::span<const TransactionId> ids) {
 void Worker::act() {
   if (!steps_.has_layout()) return view([&](Recording& txn) { steps_.load_layout(txn); });
   if (shape_.undos > 0 && dice_.percent(shape_.undos)) return edit_and_undo();
-  if (dice_.percent(shape_.claims)) return work_under_claim();
+  if (dice_.percent(shape_.claims)) {
+    return work_under_claim(dice_.percent(60) ? steps_.first_fixture() : steps_.any_fixture());
+  }
   if (dice_.percent(shape_.uploads)) return upload();
   if (dice_.percent(shape_.watches)) return watch();
   if (dice_.percent(shape_.shares)) return share_snapshot();

@@ -43,7 +43,7 @@ class Worker {
   void view(const Body& body);
   void update(const Body& body, UpdateOptions options = {});
   void update_once(const Body& body);
-  void work_under_claim();
+  void work_under_claim(Layout::Fixture fixture);
   Claim take_claim(std::span<const ObjectId> objects);
   void complain_of_claim(ObjectId object, std::string_view what);
   bool confirm(const Claim& claim, Holding& holding, bool& lost);
@@ -52,6 +52,7 @@ class Worker {
   bool is_unchanged(const std::string& draft, const std::string& found);
   void edit_and_undo();
   void upload();
+  void note_authors(const News& news, Telling& telling);
   void watch();
   void share_snapshot();
   void join_snapshot();
