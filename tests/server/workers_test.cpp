@@ -95,6 +95,7 @@ TEST_F(Turns, PassToAnotherWorkerWhileOneIsHeldUp) {
   // Both workers are home to some of these, and half are woken while the rest have news.
   std::vector<std::shared_ptr<Errand>> others;
   std::array<std::atomic<bool>, 8> served{};
+  others.reserve(served.size());
   for (auto& flag : served) {
     others.push_back(add([&flag](Errand& /*task*/, Reasons /*reasons*/) { flag = true; }));
   }
