@@ -86,6 +86,24 @@ TEST_F(DeepIndex, T15ManyLookupsTakeOneRoundTrip) {
   EXPECT_EQ(cost_of(c.db, [&] { expect_many(txn); }).round_trips, 2);  // One is to lock.
 }
 
+TEST_F(DeepIndex, AnUpdateReadsKeysFromLeavesThatOthersAreChangingWithoutAskingForEach) {
+  const auto rebind = [&](std::size_t number) {
+    b.db.update([&](Transaction& txn) { txn.rebind(index, key(number), q); });
+  };
+  const auto read_all = [&](View& view) {
+    for (std::size_t n = 0; n < 100; n += 4) EXPECT_EQ(view.lookup(index, key(n)), value(n));
+  };
+  for (int round = 0; round < 3; ++round) {
+    for (std::size_t n = 2; n < 100; n += 4) rebind(n);
+    cold.db.view(read_all);
+  }
+  Transaction txn = cold.db.begin();
+  EXPECT_LE(cost_of(cold.db, [&] { read_all(txn); }).round_trips, 2);
+  set(txn, p, "it saw them all");
+  rebind(40);
+  EXPECT_THROW(txn.commit(), Conflict);
+}
+
 TEST_F(DeepIndex, ManyLookupsInAnUpdateAreLocked) {
   Transaction txn = cold.db.begin();
   const std::vector keys{key(10), key(2001)};

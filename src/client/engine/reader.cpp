@@ -170,9 +170,8 @@ bool Reader::hold_cached(PageId page, Footprint::Hold& hold, Time now) {
   hold.cached_in = 0;
   note_use(page, *copy, !hold.part);
   replace(hold.part, static_cast<const Part&>(*copy), hold.locked);
-  const ObjectSet contested = session.contested().in(page, now);
-  if (!contested.empty())
-    hold.part->known = hold.part->known.without(contested.without(hold.locked));
+  const ObjectSet barred = session.to_lock_first(page, *copy, now);
+  if (!barred.empty()) hold.part->known = hold.part->known.without(barred.without(hold.locked));
   hold.cached_in = client_.cache_.generation();
   return true;
 }

@@ -7,6 +7,7 @@
 
 #include "base/codec.hpp"
 #include "base/probe.hpp"
+#include "model/branch.hpp"
 #include "model/stub.hpp"
 
 namespace strake::client {
@@ -30,6 +31,13 @@ bool may_be_tree_node(const Part& part) {
   const Page& image = part.image;
   if (image.count() == 0) return !part.known.is_all();
   return image[0].kind == Kind::internal && !holds_chunk(image);
+}
+
+// No split is due to move its items, so those need no lock beforehand. Its header still does.
+bool is_roomy_leaf(const Part& part) {
+  const Page& image = part.image;
+  return may_be_tree_node(part) && image.count() > 0 && part.page_size <= limits::page &&
+         image.serial(image.count() - 1) >= tree::first_bucket_serial;
 }
 
 // The snapshot that a message gives the transaction, if any.
@@ -174,7 +182,14 @@ PageCache::Copy* Session::for_view(const Footprint& view, PageId page, Time now)
 
 PageCache::Copy* Session::for_update(const Footprint& update, PageId page, Time now) {
   if (PageCache::Copy* copy = retained(page, now)) return copy;
-  return is_fresh_for(update, now) ? tracked_for(update, page) : nullptr;
+  PageCache::Copy* copy = is_fresh_for(update, now) ? tracked_for(update, page) : nullptr;
+  return copy != nullptr && (!may_be_tree_node(*copy) || is_roomy_leaf(*copy)) ? copy : nullptr;
+}
+
+ObjectSet Session::to_lock_first(PageId page, const PageCache::Copy& copy, Time now) {
+  ObjectSet serials = contested().in(page, now);
+  if (retained(page, now) == nullptr && is_roomy_leaf(copy)) serials.add(tree::header_serial);
+  return serials;
 }
 
 bool Session::is_fresh_for(const Footprint& update, Time now) const {
@@ -182,8 +197,7 @@ bool Session::is_fresh_for(const Footprint& update, Time now) const {
 }
 
 PageCache::Copy* Session::tracked_for(const Footprint& update, PageId page) {
-  PageCache::Copy* copy = update.begin.retries < optimistic_runs ? tracked(page) : nullptr;
-  return copy != nullptr && !may_be_tree_node(*copy) ? copy : nullptr;
+  return update.begin.retries < optimistic_runs ? tracked(page) : nullptr;
 }
 
 bool Session::needs_only_an_exchange(const Footprint& reader, const PageObjects& wanted, Time now) {
@@ -191,7 +205,8 @@ bool Session::needs_only_an_exchange(const Footprint& reader, const PageObjects&
   if (has_had_one || !upkeep_.is_dependable(wanted.page)) return false;
   const PageCache::Copy* copy =
       reader.locking ? tracked_for(reader, wanted.page) : cache_.find(wanted.page);
-  return copy != nullptr && copy->tracked() && copy->known.contains(wanted.objects);
+  return copy != nullptr && copy->tracked() && copy->known.contains(wanted.objects) &&
+         !(reader.locking && may_be_tree_node(*copy));
 }
 
 std::optional<Failure> Session::refusal(const Request& request, std::size_t size) const {

@@ -9,8 +9,6 @@ namespace strake::tree {
 
 using Value = std::uint64_t;
 
-inline constexpr Serial first_bucket_serial = 16;
-
 struct Item {
   Key key;
   Value value = 0;

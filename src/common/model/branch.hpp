@@ -14,6 +14,8 @@ using Key = std::string_view;
 inline constexpr Serial branch_serial = 1;
 // A leaf's header, which begins with its donor's page.
 inline constexpr Serial header_serial = 0;
+// Its items are in buckets, from this serial on.
+inline constexpr Serial first_bucket_serial = 16;
 
 [[noreturn]] void damaged();  // Throws Corrupt.
 
