@@ -14,7 +14,7 @@ namespace strake::bench {
 namespace {
 
 struct Bound {
-  std::string_view subject;  // A profile.
+  std::string_view subject;  // A profile, or a path.
   const char* figure;        // A JSON pointer into its result.
   double most;
 };
@@ -40,6 +40,15 @@ constexpr auto bounds = std::to_array<Bound>({
     {"tangle",  "/view/per_transaction/round_trips",         2.3},
     {"tangle",  "/edit/per_transaction/round_trips",         26},
     {"tangle",  "/per_transaction/bytes_received",           7'800},
+    {"far, follow a chain", "/round_trips", 2},
+    {"far, follow a chain", "/bytes_received", 30'000},
+    {"far, follow a chain with a hint", "/round_trips", 1},
+    {"far, follow a chain with a hint", "/bytes_received", 17'000},
+    {"far, scan an unchanged file again", "/share_of_its_bytes", 0.01},
+    {"far, look up a key", "/round_trips", 1},
+    {"far, look up scattered keys", "/round_trips", 1},
+    {"far, look up scattered keys", "/bytes_received", 50'000},
+    {"far, bind scattered keys", "/round_trips", 4},
 });
 // clang-format on
 
@@ -131,6 +140,19 @@ TEST_F(Counts, OfRoam) { check_profile(Profile::roam, "100000"); }
 TEST_F(Counts, OfSpatial) { check_profile(Profile::spatial, "20000"); }
 TEST_F(Counts, OfKeys) { check_profile(Profile::keys, "20000"); }
 TEST_F(Counts, OfTangle) { check_profile(Profile::tangle, "60000"); }
+
+TEST_F(Counts, OfADistantClient) {
+  const test::Ran ran = run("paths distant --json");
+  ASSERT_EQ(ran.code, 0) << ran.err;
+  std::istringstream lines(ran.out);
+  std::ptrdiff_t checked = 0;
+  for (std::string line; std::getline(lines, line);) {
+    const auto result = nlohmann::json::parse(line);
+    checked += static_cast<std::ptrdiff_t>(check(result.at("path").get<std::string>(), result));
+  }
+  const auto is_far = [](const Bound& bound) { return bound.subject.starts_with("far"); };
+  EXPECT_EQ(checked, std::ranges::count_if(bounds, is_far));
+}
 
 }  // namespace
 }  // namespace strake::bench

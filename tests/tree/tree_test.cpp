@@ -120,11 +120,12 @@ class Trees : public DatabaseTest {
     EXPECT_GT(shape().leaves, 5);
   }
 
-  [[nodiscard]] std::unique_ptr<client::Client> new_client() const {
+  [[nodiscard]] std::unique_ptr<client::Client> new_client(
+      std::chrono::seconds timeout = std::chrono::seconds(30)) const {
     net::Dialed dialed = net::dial(server.url());
     return std::make_unique<client::Client>(
         std::move(dialed.link),
-        client::Settings{dialed.account, dialed.secret, "", 1 << 20, std::chrono::seconds(30)});
+        client::Settings{dialed.account, dialed.secret, "", 1 << 20, timeout});
   }
 
   std::vector<std::shared_ptr<client::Client>> clients;
@@ -313,6 +314,27 @@ TEST_F(Trees, SplitALeafOnceWhoeverHeldItHasGone) {
   holder.create(file, bytes_of("it was absent"));
   holder.commit();
   EXPECT_LE(shape().largest, 2 * limits::page);
+}
+
+TEST_F(Trees, LetAConnectionCloseWhileItsJanitorWaitsForAFrozenServer) {
+  std::promise<void> frozen;
+  std::optional<Database> closing(
+      std::in_place,
+      tree::Janitor::employ(new_client(std::chrono::hours(1)), [&](std::function<void()> work) {
+        return std::jthread([given = frozen.get_future(), work = std::move(work)] {
+          given.wait();
+          work();
+        });
+      }));
+  closing->update([&](Transaction& tx) {
+    for (std::size_t i = 0; i < 1000; ++i) tx.bind(index, numbered(i), ObjectId{1});
+  });
+  server.freeze();
+  frozen.set_value();
+  closing.reset();
+  server.thaw();
+  EXPECT_EQ(scanned().size(), 1000);
+  EXPECT_EQ(shape().leaves, 1) << "the janitor was not held up";
 }
 
 TEST_F(Trees, KeepLeavesBoundedWhileTheJanitorGetsNoTurn) {

@@ -6,6 +6,7 @@
 
 #include "base/probe.hpp"
 #include "model/limits.hpp"
+#include "model/stub.hpp"
 
 namespace strake::client {
 namespace {
@@ -43,6 +44,18 @@ void add_in_pieces(std::vector<protocol::PageRequest>& wanted, protocol::PageReq
     if (wanted.back().objects.ranges().size() == most_ranges) wanted.push_back(request);
     wanted.back().objects.add(range);
   }
+}
+
+// Whether the cache has, in some state, a large object that the request names.
+bool has_chunks_for(PageCache& cache, const protocol::PageRequest& request) {
+  const PageCache::Copy* copy = cache.find(request.page);
+  if (copy == nullptr || !copy->image.has_stubs()) return false;
+  bool found = false;
+  copy->image.for_each_in(request.objects, [&](const Object& object) {
+    const auto stub = Stub::direct(object);
+    found |= stub && !stub->pages.empty() && cache.find(stub->pages.front()) != nullptr;
+  });
+  return found;
 }
 
 }  // namespace
@@ -563,7 +576,11 @@ std::optional<Reader::Fetched> Reader::fetch(Lock& lock, Requests wanted,
 
 void Reader::fetch_and_keep(Lock& lock, Requests wanted, FetchOptions options) {
   options.bulk = would_flush_cache();
-  options.chunks = wishes_.chunks;
+  // The server sends a stub's chunks blindly. Asked for by name, they come only if they have
+  // changed.
+  options.chunks = wishes_.chunks && std::ranges::none_of(wanted, [&](const auto& request) {
+                     return has_chunks_for(client_.cache_, request);
+                   });
   options.keep = true;
   auto fetched = fetch(lock, wanted, options);
   if (!fetched) return;
