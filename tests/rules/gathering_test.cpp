@@ -231,13 +231,13 @@ TEST_F(Gathering, AChainOnASlowDiskIsCutShortInTime) {
   EXPECT_GT(reply.reached.size(), 60U);
 }
 
-TEST_F(Gathering, ANoticeOfManyScatteredObjectsNamesTheWholePage) {
+TEST_F(Gathering, ANoticeOfManyScatteredObjectsToManyHoldersNamesTheWholePage) {
   coherence::VisibleState visible;
   visible.advance(server.store().newest(), {});
   coherence::Mailbox mailbox(visible, {.unseen_changes = 8}, {});
   PageRedo redo{.page = page_of(p)};
   for (Serial serial = 0; serial < 1000; ++serial) redo.objects.add(2 * serial);
-  EXPECT_FALSE(mailbox.post_change(redo, newest()));
+  EXPECT_FALSE(mailbox.post_change(redo, newest(), /*holders=*/1000));
   EXPECT_TRUE(mailbox.compose(0).value().notices.changes.at(0).objects.is_all());
 }
 

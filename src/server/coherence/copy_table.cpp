@@ -204,7 +204,8 @@ std::size_t CopyTable::publish(const PageRedo& redo, CommitNumber commit, Sessio
   if (own != others.end()) others.erase(own);
   for (Entry* entry : others) {
     check((entry->retained & bit(redo.page)) == 0, "N4: a page changes under no retained lock");
-    if (!entry->holder->mailbox.post_change(redo, commit)) entry->cached &= ~bit(redo.page);
+    if (!entry->holder->mailbox.post_change(redo, commit, others.size()))
+      entry->cached &= ~bit(redo.page);
   }
   return others.size();
 }

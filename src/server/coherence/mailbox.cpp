@@ -10,8 +10,9 @@ namespace {
 
 // The core shares memory out among sessions, and need not hear of one that keeps only this many.
 constexpr std::size_t few_records = 4;
-// Each holder has its own copy of a notice. One with more ranges than this names the whole page.
-constexpr std::size_t most_ranges = 64;
+// Each holder has its own copy of a notice. If that has many ranges, and they come to this many in
+// all, it names the whole page. That fails updates that have read its other objects.
+constexpr std::size_t most_ranges_for_all = 1 << 16;
 
 bool is_ready(const protocol::Answer& answer, CommitNumber visible) {
   const auto* committed = std::get_if<protocol::Committed>(&answer.reply);
@@ -165,12 +166,13 @@ MessageNumber Mailbox::post_adoption(protocol::PageObjects adopted) {
   return awaited_ = sent_ + 1;
 }
 
-bool Mailbox::post_change(const PageRedo& redo, CommitNumber commit) {
+bool Mailbox::post_change(const PageRedo& redo, CommitNumber commit, std::size_t holders) {
   const Latched latched(latch_);
   if (!open_) return false;
   const bool behind = changes_.size() >= limits_.unseen_changes;
   if (behind) probe<"copy dropped for a client that is behind">();
-  const bool whole = behind || redo.objects.ranges().size() > most_ranges;
+  const std::size_t ranges = redo.objects.ranges().size();
+  const bool whole = behind || (ranges > few_ranges && ranges * holders > most_ranges_for_all);
   changes_.push_back(
       {.first = redo.page, .commit = commit, .objects = whole ? ObjectSet::all() : redo.changed()});
   return !changes_.back().objects.is_all();

@@ -98,8 +98,11 @@ class Mailbox {
   void post_contested(ObjectId object);
   // Gives the number of the message that will carry it.
   MessageNumber post_adoption(protocol::PageObjects adopted);
-  // Says whether the page is still tracked.
-  [[nodiscard]] bool post_change(const PageRedo& redo, CommitNumber commit);
+  // A notice with up to this many ranges costs about as little as any.
+  static constexpr std::size_t few_ranges = 64;
+  // This is one of `holders` that are told. Says whether the page is still tracked.
+  [[nodiscard]] bool post_change(const PageRedo& redo, CommitNumber commit,
+                                 std::size_t holders = 1);
   // Page `first + i` has changed entirely, for each bit `i` of `pages`. None is tracked any more.
   void post_changes(PageId first, std::uint64_t pages, CommitNumber commit);
   // Has the client answer at once, which measures its round trip. Says whether that is news: it is

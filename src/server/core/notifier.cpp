@@ -30,7 +30,8 @@ void Notifier::post(const Expected& expected, Time now) {
     for (; !rest.empty() && notices < most_notices_; rest = rest.subspan(1)) {
       const std::size_t told = copies_.publish(rest.front(), commit, writer, now);
       if (told == 0) continue;
-      notices += told;
+      notices +=
+          told * (1 + (rest.front().objects.ranges().size() / coherence::Mailbox::few_ranges));
       const Latched latched(hot_latch_);
       hot_pages_.note(rest.front().page, writer, told, now);
     }
