@@ -33,10 +33,11 @@ bool may_be_tree_node(const Part& part) {
   return image[0].kind == Kind::internal && !holds_chunk(image);
 }
 
-// No split is due to move its items, so those need no lock beforehand. Its header still does.
-bool is_roomy_leaf(const Part& part) {
+// No split or merge is due to move its items, so those need no lock beforehand.
+bool is_settled_leaf(const Part& part) {
   const Page& image = part.image;
   return may_be_tree_node(part) && image.count() > 0 && part.page_size <= limits::page &&
+         part.page_size > tree::thin_node &&
          image.serial(image.count() - 1) >= tree::first_bucket_serial;
 }
 
@@ -183,12 +184,19 @@ PageCache::Copy* Session::for_view(const Footprint& view, PageId page, Time now)
 PageCache::Copy* Session::for_update(const Footprint& update, PageId page, Time now) {
   if (PageCache::Copy* copy = retained(page, now)) return copy;
   PageCache::Copy* copy = is_fresh_for(update, now) ? tracked_for(update, page) : nullptr;
-  return copy != nullptr && (!may_be_tree_node(*copy) || is_roomy_leaf(*copy)) ? copy : nullptr;
+  return copy != nullptr && (!may_be_tree_node(*copy) || is_settled_leaf(*copy)) ? copy : nullptr;
 }
 
 ObjectSet Session::to_lock_first(PageId page, const PageCache::Copy& copy, Time now) {
   ObjectSet serials = contested().in(page, now);
-  if (retained(page, now) == nullptr && is_roomy_leaf(copy)) serials.add(tree::header_serial);
+  if (retained(page, now) != nullptr || !is_settled_leaf(copy)) return serials;
+  // Upkeep may yet write its header, or move keys into it.
+  ObjectSet items;
+  for (std::size_t i = copy.image.lower_bound(tree::first_bucket_serial); i < copy.image.count();
+       ++i) {
+    items.add(copy.image.serial(i));
+  }
+  serials.add(ObjectSet::all().without(items));
   return serials;
 }
 

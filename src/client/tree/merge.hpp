@@ -1,12 +1,8 @@
 #pragma once
-#include "model/limits.hpp"
 #include "tree/tree.hpp"
 
 // Joins thin nodes to their neighbours, so that a tree's size and height follow its keys.
 namespace strake::tree {
-
-// A node that is no larger than this is worth merging.
-inline constexpr std::size_t thin_node = limits::page / 4;
 
 // Leaves that no merge may touch.
 using Spared = HashSet<PageId>;

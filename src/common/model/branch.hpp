@@ -2,6 +2,7 @@
 #include <string_view>
 #include <vector>
 
+#include "model/limits.hpp"
 #include "model/page.hpp"
 
 // As much of a tree's format as it takes to descend it, which both ends do.
@@ -16,6 +17,8 @@ inline constexpr Serial branch_serial = 1;
 inline constexpr Serial header_serial = 0;
 // Its items are in buckets, from this serial on.
 inline constexpr Serial first_bucket_serial = 16;
+// A node that is no larger than this is worth merging.
+inline constexpr std::size_t thin_node = limits::page / 4;
 
 [[noreturn]] void damaged();  // Throws Corrupt.
 
