@@ -27,6 +27,7 @@ No file was resolved from conflict markers. Each began as the side that had chan
 | W5, H4 | A remnant is all of its page, is never cached, and never completes another part |
 | E32 | A chunk that its stub covers is read from any tracked copy, and takes no lock |
 | E39 | Two cached reads never lock the ids between them. 02f84ef still did |
+| C1 | A notice of a whole page spares reads that the server has locked. Reading missed this one: six tests of trees showed it, once notices with many ranges were made to name their page |
 
 **Not taken.** 02f84ef's updates read and wrote without the client's mutex, by marking bits that whoever sent the next message collected. Collecting
 allocates, in places that may not fail (E10), and a lost mark is an unlocked read. It also joined neighbours into one range (E39). It was not

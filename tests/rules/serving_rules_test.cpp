@@ -1,4 +1,5 @@
 // The rules for caches that the server keeps.
+#include "base/probe.hpp"
 #include "coherence/mailbox.hpp"
 #include "rules/cache_stage.hpp"
 #include "rules/raw_client.hpp"
@@ -83,6 +84,21 @@ TEST_F(N3, ANoticeLeavesTheRestOfItsPageTracked) {
   a.exchange();
   b.write({p2}, "1");
   EXPECT_EQ(read_tracked(p2), "1");
+}
+
+TEST_F(N3, ANoticeOfAWholePageSparesReadsThatTheServerHasLocked) {
+  favour(a, {p, p2});
+  Transaction txn = a.db.begin();
+  ASSERT_EQ(get(txn, p), "0");
+  a.exchange();
+  const auto& dropped = probes().at("copy dropped for a client that is behind");
+  const std::uint64_t before = dropped;
+  for (const char* text : {"1", "2", "3", "4"}) b.write({p2}, text);
+  ASSERT_GT(dropped, before);
+  EXPECT_EQ(get(txn, p2), "4");
+  set(txn, p, "mine");
+  txn.commit();
+  EXPECT_EQ(truth(p), "mine");
 }
 
 TEST_F(N3, AClientThatIsFarBehindIsToldThatWholePagesAreDropped) {

@@ -18,7 +18,8 @@ struct Footprint {
     std::optional<Part> part;  // Right for every object in `locked` that it knows.
     ObjectSet locked;          // By the server, or read from the cache.
     ObjectSet undisclosed;     // Those that the server is yet to hear of.
-    bool covered = false;      // A lock on another object keeps it from changing, so it takes none.
+    protocol::MessageNumber disclosed_in = 0;
+    bool covered = false;  // A lock on another object keeps it from changing, so it takes none.
     // The cache's generation when `part` was taken from it. While that lasts, all of it may be
     // read.
     std::uint64_t cached_in = 0;

@@ -51,14 +51,18 @@ std::optional<CommitNumber> snapshot_in(const Notices& notices, Key key) {
 
 // N12: an object that the transaction has read, and that `change` has overwritten. A view may go on
 // reading the images that it has, so for it any change to their pages counts.
-std::optional<ObjectId> overwritten_read(const Footprint& footprint,
-                                         const protocol::Change& change) {
+std::optional<ObjectId> overwritten_read(const Footprint& footprint, const protocol::Change& change,
+                                         MessageNumber seen) {
   if (footprint.snapshot) return std::nullopt;
   if (!footprint.locking) {
     return footprint.seen.contains(change.page) ? std::optional(ObjectId{}) : std::nullopt;
   }
   const Footprint::Hold* hold = find_in(footprint.holds, change.page);
   if (hold == nullptr || hold->covered) return std::nullopt;  // What covers it fails it instead.
+  // A notice of the whole page may name more than has changed. What the server has locked is safe,
+  // or else its Loss has come.
+  if (change.objects.is_all() && hold->undisclosed.empty() && hold->disclosed_in <= seen)
+    return std::nullopt;
   const auto serial = hold->locked.overlap(change.objects);
   return serial ? std::optional(object_id(change.page, *serial)) : std::nullopt;
 }
@@ -296,7 +300,7 @@ ClientMessage Session::compose(Request request, Footprint* asker, Time now) {
   return message;
 }
 
-void Session::disclose(Footprint& footprint, Disclosure& disclosure, Time now) {
+void Session::disclose(Footprint& footprint, Disclosure& disclosure, Time now) const {
   if (!std::exchange(footprint.known, true)) {
     if (footprint.locking) {
       disclosure.begun.push_back(footprint.begin);
@@ -311,8 +315,10 @@ void Session::disclose(Footprint& footprint, Disclosure& disclosure, Time now) {
   progress.read.reserve(footprint.undisclosed_pages.size());
   std::ranges::sort(footprint.undisclosed_pages);
   for (const PageId page : footprint.undisclosed_pages) {
-    ObjectSet& objects = footprint.holds.at(page).undisclosed;
-    if (!objects.empty()) progress.read.push_back({page, std::exchange(objects, {})});
+    Footprint::Hold& hold = footprint.holds.at(page);
+    if (hold.undisclosed.empty()) continue;
+    progress.read.push_back({page, std::exchange(hold.undisclosed, {})});
+    hold.disclosed_in = sent_;
   }
   footprint.undisclosed_pages.clear();
   progress.written = by_page(std::exchange(footprint.undisclosed_writes, {}));
@@ -362,7 +368,7 @@ bool Session::receive(ServerMessage message, Time now) {
     const auto* committed = std::get_if<Committed>(&answer.reply);
     if (committed != nullptr) take_commit(committed->commit, call_for(answer));
   }
-  take_changes(message.notices, now);
+  take_changes(message.notices, message.seen, now);
   take_snapshots(message.notices);
   contested_.note(message.notices.contested, now);
   cache_.note_seen(message.seen);
@@ -383,7 +389,7 @@ Call& Session::call_for(const Answer& answer) const {
   return **call;
 }
 
-void Session::take_changes(const Notices& notices, Time now) {
+void Session::take_changes(const Notices& notices, MessageNumber seen, Time now) {
   for (const PageId page : notices.recalled) {
     cache_.recall(page);
     upkeep_.on_recall(page, now);
@@ -395,7 +401,7 @@ void Session::take_changes(const Notices& notices, Time now) {
   cache_.warm(notices.changes, &protocol::Change::page);
   for (const protocol::Change& change : notices.changes) {
     for (Footprint* footprint : open_) {
-      const auto object = overwritten_read(*footprint, change);
+      const auto object = overwritten_read(*footprint, change, seen);
       if (!object) continue;
       const auto snapshot = snapshot_in(notices, footprint->key);
       if (snapshot && *snapshot < change.commit) continue;

@@ -136,14 +136,14 @@ class Session {
   [[nodiscard]] bool is_fresh_for(const Footprint& update, Time now) const;
   // The copy, if the update may read it while the cache is fresh.
   [[nodiscard]] PageCache::Copy* tracked_for(const Footprint& update, PageId page);
-  static void disclose(Footprint& footprint, protocol::Disclosure& disclosure, Time now);
+  void disclose(Footprint& footprint, protocol::Disclosure& disclosure, Time now) const;
   void prepare(protocol::Fetch& fetch, Footprint& reader, Call& call, Time now);
   void add_bases(protocol::Fetch& fetch, const Footprint& reader, Call& call);
   // Throws Malformed unless the answer is of a kind that an unanswered request may get.
   [[nodiscard]] Call& call_for(const protocol::Answer& answer) const;
   void note_reply(const Call& answered, protocol::MessageNumber seen);
   void take_commit(CommitNumber commit, const Call& call);
-  void take_changes(const protocol::Notices& notices, Time now);
+  void take_changes(const protocol::Notices& notices, protocol::MessageNumber seen, Time now);
   void take_snapshots(const protocol::Notices& notices);
   void take_pages(protocol::Pages& reply, Call& call, Time now);
   void take_extras(const protocol::Pages& reply, Miss miss, Time now);
