@@ -117,7 +117,7 @@ The first six rows were each undone, all in one build, and each failed its test 
 | Q6 | Once a commit has posted a turn's notices, it posts one for each holder and run of 64 pages, and those copies are dropped |
 | E21, U7, P4 | The table's load and the writers' quarter of it, distrust of a slow holder, heartbeats, and anchors that are sent before they pile up |
 
-Three bounds are new. A hint waits for the disk at most 128 times: with reads of 45 ms, a chain of 2,000 links got no answer in a minute. A notice names at most 64 ranges, since every holder has a copy of it.
+Three bounds are new. A hint waits for the disk at most 128 times: with reads of 45 ms, a chain of 2,000 links got no answer in a minute. Every holder has a copy of a notice, so one whose ranges come to 65,536 in all names the whole page. The first limit, 64 ranges for each holder, was too low: a whole-page notice fails updates that hold other objects of the page, and five tests of trees showed that.
 A level of references stops growing once it cannot fit, which has no test.
 
 **What changed since a base** is read from the page's unfolded redo, up to 512 records. 02f84ef kept a stamp for each object beside each cached image, and the release kept a history of the pages that others cached.
