@@ -49,6 +49,17 @@ std::size_t connections_within(std::size_t file_limit) {
   return file_limit - std::max(own, std::min<std::size_t>(file_limit / 2, 4096));
 }
 
+// One for each CPU. Under a quota, more would only spend it early and then all stand still
+// together. But a second must be there to read heartbeats while the first is in the core.
+std::size_t workers_within(std::size_t file_limit) {
+  constexpr std::size_t fewest = 2;
+  constexpr std::size_t most = 32;
+  // Each keeps three files open. They get a quarter of what a modest limit has to spare.
+  constexpr std::size_t modest_limit = 256;
+  const std::size_t affordable = (file_limit - std::min(file_limit, modest_limit)) / 4 / 3;
+  return std::clamp(std::min(net::cpu_share(), affordable), fewest, most);
+}
+
 // The size of each pool that connections share.
 std::size_t pool_bytes(const StoreOptions& options) {
   return std::max<std::size_t>(options.memory_bytes / 4, 256 * limits::mib);
@@ -64,9 +75,9 @@ StoreOptions fitted(StoreOptions options) {
 // Every thread but the door's, started and stopped in a safe order.
 class Engine {
  public:
-  Engine(const Folder& folder, Store& store, const StoreOptions& options, Vitals& vitals,
-         Alarm& alarm)
-      : workers_(std::clamp(net::cpu_share(), fewest_workers, most_workers), alarm),
+  Engine(const Folder& folder, Store& store, const StoreOptions& options, std::size_t workers,
+         Vitals& vitals, Alarm& alarm)
+      : workers_(workers, alarm),
         host_(core::with_room_for_commits({.signing_key = folder.keys().signing,
                                            .session_pool = pool_bytes(options),
                                            .tracked_runs = std::min(core::Settings().tracked_runs,
@@ -83,11 +94,6 @@ class Engine {
   [[nodiscard]] ServiceHost& host() { return host_; }
 
  private:
-  // There is one for each CPU. Under a quota, more would only spend it early and then all stand
-  // still together. But a second must be there to read heartbeats while the first is in the core.
-  static constexpr std::size_t fewest_workers = 2;
-  static constexpr std::size_t most_workers = 32;
-
   Signal flush_wanted_;
   Workers workers_;
   ServiceHost host_;
@@ -165,7 +171,7 @@ void serve(const ServeOptions& options) {
     if (options.archive) archiver.emplace(*options.archive, folder, store, vitals.archive(), alarm);
     mark_if_behind(folder, alarm);  // The archive may have shown it, and then nobody is served.
     alarm.rethrow_if_sounded();
-    Engine engine(folder, store, options.store, vitals, alarm);
+    Engine engine(folder, store, options.store, workers_within(file_limit), vitals, alarm);
     Registrar registrar(folder, store, std::move(accounts), engine.host(), vitals, alarm);
     const Monitor monitor(options.metrics,
                           [&] { return engine.host().status(std::chrono::seconds(3)); });
