@@ -17,6 +17,24 @@
 namespace strake::core {
 namespace {
 
+// The core replaces it while other threads format it. GCC 12's atomic shared_ptr unlocks a load
+// with no ordering, which is a data race.
+class NewestReport {
+ public:
+  void store(std::shared_ptr<const Report> report) {
+    const Latched latched(latch_);
+    report_.swap(report);
+  }
+  [[nodiscard]] std::shared_ptr<const Report> load() {
+    const Latched latched(latch_);
+    return report_;
+  }
+
+ private:
+  Latch latch_;
+  std::shared_ptr<const Report> report_ STRAKE_GUARDED_BY(latch_);
+};
+
 // Sessions that have left are forgotten in steps this small and this close together.
 constexpr std::size_t runs_per_sweep = 512;
 constexpr Duration sweep_interval = 1ms;
@@ -284,8 +302,6 @@ struct Core::State : Parts {
                      status_askers.empty() ? never : next_report, next_expiry,
                      departed.empty() ? never : next_sweep});
   }
-
-  using NewestReport = std::atomic<std::shared_ptr<const Report>>;
 
   std::size_t weight = 0;  // The sums over the open sessions.
   std::size_t drawn = 0;
