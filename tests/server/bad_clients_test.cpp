@@ -267,6 +267,19 @@ TEST_F(BadClient, ThatFloodsGetsOnlyItsShare) {
   for (int i = 0; i < 10; ++i) expect_bystander_served();
 }
 
+// Their replies share a report, which ThreadSanitizer watches being replaced.
+TEST_F(BadClient, ThatAskForTheStatusTogetherAreEachAnswered) {
+  std::vector<std::jthread> askers(8);
+  for (std::jthread& asker : askers) {
+    asker = std::jthread([&] {
+      RawClient client(server.url());
+      for (int i = 0; i < 100; ++i) {
+        ASSERT_THAT(client.ask({.request = AskStatus{}}), VariantWith<Status>(testing::_));
+      }
+    });
+  }
+}
+
 // Each request asks for 200 KB. The kernel would take megabytes of that, if it were offered them.
 TEST_F(BadClient, ThatReadsSlowlyGetsASmallReplyAheadOfItsPages) {
   const PageId page = page_of(create(std::string(1600, 'x')));
