@@ -169,7 +169,10 @@ void Session::track(const Gathering& gathering, protocol::Pages& pages) {
   for (protocol::PageReply& reply : pages.reached) {
     const auto keep =
         reply.covers.is_all() ? protocol::Keep::retained_if_quiet : protocol::Keep::tracked;
-    wish(reply, fetch.bulk ? protocol::Keep::no : keep);
+    // The client may have said that the page is not worth tracking.
+    const auto named = std::ranges::find(fetch.pages, reply.page, &protocol::PageRequest::page);
+    const bool unwanted = named != fetch.pages.end() && named->keep == protocol::Keep::no;
+    wish(reply, fetch.bulk || unwanted ? protocol::Keep::no : keep);
   }
   // N6: a guess never makes a writer wait.
   for (protocol::PageReply& reply : pages.followed) {
