@@ -527,11 +527,6 @@ PageCache::Copy* Session::take_page(const PageReply& reply, Part& base, Time now
   } else if (!reply.covers.empty()) {
     base.add(reply.content, reply.covers);
     base.page_size = reply.size;
-    // A page that changes too fast to track is still worth having as the next fetch's base.
-    const PageCache::Copy* old = cache_.find(reply.page);
-    if (!tracked && old != nullptr && now < old->usage.busy_until && base.known.is_all()) {
-      cache_.keep_if_room(reply.page, base.image, reply.version);
-    }
   }
   return copy;
 }
