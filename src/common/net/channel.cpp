@@ -201,7 +201,7 @@ void Channel::queue(protocol::Frame frame) {
 Channel::Flow Channel::flush() noexcept {
   try {
     if (sealed_.empty() && !queued_.empty()) seal_queued();
-  } catch (const std::bad_alloc&) {
+  } catch (const std::exception&) {
     abandon_output();
   }
   return write_sealed();
