@@ -211,6 +211,19 @@ TEST_F(Gathering, OnlyABackupsScanChecksTheStoredImagesOfCachedPages) {
   EXPECT_THAT(server.store().status().damage, HasSubstr("damaged"));
 }
 
+// A session that has more than a few views and requests, as a scan does, is served by the core.
+TEST_F(Gathering, ABackupsScanChecksThemTooWhenItsSessionIsBusy) {
+  fold();
+  ASSERT_EQ(a.read(p), "0");
+  rot(page_of(p));
+  for (int i = 0; i < 8; ++i) open_view();
+  const protocol::Fetch scan{.key = open_view(), .bulk = true, .pages = {{page_of(p)}}};
+  raw->ask(protocol::AskInventory{.key = scan.key, .credentials = true});
+  EXPECT_EQ(server.store().status().damage, "");
+  EXPECT_TRUE(pages_of(scan).pages.at(0).content.whole());
+  EXPECT_THAT(server.store().status().damage, HasSubstr("damaged"));
+}
+
 TEST_F(Gathering, AChainOnASlowDiskIsCutShortInTime) {
   const ObjectId head = b.db.update([](Transaction& txn) {
     const FileId links = txn.create_file("links");

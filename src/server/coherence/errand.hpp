@@ -15,7 +15,8 @@ namespace strake::coherence {
 struct Gathering {
   protocol::Fetch fetch;
   Snapshot state;
-  bool for_backup = false;  // Its bulk reads also check the stored images of cached pages.
+  // A backup's bulk reads also check the stored images of cached pages. The mailbox sets this.
+  bool checks_images = false;
 };
 
 // Makes a reply that may have to wait for the disk. There may be no premises.

@@ -135,7 +135,12 @@ void Mailbox::post(MessageNumber request, protocol::Reply reply) {
 
 void Mailbox::post(Errand errand) {
   const Latched latched(latch_);
-  if (open_) errands_.push(std::move(errand));
+  if (!open_) return;
+  if (auto* gathering = std::get_if<Gathering>(&errand.work); gathering && gathering->fetch.bulk) {
+    const View* view = find_in(views_, gathering->fetch.key);
+    gathering->checks_images = view != nullptr && view->for_backup;
+  }
+  errands_.push(std::move(errand));
 }
 
 void Mailbox::post(protocol::Loss loss) {

@@ -48,8 +48,7 @@ class Service::State {
     }
     if (auto& view = arrival->view) {
       holder.mailbox.post(
-          {arrival->number,
-           coherence::Gathering{std::move(*fetch), std::move(view->snapshot), view->for_backup}});
+          {arrival->number, coherence::Gathering{std::move(*fetch), std::move(view->snapshot)}});
     } else if (is_ping) {
       holder.mailbox.post(arrival->number, protocol::Done{});
     }

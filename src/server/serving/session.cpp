@@ -117,7 +117,7 @@ void Session::finish_on_disk(const Errand& errand, const Job::Turn& turn, Time b
   const bool bulk = gathering.fetch.bulk;
   // A backup is the only check of a running server's disk.
   std::vector<PageId> to_check;
-  if (bulk && gathering.for_backup) {
+  if (gathering.checks_images) {
     for (const protocol::PageRequest& request : gathering.fetch.pages) {
       to_check.push_back(request.page);
     }
