@@ -61,7 +61,10 @@ std::size_t Walk::go_on(const Holdings& holdings, std::size_t bytes, std::size_t
   edge_.clear();
   std::size_t next = 0;
   for (; next < unvisited_.size() && bytes > 0 && edge_.size() < most_edge; ++next) {
-    if (!visit(unvisited_[next])) edge_.push_back(unvisited_[next]);
+    const std::size_t before = bytes;
+    if (visit(unvisited_[next])) continue;
+    edge_.push_back(unvisited_[next]);
+    bytes = before;  // It will be visited again.
   }
   unvisited_.erase(unvisited_.begin(), unvisited_.begin() + static_cast<std::ptrdiff_t>(next));
   return bytes;

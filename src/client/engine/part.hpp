@@ -15,6 +15,8 @@ struct Part {
   Page image;
   ObjectSet known;
   std::uint32_t page_size = 0;  // Of the whole page, roughly.
+  // Of a transaction's own part: the program may point into the image.
+  mutable bool lent = false;
 
   [[nodiscard]] static Part whole(Page page) {
     const auto size = static_cast<std::uint32_t>(page.size());

@@ -75,6 +75,7 @@ std::optional<Object> Reader::find_slowly(ObjectId id, bool for_update) {
   }
   viewed_id_ = page_of(id);
   viewed_ = seen;
+  seen->lent = true;
   return find_in_page(seen->image, serial_of(id));
 }
 
@@ -92,6 +93,7 @@ std::optional<Object> Reader::find_with_mutex(ObjectId id, bool for_update) {
     // The error may have passed, so only the server says that an object is lost.
     if (part != nullptr && (fetched || part->has_sound(serial))) {
       credit_guess();
+      part->lent = true;
       return find_in_page(part->image, serial);
     }
     fetch_object(lock, id, for_update);
@@ -110,7 +112,7 @@ const Part* Reader::hold_object(ObjectId id) {
   if (!scanned_ || scanned_->first != page) return nullptr;
   // The file's lock covers the page that a scan is at.
   hold.cached_in = 0;
-  replace(hold.part, Part::whole(scanned_->second), {});
+  replace(page, hold.part, Part::whole(scanned_->second), {});
   hold.locked = ObjectSet::all();
   return &*hold.part;
 }
@@ -160,7 +162,7 @@ const Part& Reader::view(PageId page, Part part) {
   viewed_ = nullptr;
   std::optional<Part>& seen = footprint_.seen[page];
   // Reading ahead may bring a page that it has, and perhaps only a remnant of it this time.
-  if (!seen || !seen->is_all_sound()) replace(seen, std::move(part), ObjectSet::all());
+  if (!seen || !seen->is_all_sound()) replace(page, seen, std::move(part), ObjectSet::all());
   return *seen;
 }
 
@@ -174,15 +176,19 @@ const Part* Reader::view_cached(PageId page, Time now) {
   return &view(page, static_cast<const Part&>(*copy));
 }
 
+PageCache::Copy* Reader::copy_for(PageId page, const Footprint::Hold& hold, Time now) {
+  Session& session = client_.current_->session;
+  return hold.covered ? session.tracked(page) : session.for_update(footprint_, page, now);
+}
+
 bool Reader::hold_cached(PageId page, Footprint::Hold& hold, Time now) {
   Session& session = client_.current_->session;
   if (hold.cached_in == client_.cache_.generation() && session.use_lease(now)) return true;
-  PageCache::Copy* copy =
-      hold.covered ? session.tracked(page) : session.for_update(footprint_, page, now);
+  PageCache::Copy* copy = copy_for(page, hold, now);
   if (copy == nullptr) return false;
   hold.cached_in = 0;
   note_use(page, *copy, !hold.part);
-  replace(hold.part, static_cast<const Part&>(*copy), hold.locked);
+  replace(page, hold.part, static_cast<const Part&>(*copy), hold.locked);
   const ObjectSet barred = session.to_lock_first(page, *copy, now);
   if (!barred.empty()) hold.part->known = hold.part->known.without(barred.without(hold.locked));
   hold.cached_in = client_.cache_.generation();
@@ -216,11 +222,16 @@ void Reader::note_read(PageId page, Footprint::Hold& hold, ObjectSet::Range rang
   participant_.note_news();
 }
 
-void Reader::replace(std::optional<Part>& part, Part newer, const ObjectSet& kept) {
+void Reader::replace(PageId page, std::optional<Part>& part, Part newer, const ObjectSet& kept) {
   if (part && part->image.whole() && !newer.known.is_all()) {
     newer.complete_from(part->image, part->known.within(kept));
   }
-  if (part && !part->image.same_as(newer.image)) retired_.push_back(part->image);
+  if (part && part->image.same_as(newer.image)) {
+    newer.lent = part->lent;
+  } else if (part) {
+    if (!newer.was_whole()) outgrown_.note(page, *part);
+    if (part->lent) retired_.push_back(part->image);
+  }
   part = std::move(newer);
 }
 
@@ -235,14 +246,18 @@ std::optional<Object> Reader::peek(ObjectId id) {
     const PageCache::Copy* copy =
         has() || hold_cached(page, hold, client_.now()) ? nullptr : client_.cache_.find(page);
     if (copy != nullptr && copy->tracked()) {  // It will do for a hint, though not for a read.
-      replace(hold.part, static_cast<const Part&>(*copy), hold.locked);
+      replace(page, hold.part, static_cast<const Part&>(*copy), hold.locked);
       hold.cached_in = 0;
     }
     if (!has()) {
       const protocol::PageRequest whole{page};
       fetch_and_keep(lock, {&whole, 1}, {.seeks = seeks()});
     }
-    if (footprint_.locking) return footprint_.holds.at(page).part->image.find(serial_of(id));
+    if (footprint_.locking) {
+      const Part& part = footprint_.holds.at(page).part.value();
+      part.lent = true;
+      return part.image.find(serial_of(id));
+    }
   }
   lock.unlock();
   return find(id);
@@ -293,14 +308,22 @@ void Reader::prefetch_pages(Lock& lock, std::vector<protocol::PageObjects> pages
 
 void Reader::follow(std::span<const ObjectId> ids, std::uint32_t depth, std::size_t bytes) {
   Lock lock = participant_.lock();
-  for (std::size_t received = 0; received < bytes;) {
+  Walk walk;
+  for (const ObjectId id : ids) walk.add(id, depth);
+  std::size_t left = bytes;
+  for (bool has_asked = false;;) {
     participant_.raise_failure();
-    const PageId limit = client_.current_->session.page_limit();
-    Walk walk;
-    for (const ObjectId id : ids) walk.add(id, depth);
-    const std::size_t left =
-        walk.go_on({footprint_, client_.cache_}, bytes, limits::leads_per_fetch, limit);
-    if (walk.edge().empty() || left == 0) return;
+    if (!outgrown_.empty()) {
+      fetch_and_keep(lock, {}, {.prefetch = true});
+      continue;
+    }
+    const std::size_t unspent =
+        std::exchange(left, walk.go_on({footprint_, client_.cache_}, left, limits::leads_per_fetch,
+                                       client_.current_->session.page_limit()));
+    // An update cannot get further if the cache does not keep what it is sent.
+    if (walk.edge().empty() || left == 0 || (has_asked && left == unspent)) return;
+    std::vector<protocol::Lead> leads = walk.edge();
+    std::ranges::stable_sort(leads, std::greater(), &protocol::Lead::depth);
     const auto allowed =
         static_cast<std::uint32_t>(std::min<std::size_t>(left, most_reach_bytes()));
     const bool locking = footprint_.locking;
@@ -308,16 +331,16 @@ void Reader::follow(std::span<const ObjectId> ids, std::uint32_t depth, std::siz
     const auto call = participant_.ask(protocol::Fetch{.key = footprint_.key,
                                                        .bulk = would_flush_cache(),
                                                        .reach_bytes = allowed,
-                                                       .leads = walk.edge()});
+                                                       .leads = std::move(leads)});
     protocol::Reply& reply = participant_.await(lock, *call);
-    if (footprint_.locking != locking) continue;
+    has_asked = footprint_.locking == locking;
+    if (!has_asked) continue;
     auto& pages = expect<protocol::Pages>(reply);
     client_.pace_.note(pages.cut_short ? allowed : 0, client_.counters_.bytes_received - before,
                        call->answered - call->sent);
     const std::size_t came = take_reached(pages.reached);
     if (!pages.cut_short || came == 0) return;
     if (allowed == left) break;
-    received += came;
   }
   siblings_.note_hint(ids, bytes);
   plan_.note_hint(bytes);
@@ -342,11 +365,18 @@ std::size_t Reader::take_reached(std::span<protocol::PageReply> reached) {
     Part part{std::move(page.content), std::move(page.covers), page.size};
     if (footprint_.locking) {
       Footprint::Hold& hold = footprint_.holds[page.page];
+      // Reads will find it in the cache, and an image that has been lent would be kept for good.
+      if (hold.part && hold.part->lent && page.standing != Standing::untracked) continue;
       // It came under no lock, and perhaps in an earlier state than a lock that came with it.
       part.known = part.known.without(hold.locked);
-      replace(hold.part, std::move(part), hold.locked);
+      replace(page.page, hold.part, std::move(part), hold.locked);
       hold.cached_in = 0;
     } else {
+      // The cache has added it to its own copy already, whose image the view can share.
+      const PageCache::Copy* copy =
+          client_.current_->session.for_view(footprint_, page.page, client_.now());
+      if (copy != nullptr && copy->known.contains(part.known))
+        part = static_cast<const Part&>(*copy);
       view(page.page, std::move(part));
     }
   }
@@ -372,28 +402,38 @@ void Reader::warm_copies(std::span<const ObjectId> ids) {
   client_.cache_.warm(pages, std::identity(), PageCache::Warm::slots);
 }
 
+void Reader::add_lacking_of_hold(std::span<const ObjectId> run, Time now,
+                                 std::vector<ObjectId>& lacking) {
+  const PageId page = page_of(run.front());
+  Footprint::Hold& hold = footprint_.holds[page];
+  const Part* cached = nullptr;
+  ObjectSet barred;
+  // An image that has been lent is kept for good, so only a read may replace it.
+  if (!hold.part || !hold.part->lent) {
+    if (hold_cached(page, hold, now)) cached = &*hold.part;
+  } else if (const PageCache::Copy* copy = copy_for(page, hold, now)) {
+    cached = copy;
+    barred = client_.current_->session.to_lock_first(page, *copy, now);
+  }
+  if (cached != nullptr && cached->known.is_all() && barred.empty()) return;
+  std::ranges::copy_if(run, std::back_inserter(lacking), [&](ObjectId id) {
+    const Serial serial = serial_of(id);
+    if (cached != nullptr && cached->has(serial) && !barred.contains(serial)) return false;
+    return !hold.may_read(serial) || !hold.part->has_sound(serial);
+  });
+}
+
 std::vector<ObjectId> Reader::lacking(std::span<const ObjectId> ids) {
   std::vector<ObjectId> lacking;
   const Time now = client_.now();
   for_each_run(ids, [&](PageId page, auto run) {
-    const Part* part = nullptr;
-    const ObjectSet* readable = nullptr;  // If not all of the part is.
-    if (footprint_.locking) {
-      Footprint::Hold& hold = footprint_.holds[page];
-      if (!hold_cached(page, hold, now)) readable = &hold.locked;
-      if (hold.part) part = &*hold.part;
-    } else {
-      part = part_of(page);
-      const auto has = [&](ObjectId id) { return part->has_sound(serial_of(id)); };
-      if (part != nullptr && (part->is_all_sound() || std::ranges::all_of(run, has))) return;
-      part = view_cached(page, now);
-    }
-    if (part != nullptr && readable == nullptr && part->is_all_sound()) return;
+    if (footprint_.locking) return add_lacking_of_hold(run, now, lacking);
+    const Part* part = part_of(page);
+    const auto has = [&](ObjectId id) { return part != nullptr && part->has_sound(serial_of(id)); };
+    if ((part != nullptr && part->is_all_sound()) || std::ranges::all_of(run, has)) return;
+    part = view_cached(page, now);
     if (part == nullptr) lacking.reserve(ids.size());
-    std::ranges::copy_if(run, std::back_inserter(lacking), [&](ObjectId id) {
-      return part == nullptr || !part->has_sound(serial_of(id)) ||
-             (readable != nullptr && !readable->contains(serial_of(id)));
-    });
+    std::ranges::remove_copy_if(run, std::back_inserter(lacking), has);
   });
   return lacking;
 }
@@ -404,7 +444,9 @@ bool Reader::warm_objects(std::span<const ObjectId> ids) {
   for_each_run(ids, [&](PageId page, auto run) {
     const Part* part = part_of(page);
     if (part == nullptr) return;
-    stubs |= part->image.has_stubs();
+    // What an update has not taken yet is unknown here.
+    const auto has = [&](ObjectId id) { return part->has(serial_of(id)); };
+    stubs |= part->image.has_stubs() || (part->lent && !std::ranges::all_of(run, has));
     if (run.data() - ids.data() >= most_warmed) return;
     for (const ObjectId id : run) {
       if (const auto object = find_in_page(part->image, serial_of(id))) warm(object->bytes);
@@ -467,7 +509,7 @@ std::optional<Page> Reader::whole_page(PageId page) {
     if (!footprint_.snapshot) footprint_.seen.try_emplace(page);
     return copy->image;
   }
-  if (hold->part) replace(hold->part, static_cast<const Part&>(*copy), {});
+  if (hold->part) replace(page, hold->part, static_cast<const Part&>(*copy), {});
   if (!hold->locked.is_all()) note_read(page, *hold, ObjectSet::all().ranges().front());
   return copy->image;
 }
@@ -522,7 +564,7 @@ std::size_t Reader::fetch_round(Lock& lock, Requests wanted, const FetchOptions&
 void Reader::hold_fetched(const protocol::PageRequest& request, const Part& part, bool keep) {
   Footprint::Hold& hold = footprint_.holds[request.page];
   hold.cached_in = 0;
-  if (hold.part || keep) replace(hold.part, part, hold.locked);
+  if (hold.part || keep) replace(request.page, hold.part, part, hold.locked);
   hold.locked.add(hold.covered ? ObjectSet::all() : request.objects);
 }
 
@@ -562,7 +604,7 @@ std::optional<Reader::Fetched> Reader::fetch(Lock& lock, Requests wanted,
       }
     }
   }
-  if (!locking && options.follow_bytes > 0) {
+  if (!locking && options.follow_bytes > 0 && !calls.empty()) {
     glanced_ = std::move(std::get<protocol::Pages>(*calls.front()->reply).followed);
     std::erase_if(glanced_, [](const auto& part) { return part.standing != Standing::untracked; });
     glanced_from_ = options.miss;
@@ -575,6 +617,29 @@ std::optional<Reader::Fetched> Reader::fetch(Lock& lock, Requests wanted,
 }
 
 void Reader::fetch_and_keep(Lock& lock, Requests wanted, FetchOptions options) {
+  if (!outgrown_.empty()) {
+    const std::vector<PageId> pages = outgrown_.take();
+    std::vector<protocol::PageRequest> more(wanted.begin(), wanted.end());
+    HashSet<PageId> named;
+    for (protocol::PageRequest& request : more) {
+      if (!std::ranges::binary_search(pages, request.page)) continue;
+      request.part = false;
+      named.insert(request.page);
+    }
+    for (const PageId page : pages) {
+      const Part* part = part_of(page);
+      if (part != nullptr && !part->was_whole() && !named.contains(page)) more.push_back({page});
+    }
+    try {
+      return fetch_and_keep_only(lock, more, options);
+    } catch (const Corrupt&) {
+      participant_.raise_failure();  // Otherwise the damage may be in a page that was added.
+    }
+  }
+  fetch_and_keep_only(lock, wanted, std::move(options));
+}
+
+void Reader::fetch_and_keep_only(Lock& lock, Requests wanted, FetchOptions options) {
   options.bulk = would_flush_cache();
   // The server sends a stub's chunks blindly. Asked for by name, they come only if they have
   // changed.
@@ -610,6 +675,7 @@ void Reader::release() {
   retired_.clear();
   glanced_.clear();
   siblings_ = {};
+  outgrown_ = {};
   // Until a view knows its snapshot, it must remember which pages it has read.
   if (footprint_.snapshot) footprint_.seen.clear();
   for (auto& [page, part] : footprint_.seen) part.reset();

@@ -4,6 +4,7 @@
 
 #include "engine/fetch_plan.hpp"
 #include "engine/holdings.hpp"
+#include "engine/outgrown_parts.hpp"
 #include "engine/participant.hpp"
 #include "engine/serial_orders.hpp"
 #include "engine/siblings.hpp"
@@ -96,6 +97,8 @@ class Reader {
   void view_glanced(PageId page);
   // Adds to what the view has seen.
   const Part& view(PageId page, Part part);
+  // The copy that an update may read from, if any.
+  [[nodiscard]] PageCache::Copy* copy_for(PageId page, const Footprint::Hold& hold, Time now);
   // Says whether the hold's part is the cache's, which it makes it if it may.
   [[nodiscard]] bool hold_cached(PageId page, Footprint::Hold& hold, Time now);
   void note_read(PageId page, Footprint::Hold& hold, ObjectSet::Range range);
@@ -105,9 +108,11 @@ class Reader {
   // Call when the cache has served a read or a prefetch.
   void credit_guess();
   // Replaces a part, but keeps what the new one lacks of `kept`, and the bytes that were lent.
-  void replace(std::optional<Part>& part, Part newer, const ObjectSet& kept);
+  void replace(PageId page, std::optional<Part>& part, Part newer, const ObjectSet& kept);
   void warm_copies(std::span<const ObjectId> ids);
   [[nodiscard]] std::vector<ObjectId> lacking(std::span<const ObjectId> ids);
+  // Adds those of `run`, which are on one page, that an update could not read without a fetch.
+  void add_lacking_of_hold(std::span<const ObjectId> run, Time now, std::vector<ObjectId>& lacking);
   [[nodiscard]] bool warm_objects(std::span<const ObjectId> ids);
 
   // The pages, or nothing if the transaction was overruled meanwhile.
@@ -128,7 +133,9 @@ class Reader {
   // With no pages, it only makes an exchange.
   void prefetch_pages(Lock& lock, std::vector<protocol::PageObjects> pages, std::size_t page_bytes);
   void fetch_object(Lock& lock, ObjectId id, bool for_update);
+  // The rest of any outgrown part comes along.
   void fetch_and_keep(Lock& lock, Requests wanted, FetchOptions options);
+  void fetch_and_keep_only(Lock& lock, Requests wanted, FetchOptions options);
   [[nodiscard]] bool would_flush_cache() const;
 
   Client& client_;
@@ -142,6 +149,7 @@ class Reader {
   std::size_t last_page_bytes_ = 0;  // Of the last page fetched. Its successors may be like it.
   FetchPlan plan_;
   Siblings siblings_;
+  OutgrownParts outgrown_;
   // What was last followed for a view and not cached, by page. Each part waits here until used.
   std::vector<protocol::PageReply> glanced_;
   Miss glanced_from_ = Miss::first;
