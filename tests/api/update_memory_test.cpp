@@ -45,21 +45,26 @@ TEST_F(UpdateMemory, E44DoesNotGrowWithRewritesThatAreReleased) {
 }
 
 TEST_F(UpdateMemory, DoesNotGrowWithPrefetchesWhileOthersWriteNeighbours) {
-  const std::string bytes(200, 'x');
-  std::vector<ObjectId> ids(30);
+  const std::string bytes(1500, 'x');
+  std::vector<ObjectId> mine(200);
+  std::vector<ObjectId> theirs(mine.size());
   db.update([&](Transaction& tx) {
-    for (ObjectId& id : ids) id = tx.create(file, bytes_of(bytes));
+    for (std::size_t page = 0; page < mine.size(); ++page) {
+      mine[page] = tx.create(file, bytes_of(bytes));
+      for (int i = 0; i < 3; ++i) theirs[page] = tx.create(file, bytes_of(bytes));
+    }
   });
-  Database other = Database::connect(server.url());
   Transaction tx = db.begin();
-  const Bytes kept = tx.read(ids[0]);
-  const std::size_t before = allocated();
-  for (int i = 0; i < 400; ++i) {
-    other.update([&](Transaction& edit) { edit.write(ids.back(), bytes_of(std::to_string(i))); });
-    db.view([&](View& view) { std::ignore = view.read(ids.back()); });
-    tx.prefetch(std::span(ids).first(20));
-    tx.prefetch({ids.data(), 1}, Follow{});
-    ASSERT_EQ(text_of(tx.read(ids[1])), bytes);
+  const Bytes kept = tx.read(mine.front());
+  std::size_t before = 0;
+  for (int round = 0; round < 7; ++round) {
+    if (round == 2) before = allocated();
+    other.update([&](Transaction& edit) {
+      for (const ObjectId id : theirs) edit.patch(id, 0, bytes_of(std::to_string(round)));
+    });
+    db.view([&](View& view) { view.prefetch(theirs); });
+    tx.prefetch(mine, Follow{});
+    for (const ObjectId id : mine) ASSERT_EQ(text_of(tx.read(id)), bytes);
   }
   EXPECT_LT(allocated(), before + mib);
   EXPECT_EQ(text_of(kept), bytes);
