@@ -136,7 +136,8 @@ void Mailbox::post(MessageNumber request, protocol::Reply reply) {
 void Mailbox::post(Errand errand) {
   const Latched latched(latch_);
   if (!open_) return;
-  if (auto* gathering = std::get_if<Gathering>(&errand.work); gathering && gathering->fetch.bulk) {
+  auto* gathering = std::get_if<Gathering>(&errand.work);
+  if (gathering != nullptr && gathering->fetch.bulk) {
     const View* view = find_in(views_, gathering->fetch.key);
     gathering->checks_images = view != nullptr && view->for_backup;
   }
