@@ -39,6 +39,7 @@ measured here, so it is the first thing to try if an update's CPU matters. Its a
   a refusal to retain a page doubled the uses needed, for ever. It now lapses after 10 s.
 - [A scan skipped objects](bugs/scan-skipped-after-a-lack-of-memory.md) if it was stepped again after `bad_alloc`.
 - [CB3](bugs/CB3-create-at-asked-for-each-id.md).
+- [Parts took the square of a page](bugs/parts-took-the-square-of-a-page.md) in memory. That was fixed after the table below, whose round trips it moved by 3 at most.
 
 ### Guessing against whole pages
 
@@ -61,7 +62,7 @@ unaided / with `Follow()`, one run each. "All" is 2.9 MB, and "shapes" 1.7 MB. T
 3. The walk may cover all that the transaction has been sent, and a fetch that reads 64 KiB ahead guesses without credit. A trace had shown that a large root was passed over, and that
    a depth-first reader runs out of credit before it uses what it was sent.
 
-Bytes are at most 7% above those of whole pages. `Counts.OfRoam` and `OfShare` gave the same figures with and without the three steps.
+Bytes were at most 7% above those of whole pages. `Counts.OfRoam` and `OfShare` gave the same figures with and without the three steps.
 
 Not built: a shadow of the whole-page reader, whose batch is fetched at the first miss that it would not have had. That would prove the bound, at the price of noting each page's first use.
 Depth-first reading of a very wide root is still the weak case, since siblings come breadth first. A budget that covers the block takes 2 round trips in every case.
