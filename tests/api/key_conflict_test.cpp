@@ -28,10 +28,11 @@ class KeyConflicts : public DatabaseTest {
 TEST_F(KeyConflicts, CostNoRoundTripForEachKey) {
   other.update([&](Transaction& tx) { load(tx, 1, 10); });
   const auto before = db.counters().messages_received;
-  std::vector<std::string> keys;
-  for (int i = 0; i < 4000; ++i) keys.push_back(fmt::format("{:08}-0", i));
-  std::vector<Binding<ObjectId>> bindings;
-  for (const std::string& key : keys) bindings.push_back({key, part});
+  std::vector<std::string> keys(4000);
+  std::vector<Binding<ObjectId>> bindings(keys.size());
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    bindings[i] = {keys[i] = fmt::format("{:08}-0", i), part};
+  }
   db.update([&](Transaction& tx) { tx.bind_many(index, bindings); });
   EXPECT_LT(db.counters().messages_received - before, 400);
 }

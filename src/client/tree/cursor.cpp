@@ -11,7 +11,10 @@ namespace {
 constexpr std::size_t most_ahead = 128;
 
 // A bound that every key is below.
-std::string beyond_all_keys() { return std::string(max_key + 1, '\xff'); }
+std::string beyond_all_keys() {
+  std::string bound(max_key + 1, '\xff');
+  return bound;
+}
 
 // The highest key that there can be below `bound`, or the empty key if there is none.
 std::string last_key_before(Key bound) {

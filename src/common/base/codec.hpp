@@ -149,7 +149,7 @@ class Decoder {
 
   template <bool compact, class T>
   void fill(std::optional<T>& value) {
-    if (get<bool>()) fill<compact>(value.emplace());
+    if (get<bool>()) fill<compact>(value.emplace(T{}));
   }
 
   template <bool compact, class... T>
