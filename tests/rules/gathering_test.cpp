@@ -162,6 +162,25 @@ TEST_F(Gathering, UpkeepIsBoundedInBytes) {
   EXPECT_LT(encoded_size(reply), limits::reply_bytes);
 }
 
+// Each entry takes no room in the reply, but has the server build the page once more.
+TEST_F(Gathering, SoAreThePagesThatUpkeepLooksAt) {
+  ASSERT_EQ(a.read(p), "0");
+  const std::string bytes(2000, 'x');
+  RedoBuilder redo;
+  for (Serial serial = 500; serial < 600; ++serial) {
+    redo.put(object_id(page_of(p), serial), Kind::plain, bytes_of(bytes));
+  }
+  ASSERT_TRUE(std::holds_alternative<protocol::Committed>(
+      raw->ask(protocol::Commit{100, 1, redo.finish()}, {.begun = {{.key = 100}}})));
+  const protocol::PageRequest absent{page_of(p), ObjectSet(Serial{900}), true};
+  const protocol::Pages reply =
+      pages_of({.bulk = true, .upkeep = std::vector(limits::upkeep_per_fetch, absent)});
+  std::size_t looked_at = 0;
+  for (const PageReply& page : reply.upkeep) looked_at += page.size;
+  EXPECT_GT(looked_at, 0U);
+  EXPECT_LT(looked_at, 17 * limits::mib);
+}
+
 TEST_F(Gathering, ADamagedPageIsLeftOutOfWhatIsReached) {
   restart_after([&] { rot(page_of(p)); });
   const protocol::Pages reply = pages_of({.reach_bytes = 4096, .leads = {{p}, {q}}});
