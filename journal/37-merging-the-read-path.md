@@ -40,6 +40,7 @@ measured here, so it is the first thing to try if an update's CPU matters. Its a
 - [A scan skipped objects](bugs/scan-skipped-after-a-lack-of-memory.md) if it was stepped again after `bad_alloc`.
 - [CB3](bugs/CB3-create-at-asked-for-each-id.md).
 - [Parts took the square of a page](bugs/parts-took-the-square-of-a-page.md) in memory. That was fixed after the table below, whose round trips it moved by 3 at most.
+- Keeping a busy page's untracked reply as the base of its next fetch was tried, and gave stale reads in 6 of 500 seeds. d392040 took it out. Nothing may untrack a copy while a message's parts are being merged (N8).
 
 ### Guessing against whole pages
 
@@ -102,6 +103,8 @@ The workers replaced the core's runner and the network threads. The release's do
 - A connection sends nothing until a worker watches its socket, so a client that cannot be served is never welcomed (E34).
 - 02f84ef put a woken task in one worker's line, where a worker that was held up kept it waiting. It now waits at both of its workers when both are busy.
 - No thread is pinned to a CPU. In unreleased 40 pinning won no run clearly. That was not measured again.
+- Three things failed in the merge. A backup's manifest stores `protocol::Inventory`, which had gained a field, so the backups of 0.1 and 0.2 were refused as damaged. On 32 CPUs the workers used up a low limit on
+  open files before the server could refuse it, so their number now follows that limit. And the known test of Q6 passed only because `View::share` no longer takes the core.
 
 ## Gathering replies
 
