@@ -229,5 +229,27 @@ TEST_F(Reruns, ThatTakeLongLoseTheirTurnButNotTheirWork) {
   EXPECT_EQ(most_at_once, 2);
 }
 
+// The order of a committer's waits follows a hash of its locks, so this tries many neighbourhoods.
+TEST_F(Reruns, ThatHaveQueuedOverruleAnIdleReaderAtTheirCommit) {
+  Actor reader(world, "reader");
+  for (int round = 0; round < 16; ++round) {
+    const auto [one, other] = c.db.update([&](Transaction& txn) {
+      const ObjectId made = txn.create(txn.create_file(std::to_string(round)), bytes_of("0"));
+      return std::pair(made, txn.create_near(made, bytes_of("0")));
+    });
+    std::array idle{reader.db.begin(), reader.db.begin()};
+    idle[0].read(q);
+    idle[1].read(r);
+    runs = 0;
+    auto first = start_losing(a, one, true, q, 20ms);
+    auto second = start_losing(b, other, true, r, 20ms);
+    first.get();
+    second.get();
+    ASSERT_EQ(runs, 6);
+    for (Transaction& late : idle) EXPECT_THROW((set(late, p, "1"), late.commit()), Conflict);
+  }
+  EXPECT_EQ(most_at_once, 1);
+}
+
 }  // namespace
 }  // namespace strake::sim

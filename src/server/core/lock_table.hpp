@@ -203,8 +203,9 @@ class Locker {
   // Nobody will ask when it took its later locks.
   void stop_dating_grants() { dated_ = false; }
   [[nodiscard]] bool waiting() const { return !waits_.empty(); }
+  // Whether it waits for a lock there. A certifier's waits are for locks that it already holds.
   [[nodiscard]] bool awaits(Granule granule) const {
-    return waiting() && waits_[0].entry->granule == granule;
+    return waiting() && !waits_[0].lock.certified && waits_[0].entry->granule == granule;
   }
   [[nodiscard]] const Lock* lock_on(Granule granule) const {
     const auto* hold = find_in(holds_, granule);
