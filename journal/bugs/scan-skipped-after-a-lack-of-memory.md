@@ -1,8 +1,8 @@
 # A scan that was stepped again after `bad_alloc` skipped objects
 
-**Found by** reading the read path as it was merged, by a model.
+**Found by** reading, by a model. The release has it too.
 
-**How it showed.** An allocation failed within a step of a file's scan. The program went on, and the scan ended with 20 of 24 objects and no error.
+**How it showed.** An allocation failed within a step of a file's scan. The program went on, and the scan ended with objects missing and no error.
 
 **Cause.** A step moves several cursors (the stream's, the page's and the chunks'), and can fail between any two.
 
