@@ -141,6 +141,25 @@ TEST_F(Turns, DoNotMakeAnUpdateWaitForTheOneThatEnclosesIt) {
   EXPECT_EQ(truth(q), std::to_string(raised));
 }
 
+TEST_F(Turns, NeverMakeANestedReadAMisuse) {
+  contest();
+  // c's turn comes in a relay, which holds readers back.
+  auto first = start_raising(a);
+  pass(moment);
+  auto nested = c.start([&] {
+    c.db.update([&](Transaction& outer) {
+      outer.read(p);
+      c.db.update([&](Transaction& inner) { set(inner, q, get(inner, p)); });
+    });
+  });
+  pass(moment);
+  auto last = start_raising(b);
+  first.get();
+  nested.get();
+  last.get();
+  EXPECT_EQ(truth(p), std::to_string(raised + 2));
+}
+
 // A turn takes a round trip, which here is longer than a holder's patience.
 using DistantTurns = Stage;
 
@@ -221,6 +240,27 @@ TEST_F(Reruns, OfThoseThatMerelyReadWhatTheyLostDoNotQueue) {
   lose_together(false, 100ms);
   EXPECT_EQ(runs, 6);
   EXPECT_EQ(most_at_once, 2);
+}
+
+TEST_F(Reruns, ThatHaveQueuedOutwaitReadersAsTheyCommit) {
+  Actor slow(world, "slow reader");
+  // Which of its locks a transaction certifies first depends on their pages.
+  for (int round = 0; round < 24; ++round) {
+    const auto lost = c.db.update([&](Transaction& txn) {
+      const FileId fresh = txn.create_file(std::to_string(round));
+      return std::array{txn.create(fresh, bytes_of("0")), txn.create(fresh, bytes_of("0"))};
+    });
+    b.write({r}, "0");
+    auto first = start_losing(a, lost[0], true, q, 50ms);
+    pass(moment);
+    auto second = start_losing(b, lost[1], true, r, 10ms);
+    first.get();
+    Transaction reading = slow.db.begin();
+    reading.read(r);
+    slow.exchange();
+    second.get();
+    EXPECT_EQ(truth(r), "1");
+  }
 }
 
 TEST_F(Reruns, ThatTakeLongLoseTheirTurnButNotTheirWork) {

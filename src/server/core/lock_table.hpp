@@ -87,6 +87,8 @@ class LockTable {
   void release_reads(Locker& locker);
   // Takes one lock from a locker that has not begun to certify.
   void revoke(Locker& locker, Granule granule);
+  // Likewise leaves it only its read lock on the object. Says whether it had the write lock too.
+  bool demote(Locker& locker, ObjectId object);
   // Releases all of its locks, and frees `most` of them. Call it again until it says that was all.
   bool release(Locker& locker, std::size_t most = unlimited);
 

@@ -37,6 +37,12 @@ void Transactions::review(Transaction& waiter, Time now) {
       return wake(waiter.id());
     }
     if (holder.session == waiter.session && std::ranges::count(waiter.outer, holder.key) > 0) {
+      // A turn's write lock was only a guess. If it does write, its commit asks for that again.
+      if (std::ranges::count(holder.contested, blocker.object) > 0 &&
+          locks_.demote(holder, blocker.object)) {
+        recount(holder);
+        return wake(waiter.id());
+      }
       return abort(waiter, {Cause::misuse,
                             fmt::format("this update needs {}, which an update that encloses it "
                                         "holds; do the work in that one's transaction, or after it",
