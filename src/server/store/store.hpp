@@ -96,6 +96,7 @@ using OnProgress = std::function<void(std::uint64_t done, std::uint64_t total)>;
 //
 // The store has no thread and holds no mutex across a disk operation. Its owner may use a thread
 // each for appending, force() and index(), and any number for maintain() and for reading.
+// LogDriver makes the calls that move the log.
 class Store {
  public:
   // Makes an empty database. Refuses a disk that holds one.
@@ -157,9 +158,8 @@ class Store {
   [[nodiscard]] std::optional<Forced> index();
   [[nodiscard]] std::optional<Forced> flush() { return force() ? index() : std::nullopt; }
   // Follows the last group with an empty one, so that damage to it cannot pass for a torn write.
-  // For the forcing thread, when it has been idle for `cap_after` and before it stops.
+  // For the forcing thread, when it has been idle for a while and before it stops.
   void cap_log();
-  static constexpr std::chrono::milliseconds cap_after{100};
   // For a history that starts from old data: durably moves the ids that it will hand out away from
   // those of any other that has the same data. Only while no other thread writes.
   void draw_ids();

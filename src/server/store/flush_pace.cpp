@@ -1,8 +1,8 @@
-#include "runtime/flush_pace.hpp"
+#include "store/flush_pace.hpp"
 
 #include <algorithm>
 
-namespace strake::server {
+namespace strake {
 namespace {
 
 using namespace std::chrono_literals;
@@ -55,4 +55,4 @@ DiskState FlushPace::disk_state() const {
   return stalling ? DiskState::saturated : DiskState::slow;
 }
 
-}  // namespace strake::server
+}  // namespace strake

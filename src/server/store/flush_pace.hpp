@@ -2,7 +2,7 @@
 #include "base/time.hpp"
 #include "store/disk_state.hpp"
 
-namespace strake::server {
+namespace strake {
 
 // Spaces the log's forces on a disk that rations its operations, as cloud volumes do. Forcing flat
 // out spends the ration in a burst, and every commit then waits for the next. No I/O or clock.
@@ -34,4 +34,4 @@ class FlushPace {
   unsigned patience_ = 1;  // In calm windows.
 };
 
-}  // namespace strake::server
+}  // namespace strake

@@ -1,4 +1,4 @@
-#include "runtime/flush_pace.hpp"
+#include "store/flush_pace.hpp"
 
 #include <gtest/gtest.h>
 
@@ -34,7 +34,7 @@ class PacedLog : public testing::Test {
     return ration-- > 0 ? began + 300us : refill;
   }
 
-  server::FlushPace pace;
+  FlushPace pace;
   Time now{1h};
   Time refill;
   int ration = 0;
