@@ -22,7 +22,8 @@ ServerProcess::ServerProcess(Scheduler& scheduler, Machine& machine, ServerOptio
       machine_(machine),
       options_(std::move(options)),
       on_exit_(std::move(on_exit)),
-      flush_signal_(scheduler) {}
+      flush_signal_(scheduler),
+      index_signal_(scheduler) {}
 
 void ServerProcess::start(Disk& disk) {
   thread([this, &disk] { recover(disk); });
@@ -32,6 +33,7 @@ void ServerProcess::end(Exit exit, const std::string& reason) {
   if (std::exchange(ended_, true)) return;
   scheduler_.trace("server ends: {}", reason);
   flush_signal_.notify();
+  index_signal_.notify();
   on_exit_(exit, reason);
 }
 
@@ -39,6 +41,7 @@ void ServerProcess::bury() {
   sockets_.clear();
   forced_.clear();
   core_.reset();
+  driver_.reset();
   store_.reset();
 }
 
@@ -84,7 +87,9 @@ void ServerProcess::recover(Disk& disk) {
   scheduler_.trace("server has recovered commit {}", store_->newest().commit());
   core_.emplace(options_.core, *store_, *this, machine_.now());
   arm_timer();
+  driver_.emplace(*store_, static_cast<LogDriver::Host&>(*this));
   thread([this] { write_log(); });
+  thread([this] { index(); });
   for (Duration& last_step : last_steps_) thread([this, &last_step] { maintain(last_step); });
   for (unsigned i = 0; i < options_.readers; ++i) thread([this] { read_for_commits(); });
 }
@@ -95,14 +100,12 @@ void ServerProcess::flush() {
 }
 
 void ServerProcess::write_log() {
-  while (!ended_) {
-    if (!std::exchange(flush_wanted_, false)) {
-      flush_signal_.wait(Store::cap_after);
-      if (!flush_wanted_ && !ended_) store_->cap_log();
-      if (!flush_wanted_ && !ended_) flush_signal_.wait(1h);
-      continue;
+  for (Time due = never; !ended_;) {
+    if (std::exchange(flush_wanted_, false) || due <= now()) {
+      due = driver_->write();
+    } else {
+      flush_signal_.wait(due == never ? 1h : machine_.until(due));
     }
-    while (store_->force()) later(indexing_latency(), [this] { index(); });
   }
 }
 
@@ -113,11 +116,24 @@ Duration ServerProcess::indexing_latency() {
   return scheduler_.dice().scale(longest / 16, longest);
 }
 
+void ServerProcess::wake_indexer() {
+  index_wanted_ = true;
+  index_signal_.notify(indexing_latency());
+}
+
 void ServerProcess::index() {
-  std::optional<Forced> forced = store_->index();
-  if (!forced) return;
-  scheduler_.trace("server has forced commit {}", forced->state.commit());
-  forced_.push_back(std::move(*forced));
+  while (!ended_) {
+    if (std::exchange(index_wanted_, false)) {
+      driver_->index();
+    } else {
+      index_signal_.wait(1h);
+    }
+  }
+}
+
+void ServerProcess::publish(Forced forced) {
+  scheduler_.trace("server has forced commit {}", forced.state.commit());
+  forced_.push_back(std::move(forced));
   later(indexing_latency(), [this] {
     Forced oldest = std::move(forced_.front());
     forced_.pop_front();

@@ -4,6 +4,7 @@
 #include "core/core.hpp"
 #include "sim/network.hpp"
 #include "store/disk.hpp"
+#include "store/log_driver.hpp"
 
 namespace strake::sim {
 
@@ -21,7 +22,9 @@ struct ServerOptions {
 struct Killed {};
 
 // One run of the server: the real core and store, with simulated threads and sockets.
-class ServerProcess final : public core::Host, public std::enable_shared_from_this<ServerProcess> {
+class ServerProcess final : public core::Host,
+                            private LogDriver::Host,
+                            public std::enable_shared_from_this<ServerProcess> {
  public:
   enum class Exit : std::uint8_t { killed, disk_error, refused_to_start, halted };
   using OnExit = std::function<void(Exit, const std::string& reason)>;
@@ -73,6 +76,9 @@ class ServerProcess final : public core::Host, public std::enable_shared_from_th
   void recover(Disk& disk);
   void write_log();
   void index();
+  Time now() override { return machine_.now(); }
+  void wake_indexer() override;
+  void publish(Forced forced) override;
   void maintain(Duration& last_step);
   void read_for_commits();
   void receive(core::ConnectionId id, const Packet& packet);
@@ -86,12 +92,15 @@ class ServerProcess final : public core::Host, public std::enable_shared_from_th
   ServerOptions options_;
   OnExit on_exit_;
   std::optional<Store> store_;
+  std::optional<LogDriver> driver_;
   std::optional<core::Core> core_;
   std::map<core::ConnectionId, Socket> sockets_;  // Closed ones too.
   std::deque<Forced> forced_;
   std::vector<Duration> last_steps_ = std::vector<Duration>(options_.maintainers);
   Signal flush_signal_;
   bool flush_wanted_ = false;
+  Signal index_signal_;
+  bool index_wanted_ = false;
   Time timer_ = never;
   std::uint64_t longest_turn_ = 0;
   unsigned threads_ = 0;

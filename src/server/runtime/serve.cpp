@@ -77,7 +77,9 @@ class Engine {
     const CpuPlan plan(net::usable_cpus(), net::cpu_share());
     core_.start(network_.emplace(core_, readers_, pool_bytes(options), alarm, plan.network),
                 plan.core);
-    store_threads_.emplace(store, flush_wanted_, core_, vitals, alarm, plan.store);
+    store_threads_.emplace(
+        store, flush_wanted_, [this](Forced forced) { core_.submit(std::move(forced)); }, vitals,
+        alarm, plan.store);
   }
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;
