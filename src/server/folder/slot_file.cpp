@@ -54,7 +54,7 @@ void SlotFile::write(const Buffer& value) {
 
 void SlotFile::force() {
   if (!written_) return;
-  file_.force();
+  file_.force_data();
   written_ = false;
   ++forced_;
 }
@@ -64,7 +64,8 @@ std::string SlotFile::block_of(const Slot& slot) {
   return std::string(text_of(storage::seal(memory, slot, slot_seed)));
 }
 
-std::optional<SlotFile::Slot> SlotFile::newest_slot(const PrivateFile& file, bool* unreadable) {
+std::optional<SlotFile::Slot> SlotFile::newest_slot(const PrivateFile& file, bool* unreadable,
+                                                    bool* damaged) {
   std::optional<Slot> newest;
   for (const std::uint64_t offset : {std::size_t{0}, block_size}) {
     std::array<std::byte, block_size> block{};
@@ -76,7 +77,10 @@ std::optional<SlotFile::Slot> SlotFile::newest_slot(const PrivateFile& file, boo
       continue;
     }
     const auto payload = storage::unseal(block, slot_seed);
-    if (!payload) continue;
+    if (!payload) {
+      if (damaged != nullptr) *damaged = true;
+      continue;
+    }
     auto slot = decode<Slot>(*payload);
     if (!newest || slot.sequence > newest->sequence) newest = std::move(slot);
   }

@@ -10,12 +10,12 @@ namespace strake {
 class SlotFile {
  public:
   // Nothing if there is no such file. Throws Corrupt if neither block is whole. Fields that
-  // were added at the end of T since it was written are zero. `unreadable` is as for newest_slot().
+  // were added at the end of T since it was written are zero. The flags are as for newest_slot().
   template <class T>
   [[nodiscard]] static std::optional<T> read(const Directory& folder, const std::string& name,
-                                             bool* unreadable = nullptr) {
+                                             bool* unreadable = nullptr, bool* damaged = nullptr) {
     if (!folder.contains(name)) return std::nullopt;
-    const auto slot = newest_slot(PrivateFile(folder, name, O_RDONLY), unreadable);
+    const auto slot = newest_slot(PrivateFile(folder, name, O_RDONLY), unreadable, damaged);
     try {
       if (slot) {
         std::array<std::byte, block_size> bytes{};
@@ -47,8 +47,10 @@ class SlotFile {
   };
 
   // Given `unreadable`, it passes a block that the disk will not give, and says so there.
+  // It sets `damaged` if a block is wrong.
   [[nodiscard]] static std::optional<Slot> newest_slot(const PrivateFile& file,
-                                                       bool* unreadable = nullptr);
+                                                       bool* unreadable = nullptr,
+                                                       bool* damaged = nullptr);
   static void lock(const PrivateFile& file);
   static void replace(const Directory& folder, const std::string& name, const Buffer& value);
   [[nodiscard]] static std::string block_of(const Slot& slot);

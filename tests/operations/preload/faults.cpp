@@ -46,6 +46,7 @@ long refuse(int error) {
 long read_at(int file, void* into, std::size_t size, off_t offset) asm("pread");
 long write_at(int file, const void* from, std::size_t size, off_t offset) asm("pwrite");
 long force(int file) asm("fsync");
+long force_data(int file) asm("fdatasync");
 long examine_at(int folder, const char* name, void* status, int flags) asm("fstatat");
 long examine(const char* name, void* status) asm("stat");
 long rename_at(int folder, const char* from, int to_folder, const char* to) asm("renameat");
@@ -89,6 +90,11 @@ long force(int file) {
     if (happens_once("failed-force")) return refuse(EIO);
   }
   return syscall(SYS_fsync, file);
+}
+
+long force_data(int file) {
+  while (name_of(file).ends_with(".tail") && is_on("stall")) usleep(1000);
+  return syscall(SYS_fdatasync, file);
 }
 
 long examine_at(int folder, const char* name, void* status, int flags) {
