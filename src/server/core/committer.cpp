@@ -314,6 +314,7 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
 
 void Committer::admit_throttled(Time now) {
   next_admission_ = now + admission_retry;
+  admit_small_records(now);
   if (now >= next_large_admission_) admit_from(large_, now);
   if (small_may_pass(now)) admit_from(small_, now);
 }
@@ -349,9 +350,24 @@ void Committer::append(Transaction& transaction, std::size_t index) {
   host_.flush();
 }
 
-std::optional<Failure> Committer::refusal_to_log() {
-  const Admission admission = store_.admit({});
-  return admission == Admission::granted ? std::nullopt : std::optional(failure_for(admission));
+void Committer::when_log_has_room(Asker asker, std::function<void()> log, Time now) {
+  if (queues_due() == never) next_admission_ = now + admission_retry;
+  small_records_.push_back({asker, std::move(log), now});
+  admit_small_records(now);
+}
+
+void Committer::admit_small_records(Time now) {
+  for (; !small_records_.empty(); small_records_.pop_front()) {
+    const auto& [asker, log, since] = small_records_.front();
+    const Admission admission = store_.admit({});
+    if (admission == Admission::granted) {
+      log();
+    } else if (admission != Admission::later || now - since > settings_.longest_throttle) {
+      sessions_.reply(asker, failure_for(admission));
+    } else {
+      return;
+    }
+  }
 }
 
 void Committer::log_extent(ExtentIndex index) {

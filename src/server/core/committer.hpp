@@ -32,8 +32,8 @@ class Committer {
   // Goes as far as it can, for a transaction that has its X locks.
   void certify(Transaction& transaction, Time now);
 
-  // Why the store cannot take a small record now.
-  [[nodiscard]] std::optional<Failure> refusal_to_log();
+  // Calls `log` once the store can take a small record, or else tells the asker why it cannot.
+  void when_log_has_room(Asker asker, std::function<void()> log, Time now);
   // Whether no client can still trust a page or a claim from an earlier epoch.
   [[nodiscard]] bool is_open(Time now) const { return now >= opens_at_; }
   void log_extent(ExtentIndex index);
@@ -63,6 +63,11 @@ class Committer {
     std::uint64_t transaction;
     Time since;
   };
+  struct SmallRecord {
+    Asker asker;
+    std::function<void()> log;
+    Time since;
+  };
   using Queue = std::deque<Throttled>;
 
   [[nodiscard]] std::optional<Failure> refusal(const Transaction& transaction, const Redo& part,
@@ -70,7 +75,7 @@ class Committer {
   // Says whether `bytes` more of its redo may wait for the log. It may abort others' uploads.
   [[nodiscard]] bool make_room(const Transaction& transaction, std::size_t bytes, Time now);
   [[nodiscard]] Time queues_due() const {
-    return small_.empty() && large_.empty() ? never : next_admission_;
+    return small_.empty() && large_.empty() && small_records_.empty() ? never : next_admission_;
   }
   [[nodiscard]] bool small_may_pass(Time now) const;
   [[nodiscard]] bool ready(Transaction& transaction, Time now);
@@ -82,6 +87,7 @@ class Committer {
   // Says whether the transaction has stopped waiting for room in the store.
   bool enter_log(Transaction& transaction, Time now);
   void admit_throttled(Time now);
+  void admit_small_records(Time now);
   void admit_from(Queue& queue, Time now);
   void append(Transaction& transaction, std::size_t index);
   void publish(Transaction& transaction, CommitNumber commit, Time now);
@@ -103,6 +109,7 @@ class Committer {
   DeferredReplies deferred_{sessions_};
   Queue small_;
   Queue large_;
+  std::deque<SmallRecord> small_records_;
   Polling aside_;  // Those that wait for their pages.
   // The oldest commit that waits for each nearly full page to be measured. Younger ones do not pass
   // it there, or the measurement might never hold.

@@ -64,23 +64,27 @@ class Dispatcher : private Exchange {
   void operator()(const TakeFreshPages& request) {
     const TakePages& take = request.pages;
     if (take.file && !core.space.exists(*take.file)) return reply(no_such(*take.file));
-    if (!may_allocate()) return;
-    const auto fresh = core.space.take_pages(take.file, take.count);
-    if (!fresh)
-      return reply(Failure{Cause::limit_exceeded, "the database has used all its page numbers"});
-    core.adoptions.note_grant(extent_of(fresh->run.first), session.id);
-    core.committer.log_extent(extent_of(fresh->run.first));
-    core.committer.reply_when_forced(asker, *fresh);
+    allocate([&core = core, asker = asker, take] {
+      const auto fresh = core.space.take_pages(take.file, take.count);
+      if (!fresh) {
+        return core.sessions.reply(
+            asker, Failure{Cause::limit_exceeded, "the database has used all its page numbers"});
+      }
+      core.adoptions.note_grant(extent_of(fresh->run.first), asker.session);
+      core.committer.log_extent(extent_of(fresh->run.first));
+      core.committer.reply_when_forced(asker, *fresh);
+    });
   }
 
   void operator()(TakeSerials take) {
     if (!core.space.exists(take.extent))
       return reply(Failure{Cause::not_found, "there is no such page"});
-    if (!may_allocate()) return;
-    const Serials serials = core.space.take_serials(take.extent);
-    core.adoptions.note_grant(take.extent, session.id);
-    core.committer.log_extent(take.extent);
-    core.committer.reply_when_forced(asker, serials);
+    allocate([&core = core, asker = asker, take] {
+      const Serials serials = core.space.take_serials(take.extent);
+      core.adoptions.note_grant(take.extent, asker.session);
+      core.committer.log_extent(take.extent);
+      core.committer.reply_when_forced(asker, serials);
+    });
   }
 
   void operator()(Upload& upload) {
@@ -263,10 +267,9 @@ class Dispatcher : private Exchange {
 
   [[nodiscard]] bool is_administrator() const { return session.peer.role == Role::administrator; }
 
-  bool may_allocate() {
-    const auto failure = may_write() ? core.committer.refusal_to_log() : read_only_account();
-    if (failure) reply(*failure);
-    return !failure;
+  void allocate(std::function<void()> grant) {
+    if (!may_write()) return reply(read_only_account());
+    core.committer.when_log_has_room(asker, std::move(grant), now);
   }
 
   void add_step(Transaction& transaction, Transaction::Step step) {
