@@ -90,8 +90,18 @@ TEST_F(FaultyArchive, W15WritesAgainWhatAFailedForceCovered) {
   faults.turn_on("failed-force");
   faults.turn_on("unwritten", forced);
   const CommitNumber last = write("in doubt");
+  ASSERT_TRUE(eventually([&] { return !faults.is_on("failed-force"); }));
+  EXPECT_TRUE(eventually([&] { return !faults.is_on("unwritten"); }));
   ASSERT_TRUE(caught_up());
-  EXPECT_FALSE(faults.is_on("unwritten"));
+  EXPECT_THAT(restore(), reaches(last));
+}
+
+TEST_F(FaultyArchive, TakesACommitAgainWhoseForceOfTheTailFailed) {
+  faults.turn_on("failed-tail");
+  const CommitNumber last = write("in doubt");
+  ASSERT_TRUE(caught_up());
+  EXPECT_FALSE(faults.is_on("failed-tail"));
+  EXPECT_THAT(server.log(), HasSubstr("the archive is stuck"));
   EXPECT_THAT(restore(), reaches(last));
 }
 

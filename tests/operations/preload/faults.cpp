@@ -93,7 +93,10 @@ long force(int file) {
 }
 
 long force_data(int file) {
-  while (name_of(file).ends_with(".tail") && is_on("stall")) usleep(1000);
+  if (name_of(file).ends_with(".tail")) {
+    while (is_on("stall")) usleep(1000);
+    if (happens_once("failed-tail")) return refuse(EIO);
+  }
   return syscall(SYS_fdatasync, file);
 }
 
