@@ -30,15 +30,16 @@ struct UpdateOptions {
   std::string label{};
 };
 
-// What an update's function returned, and the commit that made it last.
+// What an update's function returned, and the commit that made it last. The number is missing only
+// if the acknowledgement was lost, and the server then could not read it back from its disk.
 template <class T>
 struct Numbered {
   T result;
-  CommitNumber commit = 0;
+  std::optional<CommitNumber> commit;
 };
 template <>
 struct Numbered<void> {
-  CommitNumber commit = 0;
+  std::optional<CommitNumber> commit;
 };
 
 // One connection and one cache. It reconnects by itself.
@@ -52,7 +53,8 @@ struct Numbered<void> {
 //            move throws Misuse.
 class Database {
  public:
-  // Takes a URL from `strake url`. Throws Misuse if it is not one, Denied or Unavailable.
+  // Takes a URL from `strake url`. Throws Misuse if it is not one, Denied, Unavailable, or
+  // LimitExceeded if the process can have no more open files or threads.
   [[nodiscard]] static Database connect(std::string_view url, Options options = {});
 
   // For the library's own use.
@@ -105,7 +107,7 @@ class Database {
   template <class F>
     requires OutlivesItsTransaction<api::Result<F, Transaction>>
   auto update_numbered(F&& f, UpdateOptions options = {}) {
-    CommitNumber commit = 0;
+    std::optional<CommitNumber> commit;
     const auto run = [&](const auto& body) { commit = run_update(body, std::move(options)); };
     if constexpr (std::is_void_v<api::Result<F, Transaction>>) {
       api::last_result<Transaction>(f, run);
@@ -133,9 +135,10 @@ class Database {
 
   // Tells of changes to the objects, which need not exist yet, and to any object in the files.
   // Throws NotFound for a file, or LimitExceeded.
-  [[nodiscard]] Watch watch(std::span<const ObjectId> objects, std::span<const FileId> files = {});
-  [[nodiscard]] Watch watch(ObjectId object);
-  [[nodiscard]] Watch watch(FileId file);
+  [[nodiscard]] Watch watch(std::span<const ObjectId> objects, std::span<const FileId> files = {},
+                            WatchOptions options = {});
+  [[nodiscard]] Watch watch(ObjectId object, WatchOptions options = {});
+  [[nodiscard]] Watch watch(FileId file, WatchOptions options = {});
 
   // Sends nothing until it has a few megabytes.
   [[nodiscard]] Upload upload();
@@ -146,7 +149,8 @@ class Database {
 
  private:
   void run_view(const std::function<void(View&)>& body, std::optional<std::string_view> token = {});
-  CommitNumber run_update(const std::function<void(Transaction&)>& body, UpdateOptions options);
+  std::optional<CommitNumber> run_update(const std::function<void(Transaction&)>& body,
+                                         UpdateOptions options);
   [[nodiscard]] const std::shared_ptr<client::Client>& client() const;
 
   std::shared_ptr<client::Client> client_;

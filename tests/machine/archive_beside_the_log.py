@@ -25,7 +25,12 @@ from harness import (
 
 def restored(archive, name):
     succeed(cli("restore", "backup", name, "--archive", archive))
-    return Server(folder=Path(name)).connect()
+    server = Server()
+    server.kill()
+    server.folder = Path(name)
+    server.url = cli("url", name, "--address", server.address).stdout.strip()
+    server.start()
+    return server.connect()
 
 
 def write_until_it_fails(db, part, values, confirmed):
@@ -60,7 +65,7 @@ def test_first_round_is_shared_and_counts_for_nothing_alone():
     assert not confirmed
     assert read(restored(archive, "first"), part) == b"earlier"
 
-    server = Server("--archive", archive, folder=Path("db"))
+    server.start()
     db = server.connect()
     assert read(db, part) == b"earlier"
     write(db, part, b"later")
@@ -109,7 +114,7 @@ def test_power_cuts_under_load():
             writer.join()
 
         copy = restored(archive, f"restored-{turn}")
-        server = Server("--archive", archive, folder=disk / "db")
+        server.start()
         db = server.connect()
         for part in parts:
             assert confirmed[part] <= read(copy, part) <= read(db, part)

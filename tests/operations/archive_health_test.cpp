@@ -118,8 +118,11 @@ TEST_F(Archive, W15ThatHasLostItsEndNeitherVerifiesNorRestores) {
   EXPECT_THAT(restore_until(std::to_string(good)), reaches(good));
 }
 
-// The power fails during a force, and garbles every block that was being written.
+// The power fails during a force of the file, and garbles every block that was being written.
 TEST_F(FaultyArchive, C1APowerCutTearsNothingThatWasForcedAndC3IsItsEnd) {
+  server.stop();
+  faults.turn_on("no-tail");
+  server.start();
   const CommitNumber last = write("forced");
   ASSERT_TRUE(caught_up());
   const fs::path file = newest_file_in(history_folder());

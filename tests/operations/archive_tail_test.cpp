@@ -1,6 +1,7 @@
 // What a power cut or damage does to an archive whose newest records are forced only in its tail.
 #include "backup/archive_reader.hpp"
 #include "folder/archive_writer.hpp"
+#include "model/limits.hpp"
 #include "operations/fixture.hpp"
 
 namespace strake::test {
@@ -25,7 +26,11 @@ class ArchiveWithATail : public testing::Test {
 
   void commit(std::size_t size, const std::function<void()>& await_log = [] {}) {
     RedoBuilder redo;
-    redo.put(object_id(1, 0), Kind::plain, bytes_of(std::string(size, 'x')));
+    for (PageId page = 1; size > 0; ++page) {
+      const std::string some(std::min(size, limits::stored_object), 'x');
+      redo.put(object_id(page, 0), Kind::plain, bytes_of(some));
+      size -= some.size();
+    }
     writer->append({through, {}, {{through + 1, {}, {redo.finish()}}}}, {}, await_log);
     ++through;
   }
@@ -100,9 +105,9 @@ TEST_F(ArchiveWithATail, NoDamageToItsTailAndEndMakesAPowerCutLoseACommitUnnotic
 }
 
 TEST_F(ArchiveWithATail, KeepsAllThatItsFileMayLoseAsTheRingGoesRound) {
-  for (bool tidies = false; fs::file_size(file) < 3 * ArchiveTail::capacity;) {
-    commit(1'000'000);
-    tidies |= through > 10;  // Until then the ring fills.
+  for (bool tidies = false; fs::file_size(file) < 5 * ArchiveTail::capacity / 2;) {
+    commit(250'000);
+    tidies |= through > 40;  // Until then the ring fills.
     if (tidies) writer->tidy();
     const std::string whole = read_file(file);
     fs::resize_file(file, SlotFile::read<ArchiveEnd>(directory, archive_end_name)->forced->offset);

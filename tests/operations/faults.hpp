@@ -16,6 +16,7 @@ namespace strake::test {
 //   stall          The forces of an archive's file, and of its tail, wait.
 //   failed-force   The file's next force fails. Turns itself off.
 //   failed-tail    The same for the tail.
+//   no-tail        There is no room to make a tail, so each commit forces the file.
 //   unwritten      Turns itself off when, after a failed force, the file is written at this offset
 //                  or before.
 //   vanish         The next lookup of it finds nothing. Turns itself off.

@@ -23,6 +23,7 @@ class Reruns {
       throw;
     } catch (const Conflict&) {
       if (is_late_since(client_.now())) throw;
+      note_loss(attempt != nullptr ? attempt->lost_write() : std::nullopt);
     } catch (const SnapshotExpired&) {
       if (one_state_ || is_late_since(client_.now())) throw;
     } catch (const Unavailable&) {
@@ -47,6 +48,12 @@ class Reruns {
   }
 
  private:
+  // One loss may be bad luck. After two, an update that wrote the object that it lost queues with
+  // others that lose thereabouts.
+  void note_loss(std::optional<ObjectId> written) {
+    if (++losses_ >= 2) lineage_.last_loss = written.value_or(ObjectId{});
+  }
+
   bool is_late_since(Time start) {
     deadline_ = std::min(deadline_, start + client_.timeout());
     return client_.over(deadline_);
@@ -57,6 +64,7 @@ class Reruns {
   bool one_state_;
   Time deadline_ = never;
   unsigned breaks_ = 0;
+  unsigned losses_ = 0;
 };
 
 // Once the body has met the attempt's failure, that is what it throws, whatever the body made of
@@ -99,12 +107,13 @@ Verdict resolve(Client& client, const OutcomeUnknown& doubt) {
   }
 }
 
-CommitNumber commit_and_settle(Client& client, Attempt& attempt, client::CommitStart& start) {
+std::optional<CommitNumber> commit_and_settle(Client& client, Attempt& attempt,
+                                              client::CommitStart& start) {
   try {
     return attempt.commit(start);
   } catch (const OutcomeUnknown& doubt) {
     const Verdict verdict = resolve(client, doubt);
-    if (verdict.outcome == Outcome::committed) return verdict.commit.value_or(0);
+    if (verdict.outcome == Outcome::committed) return verdict.commit;
     throw Unavailable("the connection broke and the transaction did not commit: run it again");
   }
 }
@@ -156,10 +165,10 @@ void run_view(const std::shared_ptr<Client>& client, const Body& body,
       [](Attempt& attempt) { attempt.end(); });
 }
 
-CommitNumber run_update(const std::shared_ptr<Client>& client, const Body& body,
-                        UpdateOptions options) {
+std::optional<CommitNumber> run_update(const std::shared_ptr<Client>& client, const Body& body,
+                                       UpdateOptions options) {
   client::CommitStart start(*client);
-  CommitNumber commit = 0;
+  std::optional<CommitNumber> commit;
   run(
       *client, {*client, {.id = options.id, .label = std::move(options.label)}}, body,
       [&](const client::Lineage& lineage) {

@@ -4,6 +4,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "net/threads.hpp"
+
 namespace strake::server {
 namespace {
 
@@ -19,7 +21,7 @@ constexpr std::uint64_t steps_per_report = 64;
 }  // namespace
 
 StoreThreads::StoreThreads(Store& store, Signal& flush_wanted, std::function<void(Forced)> publish,
-                           Vitals& vitals, Alarm& alarm, const net::Cpus& cpus)
+                           Vitals& vitals, Alarm& alarm)
     : store_(store),
       flush_wanted_(flush_wanted),
       publish_(std::move(publish)),
@@ -28,7 +30,7 @@ StoreThreads::StoreThreads(Store& store, Signal& flush_wanted, std::function<voi
   const auto start = [&](const char* name, void (StoreThreads::*job)()) {
     alarm_.guard([&] {
       threads_.push_back(
-          net::start_thread(name, [this, job] { alarm_.guard([&] { (this->*job)(); }); }, cpus));
+          net::start_thread(name, [this, job] { alarm_.guard([&] { (this->*job)(); }); }));
     });
   };
   start("strake-log", &StoreThreads::write);

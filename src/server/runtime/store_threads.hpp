@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "base/alarm.hpp"
-#include "net/threads.hpp"
 #include "runtime/signal.hpp"
 #include "runtime/vitals.hpp"
 #include "store/log_driver.hpp"
@@ -16,10 +15,10 @@ namespace strake::server {
 class StoreThreads final : private LogDriver::Host {
  public:
   StoreThreads(Store& store, Signal& flush_wanted, std::function<void(Forced)> publish,
-               Vitals& vitals, Alarm& alarm, const net::Cpus& cpus);
+               Vitals& vitals, Alarm& alarm);
   StoreThreads(const StoreThreads&) = delete;
   StoreThreads& operator=(const StoreThreads&) = delete;
-  // Forces what has been appended, and tells the core, before it returns.
+  // Forces what has been appended, and publishes it, before it returns.
   ~StoreThreads() override;
 
  private:

@@ -31,6 +31,7 @@ std::string name_of(int file) {
 }
 
 bool is_archived(int file) { return name_of(file).ends_with(".log"); }
+bool is_tail(int file) { return name_of(file).ends_with(".tail"); }
 
 long refuse(int error) {
   errno = error;
@@ -85,6 +86,7 @@ long write_at(int file, const void* from, std::size_t size, off_t offset) {
 }
 
 long force(int file) {
+  if (is_tail(file) && is_on("no-tail")) return refuse(ENOSPC);
   if (is_archived(file)) {
     while (is_on("stall")) usleep(1000);
     if (happens_once("failed-force")) return refuse(EIO);
@@ -93,7 +95,7 @@ long force(int file) {
 }
 
 long force_data(int file) {
-  if (name_of(file).ends_with(".tail")) {
+  if (is_tail(file)) {
     while (is_on("stall")) usleep(1000);
     if (happens_once("failed-tail")) return refuse(EIO);
   }
