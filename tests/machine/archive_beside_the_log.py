@@ -43,7 +43,7 @@ def write_until_it_fails(db, part, values, confirmed):
 
 
 def commit_that_stalls_in(part_of_database):
-    """Returns a server that is forcing a commit, its archive, the object and what was confirmed."""
+    """The commit's own thread notes in `confirmed` if it succeeds."""
     archive = Path("archive").resolve()
     pause = Fault("pause", Path("db").resolve() / part_of_database)
     server = Server("--archive", archive, folder=Path("db"), launcher=pause.launcher)
@@ -53,15 +53,17 @@ def commit_that_stalls_in(part_of_database):
     pause.begin()
     confirmed = {}
     arguments = (db, part, [b"in flight"], confirmed)
-    threading.Thread(target=write_until_it_fails, args=arguments, daemon=True).start()
-    return server, pause, archive, part, confirmed
+    writer = threading.Thread(target=write_until_it_fails, args=arguments, daemon=True)
+    writer.start()
+    return server, pause, archive, part, writer, confirmed
 
 
 def test_first_round_is_shared_and_counts_for_nothing_alone():
-    server, pause, archive, part, confirmed = commit_that_stalls_in("log/")
+    server, pause, archive, part, writer, confirmed = commit_that_stalls_in("log/")
     assert within(HANG_TIME, lambda: b"in flight" in next(archive.glob("*/*.tail")).read_bytes())
     server.kill()
     pause.end()
+    writer.join()  # Or it would run again on the next server.
     assert not confirmed
     assert read(restored(archive, "first"), part) == b"earlier"
 
@@ -73,7 +75,7 @@ def test_first_round_is_shared_and_counts_for_nothing_alone():
 
 
 def test_second_round_is_shared():
-    server, _, archive, part, confirmed = commit_that_stalls_in("state")
+    server, _, archive, part, _, confirmed = commit_that_stalls_in("state")
 
     def archive_is_ahead():
         status = json.loads(server.cli("status", "--json").stdout)

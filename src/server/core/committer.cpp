@@ -359,7 +359,7 @@ void Committer::when_log_has_room(Asker asker, std::function<void()> log, Time n
 void Committer::admit_small_records(Time now) {
   for (; !small_records_.empty(); small_records_.pop_front()) {
     const auto& [asker, log, since] = small_records_.front();
-    if (sessions_.find(asker.session) == nullptr) continue;
+    if (!sessions_.connected().contains(asker.session)) continue;
     const Admission admission = store_.admit({});
     if (admission == Admission::granted) {
       log();
