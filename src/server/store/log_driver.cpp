@@ -1,5 +1,7 @@
 #include "store/log_driver.hpp"
 
+#include "store/end_trial.hpp"
+
 namespace strake {
 
 Time LogDriver::write() {
@@ -7,7 +9,7 @@ Time LogDriver::write() {
     if (host_.now() < pace_.next_force()) return pace_.next_force();
     force();
     // The disk should not stand idle for the indexing, nor a lone commit wait for a wake-up.
-    if (store_.has_unforced()) {
+    if (store_.has_unforced() || storage::trying("overlapped")) {
       host_.wake_indexer();
     } else {
       index();

@@ -184,11 +184,14 @@ EndMark::EndMark(Disk& disk, bool marked) : disk_(disk) {
   if (marked && !marks.empty()) mark_ = marks.front();
 }
 
-bool EndMark::advance(std::uint64_t log_end) {
+bool EndMark::advance(std::uint64_t log_end, bool forced) {
   if (!mark_) return false;
   Mark next = *mark_;
   next.log_end = log_end;
-  if (!rename_mark(disk_, mark_->name(), next)) return false;
+  if (!(forced ? rename_mark(disk_, mark_->name(), next)
+               : disk_.rename(mark_->name(), next.name()))) {
+    return false;
+  }
   mark_ = std::move(next);
   return true;
 }

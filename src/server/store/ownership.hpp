@@ -52,7 +52,7 @@ class EndMark {
   // advance_marks() has come first.
   EndMark(Disk& disk, bool marked);
   // Durably. Fails if the folder has no marks yet, or no room for a name.
-  bool advance(std::uint64_t log_end);
+  bool advance(std::uint64_t log_end, bool forced = true);
 
  private:
   Disk& disk_;

@@ -6,6 +6,7 @@
 
 #include "base/check.hpp"
 #include "base/probe.hpp"
+#include "store/end_trial.hpp"
 #include "store/id_draw.hpp"
 #include "store/log/reader.hpp"
 #include "store/maintenance.hpp"
@@ -141,6 +142,7 @@ struct Store::State {
   [[nodiscard]] Group write_group(std::vector<LogRecord> records) {
     Group group = log.seal_group(std::move(records), disk.now());
     tail.on_sealed(group);
+    trial.before_force(group.bytes.bytes(), group.begin.address);
     try {
       log.force(group);
     } catch (...) {
@@ -148,6 +150,7 @@ struct Store::State {
       throw;
     }
     tail.on_force_ended(/*failed=*/false);
+    if (trial.after_force(group.end.address)) return group;
     while (!group.records.empty() && !end_mark.advance(group.end.address) &&
            !unless_failed([&] { return maintenance.try_record_log_end(); })) {
       std::this_thread::yield();
@@ -265,6 +268,7 @@ struct Store::State {
   TailMemory tail_memory{std::min(options.group_bytes, options.memory_bytes / 16)};
   LogWriter log;
   EndMark end_mark;
+  EndTrial trial{disk, end_mark};
   Space space;
   LogTail tail;
   Maintenance maintenance;
@@ -519,7 +523,9 @@ std::optional<Forced> Store::index() {
     const std::lock_guard in_turn(state.indexing);
     const LogPosition before = state.indexed;
     std::vector<Redo> leading_parts;
-    for (Group& group : state.take_unindexed()) {
+    std::vector<Group> groups = state.take_unindexed();
+    if (trying("overlapped") && !groups.empty()) state.end_mark.advance(groups.back().end.address);
+    for (Group& group : groups) {
       state.indexed += group.records.size();
       state.contents.apply(group, true);
       for (LogRecord& record : group.records) {
