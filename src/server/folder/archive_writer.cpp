@@ -79,7 +79,7 @@ ArchiveWriter::ArchiveWriter(Directory folder, const ArchiveSource& source,
 
 // Says whether the file holds anything to carry on from.
 bool ArchiveWriter::resume(CommitNumber after) {
-  if (after == end_.file_after) mend_from_tail();
+  mend_from_tail(after);
   RecordPoint whole;
   CommitId through{after};
   CommitNumber start = after;
@@ -123,7 +123,7 @@ bool ArchiveWriter::resume(CommitNumber after) {
   // After a failed force the kernel still gives the bytes back, and no later force writes them. A
   // file that the end has not reached is in doubt only until it has a commit.
   if (after == end_.file_after && end_.file_size > 0) {
-    const std::uint64_t forced = end_.forced ? end_.forced->offset : end_.file_size;
+    const std::uint64_t forced = end_.forced.value_or(RecordPoint{end_.file_size}).offset;
     copy_range(file, forced, whole.offset, file, forced);
   } else if (after >= end_.file_after && through.number == start) {
     copy_range(file, 0, whole.offset, file, 0);
@@ -144,10 +144,11 @@ bool ArchiveWriter::resume(CommitNumber after) {
 }
 
 // Gives the file what a power cut or a failed write may have kept from it. It reads none of it.
-void ArchiveWriter::mend_from_tail() const {
+void ArchiveWriter::mend_from_tail(CommitNumber after) const {
+  if (after != end_.file_after) return;
   const SpareFrames tail = read_tail(folder_, end_);
   if (tail.bytes.empty()) return;
-  const PrivateFile file(folder_, archive_file_name(end_.file_after), O_WRONLY);
+  const PrivateFile file(folder_, archive_file_name(after), O_WRONLY);
   if (file.size() < tail.offset) return;  // It has lost more than that.
   file.write(text_of(std::span(tail.bytes)), tail.offset);
   file.force();

@@ -65,7 +65,7 @@ class ArchiveWriter {
 
  private:
   [[nodiscard]] bool resume(CommitNumber after);
-  void mend_from_tail() const;
+  void mend_from_tail(CommitNumber after) const;
   void resume_unread(CommitNumber after);
   void save_damaged(CommitNumber after, std::uint64_t from, const Damage& damage) const;
   [[nodiscard]] CommitId id_of(CommitNumber commit) const;
