@@ -7,6 +7,7 @@
 
 #include "base/codec.hpp"
 #include "base/probe.hpp"
+#include "model/branch.hpp"
 #include "model/stub.hpp"
 
 namespace strake::client {
@@ -32,6 +33,14 @@ bool may_be_tree_node(const Part& part) {
   return image[0].kind == Kind::internal && !holds_chunk(image);
 }
 
+// No split or merge is due to move its items, so those need no lock beforehand.
+bool is_settled_leaf(const Part& part) {
+  const Page& image = part.image;
+  return may_be_tree_node(part) && image.count() > 0 && part.page_size <= limits::page &&
+         part.page_size > tree::thin_node &&
+         image.serial(image.count() - 1) >= tree::first_bucket_serial;
+}
+
 // The snapshot that a message gives the transaction, if any.
 std::optional<CommitNumber> snapshot_in(const Notices& notices, Key key) {
   const auto anchor = std::ranges::find(notices.anchors, key, &Anchor::key);
@@ -42,14 +51,18 @@ std::optional<CommitNumber> snapshot_in(const Notices& notices, Key key) {
 
 // N12: an object that the transaction has read, and that `change` has overwritten. A view may go on
 // reading the images that it has, so for it any change to their pages counts.
-std::optional<ObjectId> overwritten_read(const Footprint& footprint,
-                                         const protocol::Change& change) {
+std::optional<ObjectId> overwritten_read(const Footprint& footprint, const protocol::Change& change,
+                                         MessageNumber seen) {
   if (footprint.snapshot) return std::nullopt;
   if (!footprint.locking) {
     return footprint.seen.contains(change.page) ? std::optional(ObjectId{}) : std::nullopt;
   }
   const Footprint::Hold* hold = find_in(footprint.holds, change.page);
   if (hold == nullptr || hold->covered) return std::nullopt;  // What covers it fails it instead.
+  // A notice of the whole page may name more than has changed. What the server has locked is safe,
+  // or else its Loss has come.
+  if (change.objects.is_all() && hold->undisclosed.empty() && hold->disclosed_in <= seen)
+    return std::nullopt;
   const auto serial = hold->locked.overlap(change.objects);
   return serial ? std::optional(object_id(change.page, *serial)) : std::nullopt;
 }
@@ -174,7 +187,21 @@ PageCache::Copy* Session::for_view(const Footprint& view, PageId page, Time now)
 
 PageCache::Copy* Session::for_update(const Footprint& update, PageId page, Time now) {
   if (PageCache::Copy* copy = retained(page, now)) return copy;
-  return is_fresh_for(update, now) ? tracked_for(update, page) : nullptr;
+  PageCache::Copy* copy = is_fresh_for(update, now) ? tracked_for(update, page) : nullptr;
+  return copy != nullptr && (!may_be_tree_node(*copy) || is_settled_leaf(*copy)) ? copy : nullptr;
+}
+
+ObjectSet Session::to_lock_first(PageId page, const PageCache::Copy& copy, Time now) {
+  ObjectSet serials = contested().in(page, now);
+  if (retained(page, now) != nullptr || !is_settled_leaf(copy)) return serials;
+  // Upkeep may yet write its header, or move keys into it.
+  ObjectSet items;
+  for (std::size_t i = copy.image.lower_bound(tree::first_bucket_serial); i < copy.image.count();
+       ++i) {
+    items.add(copy.image.serial(i));
+  }
+  serials.add(ObjectSet::all().without(items));
+  return serials;
 }
 
 bool Session::is_fresh_for(const Footprint& update, Time now) const {
@@ -182,8 +209,7 @@ bool Session::is_fresh_for(const Footprint& update, Time now) const {
 }
 
 PageCache::Copy* Session::tracked_for(const Footprint& update, PageId page) {
-  PageCache::Copy* copy = update.begin.retries < optimistic_runs ? tracked(page) : nullptr;
-  return copy != nullptr && !may_be_tree_node(*copy) ? copy : nullptr;
+  return update.begin.retries < optimistic_runs ? tracked(page) : nullptr;
 }
 
 bool Session::needs_only_an_exchange(const Footprint& reader, const PageObjects& wanted, Time now) {
@@ -191,7 +217,8 @@ bool Session::needs_only_an_exchange(const Footprint& reader, const PageObjects&
   if (has_had_one || !upkeep_.is_dependable(wanted.page)) return false;
   const PageCache::Copy* copy =
       reader.locking ? tracked_for(reader, wanted.page) : cache_.find(wanted.page);
-  return copy != nullptr && copy->tracked() && copy->known.contains(wanted.objects);
+  return copy != nullptr && copy->tracked() && copy->known.contains(wanted.objects) &&
+         !(reader.locking && may_be_tree_node(*copy));
 }
 
 std::optional<Failure> Session::refusal(const Request& request, std::size_t size) const {
@@ -273,7 +300,7 @@ ClientMessage Session::compose(Request request, Footprint* asker, Time now) {
   return message;
 }
 
-void Session::disclose(Footprint& footprint, Disclosure& disclosure, Time now) {
+void Session::disclose(Footprint& footprint, Disclosure& disclosure, Time now) const {
   if (!std::exchange(footprint.known, true)) {
     if (footprint.locking) {
       disclosure.begun.push_back(footprint.begin);
@@ -288,8 +315,10 @@ void Session::disclose(Footprint& footprint, Disclosure& disclosure, Time now) {
   progress.read.reserve(footprint.undisclosed_pages.size());
   std::ranges::sort(footprint.undisclosed_pages);
   for (const PageId page : footprint.undisclosed_pages) {
-    ObjectSet& objects = footprint.holds.at(page).undisclosed;
-    if (!objects.empty()) progress.read.push_back({page, std::exchange(objects, {})});
+    Footprint::Hold& hold = footprint.holds.at(page);
+    if (hold.undisclosed.empty()) continue;
+    progress.read.push_back({page, std::exchange(hold.undisclosed, {})});
+    hold.disclosed_in = sent_;
   }
   footprint.undisclosed_pages.clear();
   progress.written = by_page(std::exchange(footprint.undisclosed_writes, {}));
@@ -339,7 +368,7 @@ bool Session::receive(ServerMessage message, Time now) {
     const auto* committed = std::get_if<Committed>(&answer.reply);
     if (committed != nullptr) take_commit(committed->commit, call_for(answer));
   }
-  take_changes(message.notices, now);
+  take_changes(message.notices, message.seen, now);
   take_snapshots(message.notices);
   contested_.note(message.notices.contested, now);
   cache_.note_seen(message.seen);
@@ -360,7 +389,7 @@ Call& Session::call_for(const Answer& answer) const {
   return **call;
 }
 
-void Session::take_changes(const Notices& notices, Time now) {
+void Session::take_changes(const Notices& notices, MessageNumber seen, Time now) {
   for (const PageId page : notices.recalled) {
     cache_.recall(page);
     upkeep_.on_recall(page, now);
@@ -372,7 +401,7 @@ void Session::take_changes(const Notices& notices, Time now) {
   cache_.warm(notices.changes, &protocol::Change::page);
   for (const protocol::Change& change : notices.changes) {
     for (Footprint* footprint : open_) {
-      const auto object = overwritten_read(*footprint, change);
+      const auto object = overwritten_read(*footprint, change, seen);
       if (!object) continue;
       const auto snapshot = snapshot_in(notices, footprint->key);
       if (snapshot && *snapshot < change.commit) continue;
@@ -498,6 +527,11 @@ PageCache::Copy* Session::take_page(const PageReply& reply, Part& base, Time now
   } else if (!reply.covers.empty()) {
     base.add(reply.content, reply.covers);
     base.page_size = reply.size;
+    // A page that changes too fast to track is still worth having as the next fetch's base.
+    const PageCache::Copy* old = cache_.find(reply.page);
+    if (!tracked && old != nullptr && now < old->usage.busy_until && base.known.is_all()) {
+      cache_.keep_if_room(reply.page, base.image, reply.version);
+    }
   }
   return copy;
 }

@@ -77,6 +77,8 @@ class Session {
   // The copy, if the transaction may read what it knows (C4, N11).
   [[nodiscard]] PageCache::Copy* for_view(const Footprint& view, PageId page, Time now);
   [[nodiscard]] PageCache::Copy* for_update(const Footprint& update, PageId page, Time now);
+  // What an update must not read of that copy without asking the server.
+  [[nodiscard]] ObjectSet to_lock_first(PageId page, const PageCache::Copy& copy, Time now);
   // The copy, if it is current at the horizon, and no commit of this session may be changing it.
   [[nodiscard]] PageCache::Copy* tracked(PageId page);
   // Whether any exchange at all is very likely to let the transaction read these from the cache.
@@ -134,14 +136,14 @@ class Session {
   [[nodiscard]] bool is_fresh_for(const Footprint& update, Time now) const;
   // The copy, if the update may read it while the cache is fresh.
   [[nodiscard]] PageCache::Copy* tracked_for(const Footprint& update, PageId page);
-  static void disclose(Footprint& footprint, protocol::Disclosure& disclosure, Time now);
+  void disclose(Footprint& footprint, protocol::Disclosure& disclosure, Time now) const;
   void prepare(protocol::Fetch& fetch, Footprint& reader, Call& call, Time now);
   void add_bases(protocol::Fetch& fetch, const Footprint& reader, Call& call);
   // Throws Malformed unless the answer is of a kind that an unanswered request may get.
   [[nodiscard]] Call& call_for(const protocol::Answer& answer) const;
   void note_reply(const Call& answered, protocol::MessageNumber seen);
   void take_commit(CommitNumber commit, const Call& call);
-  void take_changes(const protocol::Notices& notices, Time now);
+  void take_changes(const protocol::Notices& notices, protocol::MessageNumber seen, Time now);
   void take_snapshots(const protocol::Notices& notices);
   void take_pages(protocol::Pages& reply, Call& call, Time now);
   void take_extras(const protocol::Pages& reply, Miss miss, Time now);
