@@ -47,9 +47,13 @@ def commit_that_stalls_in(part_of_database):
     archive = Path("archive").resolve()
     pause = Fault("pause", Path("db").resolve() / part_of_database)
     server = Server("--archive", archive, folder=Path("db"), launcher=pause.launcher)
-    db = server.connect(timeout=3)
-    [part] = make_objects(db, 1, b"earlier")
+    with server.connect() as db:
+        [part] = make_objects(db, 1, b"earlier")
     succeed(server.cli("backup", "backup"))
+    # Otherwise the log's cap may still be due, and stall ahead of the commit.
+    server.stop()
+    server.start()
+    db = server.connect(timeout=3)
     pause.begin()
     confirmed = {}
     arguments = (db, part, [b"in flight"], confirmed)

@@ -96,6 +96,20 @@ TEST_F(FaultyArchive, W15WritesAgainWhatAFailedForceCovered) {
   EXPECT_THAT(restore(), reaches(last));
 }
 
+TEST_F(FaultyArchive, WithNoTailCountsNothingThatAFailedForceCoveredUntilItIsWrittenAgain) {
+  server.stop();
+  faults.turn_on("no-tail");
+  server.start();
+  ASSERT_TRUE(caught_up());
+  const auto forced = static_cast<std::int64_t>(fs::file_size(newest_file_in(history_folder())));
+  faults.turn_on("failed-force");
+  faults.turn_on("unwritten", forced);
+  const CommitNumber last = write("in doubt");
+  ASSERT_TRUE(caught_up());
+  EXPECT_FALSE(faults.is_on("unwritten"));
+  EXPECT_THAT(restore(), reaches(last));
+}
+
 TEST_F(FaultyArchive, TakesACommitAgainWhoseForceOfTheTailFailed) {
   faults.turn_on("failed-tail");
   const CommitNumber last = write("in doubt");
