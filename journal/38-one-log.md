@@ -36,9 +36,8 @@ The ring is the *tail*. The files still get only what the log has forced, so all
 has to be voided:** `.end` is written only after the log's force, so what the log never got is never covered, whether or not the next start reaches the archive.
 The ring is filled with zeros once, and then overwritten. Writing each byte twice costs what filling each file with zeros would.
 
-- If the newer block of `.end` is bad, a reader also takes the ring's next frames. A torn block means that the log had them, and a rotten one that they were confirmed.
-- **What that leaves.** A bad block of `.end` (rot, or a tear of an idle server's note of the time), with a crash in the first round and before any start has
-  reached the archive, restores a commit that the database dropped.
+- Each block of `.end` has a twin, so that damage to it does not hide what the ring has. At first a reader that found a bad block took the ring's next frames instead,
+  which [restored an aborted commit](bugs/aborted-commit-restored-from-the-tail.md). The figures above were taken before the twins.
 - A write that does not fit in the ring, which always has 4 MiB free, takes three rounds: log, file, `.end`.
 - The next group waits for the archive. If the log ran ahead, a commit would wait for the archive's present write and then for its own.
 - A group that is being forced is never joined to forced commits, so a log's disk that hangs keeps nothing from the archive.

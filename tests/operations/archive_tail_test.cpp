@@ -79,6 +79,11 @@ TEST_F(ArchiveWithATail, ACommitThatTheLogNeverForcedCountsForNothing) {
   EXPECT_THROW(commit(5000, [] { throw DiskError("the power fails"); }), DiskError);
   ASSERT_NE(read_file(tail), before);
   EXPECT_EQ(restorable(), 1);
+  for (std::size_t offset = 20; offset < fs::file_size(end); offset += block_size) {
+    flip_byte(end, offset);
+    EXPECT_EQ(restorable(), 1) << "with damage at " << offset;
+    flip_byte(end, offset);
+  }
 
   start(1);  // Nor is it taken for proof of an old disk.
   EXPECT_EQ(restorable(), 1);
@@ -95,6 +100,9 @@ TEST_F(ArchiveWithATail, NoDamageToItsTailAndEndMakesAPowerCutLoseACommitUnnotic
   for (const std::size_t offset : {std::size_t{20}, block_size + 20}) {
     flip_byte(end, offset);
     EXPECT_EQ(restorable(), 2) << offset;
+    flip_byte(tail, forced + block_size + 20);
+    EXPECT_THAT([&] { std::ignore = restorable(); }, ThrowsMessage<Corrupt>(HasSubstr("lacks")));
+    flip_byte(tail, forced + block_size + 20);
     flip_byte(end, offset);
     flip_byte(tail, forced + offset);
     EXPECT_THAT([&] { std::ignore = restorable(); }, ThrowsMessage<Corrupt>(HasSubstr("lacks")));
@@ -102,6 +110,21 @@ TEST_F(ArchiveWithATail, NoDamageToItsTailAndEndMakesAPowerCutLoseACommitUnnotic
   }
   fs::remove(tail);
   EXPECT_THAT([&] { std::ignore = restorable(); }, ThrowsMessage<Corrupt>(HasSubstr("lacks")));
+}
+
+TEST_F(ArchiveWithATail, ProvesADiskOldAfterAPowerCutThoughItsEndIsDamaged) {
+  const std::size_t forced = fs::file_size(file);
+  commit(10);
+  commit(10);
+  writer.reset();
+  source.epochs.push_back({200, 1});
+  const std::string its_end = read_file(end);
+  for (std::size_t offset = 20; offset < its_end.size(); offset += block_size) {
+    fs::resize_file(file, forced);
+    write_file(end, its_end);
+    flip_byte(end, offset);
+    EXPECT_THROW(ArchiveWriter(directory, source, 1 << 30), ForeignArchive) << offset;
+  }
 }
 
 TEST_F(ArchiveWithATail, KeepsAllThatItsFileMayLoseAsTheRingGoesRound) {

@@ -31,10 +31,10 @@ void ArchiveTail::write(Bytes bytes, std::uint64_t offset) const {
   file_.force_data();
 }
 
-SpareFrames read_tail(const Directory& folder, const ArchiveEnd& end, bool end_is_whole) {
+SpareFrames read_tail(const Directory& folder, const ArchiveEnd& end) {
   if (!end.forced) return {};
   const std::uint64_t from = end.forced->offset;
-  const std::uint64_t size = end_is_whole ? std::min(end.file_size - from, capacity) : capacity;
+  const std::uint64_t size = std::min(end.file_size - from, capacity);
   if (size == 0) return {};
   std::vector<std::byte> bytes(size);
   try {

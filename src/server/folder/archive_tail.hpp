@@ -31,10 +31,7 @@ class ArchiveTail {
 
 // The sound frames that the tail has for the file which `end` names, from where that was forced.
 // None if the tail is missing or unreadable.
-//
-// They stop where `end` does, unless a block of the end was bad. That block may have covered more.
-// If it was torn instead, the log had been forced by then, so those records count too.
-[[nodiscard]] SpareFrames read_tail(const Directory& folder, const ArchiveEnd& end,
-                                    bool end_is_whole = true);
+// They stop where `end` does, since the log may never have had the rest.
+[[nodiscard]] SpareFrames read_tail(const Directory& folder, const ArchiveEnd& end);
 
 }  // namespace strake

@@ -409,7 +409,7 @@ void ArchiveWriter::note_end() {
   // While it writes again what was lost, a restore must still be told of the rest.
   if (*through_ >= end_.through.number) end_.through = id_of(*through_);
   if (accounts_.revision > end_.accounts.revision) end_.accounts = accounts_;
-  end_file_.write(encode(end_));
+  end_file_.write(encode(end_), /*with_twin=*/true);
 }
 
 }  // namespace strake

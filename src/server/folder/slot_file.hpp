@@ -10,12 +10,12 @@ namespace strake {
 class SlotFile {
  public:
   // Nothing if there is no such file. Throws Corrupt if neither block is whole. Fields that
-  // were added at the end of T since it was written are zero. The flags are as for newest_slot().
+  // were added at the end of T since it was written are zero. `unreadable` is as for newest_slot().
   template <class T>
   [[nodiscard]] static std::optional<T> read(const Directory& folder, const std::string& name,
-                                             bool* unreadable = nullptr, bool* damaged = nullptr) {
+                                             bool* unreadable = nullptr) {
     if (!folder.contains(name)) return std::nullopt;
-    const auto slot = newest_slot(PrivateFile(folder, name, O_RDONLY), unreadable, damaged);
+    const auto slot = newest_slot_or_twin(PrivateFile(folder, name, O_RDONLY), unreadable);
     try {
       if (slot) {
         std::array<std::byte, block_size> bytes{};
@@ -35,8 +35,9 @@ class SlotFile {
   // Makes it, with `initial`, if it is missing or damaged. Throws FolderInUse if it has a writer.
   SlotFile(const Directory& folder, const std::string& name, const Buffer& initial);
 
-  // Readers see it at once, and a crash may undo it until force().
-  void write(const Buffer& value);
+  // Readers see it at once, and a crash may undo it until force(). A twin is a copy of its block,
+  // after the first two. With one, damage to that block does not undo the write.
+  void write(const Buffer& value, bool with_twin = false);
   void force();
   [[nodiscard]] const PrivateFile& file() const { return file_; }
 
@@ -47,10 +48,11 @@ class SlotFile {
   };
 
   // Given `unreadable`, it passes a block that the disk will not give, and says so there.
-  // It sets `damaged` if a block is wrong.
   [[nodiscard]] static std::optional<Slot> newest_slot(const PrivateFile& file,
                                                        bool* unreadable = nullptr,
-                                                       bool* damaged = nullptr);
+                                                       std::uint64_t from = 0);
+  [[nodiscard]] static std::optional<Slot> newest_slot_or_twin(const PrivateFile& file,
+                                                               bool* unreadable);
   static void lock(const PrivateFile& file);
   static void replace(const Directory& folder, const std::string& name, const Buffer& value);
   [[nodiscard]] static std::string block_of(const Slot& slot);

@@ -83,9 +83,8 @@ bool read_file(ArchiveFileReader& reader, CommitId& reached, Runs& runs, std::ui
 ArchiveReader::ArchiveReader(Directory folder, std::uint64_t history)
     : folder_(std::move(folder)), history_(history) {
   try {
-    bool damaged = false;
-    end_ = SlotFile::read<ArchiveEnd>(folder_, end_name_in(folder_), nullptr, &damaged);
-    if (end_) tail_ = read_tail(folder_, *end_, !damaged);
+    end_ = SlotFile::read<ArchiveEnd>(folder_, end_name_in(folder_));
+    if (end_) tail_ = read_tail(folder_, *end_);
   } catch (const DiskError& error) {
     end_error_ = error.what();  // Its other block may be the older, so neither counts.
   }
