@@ -1,0 +1,1 @@
+import common; common.run_case("crowd.cpp", seconds=150)

@@ -1,0 +1,1 @@
+import common; common.run_case("disjoint.cpp", seconds=100)

@@ -1,0 +1,1 @@
+import common; common.run_case("growth.cpp", seconds=100)

@@ -1,0 +1,1 @@
+import common; common.run_case("turns.cpp", seconds=100)

@@ -1,0 +1,1 @@
+import common; common.run_case("whole.cpp", seconds=100)
