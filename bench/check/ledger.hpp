@@ -32,13 +32,23 @@ class Ledger {
   // known to have made the same version.
   void record(RunNumber run, Mark mark);
 
+  // The times under which acknowledged edits of `keys` are in the index of edits.
+  void note_entry(std::uint64_t time);
+  [[nodiscard]] std::uint64_t newest_entry() const { return entry_totals_->newest.get(); }
+  [[nodiscard]] std::vector<std::uint64_t> entries() const;
+
   void note_edit_in(std::uint32_t block) { edited_[block].raise_to(1); }
   [[nodiscard]] std::vector<std::uint32_t> edited_blocks(const Shape& shape) const;
 
  private:
   Shared<Counter> marks_{std::size_t{2} *
-                         Shape(largest_model).runs()};  // With room for top assemblies, or routes.
+                         Shape(largest_model).runs()};  // With room for what is not a run.
   Shared<Counter> edited_{Shape(largest_model).blocks()};
+  struct EntryTotals {
+    Counter count, newest;
+  };
+  Shared<EntryTotals> entry_totals_;
+  Shared<Counter> entries_{std::size_t{1} << 28};  // Later ones overwrite the first.
 };
 
 }  // namespace strake::bench

@@ -13,6 +13,7 @@
 
 #include "bench/check/ship.hpp"
 #include "bench/floor/floor.hpp"
+#include "bench/hot/hot.hpp"
 #include "bench/library/ship_target.hpp"
 #include "bench/library/vessel.hpp"
 #include "bench/library/vessel_target.hpp"
@@ -47,16 +48,14 @@ std::string fault_in_address(const std::string& address) {
 }
 
 void print_timing(const Timing& timing, bool json) {
-  const auto& [name, unit, runs, units, seconds, figures] = timing;
+  const auto& [name, unit, runs, units, seconds] = timing;
   if (json) {
-    Json line{
+    const Json line{
         {"path", name}, {"unit", unit}, {"runs", runs}, {"units", units}, {"seconds", seconds}};
-    for (const auto& [figure, value] : figures) line[figure] = value;
     fmt::print("{}\n", line.dump());
   } else {
     fmt::print("{:<48}{:>11.3f} ms{:>13.1f} ns/{:<10}{:>13.0f}/s\n", name, seconds * 1e3,
                seconds * 1e9 / units, unit, units / seconds);
-    for (const auto& [figure, value] : figures) fmt::print("    {:<44}{:>11.6g}\n", figure, value);
   }
   std::fflush(stdout);
 }
@@ -70,6 +69,7 @@ class Program {
     add_run();
     add_merge();
     add_floor();
+    add_hot();
     add_paths();
   }
 
@@ -252,20 +252,43 @@ class Program {
     command.callback([this] { serve_floor(folder_, listen_, Shape(objects_), standbys_); });
   }
 
+  void add_hot() {
+    CLI::App& command = *app_.add_subcommand("hot", "Edit objects that many clients contest");
+    add_url(command);
+    command.add_option("cases", hot_.cases, "By default, all")
+        ->check(CLI::IsMember(hot_cases()))
+        ->default_str("");
+    command.add_option("--load", hot_.load, "A multiple of each case's rate")
+        ->check(CLI::Range(1e-4, 1e3));
+    command.add_option("--seconds", hot_.seconds, "How long to measure each")
+        ->check(CLI::Range(1, 3600));
+    command.add_option("--warmup", hot_.warmup_seconds, "Seconds of load before measuring")
+        ->check(CLI::Range(0, 3600));
+    command.add_option("--clients", hot_.clients, "In place of each case's own number")
+        ->check(CLI::Range(1, 2000))
+        ->default_str("");
+    command.add_option("--seed", workload_.seed, "By default, a new one")->default_str("");
+    command.add_flag("--json", json_, "Print each result as a line of JSON");
+    command.callback([this] {
+      hot_.url = placement_.url;
+      hot_.seed = workload_.seed;
+      if (!json_) fmt::print("{}", hot_heading());
+      run_hot_cases(hot_, [this](const Json& result) {
+        fmt::print("{}", json_ ? result.dump() + '\n' : describe_hot(result));
+        std::fflush(stdout);
+      });
+    });
+  }
+
   void add_paths() {
     CLI::App& command = *app_.add_subcommand("paths", "Time each call of the library, and OO7");
     add_url(command);
     command.add_option("groups", paths_.groups, "By default, all")
         ->check(CLI::IsMember(path_groups()))
         ->default_str("");
-    command.add_option("--ifc", paths_.ifc_file, "A CAD model, for the group cad")
-        ->check(CLI::ExistingFile);
     command.add_flag("--quick", paths_.quick, "Small inputs, once each");
     command.add_flag("--json", json_, "Print each result as a line of JSON");
     command.callback([this] {
-      if (paths_.ifc_file.empty() && std::ranges::count(paths_.groups, "cad") > 0) {
-        throw CLI::ValidationError("the group cad needs a model: give --ifc FILE");
-      }
       paths_.url = placement_.url;
       time_paths(paths_, [this](const Timing& timing) { print_timing(timing, json_); });
     });
@@ -292,6 +315,7 @@ class Program {
   std::pair<std::uint32_t, std::uint32_t> part_{0, 1};
   std::uint64_t objects_ = standard_model;
   std::size_t connections_ = 8;
+  HotOptions hot_;
   PathOptions paths_;
   std::vector<std::string> files_;
   std::string folder_;

@@ -1,6 +1,7 @@
 #include <thread>
 #include <utility>
 
+#include "bench/check/ledger.hpp"
 #include "bench/floor/channel.hpp"
 #include "bench/floor/floor.hpp"
 #include "bench/floor/wire.hpp"
@@ -70,8 +71,8 @@ class FloorLine {
 
 class FloorClient final : public Client {
  public:
-  FloorClient(const std::string& url, Shape shape, Model model)
-      : line_(url), shape_(shape), model_(model) {}
+  FloorClient(const std::string& url, Shape shape, Model model, Ledger& ledger)
+      : line_(url), shape_(shape), model_(model), ledger_(ledger) {}
 
   void execute(const Plan& plan, std::uint32_t& attempts) override {
     ++attempts;
@@ -79,13 +80,16 @@ class FloorClient final : public Client {
     if (model_ == Model::roam) {
       plan.trip.follows_route ? follow_route() : browse();
       read_cached(roam_runs_read);
-      if (plan.trip.edits) commit(runs_per_edit);
+      if (plan.trip.edits) commit(runs_per_edit, run_objects);
       return;
     }
     fetch_lacking(plan.runs);
     if (plan.think_until) std::this_thread::sleep_until(*plan.think_until);
-    read_cached(plan.runs.size());
-    if (!plan.changes.empty()) commit(plan.changes.size());
+    read_cached(plan.runs.size() - plan.glances);
+    if (plan.chain) edit_chain();
+    if (plan.changes.empty()) return;
+    commit(plan.changes.size(), plan.glances > 0 ? glance_objects : run_objects);
+    if (has_crews(model_)) note_changes(plan);
   }
 
   void inspect(const Tour& tour, std::uint32_t& attempts) override {
@@ -110,24 +114,44 @@ class FloorClient final : public Client {
   static constexpr std::size_t run_bytes = run_objects * object_bytes;
   static constexpr std::size_t runs_per_reply = floor::largest_reply / run_bytes;
   static constexpr std::size_t roam_runs_read = 8;
+  static constexpr std::uint32_t glance_objects = 2;
 
   // One exchange brings a top assembly, which is never cached, and the runs that the cache lacks.
-  // Nothing else in the cache goes stale.
+  // Runs go stale only where crews share them. Trees, drawings and names cost nothing.
   void fetch_lacking(std::span<const RunNumber> runs) {
     stretches_.clear();
     for (const RunNumber run : runs) {
       if (shape_.is_top(run)) {
         stretches_.push_back(Stretch::draw(1, 1, random_));
-      } else if (held_.take({.object = run, .size = run_bytes}) > 0) {
-        want(1, run_parts);
+      } else if (const Sighting newest = sighting(run, Sighting::read); held_.take(newest) > 0) {
+        want(1, model_ == Model::tangle && newest.checksum != 0 ? glance_objects : run_parts);
       }
       if (stretches_.size() == runs_per_reply) fetch();
     }
     if (!stretches_.empty()) fetch();
   }
 
+  [[nodiscard]] Sighting sighting(RunNumber run, Sighting::Use use) const {
+    const auto version = has_crews(model_) ? ledger_.floor(run) >> 32 : 0;
+    return {run, static_cast<std::uint32_t>(version), run_bytes, use};
+  }
+
+  void note_changes(const Plan& plan) {
+    for (const Change& change : plan.changes) {
+      const RunNumber run = plan.runs[change.index];
+      ledger_.record(run, ledger_.floor(run) + Ledger::mark(1, 0));
+      if (!shape_.is_top(run)) held_.take(sighting(run, Sighting::written));
+    }
+  }
+
+  void edit_chain() {
+    const std::uint32_t links = random_.between(shortest_chain, longest_chain);
+    follow(links);
+    commit(links, 1);
+  }
+
   // What `roam` lacks at the standard size is taken as given, and so are the fewest fetches that
-  // are known to bring it to an unchanged program: journal/37-yardstick.md.
+  // are known to bring it to an unchanged program: journal/unreleased/37-yardstick.md.
   void browse() {
     std::uint32_t runs = random_.between(0, 8);
     std::uint32_t singles = 9;
@@ -142,11 +166,15 @@ class FloorClient final : public Client {
   void follow_route() {
     std::uint32_t links = random_.between(1, 61);
     for (std::uint32_t fetches = draw_about(3.33); fetches > 0; --fetches) {
-      stretches_.clear();
-      want(1, 1);
-      line_.begin(Request::Kind::follow, stretches_, take_share(links, fetches));
-      keep(line_.exchange());
+      follow(take_share(links, fetches));
     }
+  }
+
+  void follow(std::uint32_t links) {
+    stretches_.clear();
+    want(1, 1);
+    line_.begin(Request::Kind::follow, stretches_, links);
+    keep(line_.exchange());
   }
 
   std::uint32_t draw_about(double mean) {
@@ -170,12 +198,12 @@ class FloorClient final : public Client {
     stretches_.clear();
   }
 
-  void commit(std::size_t runs) {
+  void commit(std::size_t stretches, std::uint32_t objects_in_each) {
     stretches_.clear();
-    want(runs, run_objects);
+    want(stretches, objects_in_each);
     floor::Frame& frame = line_.begin(Request::Kind::commit, stretches_);
-    for (; runs > 0; --runs) {
-      const std::span objects = frame.extend(run_bytes);
+    for (; stretches > 0; --stretches) {
+      const std::span objects = frame.extend(objects_in_each * object_bytes);
       random_.fill(objects);
       keep(objects);
     }
@@ -195,6 +223,7 @@ class FloorClient final : public Client {
   FloorLine line_;
   Shape shape_;
   Model model_;
+  Ledger& ledger_;  // Its marks say only that a run has changed.
   Random random_;
   IdealCache held_{client_cache_bytes};  // Whole runs.
   // Less than a real one, but the clients' together are still far more than a processor holds.
@@ -210,8 +239,8 @@ class FloorTarget final : public Target {
 
   Shape shape() override { return shape_; }
 
-  std::unique_ptr<Client> connect(const std::string& url, Ledger&) override {
-    return std::make_unique<FloorClient>(url, shape_, model_);
+  std::unique_ptr<Client> connect(const std::string& url, Ledger& ledger) override {
+    return std::make_unique<FloorClient>(url, shape_, model_, ledger);
   }
 
   std::optional<CpuUse> cpu_use() override {

@@ -5,6 +5,9 @@
 
 #include <fmt/format.h>
 
+#include "bench/library/keys.hpp"
+#include "bench/library/spatial.hpp"
+#include "bench/library/tangle.hpp"
 #include "bench/work/parallel.hpp"
 
 namespace strake::bench {
@@ -12,6 +15,7 @@ namespace {
 
 constexpr std::uint32_t model_format = 1;
 constexpr std::uint32_t runs_per_commit = 63 * interleaved_runs;
+constexpr std::size_t loader_cache_bytes = std::size_t{16} << 20;
 
 struct Group {
   Header header{.slot = group_slot};
@@ -31,7 +35,7 @@ struct Root {
   std::array<std::byte, 47> padding{};
 };
 
-std::string_view root_name(Model model) { return model == Model::share ? "share" : "vessel"; }
+std::string_view root_name(Model model) { return model == Model::yard ? "vessel" : name_of(model); }
 
 std::string file_name(const Root& root, std::string_view file) {
   return fmt::format("{}/{:016x}/{}", root_name(root.model), root.stamp, file);
@@ -78,26 +82,35 @@ std::vector<ObjectId> leaves(View& view, const std::vector<ObjectId>& roots) {
   return found;
 }
 
-// Creates consecutive runs with their objects interleaved, and gives their assemblies' ids.
+// What loading the blocks makes, by run.
+struct Loaded {
+  std::vector<ObjectId> assemblies;
+  std::vector<ObjectId> links;  // In `tangle`, from the first run after the catalogue.
+  std::vector<ObjectId> parts;  // In `keys`, all of each run's.
+};
+
+// Creates consecutive runs with their objects interleaved.
 void create_runs(Transaction& transaction, const Root& root, FileId file, RunNumber first,
-                 std::span<ObjectId> assemblies) {
-  std::vector<Revision> runs(assemblies.size());
-  for (std::uint32_t i = 0; i < runs.size(); ++i)
-    runs[i].make_original(Shape(root.objects), first + i);
+                 std::uint32_t count, Loaded& loaded) {
+  const Shape shape(root.objects);
+  std::vector<Revision> runs(count);
+  for (std::uint32_t i = 0; i < count; ++i) runs[i].make_original(shape, first + i);
   for (std::uint32_t slot = 0; slot < run_parts; ++slot) {
-    for (Revision& run : runs) {
-      run.assembly.parts[slot] =
-          masked(transaction.create(file, run.parts[slot].bytes()), root.model);
+    for (std::uint32_t i = 0; i < count; ++i) {
+      const ObjectId part = transaction.create(file, runs[i].parts[slot].bytes());
+      runs[i].assembly.parts[slot] = masked(part, root.model);
+      if (!loaded.parts.empty()) loaded.parts[std::size_t{first + i} * run_parts + slot] = part;
     }
   }
-  for (std::size_t i = 0; i < runs.size(); ++i) {
-    assemblies[i] = transaction.create(file, sealed(runs[i].assembly));
+  for (std::uint32_t i = 0; i < count; ++i) {
+    loaded.assemblies[first + i] = transaction.create(file, sealed(runs[i].assembly));
+    if (const RunNumber place = first + i - shape.catalogue_runs(); place < loaded.links.size()) {
+      loaded.links[place] = create_link(transaction, file);
+    }
   }
 }
 
-// Fills in the block's stretch of `assemblies`.
-ObjectId load_block(Database& database, const Root& root, const Block& block,
-                    std::span<ObjectId> assemblies) {
+ObjectId load_block(Database& database, const Root& root, const Block& block, Loaded& loaded) {
   const Shape shape(root.objects);
   const FileId file = database.update([&](Transaction& transaction) {
     return transaction.create_file(block_name(root, block.number));
@@ -109,12 +122,12 @@ ObjectId load_block(Database& database, const Root& root, const Block& block,
       for (RunNumber run = done; run < end;) {
         const bool interleaves = root.model == Model::share && shape.is_in_yard(run);
         const std::uint32_t count = interleaves ? std::min(interleaved_runs, end - run) : 1;
-        create_runs(transaction, root, file, run, assemblies.subspan(run, count));
+        create_runs(transaction, root, file, run, count, loaded);
         run += count;
       }
     });
   }
-  const auto own = assemblies.subspan(block.first, block.runs);
+  const auto own = std::span(loaded.assemblies).subspan(block.first, block.runs);
   return database.update([&](Transaction& transaction) {
     return link_up(transaction, file, {own.begin(), own.end()});
   });
@@ -123,8 +136,9 @@ ObjectId load_block(Database& database, const Root& root, const Block& block,
 void build_index(Database& database, const Root& root, std::span<const ObjectId> assemblies) {
   constexpr std::uint32_t keys_per_commit = 50'000;
   const Shape shape(root.objects);
-  const IndexId index = database.update(
-      [&](Transaction& transaction) { return transaction.create_index(file_name(root, "index")); });
+  const IndexId index = database.update([&](Transaction& transaction) {
+    return transaction.create_index(file_name(root, assemblies_index));
+  });
   for (RunNumber done = shape.catalogue_runs(); done < shape.runs(); done += keys_per_commit) {
     database.update([&](Transaction& transaction) {
       for (RunNumber run = done; run < std::min(done + keys_per_commit, shape.runs()); ++run) {
@@ -162,13 +176,42 @@ std::optional<Root> find_root(View& view, Model model) {
   return open_as<Root>(bytes);
 }
 
+// `find` takes a view and the full name.
+template <class Find>
+auto find_in(Database& database, Model model, std::string_view name, Find find) {
+  return database.view([&](View& view) {
+    const auto root = find_root(view, model);
+    const auto found = root ? find(view, file_name(*root, name)) : std::nullopt;
+    if (!found) throw WrongAnswer(fmt::format("the model has lost its {}", name));
+    return *found;
+  });
+}
+
 }  // namespace
 
-IndexId index_of_assemblies(View& view) {
-  const auto root = find_root(view, Model::share);
-  const auto index = root ? view.index(file_name(*root, "index")) : std::nullopt;
-  if (!index) throw WrongAnswer("the model has lost its index");
-  return *index;
+void Loading::in_stretches(
+    std::uint32_t count, std::uint32_t each,
+    const std::function<void(Transaction&, std::uint32_t, std::uint32_t)>& body,
+    std::uint32_t skipped) const {
+  // Each connection has one long range, so that they seldom meet.
+  in_parallel(connections, [&](std::size_t connection) {
+    Database database = Database::connect(url, {.cache_bytes = loader_cache_bytes});
+    const std::uint32_t end = range_start(count, connection + 1);
+    for (auto first = range_start(count, connection) + skipped; first < end; first += each) {
+      database.update(
+          [&](Transaction& transaction) { body(transaction, first, std::min(first + each, end)); });
+    }
+  });
+}
+
+IndexId index_in(Database& database, Model model, std::string_view name) {
+  return find_in(database, model, name,
+                 [](View& view, const auto& full) { return view.index(full); });
+}
+
+ObjectId object_in(Database& database, Model model, std::string_view name) {
+  return find_in(database, model, name,
+                 [](View& view, const auto& full) { return view.lookup(full); });
 }
 
 std::string index_key(RunNumber run) { return fmt::format("A{:09}", run); }
@@ -210,8 +253,8 @@ SharedVessel::Ids SharedVessel::get(const std::function<Vessel()>& read) const {
 
 bool load_vessel(const std::string& url, Model model, Shape shape, std::size_t connections) {
   Database database = Database::connect(url);
-  if (const auto loaded = database.view([&](View& view) { return find_root(view, model); })) {
-    require_size(Shape(loaded->objects), shape);
+  if (const auto found = database.view([&](View& view) { return find_root(view, model); })) {
+    require_size(Shape(found->objects), shape);
     return false;
   }
 
@@ -220,15 +263,22 @@ bool load_vessel(const std::string& url, Model model, Shape shape, std::size_t c
             .stamp = std::uint64_t{entropy()} << 32 | entropy(),
             .model = model};
   std::vector<ObjectId> blocks(shape.blocks());
-  std::vector<ObjectId> assemblies(shape.runs());
+  Loaded loaded;
+  loaded.assemblies.resize(shape.runs());
+  if (model == Model::tangle) loaded.links.resize(shape.links());
+  if (model == Model::keys) loaded.parts.resize(std::size_t{shape.runs()} * run_parts);
   Dealer dealer(blocks.size());
   in_parallel(connections, [&](std::size_t) {
-    Database own = Database::connect(url, {.cache_bytes = std::size_t{16} << 20});
+    Database own = Database::connect(url, {.cache_bytes = loader_cache_bytes});
     while (const auto block = dealer.next()) {
-      blocks[*block] = load_block(own, root, shape.block(*block), assemblies);
+      blocks[*block] = load_block(own, root, shape.block(*block), loaded);
     }
   });
-  if (model == Model::share) build_index(database, root, assemblies);
+  const Loading loading{url, connections, shape, file_name(root, "")};
+  if (model == Model::share) build_index(database, root, loaded.assemblies);
+  if (model == Model::spatial) build_tree(loading, loaded.assemblies);
+  if (model == Model::keys) name_parts(loading, loaded.assemblies, loaded.parts);
+  if (model == Model::tangle) join_chains(loading, loaded.links);
 
   database.update([&](Transaction& transaction) {
     const FileId file = transaction.create_file(file_name(root, "root"));

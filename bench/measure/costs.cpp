@@ -11,7 +11,7 @@ namespace strake::bench {
 Traffic Traffic::between(const Counters& before, const Counters& after) {
   return {.page_hits = after.page_hits - before.page_hits,
           .page_misses = after.page_misses - before.page_misses,
-          .round_trips = round_trips_in(after) - round_trips_in(before),
+          .round_trips = round_trips_between(before, after),
           .messages = after.messages_sent - before.messages_sent + after.messages_received -
                       before.messages_received,
           .bytes_received = after.bytes_received - before.bytes_received,

@@ -61,7 +61,7 @@ void Scoreboard::record_view(const Result& result) {
 
 void Scoreboard::record_edit(const Result& result) {
   record_in(edit, result);
-  if (workload_.profile == Profile::roam)
+  if (workload_.profile == Profile::roam || workload_.profile == Profile::tangle)
     record_in(result.job == Job::route_edit ? route_edit : area_edit, result);
   if (result.job == Job::hot_edit) record_in(hot_edit, result);
   if (result.job == Job::quiet_write) record_in(quiet_write, result);

@@ -21,7 +21,7 @@ inline constexpr std::uint32_t largest_object = 300;
 
 // A part's slot is its place in its run, from 0.
 inline constexpr std::uint32_t assembly_slot = run_parts;
-inline constexpr std::uint32_t group_slot = run_parts + 1;
+inline constexpr std::uint32_t group_slot = run_parts + 1;  // Any object that is not in a run.
 
 // Begins every object. In a part, random bytes follow.
 struct Header {

@@ -23,6 +23,16 @@ Zipf::Zipf(std::uint32_t count, double exponent) {
   }
 }
 
+Zipf Zipf::with_busiest(std::uint32_t count, double share) {
+  double low = 0;
+  double high = 2;
+  while (high - low > 1e-4) {
+    const double middle = (low + high) / 2;
+    (1 / Zipf(count, middle).cumulative_.back() < share ? low : high) = middle;
+  }
+  return Zipf(count, low);
+}
+
 std::uint32_t Zipf::draw(Random& random) const {
   const auto found = std::ranges::lower_bound(cumulative_, random.unit() * cumulative_.back());
   return static_cast<std::uint32_t>(found - cumulative_.begin());

@@ -43,6 +43,8 @@ class Random {
 class Zipf {
  public:
   explicit Zipf(std::uint32_t count, double exponent = 0.99);
+  // With the exponent that gives the first rank `share` of the draws, or the nearest from 0 to 2.
+  [[nodiscard]] static Zipf with_busiest(std::uint32_t count, double share);
   [[nodiscard]] std::uint32_t draw(Random& random) const;
 
  private:

@@ -6,8 +6,13 @@
 
 namespace strake::bench {
 
+const char* name_of(Model model) {
+  static constexpr std::array names{"yard", "share", "roam", "spatial", "keys", "tangle"};
+  return names.at(static_cast<std::size_t>(model));
+}
+
 std::runtime_error no_model(Model model) {
-  const char* name = std::array{"", " share", " roam"}.at(static_cast<std::size_t>(model));
+  const std::string name = model == Model::yard ? "" : fmt::format(" {}", name_of(model));
   return std::runtime_error(
       fmt::format("the database has no model: run `strake-bench load{}` first", name));
 }

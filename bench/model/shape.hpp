@@ -7,8 +7,9 @@
 
 namespace strake::bench {
 
-// Each is named after a profile that runs on it. One database can hold all three.
-enum class Model : std::uint8_t { yard, share, roam };
+// Each is named after a profile that runs on it. One database can hold them all.
+enum class Model : std::uint8_t { yard, share, roam, spatial, keys, tangle };
+[[nodiscard]] const char* name_of(Model model);
 
 // In the model of `share`, this many consecutive runs have their objects interleaved.
 inline constexpr std::uint32_t interleaved_runs = 8;
@@ -22,6 +23,12 @@ inline constexpr std::uint32_t run_parts = run_objects - 1;
 // Only the first page of top assemblies is used, unless the hot set moves.
 inline constexpr std::uint32_t tops_per_page = 40;
 inline constexpr std::uint32_t top_pages = 8;
+
+// The tree of `spatial` has this many levels, and the chains of `tangle` these lengths.
+inline constexpr std::uint32_t tree_levels = 6;
+inline constexpr std::uint32_t shortest_chain = 50;
+inline constexpr std::uint32_t longest_chain = 100;
+inline constexpr std::uint32_t links_in_two_chains = shortest_chain + longest_chain;
 
 inline constexpr std::uint64_t smallest_model = 10'000;
 inline constexpr std::uint64_t standard_model = 20'000'000;
@@ -51,6 +58,11 @@ class Shape {
                                       standard_model);
   }
   [[nodiscard]] std::uint32_t catalogue_runs() const { return scaled(800'000 / run_objects); }
+
+  // In the model of `tangle`, this many runs after the catalogue each have a chain's link beside
+  // them. That is where the crews' homes are.
+  [[nodiscard]] std::uint32_t links() const { return chains() / 2 * links_in_two_chains; }
+  [[nodiscard]] std::uint32_t chains() const { return 2 * std::max(scaled(1280), 1U); }
 
   [[nodiscard]] RunNumber top(std::uint32_t index) const { return runs_ + index; }
   [[nodiscard]] std::vector<RunNumber> tops() const {

@@ -1,7 +1,7 @@
-// What an editor adds to reading and writing: undo, hearing of changes, and check-outs.
+// What an editor adds to reading and writing: undo, and hearing of changes.
 #include <fmt/format.h>
 
-#include "bench/paths/check_outs.hpp"
+#include "bench/paths/lab.hpp"
 
 namespace strake::bench {
 namespace {
@@ -48,7 +48,8 @@ void time_watching(Lab& lab, std::size_t count) {
   Watch watch = lab.database().watch(ids);
   lab.time(fmt::format("write {} and hear of it", count), "object", [&] {
     lab.database().update([&](Transaction& update) { write_all(lab, update, ids); });
-    return expect(watch.next().changes.size(), count, "changes told");
+    // News may come after the acknowledgement.
+    return expect(watch.next(std::chrono::minutes(1)).changes.size(), count, "changes told");
   });
 }
 
@@ -57,7 +58,6 @@ void time_watching(Lab& lab, std::size_t count) {
 void time_editing(Lab& lab) {
   for (const std::size_t count : {std::size_t{1}, lab.sized(50'000)}) time_undo(lab, count);
   for (const std::size_t count : {std::size_t{1}, lab.sized(10'000)}) time_watching(lab, count);
-  time_check_outs(lab);
 }
 
 }  // namespace strake::bench

@@ -45,8 +45,9 @@ class PeerTarget final : public Target {
   std::uint64_t objects_;
 };
 
-void refuse_share(Model model) {
-  if (model == Model::share) throw std::runtime_error("the peers have no model for share");
+void require_known(Model model) {
+  if (model == Model::yard || model == Model::roam) return;
+  throw std::runtime_error(std::string("the peers have no model for ") + name_of(model));
 }
 
 bool load_peer(Dial dial, const Address& address, Shape shape, std::size_t connections) {
@@ -69,14 +70,14 @@ bool load_peer(Dial dial, const Address& address, Shape shape, std::size_t conne
 
 System peer(std::string_view scheme, Dial dial) {
   const auto opener = [dial](Model model) -> OpenTarget {
-    refuse_share(model);
+    require_known(model);
     if (model == Model::roam)
       return [dial](const std::string& url) { return open_peer_ship(url, dial); };
     return [dial](const std::string& url) { return std::make_unique<PeerTarget>(url, dial); };
   };
   const auto loader = [dial](const std::string& url, Model model, Shape shape,
                              std::size_t connections) {
-    refuse_share(model);
+    require_known(model);
     return model == Model::roam ? load_peer_ship(url, dial, shape, connections)
                                 : load_peer(dial, Address::in(url), shape, connections);
   };

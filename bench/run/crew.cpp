@@ -64,6 +64,7 @@ class Member {
 
       Plan& plan = planner_.plan(result.job, result.due);
       if (result.job == Job::thought) plan.think_until = due;
+      const Counters at_start = client_ ? client_->counters() : Counters{};
       if (surveyor_) surveyor_->begin();
       if (!attempt([&] { client().execute(plan, result.attempts); })) {
         result.end = Result::End::failed;
@@ -73,6 +74,8 @@ class Member {
       if (client_) {
         const Counters before = std::exchange(counted_, client_->counters());
         result.traffic = Traffic::between(before, counted_);
+        // Nothing waited for what was exchanged between transactions.
+        result.traffic.round_trips = round_trips_between(at_start, counted_);
       }
       stage_.score.record(result);
     }

@@ -35,10 +35,15 @@ std::vector<ClientNumber> clients_here(const Workload& workload, const Placement
 }
 
 Json settings_of(const Workload& workload, const Placement& placement, const Shape& shape) {
-  return {{"profile", name_of(workload.profile)}, {"objects", shape.objects()},
-          {"clients", workload.engineers},        {"load", workload.load},
-          {"seconds", workload.seconds},          {"seed", workload.seed},
-          {"checks_at_once", workload.checks},    {"parts", placement.parts}};
+  return {{"profile", name_of(workload.profile)},
+          {"objects", shape.objects()},
+          {"clients", workload.engineers},
+          {"load", workload.load},
+          {"seconds", workload.seconds},
+          {"seed", workload.seed},
+          {"checks_at_once", workload.checks},
+          {"parts", placement.parts},
+          {"library_counts_round_trips", counts_round_trips<Counters>}};
 }
 
 // The system calls that measuring makes are not the clients' own.

@@ -21,7 +21,7 @@ struct Placement {
   std::uint32_t meet_seconds = 600;  // For every part to come and be ready.
   pid_t server_process = 0;          // If it is on this machine, and its hand-offs are wanted.
   // Adds system calls to the counts. Off, since it needs root and slows every system call. Turn it
-  // on for a run that is not timed. See journal/37-yardstick.md.
+  // on for a run that is not timed. See journal/unreleased/37-yardstick.md.
   bool counts_system_calls = false;
 };
 

@@ -46,7 +46,7 @@ def serving(command, cores, log, ready, stop=signal.SIGTERM, **popen):
 
 
 @contextlib.contextmanager
-def strake(options, folder):
+def strake(options, folder, **popen):
     program = options.build / "bin/strake"
     database = folder / "database"
     if not database.exists():
@@ -54,7 +54,7 @@ def strake(options, folder):
     command = [program, "serve", database, "--listen", "127.0.0.1:0", "--memory", options.memory]
     command += options.serve_options.split()
     ready = r"ready.*?(127\.0\.0\.1:\d+)"
-    with serving(command, options.server_cores, folder / "log", ready) as (found, pid):
+    with serving(command, options.server_cores, folder / "log", ready, **popen) as (found, pid):
         url = [program, "url", database, "--address", found[1]]
         yield Server(subprocess.check_output(url, text=True).strip(), pid)
 

@@ -73,7 +73,10 @@ Job Arrivals::draw_job(const Workload& workload) {
     return random_.chance(1.0 / 12) ? Job::route_edit : Job::edit;
   }
   if (views) return Job::view;
-  return random_.chance(workload.hot_share(client_, hot_edit_share)) ? Job::hot_edit : Job::edit;
+  const double kind = random_.unit();
+  if (kind < workload.hot_share(client_, hot_edit_share)) return Job::hot_edit;
+  return workload.profile == Profile::tangle && kind >= 1 - chain_edit_share ? Job::route_edit
+                                                                             : Job::edit;
 }
 
 }  // namespace strake::bench

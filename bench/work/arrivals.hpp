@@ -18,6 +18,8 @@ enum class Job : std::uint8_t {
 [[nodiscard]] inline bool is_view(Job job) { return job == Job::view || job == Job::route_view; }
 
 inline constexpr double hot_edit_share = 0.025;
+// In `tangle`, these edits are a Job::route_edit.
+inline constexpr double chain_edit_share = 0.25;
 
 // One client's schedule. It does not depend on how the store responds, so whatever a stalled
 // client has not reached can still be counted.

@@ -5,7 +5,6 @@
 namespace strake::bench {
 namespace {
 
-constexpr std::uint32_t crew_size = 5;
 constexpr std::uint32_t homes_per_crew = 3;
 constexpr std::uint32_t popular_areas = 1500;
 

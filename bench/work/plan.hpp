@@ -2,6 +2,7 @@
 #include <optional>
 #include <vector>
 
+#include "bench/model/random.hpp"
 #include "bench/model/shape.hpp"
 #include "bench/work/workload.hpp"
 
@@ -13,6 +14,7 @@ struct Change {
   enum class Extent : std::uint8_t {
     assembly,  // Only the assembly.
     one_part,  // The assembly and the part beside it.
+    new_part,  // Likewise, but that part is erased, and another created.
     whole,     // The assembly and 17 parts; one more part is erased, and one created.
   };
   std::uint32_t index = 0;  // Into Plan::runs.
@@ -39,6 +41,19 @@ struct Plan {
   // The first attempt pauses until then, after reading the first run.
   std::optional<Clock::time_point> think_until;
   Trip trip;  // In `roam`, in place of runs and changes.
+
+  std::uint32_t levels_rewritten = 0;  // In `spatial`, from the leaf up.
+  std::uint32_t lookups = 0;           // In `keys`.
+  bool reads_newest = false;           // Likewise: the newest entries of the index of edits.
+  std::optional<std::uint32_t> chain;  // In `tangle`, one to follow and rewrite.
+  // Likewise: of this many runs at the end, only the assembly and the part beside it are read.
+  std::uint32_t glances = 0;
+
+  [[nodiscard]] bool edits() const { return !changes.empty() || chain; }
+  // The part that a change to the whole of a run replaces. It rewrites the 17 that follow.
+  [[nodiscard]] std::uint32_t replaced_slot(RunNumber run) const {
+    return Random{seed, run, 'r'}.below(run_parts);
+  }
 };
 
 }  // namespace strake::bench

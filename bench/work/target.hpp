@@ -28,34 +28,41 @@ class Client {
   // From now on it adds each object that it reads or writes to `sightings`.
   void report_to(std::vector<Sighting>& sightings) { sightings_ = &sightings; }
 
- protected:
+  void saw(const Sighting& sighting) const {
+    if (sightings_ != nullptr) sightings_->push_back(sighting);
+  }
   // `bytes` begin with their checksum.
   void saw(std::uint64_t object, Bytes bytes, Sighting::Use use) const {
-    if (sightings_ == nullptr) return;
-    sightings_->push_back(
-        {object, load<std::uint32_t>(bytes.data()), static_cast<std::uint16_t>(bytes.size()), use});
+    saw({object, load<std::uint32_t>(bytes.data()), static_cast<std::uint16_t>(bytes.size()), use});
   }
 
  private:
   std::vector<Sighting>* sightings_ = nullptr;
 };
 
-// The benchmark builds against earlier releases too, to compare them. In those, the nearest thing
-// to a count of round trips is the messages sent.
+// The serial round trips between two readings. The benchmark builds against other versions of the
+// library too. If one does not count them, this is the requests that were answered, which is too
+// many where several travel together.
 template <class AnyCounters>
-[[nodiscard]] auto& round_trips_in(AnyCounters& counters) {
-  if constexpr (requires { counters.round_trips; }) {
-    return counters.round_trips;
+constexpr bool counts_round_trips = requires(AnyCounters counters) { counters.round_trips; };
+template <class AnyCounters>
+[[nodiscard]] std::uint64_t round_trips_between(const AnyCounters& before,
+                                                const AnyCounters& after) {
+  if constexpr (counts_round_trips<AnyCounters>) {
+    return after.round_trips - before.round_trips;
   } else {
-    return counters.messages_sent;
+    const std::uint64_t replies =
+        after.messages_received - before.messages_received - (after.callbacks - before.callbacks);
+    return std::min(replies, after.messages_sent - before.messages_sent);
   }
 }
 
 // The counters of a client that has no cache of pages, and waits for each reply.
-[[nodiscard]] inline Counters exchanged(std::uint64_t exchanges, std::uint64_t bytes_received) {
-  Counters counters{
+template <class AnyCounters = Counters>
+[[nodiscard]] AnyCounters exchanged(std::uint64_t exchanges, std::uint64_t bytes_received) {
+  AnyCounters counters{
       .messages_sent = exchanges, .messages_received = exchanges, .bytes_received = bytes_received};
-  round_trips_in(counters) = exchanges;
+  if constexpr (counts_round_trips<AnyCounters>) counters.round_trips = exchanges;
   return counters;
 }
 

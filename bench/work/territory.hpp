@@ -17,7 +17,7 @@ class Territory {
   [[nodiscard]] const Itinerary& itinerary() const { return itinerary_; }
 
   [[nodiscard]] std::uint32_t home_runs() const { return home_runs_; }
-  // Where a client's home begins at a time, as a position for home_run().
+  // Where a client's home begins at a time, as a position for home_run(). A crew has one home.
   [[nodiscard]] std::uint64_t home(ClientNumber client, Duration at) const;
   // Positions go round and round the runs outside the catalogue.
   [[nodiscard]] RunNumber home_run(std::uint64_t home, std::uint32_t index) const {
@@ -35,6 +35,7 @@ class Territory {
   [[nodiscard]] RunNumber draw_top(std::uint32_t page, Random& random) const {
     return shape_.top(page * tops_per_page + tops_.draw(random));
   }
+  [[nodiscard]] std::uint32_t draw_chain(Random& random) const { return chains_.draw(random); }
 
  private:
   // Shrinks an area of the standard model, for a smaller model or for more clients.
@@ -49,6 +50,7 @@ class Territory {
   std::uint32_t home_runs_;
   Zipf pairs_;  // The catalogue is drawn two runs at a time.
   Zipf tops_{tops_per_page};
+  Zipf chains_;
 };
 
 }  // namespace strake::bench

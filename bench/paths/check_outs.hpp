@@ -1,9 +1,0 @@
-#pragma once
-#include "bench/paths/lab.hpp"
-
-namespace strake::bench {
-
-// Times check-outs, near and far, and commits beside them.
-void time_check_outs(Lab& lab);
-
-}  // namespace strake::bench
