@@ -28,9 +28,10 @@ class Engineer final : public Client {
   };
 
   void read(Access& access, const Plan& plan, bool thinks);
-  void verify(RunNumber number, const Run& run, Seen& seen) const;
+  void verify(RunNumber number, const Run& run, bool whole, Seen& seen) const;
   void verify_partners(const Plan& plan) const;
   void write(Access& access, const Plan& plan);
+  void note_written(const Revision& revision) const;
   void record(const Plan& plan);
 
   std::unique_ptr<Connection> connection_;

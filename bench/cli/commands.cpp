@@ -11,9 +11,12 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "bench/check/ship.hpp"
 #include "bench/floor/floor.hpp"
-#include "bench/library/strake_target.hpp"
+#include "bench/hot/hot.hpp"
+#include "bench/library/ship_target.hpp"
 #include "bench/library/vessel.hpp"
+#include "bench/library/vessel_target.hpp"
 #include "bench/measure/report.hpp"
 #include "bench/paths/paths.hpp"
 #include "bench/run/driver.hpp"
@@ -66,6 +69,7 @@ class Program {
     add_run();
     add_merge();
     add_floor();
+    add_hot();
     add_paths();
   }
 
@@ -104,7 +108,8 @@ class Program {
   }
 
   void add_load() {
-    CLI::App& command = *app_.add_subcommand("load", "Build the vessel model");
+    CLI::App& command = *app_.add_subcommand("load", "Build the model that a profile runs on");
+    add_profile(command).default_str("yard");
     add_url(command);
     add_objects(command);
     command.add_option("--connections", connections_, "How many load at once")
@@ -112,7 +117,7 @@ class Program {
     command.callback([this] {
       const Shape shape(objects_);
       const auto began = Clock::now();
-      if (!system().load(placement_.url, shape, connections_)) {
+      if (!system().load(placement_.url, model_of(workload_.profile), shape, connections_)) {
         fmt::print("the model of {} objects is already loaded\n", shape.objects());
         return;
       }
@@ -137,6 +142,11 @@ class Program {
     command
         .add_option("--meet-seconds", placement_.meet_seconds, "How long parts have to be ready")
         ->check(CLI::Range(1, 86'400));
+    command
+        .add_option("--server-pid", placement_.server_process, "Count a local server's hand-offs")
+        ->check(CLI::PositiveNumber)
+        ->default_str("");
+    command.add_flag("--system-calls", placement_.counts_system_calls, "Count them; needs root");
     command.add_flag("--json", json_, "Print the result as one line of JSON");
     command.callback([this, &command] {
       std::tie(placement_.part, placement_.parts) = part_;
@@ -146,21 +156,37 @@ class Program {
       if (placement_.parts > 1 && (placement_.meet.empty() || command.count("--seed") == 0)) {
         throw CLI::ValidationError("give every part the same --meet and --seed");
       }
-      placement_.open = system().opener();
+      if (workload_.profile == Profile::roam) adapt_to_roam(command);
+      placement_.open = system().opener(model_of(workload_.profile));
       report(drive(workload_, placement_), placement_.parts > 1);
     });
   }
 
+  // It has no design checks, and its caches fill only as it runs.
+  void adapt_to_roam(const CLI::App& command) {
+    for (const char* option :
+         {"--move-hot-set", "--drift", "--burst", "--large-save", "--watch", "--uniform"}) {
+      if (command.count(option) > 0) throw CLI::ValidationError(option, "it is not for roam");
+    }
+    if (command.count("--checks") > 0 && workload_.checks > 0) {
+      throw CLI::ValidationError("--checks", "roam has no design checks");
+    }
+    workload_.checks = 0;
+    if (command.count("--warmup") == 0) workload_.warmup_seconds = 30;
+  }
+
+  CLI::Option& add_profile(CLI::App& command) {
+    const auto set = [this](const std::string& name) {
+      workload_.profile =
+          static_cast<Profile>(std::ranges::find(profile_names, name) - profile_names.begin());
+    };
+    return *command.add_option_function<std::string>("profile", set)
+                ->check(CLI::IsMember(
+                    std::vector<std::string>(profile_names.begin(), profile_names.end())));
+  }
+
   void add_workload(CLI::App& command) {
-    static const std::map<std::string, Profile> profiles{{"yard", Profile::yard},
-                                                         {"storm", Profile::storm},
-                                                         {"stall", Profile::stall},
-                                                         {"morning", Profile::morning}};
-    command
-        .add_option_function<std::string>(
-            "profile", [this](const std::string& name) { workload_.profile = profiles.at(name); })
-        ->required()
-        ->check(CLI::IsMember(profiles));
+    add_profile(command).required();
     command.add_option("--clients", workload_.engineers, "On all machines together")
         ->check(CLI::Range(1, 100'000));
     command.add_option("--load", workload_.load, "A multiple of peak, shared by the clients")
@@ -219,8 +245,39 @@ class Program {
         ->required()
         ->check(CLI::ExistingDirectory);
     command.add_option("--listen", listen_, "HOST:PORT; port 0 takes a free one");
+    command.add_option("--standby", standbys_, "The URL of a floor that also forces each commit")
+        ->allow_extra_args(false)
+        ->default_str("");
     add_objects(command);
-    command.callback([this] { serve_floor(folder_, listen_, Shape(objects_)); });
+    command.callback([this] { serve_floor(folder_, listen_, Shape(objects_), standbys_); });
+  }
+
+  void add_hot() {
+    CLI::App& command = *app_.add_subcommand("hot", "Edit objects that many clients contest");
+    add_url(command);
+    command.add_option("cases", hot_.cases, "By default, all")
+        ->check(CLI::IsMember(hot_cases()))
+        ->default_str("");
+    command.add_option("--load", hot_.load, "A multiple of each case's rate")
+        ->check(CLI::Range(1e-4, 1e3));
+    command.add_option("--seconds", hot_.seconds, "How long to measure each")
+        ->check(CLI::Range(1, 3600));
+    command.add_option("--warmup", hot_.warmup_seconds, "Seconds of load before measuring")
+        ->check(CLI::Range(0, 3600));
+    command.add_option("--clients", hot_.clients, "In place of each case's own number")
+        ->check(CLI::Range(1, 2000))
+        ->default_str("");
+    command.add_option("--seed", workload_.seed, "By default, a new one")->default_str("");
+    command.add_flag("--json", json_, "Print each result as a line of JSON");
+    command.callback([this] {
+      hot_.url = placement_.url;
+      hot_.seed = workload_.seed;
+      if (!json_) fmt::print("{}", hot_heading());
+      run_hot_cases(hot_, [this](const Json& result) {
+        fmt::print("{}", json_ ? result.dump() + '\n' : describe_hot(result));
+        std::fflush(stdout);
+      });
+    });
   }
 
   void add_paths() {
@@ -258,13 +315,28 @@ class Program {
   std::pair<std::uint32_t, std::uint32_t> part_{0, 1};
   std::uint64_t objects_ = standard_model;
   std::size_t connections_ = 8;
+  HotOptions hot_;
   PathOptions paths_;
   std::vector<std::string> files_;
   std::string folder_;
   std::string listen_ = "127.0.0.1:0";
+  std::vector<std::string> standbys_;
   bool json_ = false;
   ExitCode exit_code_ = all_right;
 };
+
+OpenTarget floor_opener(Model model) {
+  return [model](const std::string& url) { return open_floor(url, model); };
+}
+
+OpenTarget strake_opener(Model model) {
+  return model == Model::roam ? open_ship : vessel_opener(model);
+}
+
+bool load_strake(const std::string& url, Model model, Shape shape, std::size_t connections) {
+  if (model != Model::roam) return load_vessel(url, model, shape, connections);
+  return load_ship([&] { return connect_to_ship(url); }, shape, connections);
+}
 
 void allow_many_connections() {
   std::signal(SIGPIPE, SIG_IGN);
@@ -278,8 +350,8 @@ void allow_many_connections() {
 
 int run_command(int argc, char** argv, std::vector<System> others) {
   allow_many_connections();
-  others.push_back({floor_scheme, [] { return open_floor; }, [](auto&&...) { return false; }});
-  others.push_back({"", strake_opener, load_vessel});
+  others.push_back({floor_scheme, floor_opener, [](auto&&...) { return false; }});
+  others.push_back({"", strake_opener, load_strake});
   return Program(std::move(others)).run(argc, argv);
 }
 

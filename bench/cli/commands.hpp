@@ -10,9 +10,10 @@ namespace strake::bench {
 struct System {
   std::string_view scheme;
   // Called once for a run, before it forks.
-  std::function<OpenTarget()> opener;
+  std::function<OpenTarget(Model model)> opener;
   // Returns false if the model was there already.
-  std::function<bool(const std::string& url, Shape shape, std::size_t connections)> load;
+  std::function<bool(const std::string& url, Model model, Shape shape, std::size_t connections)>
+      load;
 };
 
 enum ExitCode : std::uint8_t {

@@ -3,17 +3,21 @@
 
 #include "bench/work/target.hpp"
 
-// The floor is a server that does no database work and no encryption. It only exchanges the
-// messages and forces the bytes that any design would need, so nothing real can beat it.
+// The floor is an ideal server with ideal clients. They do only what no design avoids: TCP,
+// AES-GCM, finding and gathering objects, checksums, a forced log, applying redo and writing pages.
+// They have no transactions, versions or recovery, and their key is no secret. It is a model of
+// costs.
 namespace strake::bench {
 
 inline constexpr std::string_view floor_scheme = "floor://";
 
-// Prints a line with `ready` and its URL, and serves until it is killed.
-void serve_floor(const std::filesystem::path& folder, const std::string& listen, Shape shape);
+// Prints a line with `ready` and its URL, and serves until it is killed. It has a worker for each
+// core that it may use, and as much memory as the model takes. A commit also waits for each of
+// `standbys`, the URLs of floors with the same model. There is no failover: their loss ends it.
+void serve_floor(const std::filesystem::path& folder, const std::string& listen, Shape shape,
+                 const std::vector<std::string>& standbys);
 
-// Its clients make one exchange for each transaction that touches the hot page or misses their
-// cache, receive the missed pages' bytes, and force 20 KB for each edit.
-[[nodiscard]] std::unique_ptr<Target> open_floor(const std::string& url);
+// Its clients ask for only what they lack, in as few exchanges as is known to be possible.
+[[nodiscard]] std::unique_ptr<Target> open_floor(const std::string& url, Model model);
 
 }  // namespace strake::bench

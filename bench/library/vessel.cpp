@@ -5,14 +5,17 @@
 
 #include <fmt/format.h>
 
+#include "bench/library/keys.hpp"
+#include "bench/library/spatial.hpp"
+#include "bench/library/tangle.hpp"
 #include "bench/work/parallel.hpp"
 
 namespace strake::bench {
 namespace {
 
-constexpr std::string_view vessel_name = "vessel";
 constexpr std::uint32_t model_format = 1;
-constexpr std::uint32_t runs_per_commit = 500;
+constexpr std::uint32_t runs_per_commit = 63 * interleaved_runs;
+constexpr std::size_t loader_cache_bytes = std::size_t{16} << 20;
 
 struct Group {
   Header header{.slot = group_slot};
@@ -28,11 +31,14 @@ struct Root {
   std::uint64_t stamp = 0;  // In the names of its files, to tell them from an unfinished load's.
   ObjectId tops{};
   ObjectId blocks{};
-  std::array<std::byte, 48> padding{};
+  Model model = Model::yard;
+  std::array<std::byte, 47> padding{};
 };
 
+std::string_view root_name(Model model) { return model == Model::yard ? "vessel" : name_of(model); }
+
 std::string file_name(const Root& root, std::string_view file) {
-  return fmt::format("{}/{:016x}/{}", vessel_name, root.stamp, file);
+  return fmt::format("{}/{:016x}/{}", root_name(root.model), root.stamp, file);
 }
 
 std::string block_name(const Root& root, std::uint32_t block) {
@@ -76,30 +82,70 @@ std::vector<ObjectId> leaves(View& view, const std::vector<ObjectId>& roots) {
   return found;
 }
 
-ObjectId create_run(Transaction& transaction, FileId file, Revision& run) {
+// What loading the blocks makes, by run.
+struct Loaded {
+  std::vector<ObjectId> assemblies;
+  std::vector<ObjectId> links;  // In `tangle`, from the first run after the catalogue.
+  std::vector<ObjectId> parts;  // In `keys`, all of each run's.
+};
+
+// Creates consecutive runs with their objects interleaved.
+void create_runs(Transaction& transaction, const Root& root, FileId file, RunNumber first,
+                 std::uint32_t count, Loaded& loaded) {
+  const Shape shape(root.objects);
+  std::vector<Revision> runs(count);
+  for (std::uint32_t i = 0; i < count; ++i) runs[i].make_original(shape, first + i);
   for (std::uint32_t slot = 0; slot < run_parts; ++slot) {
-    run.assembly.parts[slot] = transaction.create(file, run.parts[slot].bytes());
+    for (std::uint32_t i = 0; i < count; ++i) {
+      const ObjectId part = transaction.create(file, runs[i].parts[slot].bytes());
+      runs[i].assembly.parts[slot] = masked(part, root.model);
+      if (!loaded.parts.empty()) loaded.parts[std::size_t{first + i} * run_parts + slot] = part;
+    }
   }
-  return transaction.create(file, sealed(run.assembly));
+  for (std::uint32_t i = 0; i < count; ++i) {
+    loaded.assemblies[first + i] = transaction.create(file, sealed(runs[i].assembly));
+    if (const RunNumber place = first + i - shape.catalogue_runs(); place < loaded.links.size()) {
+      loaded.links[place] = create_link(transaction, file);
+    }
+  }
 }
 
-ObjectId load_block(Database& database, const Root& root, const Block& block) {
+ObjectId load_block(Database& database, const Root& root, const Block& block, Loaded& loaded) {
   const Shape shape(root.objects);
   const FileId file = database.update([&](Transaction& transaction) {
     return transaction.create_file(block_name(root, block.number));
   });
-  std::vector<ObjectId> assemblies(block.runs);
-  Revision run;
-  for (std::uint32_t done = 0; done < block.runs; done += runs_per_commit) {
+  const RunNumber block_end = block.first + block.runs;
+  for (RunNumber done = block.first; done < block_end; done += runs_per_commit) {
     database.update([&](Transaction& transaction) {
-      for (std::uint32_t i = done; i < std::min(done + runs_per_commit, block.runs); ++i) {
-        run.make_original(shape, block.first + i);
-        assemblies[i] = create_run(transaction, file, run);
+      const RunNumber end = std::min(done + runs_per_commit, block_end);
+      for (RunNumber run = done; run < end;) {
+        const bool interleaves = root.model == Model::share && shape.is_in_yard(run);
+        const std::uint32_t count = interleaves ? std::min(interleaved_runs, end - run) : 1;
+        create_runs(transaction, root, file, run, count, loaded);
+        run += count;
       }
     });
   }
-  return database.update(
-      [&](Transaction& transaction) { return link_up(transaction, file, assemblies); });
+  const auto own = std::span(loaded.assemblies).subspan(block.first, block.runs);
+  return database.update([&](Transaction& transaction) {
+    return link_up(transaction, file, {own.begin(), own.end()});
+  });
+}
+
+void build_index(Database& database, const Root& root, std::span<const ObjectId> assemblies) {
+  constexpr std::uint32_t keys_per_commit = 50'000;
+  const Shape shape(root.objects);
+  const IndexId index = database.update([&](Transaction& transaction) {
+    return transaction.create_index(file_name(root, assemblies_index));
+  });
+  for (RunNumber done = shape.catalogue_runs(); done < shape.runs(); done += keys_per_commit) {
+    database.update([&](Transaction& transaction) {
+      for (RunNumber run = done; run < std::min(done + keys_per_commit, shape.runs()); ++run) {
+        transaction.bind(index, index_key(run), assemblies[run]);
+      }
+    });
+  }
 }
 
 std::vector<ObjectId> create_tops(Transaction& transaction, const Root& root) {
@@ -118,23 +164,62 @@ std::vector<ObjectId> create_tops(Transaction& transaction, const Root& root) {
   return tops;
 }
 
-std::optional<Root> find_root(View& view) {
-  const auto id = view.lookup(vessel_name);
+std::optional<Root> find_root(View& view, Model model) {
+  const auto id = view.lookup(root_name(model));
   if (!id) return std::nullopt;
   const Bytes bytes = view.read(*id);
   if (bytes.size() != sizeof(Root) || load<Root>(bytes.data()).format != model_format) {
-    throw std::runtime_error(
-        "the name \"vessel\" is not a model that this strake-bench made: use a new database");
+    throw std::runtime_error(fmt::format(
+        "the name \"{}\" is not a model that this strake-bench made: use a new database",
+        root_name(model)));
   }
   return open_as<Root>(bytes);
 }
 
+// `find` takes a view and the full name.
+template <class Find>
+auto find_in(Database& database, Model model, std::string_view name, Find find) {
+  return database.view([&](View& view) {
+    const auto root = find_root(view, model);
+    const auto found = root ? find(view, file_name(*root, name)) : std::nullopt;
+    if (!found) throw WrongAnswer(fmt::format("the model has lost its {}", name));
+    return *found;
+  });
+}
+
 }  // namespace
 
-Vessel Vessel::read(Database& database) {
-  return database.view([](View& view) {
-    const auto root = find_root(view);
-    if (!root) throw std::runtime_error("the database has no model: run `strake-bench load` first");
+void Loading::in_stretches(
+    std::uint32_t count, std::uint32_t each,
+    const std::function<void(Transaction&, std::uint32_t, std::uint32_t)>& body,
+    std::uint32_t skipped) const {
+  // Each connection has one long range, so that they seldom meet.
+  in_parallel(connections, [&](std::size_t connection) {
+    Database database = Database::connect(url, {.cache_bytes = loader_cache_bytes});
+    const std::uint32_t end = range_start(count, connection + 1);
+    for (auto first = range_start(count, connection) + skipped; first < end; first += each) {
+      database.update(
+          [&](Transaction& transaction) { body(transaction, first, std::min(first + each, end)); });
+    }
+  });
+}
+
+IndexId index_in(Database& database, Model model, std::string_view name) {
+  return find_in(database, model, name,
+                 [](View& view, const auto& full) { return view.index(full); });
+}
+
+ObjectId object_in(Database& database, Model model, std::string_view name) {
+  return find_in(database, model, name,
+                 [](View& view, const auto& full) { return view.lookup(full); });
+}
+
+std::string index_key(RunNumber run) { return fmt::format("A{:09}", run); }
+
+Vessel Vessel::read(Database& database, Model model) {
+  return database.view([&](View& view) {
+    const auto root = find_root(view, model);
+    if (!root) throw no_model(model);
     Vessel vessel{Shape(root->objects)};
     std::vector<ObjectId> trees = leaves(view, {root->blocks});
     trees.push_back(root->tops);
@@ -166,30 +251,40 @@ SharedVessel::Ids SharedVessel::get(const std::function<Vessel()>& read) const {
           {&files_[0], summary_->files.get()}};
 }
 
-bool load_vessel(const std::string& url, Shape shape, std::size_t connections) {
+bool load_vessel(const std::string& url, Model model, Shape shape, std::size_t connections) {
   Database database = Database::connect(url);
-  if (const auto loaded = database.view(find_root)) {
-    if (loaded->objects == shape.objects()) return false;
-    throw std::runtime_error(fmt::format(
-        "the database already has a model of {} objects: use a new database", loaded->objects));
+  if (const auto found = database.view([&](View& view) { return find_root(view, model); })) {
+    require_size(Shape(found->objects), shape);
+    return false;
   }
 
   std::random_device entropy;
-  Root root{.objects = shape.objects(), .stamp = std::uint64_t{entropy()} << 32 | entropy()};
+  Root root{.objects = shape.objects(),
+            .stamp = std::uint64_t{entropy()} << 32 | entropy(),
+            .model = model};
   std::vector<ObjectId> blocks(shape.blocks());
+  Loaded loaded;
+  loaded.assemblies.resize(shape.runs());
+  if (model == Model::tangle) loaded.links.resize(shape.links());
+  if (model == Model::keys) loaded.parts.resize(std::size_t{shape.runs()} * run_parts);
   Dealer dealer(blocks.size());
   in_parallel(connections, [&](std::size_t) {
-    Database own = Database::connect(url, {.cache_bytes = std::size_t{16} << 20});
+    Database own = Database::connect(url, {.cache_bytes = loader_cache_bytes});
     while (const auto block = dealer.next()) {
-      blocks[*block] = load_block(own, root, shape.block(*block));
+      blocks[*block] = load_block(own, root, shape.block(*block), loaded);
     }
   });
+  const Loading loading{url, connections, shape, file_name(root, "")};
+  if (model == Model::share) build_index(database, root, loaded.assemblies);
+  if (model == Model::spatial) build_tree(loading, loaded.assemblies);
+  if (model == Model::keys) name_parts(loading, loaded.assemblies, loaded.parts);
+  if (model == Model::tangle) join_chains(loading, loaded.links);
 
   database.update([&](Transaction& transaction) {
     const FileId file = transaction.create_file(file_name(root, "root"));
     root.tops = link_up(transaction, file, create_tops(transaction, root));
     root.blocks = link_up(transaction, file, blocks);
-    transaction.bind(vessel_name, transaction.create(file, sealed(root)));
+    transaction.bind(root_name(model), transaction.create(file, sealed(root)));
   });
   return true;
 }

@@ -10,6 +10,10 @@
 
 // How the model lies in Strake. The name "vessel" leads through groups of links to the top
 // assemblies and to the blocks, and each block through more groups to its assemblies.
+//
+// The other models have their profiles' names. In that of `share`, the runs outside the catalogue
+// are interleaved, and their assemblies are in an index. spatial.hpp, keys.hpp and tangle.hpp say
+// what theirs add.
 namespace strake::bench {
 
 // What is learnt by following those links. Assemblies are never erased.
@@ -19,8 +23,42 @@ struct Vessel {
   std::vector<FileId> files;         // By block.
 
   // Throws std::runtime_error if none has been loaded.
-  [[nodiscard]] static Vessel read(Database& database);
+  [[nodiscard]] static Vessel read(Database& database, Model model);
 };
+
+// Turns an id into the link that is stored, and back. No server can follow a masked link.
+[[nodiscard]] inline ObjectId masked(ObjectId id, Model model) {
+  constexpr std::uint64_t mask = 0xd1b54a32d192ed03;
+  const bool plain = model == Model::yard || model == Model::tangle;
+  return plain ? id : ObjectId{static_cast<std::uint64_t>(id) ^ mask};
+}
+
+// A model that is being loaded.
+struct Loading {
+  std::string url;
+  std::size_t connections = 1;
+  Shape shape;
+  std::string prefix;  // Of its names.
+
+  // Where a connection's range of the numbers below `count` begins, and the one before it ends.
+  [[nodiscard]] std::uint32_t range_start(std::uint32_t count, std::size_t connection) const {
+    return static_cast<std::uint32_t>(count * connection / connections);
+  }
+  // Runs `body` for stretches of up to `each` of those numbers, each in a transaction. It leaves
+  // out the first `skipped` of every range.
+  void in_stretches(
+      std::uint32_t count, std::uint32_t each,
+      const std::function<void(Transaction&, std::uint32_t first, std::uint32_t end)>& body,
+      std::uint32_t skipped = 0) const;
+};
+
+// What a loaded model has under its prefix and `name`. These throw WrongAnswer if it is gone.
+[[nodiscard]] IndexId index_in(Database& database, Model model, std::string_view name);
+[[nodiscard]] ObjectId object_in(Database& database, Model model, std::string_view name);
+
+// For the model of `share`.
+inline constexpr const char* assemblies_index = "index";
+[[nodiscard]] std::string index_key(RunNumber run);
 
 // One copy of a Vessel for this process and those forked later.
 class SharedVessel {
@@ -48,6 +86,6 @@ class SharedVessel {
 
 // Builds the model, over that many connections. Returns false if it was there already, and throws
 // if one of another size is. A load that is cut short can be started again.
-bool load_vessel(const std::string& url, Shape shape, std::size_t connections);
+bool load_vessel(const std::string& url, Model model, Shape shape, std::size_t connections);
 
 }  // namespace strake::bench

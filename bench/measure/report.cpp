@@ -5,6 +5,8 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "bench/measure/costs.hpp"
+
 namespace strake::bench {
 namespace {
 
@@ -39,7 +41,8 @@ Json summarize_series(const Json& series, double seconds) {
           {"p50_ms", rounded(percentile_ms(waits, 0.5))},
           {"p99_ms", rounded(percentile_ms(waits, 0.99))},
           {"p999_ms", rounded(percentile_ms(waits, 0.999))},
-          {"max_ms", rounded(percentile_ms(waits, 1))}};
+          {"max_ms", rounded(percentile_ms(waits, 1))},
+          {"per_transaction", mean_costs(series.at("costs"))}};
 }
 
 Json summarize_timeline(const Json& seconds) {
@@ -50,19 +53,50 @@ Json summarize_timeline(const Json& seconds) {
     timeline["failed"].push_back(second.at("failed"));
     timeline["view_p99_ms"].push_back(rounded(percentile_ms(second.at("views"), 0.99)));
     timeline["edit_p99_ms"].push_back(rounded(percentile_ms(second.at("edits"), 0.99)));
+    timeline["commit_gap_ms"].push_back(ratio(second.at("commit_gap").at("max"), 1e6));
   }
   return timeline;
 }
 
+// With what whole processes used, which cannot be told apart by kind of transaction.
 Json per_transaction(const Json& counts) {
-  const auto share = [&](const char* key) -> Json {
-    if (!counts.contains(key)) return nullptr;
-    return ratio(counts[key], counts.at("transactions"));
+  Json means = mean_costs(counts.at("costs"));
+  for (const char* key : {"client_cpu_us", "client_hand_offs", "client_system_calls",
+                          "server_cpu_us", "server_hand_offs", "server_system_calls"}) {
+    means[key] = counts.contains(key)
+                     ? Json(ratio(counts[key], counts["costs"].at("messages").at("of")))
+                     : Json();
+  }
+  return means;
+}
+
+std::string describe_costs(const Json& summary) {
+  struct Column {
+    const char* heading;
+    const char* key;
+    double unit;
   };
-  return {{"messages", share("messages")},          {"pages_asked", share("misses")},
-          {"pages_cached", share("hits")},          {"bytes_received", share("bytes")},
-          {"callbacks", share("callbacks")},        {"client_cpu_us", share("client_cpu_us")},
-          {"server_cpu_us", share("server_cpu_us")}};
+  static constexpr std::array columns{
+      Column{"round trips", "round_trips", 1},       Column{"messages", "messages", 1},
+      Column{"KB received", "bytes_received", 1000}, Column{"KB lacked", "bytes_lacked", 1000},
+      Column{"allocations", "allocations", 1},       Column{"hand-offs", "hand_offs", 1},
+      Column{"system calls", "system_calls", 1},     Column{"thread us", "thread_cpu_us", 1}};
+  std::string text = fmt::format("\n{:<12}", "each");
+  for (const Column& column : columns) text += fmt::format("{:>13}", column.heading);
+  const auto add_row = [&](const std::string& name, const Json& means) {
+    if (means.at("messages").is_null() || name == "news") return;
+    text += fmt::format("\n{:<12}", name);
+    for (const auto& [heading, key, unit] : columns) {
+      const Json& mean = means.at(key);
+      text += mean.is_null() ? fmt::format("{:>13}", "-")
+                             : fmt::format("{:>13.2f}", mean.get<double>() / unit);
+    }
+  };
+  for (const auto& [name, series] : summary.items()) {
+    if (series.contains("p99_ms")) add_row(name, series.at("per_transaction"));
+  }
+  add_row("all", summary.at("per_transaction"));
+  return text + "\n\n";
 }
 
 std::string describe_checks(const char* name, const Json& checks) {
@@ -73,12 +107,14 @@ std::string describe_checks(const char* name, const Json& checks) {
 
 }  // namespace
 
+void add_up(Json& sum, const Json& more) { add_tree(sum, more, false); }
+
 void add_counts(Json& sum, const Json& counts) {
   const Json settings = sum.is_null() ? counts.at("settings") : sum.at("settings");
   if (settings != counts.at("settings")) {
     throw std::runtime_error("these results are from different runs: merge the parts of one run");
   }
-  add_tree(sum, counts, false);
+  add_up(sum, counts);
   sum["settings"] = settings;
 }
 
@@ -97,8 +133,9 @@ Json summarize(const Json& counts) {
     summary[key] = counts.at(key);
     summary[key]["objects_per_s"] = ratio(counts[key].at("objects"), seconds);
   }
-  const double hits = counts.at("hits");
-  summary["hit_rate"] = ratio(hits, hits + counts.at("misses").get<double>());
+  const Json& costs = counts.at("costs");
+  const double hits = costs.at("pages_cached").at("sum");
+  summary["hit_rate"] = ratio(hits, hits + costs.at("pages_asked").at("sum").get<double>());
   summary["per_transaction"] = per_transaction(counts);
   summary["timeline"] = summarize_timeline(counts.at("timeline"));
   return summary;
@@ -116,14 +153,17 @@ std::string describe(const Json& summary) {
         figure("offered_per_s"), figure("done_per_s"), figure("failed"), figure("retries"),
         figure("p50_ms"), figure("p99_ms"), figure("p999_ms"), figure("max_ms"));
   }
+  text += describe_costs(summary);
   if (summary.at("checks_at_once") != 0)
     text += describe_checks("design checks", summary.at("checks"));
   if (summary.at("profile") == "stall")
     text += describe_checks("long check", summary.at("long_check"));
-  text +=
-      fmt::format("hit rate {:.1f}%; per transaction:", 100 * summary.at("hit_rate").get<double>());
+  if (summary.at("hit_rate") > 0)
+    text += fmt::format("hit rate {:.1f}%\n", 100 * summary.at("hit_rate").get<double>());
+  text += "whole processes, for each transaction:";
   for (const auto& [name, value] : summary.at("per_transaction").items()) {
-    if (!value.is_null()) text += fmt::format(" {} {:.2f}", name, value.get<double>());
+    if (value.is_null() || summary.at("view").at("per_transaction").contains(name)) continue;
+    text += fmt::format(" {} {:.2f}", name, value.get<double>());
   }
   const Json& audit = summary.at("audit");
   return text + fmt::format(

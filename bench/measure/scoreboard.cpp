@@ -1,8 +1,11 @@
 #include "bench/measure/scoreboard.hpp"
 
+#include <sched.h>
+
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "bench/measure/report.hpp"
 #include "bench/model/objects.hpp"
 
 namespace strake::bench {
@@ -24,28 +27,45 @@ Json counts_of(const Scoreboard::Checks& checks) {
 Scoreboard::Scoreboard(const Workload& workload)
     : workload_(workload), seconds_(workload.end() / 1s) {}
 
+Scoreboard::Tally& Scoreboard::tally() const {
+  return tallies_[static_cast<std::size_t>(sched_getcpu()) % tallies_.size()];
+}
+
 void Scoreboard::record(const Result& result) {
   const bool far = workload_.is_far(result.client);
   const bool done = result.end == Result::End::done;
-  if (done && result.job != Job::view) totals_->acknowledged_edits.add();
-  if (done && measures(result.ended)) record_traffic(result.traffic);
+  if (done && !is_view(result.job)) tally().acknowledged_edits.add();
+  if (done && measures(result.ended)) tally().costs.add(result.traffic, result.survey);
 
   if (result.job == Job::thought) {
     record_in(thinker, result);
   } else if (result.job == Job::large_save) {
     record_in(large_save, result);
   } else if (far) {
-    record_in(result.job == Job::view ? far_view : far_edit, result);
-  } else if (result.job == Job::view) {
-    record_in(view, result);
-    record_in(done && result.traffic.page_misses == 0 ? cached_view : asking_view, result);
-    record_second(result);
+    record_in(is_view(result.job) ? far_view : far_edit, result);
+  } else if (is_view(result.job)) {
+    record_view(result);
   } else {
-    record_in(edit, result);
-    if (result.job == Job::hot_edit) record_in(hot_edit, result);
-    if (result.job == Job::quiet_write) record_in(quiet_write, result);
-    record_second(result);
+    record_edit(result);
   }
+}
+
+void Scoreboard::record_view(const Result& result) {
+  const bool cached = result.end == Result::End::done && result.traffic.round_trips == 0;
+  record_in(view, result);
+  record_in(cached ? cached_view : asking_view, result);
+  if (workload_.profile == Profile::roam)
+    record_in(result.job == Job::route_view ? route_view : area_view, result);
+  record_second(result);
+}
+
+void Scoreboard::record_edit(const Result& result) {
+  record_in(edit, result);
+  if (workload_.profile == Profile::roam || workload_.profile == Profile::tangle)
+    record_in(result.job == Job::route_edit ? route_edit : area_edit, result);
+  if (result.job == Job::hot_edit) record_in(hot_edit, result);
+  if (result.job == Job::quiet_write) record_in(quiet_write, result);
+  record_second(result);
 }
 
 void Scoreboard::record(const News& heard, Duration at) {
@@ -60,9 +80,12 @@ void Scoreboard::record(const News& heard, Duration at) {
 }
 
 void Scoreboard::record_in(Kind kind, const Result& result) {
-  Series& series = totals_->series[kind];
+  Series& series = tally().series[kind];
   const bool done = result.end == Result::End::done;
-  if (done && measures(result.ended)) series.done.add();
+  if (done && measures(result.ended)) {
+    series.done.add();
+    series.costs.add(result.traffic, result.survey);
+  }
   if (!measures(result.due)) return;
   series.waits.record(std::max(result.ended - result.due, done ? Duration{} : miss_wait));
   if (!done) series.failed.add();
@@ -78,18 +101,12 @@ void Scoreboard::record_second(const Result& result) {
   Second& second = seconds_[result.ended / 1s];
   if (result.end != Result::End::done) {
     second.failed.add();
-  } else {
-    (result.job == Job::view ? second.views : second.edits).record(result.ended - result.due);
+    return;
   }
-}
-
-void Scoreboard::record_traffic(const Counters& traffic) {
-  totals_->transactions.add();
-  totals_->hits.add(traffic.page_hits);
-  totals_->misses.add(traffic.page_misses);
-  totals_->messages.add(traffic.messages_sent + traffic.messages_received);
-  totals_->bytes.add(traffic.bytes_received);
-  totals_->callbacks.add(traffic.callbacks);
+  (is_view(result.job) ? second.views : second.edits).record(result.ended - result.due);
+  if (is_view(result.job)) return;
+  const auto at = static_cast<std::uint64_t>(result.ended.count());
+  second.commit_gap.raise_to(at - std::min(at, totals_->last_commit.raise_to(at)));
 }
 
 void Scoreboard::complain(const std::exception& error) {
@@ -110,31 +127,33 @@ std::string Scoreboard::progress(std::size_t second) const {
       seconds_[second].failed.get(), wrong_answers());
 }
 
-Json Scoreboard::counts() const {
+Json Scoreboard::Tally::counts() const {
   static constexpr std::array<const char*, kinds> names{
-      "view",    "cached_view", "asking_view", "edit",     "hot_edit", "quiet_write",
-      "thinker", "large_save",  "far_view",    "far_edit", "news"};
+      "view",    "cached_view", "asking_view", "area_view", "route_view",
+      "edit",    "area_edit",   "route_edit",  "hot_edit",  "quiet_write",
+      "thinker", "large_save",  "far_view",    "far_edit",  "news"};
+  Json counts{{"acknowledged_edits", acknowledged_edits.get()}, {"costs", costs.counts()}};
+  for (std::size_t kind = 0; kind < kinds; ++kind) {
+    const Series& one = series[kind];
+    counts["series"][names[kind]] = {
+        {"waits", one.waits.counts()},  {"done", one.done.get()},
+        {"failed", one.failed.get()},   {"unfinished", one.unfinished.get()},
+        {"retries", one.retries.get()}, {"retried", one.retried.get()},
+        {"costs", one.costs.counts()}};
+  }
+  return counts;
+}
+
+Json Scoreboard::counts() const {
   Json counts{{"wrong_answers", wrong_answers()},
-              {"acknowledged_edits", totals_->acknowledged_edits.get()},
-              {"transactions", totals_->transactions.get()},
-              {"hits", totals_->hits.get()},
-              {"misses", totals_->misses.get()},
-              {"messages", totals_->messages.get()},
-              {"bytes", totals_->bytes.get()},
-              {"callbacks", totals_->callbacks.get()},
               {"checks", counts_of(checks())},
               {"long_check", counts_of(long_check())}};
-  for (std::size_t kind = 0; kind < kinds; ++kind) {
-    const Series& series = totals_->series[kind];
-    counts["series"][names[kind]] = {
-        {"waits", series.waits.counts()},  {"done", series.done.get()},
-        {"failed", series.failed.get()},   {"unfinished", series.unfinished.get()},
-        {"retries", series.retries.get()}, {"retried", series.retried.get()}};
-  }
+  for (std::size_t i = 0; i < tallies_.size(); ++i) add_up(counts, tallies_[i].counts());
   for (std::size_t i = workload_.start() / 1s; i < seconds_.size(); ++i) {
     counts["timeline"].push_back({{"views", seconds_[i].views.counts()},
                                   {"edits", seconds_[i].edits.counts()},
-                                  {"failed", seconds_[i].failed.get()}});
+                                  {"failed", seconds_[i].failed.get()},
+                                  {"commit_gap", {{"max", seconds_[i].commit_gap.get()}}}});
   }
   return counts;
 }

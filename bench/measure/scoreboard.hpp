@@ -1,10 +1,9 @@
 #pragma once
 #include <exception>
 
-#include <strake/counters.hpp>
 #include <strake/watch.hpp>
 
-#include "bench/measure/histogram.hpp"
+#include "bench/measure/costs.hpp"
 #include "bench/work/arrivals.hpp"
 
 namespace strake::bench {
@@ -22,7 +21,8 @@ struct Result {
   Duration ended{};
   End end = End::done;
   std::uint32_t attempts = 0;
-  Counters traffic;  // Since the client's last result.
+  Traffic traffic;  // Since the client's last result.
+  std::optional<Survey> survey;
 };
 
 // All that one machine measures in a run. Shared by threads and by processes forked later.
@@ -55,7 +55,11 @@ class Scoreboard {
     view,
     cached_view,
     asking_view,
+    area_view,
+    route_view,
     edit,
+    area_edit,
+    route_edit,
     hot_edit,
     quiet_write,
     thinker,
@@ -69,27 +73,40 @@ class Scoreboard {
     Histogram waits;  // Of all that were due while measuring.
     Counter done;     // Finished while measuring, whenever due.
     Counter failed, unfinished, retries, retried;
+    Costs costs;  // Of those that are `done`.
   };
   struct Second {
     Histogram views, edits;  // That finished in it.
     Counter failed;
+    Counter commit_gap;  // The longest time without a commit that ended in it, in nanoseconds.
+  };
+  // Every transaction adds to dozens of these counters. Each core has its own, since passing them
+  // among cores would show in the clients' CPU time.
+  struct Tally {
+    std::array<Series, kinds> series;
+    Costs costs;
+    Counter acknowledged_edits;
+
+    [[nodiscard]] Json counts() const;
   };
   struct Totals {
-    std::array<Series, kinds> series;
-    Counter transactions, hits, misses, messages, bytes, callbacks;
-    Counter acknowledged_edits, wrong_answers, errors;
+    Counter wrong_answers, errors;
+    Counter last_commit;  // When, in nanoseconds.
     Checks checks, long_check;
   };
 
+  [[nodiscard]] Tally& tally() const;
   [[nodiscard]] bool measures(Duration at) const {
     return at >= workload_.start() && at < workload_.end();
   }
+  void record_view(const Result& result);
+  void record_edit(const Result& result);
   void record_in(Kind kind, const Result& result);
   void record_second(const Result& result);
-  void record_traffic(const Counters& traffic);
 
   Workload workload_;
   Shared<Totals> totals_;
+  Shared<Tally> tallies_{64};  // By core, modulo its size.
   Shared<Second> seconds_;
   Shared<std::atomic<Duration>> first_heard_{std::size_t{1} << 28};  // By commit, modulo its size.
 };

@@ -36,12 +36,14 @@ void Revision::make_original(const Shape& shape, RunNumber run) {
 
 void seal(std::span<std::byte> object) { store(object.data(), checksum(object)); }
 
+bool is_sealed(Bytes object) { return load<std::uint32_t>(object.data()) == checksum(object); }
+
 Header open_object(Bytes object) {
   if (object.size() < smallest_object || object.size() > largest_object) {
     throw WrongAnswer(fmt::format("an object has {} bytes", object.size()));
   }
   const auto header = load<Header>(object.data());
-  if (header.checksum != checksum(object)) wrong_run(header.run, "an object fails its checksum");
+  if (!is_sealed(object)) wrong_run(header.run, "an object fails its checksum");
   return header;
 }
 

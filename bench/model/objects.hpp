@@ -21,7 +21,7 @@ inline constexpr std::uint32_t largest_object = 300;
 
 // A part's slot is its place in its run, from 0.
 inline constexpr std::uint32_t assembly_slot = run_parts;
-inline constexpr std::uint32_t group_slot = run_parts + 1;
+inline constexpr std::uint32_t group_slot = run_parts + 1;  // Any object that is not in a run.
 
 // Begins every object. In a part, random bytes follow.
 struct Header {
@@ -72,6 +72,7 @@ struct Revision {
 
 // Sets the checksum.
 void seal(std::span<std::byte> object);
+[[nodiscard]] bool is_sealed(Bytes object);
 template <class T>
 [[nodiscard]] Bytes sealed(T& object) {
   seal(std::as_writable_bytes(std::span(&object, 1)));

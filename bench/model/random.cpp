@@ -15,12 +15,22 @@ void Random::fill(std::span<std::byte> bytes) {
   *this = local;
 }
 
-Zipf::Zipf(std::uint32_t count) {
+Zipf::Zipf(std::uint32_t count, double exponent) {
   double total = 0;
   for (std::uint32_t rank = 1; rank <= count; ++rank) {
-    total += std::pow(rank, -0.99);
+    total += std::pow(rank, -exponent);
     cumulative_.push_back(total);
   }
+}
+
+Zipf Zipf::with_busiest(std::uint32_t count, double share) {
+  double low = 0;
+  double high = 2;
+  while (high - low > 1e-4) {
+    const double middle = (low + high) / 2;
+    (1 / Zipf(count, middle).cumulative_.back() < share ? low : high) = middle;
+  }
+  return Zipf(count, low);
 }
 
 std::uint32_t Zipf::draw(Random& random) const {

@@ -39,10 +39,12 @@ class Random {
   std::uint64_t state_ = 0;
 };
 
-// Draws ranks below a count, by Zipf's law with exponent 0.99.
+// Draws ranks below a count, by Zipf's law.
 class Zipf {
  public:
-  explicit Zipf(std::uint32_t count);
+  explicit Zipf(std::uint32_t count, double exponent = 0.99);
+  // With the exponent that gives the first rank `share` of the draws, or the nearest from 0 to 2.
+  [[nodiscard]] static Zipf with_busiest(std::uint32_t count, double share);
   [[nodiscard]] std::uint32_t draw(Random& random) const;
 
  private:

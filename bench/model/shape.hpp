@@ -2,9 +2,17 @@
 #include <algorithm>
 #include <cstdint>
 #include <numeric>
+#include <stdexcept>
 #include <vector>
 
 namespace strake::bench {
+
+// Each is named after a profile that runs on it. One database can hold them all.
+enum class Model : std::uint8_t { yard, share, roam, spatial, keys, tangle };
+[[nodiscard]] const char* name_of(Model model);
+
+// In the model of `share`, this many consecutive runs have their objects interleaved.
+inline constexpr std::uint32_t interleaved_runs = 8;
 
 // A run is an assembly and its parts, stored side by side. Runs are numbered: first the
 // catalogue, then the rest of the vessel, and last the top assemblies, which have no parts.
@@ -15,6 +23,12 @@ inline constexpr std::uint32_t run_parts = run_objects - 1;
 // Only the first page of top assemblies is used, unless the hot set moves.
 inline constexpr std::uint32_t tops_per_page = 40;
 inline constexpr std::uint32_t top_pages = 8;
+
+// The tree of `spatial` has this many levels, and the chains of `tangle` these lengths.
+inline constexpr std::uint32_t tree_levels = 6;
+inline constexpr std::uint32_t shortest_chain = 50;
+inline constexpr std::uint32_t longest_chain = 100;
+inline constexpr std::uint32_t links_in_two_chains = shortest_chain + longest_chain;
 
 inline constexpr std::uint64_t smallest_model = 10'000;
 inline constexpr std::uint64_t standard_model = 20'000'000;
@@ -45,6 +59,11 @@ class Shape {
   }
   [[nodiscard]] std::uint32_t catalogue_runs() const { return scaled(800'000 / run_objects); }
 
+  // In the model of `tangle`, this many runs after the catalogue each have a chain's link beside
+  // them. That is where the crews' homes are.
+  [[nodiscard]] std::uint32_t links() const { return chains() / 2 * links_in_two_chains; }
+  [[nodiscard]] std::uint32_t chains() const { return 2 * std::max(scaled(1280), 1U); }
+
   [[nodiscard]] RunNumber top(std::uint32_t index) const { return runs_ + index; }
   [[nodiscard]] std::vector<RunNumber> tops() const {
     std::vector<RunNumber> all(top_pages * tops_per_page);
@@ -52,6 +71,10 @@ class Shape {
     return all;
   }
   [[nodiscard]] bool is_top(RunNumber run) const { return run >= runs_; }
+  // Neither in the catalogue nor a top assembly.
+  [[nodiscard]] bool is_in_yard(RunNumber run) const {
+    return run >= catalogue_runs() && !is_top(run);
+  }
 
   [[nodiscard]] std::uint32_t blocks() const { return (runs_ + block_runs_ - 1) / block_runs_; }
   [[nodiscard]] std::uint32_t block_of(RunNumber run) const { return run / block_runs_; }
@@ -64,5 +87,9 @@ class Shape {
   std::uint32_t runs_;
   std::uint32_t block_runs_;
 };
+
+[[nodiscard]] std::runtime_error no_model(Model model);
+// Throws std::runtime_error unless the two are the same size.
+void require_size(const Shape& loaded, const Shape& wanted);
 
 }  // namespace strake::bench

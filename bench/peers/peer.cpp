@@ -1,9 +1,8 @@
 #include "bench/peers/peer.hpp"
 
-#include <deque>
-#include <regex>
-
 #include "bench/check/engineer.hpp"
+#include "bench/peers/peer_ship.hpp"
+#include "bench/peers/pools.hpp"
 #include "bench/work/parallel.hpp"
 
 namespace strake::bench {
@@ -11,57 +10,10 @@ namespace {
 
 using Purpose = Connection::Purpose;
 
-// Lends connections, first come first served, since overtaking would lengthen the longest waits.
-class Pool {
- public:
-  using Loan = std::unique_ptr<Session>;  // Null stands for leave to make a new connection.
-
-  explicit Pool(std::size_t size) : idle_(size) {}
-
-  Loan take() {
-    std::unique_lock lock(mutex_);
-    if (idle_.empty()) {
-      auto turn = waiting_.emplace_back().get_future();
-      lock.unlock();
-      return turn.get();
-    }
-    Loan loan = std::move(idle_.front());
-    idle_.pop_front();
-    return loan;
-  }
-
-  void give_back(Loan loan) {
-    const std::scoped_lock lock(mutex_);
-    if (waiting_.empty()) {
-      idle_.push_back(std::move(loan));
-    } else {
-      waiting_.front().set_value(std::move(loan));
-      waiting_.pop_front();
-    }
-  }
-
- private:
-  std::mutex mutex_;
-  std::deque<Loan> idle_;
-  std::deque<std::promise<Loan>> waiting_;
-};
-
-std::size_t pool_size(const Address& address, Purpose purpose) {
-  std::smatch sizes;
-  if (!std::regex_match(address.after, sizes, std::regex(R"(/([1-9]\d{0,3})/([1-9]\d{0,3}))"))) {
-    throw std::runtime_error("end the URL with the sizes of the two pools, such as /10/8");
-  }
-  return std::stoul(sizes[purpose == Purpose::view ? 1 : 2]);
-}
-
 class PeerTarget final : public Target {
  public:
   PeerTarget(const std::string& url, Dial dial)
-      : address_(Address::in(url)),
-        dial_(dial),
-        views_(pool_size(address_, Purpose::view)),
-        edits_(pool_size(address_, Purpose::update)),
-        objects_(dial(address_, Purpose::view)->loaded().value_or(0)) {
+      : pools_(url, dial), objects_(pools_.dial(Purpose::view)->loaded().value_or(0)) {
     if (objects_ == 0) throw std::runtime_error("the store has no model: run `load` first");
   }
 
@@ -72,7 +24,7 @@ class PeerTarget final : public Target {
   }
 
   std::optional<CpuUse> cpu_use() override {
-    return CpuUse{dial_(address_, Purpose::view)->cpu_seconds()};
+    return CpuUse{pools_.dial(Purpose::view)->cpu_seconds()};
   }
 
  private:
@@ -80,36 +32,23 @@ class PeerTarget final : public Target {
    public:
     explicit Pooled(PeerTarget& target) : target_(target) {}
     void transact(Purpose purpose, const std::function<void(Access&)>& body) override {
-      target_.transact(purpose, body);
+      target_.pools_.transact(purpose, [&](Session& session) { return session.attempt(body); });
     }
-    Counters counters() override { return {.page_misses = ++calls_}; }  // Everything asks.
+    Counters counters() override { return exchanged(++calls_, 0); }  // Everything asks.
 
    private:
     PeerTarget& target_;
     std::uint64_t calls_ = 0;
   };
 
-  void transact(Purpose purpose, const std::function<void(Access&)>& body) {
-    Pool& pool = purpose == Purpose::view ? views_ : purpose == Purpose::update ? edits_ : tours_;
-    Pool::Loan session = pool.take();
-    try {
-      if (!session) session = dial_(address_, purpose);
-      while (!session->attempt(body)) {
-      }
-    } catch (...) {
-      pool.give_back(nullptr);
-      throw;
-    }
-    pool.give_back(std::move(session));
-  }
-
-  Address address_;
-  Dial dial_;
-  Pool views_;
-  Pool edits_;
-  Pool tours_{8};
+  Pools pools_;
   std::uint64_t objects_;
 };
+
+void require_known(Model model) {
+  if (model == Model::yard || model == Model::roam) return;
+  throw std::runtime_error(std::string("the peers have no model for ") + name_of(model));
+}
 
 bool load_peer(Dial dial, const Address& address, Shape shape, std::size_t connections) {
   const auto session = dial(address, Purpose::update);
@@ -130,14 +69,19 @@ bool load_peer(Dial dial, const Address& address, Shape shape, std::size_t conne
 }  // namespace
 
 System peer(std::string_view scheme, Dial dial) {
-  return {scheme,
-          [dial] {
-            return
-                [dial](const std::string& url) { return std::make_unique<PeerTarget>(url, dial); };
-          },
-          [dial](const std::string& url, Shape shape, std::size_t connections) {
-            return load_peer(dial, Address::in(url), shape, connections);
-          }};
+  const auto opener = [dial](Model model) -> OpenTarget {
+    require_known(model);
+    if (model == Model::roam)
+      return [dial](const std::string& url) { return open_peer_ship(url, dial); };
+    return [dial](const std::string& url) { return std::make_unique<PeerTarget>(url, dial); };
+  };
+  const auto loader = [dial](const std::string& url, Model model, Shape shape,
+                             std::size_t connections) {
+    require_known(model);
+    return model == Model::roam ? load_peer_ship(url, dial, shape, connections)
+                                : load_peer(dial, Address::in(url), shape, connections);
+  };
+  return {scheme, opener, loader};
 }
 
 }  // namespace strake::bench

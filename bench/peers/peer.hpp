@@ -5,6 +5,11 @@
 
 namespace strake::bench {
 
+struct ObjectChanges {
+  std::vector<std::pair<ObjectId, std::string>> created, written;
+  std::vector<ObjectId> erased;
+};
+
 // One connection to another store, for one purpose. Failures throw std::runtime_error.
 class Session : public Access {
  public:
@@ -16,6 +21,16 @@ class Session : public Access {
   virtual void begin_load() = 0;
   virtual void load(const Shape& shape, RunNumber first, std::uint32_t runs) = 0;
   virtual void end_load(const Shape& shape) = 0;
+
+  // For `roam`, which knows objects only by their ids.
+  virtual void make_room_for_objects() = 0;
+  // As attempt(), and it commits what `body` returns.
+  [[nodiscard]] virtual bool attempt_on_objects(const std::function<ObjectChanges()>& body) = 0;
+  // Within an attempt, in one round trip. The bytes last until the attempt ends.
+  virtual void get_objects(std::span<const ObjectId> ids,
+                           const std::function<void(ObjectId, Bytes)>& found) = 0;
+  // Within an attempt. A positive number that no other call gets.
+  [[nodiscard]] virtual std::uint64_t new_serial() = 0;
 
   // The server must be on this machine.
   [[nodiscard]] virtual double cpu_seconds() = 0;

@@ -19,13 +19,26 @@ using Purpose = Connection::Purpose;
 
 const std::string begin_sql = "BEGIN";
 const std::string commit_sql = "COMMIT";
-const std::string delete_sql = "DELETE FROM model WHERE id = ANY($1::bigint[])";
-const std::string insert_sql = "INSERT INTO model SELECT * FROM unnest($1::bigint[], $2::bytea[])";
-const std::string update_sql =
-    "UPDATE model SET bytes = new.bytes FROM unnest($1::bigint[], $2::bytea[]) AS new(id, bytes) "
-    "WHERE model.id = new.id";
 
-// Rows of the table `model`.
+// The statements that change a table of ids and bytes.
+struct Table {
+  explicit Table(std::string_view name)
+      : delete_sql(fmt::format("DELETE FROM {} WHERE id = ANY($1::bigint[])", name)),
+        insert_sql(
+            fmt::format("INSERT INTO {} SELECT * FROM unnest($1::bigint[], $2::bytea[])", name)),
+        update_sql(
+            fmt::format("UPDATE {0} SET bytes = new.bytes FROM unnest($1::bigint[], $2::bytea[]) "
+                        "AS new(id, bytes) WHERE {0}.id = new.id",
+                        name)) {}
+
+  std::string delete_sql, insert_sql, update_sql;
+};
+
+const Table model_table("model");
+const Table ship_table("ship");
+const std::string select_objects_sql = "SELECT id, bytes FROM ship WHERE id = ANY($1::bigint[])";
+
+// Rows of a Table.
 struct Batch {
   Array ids{Array::bigint};
   Array values{Array::bytea};
@@ -127,23 +140,38 @@ class PostgresSession final : public Session {
       : pipeline_(settings_for(address, purpose)), purpose_(purpose), layout_(layout) {}
 
   bool attempt(const std::function<void(Access&)>& body) override {
-    if (!std::exchange(prepared_, true)) {
-      for (const auto& sql :
-           {begin_sql, commit_sql, select_sql_, insert_sql, update_sql, delete_sql}) {
-        pipeline_.prepare(sql);
-      }
-    }
-    results_.clear();
-    writes_ = {};
-    try {
-      if (purpose_ != Purpose::view) pipeline_.send(begin_sql);
-      body(*this);
-      if (purpose_ != Purpose::view) commit();
-      return true;
-    } catch (const postgres::Conflict&) {
-      pipeline_.call("ROLLBACK");
-      return false;
-    }
+    return attempt_on(model_table, select_sql_, purpose_ != Purpose::view, [&] { body(*this); });
+  }
+
+  bool attempt_on_objects(const std::function<ObjectChanges()>& body) override {
+    return attempt_on(ship_table, select_objects_sql, true, [&] {
+      const auto [created, written, erased] = body();
+      for (const auto& [id, bytes] : created)
+        writes_.inserts.add(static_cast<std::uint64_t>(id), bytes_of(bytes));
+      for (const auto& [id, bytes] : written)
+        writes_.updates.add(static_cast<std::uint64_t>(id), bytes_of(bytes));
+      for (const ObjectId id : erased) writes_.deletes.add(static_cast<std::uint64_t>(id));
+    });
+  }
+
+  void get_objects(std::span<const ObjectId> ids,
+                   const std::function<void(ObjectId, Bytes)>& found) override {
+    Array wanted(Array::bigint);
+    for (const ObjectId id : ids) wanted.add(static_cast<std::uint64_t>(id));
+    const Rows& rows = results_.emplace_back(pipeline_.call(select_objects_sql, {&wanted}));
+    for (int row = 0; row < rows.count(); ++row)
+      found(ObjectId{rows.bigint(row, 0)}, rows.bytes(row, 1));
+  }
+
+  std::uint64_t new_serial() override {
+    return pipeline_.call("SELECT nextval('serials')").bigint(0, 0);
+  }
+
+  void make_room_for_objects() override {
+    pipeline_.call("CREATE SEQUENCE IF NOT EXISTS serials");
+    pipeline_.call(
+        "CREATE TABLE IF NOT EXISTS ship (id bigint PRIMARY KEY, bytes bytea) WITH (fillfactor = "
+        "45)");
   }
 
   void read(std::span<const RunNumber> numbers, std::span<Run> runs) override {
@@ -191,7 +219,7 @@ class PostgresSession final : public Session {
   void load(const Shape& shape, RunNumber first, std::uint32_t runs) override {
     Batch rows;
     for (RunNumber run = first; run < first + runs; ++run) layout_.add_original(shape, run, rows);
-    pipeline_.call(insert_sql, {&rows.ids, &rows.values});
+    pipeline_.call(model_table.insert_sql, {&rows.ids, &rows.values});
   }
 
   void end_load(const Shape& shape) override {
@@ -212,11 +240,33 @@ class PostgresSession final : public Session {
   }
 
  private:
-  void commit() {
+  // A session keeps to one table. Only a single statement needs no transaction `block`.
+  bool attempt_on(const Table& table, const std::string& select_sql, bool block,
+                  const std::function<void()>& body) {
+    if (!std::exchange(prepared_, true)) {
+      for (const auto& sql : {begin_sql, commit_sql, select_sql, table.insert_sql, table.update_sql,
+                              table.delete_sql}) {
+        pipeline_.prepare(sql);
+      }
+    }
+    results_.clear();
+    writes_ = {};
+    try {
+      if (block) pipeline_.send(begin_sql);
+      body();
+      if (block) commit(table);
+      return true;
+    } catch (const postgres::Conflict&) {
+      pipeline_.call("ROLLBACK");
+      return false;
+    }
+  }
+
+  void commit(const Table& table) {
     const auto& [inserts, updates, deletes] = writes_;
-    if (!deletes.empty) pipeline_.send(delete_sql, {&deletes.ids});
-    if (!inserts.empty) pipeline_.send(insert_sql, {&inserts.ids, &inserts.values});
-    if (!updates.empty) pipeline_.send(update_sql, {&updates.ids, &updates.values});
+    if (!deletes.empty) pipeline_.send(table.delete_sql, {&deletes.ids});
+    if (!inserts.empty) pipeline_.send(table.insert_sql, {&inserts.ids, &inserts.values});
+    if (!updates.empty) pipeline_.send(table.update_sql, {&updates.ids, &updates.values});
     pipeline_.call(commit_sql);
   }
 

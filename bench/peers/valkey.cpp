@@ -17,9 +17,12 @@ using Reply = std::unique_ptr<redisReply, decltype(&freeReplyObject)>;
 
 Bytes bytes_in(const redisReply& reply) { return bytes_of({reply.str, reply.len}); }
 
-Words with_keys(const char* command, std::span<const RunNumber> numbers) {
+std::string key_of(RunNumber run) { return std::to_string(run); }
+std::string key_of(ObjectId id) { return "o" + std::to_string(static_cast<std::uint64_t>(id)); }
+
+Words with_keys(const char* command, const auto& subjects) {
   Words words{command};
-  for (const RunNumber number : numbers) words.push_back(std::to_string(number));
+  for (const auto subject : subjects) words.push_back(key_of(subject));
   return words;
 }
 
@@ -37,14 +40,38 @@ class ValkeySession final : public Session {
     foreseen_.clear();
     writes_ = {"MSET"};
     body(*this);
-    if (purpose_ != Connection::Purpose::update) return true;
-    send({"MULTI"});
-    send(writes_);
-    send({"EXEC"});
-    receive();
-    receive();
-    return receive()->type != REDIS_REPLY_NIL;
+    return purpose_ != Connection::Purpose::update || execute({writes_});
   }
+
+  // Reads in several steps see no one state. So a view watches too, and an answer is wrong only if
+  // nothing has changed.
+  bool attempt_on_objects(const std::function<ObjectChanges()>& body) override {
+    replies_.clear();
+    ObjectChanges changes;
+    try {
+      changes = body();
+    } catch (const WrongAnswer&) {
+      if (execute({})) throw;
+      return false;
+    }
+    Words writes{"MSET"};
+    for (const auto* objects : {&changes.created, &changes.written}) {
+      for (const auto& [id, bytes] : *objects) writes.insert(writes.end(), {key_of(id), bytes});
+    }
+    const Words erasures = with_keys("DEL", changes.erased);
+    return execute({writes, erasures});
+  }
+
+  void get_objects(std::span<const ObjectId> ids,
+                   const std::function<void(ObjectId, Bytes)>& found) override {
+    const redisReply& values = get(ids, true);
+    for (std::size_t i = 0; i < ids.size(); ++i) {
+      if (values.element[i]->type != REDIS_REPLY_NIL) found(ids[i], bytes_in(*values.element[i]));
+    }
+  }
+
+  std::uint64_t new_serial() override { return call({"INCR", "serials"})->integer; }
+  void make_room_for_objects() override {}
 
   void read(std::span<const RunNumber> numbers, std::span<Run> runs) override {
     if (purpose_ == Connection::Purpose::tour) {
@@ -52,7 +79,7 @@ class ValkeySession final : public Session {
                              [&](RunNumber number) { return unbundle(foreseen_.at(number)); });
       return;
     }
-    const redisReply& values = get(numbers);
+    const redisReply& values = get(numbers, purpose_ == Connection::Purpose::update);
     for (std::size_t i = 0; i < numbers.size(); ++i)
       runs[i] = unbundle(bytes_in(*values.element[i]));
   }
@@ -68,7 +95,7 @@ class ValkeySession final : public Session {
     for (const Block& block : route) {
       for (std::uint32_t i = 0; i < block.runs; ++i) numbers.push_back(block.first + i);
     }
-    const redisReply& values = get(numbers);
+    const redisReply& values = get(numbers, false);
     for (std::size_t i = 0; i < numbers.size(); ++i)
       foreseen_[numbers[i]] = bytes_in(*values.element[i]);
   }
@@ -106,10 +133,24 @@ class ValkeySession final : public Session {
   }
 
  private:
-  const redisReply& get(std::span<const RunNumber> numbers) {
-    const bool watches = purpose_ == Connection::Purpose::update;
-    if (watches) send(with_keys("WATCH", numbers));
-    send(with_keys("MGET", numbers));
+  // Runs the commands that have keys, all at once, unless a watched key has changed.
+  bool execute(std::initializer_list<std::reference_wrapper<const Words>> commands) {
+    std::size_t queued = 1;
+    send({"MULTI"});
+    for (const Words& command : commands) {
+      if (command.size() == 1) continue;
+      send(command);
+      ++queued;
+    }
+    send({"EXEC"});
+    for (; queued > 0; --queued) receive();
+    return receive()->type != REDIS_REPLY_NIL;
+  }
+
+  template <class Subjects>
+  const redisReply& get(const Subjects& subjects, bool watches) {
+    if (watches) send(with_keys("WATCH", subjects));
+    send(with_keys("MGET", subjects));
     if (watches) receive();
     return *replies_.emplace_back(receive());
   }

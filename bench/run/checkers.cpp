@@ -68,8 +68,11 @@ Audit audit(Stage& stage, Target& target) {
       const auto client = target.connect(stage.placement.url, stage.ledger);
       while (const auto i = dealer.next()) {
         std::uint32_t attempts = 0;
-        client->inspect(
-            {.reads_tops = *i == 0, .first_block = blocks[*i], .objects_read = &objects}, attempts);
+        client->inspect({.reads_tops = *i == 0,
+                         .first_block = blocks[*i],
+                         .objects_read = &objects,
+                         .audits = true},
+                        attempts);
         blocks_read.add();
       }
     } catch (const std::exception& error) {

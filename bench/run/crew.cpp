@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "bench/run/relay.hpp"
+#include "bench/run/surveyor.hpp"
 #include "bench/work/parallel.hpp"
 #include "bench/work/planner.hpp"
 
@@ -20,15 +21,6 @@ std::size_t room_to_grow(const Workload& workload) {
   return client_cache_bytes / 4 * peak_clients / std::max(workload.clients(), peak_clients);
 }
 
-Counters operator-(const Counters& now, const Counters& before) {
-  return {.page_hits = now.page_hits - before.page_hits,
-          .page_misses = now.page_misses - before.page_misses,
-          .messages_sent = now.messages_sent - before.messages_sent,
-          .messages_received = now.messages_received - before.messages_received,
-          .bytes_received = now.bytes_received - before.bytes_received,
-          .callbacks = now.callbacks - before.callbacks};
-}
-
 // One client, and the schedule that it follows.
 class Member {
  public:
@@ -39,18 +31,21 @@ class Member {
         url_(std::move(url)),
         number_(number),
         territory_(territory),
-        planner_(territory, number) {}
+        planner_(territory, number) {
+    if (Surveyor::samples(stage.workload, number))
+      surveyor_ = std::make_unique<Surveyor>(stage.placement.counts_system_calls);
+  }
 
   void fill_cache() {
     std::uint32_t attempts = 0;
     client();
-    if (stage_.workload.uniform) return;
     try {
       for (const Plan& plan : planner_.cache_fillers()) client().execute(plan, attempts);
     } catch (const WrongAnswer& error) {
       stage_.score.complain(error);
     }
     counted_ = client().counters();
+    if (surveyor_) surveyor_->take_lacked();
   }
 
   void work(Clock::time_point origin) {
@@ -69,13 +64,18 @@ class Member {
 
       Plan& plan = planner_.plan(result.job, result.due);
       if (result.job == Job::thought) plan.think_until = due;
+      const Counters at_start = client_ ? client_->counters() : Counters{};
+      if (surveyor_) surveyor_->begin();
       if (!attempt([&] { client().execute(plan, result.attempts); })) {
         result.end = Result::End::failed;
       }
       result.ended = Clock::now() - origin;
+      if (surveyor_) result.survey = surveyor_->end();
       if (client_) {
         const Counters before = std::exchange(counted_, client_->counters());
-        result.traffic = counted_ - before;
+        result.traffic = Traffic::between(before, counted_);
+        // Nothing waited for what was exchanged between transactions.
+        result.traffic.round_trips = round_trips_between(at_start, counted_);
       }
       stage_.score.record(result);
     }
@@ -86,14 +86,16 @@ class Member {
 
  private:
   Client& client() {
-    if (!client_) client_ = target_.connect(url_, stage_.ledger);
+    if (client_) return *client_;
+    client_ = target_.connect(url_, stage_.ledger);
+    if (surveyor_) client_->report_to(surveyor_->sightings());
     return *client_;
   }
 
   std::jthread follow(Clock::time_point origin) {
     const std::uint64_t home = territory_.home(number_, {});
     std::optional<Watch> watch = client().watch(std::array{
-        territory_.yard_run(home), territory_.yard_run(home + territory_.home_runs() - 1)});
+        territory_.home_run(home, 0), territory_.home_run(home, territory_.home_runs() - 1)});
     if (!watch) throw std::runtime_error("this store has no watches: leave out --watch");
     return std::jthread([this, origin, watch = std::move(*watch)]() mutable {
       attempt([&] {
@@ -122,6 +124,7 @@ class Member {
   ClientNumber number_;
   const Territory& territory_;
   Planner planner_;
+  std::unique_ptr<Surveyor> surveyor_;
   std::unique_ptr<Client> client_;
   Counters counted_;
 };

@@ -35,10 +35,24 @@ std::vector<ClientNumber> clients_here(const Workload& workload, const Placement
 }
 
 Json settings_of(const Workload& workload, const Placement& placement, const Shape& shape) {
-  return {{"profile", name_of(workload.profile)}, {"objects", shape.objects()},
-          {"clients", workload.engineers},        {"load", workload.load},
-          {"seconds", workload.seconds},          {"seed", workload.seed},
-          {"checks_at_once", workload.checks},    {"parts", placement.parts}};
+  return {{"profile", name_of(workload.profile)},
+          {"objects", shape.objects()},
+          {"clients", workload.engineers},
+          {"load", workload.load},
+          {"seconds", workload.seconds},
+          {"seed", workload.seed},
+          {"checks_at_once", workload.checks},
+          {"parts", placement.parts},
+          {"library_counts_round_trips", counts_round_trips<Counters>}};
+}
+
+// The system calls that measuring makes are not the clients' own.
+void leave_out_surveys(Json& counts) {
+  if (!counts.contains("client_system_calls")) return;
+  const std::uint64_t calls = counts["client_system_calls"];
+  const std::uint64_t surveys = counts["costs"]["system_calls"]["of"];
+  counts["client_system_calls"] =
+      calls - std::min(calls, 2 * ThreadMeter::own_system_calls * surveys);
 }
 
 // The supervisor runs no client itself, so it can end a run however badly that has stalled.
@@ -51,6 +65,10 @@ class Supervisor {
     start_processes();
     const auto target = begin_when_ready();
     auto server_cpu = std::async(std::launch::async, [&] { return measure_server_cpu(*target); });
+    std::vector<pid_t> crews(processes_.size());
+    std::ranges::transform(processes_, crews.begin(), &Process::id);
+    auto clients = meter("client", crews);
+    auto server = meter("server", {stage_.placement.server_process});
     const Json measured = watch();
     end();
 
@@ -58,6 +76,9 @@ class Supervisor {
     const Audit found = audit(stage_, *target);
     Json counts = stage_.score.counts();
     counts.merge_patch(measured);
+    counts.merge_patch(clients.get());
+    counts.merge_patch(server.get());
+    leave_out_surveys(counts);
     counts["settings"] = settings_of(stage_.workload, stage_.placement, target->shape());
     counts["audit"] = {{"objects", found.objects}, {"unread_blocks", found.unread_blocks}};
     counts["crashed_processes"] = std::ranges::count_if(processes_, &Process::crashed);
@@ -134,6 +155,21 @@ class Supervisor {
             stage_.score.long_check().objects.get()};
   }
 
+  // What the processes do between the start and the end, under keys that begin with `side`.
+  std::future<Json> meter(const std::string& side, const std::vector<pid_t>& processes) const {
+    return std::async(std::launch::async, [=, this] {
+      Json counts = Json::object();
+      if (processes.front() == 0) return counts;
+      std::this_thread::sleep_until(origin_ + stage_.workload.start());
+      const ProcessMeter meter(processes, stage_.placement.counts_system_calls);
+      std::this_thread::sleep_until(origin_ + stage_.workload.end());
+      const Usage used = meter.used();
+      counts[side + "_hand_offs"] = used.hand_offs;
+      if (used.system_calls) counts[side + "_system_calls"] = *used.system_calls;
+      return counts;
+    });
+  }
+
   // Nothing, if another machine measures it or the server was away or restarted.
   std::optional<double> measure_server_cpu(Target& target) const {
     if (stage_.placement.part != 0) return std::nullopt;
@@ -168,6 +204,8 @@ class Supervisor {
 }  // namespace
 
 Json drive(const Workload& workload, const Placement& placement) {
+  // Fails now if the kernel refuses, and spares the run the pause of switching its tracepoint on.
+  const ThreadMeter probe(placement.counts_system_calls);
   return Supervisor(workload, placement).run();
 }
 

@@ -18,6 +18,7 @@ class Process {
   Process& operator=(const Process&) = delete;
   ~Process() { kill(); }
 
+  [[nodiscard]] pid_t id() const { return id_; }
   [[nodiscard]] bool running();
   // Whether it ended by itself, and not well.
   [[nodiscard]] bool crashed() { return !running() && status_ != 0; }

@@ -17,6 +17,8 @@ using asio::use_awaitable;
 using asio::ip::tcp;
 using Socket = std::shared_ptr<tcp::socket>;
 
+constexpr std::chrono::milliseconds longest_queue(20);
+
 // One direction of a connection. An empty chunk is its end.
 struct Pipe {
   Socket to;
@@ -34,15 +36,24 @@ asio::awaitable<void> deliver(std::shared_ptr<Pipe> pipe) {
   }
 }
 
-asio::awaitable<void> forward(Socket from, Socket to, Duration delay) {
+asio::awaitable<void> forward(Socket from, Socket to, Duration delay,
+                              std::size_t bytes_per_second) {
   const auto pipe = std::make_shared<Pipe>();
   pipe->to = std::move(to);
-  std::string buffer(std::size_t{64} << 10, '\0');
+  std::string buffer(std::size_t{bytes_per_second > 0 ? 4U : 64U} << 10, '\0');
+  asio::steady_timer timer(from->get_executor());
+  Clock::time_point sent;  // When the link will have carried all that it has taken.
   for (boost::system::error_code error; !error;) {
     const std::size_t size =
         co_await from->async_read_some(asio::buffer(buffer), redirect_error(use_awaitable, error));
-    pipe->chunks.emplace_back(Clock::now() + delay, buffer.substr(0, size));
+    sent = std::max(sent, Clock::now());
+    if (bytes_per_second > 0) sent += Duration(std::chrono::seconds(size)) / bytes_per_second;
+    pipe->chunks.emplace_back(sent + delay, buffer.substr(0, size));
     if (pipe->chunks.size() == 1) co_spawn(from->get_executor(), deliver(pipe), asio::detached);
+    if (sent > Clock::now() + longest_queue) {
+      timer.expires_at(sent - longest_queue / 2);
+      co_await timer.async_wait(use_awaitable);
+    }
   }
 }
 
@@ -50,8 +61,10 @@ asio::awaitable<void> forward(Socket from, Socket to, Duration delay) {
 
 class Relay::Loop {
  public:
-  Loop(const Address& server, Duration delay)
-      : server_(tcp::resolver(context_).resolve(server.host, server.port)), delay_(delay) {
+  Loop(const Address& server, Duration delay, std::size_t bytes_per_second)
+      : server_(tcp::resolver(context_).resolve(server.host, server.port)),
+        delay_(delay),
+        bytes_per_second_(bytes_per_second) {
     co_spawn(context_, accept(), asio::detached);
     thread_ = std::jthread([this] { context_.run(); });
   }
@@ -72,8 +85,8 @@ class Relay::Loop {
     co_await async_connect(*far, server_, use_awaitable);
     near->set_option(tcp::no_delay(true));
     far->set_option(tcp::no_delay(true));
-    co_spawn(context_, forward(near, far, delay_), asio::detached);
-    co_spawn(context_, forward(far, near, delay_), asio::detached);
+    co_spawn(context_, forward(near, far, delay_, bytes_per_second_), asio::detached);
+    co_spawn(context_, forward(far, near, delay_, bytes_per_second_), asio::detached);
   }
 
   asio::io_context context_{1};
@@ -81,12 +94,13 @@ class Relay::Loop {
   std::uint16_t port_ = acceptor_.local_endpoint().port();
   tcp::resolver::results_type server_;
   Duration delay_;
+  std::size_t bytes_per_second_;
   std::jthread thread_;
 };
 
-Relay::Relay(const std::string& url, Duration round_trip) {
+Relay::Relay(const std::string& url, Duration round_trip, std::size_t bytes_per_second) {
   const Address server = Address::in(url);
-  loop_ = std::make_unique<Loop>(server, round_trip / 2);
+  loop_ = std::make_unique<Loop>(server, round_trip / 2, bytes_per_second);
   url_ = fmt::format("{}127.0.0.1:{}{}", server.before, loop_->port(), server.after);
 }
 

@@ -9,8 +9,9 @@ namespace strake::bench {
 // A TCP relay on loopback that makes a server seem far away.
 class Relay {
  public:
-  // Throws std::runtime_error unless the URL has a host and a port.
-  Relay(const std::string& url, Duration round_trip);
+  // Throws std::runtime_error unless the URL has a host and a port. Each connection carries at most
+  // `bytes_per_second` each way, unless that is zero.
+  Relay(const std::string& url, Duration round_trip, std::size_t bytes_per_second = 0);
   ~Relay();
 
   // The same URL, by way of the relay.

@@ -19,6 +19,10 @@ struct Placement {
   std::uint32_t parts = 1;
   std::string meet;  // HOST:PORT, where part 0 listens for the others. Empty is no meeting.
   std::uint32_t meet_seconds = 600;  // For every part to come and be ready.
+  pid_t server_process = 0;          // If it is on this machine, and its hand-offs are wanted.
+  // Adds system calls to the counts. Off, since it needs root and slows every system call. Turn it
+  // on for a run that is not timed. See journal/unreleased/37-yardstick.md.
+  bool counts_system_calls = false;
 };
 
 // A transaction that has not begun this long after the run's end never does.

@@ -1,4 +1,4 @@
-"""Starts and stops the servers that bench/scripts/suite measures, each on loopback."""
+"""Starts and stops the servers that the benchmarks measure, each on loopback."""
 
 import contextlib
 import os
@@ -8,6 +8,12 @@ import signal
 import socket
 import subprocess
 import time
+from typing import NamedTuple
+
+
+class Server(NamedTuple):
+    url: str
+    pid: int | None = None  # If one process does all its work.
 
 
 def pinned(cores, command):
@@ -17,7 +23,7 @@ def pinned(cores, command):
 
 @contextlib.contextmanager
 def serving(command, cores, log, ready, stop=signal.SIGTERM, **popen):
-    """Runs a server until the block ends. Yields the match of `ready` in its log."""
+    """Runs a server until the block ends. Yields the match of `ready` in its log, and its pid."""
     with open(log, "w") as output:
         server = subprocess.Popen(
             pinned(cores, command), stdout=output, stderr=subprocess.STDOUT, **popen
@@ -27,7 +33,7 @@ def serving(command, cores, log, ready, stop=signal.SIGTERM, **popen):
             if server.poll() is not None:
                 raise SystemExit(f"{command[0]} did not start:\n{log.read_text()}")
             time.sleep(0.05)
-        yield found
+        yield found, server.pid
     finally:
         if server.poll() is not None:
             print(f"{command[0]} ended with {server.returncode}:\n{log.read_text()[-2000:]}")
@@ -40,7 +46,7 @@ def serving(command, cores, log, ready, stop=signal.SIGTERM, **popen):
 
 
 @contextlib.contextmanager
-def strake(options, folder):
+def strake(options, folder, **popen):
     program = options.build / "bin/strake"
     database = folder / "database"
     if not database.exists():
@@ -48,16 +54,16 @@ def strake(options, folder):
     command = [program, "serve", database, "--listen", "127.0.0.1:0", "--memory", options.memory]
     command += options.serve_options.split()
     ready = r"ready.*?(127\.0\.0\.1:\d+)"
-    with serving(command, options.server_cores, folder / "log", ready) as found:
+    with serving(command, options.server_cores, folder / "log", ready, **popen) as (found, pid):
         url = [program, "url", database, "--address", found[1]]
-        yield subprocess.check_output(url, text=True).strip()
+        yield Server(subprocess.check_output(url, text=True).strip(), pid)
 
 
 @contextlib.contextmanager
 def floor(options, folder):
     command = [options.build / "bin/strake-bench", "floor", folder, "--objects", options.objects]
-    with serving(command, options.server_cores, folder / "log", r"ready (\S+)\n") as found:
-        yield found[1]
+    with serving(command, options.server_cores, folder / "log", r"ready (\S+)\n") as (found, pid):
+        yield Server(found[1], pid)
 
 
 def free_port():
@@ -110,7 +116,7 @@ def postgres(layout):
                 switch = "SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal();\n"
                 script = switch * (6 * 1024 // WAL_SEGMENT_MIB) + "CHECKPOINT;"
                 subprocess.run(psql, input=script, text=True, check=True, capture_output=True)
-            yield f"postgres-{layout}://127.0.0.1:{port}/{options.pools or '10/8'}"
+            yield Server(f"postgres-{layout}://127.0.0.1:{port}/{options.pools or '10/8'}")
 
     return start
 
@@ -123,10 +129,10 @@ def valkey(options, folder):
     command += ["--auto-aof-rewrite-percentage", "0", "--io-threads", "8"]
     command += options.peer_options.split()
     with serving(command, options.server_cores, folder / "log", "Ready to accept"):
-        yield f"valkey://127.0.0.1:{port}/{options.pools or '64/64'}"
+        yield Server(f"valkey://127.0.0.1:{port}/{options.pools or '64/64'}")
 
 
-# Each is a context manager that yields a URL.
+# Each is a context manager that yields a Server.
 PEERS = {
     "postgres-objects": postgres("objects"),
     "postgres-groups": postgres("groups"),

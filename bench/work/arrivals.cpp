@@ -4,8 +4,19 @@
 #include <cmath>
 
 namespace strake::bench {
+namespace {
 
 using namespace std::chrono_literals;
+
+// Those of `roam` fill seconds 5 to 8 of each 30. A shorter run scales that down.
+bool in_burst(const Workload& workload, Duration at) {
+  if (workload.profile != Profile::roam) return at / 1s % 10 == 9;
+  const double periods = seconds_in(at - workload.start()) / std::min(workload.seconds, 30U);
+  const double second = 30 * (periods - std::floor(periods));
+  return second >= 5 && second < 8;
+}
+
+}  // namespace
 
 Duration connection_time(const Workload& workload, ClientNumber client) {
   if (workload.profile != Profile::morning) return {};
@@ -42,18 +53,30 @@ void Arrivals::advance(const Workload& workload) {
 }
 
 void Arrivals::advance_engineer(const Workload& workload) {
-  // A Poisson process at the rate of a burst, thinned between bursts.
-  const double burst = std::max(workload.burst, 1.0);
-  const double rate = burst * workload.load * (peak_views + peak_edits) / workload.engineers;
+  // A Poisson process at the rate of a burst, thinned between bursts. The bursts of `roam` take a
+  // tenth of the time, and count in its load.
+  const bool roams = workload.profile == Profile::roam;
+  const double burst = roams ? 2 : std::max(workload.burst, 1.0);
+  const double load = roams ? workload.load / 1.1 : workload.load;
+  const double rate = burst * load * (peak_views + peak_edits) / workload.engineers;
   for (bool kept = false; !kept;) {
     at_ += from_seconds(-std::log1p(-random_.unit()) / rate);
-    kept = at_ / 1s % 10 == 9 || random_.chance(1 / burst);
+    kept = in_burst(workload, at_) || random_.chance(1 / burst);
   }
-  if (random_.chance(peak_views / (peak_views + peak_edits))) {
-    job_ = Job::view;
-  } else {
-    job_ = random_.chance(workload.hot_share(client_, hot_edit_share)) ? Job::hot_edit : Job::edit;
+  job_ = draw_job(workload);
+}
+
+Job Arrivals::draw_job(const Workload& workload) {
+  const bool views = random_.chance(peak_views / (peak_views + peak_edits));
+  if (workload.profile == Profile::roam) {
+    if (views) return random_.chance(1.0 / 6) ? Job::route_view : Job::view;
+    return random_.chance(1.0 / 12) ? Job::route_edit : Job::edit;
   }
+  if (views) return Job::view;
+  const double kind = random_.unit();
+  if (kind < workload.hot_share(client_, hot_edit_share)) return Job::hot_edit;
+  return workload.profile == Profile::tangle && kind >= 1 - chain_edit_share ? Job::route_edit
+                                                                             : Job::edit;
 }
 
 }  // namespace strake::bench

@@ -4,9 +4,22 @@
 
 namespace strake::bench {
 
-enum class Job : std::uint8_t { view, edit, hot_edit, quiet_write, thought, large_save };
+enum class Job : std::uint8_t {
+  view,
+  edit,
+  hot_edit,
+  quiet_write,
+  thought,
+  large_save,
+  route_view,
+  route_edit
+};
+
+[[nodiscard]] inline bool is_view(Job job) { return job == Job::view || job == Job::route_view; }
 
 inline constexpr double hot_edit_share = 0.025;
+// In `tangle`, these edits are a Job::route_edit.
+inline constexpr double chain_edit_share = 0.25;
 
 // One client's schedule. It does not depend on how the store responds, so whatever a stalled
 // client has not reached can still be counted.
@@ -23,6 +36,7 @@ class Arrivals {
 
  private:
   void advance_engineer(const Workload& workload);
+  [[nodiscard]] Job draw_job(const Workload& workload);
 
   Random random_;
   ClientNumber client_ = 0;

@@ -24,6 +24,12 @@ Plan& Planner::plan(Job job, Duration at) {
   plan_.runs.clear();
   plan_.changes.clear();
   plan_.seed = random_.next();
+  plan_.chain.reset();
+  plan_.glances = 0;
+  if (territory_.workload().profile == Profile::roam) {
+    plan_.trip = territory_.itinerary().draw(client_, job, at, random_);
+    return plan_;
+  }
   plan_top(job);
   switch (job) {
     case Job::view: plan_view(); break;
@@ -35,8 +41,24 @@ Plan& Planner::plan(Job job, Duration at) {
       std::ranges::rotate(catalogue_, catalogue_.begin() + 1);
       break;
     case Job::large_save: plan_large_save(); break;
+    case Job::route_edit: plan_.chain = territory_.draw_chain(random_); break;
+    case Job::route_view: break;
   }
+  if (territory_.workload().profile == Profile::spatial) plan_levels();
+  if (territory_.workload().profile == Profile::keys) plan_lookups();
   return plan_;
+}
+
+void Planner::plan_levels() {
+  std::uint32_t& levels = plan_.levels_rewritten = 0;
+  while (plan_.edits() && levels < tree_levels && random_.chance(1.0 / 3)) ++levels;
+}
+
+// From 40 in a transaction of 50 objects, to 150 in one of 500.
+void Planner::plan_lookups() {
+  const auto objects = static_cast<std::uint32_t>(plan_.runs.size()) * run_objects;
+  plan_.lookups = 40 + (std::clamp(objects, 50U, 500U) - 50) * 110 / 450;
+  plan_.reads_newest = !plan_.edits() && random_.chance(0.1);
 }
 
 void Planner::plan_top(Job job) {
@@ -53,7 +75,8 @@ void Planner::plan_top(Job job) {
     return;
   }
   // Hot edits are among the edits that read a top assembly.
-  const double hot = job == Job::edit ? workload.hot_share(client_, hot_edit_share) : 0;
+  const bool could_be_hot = job == Job::edit || job == Job::route_edit;
+  const double hot = could_be_hot ? workload.hot_share(client_, hot_edit_share) : 0;
   if (workload.profile == Profile::storm || job == Job::thought ||
       random_.chance((workload.hot_share(client_, top_reader_share) - hot) / (1 - hot))) {
     plan_.runs.push_back(territory_.draw_top(page, random_));
@@ -65,9 +88,11 @@ void Planner::plan_view() {
   const double kind = random_.unit();
   if (kind < 0.02) {
     const std::uint32_t length = std::min(runs, territory_.home_runs());
-    const std::uint64_t first =
-        teammate_home() + random_.between(0, territory_.home_runs() - length);
-    for (std::uint32_t i = 0; i < length; ++i) plan_.runs.push_back(territory_.yard_run(first + i));
+    const std::uint64_t home = teammate_home();
+    const std::uint32_t first = random_.between(0, territory_.home_runs() - length);
+    for (std::uint32_t i = 0; i < length; ++i) {
+      plan_.runs.push_back(territory_.home_run(home, first + i));
+    }
   } else if (kind < 0.03) {
     const RunNumber first = random_.between(0, territory_.shape().runs() - runs);
     for (std::uint32_t i = 0; i < runs; ++i) plan_.runs.push_back(first + i);
@@ -79,6 +104,7 @@ void Planner::plan_view() {
 void Planner::plan_edit(Job job) {
   const bool visits = job != Job::thought && random_.chance(0.01);
   const std::uint64_t home = visits ? teammate_home() : territory_.home(client_, at_);
+  if (territory_.workload().profile == Profile::tangle) return plan_scattered_edit(home);
   for (const std::size_t wanted = plan_.runs.size() + runs_per_edit; plan_.runs.size() < wanted;) {
     change(draw_at(home), Change::Extent::whole);
   }
@@ -86,12 +112,31 @@ void Planner::plan_edit(Job job) {
   read_mixed(home, draw_length(100), runs_per_edit);
 }
 
+// Two objects on each page. Two runs are longer than a page, so every other run is on its own.
+void Planner::plan_scattered_edit(std::uint64_t home) {
+  const std::uint32_t places = territory_.home_runs() / 2;
+  const std::uint32_t pages = std::min(random_.between(30, 60), places);
+  const std::uint32_t length = draw_length(100);
+  read_mixed(home, length - std::min(length, 2 * pages / run_objects), 0);
+  if (random_.chance(1.0 / 4000)) change(draw_catalogue(), Change::Extent::one_part);
+
+  const std::size_t first = plan_.runs.size();
+  for (const std::uint32_t odd = random_.below(2); plan_.glances < pages;) {
+    const RunNumber run = territory_.home_run(home, 2 * random_.below(places) + odd);
+    if (std::ranges::count(std::span(plan_.runs).subspan(first), run) > 0) continue;
+    const bool replaces = plan_.glances++ < runs_per_edit;
+    plan_.changes.push_back({static_cast<std::uint32_t>(plan_.runs.size()),
+                             replaces ? Change::Extent::new_part : Change::Extent::one_part});
+    plan_.runs.push_back(run);
+  }
+}
+
 void Planner::plan_large_save() {
   const std::uint32_t runs =
       std::min(large_save_objects / run_objects, territory_.shape().runs() / 2);
   const std::uint64_t home = territory_.home(client_, at_);
   for (std::uint32_t i = 0; i < runs; ++i) {
-    change(territory_.yard_run(home + i), Change::Extent::whole);
+    change(territory_.home_run(home, i), Change::Extent::whole);
   }
 }
 
@@ -101,7 +146,7 @@ std::uint32_t Planner::draw_length(std::uint32_t fewest_objects) {
 
 RunNumber Planner::draw_at(std::uint64_t home) {
   if (territory_.workload().uniform) return random_.below(territory_.shape().runs());
-  return territory_.yard_run(home + random_.below(territory_.home_runs()));
+  return territory_.home_run(home, random_.below(territory_.home_runs()));
 }
 
 std::uint64_t Planner::teammate_home() {
@@ -124,11 +169,13 @@ void Planner::change(RunNumber run, Change::Extent extent) {
 }
 
 std::vector<Plan> Planner::cache_fillers() const {
+  if (territory_.workload().uniform || territory_.workload().profile == Profile::roam) return {};
   std::vector<Plan> plans{{.runs = catalogue_}, {}};
   const std::uint64_t home = territory_.home(client_, {});
   for (std::uint32_t i = 0; i < territory_.home_runs(); ++i) {
-    plans.back().runs.push_back(territory_.yard_run(home + i));
+    plans.back().runs.push_back(territory_.home_run(home, i));
   }
+  for (Plan& plan : plans) plan.lookups = static_cast<std::uint32_t>(plan.runs.size()) * run_parts;
   return plans;
 }
 

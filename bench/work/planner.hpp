@@ -19,7 +19,10 @@ class Planner {
   void plan_view();
   void plan_edit(Job job);
   void plan_top(Job job);
+  void plan_scattered_edit(std::uint64_t home);
   void plan_large_save();
+  void plan_levels();
+  void plan_lookups();
 
   [[nodiscard]] std::uint32_t draw_length(std::uint32_t fewest_objects);
   [[nodiscard]] RunNumber draw_at(std::uint64_t home);

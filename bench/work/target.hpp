@@ -5,6 +5,8 @@
 #include <strake/counters.hpp>
 #include <strake/watch.hpp>
 
+#include "base/buffer.hpp"
+#include "bench/work/ideal_cache.hpp"
 #include "bench/work/plan.hpp"
 #include "bench/work/tour.hpp"
 
@@ -22,7 +24,47 @@ class Client {
   [[nodiscard]] virtual Counters counters() = 0;
   // Watches the top assemblies and the blocks of some runs, if the store can.
   [[nodiscard]] virtual std::optional<Watch> watch(std::span<const RunNumber>) { return {}; }
+
+  // From now on it adds each object that it reads or writes to `sightings`.
+  void report_to(std::vector<Sighting>& sightings) { sightings_ = &sightings; }
+
+  void saw(const Sighting& sighting) const {
+    if (sightings_ != nullptr) sightings_->push_back(sighting);
+  }
+  // `bytes` begin with their checksum.
+  void saw(std::uint64_t object, Bytes bytes, Sighting::Use use) const {
+    saw({object, load<std::uint32_t>(bytes.data()), static_cast<std::uint16_t>(bytes.size()), use});
+  }
+
+ private:
+  std::vector<Sighting>* sightings_ = nullptr;
 };
+
+// The serial round trips between two readings. The benchmark builds against other versions of the
+// library too. If one does not count them, this is the requests that were answered, which is too
+// many where several travel together.
+template <class AnyCounters>
+constexpr bool counts_round_trips = requires(AnyCounters counters) { counters.round_trips; };
+template <class AnyCounters>
+[[nodiscard]] std::uint64_t round_trips_between(const AnyCounters& before,
+                                                const AnyCounters& after) {
+  if constexpr (counts_round_trips<AnyCounters>) {
+    return after.round_trips - before.round_trips;
+  } else {
+    const std::uint64_t replies =
+        after.messages_received - before.messages_received - (after.callbacks - before.callbacks);
+    return std::min(replies, after.messages_sent - before.messages_sent);
+  }
+}
+
+// The counters of a client that has no cache of pages, and waits for each reply.
+template <class AnyCounters = Counters>
+[[nodiscard]] AnyCounters exchanged(std::uint64_t exchanges, std::uint64_t bytes_received) {
+  AnyCounters counters{
+      .messages_sent = exchanges, .messages_received = exchanges, .bytes_received = bytes_received};
+  if constexpr (counts_round_trips<AnyCounters>) counters.round_trips = exchanges;
+  return counters;
+}
 
 // What a server has used since it started.
 struct CpuUse {

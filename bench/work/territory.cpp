@@ -7,24 +7,37 @@ namespace {
 
 constexpr std::uint32_t home_objects = 8000;
 constexpr std::uint32_t catalogue_objects = 12'000;
-constexpr std::uint32_t team_size = 10;
+constexpr double busiest_chain_edits = 40;  // A second, at peak.
 
 }  // namespace
 
 Territory::Territory(const Workload& workload, Shape shape)
     : workload_(workload),
       shape_(shape),
+      itinerary_(workload, shape),
+      neighbours_(workload.profile == Profile::share ? interleaved_runs : 1),
       yard_runs_(shape.runs() - shape.catalogue_runs()),
-      home_runs_(std::max(area(home_objects / run_objects), runs_per_edit)),
-      pairs_(shape.catalogue_runs() / 2) {}
+      home_runs_(std::max(home_size(), runs_per_edit)),
+      pairs_(shape.catalogue_runs() / 2),
+      chains_(Zipf::with_busiest(shape.chains(),
+                                 busiest_chain_edits / (peak_edits * chain_edit_share))) {}
 
 std::uint32_t Territory::area(std::uint32_t standard) const {
   return shape_.scaled(standard) * peak_clients / std::max(workload_.engineers, peak_clients);
 }
 
+// What the other models cost depends on how a home compares with a cache, and with what its crew
+// changes. So their homes shrink only to fit.
+std::uint32_t Territory::home_size() const {
+  if (model_of(workload_.profile) == Model::yard) return area(home_objects / run_objects);
+  return std::min(home_objects / run_objects, yard_runs_ / (workload_.clients() + neighbours_));
+}
+
 std::uint64_t Territory::home(ClientNumber client, Duration at) const {
+  if (has_crews(model_of(workload_.profile)) && client < workload_.engineers) client /= crew_size;
+  const std::uint32_t turn = client % neighbours_;
   // One spare home leaves room for the importer, which comes last.
-  return std::uint64_t{client} * yard_runs_ / (workload_.clients() + 1) +
+  return std::uint64_t{client - turn} * yard_runs_ / (workload_.clients() + neighbours_) + turn +
          static_cast<std::uint64_t>(workload_.drift * seconds_in(at) / run_objects);
 }
 

@@ -16,6 +16,7 @@ struct Tour {
   // Past this time it hurries through its block and skips the rest.
   Clock::time_point until = Clock::time_point::max();
   Counter* objects_read = nullptr;
+  bool audits = false;  // It also checks what the model has besides runs.
 };
 
 // Leads one attempt at a tour along its route, at its pace.

@@ -3,6 +3,8 @@
 #include <chrono>
 #include <cstdint>
 
+#include "bench/model/shape.hpp"
+
 namespace strake::bench {
 
 using Clock = std::chrono::steady_clock;
@@ -16,10 +18,41 @@ template <class Rep, class Period>
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
 }
 
-enum class Profile : std::uint8_t { yard, storm, stall, morning };
+enum class Profile : std::uint8_t {
+  yard,
+  storm,
+  stall,
+  morning,
+  share,
+  roam,
+  spatial,
+  keys,
+  tangle
+};
+inline constexpr std::array profile_names{"yard", "storm",   "stall", "morning", "share",
+                                          "roam", "spatial", "keys",  "tangle"};
 
 [[nodiscard]] inline const char* name_of(Profile profile) {
-  return std::array{"yard", "storm", "stall", "morning"}.at(static_cast<std::size_t>(profile));
+  return profile_names.at(static_cast<std::size_t>(profile));
+}
+
+[[nodiscard]] inline Model model_of(Profile profile) {
+  switch (profile) {
+    case Profile::share: return Model::share;
+    case Profile::roam: return Model::roam;
+    case Profile::spatial: return Model::spatial;
+    case Profile::keys: return Model::keys;
+    case Profile::tangle: return Model::tangle;
+    default: return Model::yard;
+  }
+}
+
+// A client and its teammates.
+inline constexpr std::uint32_t team_size = 10;
+// Where crews share their areas, this many consecutive clients are one.
+inline constexpr std::uint32_t crew_size = 5;
+[[nodiscard]] inline bool has_crews(Model model) {
+  return model != Model::yard && model != Model::share;
 }
 
 // What a client does. Engineers view and edit; the others each have one job.
