@@ -51,7 +51,11 @@ leaves some cores idle. One whole run with `JOBS=16`, on the machine at a load o
 
 One run of 5da0343 on the idle machine, in a clean clone with no compiler cache, took **757 s**, for 4,435 tests that must pass. The estimate was too low.
 The first part kept every core busy until 419 s, but ended only at 552: `Seeds.ReachEveryProbe` takes 148 s under AddressSanitizer, and began last,
-since its suite had no `COST`. It now has one. The second part took 205 s, and its longest test, `Migration/EachStep`, 106.
+since its suite had no `COST`. The second part took 205 s, and its longest test, `Migration/EachStep`, 106.
+
+Starting that suite first gained nothing: a second run, beside one small build, took **783 s**. The test runs at idle priority, so it hardly moves
+until the other work ends, and took 242 s. **So the target of 720 s is missed, and that one test bounds it,** by about two minutes. It needs all its seeds in
+one process, to count the probes. Sharding it with a merge of the counts, or running it at the builds' priority, has not been tried.
 
 ## What bounds the rest
 
