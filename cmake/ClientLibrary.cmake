@@ -22,7 +22,7 @@ set_target_properties(strake_shared PROPERTIES
   LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib
   VERSION ${PROJECT_VERSION}
   # The oldest release whose programs run on this library without being linked again.
-  SOVERSION 0.1)
+  SOVERSION 0.3)
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/Strake)
 install(TARGETS strake_shared EXPORT Strake LIBRARY COMPONENT runtime NAMELINK_COMPONENT client)

@@ -48,14 +48,16 @@ std::string fault_in_address(const std::string& address) {
 }
 
 void print_timing(const Timing& timing, bool json) {
-  const auto& [name, unit, runs, units, seconds] = timing;
+  const auto& [name, unit, runs, units, seconds, figures] = timing;
   if (json) {
-    const Json line{
+    Json line{
         {"path", name}, {"unit", unit}, {"runs", runs}, {"units", units}, {"seconds", seconds}};
+    for (const auto& [figure, value] : figures) line[figure] = value;
     fmt::print("{}\n", line.dump());
   } else {
     fmt::print("{:<48}{:>11.3f} ms{:>13.1f} ns/{:<10}{:>13.0f}/s\n", name, seconds * 1e3,
                seconds * 1e9 / units, unit, units / seconds);
+    for (const auto& [figure, value] : figures) fmt::print("    {:<44}{:>11.6g}\n", figure, value);
   }
   std::fflush(stdout);
 }
@@ -286,9 +288,14 @@ class Program {
     command.add_option("groups", paths_.groups, "By default, all")
         ->check(CLI::IsMember(path_groups()))
         ->default_str("");
+    command.add_option("--ifc", paths_.ifc_file, "A CAD model, for the group cad")
+        ->check(CLI::ExistingFile);
     command.add_flag("--quick", paths_.quick, "Small inputs, once each");
     command.add_flag("--json", json_, "Print each result as a line of JSON");
     command.callback([this] {
+      if (paths_.ifc_file.empty() && std::ranges::count(paths_.groups, "cad") > 0) {
+        throw CLI::ValidationError("the group cad needs a model: give --ifc FILE");
+      }
       paths_.url = placement_.url;
       time_paths(paths_, [this](const Timing& timing) { print_timing(timing, json_); });
     });

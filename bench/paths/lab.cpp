@@ -14,11 +14,19 @@ struct PathGroup {
   const char* name;
   void (*time)(Lab&);
 };
-constexpr std::array groups{
-    PathGroup{"sessions", time_sessions},   PathGroup{"objects", time_objects},
-    PathGroup{"large", time_large_objects}, PathGroup{"names", time_names},
-    PathGroup{"editing", time_editing},     PathGroup{"indexes", time_indexes},
-    PathGroup{"bulk", time_bulk},           PathGroup{"oo7", time_oo7}};
+constexpr std::array groups{PathGroup{"sessions", time_sessions},
+                            PathGroup{"objects", time_objects},
+                            PathGroup{"large", time_large_objects},
+                            PathGroup{"names", time_names},
+                            PathGroup{"editing", time_editing},
+
+                            PathGroup{"indexes", time_indexes},
+                            PathGroup{"bulk", time_bulk},
+                            PathGroup{"oo7", time_oo7},
+                            PathGroup{"distant", time_distant_client},
+
+                            PathGroup{"contested", time_contested_objects},
+                            PathGroup{"cad", time_cad_model}};
 
 }  // namespace
 

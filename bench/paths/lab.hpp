@@ -18,6 +18,8 @@ class Lab {
   [[nodiscard]] Database connect(Options options = {}) const;
   [[nodiscard]] Random& random() { return random_; }
   [[nodiscard]] bool quick() const { return options_.quick; }
+  [[nodiscard]] const std::string& url() const { return options_.url; }
+  [[nodiscard]] const std::string& ifc_file() const { return options_.ifc_file; }
   // Cuts the size of a large input for a quick run.
   [[nodiscard]] std::size_t sized(std::size_t full) const {
     return quick() ? full / 100 + 1 : full;
@@ -33,6 +35,8 @@ class Lab {
   [[nodiscard]] std::vector<std::byte> noise(std::size_t size);
   std::vector<ObjectId> fill(FileId file, std::size_t count, std::size_t size);
 
+  // For a path that times itself.
+  void report(const Timing& timing) const { report_(timing); }
   // Runs `body`, which returns how many units it did, for a moment. `prepare` runs before it each
   // time, off the clock. Reports the median.
   void time(const std::string& name, const std::string& unit,
@@ -81,5 +85,8 @@ void time_editing(Lab& lab);
 void time_indexes(Lab& lab);
 void time_bulk(Lab& lab);
 void time_oo7(Lab& lab);
+void time_distant_client(Lab& lab);
+void time_contested_objects(Lab& lab);
+void time_cad_model(Lab& lab);
 
 }  // namespace strake::bench

@@ -1,5 +1,6 @@
 #pragma once
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,7 @@ struct PathOptions {
   std::string url;
   std::vector<std::string> groups;  // Empty is all.
   bool quick = false;               // Small inputs, once each: checks answers, measures little.
+  std::string ifc_file;  // The model for the group `cad`, which does nothing without one.
 };
 
 // How long one path takes.
@@ -16,8 +18,9 @@ struct Timing {
   std::string name;
   std::string unit;
   std::size_t runs = 0;
-  double units = 0;    // In the median run.
-  double seconds = 0;  // Likewise.
+  double units = 0;                         // In the median run.
+  double seconds = 0;                       // Likewise.
+  std::map<std::string, double> figures{};  // Whatever else it measured.
 };
 
 [[nodiscard]] std::vector<std::string> path_groups();

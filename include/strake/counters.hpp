@@ -14,6 +14,8 @@ struct Counters {
   std::uint64_t sessions = 0;
   std::uint64_t cached_bytes = 0;
   std::uint64_t restores = 0;  // Times that it found a backup restored, and dropped its cache.
+  // Waits for the server, one after another. Requests that are on their way together count once.
+  std::uint64_t round_trips = 0;
 
   // From 0 to 1.
   [[nodiscard]] double hit_rate() const {

@@ -53,7 +53,8 @@ struct Numbered<void> {
 //            move throws Misuse.
 class Database {
  public:
-  // Takes a URL from `strake url`. Throws Misuse if it is not one, Denied or Unavailable.
+  // Takes a URL from `strake url`. Throws Misuse if it is not one, Denied, Unavailable, or
+  // LimitExceeded if the process can have no more open files or threads.
   [[nodiscard]] static Database connect(std::string_view url, Options options = {});
 
   // For the library's own use.
@@ -134,9 +135,10 @@ class Database {
 
   // Tells of changes to the objects, which need not exist yet, and to any object in the files.
   // Throws NotFound for a file, or LimitExceeded.
-  [[nodiscard]] Watch watch(std::span<const ObjectId> objects, std::span<const FileId> files = {});
-  [[nodiscard]] Watch watch(ObjectId object);
-  [[nodiscard]] Watch watch(FileId file);
+  [[nodiscard]] Watch watch(std::span<const ObjectId> objects, std::span<const FileId> files = {},
+                            WatchOptions options = {});
+  [[nodiscard]] Watch watch(ObjectId object, WatchOptions options = {});
+  [[nodiscard]] Watch watch(FileId file, WatchOptions options = {});
 
   // Sends nothing until it has a few megabytes.
   [[nodiscard]] Upload upload();

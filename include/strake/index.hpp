@@ -18,7 +18,11 @@ struct KeyRange {
 
   // The keys that begin with `prefix`.
   [[nodiscard]] static KeyRange prefix(std::string_view prefix);
+  // The keys that are in both.
+  [[nodiscard]] KeyRange within(const KeyRange& other) const;
 };
+
+enum class Order : std::uint8_t { ascending, descending };
 
 // A name or key, and what it stands for.
 template <class Id>

@@ -149,6 +149,7 @@ typedef struct strake_counters {
   uint64_t sessions;
   uint64_t cached_bytes;
   uint64_t restores;
+  uint64_t round_trips;
 } strake_counters;
 
 strake_code strake_get_counters(strake_db* db, strake_counters* counters);
@@ -198,6 +199,21 @@ strake_code strake_new_txn_id(strake_db* db, strake_txn_id* id);
 strake_code strake_outcome(strake_db* db, const char* txn_id, int32_t* committed,
                            strake_commit_number* commit);
 
+typedef struct strake_waits {
+  size_t size;
+  uint64_t reruns;
+  uint64_t reading_ns;
+  uint64_t committing_ns;
+  uint64_t locks_ns;
+  uint64_t callbacks_ns;
+  uint64_t room_ns;
+  uint64_t log_ns;
+  char waited_for[512]; /* Terminated. */
+} strake_waits;
+
+/* Of the last view or update to end on this thread. */
+strake_code strake_last_waits(strake_waits* waits);
+
 /* Reading objects */
 
 /* The bytes point into the cache and are 8-byte aligned. They stay unchanged until the transaction
@@ -211,7 +227,16 @@ strake_code strake_size(strake_txn* txn, strake_object_id id, uint64_t* size);
 strake_code strake_read_range(strake_txn* txn, strake_object_id id, uint64_t offset, void* into,
                               size_t room, size_t* copied);
 
+typedef struct strake_follow {
+  size_t size;
+  uint64_t depth; /* By default, any. */
+  size_t bytes;
+} strake_follow;
+
 strake_code strake_prefetch(strake_txn* txn, const strake_object_id* ids, size_t count);
+/* Also fetches what they refer to. */
+strake_code strake_prefetch_following(strake_txn* txn, const strake_object_id* ids, size_t count,
+                                      const strake_follow* follow);
 strake_code strake_release(strake_txn* txn);
 /* Free it with strake_free(). */
 strake_code strake_share(strake_txn* txn, char** token);
@@ -254,6 +279,11 @@ strake_code strake_lookup(strake_txn* txn, strake_bytes name, strake_object_id* 
 strake_code strake_bind(strake_txn* txn, strake_bytes name, strake_object_id id);
 strake_code strake_rebind(strake_txn* txn, strake_bytes name, strake_object_id id);
 strake_code strake_unbind(strake_txn* txn, strake_bytes name);
+/* Both arrays have `count` elements. */
+strake_code strake_lookup_many(strake_txn* txn, const strake_bytes* names, size_t count,
+                               strake_object_id* ids);
+strake_code strake_bind_many(strake_txn* txn, const strake_bytes* names, size_t count,
+                             const strake_object_id* ids);
 
 strake_code strake_index_lookup(strake_txn* txn, strake_index_id index, strake_bytes key,
                                 strake_object_id* id);
@@ -262,6 +292,10 @@ strake_code strake_index_bind(strake_txn* txn, strake_index_id index, strake_byt
 strake_code strake_index_rebind(strake_txn* txn, strake_index_id index, strake_bytes key,
                                 strake_object_id id);
 strake_code strake_index_unbind(strake_txn* txn, strake_index_id index, strake_bytes key);
+strake_code strake_index_lookup_many(strake_txn* txn, strake_index_id index,
+                                     const strake_bytes* keys, size_t count, strake_object_id* ids);
+strake_code strake_index_bind_many(strake_txn* txn, strake_index_id index, const strake_bytes* keys,
+                                   size_t count, const strake_object_id* ids);
 
 /* Scans */
 
@@ -271,6 +305,7 @@ typedef struct strake_range {
   strake_bytes from;
   strake_bytes before; /* With null `data`, there is no such bound. */
   strake_bytes prefix;
+  int64_t reverse; /* Unless zero, the highest key comes first. */
 } strake_range;
 
 typedef struct strake_entry {
@@ -279,6 +314,9 @@ typedef struct strake_entry {
 } strake_entry;
 
 strake_code strake_scan_file(strake_txn* txn, strake_file_id file, strake_scan** scan);
+/* Only the objects with ids above `after`. */
+strake_code strake_scan_file_after(strake_txn* txn, strake_file_id file, strake_object_id after,
+                                   strake_scan** scan);
 strake_code strake_scan_index(strake_txn* txn, strake_index_id index, const strake_range* range,
                               strake_scan** scan);
 strake_code strake_scan_names(strake_txn* txn, const strake_range* range, strake_scan** scan);
@@ -302,11 +340,15 @@ typedef struct strake_watch_options {
   size_t object_count;
   const strake_file_id* files;
   size_t file_count;
+  uint64_t within_us; /* Rounded down to milliseconds, so 1 tells of each commit as it happens. */
 } strake_watch_options;
 
 typedef struct strake_change {
   strake_commit_number commit;
   strake_object_id object;
+  const char* account; /* Whose commit it is. */
+  const char* label;
+  int32_t own;
 } strake_change;
 
 typedef struct strake_news {
@@ -320,6 +362,9 @@ strake_code strake_begin_watch(strake_db* db, const strake_watch_options* option
 /* Returns as soon as there is news, or with empty news after `wait_ms`. It lasts until the next
  * such call, or the watch's end. */
 strake_code strake_watch_next(strake_watch* watch, uint64_t wait_ms, const strake_news** news);
+/* For poll(): it is readable while strake_watch_next() has something to do. Do not read or close
+ * it. */
+strake_code strake_watch_descriptor(strake_watch* watch, int32_t* descriptor);
 
 #ifdef __cplusplus
 }

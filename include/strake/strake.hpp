@@ -12,4 +12,5 @@
 #include <strake/transaction.hpp>
 #include <strake/upload.hpp>
 #include <strake/view.hpp>
+#include <strake/waits.hpp>
 #include <strake/watch.hpp>

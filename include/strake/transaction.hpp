@@ -56,8 +56,11 @@ class Transaction : public View {
   // Names that are bound to the object stay bound. Throws NotFound.
   void erase(ObjectId id) &;
 
-  // Throws AlreadyExists.
+  // Throws AlreadyExists. If another transaction binds the name meanwhile, one of the two gets
+  // Conflict from its commit.
   void bind(std::string_view name, ObjectId id) &;
+  // Binds them all, or throws and binds none. One round trip serves about a thousand.
+  void bind_many(std::span<const Binding<ObjectId>> bindings) &;
   // Whether or not the name is bound.
   void rebind(std::string_view name, ObjectId id) &;
   // Throws NotFound.
@@ -69,6 +72,7 @@ class Transaction : public View {
   void drop_index(std::string_view name);
   // As for names. Each throws NotFound for the index too.
   void bind(IndexId index, std::string_view key, ObjectId id) &;
+  void bind_many(IndexId index, std::span<const Binding<ObjectId>> bindings) &;
   void rebind(IndexId index, std::string_view key, ObjectId id) &;
   void unbind(IndexId index, std::string_view key) &;
 

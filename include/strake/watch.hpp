@@ -1,6 +1,7 @@
 #pragma once
 #include <chrono>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include <strake/ids.hpp>
@@ -18,14 +19,32 @@ struct Change {
   bool operator==(const Change&) const = default;
 };
 
+// Who made a commit.
+struct Author {
+  CommitNumber commit = 0;
+  std::string account{};
+  std::string label{};  // The update's, or else its connection's.
+  bool own = false;     // The watch's own Database did, and has not reconnected since.
+};
+
 // What has happened since a watch was last asked.
 struct News {
-  // Changes have been lost, by falling behind or reconnecting: read all that is watched again.
+  // Changes have been lost, as by falling behind: read all that is watched again.
   bool reread = false;
   // Otherwise whole commits, in order of commit and then of id. Own commits are among them.
   std::vector<Change> changes{};
+  // One for each of those commits, in order.
+  std::vector<Author> authors{};
 
+  // Throws Misuse unless the change's commit is among them.
+  [[nodiscard]] const Author& author(const Change& change) const;
   explicit operator bool() const { return reread || !changes.empty(); }
+};
+
+struct WatchOptions {
+  // How long the server may gather news, to send it in fewer messages. With zero each commit is
+  // sent as it happens. Longer than the default is the same as the default.
+  std::chrono::milliseconds within{200};
 };
 
 // Tells of commits to some objects and files. No writer waits for it. Each commit after it began
@@ -34,8 +53,8 @@ struct News {
 //
 // Ownership  Move-only. It ends when destroyed, and keeps the connection open until then.
 // Threads    One at a time.
-// Failures   While the server is out of reach there is no news, and then there is `reread`. A
-//            call after a move throws Misuse.
+// Failures   While the server is out of reach there is no news. Afterwards there is `reread`,
+//            unless the server is sure that nothing was missed. A call after a move throws Misuse.
 class Watch {
  public:
   Watch(Watch&& other) noexcept;
@@ -46,6 +65,11 @@ class Watch {
   // a screen may call it for each frame. Throws Denied, HistoryDiscarded, or LimitExceeded if the
   // server has no room to resume the watch.
   [[nodiscard]] News next(std::chrono::milliseconds wait = {});
+
+  // For poll() and event loops: it is readable while next() has something to do, which is not
+  // always news. Only next() clears it, so do not read or close it. It lasts as long as the watch,
+  // through reconnections, and is left readable. Throws LimitExceeded if no file can be opened.
+  [[nodiscard]] int descriptor();
 
  private:
   friend class Database;

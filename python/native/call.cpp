@@ -3,10 +3,13 @@
 #include <pthread.h>
 
 #include "api/connect/connect.hpp"
+#include "engine/unattended.hpp"
 #include "native/errors.hpp"
 
 namespace strake::python {
 namespace {
+
+using client::Unattended;
 
 constexpr Duration signal_interval = std::chrono::milliseconds(50);
 
@@ -21,9 +24,13 @@ class PythonLink final : public api::WrappedLink {
   void send(Buffer frame) override {
     if (born_ == forks()) WrappedLink::send(std::move(frame));
   }
-  bool interrupted() override { return Call::current().is_giving_up() || born_ != forks(); }
+  bool interrupted() override {
+    if (Unattended::here()) return Unattended::abandoned();
+    return Call::current().is_giving_up() || born_ != forks();
+  }
 
   void wait(std::unique_lock<std::mutex>& lock, Time deadline) override {
+    if (Unattended::here()) return WrappedLink::wait(lock, deadline);
     Call& call = Call::current();
     call.leave();
     WrappedLink::wait(lock, std::min(deadline, now() + signal_interval));

@@ -46,6 +46,13 @@ std::chrono::milliseconds to_duration(py::handle seconds) {
       std::chrono::duration<double>(std::min(value, as_good_as_for_ever)));
 }
 
+py::tuple to_items(py::handle iterable) {
+  if (PyUnicode_Check(iterable.ptr()) || PyBytes_Check(iterable.ptr())) {
+    throw py::type_error("expected several items, not one str or bytes");
+  }
+  return steal(or_hang([&] { return PySequence_Tuple(iterable.ptr()); }));
+}
+
 std::string to_text(py::handle value) {
   if (PyUnicode_Check(value.ptr())) {
     if (PyUnicode_IS_COMPACT_ASCII(value.ptr())) {

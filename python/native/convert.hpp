@@ -24,6 +24,9 @@ namespace strake::python {
 // A str as UTF-8, or bytes as they are.
 [[nodiscard]] std::string to_text(py::handle value);
 
+// What an iterable yields. A str or bytes is refused, since it was surely meant as one item.
+[[nodiscard]] py::tuple to_items(py::handle iterable);
+
 // The class that marks each kind of id. Those of objects and savepoints are plain.
 template <class Id>
 inline constexpr const char* id_class = nullptr;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include <strake/waits.hpp>
+
 #include "api/connect/connect.hpp"
 #include "api/rerun.hpp"
 #include "model/address.hpp"
@@ -250,7 +252,10 @@ std::shared_ptr<PyClaim> claim(PyDatabase& self, py::handle objects, const Text&
   return self.adopt(made);
 }
 
-std::shared_ptr<PyWatch> watch(PyDatabase& self, py::handle objects, py::handle files) {
+std::shared_ptr<PyWatch> watch(PyDatabase& self, py::handle objects, py::handle files,
+                               py::handle within) {
+  const WatchOptions options =
+      within.is_none() ? WatchOptions() : WatchOptions{to_duration(within)};
   const auto object_ids = to_ids<ObjectId>(objects);
   const auto file_ids = to_ids<FileId>(files);
   // Objects need not exist yet, so nothing else would notice a file's number among them.
@@ -259,7 +264,7 @@ std::shared_ptr<PyWatch> watch(PyDatabase& self, py::handle objects, py::handle 
     throw py::value_error("that cannot be an object's id: to watch a file, pass it as `files`");
   }
   return self.adopt(self.share([&](Database& database) {
-    return std::make_shared<PyWatch>(database.watch(object_ids, file_ids));
+    return std::make_shared<PyWatch>(database.watch(object_ids, file_ids, options));
   }));
 }
 
@@ -267,7 +272,18 @@ py::object counters(PyDatabase& self) {
   const Counters now = self.share(std::mem_fn(&Database::counters));
   return invoke(value_class("Counters"), now.page_hits, now.page_misses, now.messages_sent,
                 now.messages_received, now.bytes_received, now.callbacks, now.sessions,
-                now.cached_bytes, now.restores);
+                now.cached_bytes, now.restores, now.round_trips);
+}
+
+py::object waits_of_last() {
+  const Waits waits = last_waits();
+  const auto seconds = [](Waits::Duration wait) {
+    return std::chrono::duration<double>(wait).count();
+  };
+  return invoke(value_class("Waits"), waits.reruns, seconds(waits.reading),
+                seconds(waits.committing), seconds(waits.locks), seconds(waits.callbacks),
+                seconds(waits.room), seconds(waits.log),
+                invoke(py::bytes(waits.waited_for).attr("decode"), "utf-8", "replace"));
 }
 
 void append(PyUpload& self, py::handle data) {
@@ -311,7 +327,8 @@ void define_database(py::module_& module) {
            [](PyDatabase& self) { return self.share(std::mem_fn(&Database::new_transaction_id)); })
       .def("outcome", outcome, "id"_a)
       .def("claim", claim, "objects"_a, "label"_a = "")
-      .def("watch", watch, "objects"_a = py::tuple(), "files"_a = py::tuple())
+      .def("watch", watch, "objects"_a = py::tuple(), "files"_a = py::tuple(), py::kw_only(),
+           "within"_a = py::none())
       .def("upload",
            [](PyDatabase& self) {
              return self.adopt(self.share(
@@ -321,6 +338,7 @@ void define_database(py::module_& module) {
       .def("status_json",
            [](PyDatabase& self) { return self.share(std::mem_fn(&Database::status_json)); });
   module.def("connect", connect);
+  module.def("last_waits", waits_of_last);
   module.def("parse_transaction_id", [](TransactionId id) { return id; });
 }
 

@@ -1,3 +1,5 @@
+#include <deque>
+
 #include "native/transactions.hpp"
 
 namespace strake::python {
@@ -59,6 +61,24 @@ void bind(PyTransaction& self, const py::args& arguments) {
   with_key(self, arguments, 1, [&](Transaction& tx, const auto&... key) {
     replace ? tx.rebind(key..., id) : tx.bind(key..., id);
   });
+}
+
+void bind_many(PyTransaction& self, const py::args& arguments) {
+  if (arguments.empty() || arguments.size() > 2) {
+    throw py::type_error("expected (bindings) or (index, bindings)");
+  }
+  py::object pairs = arguments[arguments.size() - 1];
+  if (py::hasattr(pairs, "items")) pairs = invoke(pairs.attr("items"));
+  std::deque<std::string> keys;
+  std::vector<Binding<ObjectId>> bindings;
+  for (const py::handle item : to_items(pairs)) {
+    const py::tuple pair = to_items(item);
+    if (pair.size() != 2) throw py::type_error("expected pairs of a key and an id");
+    bindings.push_back({keys.emplace_back(to_text(pair[0])), to_id<ObjectId>(pair[1])});
+  }
+  if (arguments.size() == 1) return writing(self, [&](Transaction& tx) { tx.bind_many(bindings); });
+  const auto index = to_id<IndexId>(arguments[0]);
+  writing(self, [&](Transaction& tx) { tx.bind_many(index, bindings); });
 }
 
 template <auto member>
@@ -155,6 +175,7 @@ void define_transaction(py::module_& module) {
   type.def("create_index", by_name<&Transaction::create_index>, "name"_a);
   type.def("drop_index", by_name<&Transaction::drop_index>, "name"_a);
   type.def("bind", bind<false>);
+  type.def("bind_many", bind_many);
   type.def("rebind", bind<true>);
   type.def("unbind", [](PyTransaction& self, const py::args& arguments) {
     with_key(self, arguments, 0, [](Transaction& tx, const auto&... key) { tx.unbind(key...); });

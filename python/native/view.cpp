@@ -101,11 +101,13 @@ std::shared_ptr<PyScan> iterate(PyView& self, const char* type, Begin begin, Con
 
 KeyRange to_range(const std::optional<Text>& start, const std::optional<Text>& before,
                   const std::optional<Text>& prefix) {
-  KeyRange range = prefix ? KeyRange::prefix(prefix->text) : KeyRange{};
-  if (start) range.from = std::max(range.from, start->text);
-  if (before) range.before = std::min(range.before.value_or(before->text), before->text);
-  return range;
+  KeyRange range;
+  if (start) range.from = start->text;
+  if (before) range.before = before->text;
+  return prefix ? range.within(KeyRange::prefix(prefix->text)) : range;
 }
+
+Order to_order(bool reverse) { return reverse ? Order::descending : Order::ascending; }
 
 // Files and indexes are numbered apart, so a plain number may be either or both.
 bool is_number_of_index(View& view, std::uint32_t number) {
@@ -129,19 +131,25 @@ bool is_index(PyView& self, py::handle source) {
 }
 
 std::shared_ptr<PyScan> scan(PyView& self, py::handle what, const std::optional<Text>& start,
-                             const std::optional<Text>& before, const std::optional<Text>& prefix) {
-  if (start || before || prefix || is_index(self, what)) {
+                             const std::optional<Text>& before, const std::optional<Text>& prefix,
+                             bool reverse, std::optional<ObjectId> after) {
+  const bool by_key = start || before || prefix || reverse;
+  if (by_key && after)
+    throw py::type_error("`after` is for a file; the other keywords are for an index");
+  if (by_key || (!after && is_index(self, what))) {
     const auto index = to_id<IndexId>(what);
     return iterate(
         self, "Binding",
-        [&](View& view) { return view.scan(index, to_range(start, before, prefix)); },
+        [&](View& view) {
+          return view.scan(index, to_range(start, before, prefix), to_order(reverse));
+        },
         [](py::handle type, const Binding<ObjectId>& binding) {
           return to_pair(type, to_bytes(bytes_of(binding.key)), py::cast(binding.id));
         });
   }
   const auto file = to_id<FileId>(what);
   return iterate(
-      self, "Entry", [&](View& view) { return view.scan(file); },
+      self, "Entry", [&](View& view) { return view.scan(file, after.value_or(ObjectId{})); },
       [](py::handle type, const Entry& entry) {
         return to_pair(type, py::cast(entry.id), to_bytes(entry.bytes));
       });
@@ -149,10 +157,11 @@ std::shared_ptr<PyScan> scan(PyView& self, py::handle what, const std::optional<
 
 template <auto list>
 std::shared_ptr<PyScan> named(PyView& self, const std::optional<Text>& start,
-                              const std::optional<Text>& before,
-                              const std::optional<Text>& prefix) {
+                              const std::optional<Text>& before, const std::optional<Text>& prefix,
+                              bool reverse) {
   return iterate(
-      self, "Named", [&](View& view) { return (view.*list)(to_range(start, before, prefix)); },
+      self, "Named",
+      [&](View& view) { return (view.*list)(to_range(start, before, prefix), to_order(reverse)); },
       [](py::handle type, const auto& binding) {
         return to_pair(type, to_str(binding.key), py::cast(binding.id));
       });
@@ -165,6 +174,31 @@ std::optional<ObjectId> lookup(PyView& self, py::handle where, const std::option
   }
   const std::string name = to_text(where);
   return reading(self, [&](View& view) { return view.lookup(name); });
+}
+
+View::Found lookup_many(PyView& self, py::handle where, py::handle keys) {
+  std::vector<std::string> texts;
+  for (const py::handle key : to_items(keys.is_none() ? where : keys))
+    texts.push_back(to_text(key));
+  if (keys.is_none()) return reading(self, [&](View& view) { return view.lookup_many(texts); });
+  const auto index = to_id<IndexId>(where);
+  return reading(self, [&](View& view) { return view.lookup_many(index, texts); });
+}
+
+Follow to_follow(py::handle given) {
+  if (!py::isinstance(given, value_class("Follow")))
+    throw py::type_error("expected a strake.Follow");
+  Follow follow{.bytes = to_size(given.attr("bytes"))};
+  if (const py::object depth = given.attr("depth"); !depth.is_none()) {
+    follow.depth = static_cast<std::uint32_t>(to_number(depth, follow.depth, "a depth"));
+  }
+  return follow;
+}
+
+void prefetch(PyView& self, py::handle objects, py::handle how_far) {
+  const auto ids = to_ids<ObjectId>(objects);
+  if (how_far.is_none()) return reading(self, [&](View& view) { view.prefetch(ids); });
+  reading(self, [&, follow = to_follow(how_far)](View& view) { view.prefetch(ids, follow); });
 }
 
 }  // namespace
@@ -192,16 +226,11 @@ void define_view(py::module_& module) {
           "id"_a)
       .def("read_range", read_range, "id"_a, "offset"_a, "size"_a)
       .def("read_into", read_into, "id"_a, "offset"_a, "buffer"_a)
-      .def(
-          "prefetch",
-          [](PyView& self, py::handle objects) {
-            const auto ids = to_ids<ObjectId>(objects);
-            reading(self, [&](View& v) { v.prefetch(ids); });
-          },
-          "ids"_a)
+      .def("prefetch", prefetch, "ids"_a, "follow"_a = py::none())
       .def("release", [](PyView& self) { reading(self, std::mem_fn(&View::release)); })
       .def("share", [](PyView& self) { return reading(self, std::mem_fn(&View::share)); })
       .def("lookup", lookup, "name"_a, "key"_a = py::none())
+      .def("lookup_many", lookup_many, "names"_a, "keys"_a = py::none())
       .def(
           "file",
           [](PyView& self, const Text& name) {
@@ -215,14 +244,15 @@ void define_view(py::module_& module) {
           },
           "name"_a);
 
-  const auto define_scan = [&](const char* name, auto function, const auto&... first) {
-    view.def(name, function, first..., py::kw_only(), "start"_a = py::none(),
-             "before"_a = py::none(), "prefix"_a = py::none());
-  };
-  define_scan("scan", scan, "source"_a);
-  define_scan("names", named<&View::names>);
-  define_scan("files", named<&View::files>);
-  define_scan("indexes", named<&View::indexes>);
+  const py::arg_v start = "start"_a = py::none();
+  const py::arg_v before = "before"_a = py::none();
+  const py::arg_v prefix = "prefix"_a = py::none();
+  const py::arg_v reverse = "reverse"_a = false;
+  view.def("scan", scan, "source"_a, py::kw_only(), start, before, prefix, reverse,
+           "after"_a = py::none())
+      .def("names", named<&View::names>, py::kw_only(), start, before, prefix, reverse)
+      .def("files", named<&View::files>, py::kw_only(), start, before, prefix, reverse)
+      .def("indexes", named<&View::indexes>, py::kw_only(), start, before, prefix, reverse);
 }
 
 }  // namespace strake::python

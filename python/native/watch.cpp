@@ -14,7 +14,14 @@ py::object to_news(const News& news) {
   for (const auto [commit, object] : news.changes) {
     changes.append(to_pair(type, py::int_(commit), py::cast(object)));
   }
-  return invoke(value_class("News"), news.reread, changes);
+  const py::object author_type = value_class("Author");
+  const py::dict authors;
+  for (const Author& author : news.authors) {
+    authors[py::int_(author.commit)] =
+        invoke(author_type, author.commit, to_str(author.account, "replace"),
+               to_str(author.label, "replace"), author.own);
+  }
+  return invoke(value_class("News"), news.reread, changes, authors);
 }
 
 // Takes one turn, which is short so that other threads can use or close the watch. It fills `news`
@@ -58,6 +65,13 @@ void define_watch(py::module_& module) {
       .def(
           "next", [](PyWatch& self, py::handle wait) { return next_news(self, to_duration(wait)); },
           "wait"_a = 0.0)
+      .def("fileno", [](PyWatch& self) { return self.use(std::mem_fn(&Watch::descriptor)); })
+      .def("closed", [](PyWatch& self) { return self.closed(); })
+      .def("__aiter__", [](py::object self) { return self; })
+      .def("__anext__",
+           [](const py::object& self) {
+             return invoke(py::module_::import("strake._asyncio").attr("next_news"), self);
+           })
       .def("__iter__", [](py::object self) { return self; })
       .def("__next__", [](PyWatch& self) { return next_news(self, std::nullopt); });
 }

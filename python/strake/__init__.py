@@ -31,12 +31,14 @@ from strake.errors import (
     Unavailable,
 )
 from strake.values import (
+    Author,
     Binding,
     Change,
     CommitNumber,
     Counters,
     Entry,
     FileId,
+    Follow,
     IndexId,
     Named,
     News,
@@ -45,10 +47,12 @@ from strake.values import (
     Savepoint,
     TransactionId,
     Verdict,
+    Waits,
 )
 
 __all__ = [
     "AlreadyExists",
+    "Author",
     "Binding",
     "Change",
     "Claim",
@@ -63,6 +67,7 @@ __all__ = [
     "Entry",
     "Error",
     "FileId",
+    "Follow",
     "HistoryDiscarded",
     "IndexId",
     "LimitExceeded",
@@ -83,8 +88,10 @@ __all__ = [
     "Upload",
     "Verdict",
     "View",
+    "Waits",
     "Watch",
     "connect",
+    "last_waits",
     "max_bytes",
     "max_key",
     "max_object",
@@ -102,3 +109,8 @@ def connect(
     `strake status`. Raises Misuse if `url` is not a URL, Denied or Unavailable.
     """
     return _native.connect(url, cache_bytes, timeout, label)
+
+
+def last_waits() -> Waits:
+    """Say where the time went in the last view or update to end on this thread."""
+    return _native.last_waits()

@@ -1,4 +1,4 @@
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Coroutine, Iterable, Mapping
 from typing import Generic, TypeAlias, TypeVar, overload
 
 from _typeshed import ReadableBuffer, WriteableBuffer
@@ -10,6 +10,7 @@ from strake.values import (
     Counters,
     Entry,
     FileId,
+    Follow,
     IndexId,
     Named,
     News,
@@ -17,10 +18,14 @@ from strake.values import (
     Savepoint,
     TransactionId,
     Verdict,
+    Waits,
 )
 
 _T = TypeVar("_T")
 _Key: TypeAlias = str | bytes
+_Bindings: TypeAlias = (
+    Mapping[str, ObjectId] | Mapping[bytes, ObjectId] | Iterable[tuple[_Key, ObjectId]]
+)
 
 version: str
 max_object: int
@@ -30,6 +35,7 @@ max_key: int
 def connect(
     url: str, cache_bytes: int | None, timeout: float | None, label: str, /
 ) -> Database: ...
+def last_waits() -> Waits: ...
 def parse_transaction_id(text: str, /) -> TransactionId: ...
 
 class _Closable:
@@ -56,7 +62,8 @@ class View(_Closable):
         """Up to `size` bytes, fetching no others."""
     def read_into(self, id: ObjectId, offset: int, buffer: WriteableBuffer) -> int:
         """The same into a buffer. Returns how many bytes there were."""
-    def prefetch(self, ids: Iterable[ObjectId]) -> None: ...
+    def prefetch(self, ids: Iterable[ObjectId], follow: Follow | None = None) -> None:
+        """With `follow`, what they refer to comes in the same round trip."""
     def release(self) -> None:
         """Lets go of the pages read so far, so that a long transaction needs bounded memory."""
     def share(self) -> str:
@@ -65,6 +72,11 @@ class View(_Closable):
     def lookup(self, name: _Key) -> ObjectId | None: ...
     @overload
     def lookup(self, index: IndexId, /, key: _Key) -> ObjectId | None: ...
+    @overload
+    def lookup_many(self, names: Iterable[_Key]) -> list[ObjectId | None]:
+        """In the order given, with one round trip for about a thousand."""
+    @overload
+    def lookup_many(self, index: IndexId, /, keys: Iterable[_Key]) -> list[ObjectId | None]: ...
     def file(self, name: _Key) -> FileId | None: ...
     def index(self, name: _Key) -> IndexId | None: ...
     @overload
@@ -75,19 +87,35 @@ class View(_Closable):
         start: _Key | None = None,
         before: _Key | None = None,
         prefix: _Key | None = None,
+        reverse: bool = False,
     ) -> Scan[Binding]:
         """The keys from `start` up to, but not including, `before` that begin with `prefix`."""
     @overload
-    def scan(self, source: int) -> Scan[Entry]:
-        """Every object of the file, in order of id. A plain number may also be an index's."""
+    def scan(self, source: int, *, after: int | None = None) -> Scan[Entry]:
+        """The file's objects above `after`, in order of id. A plain number may be an index's."""
     def names(
-        self, *, start: _Key | None = None, before: _Key | None = None, prefix: _Key | None = None
+        self,
+        *,
+        start: _Key | None = None,
+        before: _Key | None = None,
+        prefix: _Key | None = None,
+        reverse: bool = False,
     ) -> Scan[Named]: ...
     def files(
-        self, *, start: _Key | None = None, before: _Key | None = None, prefix: _Key | None = None
+        self,
+        *,
+        start: _Key | None = None,
+        before: _Key | None = None,
+        prefix: _Key | None = None,
+        reverse: bool = False,
     ) -> Scan[Named]: ...
     def indexes(
-        self, *, start: _Key | None = None, before: _Key | None = None, prefix: _Key | None = None
+        self,
+        *,
+        start: _Key | None = None,
+        before: _Key | None = None,
+        prefix: _Key | None = None,
+        reverse: bool = False,
     ) -> Scan[Named]: ...
 
 class Transaction(View):
@@ -112,6 +140,11 @@ class Transaction(View):
     def bind(self, name: _Key, id: ObjectId, /) -> None: ...
     @overload
     def bind(self, index: IndexId, key: _Key, id: ObjectId, /) -> None: ...
+    @overload
+    def bind_many(self, bindings: _Bindings, /) -> None:
+        """Binds them all, or raises and binds none."""
+    @overload
+    def bind_many(self, index: IndexId, bindings: _Bindings, /) -> None: ...
     @overload
     def rebind(self, name: _Key, id: ObjectId, /) -> None: ...
     @overload
@@ -145,6 +178,11 @@ class Watch(_Closable):
     def next(self, wait: float = 0) -> News: ...
     def __iter__(self) -> Self: ...
     def __next__(self) -> News: ...
+    def __aiter__(self) -> Self: ...
+    def __anext__(self) -> Coroutine[object, None, News]: ...
+    def closed(self) -> bool: ...
+    def fileno(self) -> int:
+        """Readable while next() has something to do, which is not always news."""
 
 class Database(_Closable):
     """One connection and one cache, shared by threads. It reconnects by itself."""
@@ -166,7 +204,11 @@ class Database(_Closable):
         """How any process's transaction ended. Asking about an undecided one aborts it."""
     def claim(self, objects: ObjectId | Iterable[ObjectId], label: str = "") -> Claim: ...
     def watch(
-        self, objects: ObjectId | Iterable[ObjectId] = (), files: int | Iterable[int] = ()
+        self,
+        objects: ObjectId | Iterable[ObjectId] = (),
+        files: int | Iterable[int] = (),
+        *,
+        within: float | None = None,
     ) -> Watch: ...
     def upload(self) -> Upload: ...
     def counters(self) -> Counters: ...

@@ -49,6 +49,13 @@ class Verdict(NamedTuple):
     commit: CommitNumber | None  # Known for at least a day after the commit.
 
 
+class Follow(NamedTuple):
+    """How far prefetch() follows references: aligned, little-endian ids within objects."""
+
+    depth: int | None = None  # How many references away. None is any number.
+    bytes: int = 1 << 20  # About how much it may come to, nearest first.
+
+
 class Entry(NamedTuple):
     """An object of a file."""
 
@@ -77,15 +84,43 @@ class Change(NamedTuple):
     object: ObjectId
 
 
+class Author(NamedTuple):
+    """Who made a commit."""
+
+    commit: CommitNumber
+    account: str
+    label: str  # The update's, or else its connection's.
+    own: bool  # The watch's own connection did, and has not reconnected since.
+
+
 @dataclasses.dataclass(frozen=True)
 class News:
     """What has happened since a watch was last asked. False if nothing has."""
 
     reread: bool  # Changes have been lost: read all that is watched again.
     changes: list[Change]  # Otherwise whole commits, in order.
+    authors: dict[CommitNumber, Author] = dataclasses.field(default_factory=dict, compare=False)
+
+    def author(self, change: Change) -> Author:
+        """Say who made one of `changes`."""
+        return self.authors[change.commit]
 
     def __bool__(self) -> bool:
         return self.reread or bool(self.changes)
+
+
+class Waits(NamedTuple):
+    """Where the time of one view, or of one attempt at an update, went. Times are in seconds."""
+
+    reruns: int  # An update's earlier attempts, whose waits are not counted here.
+    reading: float  # For pages and their locks, and for any other answer but the commit's.
+    committing: float  # For the commit's answer.
+    # The parts of those two that the server accounts for, if it committed.
+    locks: float
+    callbacks: float
+    room: float
+    log: float
+    waited_for: str  # Who caused its longest wait for a lock or a callback, if anyone did.
 
 
 class Counters(NamedTuple):
@@ -100,6 +135,7 @@ class Counters(NamedTuple):
     sessions: int
     cached_bytes: int
     restores: int
+    round_trips: int
 
     def hit_rate(self) -> float:
         return self.page_hits / max(self.page_hits + self.page_misses, 1)

@@ -158,6 +158,38 @@ TEST_P(ShortOfMemory, E53NorDoesTheSplitOfALeafFailIt) {
   EXPECT_GT(spared, 200U);
 }
 
+TEST_P(ShortOfMemory, ReadsThatFailLeaveOnlyRightAnswers) {
+  const std::vector<ObjectId> chain(objects.many.begin(), objects.many.begin() + 6);
+  const auto link = [&](std::size_t place, std::size_t version) {
+    const std::array words{chain[(place + 1) % chain.size()], ObjectId{version}};
+    return std::string(text_of(std::as_bytes(std::span(words))));
+  };
+  std::size_t spared = 0;
+  do {
+    SCOPED_TRACE(spared);
+    b.db.update([&](Transaction& txn) {
+      for (std::size_t i = 0; i < chain.size(); ++i) set(txn, chain[i], link(i, spared));
+    });
+    View view = a.db.begin_view();
+    run_short(spared, [&] {
+      view.prefetch({&chain[4], 1}, {.depth = 1});
+      for (const ObjectId id : chain) std::ignore = view.read(id);
+    });
+    const auto expect_chain = [&](View& reader) {
+      for (std::size_t i = 0; i < chain.size(); ++i)
+        EXPECT_EQ(get(reader, chain[i]), link(i, spared));
+    };
+    try {
+      expect_chain(view);
+    } catch (const Unavailable&) {
+      EXPECT_TRUE(struck());  // The session has ended.
+    }
+    a.db.view(expect_chain);
+    ++spared;
+  } while (struck() && !HasFailure());
+  EXPECT_GT(spared, 20U);
+}
+
 TEST_P(ShortOfMemory, AScanThatFailsSkipsNothing) {
   constexpr std::size_t count = 24;
   const FileId drawings = b.db.update([&](Transaction& txn) {

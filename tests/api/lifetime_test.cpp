@@ -156,6 +156,12 @@ TEST_F(Connecting, ARefusalOfNewIdsFailsTheUpdateEvenIfItIsSwallowed) {
   EXPECT_THROW(reader.update(swallow), Denied);
 }
 
+TEST_F(Connecting, CountsARoundTripForEachWaitForTheServer) {
+  const std::uint64_t before = other.counters().round_trips;
+  for (int i = 0; i < 3; ++i) std::ignore = other.status_json();
+  EXPECT_EQ(other.counters().round_trips - before, 3);
+}
+
 TEST_F(Connecting, CountsHitsAndShowsInTheStatus) {
   const ObjectId id = create("0");
   // A page is retained only once it has been quiet for a while.

@@ -47,7 +47,10 @@ class LossyLink final : public client::Link, client::Link::Listener {
   static bool is_acknowledgement(Bytes frame) {
     const auto decoded = decode<protocol::ServerFrame>(frame);
     const auto* message = std::get_if<protocol::ServerMessage>(&decoded);
-    return message != nullptr && std::holds_alternative<protocol::Committed>(message->reply);
+    return message != nullptr &&
+           std::ranges::any_of(message->answers, [](const protocol::Answer& answer) {
+             return std::holds_alternative<protocol::Committed>(answer.reply);
+           });
   }
   bool loses(Loss what) {
     if (!loss_.compare_exchange_strong(what, Loss::nothing)) return false;

@@ -1,5 +1,7 @@
-// What a long update keeps in memory.
+// What a long transaction keeps in memory.
 #include <malloc.h>
+
+#include <random>
 
 #include "support/database_test.hpp"
 
@@ -40,6 +42,62 @@ TEST_F(UpdateMemory, E44DoesNotGrowWithRewritesThatAreReleased) {
   tx.write(id, bytes_of("short"));
   tx.write(id, bytes_of(std::string(2000, 'y')));
   EXPECT_EQ(text_of(kept), bytes);
+}
+
+TEST_F(UpdateMemory, DoesNotGrowWithPrefetchesWhileOthersWriteNeighbours) {
+  const std::string bytes(1500, 'x');
+  std::vector<ObjectId> mine(200);
+  std::vector<ObjectId> theirs(mine.size());
+  db.update([&](Transaction& tx) {
+    for (std::size_t page = 0; page < mine.size(); ++page) {
+      mine[page] = tx.create(file, bytes_of(bytes));
+      for (int i = 0; i < 3; ++i) theirs[page] = tx.create(file, bytes_of(bytes));
+    }
+  });
+  Transaction tx = db.begin();
+  const Bytes kept = tx.read(mine.front());
+  std::size_t before = 0;
+  for (int round = 0; round < 7; ++round) {
+    if (round == 2) before = allocated();
+    other.update([&](Transaction& edit) {
+      for (const ObjectId id : theirs) edit.patch(id, 0, bytes_of(std::to_string(round)));
+    });
+    db.view([&](View& view) { view.prefetch(theirs); });
+    tx.prefetch(mine, Follow{});
+    for (const ObjectId id : mine) ASSERT_EQ(text_of(tx.read(id)), bytes);
+  }
+  EXPECT_LT(allocated(), before + mib);
+  EXPECT_EQ(text_of(kept), bytes);
+}
+
+TEST_F(UpdateMemory, AChainInNoOrderTakesAboutWhatItsPagesDo) {
+  constexpr std::size_t link_size = 16;
+  std::vector<ObjectId> ids(150'000);
+  db.update([&](Transaction& tx) {
+    for (ObjectId& id : ids) id = tx.reserve(file, link_size);
+    std::ranges::shuffle(ids, std::mt19937(1));  // NOLINT(cert-msc32-c,cert-msc51-cpp): it repeats.
+    for (std::size_t i = 0; i < ids.size(); ++i) {
+      const std::array link{ids[(i + 1) % ids.size()], ObjectId{}};
+      tx.create_at(ids[i], std::as_bytes(std::span(link)));
+    }
+  });
+  const auto walk = [&](View& view, bool hint) {
+    const std::size_t before = allocated();
+    if (hint) view.prefetch({ids.data(), 1}, {.bytes = SIZE_MAX});
+    std::vector<Bytes> first;  // These must outlive the images that replace theirs.
+    for (const ObjectId id : ids) {
+      const Bytes link = view.read(id);
+      if (first.size() < 1000) first.push_back(link);
+    }
+    EXPECT_LT(allocated(), before + (5 * ids.size() * (link_size + 8)));
+    for (std::size_t i = 0; i < first.size(); ++i) {
+      ASSERT_TRUE(std::ranges::equal(first[i].first(8), std::as_bytes(std::span(&ids[i + 1], 1))));
+    }
+  };
+  for (const bool hint : {false, true}) {
+    Database::connect(server.url()).view([&](View& view) { walk(view, hint); });
+    Database::connect(server.url()).update([&](Transaction& tx) { walk(tx, hint); });
+  }
 }
 
 TEST_F(UpdateMemory, AB5DoesNotGrowWithScansTimesWrites) {

@@ -14,7 +14,7 @@ namespace strake::bench {
 namespace {
 
 struct Bound {
-  std::string_view subject;  // A profile.
+  std::string_view subject;  // A profile, or a path.
   const char* figure;        // A JSON pointer into its result.
   double most;
 };
@@ -24,22 +24,31 @@ constexpr auto bounds = std::to_array<Bound>({
     {"yard",    "/view/per_transaction/round_trips",         0.08},
     {"yard",    "/edit/per_transaction/round_trips",         1.3},
     {"yard",    "/per_transaction/bytes_received",           1'700},
-    {"share",   "/view/per_transaction/round_trips",         5.5},
-    {"share",   "/edit/per_transaction/round_trips",         11},
-    {"share",   "/per_transaction/bytes_received",           172'000},
+    {"share",   "/view/per_transaction/round_trips",         1.5},
+    {"share",   "/edit/per_transaction/round_trips",         5.8},
+    {"share",   "/per_transaction/bytes_received",           2'000},
     {"roam",    "/area_view/per_transaction/round_trips",    2.4},
-    {"roam",    "/route_view/per_transaction/round_trips",   35},
-    {"roam",    "/area_edit/per_transaction/round_trips",    5},
-    {"roam",    "/per_transaction/bytes_received",           90'000},
-    {"spatial", "/view/per_transaction/round_trips",         3.4},
-    {"spatial", "/edit/per_transaction/round_trips",         9.5},
+    {"roam",    "/route_view/per_transaction/round_trips",   2.2},
+    {"roam",    "/area_edit/per_transaction/round_trips",    3.9},
+    {"roam",    "/per_transaction/bytes_received",           36'000},
+    {"spatial", "/view/per_transaction/round_trips",         2.5},
+    {"spatial", "/edit/per_transaction/round_trips",         4.1},
     {"spatial", "/per_transaction/bytes_received",           13'500},
-    {"keys",    "/view/per_transaction/round_trips",         3.9},
-    {"keys",    "/edit/per_transaction/round_trips",         24},
+    {"keys",    "/view/per_transaction/round_trips",         2.1},
+    {"keys",    "/edit/per_transaction/round_trips",         10},
     {"keys",    "/per_transaction/bytes_received",           11'500},
-    {"tangle",  "/view/per_transaction/round_trips",         2.3},
-    {"tangle",  "/edit/per_transaction/round_trips",         26},
+    {"tangle",  "/view/per_transaction/round_trips",         2},
+    {"tangle",  "/edit/per_transaction/round_trips",         4.8},
     {"tangle",  "/per_transaction/bytes_received",           7'800},
+    {"far, follow a chain", "/round_trips", 2},
+    {"far, follow a chain", "/bytes_received", 30'000},
+    {"far, follow a chain with a hint", "/round_trips", 1},
+    {"far, follow a chain with a hint", "/bytes_received", 17'000},
+    {"far, scan an unchanged file again", "/share_of_its_bytes", 0.01},
+    {"far, look up a key", "/round_trips", 1},
+    {"far, look up scattered keys", "/round_trips", 1},
+    {"far, look up scattered keys", "/bytes_received", 50'000},
+    {"far, bind scattered keys", "/round_trips", 4},
 });
 // clang-format on
 
@@ -131,6 +140,19 @@ TEST_F(Counts, OfRoam) { check_profile(Profile::roam, "100000"); }
 TEST_F(Counts, OfSpatial) { check_profile(Profile::spatial, "20000"); }
 TEST_F(Counts, OfKeys) { check_profile(Profile::keys, "20000"); }
 TEST_F(Counts, OfTangle) { check_profile(Profile::tangle, "60000"); }
+
+TEST_F(Counts, OfADistantClient) {
+  const test::Ran ran = run("paths distant --json");
+  ASSERT_EQ(ran.code, 0) << ran.err;
+  std::istringstream lines(ran.out);
+  std::ptrdiff_t checked = 0;
+  for (std::string line; std::getline(lines, line);) {
+    const auto result = nlohmann::json::parse(line);
+    checked += static_cast<std::ptrdiff_t>(check(result.at("path").get<std::string>(), result));
+  }
+  const auto is_far = [](const Bound& bound) { return bound.subject.starts_with("far"); };
+  EXPECT_EQ(checked, std::ranges::count_if(bounds, is_far));
+}
 
 }  // namespace
 }  // namespace strake::bench

@@ -1,4 +1,6 @@
 // Each function of the C interface does what its namesake does.
+#include <poll.h>
+
 #include "c/fixture.hpp"
 
 namespace strake::test {
@@ -277,6 +279,101 @@ TEST_F(CCalls, AnUpdateIsRerunIfABreakTakesTheUploadThatItMade) {
     return code != STRAKE_OK ? code : strake_write_uploaded(txn, bolt, upload);
   }));
   EXPECT_EQ(runs, 2);
+}
+
+TEST_F(CCalls, FollowReferences) {
+  std::vector<strake_object_id> chain{bolt};
+  db.update([&](Transaction& tx) {
+    chain.resize(1);
+    for (int i = 0; i < 40; ++i) {
+      const std::array<strake_object_id, 240> link{chain.back()};
+      chain.push_back(
+          static_cast<strake_object_id>(tx.create(file, std::as_bytes(std::span(link)))));
+    }
+  });
+  strake_counters counters{.size = sizeof counters};
+  strake_txn* txn = begin_view();
+  const strake_follow follow{.size = sizeof follow, .depth = 10};
+  EXPECT_OK(strake_prefetch_following(txn, &chain.back(), 1, &follow));
+  for (std::size_t i = 30; i < chain.size(); ++i) read(txn, chain[i]);
+  EXPECT_OK(strake_get_counters(c_db, &counters));
+  EXPECT_EQ(counters.round_trips, 1);
+  EXPECT_OK(strake_prefetch(txn, chain.data(), chain.size()));
+  for (const strake_object_id id : chain) read(txn, id);
+  EXPECT_OK(strake_get_counters(c_db, &counters));
+  EXPECT_EQ(counters.round_trips, 2);
+  EXPECT_EQ(counters.sessions, 1);
+}
+
+TEST_F(CCalls, BindAndLookUpManyAndScanInReverse) {
+  strake_txn* txn = begin();
+  strake_index_id tags = 0;
+  EXPECT_OK(strake_create_index(txn, strake_text("tags"), &tags));
+  const std::array<strake_bytes, 3> keys{strake_text("a"), {"b\0c", 3}, strake_text("d")};
+  std::array<strake_object_id, 3> ids{1, 2, 3};
+  EXPECT_OK(strake_bind_many(txn, keys.data(), 2, ids.data()));
+  EXPECT_OK(strake_index_bind_many(txn, tags, &keys[1], 2, ids.data()));
+  EXPECT_FAILS(strake_index_bind_many(txn, tags, keys.data(), 2, ids.data()), STRAKE_ALREADY_EXISTS,
+               "already exists");
+  EXPECT_FAILS(strake_bind_many(txn, nullptr, 2, ids.data()), STRAKE_MISUSE, "keys");
+  EXPECT_OK(strake_commit(txn, nullptr));
+
+  txn = begin_view();
+  EXPECT_OK(strake_lookup_many(txn, keys.data(), 3, ids.data()));
+  EXPECT_THAT(ids, ElementsAre(1, 2, 0));
+  EXPECT_OK(strake_index_lookup_many(txn, tags, keys.data(), 3, ids.data()));
+  EXPECT_THAT(ids, ElementsAre(0, 1, 2));
+  const strake_range backwards{.size = sizeof backwards, .reverse = 1};
+  strake_scan* scan = nullptr;
+  EXPECT_OK(strake_scan_index(txn, tags, &backwards, &scan));
+  EXPECT_THAT(drain(scan), ElementsAre("d", text(keys[1])));
+}
+
+TEST_F(CCalls, ResumeAScanOfAFile) {
+  create("nut");
+  strake_scan* scan = nullptr;
+  EXPECT_OK(strake_scan_file_after(begin_view(), parts, bolt, &scan));
+  EXPECT_THAT(drain(scan), ElementsAre("nut"));
+}
+
+TEST_F(CCalls, PollAWatchAndLearnWhoMadeAChange) {
+  const strake_watch_options options{
+      .size = sizeof options, .files = &parts, .file_count = 1, .within_us = 1};
+  strake_watch* watch = nullptr;
+  EXPECT_OK(strake_begin_watch(c_db, &options, &watch));
+  pollfd ready{.events = POLLIN};
+  EXPECT_OK(strake_watch_descriptor(keep(watch), &ready.fd));
+  EXPECT_EQ(poll(&ready, 1, 0), 0);
+  set(db, ObjectId{bolt}, "screw");
+  EXPECT_EQ(poll(&ready, 1, 60'000), 1);
+  const strake_news* news = nullptr;
+  EXPECT_OK(strake_watch_next(watch, UINT64_MAX, &news));
+  ASSERT_EQ(news->count, 1);
+  EXPECT_STREQ(news->changes[0]->account, "admin");
+  EXPECT_STREQ(news->changes[0]->label, "first");
+  EXPECT_EQ(news->changes[0]->own, 0);
+}
+
+TEST_F(CCalls, TellWhatTheLastUpdateWaitedFor) {
+  EXPECT_OK(update([&](strake_txn* txn) { return strake_erase(txn, bolt); }));
+  strake_waits waits{.size = sizeof waits};
+  EXPECT_OK(strake_last_waits(&waits));
+  EXPECT_GT(waits.log_ns, 0);
+  EXPECT_GE(waits.committing_ns, waits.log_ns);
+}
+
+// The library's own thread splits the leaves, and makes no call of this interface.
+TEST_F(CCalls, BindEnoughNamesToSplitLeaves) {
+  for (int batch = 0; batch < 10; ++batch) {
+    EXPECT_OK(update([&](strake_txn* txn) {
+      strake_code code = STRAKE_OK;
+      for (int i = 0; i < 200 && code == STRAKE_OK; ++i) {
+        code = strake_bind(txn, strake_text(std::to_string((batch * 200) + i).c_str()), bolt);
+      }
+      return code;
+    }));
+  }
+  EXPECT_EQ(db.view([](View& view) { return std::ranges::distance(view.names()); }), 2000);
 }
 
 }  // namespace

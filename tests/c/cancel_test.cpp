@@ -186,7 +186,7 @@ TEST_F(CCancelling, AnUpdateInDoubtThroughItsCallbackGivesItsOwnId) {
     EXPECT_OK(strake_begin(c_db, &inner));
     EXPECT_OK(strake_write(inner, bolt, strake_text("nut")));
     server.freeze();
-    const auto closing = std::async(std::launch::async, [&, before = messages()] {
+    [[maybe_unused]] const auto closing = std::async(std::launch::async, [&, before = messages()] {
       while (messages() == before) std::this_thread::yield();
       EXPECT_OK(strake_close(inner));
     });

@@ -255,11 +255,16 @@ class Checker {
     each<Save>([&](const Save& save) { saves.emplace(save.id, &save); });
     if (saves.empty()) return;
     boost::unordered_flat_map<std::uint64_t, std::pair<Process, Value>> last_writes;
+    // By object and process: when it last asked to commit a write, and of what.
+    std::map<std::pair<std::uint64_t, Process>, std::pair<Duration, Value>> own_writes;
     for (const auto& [commit, attempt] : writers_) {
       if (const auto found = saves.find(*attempt->id); found != saves.end()) {
         const Save& save = *found->second;
         const auto [writer, value] = last_writes[fmt::underlying(save.object)];
-        if (writer != save.process && value != save.draft && !was_told(save, attempt->end)) {
+        // Others may have undone their edits, back to the draft or to a later write of its own.
+        const auto [offered, own] = own_writes[{fmt::underlying(save.object), save.process}];
+        const bool undone = value == save.draft || (value == own && offered > save.claimed);
+        if (writer != save.process && !undone && !was_told(save, attempt->end)) {
           breach(Anomaly::overwritten, "{} saved o{:x} over an edit by process {}",
                  describe(*attempt), fmt::underlying(save.object), writer);
         }
@@ -267,19 +272,22 @@ class Checker {
       for (const Operation& operation : attempt->operations) {
         if (operation.key.space == Key::Space::object && !is_read(operation)) {
           last_writes[operation.key.index] = {attempt->process, operation.value};
+          own_writes[{operation.key.index, attempt->process}] = {attempt->end, operation.value};
         }
       }
     }
   }
 
-  // Whether another thread may have been given the ClaimLost that ends an inherited check.
+  // Whether another thread may have been given the ClaimLost that ends an inherited check. Only
+  // one about an object of the edit's claims does.
   bool was_told(const Save& save, Duration offered) const {
     bool told = false;
     each<Refusal>([&](const Refusal& refusal) {
       told |= refusal.process == save.process && refusal.until > save.claimed &&
-              refusal.from <= offered;
+              refusal.from <= offered &&
+              (refusal.object == save.object || refusal.object == save.further);
     });
-    return save.widened && told;
+    return save.further != ObjectId{} && told;
   }
 
   void learn(Machine machine, Knowledge::Fact fact) {

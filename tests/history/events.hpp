@@ -104,14 +104,15 @@ struct Refusal {
 };
 
 // Transaction `id` replaces an object with the result of a long edit, which claimed it at `claimed`
-// and then read `draft`. If `widened`, it claimed the object again without knowing of any loss.
+// and then read `draft`. Unless `further` is null, it claimed the object again together with that
+// one, without knowing of any loss.
 struct Save {
   Machine machine = 0;
   Process process = 0;
   ObjectId object{};
   Value draft = absent;
   Duration claimed{};
-  bool widened = false;
+  ObjectId further{};
   TransactionId id;
 };
 
@@ -122,6 +123,7 @@ struct Telling {
   Duration begin{};
   std::vector<ObjectId> watched;
   std::vector<std::pair<CommitNumber, ObjectId>> changes;
+  std::vector<std::pair<CommitNumber, Process>> authors;  // Where the label names the process.
 };
 
 // A wrong answer that a client could see on its own.

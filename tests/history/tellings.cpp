@@ -30,6 +30,13 @@ std::optional<std::string> fault_in(const Telling& telling, Writers writers, Dur
   if (std::ranges::adjacent_find(told, std::greater_equal{}) != told.end()) {
     return "told of changes out of order, or twice";
   }
+  for (const auto& [commit, author] : telling.authors) {
+    const auto writer =
+        std::ranges::lower_bound(writers, commit, {}, [](auto& it) { return it.first; });
+    if (writer != writers.end() && writer->first == commit && writer->second->process != author) {
+      return fmt::format("named process {} as the author of commit {}", author, commit);
+    }
+  }
   std::set unexplained(told.begin(), told.end());
   std::map<ObjectId, Value> values;
   bool due = false;

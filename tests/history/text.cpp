@@ -53,9 +53,9 @@ std::string line_of(const Refusal& refusal) {
 }
 
 std::string line_of(const Save& save) {
-  return fmt::format("save {} {} {:x} {:x} {} {:d} {}", save.machine, save.process,
-                     fmt::underlying(save.object), save.draft, save.claimed.count(), save.widened,
-                     save.id.to_string());
+  return fmt::format("save {} {} {:x} {:x} {} {:x} {}", save.machine, save.process,
+                     fmt::underlying(save.object), save.draft, save.claimed.count(),
+                     fmt::underlying(save.further), save.id.to_string());
 }
 
 std::string line_of(const Telling& telling) {
@@ -65,6 +65,8 @@ std::string line_of(const Telling& telling) {
   for (const auto& [commit, id] : telling.changes) {
     line += fmt::format(" {:x}@{}", fmt::underlying(id), commit);
   }
+  for (const auto& [commit, author] : telling.authors)
+    line += fmt::format(" p{}@{}", author, commit);
   return line;
 }
 
@@ -133,7 +135,13 @@ Telling parse_telling(Words& words) {
   Telling telling{words.number(), words.number(), words.time()};
   while (!words.rest().empty()) {
     Words word(words.next());
-    const ObjectId id{to_number<std::uint64_t>(word.next('@'), 16)};
+    const std::string_view subject = word.next('@');
+    if (subject.starts_with('p')) {
+      telling.authors.emplace_back(to_number<CommitNumber>(word.rest()),
+                                   to_number<Process>(subject.substr(1)));
+      continue;
+    }
+    const ObjectId id{to_number<std::uint64_t>(subject, 16)};
     if (word.rest().empty()) {
       telling.watched.push_back(id);
     } else {
@@ -185,7 +193,7 @@ Event parse_line(std::string_view line) {
                 ObjectId{to_number<std::uint64_t>(words.next(), 16)},
                 to_number<Value>(words.next(), 16),
                 words.time(),
-                words.number() != 0,
+                ObjectId{to_number<std::uint64_t>(words.next(), 16)},
                 parse_id(words.next())};
   }
   require(type == "complaint", "an event");

@@ -23,8 +23,7 @@ def test_1500000_pages():
     writer, longest = server.python(WIDE_COMMIT, 1_500_000), 0
     while writer.poll() is None:
         began = time.monotonic()
-        with db.view() as view:
-            view.share()  # It takes the core, and not the disk.
+        db.status_json()  # It takes the core, and not the disk.
         longest = max(longest, time.monotonic() - began)
         time.sleep(0.01)
     expect_good_end(writer)

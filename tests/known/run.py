@@ -49,6 +49,9 @@ def run_case(module, case, verdict_file):
         getattr(importlib.import_module(module), f"test_{case}")()
         verdict = PASSED
     except BaseException as error:
+        if harness := sys.modules.get("harness"):
+            with contextlib.suppress(OSError):
+                harness.show_ended_servers()
         traceback.print_exc()
         verdict = f"{kind_of(error)}: {type(error).__name__}: {error}"
     Path(verdict_file).write_text(" ".join(verdict.split())[:400])

@@ -29,6 +29,31 @@ TYPED_TEST(Wire, RefusesEveryTruncationAndExcess) {
   }
 }
 
+struct Small {
+  static constexpr bool compact = true;
+  std::uint32_t number = 0;
+  std::vector<std::uint64_t> more;
+};
+
+TEST(CompactStructs, TakeAByteForEachSevenBits) {
+  const Small small{127, {128, UINT64_MAX}};
+  const Buffer bytes = encode(small);
+  EXPECT_EQ(bytes.size(), 1U + 1 + 2 + 10);
+  const auto back = decode<Small>(bytes.bytes());
+  EXPECT_EQ(back.number, small.number);
+  EXPECT_EQ(back.more, small.more);
+}
+
+TEST(CompactStructs, RefuseANumberThatIsTooLarge) {
+  using Digits = std::array<std::uint8_t, 6>;
+  const auto number_in = [](Digits digits) {
+    return decode<Small>(std::as_bytes(std::span(digits))).number;
+  };
+  EXPECT_EQ(number_in({0xff, 0xff, 0xff, 0xff, 0x0f, 0}), UINT32_MAX);
+  EXPECT_THROW(number_in({0xff, 0xff, 0xff, 0xff, 0x10, 0}), Malformed);
+  EXPECT_THROW(number_in({0x80, 0x80, 0x80, 0x80, 0x80, 0}), Malformed);
+}
+
 TEST(Decoders, PageSurvivesMutations) {
   run_fuzzer(fuzz::page, [](Dice& dice) { return random_value<Page>(dice).encoded(); });
 }

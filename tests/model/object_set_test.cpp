@@ -40,6 +40,11 @@ TEST(ObjectSet, UnionAndOverlapMatchAPlainSet) {
     std::ranges::set_intersection(plain_set(one), plain_set(other), std::back_inserter(shared));
     ASSERT_EQ(one.overlap(other), shared.empty() ? std::nullopt : std::optional(shared.front()));
 
+    ASSERT_EQ(plain_set(one.within(other)), PlainSet(shared.begin(), shared.end()));
+    PlainSet rest = plain_set(one);
+    for (const Serial serial : shared) rest.erase(serial);
+    ASSERT_EQ(plain_set(ObjectSet::parse(one.without(other).encoded())), rest);
+
     ObjectSet both = one;
     both.add(other);
     PlainSet model = plain_set(one);

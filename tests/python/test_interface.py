@@ -133,6 +133,7 @@ class Together(ServerTest):
             self.assertEqual(next(watch).changes, [strake.Change(number, self.bolt)])
             self.server.kill()
             self.server.start()
+            self.db.update(lambda tx: tx.write(self.bolt, b"unheard"))
             self.assertTrue(watch.next(HANG_TIME).reread)
             rest = pool.submit(list, watch)
             watch.close()

@@ -40,7 +40,7 @@ void Actor::increment(ObjectId id) {
   db.update([&](Transaction& txn) { set(txn, id, std::to_string(std::stoi(get(txn, id)) + 1)); });
 }
 
-void Actor::retain(std::initializer_list<ObjectId> ids) {
+void Actor::retain(const std::vector<ObjectId>& ids) {
   for (int round = 0; round < 4; ++round) {
     exchange();
     const std::uint64_t sent = db.counters().messages_sent;

@@ -77,7 +77,7 @@ class Actor {
   void increment(ObjectId id);
 
   // Reads the objects until it needs no message to do so, which leaves its read lease fresh.
-  void retain(std::initializer_list<ObjectId> ids);
+  void retain(const std::vector<ObjectId>& ids);
   // One exchange that involves no page.
   void exchange() const { (void)db.status_json(); }
 

@@ -250,7 +250,7 @@ TEST(BoundedTables, E28WatchersThatLeave) {
       std::vector<Reader> readers(count);
       for (Reader& reader : readers) {
         topic.wait(&reader);
-        if (changes) topic.append(redo.pages().front(), 1, fall_behind);
+        if (changes) topic.append(redo.pages().front(), 1, {}, fall_behind);
       }
       return steps_of([&] {
         for (const Reader& reader : readers) {

@@ -1,126 +1,10 @@
+#include "rules/cache_stage.hpp"
 #include "rules/raw_client.hpp"
-#include "rules/stage.hpp"
 
 namespace strake::sim {
 namespace {
 
 using protocol::Standing;
-
-// What a view reads next, or "failed" if it fails retryably.
-std::string next_read(View& view, ObjectId id) {
-  try {
-    return get(view, id);
-  } catch (const Error& error) {
-    return error.retryable() ? "failed" : error.what();
-  }
-}
-
-using C1 = Stage;
-
-TEST_F(C1, AViewThatReadUnderABrokenLockFailsBeforeItsNextRead) {
-  a.retain({p});
-  View view = a.db.begin_view();
-  ASSERT_EQ(get(view, p), "0");
-  a.isolate();
-  b.write({p, q}, "1");
-  a.rejoin();
-  EXPECT_EQ(next_read(view, q), "failed");
-}
-
-TEST_F(C1, AnUpdateThatReadUnderABrokenLockFailsBeforeItsNextRead) {
-  a.retain({p});
-  a.isolate();
-  Transaction txn = a.db.begin();
-  ASSERT_EQ(get(txn, p), "0");
-  b.write({p, q}, "1");
-  a.rejoin();
-  EXPECT_EQ(next_read(txn, q), "failed");
-}
-
-TEST_F(C1, AViewThatWasPinnedBeforeTheBreakReadsOn) {
-  a.retain({p});
-  View view = a.db.begin_view();
-  ASSERT_EQ(get(view, p), "0");
-  a.exchange();
-  a.isolate();
-  b.write({p, q}, "1");
-  a.rejoin();
-  EXPECT_EQ(next_read(view, q), "0");
-}
-
-TEST_F(C1, ARenewalDuringTheForceRestoresNothing) {
-  a.retain({p});
-  pass(2 * lease);
-  stall_disk();
-  auto write = b.start_write(p, "1");
-  a.read(q);
-  a.hold(to_client);
-  resume_disk();
-  write.get();
-  auto read = a.start_read(p);
-  a.rejoin();
-  EXPECT_EQ(read.get(), "1");
-}
-
-class C2 : public Stage {
- protected:
-  // a has read p from its cache, and its commit of q is stuck in the network.
-  Pending<CommitNumber> commit_in_flight() {
-    a.retain({p, q});
-    a.isolate();
-    Transaction txn = a.db.begin();
-    set(txn, q, "copy of " + get(txn, p));
-    return a.start_commit(txn);
-  }
-};
-
-TEST_F(C2, ACommitAbortsIfWhatItReadWasOverwrittenInFlight) {
-  auto commit = commit_in_flight();
-  b.write({p}, "1");
-  a.rejoin();
-  EXPECT_TRUE(commit.conflicts());
-}
-
-TEST_F(C2, ItAbortsEvenIfTheOverwriteIsNotYetForced) {
-  auto commit = commit_in_flight();
-  pass(2 * lease);
-  stall_disk();
-  auto write = b.start_write(p, "1");
-  a.rejoin();
-  pass(moment);
-  resume_disk();
-  EXPECT_TRUE(commit.conflicts());
-}
-
-TEST_F(C2, ItSurvivesAWriteToAnotherObjectOfThePage) {
-  auto commit = commit_in_flight();
-  b.write({p2}, "1");
-  a.rejoin();
-  EXPECT_FALSE(commit.conflicts());
-}
-
-using C3 = Stage;
-
-TEST_F(C3, APageIsNotRetainedWhileACommitToItIsUnforced) {
-  stall_disk();
-  auto write = b.start_write(p, "1");
-  EXPECT_EQ(a.read(p), "0");
-  EXPECT_EQ(a.read(p), "0");
-  resume_disk();
-  write.get();
-  EXPECT_EQ(a.read(p), "1");
-}
-
-TEST_F(C3, APageIsNotRetainedByAClientThatOwesAnAnswerForIt) {
-  RawClient debtor(world, "debtor");
-  ASSERT_EQ(debtor.fetch(page_of(p)), Standing::retained);
-  Transaction txn = b.db.begin();
-  const TransactionId id = txn.id();
-  set(txn, p, "1");
-  auto commit = b.start_commit(txn);
-  ASSERT_EQ(c.db.outcome(id).outcome, Outcome::aborted);
-  EXPECT_EQ(debtor.fetch(page_of(p)), Standing::unretained);
-}
 
 using C4 = Stage;
 
@@ -152,17 +36,6 @@ TEST_F(C4, AViewDoesNotBorrowAnExchangeThatWasSentBeforeItBegan) {
   auto later = a.start_read(p);
   a.rejoin();
   EXPECT_EQ(later.get(), "1");
-}
-
-using C5 = Stage;
-
-TEST_F(C5, AnOldVersionStaysPrivateToItsView) {
-  View view = a.db.begin_view();
-  ASSERT_EQ(get(view, p), "0");
-  b.write({q}, "1");
-  pass(15s);
-  EXPECT_EQ(get(view, q), "0");
-  EXPECT_EQ(a.read(q), "1");
 }
 
 using C6 = PatientStage;
@@ -205,48 +78,6 @@ TEST_F(C6, NamesOfFinishedTransactionsLockNothing) {
   EXPECT_EQ(counter("locked_granules"), 0U);
 }
 
-using C7 = Stage;
-
-TEST_F(C7, APageIsNotEvictedWhileARequestForItIsOutstanding) {
-  Actor small(world, "small", 32 * limits::kib);
-  small.retain({p});
-  // p is now cached but not retained, since a commit that was about to change it aborted.
-  RawClient slow(world, "slow");
-  slow.fetch(page_of(p));
-  Transaction doomed = b.db.begin();
-  const TransactionId id = doomed.id();
-  set(doomed, p, "never");
-  auto commit = b.start_commit(doomed);
-  c.db.outcome(id);
-  pass(2 * lease);
-
-  small.hold(to_client);
-  constexpr int floods = 3;
-  for (int i = 0; i < floods; ++i)
-    small.start([&] { small.db.begin_view().prefetch(objects.many); });
-  auto lock = small.start([&] { small.db.update([&](Transaction& txn) { get(txn, p); }); });
-  small.station.route.pass(to_client, floods);
-  pass(moment);
-  small.rejoin();
-  lock.get();
-  small.exchange();
-
-  b.write({p}, "2");
-  EXPECT_EQ(small.read(p), "2");
-}
-
-using C8 = PatientStage;
-
-TEST_F(C8, EachReadOnAnUnretainedPageNeedsALockThatCoversIt) {
-  b.write({p}, "1");
-  Transaction txn = a.db.begin();
-  ASSERT_EQ(get(txn, p), "1");
-  auto write = b.start([&] { b.write({p2, q}, "2"); });
-  const bool written = write.done_within(100ms);
-  EXPECT_EQ(get(txn, p2), written ? "2" : "0");
-  EXPECT_EQ(get(txn, q), written ? "2" : "0");
-}
-
 using C9 = Stage;
 
 TEST_F(C9, AClientDoesNotTrustThePagesOfItsUnansweredCommit) {
@@ -257,6 +88,20 @@ TEST_F(C9, AClientDoesNotTrustThePagesOfItsUnansweredCommit) {
   auto read = a.start_read(p);
   a.rejoin();
   EXPECT_EQ(read.get(), "1");
+}
+
+TEST_F(C9, NorDoesAnUpdateThatHasMadeAnExchange) {
+  b.write({p}, "1");
+  ASSERT_EQ(a.read(p), "1");
+  Transaction writer = a.db.begin();
+  set(writer, p, "2");
+  Transaction reader = a.db.begin();
+  stall_disk();
+  auto commit = a.start_commit(writer);
+  ASSERT_EQ(get(reader, q), "0");
+  auto read = a.start([&] { return next_read(reader, p); });
+  resume_disk();
+  EXPECT_EQ(read.get(), "2");
 }
 
 using C10 = Stage;

@@ -34,7 +34,13 @@ class SharedPool : public Stage {
         tx.create(file, {});
       }
     });
-    return actor.db.claim(ids);
+    // One frame at a time, or it would ask again for a grant that came with its session's end.
+    Route& route = actor.station.route;
+    route.hold(to_client);
+    auto claiming = actor.start([&] { return actor.db.claim(ids); });
+    while (!claiming.done_within(moment)) route.pass(to_client, 1);
+    route.release(to_client);
+    return claiming.get();
   }
 
   // Its commit takes about 32 KB for each hundred.
@@ -232,7 +238,7 @@ TEST_F(SharedPool, BT3AbortsACommitThatCouldEnterTheLogAtOnceAndKeepsItsSession)
   const Claim others = claim_scattered(c);
   const Claim mine = a.db.claim(r);
   // From its cache, the update tells of no lock before its commit.
-  a.db.view([&](View& view) { view.prefetch(ids); });
+  a.retain(ids);
   Transaction wide = a.db.begin();
   for (const ObjectId id : ids) set(wide, id, "lost");
   EXPECT_THROW(wide.commit(), Unavailable);
@@ -356,10 +362,10 @@ TEST_F(ColdReads, OfAnIndexFetchManyLeavesAtOnceAndNoneBeyondTheRange) {
 
 TEST_F(ClientLimits, TheServerForgetsAnOutdatedCopyOnceItIsEvicted) {
   client::PageCache cache(0);
-  cache.install(page_of(p), {}, 1, protocol::Standing::unretained);
-  cache.outdate(page_of(p), 2);
+  const protocol::PageReply reply{.page = page_of(p), .standing = protocol::Standing::unretained};
+  cache.outdate(*cache.merge(reply, {}), ObjectSet(serial_of(p)));
   cache.trim();
-  EXPECT_THAT(cache.take_evicted(), testing::ElementsAre(page_of(p)));
+  EXPECT_THAT(cache.take_evicted(1), testing::ElementsAre(page_of(p)));
 }
 
 }  // namespace

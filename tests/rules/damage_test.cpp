@@ -462,6 +462,94 @@ TEST_F(SetAside, OnlyPagesThatWereHandedOutCanBe) {
   EXPECT_THAT(aside(), IsEmpty());
 }
 
+// A file whose pages have been emptied, for the most part, and filled again.
+class RefilledPages : public W5 {
+ protected:
+  RefilledPages() {
+    const std::vector<ObjectId> first = fill("first");
+    a.db.update([&](Transaction& txn) {
+      for (std::size_t i = 0; i < first.size(); ++i) {
+        if (i % 10 == 0) continue;
+        txn.erase(first[i]);
+        expected.erase(first[i]);
+      }
+    });
+    clean();
+    EXPECT_TRUE(refill(victim = page_of(first[40]), "second"));
+    clean();
+  }
+
+  std::vector<ObjectId> fill(const std::string& word) {
+    const std::string bytes = word + std::string(200, '.');
+    const auto ids = Actor(world, word).db.update([&](Transaction& txn) {
+      std::vector<ObjectId> made(200);
+      for (ObjectId& id : made) id = txn.create(aged, bytes_of(bytes));
+      return made;
+    });
+    for (const ObjectId id : ids) EXPECT_TRUE(expected.emplace(id, bytes).second);
+    return ids;
+  }
+
+  // Says whether new objects came to lie on the page.
+  bool refill(PageId page, const std::string& word) {
+    for (int round = 0; round < 5; ++round, pass(1s)) {
+      if (std::ranges::count(fill(word), page, page_of) > 0) return true;
+    }
+    return false;
+  }
+
+  std::map<ObjectId, std::string> scanned() {
+    return Actor(world, "scanner").db.view([&](View& view) {
+      std::map<ObjectId, std::string> all;
+      for (const auto& [id, bytes] : view.scan(aged)) all.emplace(id, text_of(bytes));
+      return all;
+    });
+  }
+
+  const FileId aged = a.db.update([](Transaction& txn) { return txn.create_file("aged"); });
+  std::map<ObjectId, std::string> expected;
+  PageId victim = 0;
+};
+
+TEST_F(RefilledPages, ADamagedOneIsNeitherSkippedNorFilled) {
+  a.db.update([&](Transaction& txn) {
+    for (const auto& [id, bytes] : expected) {
+      if (page_of(id) == victim && serial_of(id) >= fresh_serials) txn.erase(id);
+    }
+  });
+  clean();
+  damage(victim);
+  pass(5s);
+  EXPECT_THROW(scanned(), Corrupt);
+  EXPECT_FALSE(refill(victim, "third"));
+  EXPECT_THROW(scanned(), Corrupt);
+  EXPECT_THAT(losses(false), ElementsAre(HasSubstr("file \"aged\"")));
+}
+
+TEST_F(RefilledPages, ObjectsOfEveryFillingArePutBackBesideLaterOnes) {
+  erase_while_failing({victim}, [&] {
+    clean();
+    EXPECT_TRUE(refill(victim, "third"));
+    EXPECT_LT(scanned().size(), expected.size());
+  });
+  EXPECT_TRUE(put_back());
+  EXPECT_TRUE(scanned() == expected);
+  fill("fourth");
+  restart_server();
+  EXPECT_TRUE(scanned() == expected);
+  expect_all_well();
+}
+
+TEST_F(RefilledPages, AScanFindsWhatIsPutBackOnAPageThatItHadSkipped) {
+  erase_while_failing({victim}, [&] {
+    clean();
+    pass(5s);
+    EXPECT_LT(scanned().size(), expected.size());
+  });
+  EXPECT_TRUE(put_back());
+  EXPECT_TRUE(scanned() == expected);
+}
+
 class W5Large : public W5 {
  protected:
   W5Large() {
@@ -525,7 +613,7 @@ class LeftChunks : public W5 {
     return count;
   }
 
-  static constexpr std::size_t size = (api::Chunks::direct_chunks + 1) * api::Chunks::chunk_size;
+  static constexpr std::size_t size = (Stub::direct_chunks + 1) * api::Chunks::chunk_size;
   const std::string doomed = std::string(size, 'D');
   const std::string kept = std::string(size, 'K');
 };
@@ -708,6 +796,65 @@ TEST_F(W5Index, AKeyThatWasUnboundInAnotherLeafIsNotRevived) {
   EXPECT_FALSE(put_back());
   EXPECT_THAT(told, Contains(HasSubstr(key(keys - 1))));
   b.db.view([&](View& view) { EXPECT_EQ(view.lookup(index, key(keys - 1)), std::nullopt); });
+}
+
+class ThinnedIndex : public W5Index {
+ protected:
+  // Leaves one key in ten of these, so that their leaves are merged. Returns how many went.
+  int thin_out(int from, int before) {
+    return b.db.update([&](Transaction& txn) {
+      int gone = 0;
+      for (int n = from; n < before; ++n) {
+        if (n % 10 == 0 || !txn.lookup(index, key(n))) continue;
+        txn.unbind(index, key(n));
+        ++gone;
+      }
+      return gone;
+    });
+  }
+
+  std::vector<PageId> leaves() {
+    const auto client = connect();
+    client::Work view(*client);
+    std::vector<PageId> pages;
+    const tree::Tree tree(view, fmt::underlying(index));
+    for (const auto& child : tree.path({}).back().branch.children()) pages.push_back(child.page);
+    return pages;
+  }
+};
+
+TEST_F(ThinnedIndex, MergesLeaveAloneALeafWhoseKeysMayBePutBack) {
+  const std::vector<PageId> before = leaves();
+  int gone = 0;
+  erase_while_failing({before.at(before.size() / 2)}, [&] { gone = thin_out(0, keys); });
+  EXPECT_LT(leaves().size(), before.size());
+  EXPECT_TRUE(put_back()) << told.size() << " findings";
+  EXPECT_EQ(keys_found(), keys - gone);
+  gone += thin_out(0, keys);
+  EXPECT_EQ(keys_found(), keys / 10);
+  expect_all_well();
+}
+
+TEST_F(ThinnedIndex, AMergedLeafIsPutBackWithoutTheKeysThatWereUnbound) {
+  const std::size_t before = leaves().size();
+  const int gone = thin_out(0, keys * 2 / 3);
+  clean();
+  ASSERT_LT(leaves().size(), before);
+  erase_while_failing({leaves().front()}, [&] { EXPECT_LT(keys_found(), keys - gone); });
+  EXPECT_TRUE(put_back());
+  EXPECT_EQ(keys_found(), keys - gone);
+  expect_all_well();
+}
+
+TEST_F(ThinnedIndex, ALostRootCostsNoKeyAndRevivesNoMergedLeaf) {
+  const int gone = thin_out(0, keys * 2 / 3);
+  const std::vector<PageId> merged = leaves();
+  clean();
+  damage(static_cast<PageId>(index));
+  EXPECT_THAT(losses(true), ElementsAre(HasSubstr("no key")));
+  EXPECT_EQ(leaves(), merged);
+  EXPECT_EQ(keys_found(), keys - gone);
+  expect_all_well();
 }
 
 TEST_F(W5Index, AY3LossesAreListedWhileItIsWritten) {

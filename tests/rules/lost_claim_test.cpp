@@ -229,6 +229,50 @@ TEST_F(LostClaim, AB2StopsASaveOverTheUndoOfAnEditThatItHasRead) {
   }
 }
 
+TEST_F(LostClaim, StopsASaveOverTheUndoOfAnEditThatCameUnasked) {
+  const auto start = [&] {
+    a.write({p}, "0");
+    Claim claim = a.db.claim(p);
+    lose_session(a);
+    pass(10s);
+    return claim;
+  };
+  // `bring` has the server send p, though the client does not name it.
+  const auto expect_refusal = [&](const std::function<void(View&)>& bring) {
+    b.write({p}, "mistake");
+    a.exchange();
+    a.db.view([&](View& view) {
+      bring(view);
+      const std::uint64_t sent = a.db.counters().messages_sent;
+      EXPECT_EQ(get(view, p), "mistake");
+      EXPECT_EQ(a.db.counters().messages_sent, sent);
+    });
+    b.write({p}, "0");
+    EXPECT_THROW(a.write({p}, "mistake, painted"), ClaimLost);
+  };
+  const auto refer_to_p = [&](ObjectId id) {
+    b.write({id}, text_of(std::as_bytes(std::span(&p, 1))));
+  };
+  {
+    SCOPED_TRACE("refreshed");
+    const Claim claim = start();
+    for (int i = 0; i < 3; ++i) a.read(p);
+    expect_refusal([&](View& view) { get(view, objects.many.front()); });
+  }
+  {
+    SCOPED_TRACE("guessed");
+    refer_to_p(q);
+    const Claim claim = start();
+    expect_refusal([&](View& view) { get(view, q); });
+  }
+  {
+    SCOPED_TRACE("hinted");
+    refer_to_p(r);
+    const Claim claim = start();
+    expect_refusal([&](View& view) { view.prefetch({&r, 1}, Follow{}); });
+  }
+}
+
 TEST_F(LostClaim, AB2StopsItAlsoWhileTheHoldersCommitIsInDoubt) {
   for (const Direction lost : {to_client, to_server}) {
     a.write({p}, "before");

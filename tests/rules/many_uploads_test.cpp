@@ -201,6 +201,19 @@ TEST_F(ManyUploads, AB3SmallOnesThatFitOneCommitNeedNoOther) {
   EXPECT_EQ(commit_with(600), before + 1);
 }
 
+TEST_F(ManyUploads, TheirIdsWaitForTheLogToGrow) {
+  stall_disk([](const SimDisk::Operation& operation) {
+    return operation.name == "log/segment-new" || operation.name == "log";
+  });
+  server.machine().post(500ms, [this] { resume_disk(); });
+  Transaction txn = a.db.begin();
+  const Duration took = timed([&] {
+    for (int i = 0; i < 100; ++i) std::ignore = txn.create_file(std::to_string(i));
+  });
+  EXPECT_GT(took, 400ms);
+  EXPECT_NO_THROW(txn.commit());
+}
+
 TEST_F(ManyUploads, AB4SmallOnesOutlastTheirSessionAndASweep) {
   std::vector<Upload> uploads;
   std::generate_n(std::back_inserter(uploads), 6, [&] { return uploaded(a, batch); });

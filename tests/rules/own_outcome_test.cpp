@@ -56,8 +56,9 @@ TEST_F(OwnOutcome, E10AReplyOfTheWrongKindEndsTheSession) {
   receiver = [honest = receiver](Connection& connection, Packet packet) {
     if (packet.kind == Packet::Kind::frame) {
       auto frame = decode<protocol::ServerFrame>(packet.frame.bytes());
-      protocol::Reply& reply = std::get<protocol::ServerMessage>(frame).reply;
-      if (std::holds_alternative<protocol::Committed>(reply)) reply = protocol::Done{};
+      for (auto& [request, reply] : std::get<protocol::ServerMessage>(frame).answers) {
+        if (std::holds_alternative<protocol::Committed>(reply)) reply = protocol::Done{};
+      }
       packet.frame = encode(frame);
     }
     honest(connection, packet);

@@ -15,7 +15,7 @@ RawClient::RawClient(World& world, std::string name)
 
 void RawClient::send(protocol::Request request, protocol::Disclosure disclosure) {
   ++sent_;
-  link_.send(encode(protocol::ClientMessage{.horizon = horizon_,
+  link_.send(encode(protocol::ClientMessage{.horizon = admits_horizon ? horizon_ : 0,
                                             .renew = link_.now(),
                                             .disclosure = std::move(disclosure),
                                             .request = std::move(request)}));
@@ -47,7 +47,7 @@ void RawClient::on_frame(client::Link::Attempt /*attempt*/, Bytes bytes) {
   if (auto* message = std::get_if<protocol::ServerMessage>(&frame)) {
     horizon_ = message->visible;
     anchors_ += message->notices.anchors.size();
-    replies_[message->reply_to] = std::move(message->reply);
+    for (auto& answer : message->answers) replies_[answer.request] = std::move(answer.reply);
   }
 }
 

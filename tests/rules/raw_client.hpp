@@ -21,6 +21,7 @@ class RawClient final : private client::Link::Listener {
   [[nodiscard]] bool closed() const { return closed_; }
 
   Workstation& station;
+  bool admits_horizon = true;
 
  private:
   void on_connected(client::Link::Attempt attempt) override;

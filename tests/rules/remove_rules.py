@@ -16,7 +16,8 @@ from pathlib import Path
 import tomllib
 
 HERE = Path(__file__).resolve().parent
-RULES = [f"S{n}" for n in range(1, 8)] + [f"C{n}" for n in range(1, 15)]
+RULES = [f"S{n}" for n in range(1, 8)] + [f"N{n}" for n in range(1, 16)]
+RULES += [f"C{n}" for n in (4, 6, *range(9, 15))]
 
 
 def without(removal, source):
@@ -62,7 +63,8 @@ class Copy:
         self.cmake("--build", "build", "-j", jobs, "--target", "rules_test", "strake-sim")
 
     def tests_fail(self, suite):
-        return fails(self.source / "build/bin/rules_test", f"--gtest_filter={suite}.*")
+        tests = f"--gtest_filter={suite}.*:*/{suite}.*:{suite}/*"
+        return fails(self.source / "build/bin/rules_test", tests)
 
     def seeds_fail(self, count):
         return fails(self.source / "build/bin/strake-sim", "0", str(count))
@@ -70,7 +72,7 @@ class Copy:
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("rules", nargs="*", default=RULES, help="such as S3 C7; by default, all")
+    parser.add_argument("rules", nargs="*", default=RULES, help="such as S3 N7; by default, all")
     parser.add_argument("--seeds", type=int, help="also say whether this many seeds notice")
     parser.add_argument("--check", action="store_true", help="only see that each still applies")
     options = parser.parse_args()
@@ -87,7 +89,7 @@ def main():
     with tempfile.TemporaryDirectory() as folder:
         copy = Copy(folder)
         copy.build()
-        if copy.tests_fail("*"):
+        if any(map(copy.tests_fail, options.rules)):
             sys.exit("the tests fail with every rule in place")
         for removal in removals:
             path = copy.source / removal["file"]

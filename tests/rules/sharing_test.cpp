@@ -3,7 +3,7 @@
 #include <deque>
 #include <numeric>
 
-#include "core/copy_table.hpp"
+#include "coherence/copy_table.hpp"
 #include "rules/raw_client.hpp"
 #include "rules/stage.hpp"
 
@@ -151,9 +151,22 @@ TEST_F(Guests, AA5NorByViewingWhatOtherAccountsView) {
   EXPECT_THROW(get(views[2], objects.many[0]), SnapshotExpired);
 }
 
-TEST(CopyTable, E21CountsWhatARunOfItsOwnTakes) {
-  core::CopyTable copies(800);
-  for (PageId run = 0; run < 800; ++run) copies.track(64 * run, 1 + run % 8, false);
+using CopyTable = Stage;
+
+TEST_F(CopyTable, E21CountsWhatARunOfItsOwnTakes) {
+  coherence::CopyTable copies(server.store(), 800, {});
+  const coherence::VisibleState visible;
+  std::deque<coherence::Holder> holders;
+  while (holders.size() < 8) {
+    holders.emplace_back(1 + holders.size(), Role::read_write, visible,
+                         coherence::MailboxLimits{.unseen_changes = 1}, Time());
+  }
+  protocol::Standing standing{};
+  for (PageId run = 0; run < 800; ++run) {
+    const coherence::CopyTable::Wish wish{64 * run, protocol::Keep::tracked, &standing};
+    copies.track(holders[run % 8], {&wish, 1}, server.store().newest().commit(), Time());
+  }
+  EXPECT_GT(copies.size(), 0U);
   EXPECT_LE(copies.size(), 200U);
 }
 

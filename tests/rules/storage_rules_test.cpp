@@ -259,6 +259,23 @@ TEST_F(S4, ADamagedPageIsNeverServed) {
   EXPECT_THROW((void)truth(p), Corrupt);
 }
 
+TEST_F(S4, ADamagedPageThatIsOnlyReferredToFailsNobody) {
+  a.write({p}, "to be damaged");
+  const std::array references{p, q};
+  a.write({r}, text_of(std::as_bytes(std::span(references))));
+  const std::uint64_t written = status()["commit"];
+  while (status()["store"]["checkpoint"] < written) a.write({q}, std::string(1500, 'q'));
+  server.stop(Crash::kill);
+  ASSERT_GT(damage("pages", "to be damaged"), 0);
+  start_server();
+  b.db.view([&](View& view) {
+    view.prefetch({&r, 1}, Follow{});
+    EXPECT_EQ(view.read(q).size(), 1500);
+    EXPECT_THROW(view.read(p), Corrupt);
+  });
+  EXPECT_EQ(truth(r).size(), sizeof references);
+}
+
 using S5 = Stage;
 
 TEST_F(S5, AServerOnAnEmptyDiskDoesNotStart) {

@@ -148,7 +148,7 @@ TEST(BadClients, N1ThatReadSlowlyAreSentLessAheadWhileThePoolIsTight) {
     const auto create = [&] { return edit.create(file, filled(1600).bytes()); };
     return page_of(std::array{create(), create(), create()}.front());
   });
-  const std::vector<PageRequest> pages(limits::pages_per_fetch, {page, {}, ObjectSet::all()});
+  const std::vector<PageRequest> pages(limits::pages_per_fetch, {page, ObjectSet::all()});
   const std::string url = server.add_user("guest", "read-only");
   std::deque<RawClient> clients;
   while (clients.size() < 160) {
@@ -166,7 +166,7 @@ TEST_F(BadClient, ThatDamagesEachByteOfAMessageChangesNothing) {
   const std::string url = server.add_user("viewer", "read-only");
   const ClientMessage fetch = {
       .disclosure = {.anchored = {key}, .evicted = {page_of(id)}},
-      .request = Fetch{.key = key, .pages = {{page_of(id), 1, ObjectSet::all()}}}};
+      .request = Fetch{.key = key, .pages = {{page_of(id), ObjectSet::all()}}}};
   for (const Buffer& sound : {encode(fetch), encode(blind_write(id, "damaged"))}) {
     for (std::size_t at = 0; at < sound.size(); ++at) {
       std::string damaged(text_of(sound.bytes()));
@@ -184,7 +184,7 @@ TEST_F(BadClient, CannotCommitMalformedRedo) {
   const ObjectId id = create("sound");
   const std::string text = "forged";
   std::string message(text_of(encode(blind_write(id, text)).bytes()));
-  message[message.size() - text.size() - sizeof(std::uint32_t)] += 1;  // The record's size.
+  message.at(message.find(text) - sizeof(std::uint32_t)) += 1;  // The record's size.
   RawClient client(server.url());
   client.send_frame(Buffer::copy(bytes_of(message)));
   EXPECT_THAT(client.last_words(), Optional(is_failure(Cause::misuse, "cannot accept")));
@@ -241,8 +241,8 @@ TEST_F(BadClient, ThatNeverReadsIsDropped) {
   const PageId page = page_of(create(std::string(1600, 'x')));
   const Buffer fetch = encode(
       ClientMessage{.request = Fetch{.key = key,
-                                     .pages = std::vector<PageRequest>(
-                                         limits::pages_per_fetch, {page, {}, ObjectSet::all()})}});
+                                     .pages = std::vector<PageRequest>(limits::pages_per_fetch,
+                                                                       {page, ObjectSet::all()})}});
   RawClient client(server.url());
   client.send({.disclosure = {.anchored = {key}}});
   int sent = 0;
@@ -267,21 +267,61 @@ TEST_F(BadClient, ThatFloodsGetsOnlyItsShare) {
   for (int i = 0; i < 10; ++i) expect_bystander_served();
 }
 
+// Their replies share a report, which ThreadSanitizer watches being replaced.
+TEST_F(BadClient, ThatAskForTheStatusTogetherAreEachAnswered) {
+  std::vector<std::jthread> askers(8);
+  for (std::jthread& asker : askers) {
+    asker = std::jthread([&] {
+      RawClient client(server.url());
+      for (int i = 0; i < 100; ++i) {
+        ASSERT_THAT(client.ask({.request = AskStatus{}}), VariantWith<Status>(testing::_));
+      }
+    });
+  }
+}
+
+// Each request asks for 200 KB. The kernel would take megabytes of that, if it were offered them.
+TEST_F(BadClient, ThatReadsSlowlyGetsASmallReplyAheadOfItsPages) {
+  const PageId page = page_of(create(std::string(1600, 'x')));
+  const std::vector<PageRequest> pages(limits::pages_per_fetch, {page, ObjectSet::all()});
+  RawClient client(server.url());
+  client.send({.disclosure = {.anchored = {key}}});
+  for (int i = 0; i < 100; ++i) client.send({.request = Fetch{.key = key, .pages = pages}});
+  client.send({.disclosure = {.begun = {{.key = key + 1}}}, .request = Ping{}});
+  ASSERT_TRUE(eventually([&] {
+    const auto sessions = nlohmann::json::parse(database.status_json()).at("sessions");
+    return std::ranges::any_of(sessions, [](const auto& session) {
+      return session.at("label") == "raw" && session.at("transactions") == 1;
+    });
+  }));
+
+  int ahead = 0;
+  for (bool answered = false; !answered;) {
+    const auto message = std::get<ServerMessage>(client.receive().value());
+    for (const Answer& answer : message.answers) {
+      answered = answered || std::holds_alternative<Done>(answer.reply);
+      ahead += answered ? 0 : 1;
+    }
+  }
+  EXPECT_LE(ahead, 4);
+}
+
 // It is no fault to send ahead, though the server's limits then make the client wait.
-TEST_F(BadClient, ThatSendsFarAheadGetsEveryReplyInOrder) {
+TEST_F(BadClient, ThatSendsFarAheadGetsEveryReplyOnce) {
   const PageId page = page_of(create(std::string(1600, 'x')));
   RawClient client(server.url());
   client.send({.disclosure = {.anchored = {key}}});
   constexpr MessageNumber requests = 600;
   for (MessageNumber i = 0; i < requests; ++i) {
-    const std::vector<PageRequest> pages(1 + i % 16, {page, {}, ObjectSet::all()});
+    const std::vector<PageRequest> pages(1 + i % 16, {page, ObjectSet::all()});
     ASSERT_TRUE(client.send({.request = Fetch{.key = key, .bulk = i % 3 == 0, .pages = pages}}));
   }
-  for (MessageNumber i = 0; i < requests;) {
+  for (std::set<MessageNumber> answered; answered.size() < requests;) {
     const auto message = std::get<ServerMessage>(client.receive().value());
-    if (message.reply_to == 0) continue;
-    ASSERT_EQ(message.reply_to, i + 2);
-    ASSERT_EQ(std::get<Pages>(message.reply).pages.size(), 1 + i++ % 16);
+    for (const auto& [request, reply] : message.answers) {
+      ASSERT_TRUE(request >= 2 && request < requests + 2 && answered.insert(request).second);
+      ASSERT_EQ(std::get<Pages>(reply).pages.size(), 1 + (request - 2) % 16);
+    }
   }
 }
 

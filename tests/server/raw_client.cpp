@@ -89,8 +89,8 @@ protocol::Reply RawClient::ask(const protocol::ClientMessage& message) {
   while (true) {
     const auto frame = receive().value();
     if (const auto* failure = std::get_if<protocol::Failure>(&frame)) return *failure;
-    const auto& answer = std::get<protocol::ServerMessage>(frame);
-    if (answer.reply_to != 0) return answer.reply;
+    const auto& answers = std::get<protocol::ServerMessage>(frame).answers;
+    if (!answers.empty()) return answers.back().reply;
   }
 }
 

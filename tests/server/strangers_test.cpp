@@ -62,6 +62,25 @@ TEST_F(Strangers, WithTheFirstReleasesLibraryAreToldToUpgrade) {
               Optional(is_failure(Cause::denied, "upgrade the client library")));
 }
 
+// Those libraries show a refusal only if it is in these bytes.
+TEST_F(Strangers, WithAnEarlierLibraryAreToldToRebuildInAFormThatItReads) {
+  struct OldRefusal {
+    std::uint8_t frame = 0;
+    std::uint8_t cause = 8;
+    std::string message;
+    std::uint64_t object = 0;
+    std::string holder;
+  };
+  for (const std::uint32_t version : {2U, 4U}) {
+    auto hello = good_hello();
+    hello.protocol = version;
+    const protocol::Failure refusal = answer_to(encode(hello)).value();
+    EXPECT_THAT(refusal.message, testing::HasSubstr("rebuild the program"));
+    EXPECT_EQ(text_of(encode(protocol::ServerFrame(refusal)).bytes()),
+              text_of(encode(OldRefusal{.message = refusal.message}).bytes()));
+  }
+}
+
 TEST_F(Strangers, CannotTellAWrongSecretFromAWrongAccount) {
   auto wrong_secret = good_hello();
   wrong_secret.secret.back() ^= 1;

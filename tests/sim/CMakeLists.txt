@@ -3,7 +3,7 @@ if(STRAKE_SANITIZE MATCHES thread)
 endif()
 
 find_package(Boost 1.81 REQUIRED COMPONENTS context)
-strake_library(strake_sim strake_api_core strake_core strake_sim_disk strake_workload Boost::context)
+strake_library(strake_sim strake_api_core strake_serving strake_sim_disk strake_workload Boost::context)
 foreach(call lock trylock unlock)  # For preemption.cpp.
   target_link_options(strake_sim PUBLIC
     LINKER:--wrap=pthread_mutex_${call},--undefined=__wrap_pthread_mutex_${call})

@@ -18,6 +18,7 @@ struct Show {
   std::string operator()(const Page& page) const {
     return fmt::format("{}obj", Remnant::known_part(page).count());
   }
+  std::string operator()(const Buffer& bytes) const { return fmt::format("{}B", bytes.size()); }
 
   std::string operator()(Standing standing) const {
     if (standing == Standing::untracked) return "untracked";
@@ -107,9 +108,7 @@ std::string describe(const ServerMessage& message) {
                      message.renewed ? " renewed" : "", news.answer ? " ANSWER" : "") +
          unless_empty("anchors", news.anchors) + unless_empty("recalled", news.recalled) +
          unless_empty("changes", news.changes) + unless_empty("losses", news.losses) +
-         (message.reply_to == 0
-              ? ""
-              : fmt::format(" re#{} {}", message.reply_to, Show{}(message.reply)));
+         unless_empty("answers", message.answers);
 }
 
 }  // namespace

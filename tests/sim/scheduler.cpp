@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "base/steps.hpp"
 
 namespace strake::sim {
 namespace {
@@ -53,12 +54,18 @@ void Scheduler::wake(const std::shared_ptr<Task>& task, std::uint64_t wakings, D
     if (task == main_) return;
     current_ = task;
     in_task_ = this;
+    steps_at_resume_ = steps_taken;
     task->fiber->resume();
+    task->steps += steps_taken - steps_at_resume_;
     in_task_ = nullptr;
     current_ = main_;
     if (task->done()) --running_tasks_;
   };
   post(delay, std::move(resume), task->machine);
+}
+
+std::uint64_t Scheduler::steps_of_task() const {
+  return current_->steps + steps_taken - steps_at_resume_;
 }
 
 void Scheduler::suspend() {
@@ -85,6 +92,19 @@ void Scheduler::maybe_preempt() {
   if (self->dice_.below(self->preemption_odds) == 0) {
     self->sleep(self->dice_.scale(1us, self->longest_preemption));
   }
+}
+
+void Scheduler::await_release(const void* latch) {
+  newest_->awaiting_latches_.emplace_back(latch, newest_->waker());
+  newest_->suspend();
+}
+
+void Scheduler::note_release(const void* latch) {
+  if (newest_ == nullptr) return;
+  std::erase_if(newest_->awaiting_latches_, [&](const auto& waiter) {
+    if (waiter.first == latch) waiter.second({});
+    return waiter.first == latch;
+  });
 }
 
 bool Scheduler::wait_until(const std::function<bool()>& holds, Duration limit) {

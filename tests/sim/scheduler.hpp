@@ -22,6 +22,7 @@ struct Task {
   Machine* machine = nullptr;
   std::optional<Fiber> fiber;  // The program's own stack has none.
   std::uint64_t wakings = 0;
+  std::uint64_t steps = 0;  // Up to its last wait.
   [[nodiscard]] bool done() const { return fiber->done(); }
 };
 
@@ -29,15 +30,20 @@ struct Task {
 // So a test reads from top to bottom. An Action must not wait.
 class Scheduler {
  public:
-  explicit Scheduler(std::uint64_t seed) : dice_(seed) {}
+  explicit Scheduler(std::uint64_t seed) : dice_(seed) { newest_ = this; }
+  Scheduler(const Scheduler&) = delete;
+  Scheduler& operator=(const Scheduler&) = delete;
+  ~Scheduler() { newest_ = nullptr; }
 
   [[nodiscard]] Dice& dice() { return dice_; }
   // True time, which no simulated machine knows.
   [[nodiscard]] Duration now() const { return now_; }
   // Like now(), but never the same twice, so that a history shows the order within an instant.
   [[nodiscard]] Duration stamp() { return ++now_; }
-  [[nodiscard]] const Task* current_task() const { return current_.get(); }
   [[nodiscard]] std::size_t running_tasks() const { return running_tasks_; }
+  [[nodiscard]] const Task* current_task() const { return current_.get(); }
+  // The running task's part of `steps_taken`.
+  [[nodiscard]] std::uint64_t steps_of_task() const;
 
   // An action for a machine waits while that is paused.
   void post(Duration delay, Action action, Machine* machine = nullptr);
@@ -51,6 +57,9 @@ class Scheduler {
 
   // With one chance in `preemption_odds`, unless that is zero, delays the running task.
   static void maybe_preempt();
+  // Suspends the caller until note_release() of the same latch.
+  static void await_release(const void* latch);
+  static void note_release(const void* latch);
   std::uint64_t preemption_odds = 0;
   Duration longest_preemption{};
 
@@ -83,6 +92,9 @@ class Scheduler {
   std::shared_ptr<Task> main_ = std::make_shared<Task>();
   std::shared_ptr<Task> current_ = main_;
   static inline Scheduler* in_task_ = nullptr;  // NOLINT: whichever is running a task now.
+  static inline Scheduler* newest_ = nullptr;   // NOLINT: latches do not know their scheduler.
+  std::vector<std::pair<const void*, std::function<void(Duration)>>> awaiting_latches_;
+  std::uint64_t steps_at_resume_ = 0;
   std::size_t running_tasks_ = 0;
   bool main_waits_ = false;
 };

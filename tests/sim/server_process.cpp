@@ -1,20 +1,8 @@
 #include "sim/server_process.hpp"
 
 #include "base/check.hpp"
-#include "base/codec.hpp"
-#include "base/steps.hpp"
 
 namespace strake::sim {
-namespace {
-
-// A client is an administrator, unless its name says otherwise.
-core::Peer peer_of(const protocol::Hello& hello, const std::string& address) {
-  if (hello.label.starts_with("guest")) return {"guest", Role::read_only, address};
-  if (hello.label.starts_with("editor")) return {"yard", Role::read_write, address};
-  return {hello.account, Role::administrator, address};
-}
-
-}  // namespace
 
 ServerProcess::ServerProcess(Scheduler& scheduler, Machine& machine, ServerOptions options,
                              OnExit on_exit)
@@ -22,7 +10,8 @@ ServerProcess::ServerProcess(Scheduler& scheduler, Machine& machine, ServerOptio
       machine_(machine),
       options_(std::move(options)),
       on_exit_(std::move(on_exit)),
-      flush_signal_(scheduler) {}
+      flush_signal_(scheduler),
+      index_signal_(scheduler) {}
 
 void ServerProcess::start(Disk& disk) {
   thread([this, &disk] { recover(disk); });
@@ -32,13 +21,16 @@ void ServerProcess::end(Exit exit, const std::string& reason) {
   if (std::exchange(ended_, true)) return;
   scheduler_.trace("server ends: {}", reason);
   flush_signal_.notify();
+  index_signal_.notify();
   on_exit_(exit, reason);
 }
 
 void ServerProcess::bury() {
+  for (const auto& socket : sockets_) socket->forget_session();
   sockets_.clear();
   forced_.clear();
-  core_.reset();
+  service_.reset();
+  driver_.reset();
   store_.reset();
 }
 
@@ -50,7 +42,7 @@ void ServerProcess::thread(Action body) {
     } catch (const DiskError& error) {
       end(Exit::disk_error, error.what());
     } catch (const Error& error) {
-      end(core_ ? Exit::halted : Exit::refused_to_start, error.what());
+      end(service_ ? Exit::halted : Exit::refused_to_start, error.what());
     } catch (const Killed&) {
       check(ended_, "only an ended process is unwound");
     }
@@ -58,19 +50,17 @@ void ServerProcess::thread(Action body) {
   });
 }
 
-// Runs `action` on the core's thread.
+// Runs `action` on a thread of its own.
 void ServerProcess::later(Duration delay, Action action) {
-  machine_.post(delay, [this, alive = shared_from_this(), action = std::move(action)] {
-    if (ended_) return;
-    action();
-    arm_timer();
+  machine_.post(delay, [this, alive = shared_from_this(), action = std::move(action)]() mutable {
+    if (!ended_) thread(std::move(action));
   });
 }
 
-void ServerProcess::turn(const Action& of_core) {
-  const std::uint64_t before = steps_taken;
-  of_core();
-  longest_turn_ = std::max(longest_turn_, steps_taken - before);
+void ServerProcess::turn(const Action& of_service) {
+  const std::uint64_t before = scheduler_.steps_of_task();
+  of_service();
+  longest_turn_ = std::max(longest_turn_, scheduler_.steps_of_task() - before);
 }
 
 void ServerProcess::rest(Duration span) {
@@ -82,9 +72,11 @@ void ServerProcess::recover(Disk& disk) {
   scheduler_.trace("server starts");
   store_.emplace(disk, options_.store, scheduler_.dice().next());
   scheduler_.trace("server has recovered commit {}", store_->newest().commit());
-  core_.emplace(options_.core, *store_, *this, machine_.now());
-  arm_timer();
+  driver_.emplace(*store_, static_cast<LogDriver::Host&>(*this));
+  service_.emplace(options_.core, *store_, static_cast<serving::Host&>(*this), nullptr);
+  set_timer(now());
   thread([this] { write_log(); });
+  thread([this] { index(); });
   for (Duration& last_step : last_steps_) thread([this, &last_step] { maintain(last_step); });
   for (unsigned i = 0; i < options_.readers; ++i) thread([this] { read_for_commits(); });
 }
@@ -95,14 +87,12 @@ void ServerProcess::flush() {
 }
 
 void ServerProcess::write_log() {
-  while (!ended_) {
-    if (!std::exchange(flush_wanted_, false)) {
-      flush_signal_.wait(Store::cap_after);
-      if (!flush_wanted_ && !ended_) store_->cap_log();
-      if (!flush_wanted_ && !ended_) flush_signal_.wait(1h);
-      continue;
+  for (Time due = never; !ended_;) {
+    if (std::exchange(flush_wanted_, false) || due <= now()) {
+      due = driver_->write();
+    } else {
+      flush_signal_.wait(due == never ? 1h : machine_.until(due));
     }
-    while (store_->force()) later(indexing_latency(), [this] { index(); });
   }
 }
 
@@ -113,16 +103,34 @@ Duration ServerProcess::indexing_latency() {
   return scheduler_.dice().scale(longest / 16, longest);
 }
 
+void ServerProcess::wake_indexer() {
+  index_wanted_ = true;
+  index_signal_.notify(indexing_latency());
+}
+
 void ServerProcess::index() {
-  std::optional<Forced> forced = store_->index();
-  if (!forced) return;
-  scheduler_.trace("server has forced commit {}", forced->state.commit());
-  forced_.push_back(std::move(*forced));
-  later(indexing_latency(), [this] {
-    Forced oldest = std::move(forced_.front());
-    forced_.pop_front();
-    turn([&] { core_->on_forced(std::move(oldest), machine_.now()); });
-  });
+  while (!ended_) {
+    if (std::exchange(index_wanted_, false)) {
+      driver_->index();
+    } else {
+      index_signal_.wait(1h);
+    }
+  }
+}
+
+void ServerProcess::publish(Forced forced) {
+  scheduler_.trace("server has forced commit {}", forced.state.commit());
+  const Duration lag = indexing_latency();
+  forced_.emplace_back(scheduler_.now() + lag, std::move(forced));
+  if (forced_.size() == 1) later(lag, [this] { tell_of_forces(); });
+}
+
+void ServerProcess::tell_of_forces() {
+  turn([&] { service_->on_forced(std::move(forced_.front().second)); });
+  forced_.pop_front();
+  if (forced_.empty()) return;
+  later(std::max(forced_.front().first - scheduler_.now(), Duration{}),
+        [this] { tell_of_forces(); });
 }
 
 void ServerProcess::maintain(Duration& last_step) {
@@ -145,89 +153,42 @@ bool ServerProcess::maintained_since(Duration time) const {
   return std::ranges::min(last_steps_) >= time;
 }
 
-void ServerProcess::arm_timer() {
-  const Time due = core_->next_timer();
+void ServerProcess::set_timer(Time due) {
   if (due >= timer_) return;
   timer_ = due;
   later(machine_.until(due) + latency(), [this, due] {
     if (timer_ != due) return;
     timer_ = never;
-    if (core_->next_timer() <= machine_.now()) turn([&] { core_->on_timer(machine_.now()); });
+    turn([&] { set_timer(service_->on_timer()); });
+  });
+}
+
+void ServerProcess::defer(serving::Job job) {
+  hand_over([run = std::move(job.run)] { run([](const auto& read) { read(); }); });
+}
+
+void ServerProcess::change_accounts(AccountRecord record, std::function<void(Admission)> done) {
+  hand_over([this, record = std::move(record), done = std::move(done)] {
+    service_->change_accounts(record, done);
   });
 }
 
 void ServerProcess::accept(Connection& connection) {
-  const core::ConnectionId id = sockets_.size() + 1;
-  sockets_[id].connection = &connection;
-  connection.receivers[to_server] = [this, alive = shared_from_this(), id](Connection& from,
-                                                                           const Packet& packet) {
+  ClientSocket::Owner& owner = *this;
+  ClientSocket& socket = *sockets_.emplace_back(
+      std::make_shared<ClientSocket>(owner, scheduler_.dice(), connection, options_.congestion));
+  connection.receivers[to_server] = [this, alive = shared_from_this(), &socket](
+                                        Connection& from, const Packet& packet) {
     if (ended_) return from.send(to_client, {Packet::Kind::close});
-    turn([&] { receive(id, packet); });
-    arm_timer();
+    socket.receive(packet);
   };
   connection.send(to_client, {Packet::Kind::open});
 }
 
-void ServerProcess::change_accounts(AccountRecord record, std::function<void(Admission)> done) {
-  later(latency(), [this, record = std::move(record), done = std::move(done)] {
-    core_->change_accounts(record, done, machine_.now());
-  });
-}
-
 void ServerProcess::each_connection(const std::function<void(Connection&)>& visit) const {
-  for (const auto& [id, socket] : sockets_) {
-    if (!socket.closing) visit(*socket.connection);
+  for (const auto& socket : sockets_) {
+    if (Connection* connection = socket->connection()) visit(*connection);
   }
-}
-
-void ServerProcess::receive(core::ConnectionId id, const Packet& packet) {
-  Socket& socket = sockets_.at(id);
-  if (socket.closing) return;
-  if (packet.kind == Packet::Kind::frame) return take_frame(id, socket, packet.frame.bytes());
-  close(id);
-  if (socket.greeted) core_->on_close(id, machine_.now());
-}
-
-// A simulated client sends only well-formed frames.
-void ServerProcess::take_frame(core::ConnectionId id, Socket& socket, Bytes frame) {
-  check(frame.size() <= limits::client_frame, "a client's frame is within its limit");
-  if (std::exchange(socket.greeted, true)) {
-    return core_->on_message(id, decode<protocol::ClientMessage>(frame), machine_.now());
-  }
-  const auto hello = decode<protocol::Hello>(frame);
-  core_->on_open(id, peer_of(hello, socket.connection->route().name()), hello, machine_.now());
-}
-
-void ServerProcess::send(core::ConnectionId id, core::Outgoing&& outgoing) {
-  Socket& socket = sockets_.at(id);
-  if (socket.closing) return;
-  socket.queue.push_back(std::move(outgoing));
-  start_sending(socket);
-}
-
-void ServerProcess::close(core::ConnectionId id) {
-  Socket& socket = sockets_.at(id);
-  socket.closing = true;
-  start_sending(socket);
-}
-
-void ServerProcess::start_sending(Socket& socket) {
-  if (!std::exchange(socket.sending, true)) thread([this, &socket] { send_queue(socket); });
-}
-
-void ServerProcess::send_queue(Socket& socket) {
-  for (; !socket.queue.empty(); socket.queue.pop_front()) {
-    rest(latency());
-    core::Outgoing& next = socket.queue.front();
-    if (!next.try_complete(*store_)) {
-      rest(latency());
-      next.complete(*store_);
-    }
-    if (ended_) return;
-    socket.connection->send(to_client, {Packet::Kind::frame, encode(next.frame)});
-  }
-  if (socket.closing) socket.connection->send(to_client, {Packet::Kind::close});
-  socket.sending = false;
 }
 
 }  // namespace strake::sim

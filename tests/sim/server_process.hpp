@@ -1,9 +1,7 @@
 #pragma once
-#include <map>
-
-#include "core/core.hpp"
-#include "sim/network.hpp"
+#include "sim/client_socket.hpp"
 #include "store/disk.hpp"
+#include "store/log_driver.hpp"
 
 namespace strake::sim {
 
@@ -15,13 +13,19 @@ struct ServerOptions {
   Duration maintenance_interval = 100ms;  // The longest rest after a step that found no work.
   Duration thread_latency = 10us;         // The longest that work waits to change threads.
   Duration longest_indexing = 10us;  // From a force to its indexing, and from that to the core.
+  // How often, in percent, a connection has no room for more pages, and the core is busy.
+  unsigned congestion = 0;
 };
 
 // Unwinds the threads of a process that has ended.
 struct Killed {};
 
-// One run of the server: the real core and store, with simulated threads and sockets.
-class ServerProcess final : public core::Host, public std::enable_shared_from_this<ServerProcess> {
+// One run of the server: the real service, log driver and store, with simulated threads and
+// sockets.
+class ServerProcess final : private serving::Host,
+                            private ClientSocket::Owner,
+                            private LogDriver::Host,
+                            public std::enable_shared_from_this<ServerProcess> {
  public:
   enum class Exit : std::uint8_t { killed, disk_error, refused_to_start, halted };
   using OnExit = std::function<void(Exit, const std::string& reason)>;
@@ -34,13 +38,13 @@ class ServerProcess final : public core::Host, public std::enable_shared_from_th
   // Once it has ended and its threads have too: frees the store, and with it the disk.
   void bury();
 
-  [[nodiscard]] bool serving() const { return core_ && !ended_; }
-  [[nodiscard]] bool ended() const { return ended_; }
+  [[nodiscard]] bool serving() const { return service_ && !ended_; }
+  [[nodiscard]] bool ended() const override { return ended_; }
   [[nodiscard]] bool has_threads() const { return threads_ > 0; }
   // Whether every maintainer has finished a step that it began at true time `time` or later.
   [[nodiscard]] bool maintained_since(Duration time) const;
   [[nodiscard]] Store& store() { return *store_; }
-  // The most steps that the core has taken for one event, since the last call.
+  // The most steps that the service has taken for one event, since the last call.
   std::uint64_t take_longest_turn() { return std::exchange(longest_turn_, 0); }
 
   void change_accounts(AccountRecord record, std::function<void(Admission)> done);
@@ -49,23 +53,23 @@ class ServerProcess final : public core::Host, public std::enable_shared_from_th
   // Calls `visit` on each open connection.
   void each_connection(const std::function<void(Connection&)>& visit) const;
 
-  void send(core::ConnectionId id, core::Outgoing&& outgoing) override;
-  void close(core::ConnectionId id) override;
-  void flush() override;
-  void halt(const std::string& reason) override { end(Exit::halted, reason); }
-
  private:
-  struct Socket {
-    Connection* connection = nullptr;
-    std::deque<core::Outgoing> queue;
-    bool greeted = false;
-    bool sending = false;
-    bool closing = false;
-  };
+  void flush() override;
+  void set_timer(Time due) override;
+  void defer(serving::Job job) override;
+  void halt(const std::string& reason) override { end(Exit::halted, reason); }
+  bool keeps_core_busy() override {
+    return options_.congestion > 0 && scheduler_.dice().percent(options_.congestion);
+  }
+  Time now() override { return machine_.now(); }
+  void wake_indexer() override;
+  void publish(Forced forced) override;
+  serving::Service& service() override { return *service_; }
+  void hand_over(Action body) override { later(latency(), std::move(body)); }
 
   void thread(Action body);
   void later(Duration delay, Action action);
-  void turn(const Action& of_core);
+  void turn(const Action& of_service) override;
   void rest(Duration span);
   [[nodiscard]] Duration latency() { return scheduler_.dice().scale(1us, options_.thread_latency); }
   [[nodiscard]] Duration indexing_latency();
@@ -73,27 +77,26 @@ class ServerProcess final : public core::Host, public std::enable_shared_from_th
   void recover(Disk& disk);
   void write_log();
   void index();
+  void tell_of_forces();
   void maintain(Duration& last_step);
   void read_for_commits();
-  void receive(core::ConnectionId id, const Packet& packet);
-  void take_frame(core::ConnectionId id, Socket& socket, Bytes frame);
-  void start_sending(Socket& socket);
-  void send_queue(Socket& socket);
-  void arm_timer();
 
   Scheduler& scheduler_;
   Machine& machine_;
   ServerOptions options_;
   OnExit on_exit_;
   std::optional<Store> store_;
-  std::optional<core::Core> core_;
-  std::map<core::ConnectionId, Socket> sockets_;  // Closed ones too.
-  std::deque<Forced> forced_;
+  std::optional<LogDriver> driver_;
+  std::optional<serving::Service> service_;
+  std::vector<std::shared_ptr<ClientSocket>> sockets_;  // Closed ones too.
+  std::deque<std::pair<Duration, Forced>> forced_;      // With the true time at which each is told.
   std::vector<Duration> last_steps_ = std::vector<Duration>(options_.maintainers);
   Signal flush_signal_;
   bool flush_wanted_ = false;
-  Time timer_ = never;
+  Signal index_signal_;
+  bool index_wanted_ = false;
   std::uint64_t longest_turn_ = 0;
+  Time timer_ = never;
   unsigned threads_ = 0;
   bool ended_ = false;
 };

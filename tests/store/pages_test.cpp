@@ -595,6 +595,28 @@ TEST(StorePages, AVersionFromDiskIsKeptBuiltOnlyOnceItIsReadAgain) {
   EXPECT_EQ(second.encoded().data(), third.encoded().data());
 }
 
+TEST(StorePages, WithMemoryToSpareTheNewestVersionOfEachPageStaysBuilt) {
+  StoreOptions options = StoreOptions::tiny();
+  options.memory_bytes = 16 << 20;
+  options.min_tail_bytes = options.max_tail_bytes = 4 << 20;
+  Rig rig(1, options);
+  const auto read = [&](PageId page) { return rig.store->read(page, rig.store->newest(), false); };
+  std::vector<Page> built;
+  for (PageId page = 1; page <= 100; ++page) {
+    rig.commit(Rig::put(object_id(page, 1), std::string(7000, 'x')));
+  }
+  rig.idle();
+  for (PageId page = 1; page <= 100; ++page) {
+    std::ignore = read(page);
+    rig.commit(Rig::put(object_id(page, 2), "unfolded"));
+    std::ignore = read(page);
+    built.push_back(read(page));
+  }
+  for (PageId page = 1; const Page& image : built) {
+    EXPECT_EQ(read(page++).encoded().data(), image.encoded().data());
+  }
+}
+
 TEST(StorePages, ImageThatMovesDuringAReadIsFoundAgain) {
   Rig rig(1, roomy());
   for (PageId page = 0; page <= 200; ++page) rewrite(rig, page);

@@ -177,6 +177,24 @@ void Rig::verify_page(PageId page, const Snapshot& state) {
   const auto& [commit, objects] = model_at(page, state.commit());
   EXPECT_EQ(version, commit) << "page " << page << " as of " << state.commit();
   EXPECT_TRUE(found == objects) << "page " << page << " as of " << state.commit();
+  verify_changes(page, state);
+}
+
+// What the store says has changed since each of the last few versions covers all that differs.
+void Rig::verify_changes(PageId page, const Snapshot& state) {
+  const auto& [commit, objects] = model_at(page, state.commit());
+  const PageHistory& versions = model_.at(page);
+  auto earlier = versions.find(commit);
+  for (int back = 0; back < 3 && earlier != versions.begin(); ++back) {
+    const auto& [since, before] = *--earlier;
+    const auto changed = store->changed_since(page, since, state);
+    if (!changed) return;
+    std::vector<Objects::value_type> differing;
+    std::ranges::set_symmetric_difference(before, objects, std::back_inserter(differing));
+    for (const auto& [id, bytes] : differing) {
+      EXPECT_TRUE(changed->contains(serial_of(id))) << "page " << page << " since " << since;
+    }
+  }
 }
 
 void Rig::verify(const Snapshot& state) {

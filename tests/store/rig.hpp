@@ -66,6 +66,7 @@ class Rig {
   using PageHistory = std::map<CommitNumber, Objects>;
 
   [[nodiscard]] const PageHistory::value_type& model_at(PageId page, CommitNumber commit);
+  void verify_changes(PageId page, const Snapshot& state);
   void change_page(PageId page, RedoBuilder& redo, Transaction& transaction);
   [[nodiscard]] std::string random_text(std::size_t size);
 

@@ -1,4 +1,4 @@
-#include "tree/branch.hpp"
+#include "model/branch.hpp"
 
 #include <set>
 

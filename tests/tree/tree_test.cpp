@@ -1,11 +1,14 @@
 #include <atomic>
 #include <map>
+#include <ranges>
 
 #include <fmt/core.h>
 
+#include "api/connect/connect.hpp"
 #include "link/dial.hpp"
 #include "model/limits.hpp"
 #include "support/database_test.hpp"
+#include "tree/janitor.hpp"
 #include "tree/reshape.hpp"
 
 namespace strake::test {
@@ -24,8 +27,22 @@ class Trees : public DatabaseTest {
     unsigned levels = 0;
   };
 
-  // Checks the tree's rules as it goes.
+  Trees() {
+    db = connect_with_janitor();
+    other = connect_with_janitor();
+  }
+
+  Database connect_with_janitor() {
+    return Database(clients.emplace_back(api::connect(server.url(), {})));
+  }
+
+  void await_upkeep() const {
+    for (const auto& client : clients) tree::Janitor::of(client)->await_rest();
+  }
+
+  // Once upkeep is over. Checks the tree's rules as it goes.
   Shape shape() const {
+    await_upkeep();
     Work work(*raw);
     const tree::Tree tree(work, root);
     Shape found;
@@ -41,10 +58,15 @@ class Trees : public DatabaseTest {
 
   Model scanned(View& view, KeyRange range = {}) const {
     Model all;
-    for (const auto& [key, id] : view.scan(index, std::move(range))) {
+    for (const auto& [key, id] : view.scan(index, range)) {
       EXPECT_TRUE(all.empty() || all.rbegin()->first < key);
       all.emplace(key, id);
     }
+    const auto same = [](const auto& binding, const auto& item) {
+      return binding.key == item.first && binding.id == item.second;
+    };
+    EXPECT_TRUE(std::ranges::equal(view.scan(index, std::move(range), Order::descending),
+                                   std::views::reverse(all), same));
     return all;
   }
 
@@ -52,10 +74,15 @@ class Trees : public DatabaseTest {
     return other.view([&](View& view) { return scanned(view); });
   }
 
-  void bind_numbers(std::size_t from, std::size_t count) {
+  void bind_without_waiting(std::size_t from, std::size_t count) {
     db.update([&](Transaction& tx) {
       for (auto i = from; i < from + count; ++i) tx.bind(index, numbered(i), ObjectId{i + 1});
     });
+  }
+
+  void bind_numbers(std::size_t from, std::size_t count) {
+    bind_without_waiting(from, count);
+    await_upkeep();
   }
 
   void change_at_random(Dice& dice, Transaction& tx, Model& model, const std::string& key) const {
@@ -93,12 +120,16 @@ class Trees : public DatabaseTest {
     EXPECT_GT(shape().leaves, 5);
   }
 
-  std::unique_ptr<client::Client> raw = [this] {
+  [[nodiscard]] std::unique_ptr<client::Client> new_client(
+      std::chrono::seconds timeout = std::chrono::seconds(30)) const {
     net::Dialed dialed = net::dial(server.url());
     return std::make_unique<client::Client>(
         std::move(dialed.link),
-        client::Settings{dialed.account, dialed.secret, "", 1 << 20, std::chrono::seconds(30)});
-  }();
+        client::Settings{dialed.account, dialed.secret, "", 1 << 20, timeout});
+  }
+
+  std::vector<std::shared_ptr<client::Client>> clients;
+  std::unique_ptr<client::Client> raw = new_client();
   IndexId index = db.update([](Transaction& tx) { return tx.create_index("index"); });
   PageId root = static_cast<PageId>(index);
 };
@@ -155,6 +186,60 @@ TEST_F(Trees, DropLeavesThatAreEmptied) {
   EXPECT_EQ(scanned().size(), 20);
 }
 
+TEST_F(Trees, StayAsSmallAsAQueueThatPassesThroughThem) {
+  const auto job = [](std::size_t number) { return std::string(600, 'q') + numbered(number); };
+  constexpr std::size_t length = 300;
+  for (std::size_t first = 0; first < 10 * length; first += 50) {
+    db.update([&](Transaction& tx) {
+      for (std::size_t i = first; i < first + 50; ++i) {
+        tx.bind(index, job(i), ObjectId{1});
+        if (i >= length) tx.unbind(index, job(i - length));
+      }
+    });
+    await_upkeep();
+  }
+  EXPECT_EQ(scanned().size(), length);
+  EXPECT_LE(shape().leaves, length / 8);
+  EXPECT_LE(shape().levels, 2);
+
+  db.update([&](Transaction& tx) {
+    for (const auto& binding : tx.scan(index)) tx.unbind(index, binding.key);
+  });
+  EXPECT_EQ(shape().leaves, 1);
+  EXPECT_EQ(shape().levels, 1);
+}
+
+TEST_F(Trees, MergeLeavesThatAreLeftWithAFewKeysEach) {
+  constexpr std::size_t keys = 60'000;
+  bind_numbers(0, keys);
+  db.update([&](Transaction& tx) {
+    for (std::size_t i = 0; i < keys; ++i) {
+      if (i % 50 != 0) tx.unbind(index, numbered(i));
+    }
+  });
+  EXPECT_EQ(scanned().size(), keys / 50);
+  EXPECT_LE(shape().leaves, 20);  // Loaded afresh, they would take 6.
+}
+
+TEST_F(Trees, KeepTheFirstLeafOfNamesWhenItIsEmptied) {
+  db.update([&](Transaction& tx) {
+    for (std::size_t i = 0; i < 2000; ++i) tx.bind(numbered(i), ObjectId{i + 1});
+  });
+  await_upkeep();
+  Transaction stale = other.begin();  // Its hints will be out of date.
+  ASSERT_TRUE(stale.lookup(numbered(1999)));
+  db.update([&](Transaction& tx) {
+    for (std::size_t i = 0; i < 1000; ++i) tx.unbind(numbered(i));
+  });
+  await_upkeep();
+  for (std::size_t i = 0; i < 2000; i += 50) {
+    EXPECT_EQ(stale.lookup(numbered(i)).has_value(), i >= 1000);
+  }
+  stale.bind(numbered(0), ObjectId{1});
+  stale.commit();
+  EXPECT_EQ(db.view([](View& view) { return view.lookup(numbered(0)); }), ObjectId{1});
+}
+
 TEST_F(Trees, WorkWhenASplitWasLeftHalfDone) {
   bind_numbers(0, 100);
   {
@@ -190,7 +275,7 @@ TEST_F(Trees, ShowAViewItsOwnStateThroughSplits) {
 TEST_F(Trees, LetASlowInserterCommitWhileOthersFillItsLeaf) {
   Transaction slow = other.begin();
   slow.bind(index, "slow", ObjectId{1});
-  for (int batch = 0; batch < 20; ++batch) bind_numbers(batch * 100, 100);
+  for (int batch = 0; batch < 20; ++batch) bind_without_waiting(batch * 100, 100);
   slow.commit();
   bind_numbers(2000, 1000);
   EXPECT_EQ(scanned().size(), 3001);
@@ -198,23 +283,134 @@ TEST_F(Trees, LetASlowInserterCommitWhileOthersFillItsLeaf) {
 }
 
 TEST_F(Trees, TakeAscendingKeysFromManyClientsWithoutAborts) {
-  constexpr int clients = 8;
+  constexpr int inserters = 8;
   constexpr int each = 400;
   std::atomic<std::size_t> next = 0;
   std::atomic<int> runs = 0;
-  in_parallel(clients, [&](int) {
-    Database client = connect();
+  std::vector<Database> connections;
+  while (connections.size() < inserters) connections.push_back(connect_with_janitor());
+  in_parallel(inserters, [&](int inserter) {
     for (int i = 0; i < each; ++i) {
       const std::string key = numbered(next++);
-      client.update([&](Transaction& tx) {
+      connections[inserter].update([&](Transaction& tx) {
         ++runs;
         tx.bind(index, key, ObjectId{1});
       });
     }
   });
-  EXPECT_EQ(runs, clients * each);
-  EXPECT_EQ(scanned().size(), clients * each);
+  EXPECT_EQ(runs, inserters * each);
+  EXPECT_EQ(scanned().size(), inserters * each);
   EXPECT_GT(shape().leaves, 5);
+}
+
+TEST_F(Trees, SplitALeafOnceWhoeverHeldItHasGone) {
+  Transaction holder = other.begin();
+  ASSERT_FALSE(holder.lookup(index, "absent"));
+  for (std::size_t i = 0; i < 1000; i += 100) {
+    db.update([&](Transaction& tx) {
+      for (std::size_t n = i; n < i + 100; ++n) tx.bind(index, numbered(n), ObjectId{1});
+    });
+  }
+  holder.create(file, bytes_of("it was absent"));
+  holder.commit();
+  EXPECT_LE(shape().largest, 2 * limits::page);
+}
+
+TEST_F(Trees, LetAConnectionCloseWhileItsJanitorWaitsForAFrozenServer) {
+  std::promise<void> frozen;
+  std::optional<Database> closing(
+      std::in_place,
+      tree::Janitor::employ(new_client(std::chrono::hours(1)), [&](std::function<void()> work) {
+        return std::jthread([given = frozen.get_future(), work = std::move(work)] {
+          given.wait();
+          work();
+        });
+      }));
+  closing->update([&](Transaction& tx) {
+    for (std::size_t i = 0; i < 1000; ++i) tx.bind(index, numbered(i), ObjectId{1});
+  });
+  server.freeze();
+  frozen.set_value();
+  closing.reset();
+  server.thaw();
+  EXPECT_EQ(scanned().size(), 1000);
+  EXPECT_EQ(shape().leaves, 1) << "the janitor was not held up";
+}
+
+TEST_F(Trees, KeepLeavesBoundedWhileTheJanitorGetsNoTurn) {
+  std::promise<void> turn;
+  db = Database(tree::Janitor::employ(new_client(), [&](std::function<void()> work) {
+    return std::jthread([given = turn.get_future(), work = std::move(work)] {
+      given.wait();
+      work();
+    });
+  }));
+  std::size_t largest = 0;
+  for (std::size_t first = 0; first < 10'000; first += 100) {
+    bind_numbers(first, 100);
+    largest = std::max(largest, shape().largest);
+  }
+  turn.set_value();
+  EXPECT_GT(largest, 2 * limits::page) << "the janitor did not fall behind";
+  EXPECT_LE(largest, 128 * limits::kib) << "the inserter did not step in";
+  EXPECT_EQ(scanned().size(), 10'000);
+}
+
+TEST_F(Trees, SplitInTheCommitIfTheJanitorCanHaveNoThread) {
+  db = Database(tree::Janitor::employ(new_client(), [](const auto&) -> std::jthread {
+    throw std::system_error(std::make_error_code(std::errc::resource_unavailable_try_again));
+  }));
+  for (std::size_t first = 0; first < 3000; first += 100) bind_numbers(first, 100);
+  EXPECT_LE(shape().largest, 2 * limits::page);
+  EXPECT_EQ(scanned().size(), 3000);
+}
+
+TEST_F(Trees, SplitAtNoCostInRoundTripsToWhoeverFilledThem) {
+  bind_numbers(0, 20'000);
+  const std::size_t before = shape().leaves;
+  for (std::size_t batch = 0; batch < 10; ++batch) {
+    std::vector<std::string> keys;
+    while (keys.size() < 200) keys.push_back(numbered((batch * 2000) + (keys.size() * 2)) + "a");
+    std::vector<Binding<ObjectId>> bindings(keys.size());
+    std::ranges::transform(keys, bindings.begin(), [](const std::string& key) {
+      return Binding<ObjectId>{key, ObjectId{1}};
+    });
+    Database cold = connect_with_janitor();
+    cold.update([&](Transaction& tx) { tx.bind_many(index, bindings); });
+    await_upkeep();
+    EXPECT_LE(cold.counters().round_trips, 4);
+  }
+  EXPECT_GE(shape().leaves, before + 10);
+}
+
+// Its lookups hold the leaf, so only it can split that. It must not take the keys that are there.
+TEST_F(Trees, TakeALoadThatLooksFirstBesideSomeoneWhoUsesAnotherKey) {
+  bind_numbers(50'000, 100);
+  {
+    Work work(*raw, {});  // The leaf that it comes to has yet to be drained.
+    const tree::Tree tree(work, root);
+    const auto whole = tree.whole_leaf({});
+    divide(tree, whole.leaf, std::array<tree::Key, 1>{"part"});
+    work.commit();
+  }
+  const auto import = [&](std::size_t from) {
+    std::vector<std::string> keys;
+    while (keys.size() < 1000) keys.push_back(numbered(from + keys.size()) + std::string(300, 'k'));
+    Transaction importer = db.begin();
+    EXPECT_THAT(importer.lookup_many(index, keys), testing::Each(std::nullopt));
+    for (const std::string& key : keys) importer.bind(index, key, ObjectId{1});
+    importer.commit();
+  };
+  import(0);
+  await_upkeep();
+
+  Transaction user = other.begin();
+  ASSERT_TRUE(user.lookup(index, numbered(50'000)));
+  user.create(file, bytes_of("it was there"));
+  import(10'000);
+  EXPECT_NO_THROW(user.commit());
+  EXPECT_EQ(scanned().size(), 2100);
+  EXPECT_LE(shape().largest, 2 * limits::page);
 }
 
 TEST_F(Trees, GiveEachKeyToOneOfManyRivals) {

@@ -5,6 +5,7 @@
 #include <strake/errors.hpp>
 
 #include "api/staging.hpp"
+#include "tree/janitor.hpp"
 
 namespace strake::api {
 
@@ -115,7 +116,7 @@ CommitNumber Attempt::commit(client::CommitStart& start) {
   }
   may_have_committed_ = true;
   end();
-  tree::keep_up(*client, std::move(chores));
+  tree::delegate(client, std::move(chores));
   return number;
 }
 

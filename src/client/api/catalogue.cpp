@@ -15,6 +15,11 @@ KeyRange KeyRange::prefix(std::string_view prefix) {
   return {std::string(prefix), std::move(before)};
 }
 
+KeyRange KeyRange::within(const KeyRange& other) const {
+  const bool ends_first = before && (!other.before || before < other.before);
+  return {std::max(from, other.from), ends_first ? before : other.before};
+}
+
 namespace api {
 namespace {
 

@@ -1,7 +1,6 @@
 #include "api/chunks.hpp"
 
 #include <strake/errors.hpp>
-#include <strake/limits.hpp>
 
 #include "base/check.hpp"
 #include "base/codec.hpp"
@@ -10,40 +9,16 @@
 namespace strake::api {
 namespace {
 
-constexpr std::uint32_t stub_format = 1;
 constexpr std::size_t chunks_per_fetch = 64;
-
-struct Stub {
-  std::uint32_t format = stub_format;
-  std::uint32_t revision = 0;
-  std::uint64_t size = 0;
-  std::vector<PageId> pages;
-};
 
 [[noreturn]] void damaged() {
   throw Corrupt("a large object is damaged, or is in a newer format than this library reads");
 }
 
-constexpr std::size_t chunks_for(std::uint64_t size) {
-  return (size + Chunks::chunk_size - 1) / Chunks::chunk_size;
-}
-
-constexpr bool is_direct(std::uint64_t size) { return chunks_for(size) <= Chunks::direct_chunks; }
-
-constexpr std::size_t pages_in_stub(std::uint64_t size) {
-  return is_direct(size) ? chunks_for(size) : chunks_for(chunks_for(size) * sizeof(PageId));
-}
-static_assert(pages_in_stub(max_object) <= Chunks::direct_chunks);
-
 Stub parse(Bytes bytes) {
-  try {
-    auto stub = decode<Stub>(bytes);
-    const bool known = stub.format == stub_format && stub.size <= max_object;
-    if (known && stub.pages.size() == pages_in_stub(stub.size)) return stub;
-  } catch (const Malformed&) {
-    damaged();
-  }
-  damaged();
+  auto stub = Stub::read(bytes);
+  if (!stub) damaged();
+  return std::move(*stub);
 }
 
 }  // namespace
@@ -55,12 +30,12 @@ Chunks::Chunks(client::Work& work, Bytes stub) : work_(&work) {
   Stub parsed = parse(stub);
   revision_ = parsed.revision;
   size_ = parsed.size;
-  if (is_direct(size_)) {
+  if (Stub::is_direct(size_)) {
     pages_ = std::move(parsed.pages);
     return;
   }
   directory_ = std::move(parsed.pages);
-  listed_ = unchanged_ = chunks_for(size_);
+  listed_ = unchanged_ = Stub::chunks_for(size_);
   pages_.resize(listed_);
   const auto list = std::as_writable_bytes(std::span(pages_));
   Chunks(work, list.size(), directory_).read(0, list);
@@ -70,7 +45,7 @@ std::uint64_t Chunks::size_of(Bytes stub) { return parse(stub).size; }
 
 std::vector<ObjectId> Chunks::listed_in(Bytes stub) {
   std::vector<ObjectId> ids;
-  if (const Stub parsed = parse(stub); is_direct(parsed.size)) {
+  if (const Stub parsed = parse(stub); Stub::is_direct(parsed.size)) {
     for (const PageId page : parsed.pages) ids.push_back(object_id(page, chunk_serial));
   }
   return ids;
@@ -78,11 +53,11 @@ std::vector<ObjectId> Chunks::listed_in(Bytes stub) {
 
 std::vector<PageId> Chunks::directory_in(Bytes stub) {
   Stub parsed = parse(stub);
-  return is_direct(parsed.size) ? std::vector<PageId>() : std::move(parsed.pages);
+  return Stub::is_direct(parsed.size) ? std::vector<PageId>() : std::move(parsed.pages);
 }
 
 std::size_t Chunks::stub_size(std::uint64_t size) {
-  return encoded_size(Stub{}) + (pages_in_stub(size) * sizeof(PageId));
+  return encoded_size(Stub{}) + (Stub::pages_for(size) * sizeof(PageId));
 }
 
 std::size_t Chunks::length(std::size_t index) const {
@@ -90,10 +65,10 @@ std::size_t Chunks::length(std::size_t index) const {
   return std::min<std::uint64_t>(size_ - begin, chunk_size);
 }
 
-void Chunks::read(std::uint64_t offset, std::span<std::byte> into) const {
+void Chunks::read(std::uint64_t offset, std::span<std::byte> into, bool continued) const {
   // Streaming a large object must not flush the cache.
-  const bool bulk = size_ > work_->cache_capacity() / 2 && into.size() > chunk_size;
-  const std::size_t end = chunks_for(offset + into.size());
+  const bool bulk = size_ > work_->cache_capacity() / 2 && (continued || into.size() >= chunk_size);
+  const std::size_t end = Stub::chunks_for(offset + into.size());
   while (!into.empty()) {
     std::size_t index = offset / chunk_size;
     const auto batch = std::span(pages_).subspan(index, std::min(end - index, chunks_per_fetch));
@@ -147,7 +122,7 @@ void Chunks::drop_from(std::size_t count) {
 }
 
 void Chunks::assign(Bytes bytes) {
-  drop_from(chunks_for(bytes.size()));
+  drop_from(Stub::chunks_for(bytes.size()));
   size_ = 0;
   write(0, bytes);
 }
@@ -167,7 +142,7 @@ void Chunks::erase_readable(client::Work& work, Bytes stub) {
 }
 
 Buffer Chunks::save() {
-  const bool direct = is_direct(size_);
+  const bool direct = Stub::is_direct(size_);
   const Bytes list = direct ? Bytes() : std::as_bytes(std::span(pages_));
   Chunks directory(*work_, listed_ * sizeof(PageId), std::move(directory_));
   if (list.size() < directory.size()) {

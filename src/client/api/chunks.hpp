@@ -1,6 +1,6 @@
 #pragma once
 #include "engine/work.hpp"
-#include "model/limits.hpp"
+#include "model/stub.hpp"
 
 namespace strake::api {
 
@@ -12,9 +12,7 @@ namespace strake::api {
 //    An update has locked the stub before it reads a chunk, and so it locks none of those.
 class Chunks {
  public:
-  static constexpr std::size_t chunk_size = limits::stored_object;
-  // A stub lists this many chunks itself. Beyond that, it lists chunks that hold the list.
-  static constexpr std::size_t direct_chunks = 64;
+  static constexpr std::size_t chunk_size = Stub::chunk_size;
 
   explicit Chunks(client::Work& work) : work_(&work) {}  // No bytes.
   Chunks(client::Work& work, Bytes stub);                // Throws Corrupt, as does every member.
@@ -31,7 +29,8 @@ class Chunks {
   [[nodiscard]] std::span<const PageId> pages() const { return pages_; }
   [[nodiscard]] std::span<const PageId> directory() const { return directory_; }
   // The range must lie within size(). The transaction keeps none of the pages.
-  void read(std::uint64_t offset, std::span<std::byte> into) const;
+  // `continued` says that it begins where the last one ended.
+  void read(std::uint64_t offset, std::span<std::byte> into, bool continued = false) const;
   [[nodiscard]] Buffer read_all() const;
 
   // `offset` is at most size().

@@ -84,17 +84,21 @@ Claim Database::claim(ObjectId object, std::string_view label) {
   return claim({&object, 1}, label);
 }
 
-Watch Database::watch(std::span<const ObjectId> objects, std::span<const FileId> files) {
+Watch Database::watch(std::span<const ObjectId> objects, std::span<const FileId> files,
+                      WatchOptions options) {
+  if (options.within.count() < 0) throw Misuse("WatchOptions::within must not be negative");
   if (std::ranges::count(objects, ObjectId{}) > 0) api::no_such_object({});
   api::run_view(client(), [&](const auto& attempt) {
     for (const FileId file : files) api::require_file(attempt->open(), file);
   });
-  return Watch(std::make_unique<client::Watcher>(client(), objects, files));
+  return Watch(std::make_unique<client::Watcher>(client(), objects, files, options));
 }
 
-Watch Database::watch(ObjectId object) { return watch({&object, 1}); }
+Watch Database::watch(ObjectId object, WatchOptions options) {
+  return watch({&object, 1}, {}, options);
+}
 
-Watch Database::watch(FileId file) { return watch({}, {&file, 1}); }
+Watch Database::watch(FileId file, WatchOptions options) { return watch({}, {&file, 1}, options); }
 
 Upload Database::upload() { return Upload(std::make_shared<api::Staging>(client())); }
 

@@ -4,6 +4,11 @@
 
 namespace strake::api {
 
+FileCursor::FileCursor(client::Work& work, FileId file, ObjectId after)
+    : work_(&work), after_(after), began_(work.baseline()), pages_(work, file, page_of(after)) {
+  pages_.preview([this](PageId id, const Page& page) { chunks_.expect(id, page, after_); });
+}
+
 const Entry* FileCursor::next() {
   for (;;) {
     while (index_ == step_.page.count()) {
@@ -17,16 +22,21 @@ const Entry* FileCursor::next() {
     }
     std::optional object = step_.page[index_++];
     entry_ = {object_id(step_.id, object->serial), object->bytes};
+    if (entry_.id <= after_) continue;
     const bool changed = began_.has_changed(entry_.id);
     if (!changed && object->kind == Kind::plain) return &entry_;
     if (changed) object = work_->find(entry_.id);
     if (!object || object->kind == Kind::internal) continue;
     copy_ = {};
-    copy_ = object->kind == Kind::stub ? Chunks(*work_, object->bytes).read_all()
-                                       : Buffer::copy(object->bytes);
+    copy_ = object->kind == Kind::stub ? read_large(*object) : Buffer::copy(object->bytes);
     entry_.bytes = copy_.bytes();
     return &entry_;
   }
+}
+
+Buffer FileCursor::read_large(const Object& stub) {
+  auto streamed = chunks_.take(entry_.id, stub);
+  return streamed ? std::move(*streamed) : Chunks(*work_, stub.bytes).read_all();
 }
 
 }  // namespace strake::api

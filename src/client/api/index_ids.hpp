@@ -14,7 +14,11 @@ inline constexpr std::uint32_t least_drawn_index = 1U << 31;
 
 // Throws NotFound for an id that cannot be an index's.
 [[nodiscard]] PageId root_of(client::Work& work, IndexId index);
-[[nodiscard]] PageId root_of(Attempt::Open& open, IndexId index);  // Notes it for errors.
+// Likewise, and notes it for errors. If it must fetch the root, the way to `keys` comes with that.
+[[nodiscard]] PageId root_of(Attempt::Open& open, IndexId index, std::span<const tree::Key> keys);
+[[nodiscard]] inline PageId root_of(Attempt::Open& open, IndexId index, tree::Key key) {
+  return root_of(open, index, {&key, 1});
+}
 
 // The drawn id of the index whose root is on the page.
 [[nodiscard]] std::optional<std::uint64_t> noted_id(const Page& root);

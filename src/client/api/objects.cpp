@@ -29,8 +29,7 @@ Bytes Objects::assemble(ObjectId id, Bytes stub) {
 
 std::uint64_t Objects::size(ObjectId id) const { return size_of(get(id)); }
 
-std::size_t Objects::read_range(ObjectId id, std::uint64_t offset,
-                                std::span<std::byte> into) const {
+std::size_t Objects::read_range(ObjectId id, std::uint64_t offset, std::span<std::byte> into) {
   const Object stored = get(id);
   const std::uint64_t size = size_of(stored);
   if (offset >= size) return 0;
@@ -38,12 +37,14 @@ std::size_t Objects::read_range(ObjectId id, std::uint64_t offset,
   if (stored.kind == Kind::plain) {
     copy_bytes(stored.bytes.subspan(offset, into.size()), into.data());
   } else {
-    Chunks(*work_, stored.bytes).read(offset, into);
+    const auto last_end = std::exchange(range_end_, {id, offset + into.size()});
+    Chunks(*work_, stored.bytes).read(offset, into, last_end == std::pair(id, offset));
   }
   return into.size();
 }
 
 void Objects::prefetch(std::span<const ObjectId> ids) const {
+  const client::WithChunks whole(work_->wishes());
   if (!work_->prefetch(ids)) return;
   std::vector<ObjectId> chunks;
   for (const ObjectId id : ids) {

@@ -31,7 +31,7 @@ class Objects {
   }
   [[nodiscard]] std::uint64_t size(ObjectId id) const;
   [[nodiscard]] std::size_t read_range(ObjectId id, std::uint64_t offset,
-                                       std::span<std::byte> into) const;
+                                       std::span<std::byte> into);
   void prefetch(std::span<const ObjectId> ids) const;
   void release();
   // To be called when writes have been undone.
@@ -59,6 +59,7 @@ class Objects {
   [[nodiscard]] Chunks take_chunks(ObjectId id, const std::optional<Object>& old);
 
   client::Work* work_;
+  std::pair<ObjectId, std::uint64_t> range_end_;  // Of the last read_range().
   std::vector<Buffer> assembled_;
   boost::unordered_flat_map<ObjectId, Bytes> current_;  // Those that no write has outdated.
 };

@@ -23,6 +23,7 @@ class Reruns {
       throw;
     } catch (const Conflict&) {
       if (is_late_since(client_.now())) throw;
+      note_loss(attempt != nullptr ? attempt->lost_write() : std::nullopt);
     } catch (const SnapshotExpired&) {
       if (one_state_ || is_late_since(client_.now())) throw;
     } catch (const Unavailable&) {
@@ -47,6 +48,12 @@ class Reruns {
   }
 
  private:
+  // One loss may be bad luck. After two, an update that wrote the object that it lost queues with
+  // others that lose thereabouts.
+  void note_loss(std::optional<ObjectId> written) {
+    if (++losses_ >= 2) lineage_.last_loss = written.value_or(ObjectId{});
+  }
+
   bool is_late_since(Time start) {
     deadline_ = std::min(deadline_, start + client_.timeout());
     return client_.over(deadline_);
@@ -57,6 +64,7 @@ class Reruns {
   bool one_state_;
   Time deadline_ = never;
   unsigned breaks_ = 0;
+  unsigned losses_ = 0;
 };
 
 // Once the body has met the attempt's failure, that is what it throws, whatever the body made of

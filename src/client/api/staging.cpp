@@ -34,6 +34,7 @@ void unlist(Attempt::Open& open, ObjectId record) {
 // Says whether it did. It does not wait for a server that has already kept the caller waiting.
 bool discard(const ClientPointer& client, ObjectId record, std::uint64_t history) noexcept {
   if (!client->in_touch()) return false;
+  const client::WaitRecord::Hidden hidden;
   try {
     const auto body = [&](const auto& attempt) {
       Attempt::Open& open = attempt->open();

@@ -54,6 +54,24 @@ void erase_objects(Open& open, FileId file) {
   }
 }
 
+// With no index, they are names.
+void bind_all(Open& open, std::optional<IndexId> index,
+              std::span<const Binding<ObjectId>> bindings) {
+  std::vector<tree::Key> keys;
+  keys.reserve(bindings.size());
+  for (const auto& binding : bindings) api::check_key(keys.emplace_back(binding.key));
+  const PageId root = index ? api::root_of(open, *index, keys) : roots::names;
+  for (std::size_t done = 0; const auto& [key, id] : bindings) {
+    // A batch at a time, since its own splits change where the later keys go.
+    if (done % limits::seeks_per_fetch == 0) {
+      const std::size_t count = std::min(keys.size() - done, limits::seeks_per_fetch);
+      tree::Tree(open.work, root).prefetch(std::span(keys).subspan(done, count));
+    }
+    api::insert_key(open, root, key, value_of(id), index ? "key" : "name");
+    ++done;
+  }
+}
+
 }  // namespace
 
 Transaction::Transaction(std::shared_ptr<api::Attempt> attempt) : View(std::move(attempt)) {}
@@ -61,8 +79,9 @@ Transaction::Transaction(std::shared_ptr<api::Attempt> attempt) : View(std::move
 TransactionId Transaction::id() const { return attempt().id(); }
 
 Bytes Transaction::read_for_update(ObjectId id) & {
-  Objects& objects = attempt().open().objects;
-  return objects.bytes(id, objects.get_for_update(id));
+  Open& open = attempt().open();
+  const client::WithChunks whole(open.work.wishes());
+  return open.objects.bytes(id, open.objects.get_for_update(id));
 }
 
 FileId Transaction::create_file(std::string_view name) {
@@ -121,11 +140,15 @@ ObjectId Transaction::reserve(FileId file, std::size_t size) & {
 void Transaction::create_at(ObjectId id, Bytes bytes) & {
   attempt().change([&](Open& open) {
     api::check_write(bytes);
-    api::require_file(open, open.work.file_of(page_of(id)));
-    if (open.objects.find(id)) {
-      throw AlreadyExists(fmt::format("object {} exists: write it instead", value_of(id)));
+    if (const auto file = open.work.take_reserved(id)) {
+      api::require_file(open, *file);
+    } else {
+      api::require_file(open, open.work.file_of(page_of(id)));
+      if (open.objects.find(id)) {
+        throw AlreadyExists(fmt::format("object {} exists: write it instead", value_of(id)));
+      }
+      open.work.adopt(id);
     }
-    open.work.adopt(id);
     open.objects.put(id, std::nullopt, bytes);
   });
 }
@@ -160,6 +183,10 @@ void Transaction::bind(std::string_view name, ObjectId id) & {
       [&](Open& open) { api::insert_key(open, roots::names, name, value_of(id), "name"); });
 }
 
+void Transaction::bind_many(std::span<const Binding<ObjectId>> bindings) & {
+  attempt().change([&](Open& open) { bind_all(open, std::nullopt, bindings); });
+}
+
 void Transaction::rebind(std::string_view name, ObjectId id) & {
   attempt().change([&](Open& open) { api::assign_key(open, roots::names, name, value_of(id)); });
 }
@@ -187,18 +214,23 @@ void Transaction::drop_index(std::string_view name) {
 
 void Transaction::bind(IndexId index, std::string_view key, ObjectId id) & {
   attempt().change([&](Open& open) {
-    api::insert_key(open, api::root_of(open, index), key, value_of(id), "key");
+    api::insert_key(open, api::root_of(open, index, key), key, value_of(id), "key");
   });
 }
 
+void Transaction::bind_many(IndexId index, std::span<const Binding<ObjectId>> bindings) & {
+  attempt().change([&](Open& open) { bind_all(open, index, bindings); });
+}
+
 void Transaction::rebind(IndexId index, std::string_view key, ObjectId id) & {
-  attempt().change(
-      [&](Open& open) { api::assign_key(open, api::root_of(open, index), key, value_of(id)); });
+  attempt().change([&](Open& open) {
+    api::assign_key(open, api::root_of(open, index, key), key, value_of(id));
+  });
 }
 
 void Transaction::unbind(IndexId index, std::string_view key) & {
   attempt().change(
-      [&](Open& open) { api::remove_key(open, api::root_of(open, index), key, "key"); });
+      [&](Open& open) { api::remove_key(open, api::root_of(open, index, key), key, "key"); });
 }
 
 Savepoint Transaction::savepoint() { return Savepoint{attempt().savepoint()}; }

@@ -48,8 +48,8 @@ class Stream final : public Scan<T>::Source {
 template <class Id>
 class BindingCursor {
  public:
-  BindingCursor(tree::Tree tree, KeyRange range, tree::Gaps* gaps)
-      : items_(tree, range.from, std::move(range.before), gaps) {}
+  BindingCursor(tree::Tree tree, KeyRange range, Order order, tree::Gaps* gaps)
+      : items_(tree, range.from, std::move(range.before), order, gaps) {}
 
   const Binding<Id>* next() {
     const tree::Item* item = items_.next();
@@ -64,18 +64,34 @@ class BindingCursor {
 };
 
 template <class Id>
-Scan<Binding<Id>> scan_keys(const std::shared_ptr<Attempt>& attempt, tree::Tree tree,
-                            KeyRange range) {
+Scan<Binding<Id>> scan_keys(const std::shared_ptr<Attempt>& attempt, PageId root, KeyRange range,
+                            Order order) {
   using Cursor = BindingCursor<Id>;
+  if (!attempt) api::moved_from("transaction");
+  const tree::Tree tree(attempt->open().work, root);
   tree::Gaps* gaps = attempt->is_update() ? &attempt->open().editor.gaps() : nullptr;
   return Scan<Binding<Id>>(std::make_unique<Stream<Binding<Id>, Cursor>>(
-      attempt, std::make_shared<Cursor>(tree, std::move(range), gaps)));
+      attempt, std::make_shared<Cursor>(tree, std::move(range), order, gaps)));
 }
 
 template <class Id>
 std::optional<Id> find_id(Attempt& attempt, PageId root, std::string_view key) {
   const auto value = api::find_key(attempt.open(), root, key);
   return value ? std::optional(static_cast<Id>(*value)) : std::nullopt;
+}
+
+// With no index, they are names.
+template <class Text>
+std::vector<std::optional<ObjectId>> find_ids(Attempt& attempt, std::optional<IndexId> index,
+                                              std::span<const Text> texts) {
+  const std::vector<tree::Key> keys(texts.begin(), texts.end());
+  std::ranges::for_each(keys, api::check_key);
+  const PageId root = index ? api::root_of(attempt.open(), *index, keys) : api::roots::names;
+  tree::Tree(attempt.open().work, root).prefetch(keys);
+  std::vector<std::optional<ObjectId>> ids;
+  ids.reserve(keys.size());
+  for (const tree::Key key : keys) ids.push_back(find_id<ObjectId>(attempt, root, key));
+  return ids;
 }
 
 }  // namespace
@@ -102,14 +118,16 @@ Attempt& View::attempt() const {
 }
 
 Bytes View::read(ObjectId id) & {
-  api::Objects& objects = attempt().open().objects;
-  return objects.bytes(id, objects.get(id));
+  Attempt::Open& open = attempt().open();
+  const client::WithChunks whole(open.work.wishes());
+  return open.objects.bytes(id, open.objects.get(id));
 }
 
 std::optional<Bytes> View::find(ObjectId id) & {
-  api::Objects& objects = attempt().open().objects;
-  const auto stored = objects.find(id);
-  return stored ? std::optional(objects.bytes(id, *stored)) : std::nullopt;
+  Attempt::Open& open = attempt().open();
+  const client::WithChunks whole(open.work.wishes());
+  const auto stored = open.objects.find(id);
+  return stored ? std::optional(open.objects.bytes(id, *stored)) : std::nullopt;
 }
 
 bool View::contains(ObjectId id) { return attempt().open().objects.find(id).has_value(); }
@@ -122,6 +140,11 @@ std::size_t View::read_range(ObjectId id, std::uint64_t offset, std::span<std::b
 
 void View::prefetch(std::span<const ObjectId> ids) { attempt().open().objects.prefetch(ids); }
 
+void View::prefetch(std::span<const ObjectId> ids, Follow follow) {
+  attempt().open().work.follow(ids, follow.depth, follow.bytes);
+  prefetch(ids);
+}
+
 void View::release() { attempt().open().objects.release(); }
 
 std::string View::share() {
@@ -133,15 +156,23 @@ std::optional<ObjectId> View::lookup(std::string_view name) {
   return find_id<ObjectId>(attempt(), api::roots::names, name);
 }
 
+View::Found View::lookup_many(std::span<const std::string_view> names) {
+  return find_ids(attempt(), std::nullopt, names);
+}
+
+View::Found View::lookup_many(std::span<const std::string> names) {
+  return find_ids(attempt(), std::nullopt, names);
+}
+
 std::optional<FileId> View::file(std::string_view name) {
   return find_id<FileId>(attempt(), api::roots::files, name);
 }
 
-Scan<Entry> View::scan(FileId file) & {
+Scan<Entry> View::scan(FileId file, ObjectId after) & {
   Attempt::Open& open = attempt().open();
   api::require_file(open, file);
   return Scan<Entry>(std::make_unique<Stream<Entry, api::FileCursor>>(
-      attempt_, std::make_shared<api::FileCursor>(open.work, file)));
+      attempt_, std::make_shared<api::FileCursor>(open.work, file, after)));
 }
 
 std::optional<IndexId> View::index(std::string_view name) {
@@ -151,26 +182,33 @@ std::optional<IndexId> View::index(std::string_view name) {
 }
 
 std::optional<ObjectId> View::lookup(IndexId index, std::string_view key) {
-  return find_id<ObjectId>(attempt(), api::root_of(attempt().open(), index), key);
+  return find_id<ObjectId>(attempt(), api::root_of(attempt().open(), index, key), key);
 }
 
-Scan<Binding<ObjectId>> View::scan(IndexId index, KeyRange range) & {
-  const tree::Tree tree(attempt().open().work, api::root_of(attempt().open(), index));
-  return scan_keys<ObjectId>(attempt_, tree, std::move(range));
+View::Found View::lookup_many(IndexId index, std::span<const std::string_view> keys) {
+  return find_ids(attempt(), index, keys);
 }
 
-Scan<Binding<ObjectId>> View::names(KeyRange range) & {
-  return scan_keys<ObjectId>(attempt_, {attempt().open().work, api::roots::names},
-                             std::move(range));
+View::Found View::lookup_many(IndexId index, std::span<const std::string> keys) {
+  return find_ids(attempt(), index, keys);
 }
 
-Scan<Binding<FileId>> View::files(KeyRange range) & {
-  return scan_keys<FileId>(attempt_, {attempt().open().work, api::roots::files}, std::move(range));
+Scan<Binding<ObjectId>> View::scan(IndexId index, KeyRange range, Order order) & {
+  const std::string first = tree::Cursor::first_key(range.from, range.before, order);
+  const PageId root = api::root_of(attempt().open(), index, first);
+  return scan_keys<ObjectId>(attempt_, root, std::move(range), order);
 }
 
-Scan<Binding<IndexId>> View::indexes(KeyRange range) & {
-  return scan_keys<IndexId>(attempt_, {attempt().open().work, api::roots::indexes},
-                            std::move(range));
+Scan<Binding<ObjectId>> View::names(KeyRange range, Order order) & {
+  return scan_keys<ObjectId>(attempt_, api::roots::names, std::move(range), order);
+}
+
+Scan<Binding<FileId>> View::files(KeyRange range, Order order) & {
+  return scan_keys<FileId>(attempt_, api::roots::files, std::move(range), order);
+}
+
+Scan<Binding<IndexId>> View::indexes(KeyRange range, Order order) & {
+  return scan_keys<IndexId>(attempt_, api::roots::indexes, std::move(range), order);
 }
 
 }  // namespace strake

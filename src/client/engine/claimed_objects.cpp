@@ -178,13 +178,14 @@ void ClaimedObjects::for_each_changed(std::span<const Redo> parts, Each each) co
 
 void ClaimedObjects::note_pages(const protocol::Pages& reply, std::uint64_t restores,
                                 std::uint64_t history) {
-  for (const protocol::PageReply& page : reply.pages) {
-    if (page.standing == Standing::withheld) continue;
-    for (auto& [entry, known] : entries_on(known_, page.page)) {
-      const Serial serial = serial_of(entry.first);
-      if (!page.replaces.contains(serial) || page.content.is_lost(serial)) continue;
-      known.sightings.add(
-          {{restores, page.version}, digest_of(page.content.find(serial), history)});
+  for (const auto* pages : {&reply.pages, &reply.upkeep, &reply.reached, &reply.followed}) {
+    for (const protocol::PageReply& page : *pages) {
+      for (auto& [entry, known] : entries_on(known_, page.page)) {
+        const Serial serial = serial_of(entry.first);
+        if (!page.covers.contains(serial) || page.content.is_lost(serial)) continue;
+        known.sightings.add(
+            {{restores, page.version}, digest_of(page.content.find(serial), history)});
+      }
     }
   }
 }

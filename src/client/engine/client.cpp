@@ -8,6 +8,7 @@
 #include "base/check.hpp"
 #include "base/codec.hpp"
 #include "base/probe.hpp"
+#include "engine/watcher.hpp"
 #include "model/limits.hpp"
 
 namespace strake::client {
@@ -82,9 +83,11 @@ void Client::check_process() const {
   if (disowned_) trouble_.raise();
 }
 
+bool Client::barred() const { return disowned_ || went_back_ || trouble_.cause == Cause::denied; }
+
 void Client::raise_if_barred() const {
-  if (disowned_ || trouble_.cause == Cause::denied) trouble_.raise();
-  if (!went_back_) return;
+  if (!barred()) return;
+  if (disowned_ || !went_back_) trouble_.raise();
   throw HistoryDiscarded(
       "the server has gone back to a database from before a restore, load or adoption that this "
       "connection had followed, and lacks all that was saved since. Tell the administrator, and "
@@ -183,6 +186,7 @@ void Client::on_frame(Link::Attempt attempt, Bytes frame) {
     counters_.bytes_received += frame.size();
     timed_out_ = false;
     take(std::move(decoded));
+    mind_bells();
   } catch (const std::exception& error) {
     if (!lock) lock.lock();
     if (attempt != attempt_ && !broken_) return;
@@ -199,46 +203,54 @@ void Client::on_frame(Link::Attempt attempt, Bytes frame) {
 
 void Client::take(protocol::ServerFrame frame) {
   if (const auto* failure = std::get_if<Failure>(&frame)) return drop(*failure);
-  if (const auto* welcome = std::get_if<protocol::Welcome>(&frame)) {
-    if (current_) throw Malformed("a second welcome");
-    if (left_histories_.contains(welcome->state.history)) {
-      went_back_ = true;
-      return drop({Cause::history_discarded, {}});
-    }
-    if (witness_ && witness_->history != welcome->state.history) {
-      left_histories_.insert(witness_->history);
-      probe<"cache dropped for a new history">();
-      ++counters_.restores;
-      cache_.clear();
-    }
-    // Sequences start at random, so that nobody can abort a transaction by guessing its id.
-    current_.emplace(
-        Current{.session = {cache_, *welcome, greeted_}, .next_sequence = link_->random() >> 24});
-    pace_.note_handshake(now() - greeted_);
-    ++counters_.sessions;
-    connecting_ = false;
-    failed_attempts_ = 0;
-    return identify();
-  }
+  if (const auto* welcomed = std::get_if<protocol::Welcome>(&frame)) return welcome(*welcomed);
   if (!current_) throw Malformed("no welcome");
-  auto& message = std::get<protocol::ServerMessage>(frame);
+  take(std::get<protocol::ServerMessage>(std::move(frame)));
+}
+
+void Client::welcome(const protocol::Welcome& welcome) {
+  if (current_) throw Malformed("a second welcome");
+  if (left_histories_.contains(welcome.state.history)) {
+    went_back_ = true;
+    return drop({Cause::history_discarded, {}});
+  }
+  if (witness_ && witness_->history != welcome.state.history) {
+    left_histories_.insert(witness_->history);
+    probe<"cache dropped for a new history">();
+    ++counters_.restores;
+    cache_.clear();
+  }
+  // Sequences start at random, so that nobody can abort a transaction by guessing its id.
+  current_.emplace(
+      Current{.session = {cache_, welcome, greeted_}, .next_sequence = link_->random() >> 24});
+  pace_.note_handshake(now() - greeted_);
+  ++counters_.sessions;
+  connecting_ = false;
+  failed_attempts_ = 0;
+  identify();
+}
+
+void Client::take(protocol::ServerMessage message) {
+  Session& session = current_->session;
   current_->ids.note_adopted(message.notices.adopted);
-  for (const protocol::Key watch : current_->feeds.take(message.notices)) {
-    current_->session.announce_end(watch);
+  for (const protocol::Key watch : current_->feeds.take(message, session.id())) {
+    session.announce_end(watch);
   }
-  const bool shows_claimed =
-      !claimed_.empty() && std::holds_alternative<protocol::Pages>(message.reply);
-  const auto fetch = shows_claimed ? current_->session.call_in(message.reply_to) : nullptr;
-  const bool called_back = current_->session.receive(std::move(message), now());
-  if (fetch) {
-    claimed_.note_pages(std::get<protocol::Pages>(*fetch->reply), counters_.restores,
-                        current_->session.witness().history);
+  for (const protocol::Answer& answer : message.answers) {
+    const auto* pages = claimed_.empty() ? nullptr : std::get_if<protocol::Pages>(&answer.reply);
+    if (pages != nullptr)
+      claimed_.note_pages(*pages, counters_.restores, session.witness().history);
   }
+  const bool called_back = session.receive(std::move(message), now());
   claimed_.take_replies();
   if (called_back) {
     ++counters_.callbacks;
     tell();
   }
+}
+
+void Client::mind_bells() {
+  for (Watcher* watcher : watchers_with_bells_) watcher->mind_bell();
 }
 
 void Client::on_closed(Link::Attempt attempt, const Failure& why) {
@@ -316,6 +328,7 @@ void Client::drop(const Failure& why) {
   }
   plan_ticks();
   broken_ = false;
+  mind_bells();
   link_->wake();
 }
 
@@ -371,6 +384,7 @@ void Client::require_unused(Lock& lock, const TransactionId& id) {
 void Client::send(const protocol::ClientMessage& message) {
   check(!broken_, "no message follows one that may be missing");
   ++counters_.messages_sent;
+  current_->feeds.note_sent(message);
   link_->send(encode(message));
 }
 
@@ -399,6 +413,7 @@ void Client::ask(protocol::Request request, const std::shared_ptr<Call>& call, F
   if (const auto* fetch = std::get_if<protocol::Fetch>(&request)) {
     counters_.page_misses += fetch->pages.size();
   }
+  call->round = counters_.round_trips + 1;
   try {
     if (size > Session::large_request) send(current_->session.tell({}, now()));
     send(current_->session.ask(std::move(request), call, asker, now()));
@@ -416,6 +431,7 @@ bool Client::await(Lock& lock, const Call& call, Time& deadline, Time latest) {
     if (call.done() || over(deadline)) break;
     if (now() >= latest) return false;
   }
+  if (!Unattended::here()) counters_.round_trips = std::max(counters_.round_trips, call.round);
   timed_out_ |= !call.done();
   return call.reply.has_value();
 }

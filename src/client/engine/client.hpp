@@ -16,6 +16,8 @@
 
 namespace strake::client {
 
+class Watcher;
+
 struct Settings {
   std::string account;
   std::string secret;
@@ -69,6 +71,11 @@ class Client final : private Link::Listener {
   [[nodiscard]] Time now() { return link_->now(); }
   // Whether it is time to stop waiting or rerunning.
   [[nodiscard]] bool over(Time deadline) { return now() >= deadline || link_->interrupted(); }
+  // Has each thread that waits look whether it is to give up.
+  void wake_waiters() {
+    const std::scoped_lock lock(mutex_);
+    link_->wake();
+  }
   [[nodiscard]] std::uint64_t random();
   // Waits a random time that grows with `retries`.
   void back_off(unsigned retries);
@@ -105,12 +112,16 @@ class Client final : private Link::Listener {
   void on_receiving(Link::Attempt attempt, Time when) override;
   void on_tick() override;
   void take(protocol::ServerFrame frame);
+  void take(protocol::ServerMessage message);
+  void welcome(const protocol::Welcome& welcome);
+  void mind_bells();
   void plan_ticks();
   void connect();
   void drop(const protocol::Failure& why);
 
   void disown() noexcept;
-  // Throws if no session can ever be had.
+  // Whether no session can ever be had. The second then throws.
+  [[nodiscard]] bool barred() const;
   void raise_if_barred() const;
   // Ends the session if the connection is broken.
   void drop_if_broken() noexcept;
@@ -176,6 +187,7 @@ class Client final : private Link::Listener {
   Counters counters_;  // `sessions` also tells one session from the next.
   protocol::Key last_key_ = 0;
   ClaimedObjects claimed_;
+  std::vector<Watcher*> watchers_with_bells_;
   std::optional<std::uint64_t> identity_;  // From its first claim on.
 
   std::optional<protocol::Witness> witness_;

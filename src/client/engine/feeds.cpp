@@ -1,25 +1,54 @@
 #include "engine/feeds.hpp"
 
+#include "base/codec.hpp"
 #include "model/limits.hpp"
 
 namespace strake::client {
 
-std::vector<protocol::Key> Feeds::take(const protocol::Notices& notices) {
-  for (const protocol::Key watch : notices.lapsed) close(watch);
+void Feeds::open(protocol::Key watch, std::shared_ptr<Feed> feed) {
+  feeds_[watch] = std::move(feed);
+  unseen_ = sent_;  // An earlier message says nothing of this watch.
+}
+
+void Feeds::note_sent(const protocol::ClientMessage& message) {
+  sent_ = {sent_.number + 1, message.horizon};
+  if (!unseen_) unseen_ = sent_;
+}
+
+std::vector<protocol::Key> Feeds::take(const protocol::ServerMessage& message,
+                                       std::uint64_t session) {
   std::vector<protocol::Key> behind;
-  for (const auto [watch, commit, first, count] : notices.touches) {
-    std::vector<Change>* feed = find(watch);
-    if (feed == nullptr) continue;
-    if (feed->size() + count > limits::watch_backlog) {
-      close(watch);
+  for (const auto& [watch, commit, first, count, author] : message.notices.touches) {
+    if (!is_open(watch)) continue;
+    Feed& feed = *feeds_.at(watch);
+    if (feed.changes.size() + count > limits::watch_backlog) {
+      lapse(watch);
       behind.push_back(watch);
       continue;
     }
-    for (std::uint32_t i = 0; i < count; ++i) {
-      feed->push_back({commit, object_id(page_of(first), serial_of(first) + i)});
+    if (author.size() > 0 && (feed.authors.empty() || feed.authors.back().commit != commit)) {
+      auto [writer, account, label] = decode<protocol::Author>(author.bytes());
+      feed.authors.push_back({commit, std::move(account), std::move(label), writer == session});
     }
+    for (std::uint32_t i = 0; i < count; ++i) {
+      feed.changes.push_back({commit, object_id(page_of(first), serial_of(first) + i)});
+    }
+    feed.through = commit;
+  }
+  for (const protocol::Key watch : message.notices.lapsed) lapse(watch);
+
+  if (unseen_ && unseen_->number <= message.seen) {
+    for (const auto& [watch, feed] : feeds_) {
+      feed->through = std::max(feed->through.value_or(0), unseen_->horizon);
+    }
+    unseen_.reset();
   }
   return behind;
+}
+
+void Feeds::lapse(protocol::Key watch) {
+  if (is_open(watch)) *feeds_.at(watch) = {};
+  close(watch);
 }
 
 }  // namespace strake::client

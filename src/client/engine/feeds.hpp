@@ -1,4 +1,5 @@
 #pragma once
+#include <memory>
 #include <vector>
 
 #include <strake/watch.hpp>
@@ -8,22 +9,48 @@
 
 namespace strake::client {
 
-// What one session has been told for its watches, until their owners take it. A watch that has no
-// feed here has lapsed, so losing changes in any way, or the session, ends in a reread.
-class Feeds {
- public:
-  void open(protocol::Key watch) { feeds_[watch]; }
-  bool close(protocol::Key watch) { return feeds_.erase(watch) > 0; }
-  // Null if the watch has lapsed.
-  [[nodiscard]] std::vector<strake::Change>* find(protocol::Key watch) {
-    return find_in(feeds_, watch);
+// What one watch has been told, until its owner takes it. It outlives its session.
+struct Feed {
+  [[nodiscard]] News take() {
+    return {.changes = std::exchange(changes, {}), .authors = std::exchange(authors, {})};
   }
 
-  // Returns the watches that lapse here by falling behind, which the server is yet to hear.
-  [[nodiscard]] std::vector<protocol::Key> take(const protocol::Notices& notices);
+  std::vector<strake::Change> changes;
+  std::vector<strake::Author> authors;
+  // Every change up to this commit has been told, so another session can go on from here. Nothing
+  // if some were lost, which ends in a reread.
+  std::optional<CommitNumber> through;
+};
+
+// Fills the feeds of one session's watches.
+//
+// News may lag behind the state that a message speaks of. But the server posts all that it owes a
+// session before it counts that session's next message as seen. So once a message has been seen,
+// the news is whole up to the horizon that it carried.
+class Feeds {
+ public:
+  // Call it once the request for the watch has been sent.
+  void open(protocol::Key watch, std::shared_ptr<Feed> feed);
+  bool close(protocol::Key watch) { return feeds_.erase(watch) > 0; }
+  [[nodiscard]] bool is_open(protocol::Key watch) const { return feeds_.contains(watch); }
+
+  // Each must get every message. take() returns the watches that lapse here by falling behind,
+  // which the server is yet to hear. It throws Malformed.
+  void note_sent(const protocol::ClientMessage& message);
+  [[nodiscard]] std::vector<protocol::Key> take(const protocol::ServerMessage& message,
+                                                std::uint64_t session);
 
  private:
-  HashMap<protocol::Key, std::vector<strake::Change>> feeds_;
+  struct Mark {
+    protocol::MessageNumber number = 0;
+    CommitNumber horizon = 0;
+  };
+
+  void lapse(protocol::Key watch);
+
+  HashMap<protocol::Key, std::shared_ptr<Feed>> feeds_;
+  Mark sent_;                   // The newest message.
+  std::optional<Mark> unseen_;  // One that the server has yet to count as seen.
 };
 
 }  // namespace strake::client

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/containers.hpp"
+#include "engine/part.hpp"
 #include "protocol/replies.hpp"
 
 namespace strake::client {
@@ -14,12 +15,18 @@ class WriteSet;
 struct Footprint {
   // An update transaction's hold on one page.
   struct Hold {
-    std::optional<Page> image;  // Right for every object in `locked`.
-    ObjectSet locked;           // By the server, or under the page's retained lock.
-    ObjectSet undisclosed;      // Those that the server is yet to hear of.
+    std::optional<Part> part;  // Right for every object in `locked` that it knows.
+    ObjectSet locked;          // By the server, or read from the cache.
+    ObjectSet undisclosed;     // Those that the server is yet to hear of.
     protocol::MessageNumber disclosed_in = 0;
     bool covered = false;  // A lock on another object keeps it from changing, so it takes none.
-    std::uint64_t retained_in = 0;  // The cache's generation when it last retained `image`.
+    // The cache's generation when `part` was taken from it. While that lasts, all of it may be
+    // read.
+    std::uint64_t cached_in = 0;
+
+    [[nodiscard]] bool may_read(Serial serial) const {
+      return part && locked.contains(serial) && part->has(serial);
+    }
   };
 
   protocol::Key key = 0;
@@ -28,19 +35,27 @@ struct Footprint {
   bool locking = false;
   bool known = false;  // To the server, as an anchored view or a begun update.
   bool wrote = false;
+  bool fetched = false;
   const void* thread = nullptr;      // Whose other updates it encloses, if any.
   const WriteSet* writes = nullptr;  // An update's, for that thread to look into.
   std::optional<protocol::Failure> failure;
   std::optional<protocol::Failure> overruled;
 
   std::optional<CommitNumber> snapshot;
-  HashMap<PageId, std::optional<Page>> seen;
+  HashMap<PageId, std::optional<Part>> seen;
 
   protocol::Begin begin;
+  // N11: once this message or a later one is answered, it may read unretained copies.
+  protocol::MessageNumber first_exchange = 0;
   HashMap<PageId, Hold> holds;
   std::vector<PageId> undisclosed_pages;
   std::vector<ObjectId> undisclosed_writes;
   std::vector<ObjectId> undisclosed_adoptions;
+
+  [[nodiscard]] bool has_used(PageId page) const {
+    const Hold* hold = locking ? find_in(holds, page) : nullptr;
+    return hold != nullptr ? hold->part.has_value() : seen.contains(page);
+  }
 
   [[nodiscard]] bool has_news() const {
     if (failure) return false;

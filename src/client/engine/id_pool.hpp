@@ -7,11 +7,17 @@
 
 namespace strake::client {
 
-// A fresh page that this client is filling.
+// A page that this client is filling.
 struct OpenPage {
   PageId page = 0;
-  Serial next_serial = 0;
+  Serial first_serial = 0;
+  Serial taken = 0;  // Up to fresh_serials.
   std::size_t size = 0;
+
+  [[nodiscard]] ObjectId take_id(std::size_t footprint) {
+    size += footprint;
+    return object_id(page, first_serial + taken++);
+  }
 };
 
 // The pages and serials that the server has set aside for this session, so that creating an object
@@ -19,8 +25,8 @@ struct OpenPage {
 class IdPool {
  public:
   [[nodiscard]] std::optional<OpenPage> take_page(FileId file);
-  // How many pages to ask for: twice as many each time.
-  [[nodiscard]] std::uint32_t appetite(FileId file);
+  // How many pages to ask for: twice as many as it was last given.
+  [[nodiscard]] std::uint32_t appetite(FileId file) { return files_[file].appetite; }
   void add_pages(const protocol::FreshPages& pages);
   // Known once any pages have been added.
   [[nodiscard]] Serial id_origin() const { return id_origin_; }
@@ -34,19 +40,24 @@ class IdPool {
   [[nodiscard]] std::optional<FileId> file_of(PageId page) const;
   void add_serials(ExtentIndex extent, protocol::Serials serials);
 
+  // An id from here has been reserved. The first transaction to create it may take it back, and is
+  // then like any other that took an id. take_reserved() gives its file, if it may.
+  void note_reserved(ObjectId id, FileId file);
+  [[nodiscard]] std::optional<FileId> take_reserved(ObjectId id);
+
   // Ids that some transaction has chosen for itself, though they may be here or have just left.
   void note_adopted(std::span<const protocol::PageObjects> adopted);
   [[nodiscard]] std::size_t adopted_pages() const { return adopted_.size(); }
   [[nodiscard]] bool is_adopted(ObjectId id) const;
   // Lets go of every page and serial.
   void drain();
-  // Lets go of the adoptions too. Nothing that was taken before may come back, so it counts these.
+  // Forgets the adoptions too. Nothing that was taken in an earlier generation may come back.
   void start_afresh();
   [[nodiscard]] std::uint64_t generation() const { return generation_; }
 
  private:
   struct File {
-    std::vector<protocol::FreshPages> fresh;
+    std::vector<OpenPage> unused;  // The next is last.
     std::vector<OpenPage> open;
     std::uint32_t appetite = 1;
   };
@@ -56,8 +67,14 @@ class IdPool {
     HashMap<PageId, std::uint32_t> used;
   };
 
+  struct Reserved {
+    FileId file{};
+    ObjectSet serials;
+  };
+
   Serial id_origin_ = 0;
   HashMap<FileId, File> files_;
+  HashMap<PageId, Reserved> reserved_;
   HashMap<ExtentIndex, Block> blocks_;
   HashMap<PageId, ObjectSet> adopted_;
   std::uint64_t generation_ = 0;

@@ -3,6 +3,7 @@
 
 #include "base/buffer.hpp"
 #include "base/time.hpp"
+#include "engine/unattended.hpp"
 #include "protocol/failure.hpp"
 
 namespace strake::client {
@@ -54,7 +55,7 @@ class Link {
   // Ends every wait, after a frame or disconnect(). The client's mutex may or may not be held.
   virtual void wake() = 0;
   // Whether the calling thread is to give up as though its time had run out, as after Ctrl-C.
-  [[nodiscard]] virtual bool interrupted() { return false; }
+  [[nodiscard]] virtual bool interrupted() { return Unattended::abandoned(); }
   // Tells the calling thread from every other.
   [[nodiscard]] virtual const void* thread() {
     static thread_local const char token = 0;

@@ -7,19 +7,67 @@
 namespace strake::client {
 namespace {
 
-constexpr std::size_t bookkeeping = 128;
+// With the table's spare room, and the allocator's.
+constexpr std::size_t bookkeeping = 2 * sizeof(PageCache::Copy);
 
 }  // namespace
 
-void PageCache::install(PageId page, Page image, CommitNumber version, Standing standing) {
-  const auto [entry, added] = copies_.try_emplace(page);
-  Copy& copy = entry->second;
-  if (added) {
-    clock_.push_back(page);
-    bytes_ += bookkeeping;
+PageCache::Copy& PageCache::find_or_add(PageId page) {
+  if (Copy* copy = find(page)) return *copy;
+  copies_.reserve(copies_.size() + 1);  // So that no failure parts the table from the clock.
+  clock_.push_back(page);
+  bytes_ += bookkeeping;
+  return copies_[page];
+}
+
+PageCache::Copy* PageCache::merge(const protocol::PageReply& reply, const Part& confirmed) {
+  if (std::ranges::binary_search(uncachable_, reply.page)) {
+    probe<"part crossed its eviction">();
+    return nullptr;
   }
-  bytes_ += image.size() - copy.image.size();
-  copy = {std::move(image), version, version, standing, !added};
+  Copy& copy = find_or_add(reply.page);
+  bytes_ -= copy.image.size();
+  if (copy.tracked()) {
+    copy.complete_from(confirmed.image, confirmed.known);
+  } else {
+    static_cast<Part&>(copy) = confirmed;  // N9: the rest of it is not revived.
+  }
+  copy.add(reply.content, reply.covers);
+  bytes_ += copy.image.size();
+  if (!reply.covers.empty()) copy.page_size = reply.size;
+  copy.version = reply.version;
+  copy.standing = reply.standing;
+  advance_generation();
+  return &copy;
+}
+
+void PageCache::keep_if_room(PageId page, const Page& image, CommitNumber version) {
+  const Copy* old = find(page);
+  if (old != nullptr &&
+      (old->version > version || old->image.same_as(image) || old->standing == Standing::retained ||
+       (old->tracked() && old->was_whole()))) {
+    return;
+  }
+  const std::size_t freed = old != nullptr ? bookkeeping + old->image.size() : 0;
+  const std::size_t after = bytes_ - freed + bookkeeping + image.size();
+  if (after > std::max(bytes_, room_limit())) return;
+  probe<"scanned page kept">();
+  Copy& copy = find_or_add(page);
+  if (copy.tracked()) untrack(page, copy, version);
+  static_cast<Part&>(copy) = Part::whole(image);
+  copy.version = copy.current_through = version;
+  bytes_ = after;
+  advance_generation();
+}
+
+void PageCache::rewrite(Copy& copy, Page image, const PageRedo& redo, CommitNumber commit) {
+  const std::size_t growth = image.size() - copy.image.size();  // It wraps if the page shrinks.
+  bytes_ += growth;
+  copy.page_size = static_cast<std::uint32_t>(
+      std::max<std::ptrdiff_t>(static_cast<std::ptrdiff_t>(copy.page_size + growth), 0));
+  copy.image = std::move(image);
+  if (!copy.known.is_all()) copy.known.add(replaced_by(redo));
+  copy.version = commit;
   advance_generation();
 }
 
@@ -30,38 +78,66 @@ void PageCache::recall(PageId page) {
   advance_generation();
 }
 
-void PageCache::outdate(PageId page, CommitNumber commit) {
-  Copy* copy = find(page);
-  if (copy == nullptr || !copy->tracked()) return;
-  copy->standing = Standing::untracked;
-  copy->current_through = commit - 1;
+void PageCache::outdate(Copy& copy, const ObjectSet& objects) {
+  if (copy.known.overlap(objects)) copy.known = copy.known.without(objects);
   advance_generation();
 }
 
-void PageCache::unpin(PageId page) {
-  if (--pins_.at(page) == 0) pins_.erase(page);
+void PageCache::untrack(PageId page, Copy& copy, CommitNumber current_through) {
+  copy.standing = Standing::untracked;
+  copy.current_through = current_through;
+  // It has taken in its session's own commit, but missed an earlier one, and so is of no state.
+  if (copy.version > current_through) {
+    copy.known.clear();
+    copy.version = current_through;
+  }
+  evicted_.push_back(page);
+  advance_generation();
+}
+
+void PageCache::release(PageId page, Copy& copy, CommitNumber horizon) {
+  untrack(page, copy, horizon);
+  unconfirmed_.push_back(page);
 }
 
 void PageCache::trim() {
-  for (std::size_t turns = 2 * clock_.size(); bytes_ > capacity_ && turns > 0; --turns) {
+  while (bytes_ > capacity_) {
     const PageId page = clock_.front();
     clock_.pop_front();
-    Copy& copy = copies_.at(page);
-    if (std::exchange(copy.referenced, false) || pins_.contains(page)) {
+    const auto entry = copies_.find(page);
+    Copy& copy = entry->second;
+    if (std::exchange(copy.referenced, false)) {
       clock_.push_back(page);
       continue;
     }
     probe<"page evicted">();
-    evicted_.push_back(page);
+    if (copy.tracked()) evicted_.push_back(page);
     bytes_ -= bookkeeping + copy.image.size();
-    copies_.erase(page);
+    copies_.erase(entry);
     advance_generation();
   }
+}
+
+std::vector<PageId> PageCache::take_evicted(protocol::MessageNumber number) {
+  if (evicted_.empty()) return {};
+  std::ranges::sort(evicted_);  // The server tracks neighbours together.
+  unseen_evictions_.push_back({number, evicted_});
+  return std::exchange(evicted_, {});
+}
+
+void PageCache::note_seen(protocol::MessageNumber seen) {
+  std::erase_if(unseen_evictions_, [&](const Eviction& sent) { return sent.sent_in <= seen; });
+  uncachable_ = evicted_;
+  for (const Eviction& sent : unseen_evictions_) {
+    uncachable_.insert(uncachable_.end(), sent.pages.begin(), sent.pages.end());
+  }
+  std::ranges::sort(uncachable_);
 }
 
 void PageCache::untrack_all(CommitNumber horizon) {
   for (auto& [page, copy] : copies_) {
     if (!copy.tracked()) continue;
+    copy.usage.to_retain = copy.standing == Standing::retained;
     copy.standing = Standing::untracked;
     copy.current_through = horizon;
     unconfirmed_.push_back(page);
@@ -69,19 +145,18 @@ void PageCache::untrack_all(CommitNumber horizon) {
   // Neighbours are confirmed together, since the server tracks them together.
   std::ranges::sort(unconfirmed_);
   unconfirmed_.erase(std::ranges::unique(unconfirmed_).begin(), unconfirmed_.end());
-  pins_.clear();
   evicted_.clear();
+  unseen_evictions_.clear();
   advance_generation();
 }
 
-std::vector<protocol::Copy> PageCache::take_unconfirmed(std::size_t most) {
-  std::vector<protocol::Copy> taken;
-  for (; !unconfirmed_.empty() && taken.size() < most; unconfirmed_.pop_back()) {
-    const Copy* copy = find(unconfirmed_.back());
-    if (copy != nullptr && !copy->tracked())
-      taken.push_back({unconfirmed_.back(), copy->current_through});
+std::optional<PageId> PageCache::take_unconfirmed() {
+  while (!unconfirmed_.empty()) {
+    const PageId page = unconfirmed_.back();
+    unconfirmed_.pop_back();
+    if (const Copy* copy = find(page); copy != nullptr && !copy->tracked()) return page;
   }
-  return taken;
+  return std::nullopt;
 }
 
 void PageCache::clear() {
@@ -89,6 +164,7 @@ void PageCache::clear() {
   clock_.clear();
   unconfirmed_.clear();
   bytes_ = 0;
+  advance_generation();
 }
 
 }  // namespace strake::client

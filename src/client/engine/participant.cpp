@@ -8,8 +8,6 @@
 namespace strake::client {
 namespace {
 
-constexpr std::size_t usual_pages = 28;  // Room for these saves a transaction two rehashes.
-
 // A conflict does not, since an overruled reader carries on: its Loss says which it is.
 bool fails_transaction(protocol::Cause cause) {
   using enum protocol::Failure::Cause;
@@ -33,11 +31,6 @@ Participant::Participant(Client& client, std::optional<protocol::Begin> begin)
   footprint_.key = ++client.last_key_;
   footprint_.began = client.now();
   footprint_.locking = !is_view_;
-  if (is_view_) {
-    footprint_.seen.reserve(usual_pages);
-  } else {
-    footprint_.holds.reserve(usual_pages);
-  }
   if (begin) footprint_.begin = std::move(*begin);
   session.attach(footprint_);
   attached_ = true;
@@ -51,6 +44,7 @@ Participant::~Participant() {
 }
 
 void Participant::finish(bool server_knows) noexcept {
+  if (attached_) waits_.publish(footprint_.begin.retries);
   Client::Current* now = current();
   if (!std::exchange(attached_, false) || now == nullptr) return;
   client_.contain([&] { now->session.detach(footprint_, !server_knows); });
@@ -142,10 +136,17 @@ std::shared_ptr<Call> Participant::ask(protocol::Request request) {
   return client_.ask(std::move(request), &footprint_);
 }
 
-bool Participant::answered(Lock& lock, const Call& call) {
-  if (client_.await(lock, call)) return true;
-  timed_out_ |= !call.lost;
-  return false;
+bool Participant::answered(Lock& lock, Call& call) {
+  const Time began = client_.now();
+  const bool came = client_.await(lock, call);
+  // The server may be well into a commit before this thread begins to wait.
+  call.parts.empty() ? waits_.add_reading(client_.now() - began)
+                     : waits_.add_committing(client_.now() - std::min(began, call.sent));
+  if (auto* committed = came ? std::get_if<protocol::Committed>(&*call.reply) : nullptr) {
+    waits_.add(std::move(committed->waits));
+  }
+  timed_out_ |= !came && !call.lost;
+  return came;
 }
 
 protocol::Reply& Participant::await(Lock& lock, Call& call) {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "engine/client.hpp"
+#include "engine/wait_record.hpp"
 
 namespace strake::client {
 
@@ -49,7 +50,7 @@ class Participant {
   // Makes the transaction known to the server, if it is not yet. It must not have failed.
   [[nodiscard]] std::shared_ptr<Call> ask(protocol::Request request);
   // Waits for a reply, and says whether it came.
-  [[nodiscard]] bool answered(Lock& lock, const Call& call);
+  [[nodiscard]] bool answered(Lock& lock, Call& call);
   // Waits for a reply. Throws if the transaction has failed, as it does if none comes.
   protocol::Reply& await(Lock& lock, Call& call);
   // Call after adding a read or write to the footprint. Discloses before too many pile up.
@@ -77,6 +78,7 @@ class Participant {
   mutable bool failure_raised_ = false;
   std::vector<protocol::Key> outer_;  // As the server was last told.
   Reword reword_ = std::identity();
+  WaitRecord waits_;
   Footprint footprint_;
 };
 

@@ -2,9 +2,12 @@
 #include <optional>
 #include <vector>
 
+#include "engine/fetch_plan.hpp"
+#include "engine/holdings.hpp"
+#include "engine/outgrown_parts.hpp"
 #include "engine/participant.hpp"
-#include "engine/read_ahead.hpp"
 #include "engine/serial_orders.hpp"
+#include "engine/siblings.hpp"
 
 namespace strake::client {
 
@@ -16,14 +19,19 @@ class Reader {
 
   [[nodiscard]] std::optional<Object> find(ObjectId id) {
     // A page that a view has seen stays right for it, so this takes no mutex.
-    if (viewed_ == nullptr || viewed_id_ != page_of(id)) return find_slowly(id, false);
-    return find_in_page(*viewed_, serial_of(id));
+    if (viewed_ == nullptr || viewed_id_ != page_of(id) || !viewed_->has(serial_of(id))) {
+      return find_slowly(id, false);
+    }
+    return find_in_page(viewed_->image, serial_of(id));
   }
   [[nodiscard]] std::optional<Object> find_for_update(ObjectId id) { return find_slowly(id, true); }
   // In an update, takes no lock and may give an old version.
   [[nodiscard]] std::optional<Object> peek(ObjectId id);
   // Says whether any of the objects may be a stub. Their pages are likely to hold `page_bytes`.
   bool prefetch(std::span<const ObjectId> ids, std::size_t page_bytes);
+  // Fetches the objects and what they refer to, without locks.
+  void follow(std::span<const ObjectId> ids, std::uint32_t depth, std::size_t bytes);
+  [[nodiscard]] Wishes& wishes() { return wishes_; }
   // Whole pages, in one round trip. It keeps nothing of them.
   [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk,
                                              std::size_t page_bytes);
@@ -38,6 +46,8 @@ class Reader {
   [[nodiscard]] bool has_locked(ObjectId id);
   // Needs the mutex.
   [[nodiscard]] std::size_t known_size(PageId page);
+  // For pages that have been streamed. Needs the mutex.
+  void keep_if_room(std::span<const protocol::PageReply> pages);
 
  private:
   using Lock = Client::Lock;
@@ -47,11 +57,20 @@ class Reader {
     bool bulk = false;
     bool for_update = false;
     bool prefetch = false;
+    bool keep = false;  // The transaction is to keep the parts.
+    std::uint32_t follow_bytes = 0;
+    Miss miss = Miss::first;
+    bool glance = false;
+    std::vector<ObjectId> siblings;
+    std::vector<protocol::PageRequest> gaps;
+    bool chunks = false;
+    std::vector<protocol::Seek> seeks;
   };
-  struct Wanted {
-    PageId page = 0;
-    ObjectSet objects;
+  struct Fetched {
+    std::vector<Part> parts;
+    std::vector<protocol::PageReply> reached;
   };
+  using Requests = std::span<const protocol::PageRequest>;
 
   [[nodiscard]] std::optional<Object> find_in_page(const Page& page, Serial serial) {
     if (!page.whole()) [[unlikely]]
@@ -65,30 +84,58 @@ class Reader {
   }
 
   [[nodiscard]] std::optional<Object> find_slowly(ObjectId id, bool for_update);
-  // The image that the transaction last took of the page.
-  [[nodiscard]] const Page* image_of(PageId page) const;
-  [[nodiscard]] const Page* view_page(PageId page, Serial wanted = 0);
+  [[nodiscard]] std::optional<Object> find_with_mutex(ObjectId id, bool for_update);
+  // A part from which an update may read the object, which it thereby locks. Null if there is none.
+  [[nodiscard]] const Part* hold_object(ObjectId id);
+  // What the transaction last took of the page.
+  [[nodiscard]] const Part* part_of(PageId page) const;
   [[nodiscard]] std::optional<Page> whole_page(PageId page);
-  // Whether the hold's image is the retained one, or can be made so.
-  [[nodiscard]] bool retain(PageId page, Footprint::Hold& hold);
-  [[nodiscard]] std::optional<Object> read_retained(ObjectId id, Footprint::Hold& hold);
+  // Adds what the cache has of the page to what the view has seen of it, and gives that.
+  const Part* view_cached(PageId page, Time now);
+  // A part that speaks for the object, from what the view has seen or else from the cache.
+  [[nodiscard]] const Part* view_part_with(ObjectId id);
+  void view_glanced(PageId page);
+  // Adds to what the view has seen.
+  const Part& view(PageId page, Part part);
+  // The copy that an update may read from, if any.
+  [[nodiscard]] PageCache::Copy* copy_for(PageId page, const Footprint::Hold& hold, Time now);
+  // Says whether the hold's part is the cache's, which it makes it if it may.
+  [[nodiscard]] bool hold_cached(PageId page, Footprint::Hold& hold, Time now);
   void note_read(PageId page, Footprint::Hold& hold, ObjectSet::Range range);
-  void replace_image(Footprint::Hold& hold, const Page& image);
+  void note_use(PageId page, PageCache::Copy& copy, bool first);
+  // Call before the transaction takes a page that it had to fetch.
+  void note_fetched_use(PageId page);
+  // Call when the cache has served a read or a prefetch.
+  void credit_guess();
+  // Replaces a part, but keeps what the new one lacks of `kept`, and the bytes that were lent.
+  void replace(PageId page, std::optional<Part>& part, Part newer, const ObjectSet& kept);
+  void warm_copies(std::span<const ObjectId> ids);
+  [[nodiscard]] std::vector<ObjectId> lacking(std::span<const ObjectId> ids);
+  // Adds those of `run`, which are on one page, that an update could not read without a fetch.
+  void add_lacking_of_hold(std::span<const ObjectId> run, Time now, std::vector<ObjectId>& lacking);
+  [[nodiscard]] bool warm_objects(std::span<const ObjectId> ids);
+
   // The pages, or nothing if the transaction was overruled meanwhile.
-  [[nodiscard]] std::optional<std::vector<Page>> fetch(Lock& lock, std::span<const Wanted> wanted,
-                                                       const FetchOptions& options);
+  [[nodiscard]] std::optional<Fetched> fetch(Lock& lock, Requests wanted,
+                                             const FetchOptions& options);
   // Asks for as many of `wanted` at once as the session has room for, and says how many. It adds
   // the calls, answered, to `calls`.
-  [[nodiscard]] std::size_t fetch_round(Lock& lock, std::span<const Wanted> wanted,
-                                        const FetchOptions& options, bool locking,
-                                        std::vector<std::shared_ptr<Call>>& calls);
+  [[nodiscard]] std::size_t fetch_round(Lock& lock, Requests wanted, const FetchOptions& options,
+                                        Calls& calls);
+  // The request for the first few of `rest`, which it takes.
+  [[nodiscard]] protocol::Fetch take_request(Requests& rest, const FetchOptions& options) const;
+  // Records an update's locks, and what came under them.
+  void hold_fetched(const protocol::PageRequest& request, const Part& part, bool keep);
+  [[nodiscard]] std::uint32_t most_reach_bytes() const;
+  [[nodiscard]] std::vector<protocol::Seek> seeks() const;
+  // Keeps what came for chunks, leads or seeks, whether or not the cache has. Says how much it was.
+  std::size_t take_reached(std::span<protocol::PageReply> reached);
+  // With no pages, it only makes an exchange.
+  void prefetch_pages(Lock& lock, std::vector<protocol::PageObjects> pages, std::size_t page_bytes);
   void fetch_object(Lock& lock, ObjectId id, bool for_update);
-  // Adds the page as often as it takes for each entry to fit in a request.
-  static void add_wanted(std::vector<Wanted>& wanted, PageId page, const ObjectSet& objects);
-  void add_neighbours(SmallVector<Wanted, 1>& wanted);
-  void fetch_and_keep(Lock& lock, std::span<const Wanted> wanted, FetchOptions options);
-  // Starts bringing the objects into the processor's cache. Says whether any may be a stub.
-  bool warm_objects(std::span<const ObjectId> ids);
+  // The rest of any outgrown part comes along.
+  void fetch_and_keep(Lock& lock, Requests wanted, FetchOptions options);
+  void fetch_and_keep_only(Lock& lock, Requests wanted, FetchOptions options);
   [[nodiscard]] bool would_flush_cache() const;
 
   Client& client_;
@@ -96,15 +143,25 @@ class Reader {
   SerialOrders& orders_;
   Footprint& footprint_;
   const bool is_view_;
-  std::vector<Page> retired_;  // Images that bytes have been lent from.
+  SmallVector<Page, 4> retired_;  // Images that bytes have been lent from.
   std::size_t fetched_bytes_ = 0;
+  std::size_t fetched_by_last_miss_ = 0;
   std::size_t last_page_bytes_ = 0;  // Of the last page fetched. Its successors may be like it.
-  ReadAhead read_ahead_;
+  FetchPlan plan_;
+  Siblings siblings_;
+  OutgrownParts outgrown_;
+  // What was last followed for a view and not cached, by page. Each part waits here until used.
+  std::vector<protocol::PageReply> glanced_;
+  Miss glanced_from_ = Miss::first;
+  std::optional<Miss> guess_used_;  // By the present call.
 
   PageId viewed_id_ = 0;
-  const Page* viewed_ = nullptr;
+  const Part* viewed_ = nullptr;
   std::size_t index_ = 0;  // Of the last object found. The next is often its neighbour.
   std::optional<std::pair<PageId, Page>> scanned_;
+  // The last page of the last bulk read, where a stream's next read begins.
+  std::optional<std::pair<PageId, Page>> streamed_;
+  Wishes wishes_;
 };
 
 }  // namespace strake::client

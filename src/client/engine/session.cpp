@@ -7,7 +7,8 @@
 
 #include "base/codec.hpp"
 #include "base/probe.hpp"
-#include "model/limits.hpp"
+#include "model/branch.hpp"
+#include "model/stub.hpp"
 
 namespace strake::client {
 
@@ -15,23 +16,74 @@ using namespace protocol;  // NOLINT(google-build-using-namespace): most message
 
 namespace {
 
-// C1: an object on the page that the transaction read with nothing to keep it from changing.
-std::optional<ObjectId> exposed_read(const Footprint& footprint, PageId page, MessageNumber seen) {
+// An update that has thought for longer than this, and than a round trip, asks before it reads on:
+// the likelier it is that a copy is out of date, the likelier that reading it costs a rerun.
+constexpr Duration fresh_for = std::chrono::milliseconds(10);
+// From this many reruns on, an update locks each unretained object before it reads it.
+constexpr std::uint32_t optimistic_runs = 3;
+constexpr std::size_t least_usual_pages = 24;
+constexpr std::size_t most_usual_pages = 200;
+// Of serials, in all the bases of one fetch. With these they take a sixteenth of a frame.
+constexpr std::size_t most_base_ranges = limits::client_frame / 16 / sizeof(ObjectSet::Range);
+
+// A tree's nodes are locked before they are read, since a split gives way only to a lock.
+bool may_be_tree_node(const Part& part) {
+  const Page& image = part.image;
+  if (image.count() == 0) return !part.known.is_all();
+  return image[0].kind == Kind::internal && !holds_chunk(image);
+}
+
+// No split or merge is due to move its items, so those need no lock beforehand.
+bool is_settled_leaf(const Part& part) {
+  const Page& image = part.image;
+  return may_be_tree_node(part) && image.count() > 0 && part.page_size <= limits::page &&
+         part.page_size > tree::thin_node &&
+         image.serial(image.count() - 1) >= tree::first_bucket_serial;
+}
+
+// The snapshot that a message gives the transaction, if any.
+std::optional<CommitNumber> snapshot_in(const Notices& notices, Key key) {
+  const auto anchor = std::ranges::find(notices.anchors, key, &Anchor::key);
+  if (anchor != notices.anchors.end()) return anchor->snapshot;
+  const auto loss = std::ranges::find(notices.losses, key, &Loss::key);
+  return loss != notices.losses.end() ? loss->snapshot : std::nullopt;
+}
+
+// N12: an object that the transaction has read, and that `change` has overwritten. A view may go on
+// reading the images that it has, so for it any change to their pages counts.
+std::optional<ObjectId> overwritten_read(const Footprint& footprint, const protocol::Change& change,
+                                         MessageNumber seen) {
+  if (footprint.snapshot) return std::nullopt;
   if (!footprint.locking) {
-    return !footprint.snapshot && footprint.seen.contains(page) ? std::optional(ObjectId{})
-                                                                : std::nullopt;
+    return footprint.seen.contains(change.page) ? std::optional(ObjectId{}) : std::nullopt;
   }
-  const Footprint::Hold* hold = find_in(footprint.holds, page);
-  if (hold == nullptr || (hold->undisclosed.empty() && hold->disclosed_in <= seen))
+  const Footprint::Hold* hold = find_in(footprint.holds, change.page);
+  if (hold == nullptr || hold->covered) return std::nullopt;  // What covers it fails it instead.
+  // A notice of the whole page may name more than has changed. What the server has locked is safe,
+  // or else its Loss has come.
+  if (change.objects.is_all() && hold->undisclosed.empty() && hold->disclosed_in <= seen)
     return std::nullopt;
-  return object_id(page, hold->locked.ranges().front().first);
+  const auto serial = hold->locked.overlap(change.objects);
+  return serial ? std::optional(object_id(change.page, *serial)) : std::nullopt;
+}
+
+Failure read_too_early(ObjectId object) {
+  if (object == ObjectId{}) {
+    return {Cause::conflict,
+            "a page that this transaction read changed while the client was out of touch; run it "
+            "again"};
+  }
+  return {Cause::conflict,
+          fmt::format("object {} changed after this transaction read it; run it again",
+                      fmt::underlying(object)),
+          object};
 }
 
 // The kind of reply that answers a request.
-struct Answer {
+struct ExpectedReply {
   Reply operator()(const Fetch& /*request*/) const { return Pages{}; }
   Reply operator()(const ListPages& /*request*/) const { return PageList{}; }
-  Reply operator()(const TakeFreshPages& /*request*/) const { return FreshPages{}; }
+  Reply operator()(const TakePages& /*request*/) const { return FreshPages{}; }
   Reply operator()(const TakeSerials& /*request*/) const { return Serials{}; }
   Reply operator()(const Commit& /*request*/) const { return Committed{}; }
   Reply operator()(const AskOutcome& /*request*/) const { return Verdict{}; }
@@ -66,8 +118,18 @@ void Session::fail_all(const Failure& why) {
   for (Footprint* footprint : open_) footprint->fail(why);
 }
 
+void Session::attach(Footprint& footprint) {
+  footprint.first_exchange = sent_ + 1;
+  const std::size_t room = std::max(usual_pages_, least_usual_pages);
+  footprint.locking ? footprint.holds.reserve(room) : footprint.seen.reserve(room);
+  open_.push_back(&footprint);
+}
+
 void Session::detach(Footprint& footprint, bool ended) {
   std::erase(open_, &footprint);
+  const std::size_t pages = footprint.seen.size() + footprint.holds.size();
+  usual_pages_ = std::min(std::max(pages, usual_pages_ * 7 / 8), most_usual_pages);
+  upkeep_.account().on_transaction(pages > 0 && !footprint.fetched);
   if (footprint.known && ended) announce_end(footprint.key);
 }
 
@@ -107,22 +169,56 @@ Calls Session::commits_under_way() const {
   return commits;
 }
 
-const Page* Session::retained(PageId page, Time now) {
+PageCache::Copy* Session::tracked(PageId page) {
   PageCache::Copy* copy = cache_.find(page);
-  if (copy == nullptr || copy->standing != Standing::retained || committing_.contains(page) ||
-      !use_lease(now)) {
-    return nullptr;
-  }
-  copy->referenced = true;
-  return &copy->image;
+  return copy != nullptr && copy->tracked() && !committing_.contains(page) ? copy : nullptr;
 }
 
-const Page* Session::for_view(const Footprint& view, PageId page, Time now) {
+PageCache::Copy* Session::retained(PageId page, Time now) {
+  PageCache::Copy* copy = tracked(page);
+  return copy != nullptr && copy->standing == Standing::retained && use_lease(now) ? copy : nullptr;
+}
+
+PageCache::Copy* Session::for_view(const Footprint& view, PageId page, Time now) {
   if (!view.snapshot) return retained(page, now);
   PageCache::Copy* copy = cache_.find(page);
-  if (copy == nullptr || !copy->valid_at(*view.snapshot)) return nullptr;
-  copy->referenced = true;
-  return &copy->image;
+  return copy != nullptr && copy->valid_at(*view.snapshot) ? copy : nullptr;
+}
+
+PageCache::Copy* Session::for_update(const Footprint& update, PageId page, Time now) {
+  if (PageCache::Copy* copy = retained(page, now)) return copy;
+  PageCache::Copy* copy = is_fresh_for(update, now) ? tracked_for(update, page) : nullptr;
+  return copy != nullptr && (!may_be_tree_node(*copy) || is_settled_leaf(*copy)) ? copy : nullptr;
+}
+
+ObjectSet Session::to_lock_first(PageId page, const PageCache::Copy& copy, Time now) {
+  ObjectSet serials = contested().in(page, now);
+  if (retained(page, now) != nullptr || !is_settled_leaf(copy)) return serials;
+  // Upkeep may yet write its header, or move keys into it.
+  ObjectSet items;
+  for (std::size_t i = copy.image.lower_bound(tree::first_bucket_serial); i < copy.image.count();
+       ++i) {
+    items.add(copy.image.serial(i));
+  }
+  serials.add(ObjectSet::all().without(items));
+  return serials;
+}
+
+bool Session::is_fresh_for(const Footprint& update, Time now) const {
+  return answered_ >= update.first_exchange && now < fresh_until_;
+}
+
+PageCache::Copy* Session::tracked_for(const Footprint& update, PageId page) {
+  return update.begin.retries < optimistic_runs ? tracked(page) : nullptr;
+}
+
+bool Session::needs_only_an_exchange(const Footprint& reader, const PageObjects& wanted, Time now) {
+  const bool has_had_one = reader.locking ? is_fresh_for(reader, now) : reader.snapshot.has_value();
+  if (has_had_one || !upkeep_.is_dependable(wanted.page)) return false;
+  const PageCache::Copy* copy =
+      reader.locking ? tracked_for(reader, wanted.page) : cache_.find(wanted.page);
+  return copy != nullptr && copy->tracked() && copy->known.contains(wanted.objects) &&
+         !(reader.locking && may_be_tree_node(*copy));
 }
 
 std::optional<Failure> Session::refusal(const Request& request, std::size_t size) const {
@@ -147,14 +243,14 @@ std::optional<Failure> Session::refusal(const Request& request, std::size_t size
 
 ClientMessage Session::ask(Request request, std::shared_ptr<Call> call, Footprint* asker,
                            Time now) {
-  if (auto* fetch = std::get_if<Fetch>(&request)) prepare(*fetch, *asker, *call);
+  if (auto* fetch = std::get_if<Fetch>(&request)) prepare(*fetch, *asker, *call, now);
   for (const Redo& part : call->parts) {
     for (const PageRedo& redo : part.pages()) ++committing_[redo.page];
     cache_.advance_generation();
   }
   if (!call->parts.empty()) ++commits_;
   call->sent = asked_ = now;
-  call->expected = std::visit(Answer{}, request).index();
+  call->expected = std::visit(ExpectedReply{}, request).index();
   ClientMessage message = compose(std::move(request), asker, now);
   calls_[sent_] = std::move(call);
   // Only a client at work renews its read lease, so an idle one gets no callbacks.
@@ -198,7 +294,7 @@ ClientMessage Session::compose(Request request, Footprint* asker, Time now) {
     if (footprint == asker || footprint->has_news()) disclose(*footprint, message.disclosure, now);
   }
   message.disclosure.ended = std::exchange(ended_, {});
-  message.disclosure.evicted = cache_.take_evicted();
+  message.disclosure.evicted = cache_.take_evicted(sent_);
   // It does no harm if the server thinks that the rest are still cached.
   if (message.disclosure.evicted.size() > most_news) message.disclosure.evicted.resize(most_news);
   return message;
@@ -217,62 +313,114 @@ void Session::disclose(Footprint& footprint, Disclosure& disclosure, Time now) c
   if (!footprint.locking || !footprint.has_news()) return;
   Progress& progress = disclosure.progress.emplace_back(Progress{footprint.key});
   progress.read.reserve(footprint.undisclosed_pages.size());
-  for (const PageId page : std::exchange(footprint.undisclosed_pages, {})) {
+  std::ranges::sort(footprint.undisclosed_pages);
+  for (const PageId page : footprint.undisclosed_pages) {
     Footprint::Hold& hold = footprint.holds.at(page);
+    if (hold.undisclosed.empty()) continue;
     progress.read.push_back({page, std::exchange(hold.undisclosed, {})});
     hold.disclosed_in = sent_;
   }
+  footprint.undisclosed_pages.clear();
   progress.written = by_page(std::exchange(footprint.undisclosed_writes, {}));
   progress.adopted = by_page(std::exchange(footprint.undisclosed_adoptions, {}));
 }
 
-void Session::prepare(Fetch& fetch, const Footprint& reader, Call& call) {
+void Session::prepare(Fetch& fetch, Footprint& reader, Call& call, Time now) {
+  reader.fetched = true;
   call.bulk = fetch.bulk;
-  call.bases.reserve(fetch.pages.size());
-  for (PageRequest& request : fetch.pages) {
-    cache_.pin(request.page);
-    const PageCache::Copy* copy = cache_.find(request.page);
-    const bool usable = copy != nullptr && (!reader.snapshot || copy->version <= *reader.snapshot);
-    if (usable) request.current_at = copy->tracked() ? horizon_ : copy->current_through;
-    call.bases.emplace_back(request.page, usable ? copy->image : Page{});
+  call.owed = fetch.pages;
+  if (!fetch.bulk) {
+    for (PageRequest& request : fetch.pages) {
+      request.keep =
+          upkeep_.keep_for(request, cache_.find(request.page), now, reader.has_used(request.page));
+    }
+    call.gaps = fetch.upkeep.size();
+    // An old snapshot's pages would not be cached.
+    if (now - reader.began < read_lease_ || !reader.snapshot) upkeep_.add_requests(fetch, now);
   }
-  call.confirming = fetch.confirm = cache_.take_unconfirmed(limits::confirmations_per_fetch);
-  for (const Copy& copy : call.confirming) cache_.pin(copy.page);
+  add_bases(fetch, reader, call);
 }
 
+// A request that has a base already asks only whether the page has changed.
+void Session::add_bases(Fetch& fetch, const Footprint& reader, Call& call) {
+  call.bases.reserve(fetch.pages.size() + fetch.upkeep.size());
+  std::size_t ranges = 0;
+  const auto add_base = [&](PageRequest& request, bool even_if_tracked) {
+    Part& base = call.bases.emplace_back(request.page, Part{}).second;
+    const PageCache::Copy* copy = request.base ? nullptr : cache_.find(request.page);
+    if (copy == nullptr || (copy->tracked() && !even_if_tracked)) return;
+    if (reader.snapshot && copy->version > *reader.snapshot) return;  // N10
+    if (ranges + copy->known.ranges().size() > most_base_ranges) return;
+    ranges += copy->known.ranges().size();
+    base = static_cast<const Part&>(*copy);
+    request.base = {copy->tracked() ? horizon_ : copy->current_through, copy->known};
+  };
+  for (PageRequest& request : fetch.pages) add_base(request, true);
+  for (PageRequest& request : fetch.upkeep) add_base(request, false);
+}
+
+// N9: own commits, then notices, then pages.
 bool Session::receive(ServerMessage message, Time now) {
   ++received_;
   heard_ = now;
-  witness_ = message.witness;
-  take_notices(message.notices, message.seen);
-  if (message.reply_to != 0) {
-    const std::shared_ptr<Call>* call = find_in(calls_, message.reply_to);
-    if (call == nullptr) throw Malformed("it answers a request that was never made");
-    (*call)->answered = now;
-    note_reply(**call, message.seen);
-    finish(**call, std::move(message.reply));
-    calls_.erase(message.reply_to);
+  witness_.update(message.attested);
+  for (const Answer& answer : message.answers) {
+    const auto* committed = std::get_if<Committed>(&answer.reply);
+    if (committed != nullptr) take_commit(committed->commit, call_for(answer));
   }
+  take_changes(message.notices, message.seen, now);
+  take_snapshots(message.notices);
+  contested_.note(message.notices.contested, now);
+  cache_.note_seen(message.seen);
+  for (Answer& answer : message.answers) finish(std::move(answer), message.seen, now);
   horizon_ = message.visible;
+  upkeep_.untrack_idle(horizon_);
+  cache_.trim();
   if (message.renewed) retained_until_ = *message.renewed + read_lease_;
   return message.notices.answer;
 }
 
-void Session::take_notices(const Notices& notices, MessageNumber seen) {
-  for (const PageId page : notices.recalled) cache_.recall(page);
-  for (const auto [page, commit] : notices.changes) {
-    cache_.outdate(page, commit);
-    for (Footprint* footprint : open_) {
-      const auto object = exposed_read(*footprint, page, seen);
-      const auto anchor = std::ranges::find(notices.anchors, footprint->key, &Anchor::key);
-      if (!object || (anchor != notices.anchors.end() && anchor->snapshot < commit)) continue;
-      probe<"read under a broken lock">();
-      footprint->fail({Cause::conflict,
-                       "a page that this transaction read changed while the client was out of "
-                       "touch; run it again",
-                       *object});
-    }
+Call& Session::call_for(const Answer& answer) const {
+  const std::shared_ptr<Call>* call = find_in(calls_, answer.request);
+  if (call == nullptr) throw Malformed("it answers a request that was never made");
+  if (answer.reply.index() != (*call)->expected && !std::holds_alternative<Failure>(answer.reply)) {
+    throw Malformed("it is the wrong kind of reply");
   }
+  return **call;
+}
+
+void Session::take_changes(const Notices& notices, MessageNumber seen, Time now) {
+  for (const PageId page : notices.recalled) {
+    cache_.recall(page);
+    upkeep_.on_recall(page, now);
+  }
+  if (notices.answer) upkeep_.account().on_callback();
+  if (!notices.recalled.empty()) {  // Those pages are about to change.
+    for (Footprint* footprint : open_) footprint->first_exchange = sent_ + 1;
+  }
+  cache_.warm(notices.changes, &protocol::Change::page);
+  for (const protocol::Change& change : notices.changes) {
+    for (Footprint* footprint : open_) {
+      const auto object = overwritten_read(*footprint, change, seen);
+      if (!object) continue;
+      const auto snapshot = snapshot_in(notices, footprint->key);
+      if (snapshot && *snapshot < change.commit) continue;
+      probe<"read found out of date">();
+      const auto loss = std::ranges::find(notices.losses, footprint->key, &Loss::key);
+      footprint->fail(loss != notices.losses.end() ? loss->failure : read_too_early(*object));
+    }
+    PageCache::Copy* copy = cache_.find(change.page);
+    if (copy == nullptr || !copy->tracked()) continue;
+    if (change.objects.is_all()) {
+      cache_.untrack(change.page, *copy, change.commit - 1);
+      continue;
+    }
+    upkeep_.on_change(change, *copy, now);
+    cache_.outdate(*copy, change.objects);
+  }
+}
+
+void Session::take_snapshots(const Notices& notices) {
   for (const auto [key, snapshot] : notices.anchors) {
     if (Footprint* view = find(key)) view->snapshot = snapshot;
   }
@@ -287,64 +435,112 @@ void Session::take_notices(const Notices& notices, MessageNumber seen) {
   }
 }
 
-void Session::finish(Call& call, Reply reply) {
-  if (reply.index() != call.expected && !std::holds_alternative<Failure>(reply)) {
-    throw Malformed("it is the wrong kind of reply");
-  }
-  if (auto* pages = std::get_if<Pages>(&reply)) take_pages(*pages, call);
-  if (const auto* committed = std::get_if<Committed>(&reply)) take_commit(*committed, call);
-  for (const auto& [page, base] : std::exchange(call.bases, {})) cache_.unpin(page);
-  for (const Copy& copy : call.confirming) cache_.unpin(copy.page);
+void Session::finish(Answer answer, MessageNumber seen, Time now) {
+  Call& call = call_for(answer);
+  call.answered = now;
+  note_reply(call, seen);
+  answered_ = std::max(answered_, answer.request);
+  fresh_until_ = now + std::max(fresh_for, now - call.sent);
+  if (auto* pages = std::get_if<Pages>(&answer.reply)) take_pages(*pages, call, now);
+  call.bases.clear();
   for (const Redo& part : call.parts) {
     for (const PageRedo& redo : part.pages()) {
       if (--committing_.at(redo.page) == 0) committing_.erase(redo.page);
     }
   }
   if (!call.parts.empty()) --commits_;
-  cache_.trim();
-  call.reply = std::move(reply);
+  call.reply = std::move(answer.reply);
+  calls_.erase(answer.request);
 }
 
-void Session::take_pages(Pages& reply, const Call& call) {
-  if (reply.pages.size() != call.bases.size() || reply.confirmed.size() != call.confirming.size()) {
+void Session::take_pages(Pages& reply, Call& call, Time now) {
+  auto next = call.bases.begin();
+  const auto base_of = [&](const PageReply& page) -> Part& {
+    if (next == call.bases.end() || next->first != page.page) {
+      throw Malformed("it has other pages than were asked for");
+    }
+    return next++->second;
+  };
+  cache_.warm(reply.upkeep, &PageReply::page, PageCache::Warm::image);
+  cache_.warm(reply.followed, &PageReply::page);
+  if (reply.pages.size() != call.owed.size())
     throw Malformed("it has other pages than were asked for");
-  }
+  std::vector<PageRequest> withheld;
   for (std::size_t i = 0; i < reply.pages.size(); ++i) {
     PageReply& page = reply.pages[i];
+    Part& base = base_of(page);
     if (page.standing == Standing::withheld) {
       if (i == 0) throw Malformed("it withholds every page");
+      withheld.push_back(std::move(call.owed[i]));
       continue;
     }
-    const Page& base = call.bases[i].second;
-    if (!page.replaces.is_all()) {
-      page.content = page.replaces.empty() ? base : base.replace(page.replaces, page.content);
-    }
-    // A damaged page may be mended with no commit to say so.
-    if (page.standing != Standing::untracked && page.content.whole()) {  // C5
-      cache_.install(page.page, page.content, page.version, page.standing);
-    }
+    const PageCache::Copy* copy = take_page(page, base, now);
+    const Part& result = copy != nullptr ? static_cast<const Part&>(*copy) : base;
+    page.content = result.image;
+    page.covers = result.known;
+    page.size = result.page_size;
   }
-  for (std::size_t i = 0; i < reply.confirmed.size(); ++i) {
-    if (reply.confirmed[i] == Standing::untracked) continue;
-    probe<"copy confirmed after a reconnect">();
-    cache_.find(call.confirming[i].page)->standing = reply.confirmed[i];
+  call.owed = std::move(withheld);
+  for (std::size_t i = 0; const PageReply& page : reply.upkeep) {
+    PageCache::Copy* copy = take_page(page, base_of(page), now);
+    if (i++ >= call.gaps) continue;
+    cache_.guesses().note_followed(Miss::gap, Guesses::bytes_for_a_page + page.content.size());
+    if (copy != nullptr) copy->usage.guessed = Miss::gap;
+  }
+  if (next != call.bases.end()) throw Malformed("it has fewer pages than were asked for");
+  page_limit_ = reply.page_limit;
+  take_extras(reply, call.miss, now);
+}
+
+void Session::take_extras(const Pages& reply, Miss miss, Time now) {
+  for (const PageReply& page : reply.reached) {
+    Part none;
+    if (page.standing != Standing::untracked) take_page(page, none, now);
+  }
+  for (const PageReply& page : reply.followed) {
+    cache_.guesses().note_followed(miss, page.content.size());
+    const PageCache::Copy* before = cache_.find(page.page);
+    const bool is_news =
+        before == nullptr || !before->tracked() || !before->known.contains(page.covers);
+    Part none;
+    PageCache::Copy* copy = is_news ? take_page(page, none, now) : nullptr;
+    if (copy != nullptr) copy->usage.guessed = miss;
   }
 }
 
-void Session::take_commit(const Committed& reply, const Call& call) {
-  auto standing = reply.standings.begin();
+PageCache::Copy* Session::take_page(const PageReply& reply, Part& base, Time now) {
+  if (!reply.content.whole()) {
+    base = Part::whole(reply.content);
+    return nullptr;
+  }
+  if (!reply.changed) {
+    base = {};
+  } else if (!reply.changed->empty()) {
+    base.known = base.known.without(*reply.changed);
+  }
+  // N9: a part that is not tracked stays private to its transaction.
+  const bool tracked =
+      reply.standing == Standing::unretained || reply.standing == Standing::retained;
+  PageCache::Copy* copy = tracked ? cache_.merge(reply, base) : nullptr;
+  if (copy != nullptr) {
+    Upkeep::on_merge(*copy, now);
+  } else if (!reply.covers.empty()) {
+    base.add(reply.content, reply.covers);
+    base.page_size = reply.size;
+  }
+  return copy;
+}
+
+// N2: the server sends no notice of a session's own commit.
+void Session::take_commit(CommitNumber commit, const Call& call) {
   for (const Redo& part : call.parts) {
     for (const PageRedo& redo : part.pages()) {
-      if (standing == reply.standings.end()) throw Malformed("it acknowledges too few pages");
-      const PageCache::Copy* copy = cache_.find(redo.page);
-      if (copy != nullptr && copy->tracked()) {
-        const auto* built = find_in(call.foreseen, redo.page);
-        const bool usable = built != nullptr && built->first.same_as(copy->image);
-        cache_.install(redo.page,
-                       usable ? built->second : apply_redo(copy->image, {&redo.records, 1}),
-                       reply.commit, *standing);
-      }
-      ++standing;
+      PageCache::Copy* copy = cache_.find(redo.page);
+      if (copy == nullptr || !copy->tracked()) continue;
+      const auto* built = find_in(call.foreseen, redo.page);
+      const bool usable = built != nullptr && built->first.same_as(copy->image);
+      cache_.rewrite(*copy, usable ? built->second : apply_redo(copy->image, {&redo.records, 1}),
+                     redo, commit);
     }
   }
 }

@@ -1,9 +1,10 @@
 #pragma once
 #include <memory>
 
+#include "engine/contested.hpp"
 #include "engine/footprint.hpp"
 #include "engine/headway.hpp"
-#include "engine/page_cache.hpp"
+#include "engine/upkeep.hpp"
 #include "model/limits.hpp"
 
 namespace strake::client {
@@ -14,13 +15,18 @@ struct Call {
   Time still_here;  // When it was last seen waiting for the link, so the answer is no older.
   Headway headway;
   Time answered;
+  std::uint64_t round = 0;   // One more than the round trips that had ended when it was sent.
   std::size_t expected = 0;  // The kind of Reply, unless that is a Failure.
-  // In a Pages reply, each `content` is the whole page.
+  // In a Pages reply, each page's `content` and `covers` have been completed from its base.
   std::optional<protocol::Reply> reply;
   bool lost = false;  // The session ended first.
 
-  std::vector<std::pair<PageId, Page>> bases;  // A Fetch's pages, as the cache had them.
-  std::vector<protocol::Copy> confirming;
+  // What the cache had of a Fetch's pages, and then of its upkeep (N10).
+  std::vector<std::pair<PageId, Part>> bases;
+  // Its pages as they were asked for. The reply leaves only those that it withheld.
+  std::vector<protocol::PageRequest> owed;
+  Miss miss = Miss::first;  // That its references are followed from.
+  std::size_t gaps = 0;  // This many of its upkeep, from the first, are its transaction's guesses.
   bool bulk = false;
 
   std::vector<Redo> parts;  // A Commit's.
@@ -47,7 +53,7 @@ class Session {
   // The same, leaving the cache as it is.
   void fail_all(const protocol::Failure& why);
 
-  void attach(Footprint& footprint) { open_.push_back(&footprint); }
+  void attach(Footprint& footprint);
   // `ended` is false if the server has forgotten it already.
   void detach(Footprint& footprint, bool ended);
   void announce_end(protocol::Key key) { ended_.push_back(key); }
@@ -60,21 +66,26 @@ class Session {
   // The updates whose functions `thread` is running, innermost first.
   [[nodiscard]] std::vector<const Footprint*> updates_run_by(const void* thread) const;
   [[nodiscard]] Calls commits_under_way() const;
-  // The unanswered request that a message made, if any.
-  [[nodiscard]] std::shared_ptr<Call> call_in(protocol::MessageNumber message) const {
-    const auto* call = find_in(calls_, message);
-    return call != nullptr ? *call : nullptr;
-  }
 
   // Says whether the read lease is running, and has it renewed.
   [[nodiscard]] bool use_lease(Time now) {
     used_lease_ = true;
     return now < retained_until_;
   }
-  // The page, if it is retained under a lease that is running.
-  [[nodiscard]] const Page* retained(PageId page, Time now);
-  // The page as the view must see it, if the cache can tell (C4).
-  [[nodiscard]] const Page* for_view(const Footprint& view, PageId page, Time now);
+  // The copy, if it is retained under a lease that is running.
+  [[nodiscard]] PageCache::Copy* retained(PageId page, Time now);
+  // The copy, if the transaction may read what it knows (C4, N11).
+  [[nodiscard]] PageCache::Copy* for_view(const Footprint& view, PageId page, Time now);
+  [[nodiscard]] PageCache::Copy* for_update(const Footprint& update, PageId page, Time now);
+  // What an update must not read of that copy without asking the server.
+  [[nodiscard]] ObjectSet to_lock_first(PageId page, const PageCache::Copy& copy, Time now);
+  // The copy, if it is current at the horizon, and no commit of this session may be changing it.
+  [[nodiscard]] PageCache::Copy* tracked(PageId page);
+  // Whether any exchange at all is very likely to let the transaction read these from the cache.
+  [[nodiscard]] bool needs_only_an_exchange(const Footprint& reader,
+                                            const protocol::PageObjects& wanted, Time now);
+  // Call once for each transaction that uses a copy.
+  void note_use(PageId page, PageCache::Copy& copy, Time now) { upkeep_.on_use(page, copy, now); }
 
   // Whether a request that nobody needs yet may be sent. It leaves room for those that are needed.
   [[nodiscard]] bool may_ask_ahead() const { return calls_.size() < limits::waiting_requests / 4; }
@@ -110,6 +121,9 @@ class Session {
   [[nodiscard]] CommitNumber horizon() const { return horizon_; }
   [[nodiscard]] std::uint64_t id() const { return id_; }
   [[nodiscard]] Duration lease() const { return session_lease_; }
+  [[nodiscard]] const Contested& contested() const { return contested_; }
+  // As of the last pages that came, so nothing in the cache refers to a page from here on.
+  [[nodiscard]] PageId page_limit() const { return page_limit_; }
 
  private:
   // Each takes at most 16 bytes, so a disclosure fills at most a quarter of a frame.
@@ -119,16 +133,29 @@ class Session {
   [[nodiscard]] Time next_ping() const;
   [[nodiscard]] protocol::ClientMessage compose(protocol::Request request, Footprint* asker,
                                                 Time now);
+  [[nodiscard]] bool is_fresh_for(const Footprint& update, Time now) const;
+  // The copy, if the update may read it while the cache is fresh.
+  [[nodiscard]] PageCache::Copy* tracked_for(const Footprint& update, PageId page);
   void disclose(Footprint& footprint, protocol::Disclosure& disclosure, Time now) const;
-  void prepare(protocol::Fetch& fetch, const Footprint& reader, Call& call);
+  void prepare(protocol::Fetch& fetch, Footprint& reader, Call& call, Time now);
+  void add_bases(protocol::Fetch& fetch, const Footprint& reader, Call& call);
+  // Throws Malformed unless the answer is of a kind that an unanswered request may get.
+  [[nodiscard]] Call& call_for(const protocol::Answer& answer) const;
   void note_reply(const Call& answered, protocol::MessageNumber seen);
-  void take_notices(const protocol::Notices& notices, protocol::MessageNumber seen);
-  void take_pages(protocol::Pages& reply, const Call& call);
-  void take_commit(const protocol::Committed& reply, const Call& call);
-  void finish(Call& call, protocol::Reply reply);
+  void take_commit(CommitNumber commit, const Call& call);
+  void take_changes(const protocol::Notices& notices, protocol::MessageNumber seen, Time now);
+  void take_snapshots(const protocol::Notices& notices);
+  void take_pages(protocol::Pages& reply, Call& call, Time now);
+  void take_extras(const protocol::Pages& reply, Miss miss, Time now);
+  // Gives the copy that the reply went into, if any. Otherwise it leaves the reply in `base`.
+  PageCache::Copy* take_page(const protocol::PageReply& reply, Part& base, Time now);
+  void finish(protocol::Answer answer, protocol::MessageNumber seen, Time now);
   [[nodiscard]] Footprint* find(protocol::Key key) const;
 
   PageCache& cache_;
+  Upkeep upkeep_{cache_};
+  Contested contested_;
+  PageId page_limit_ = std::numeric_limits<PageId>::max();
   std::uint64_t id_;
   Duration read_lease_;
   Duration session_lease_;
@@ -143,12 +170,15 @@ class Session {
 
   protocol::MessageNumber sent_ = 0;
   protocol::MessageNumber received_ = 0;
+  protocol::MessageNumber answered_ = 0;  // The newest request that has been.
+  Time fresh_until_;                      // After which that answer is too old to read by.
   HashMap<protocol::MessageNumber, std::shared_ptr<Call>> calls_;
   std::size_t commits_ = 0;  // Among those.
   std::vector<Footprint*> open_;
-  std::size_t news_ = 0;  // Since the last message.
+  std::size_t usual_pages_ = 0;  // Room for as many as the last ones used saves rehashing.
+  std::size_t news_ = 0;         // Since the last message.
   std::vector<protocol::Key> ended_;
-  HashMap<PageId, std::uint32_t> committing_;  // C9: not retained until the outcome is known.
+  HashMap<PageId, std::uint32_t> committing_;  // C9: not trusted until the outcome is known.
 };
 
 }  // namespace strake::client

@@ -1,31 +1,46 @@
 #pragma once
+#include "engine/bell.hpp"
 #include "engine/client.hpp"
 
 namespace strake::client {
 
-// A Watch. Whenever it has lapsed it subscribes afresh, and says "reread" only once the server has
-// agreed, so that no commit falls between the reread and the next news. It does that only when it
-// is asked for news, so a watch that nobody looks at stops costing the server anything.
+// A Watch. In a new session it goes on from where it was, if the server is sure that it has missed
+// nothing. Otherwise it subscribes afresh, and says "reread" only once the server has agreed, so
+// that no commit falls between the reread and the next news. It does either only when it is asked
+// for news, so a watch that nobody looks at stops costing the server anything.
 class Watcher {
  public:
   // Waits for the server. Throws Denied, LimitExceeded or Unavailable.
   Watcher(std::shared_ptr<Client> client, std::span<const ObjectId> objects,
-          std::span<const FileId> files);
+          std::span<const FileId> files, WatchOptions options);
   Watcher(const Watcher&) = delete;
   Watcher& operator=(const Watcher&) = delete;
   ~Watcher();
 
   [[nodiscard]] News next(Duration wait);
 
+  // From now on the bell rings for as long as next() has something to do.
+  void attach(std::unique_ptr<Bell> bell);
+  // Null until then. Throws Misuse in a forked child.
+  [[nodiscard]] const Bell* bell() const;
+  // For the client, with its mutex, after anything that may have changed that.
+  void mind_bell();
+
  private:
+  [[nodiscard]] bool has_work() const;
   [[nodiscard]] News poll();
   // Says whether the server agreed in time.
-  [[nodiscard]] bool subscribe();
+  [[nodiscard]] bool begin();
+  void subscribe();
   void unsubscribe();
 
   std::shared_ptr<Client> client_;
   protocol::TakeWatch request_;
   std::shared_ptr<Call> subscribing_;
+  const std::shared_ptr<Feed> feed_ = std::make_shared<Feed>();  // Guarded by the client's mutex.
+  std::uint64_t restores_ = 0;  // Tells the history that the feed is of.
+  std::unique_ptr<Bell> bell_;
+  bool ringing_ = false;  // Guarded by the client's mutex.
 };
 
 }  // namespace strake::client

@@ -23,7 +23,8 @@ protocol::Begin introduce(const Lineage& lineage, Time now) {
   return {.age = now - lineage.born.value_or(now),
           .retries = lineage.retries,
           .yields = lineage.yields,
-          .label = lineage.label};
+          .label = lineage.label,
+          .last_loss = lineage.last_loss};
 }
 
 }  // namespace
@@ -207,7 +208,16 @@ ObjectId Work::place_near(ObjectId neighbour, std::size_t size) {
 ObjectId Work::reserve(FileId file, std::size_t size) {
   const ObjectId id = place(file, size);
   taken_.pop_back();
+  const Lock lock = participant_.lock();
+  writable().note_reserved(id, file);
   return id;
+}
+
+std::optional<FileId> Work::take_reserved(ObjectId id) {
+  const Lock lock = participant_.lock();
+  const std::optional<FileId> file = writable().take_reserved(id);
+  if (file) taken_.push_back(id);
+  return file;
 }
 
 void Work::roll_back(WriteSet::Mark mark) {
@@ -256,8 +266,7 @@ ObjectId Work::next_in(FileId file, std::size_t size) {
     const OpenPage page = open_page(file);
     open = &(open_pages_[file] = page);
   }
-  open->size += footprint;
-  return object_id(open->page, open->next_serial++);
+  return open->take_id(footprint);
 }
 
 ObjectId Work::next_near(ObjectId neighbour, std::size_t size) {
@@ -265,9 +274,8 @@ ObjectId Work::next_near(ObjectId neighbour, std::size_t size) {
   const bool fits = page_size(page) + Page::footprint(size) <= near_limit;
   for (auto& [file, open] : open_pages_) {
     if (open.page != page) continue;
-    if (!fits || open.next_serial % fresh_serials == 0) return next_in(FileId{file}, size);
-    open.size += Page::footprint(size);
-    return object_id(page, open.next_serial++);
+    if (!fits || open.taken == fresh_serials) return next_in(FileId{file}, size);
+    return open.take_id(Page::footprint(size));
   }
   if (!fits) return next_in(file_of(page), size);
   Lock lock = participant_.lock();
@@ -293,7 +301,7 @@ void Work::take_serials(Lock& lock, PageId page) {
 }
 
 FileId Work::take_pages(Lock& lock, protocol::TakePages request) {
-  const auto call = client_.ask(protocol::TakeFreshPages{request});
+  const auto call = client_.ask(request);
   const auto& pages = expect<protocol::FreshPages>(participant_.await(lock, *call));
   writable().add_pages(pages);
   return pages.file;

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "engine/baseline.hpp"
-#include "engine/reader.hpp"
+#include "engine/page_stream.hpp"
 #include "engine/sought_keys.hpp"
 
 namespace strake::client {
@@ -14,6 +14,7 @@ struct Lineage {
   std::string label;
   std::optional<Time> born;
   std::uint32_t retries = 0;
+  ObjectId last_loss{};             // The write over which it last lost, once it has lost twice.
   std::vector<ObjectId> contested;  // It locks these for update as it reads them.
   bool yields = false;              // Housekeeping: it never makes another transaction lose.
 };
@@ -43,6 +44,13 @@ class Work {
   }
   // Says whether any of the objects may be a stub.
   bool prefetch(std::span<const ObjectId> ids, std::size_t page_bytes = limits::page);
+  // These two are as in Reader.
+  void follow(std::span<const ObjectId> ids, std::uint32_t depth, std::size_t bytes) {
+    reader_.follow(ids, depth, bytes);
+  }
+  [[nodiscard]] Wishes& wishes() { return reader_.wishes(); }
+  // It must not outlive the Work.
+  [[nodiscard]] PageStream stream() { return {participant_, reader_}; }
   // Whole pages with this transaction's changes, absences locked too. The caller's copies keep
   // their bytes alive. A `bulk` read leaves the caches as they are.
   [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk,
@@ -94,8 +102,11 @@ class Work {
   // New ids, for objects that will store `size` bytes.
   [[nodiscard]] ObjectId place(FileId file, std::size_t size);
   [[nodiscard]] ObjectId place_near(ObjectId neighbour, std::size_t size);
-  // One that may be used only through adopt(), by any transaction.
+  // One that may be used only through take_reserved() or adopt(), by any transaction.
   [[nodiscard]] ObjectId reserve(FileId file, std::size_t size);
+  // If this session reserved the id and knows of no use of it, makes it like one from place(), and
+  // gives its file. That needs no message: the commit fails if another has adopted it (S7).
+  [[nodiscard]] std::optional<FileId> take_reserved(ObjectId id);
   // Call before put() under an id that the user chose, and that find() has found absent (S7).
   void adopt(ObjectId id);
   // An empty page that nobody else will be given.

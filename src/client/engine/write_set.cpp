@@ -212,15 +212,19 @@ Page WriteSet::overlay(PageId page, Page committed) const {
   return written.empty() ? committed : committed.replace(written, Page::build(objects));
 }
 
-std::vector<Redo> WriteSet::redo() const {
-  std::vector<Redo> parts;
-  RedoBuilder builder;
-  std::size_t left = redo_bytes_;
+std::vector<PageId> WriteSet::pages() const {
   std::vector<PageId> order;
   order.reserve(pages_.size());
   std::ranges::copy(std::views::keys(pages_), std::back_inserter(order));
   std::ranges::sort(order);
-  for (const PageId page : order) {
+  return order;
+}
+
+std::vector<Redo> WriteSet::redo() const {
+  std::vector<Redo> parts;
+  RedoBuilder builder;
+  std::size_t left = redo_bytes_;
+  for (const PageId page : pages()) {
     const PageWrites& changes = pages_.at(page);
     if (builder.size() >= limits::redo_part) {
       left -= builder.size();

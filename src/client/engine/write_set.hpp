@@ -71,6 +71,8 @@ class WriteSet {
   void forget_marks() { undo_.clear(); }
 
   [[nodiscard]] bool empty() const { return pages_.empty() && !reading_at_; }
+  // Those that it has changed, ascending.
+  [[nodiscard]] std::vector<PageId> pages() const;
   // What the writes add to the page's size.
   [[nodiscard]] std::ptrdiff_t growth(PageId page) const;
   [[nodiscard]] Page overlay(PageId page, Page committed) const;

@@ -1,5 +1,7 @@
 #include "tree/cursor.hpp"
 
+#include <strake/limits.hpp>
+
 #include "base/steps.hpp"
 #include "tree/upkeep.hpp"
 
@@ -8,33 +10,57 @@ namespace {
 
 constexpr std::size_t most_ahead = 128;
 
+// A bound that every key is below.
+std::string beyond_all_keys() {
+  std::string bound(max_key + 1, '\xff');
+  return bound;
+}
+
+// The highest key that there can be below `bound`, or the empty key if there is none.
+std::string last_key_before(Key bound) {
+  std::string key(bound.substr(0, max_key));
+  if (bound.size() <= max_key) {
+    if (key.empty() || key.back() == '\0') return key.substr(0, key.size() - 1);
+    key.back() = static_cast<char>(static_cast<unsigned char>(key.back()) - 1);
+  }
+  key.resize(max_key, '\xff');
+  return key;
+}
+
 }  // namespace
 
-Cursor::Cursor(Tree tree, Key from, std::optional<std::string> before, Gaps* gaps)
+Cursor::Cursor(Tree tree, Key from, std::optional<std::string> before, Order order, Gaps* gaps)
     : tree_(tree),
       gaps_(gaps),
       began_(tree.work().baseline()),
+      order_(order),
       from_(from),
-      before_(std::move(before)) {
+      before_(before ? std::move(*before) : beyond_all_keys()) {
   load();
+}
+
+std::string Cursor::first_key(Key from, const std::optional<std::string>& before, Order order) {
+  return order == Order::ascending ? std::string(from)
+                                   : last_key_before(before.value_or(beyond_all_keys()));
 }
 
 const Item* Cursor::next() {
   for (;;) {
-    while (rest_.empty() && from_) began_.as_it_was([this] { load(); });
+    while (rest_.empty() && more_leaves_) began_.as_it_was([this] { load(); });
     if (rest_.empty()) break;
-    item_ = rest_.front();
+    const bool ascending = order_ == Order::ascending;
+    item_ = ascending ? rest_.front() : rest_.back();
     // Whatever changes a key, or moves it, writes to the page where it was.
     const bool changed = began_.has_changed(pages_[0]) || began_.has_changed(pages_[1]);
     if (changed && !tree_.exists()) break;
     const std::optional value = changed ? tree_.find(item_.key) : item_.value;
-    rest_ = rest_.subspan(1);
+    rest_ = rest_.subspan(ascending ? 1 : 0, rest_.size() - 1);
     if (!value) continue;
     item_.value = *value;
     return &item_;
   }
   rest_ = {};
-  from_.reset();
+  more_leaves_ = false;
   began_.stop();
   return nullptr;
 }
@@ -43,27 +69,49 @@ void Cursor::load() {
   ++steps_taken;
   // They speak of the tree as it is now, and the cursor of how it was.
   Gaps* const gaps = began_.has_changed() ? nullptr : gaps_;
-  const std::string from =
-      gaps != nullptr ? gaps->skip(tree_.root(), from_.value()) : from_.value();
-  if (from != from_ && !wanted(from) && tree_.exists()) return from_.reset();
+  if (gaps != nullptr && !skip(*gaps) && tree_.exists()) {
+    more_leaves_ = false;
+    return;
+  }
+  const std::string start = order_ == Order::ascending ? from_ : last_key_before(before_);
   // An update would lock leaves that it may never come to.
   if (ahead_.empty() && leaves_ > 1 && tree_.work().is_view()) {
-    ahead_ = tree_.read_leaves({from, before_ ? *before_ : Key()}, std::min(leaves_, most_ahead));
+    ahead_ = tree_.read_leaves(start, order_, {from_, before_}, std::min(leaves_, most_ahead));
   }
   ++leaves_;
-  auto [leaf, page] = tree_.whole_leaf(from, tidy_leaf(tree_, from), &ahead_);
-  contents_ = Contents(tree_.work(), leaf, std::move(page));
+  auto [leaf, page] = tree_.whole_leaf(start, tidy_leaf(tree_, start), &ahead_);
   pages_ = {leaf.page, leaf.donor != 0 ? leaf.donor : leaf.page};
 
-  const std::vector<Item>& items = contents_.items();
-  const auto first = std::ranges::lower_bound(items, from, {}, &Item::key);
-  const auto last =
-      std::partition_point(first, items.end(), [&](const Item& item) { return wanted(item.key); });
-  rest_ = {first, last};
+  // Sorting is most of a short scan's cost, so only what is wanted is gathered.
+  Leaf wanted = leaf;
+  auto& [low, high] = wanted.bounds;
+  low = std::max<Key>(low, from_);
+  high = high.empty() ? before_ : std::min<Key>(high, before_);
+  contents_ = Contents(tree_.work(), wanted, std::move(page));
+  // To Bounds, an empty `high` would be no bound at all.
+  rest_ = low < high ? contents_.items() : std::span<const Item>();
+  if (gaps != nullptr && rest_.empty() && low < high) gaps->add(tree_.root(), low, high);
+  pass(leaf.bounds);
+}
 
-  const Key high = leaf.bounds.high;
-  if (gaps != nullptr && first == items.end() && !high.empty()) gaps->add(tree_.root(), from, high);
-  from_ = !high.empty() && wanted(high) ? std::optional<std::string>(high) : std::nullopt;
+bool Cursor::skip(const Gaps& gaps) {
+  if (from_ >= before_) return true;  // Reading a leaf shows whether the tree exists.
+  if (order_ == Order::ascending) {
+    from_ = gaps.skip(tree_.root(), from_);
+  } else {
+    before_ = gaps.skip_back(tree_.root(), before_);
+  }
+  return from_ < before_;
+}
+
+void Cursor::pass(const Bounds& leaf) {
+  if (order_ == Order::ascending) {
+    more_leaves_ = !leaf.high.empty() && leaf.high < before_;
+    from_ = leaf.high;
+  } else {
+    more_leaves_ = leaf.low > from_;
+    before_ = leaf.low;
+  }
 }
 
 }  // namespace strake::tree

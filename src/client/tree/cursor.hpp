@@ -7,26 +7,36 @@
 
 namespace strake::tree {
 
-// Streams items in order, a leaf at a time, locking each leaf so that no phantom can appear. It
-// visits the keys that existed when it began and still do when it reaches them, with their values
-// then.
+// Streams items in either order, a leaf at a time, locking each leaf so that no phantom can appear.
+// It visits the keys that existed when it began and still do when it reaches them, with their
+// values then.
 class Cursor {
  public:
   // Without `before`, to the end. It skips `gaps`, and adds to them.
-  Cursor(Tree tree, Key from, std::optional<std::string> before, Gaps* gaps = nullptr);
+  Cursor(Tree tree, Key from, std::optional<std::string> before, Order order = Order::ascending,
+         Gaps* gaps = nullptr);
+
+  // The key whose leaf such a cursor reads first.
+  [[nodiscard]] static std::string first_key(Key from, const std::optional<std::string>& before,
+                                             Order order);
 
   // Null at the end. The item lasts until the next call.
   [[nodiscard]] const Item* next();
 
  private:
   void load();
-  [[nodiscard]] bool wanted(Key key) const { return !before_ || key < *before_; }
+  // Moves past the keys that are known to be absent. Says whether any range is left.
+  bool skip(const Gaps& gaps);
+  void pass(const Bounds& leaf);
 
   Tree tree_;
   Gaps* gaps_;
   client::Baseline began_;
-  std::optional<std::string> from_;  // Where the next leaf begins, if there is one.
-  std::optional<std::string> before_;
+  Order order_;
+  // The range that lies in the leaves to come.
+  std::string from_;
+  std::string before_;
+  bool more_leaves_ = true;
   std::size_t leaves_ = 0;  // So far. A view reads as many again ahead.
   Tree::Pages ahead_;
   Contents contents_;

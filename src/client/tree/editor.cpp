@@ -3,6 +3,7 @@
 #include <strake/limits.hpp>
 
 #include "model/limits.hpp"
+#include "tree/merge.hpp"
 #include "tree/reshape.hpp"
 
 namespace strake::tree {
@@ -11,6 +12,8 @@ namespace {
 // Beyond this, a leaf is split at once, whoever else is using it.
 constexpr std::size_t spilled_leaf = 256 * limits::kib;
 static_assert(spilled_leaf * 8 <= limits::spilled_page, "concurrent inserters need room too");
+// Beyond this, upkeep has fallen behind the inserters, so they wait for it.
+constexpr std::size_t urgent_leaf = spilled_leaf / 4;
 
 // Everyone who adds to a full leaf could split it, and would if a slow reader prevented that.
 // The key's hash picks about one of them for each eighth by which it grows.
@@ -18,11 +21,15 @@ bool volunteers(Serial hash, const Item& item, std::size_t page_size) {
   return hash % (std::max(page_size, limits::page) / 8) < item.footprint();
 }
 
-bool looks_empty(client::Work& work, PageId page) {
+// Likewise for those who take from a thin leaf, and whoever empties it.
+bool may_need_merging(client::Work& work, ObjectId bucket, Key key) {
+  const PageId page = page_of(bucket);
   const std::size_t size = work.page_size(page);
-  if (size > 3 * max_key) return false;
+  if (size > std::max(thin_node, 3 * max_key)) return false;
   const auto header = work.peek(object_id(page, header_serial));
-  return header && size < Page::footprint(header->bytes.size()) + Item{}.footprint();
+  if (!header) return false;
+  if (size < Page::footprint(header->bytes.size()) + Item{}.footprint()) return true;
+  return size <= thin_node && volunteers(serial_of(bucket), {key}, size);
 }
 
 std::span<const Item> within(std::span<const Item> sorted, const Bounds& bounds) {
@@ -57,8 +64,8 @@ std::optional<Value> Editor::erase(const Tree& tree, Key key) {
   const Tree::Spot spot = tree.locate(key);
   if (!spot.value) return std::nullopt;
   spot.bucket.save(tree.work(), key, std::nullopt);
-  if (const PageId page = page_of(spot.bucket.id()); looks_empty(tree.work(), page)) {
-    chores_[page] = {tree.root(), std::string(key)};
+  if (may_need_merging(tree.work(), spot.bucket.id(), key)) {
+    chores_[page_of(spot.bucket.id())] = {tree.root(), std::string(key)};
   }
   return spot.value;
 }
@@ -85,7 +92,8 @@ void Editor::add(const Tree& tree, const Tree::Spot& spot, Item item) {
         (heir || (tree.work().own_page(page).size() > size / 2 && donors_.insert(page).second));
     own ? split_own(tree, page, item.key) : split_now(tree, item.key);
   } else if ((full || spot.draining) && volunteers(serial_of(spot.bucket.id()), item, size)) {
-    chores_[page] = {tree.root(), std::string(item.key)};
+    chores_[page] = {
+        .root = tree.root(), .key = std::string(item.key), .urgent = size > urgent_leaf};
   }
 }
 
@@ -127,7 +135,8 @@ void Editor::split_own(const Tree& tree, PageId page, Key key) {
   for (const Leaf& added : divide(tree, leaf, choose_cuts(items, key))) {
     drain(tree, added, within(items, added.bounds), donor);
     heirs_.insert(added.page);
-    chores_[added.page] = {tree.root(), std::string(added.bounds.low)};
+    chores_[added.page] = {
+        .root = tree.root(), .key = std::string(added.bounds.low), .is_new = true};
   }
 }
 

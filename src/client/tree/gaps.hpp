@@ -4,7 +4,7 @@
 #include <boost/icl/interval_set.hpp>
 
 #include "base/containers.hpp"
-#include "tree/branch.hpp"
+#include "model/branch.hpp"
 
 namespace strake::tree {
 
@@ -28,6 +28,15 @@ class Gaps {
     if (set == nullptr) return key;
     const auto gap = set->find(key);
     return gap != set->end() ? gap->upper() : key;
+  }
+  // The lowest bound that has the same keys below it as this one.
+  [[nodiscard]] std::string skip_back(PageId root, const std::string& bound) const {
+    const Set* set = find_in(gaps_, root);
+    if (set == nullptr) return bound;
+    auto gap = set->lower_bound(Set::interval_type(bound));
+    if ((gap == set->end() || gap->lower() >= bound) && gap != set->begin()) --gap;
+    if (gap == set->end() || gap->lower() >= bound || gap->upper() < bound) return bound;
+    return boost::icl::is_left_closed(gap->bounds()) ? gap->lower() : gap->lower() + '\0';
   }
 
  private:

@@ -2,15 +2,12 @@
 #include <optional>
 
 #include "engine/work.hpp"
-#include "tree/branch.hpp"
+#include "model/branch.hpp"
 
 // A leaf is a page with a header and a bucket for each key, so that each key has its own lock.
 namespace strake::tree {
 
 using Value = std::uint64_t;
-
-inline constexpr Serial header_serial = 0;
-inline constexpr Serial first_bucket_serial = 16;
 
 struct Item {
   Key key;

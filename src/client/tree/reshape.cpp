@@ -36,11 +36,6 @@ Key between(Key low, Key high) {
   return high.substr(0, std::ranges::mismatch(low, high).in2 - high.begin() + 1);
 }
 
-void save_branch(const Tree& tree, PageId page, unsigned level, std::span<const Child> children) {
-  tree.work().put(object_id(page, branch_serial), Kind::internal,
-                  Branch::build(level, page == tree.root(), children).bytes());
-}
-
 // Adds neighbouring leaves to the branches above them.
 void graft(const Tree& tree, std::vector<Child> added) {
   const Key key = added.front().low;
@@ -55,6 +50,11 @@ void graft(const Tree& tree, std::vector<Child> added) {
 }
 
 }  // namespace
+
+void save_branch(const Tree& tree, PageId page, unsigned level, std::span<const Child> children) {
+  tree.work().put(object_id(page, branch_serial), Kind::internal,
+                  Branch::build(level, page == tree.root(), children).bytes());
+}
 
 std::vector<Child> spread(const Tree& tree, PageId page, unsigned level,
                           std::vector<Child> children, bool ascending) {
@@ -99,14 +99,14 @@ std::vector<Leaf> divide(const Tree& tree, const Leaf& leaf, std::span<const Key
   return leaves;
 }
 
-void drain(const Tree& tree, Leaf leaf, std::span<const Item> items, PageId next_donor) {
+void move_items(const Tree& tree, PageId from, PageId to, std::span<const Item> items) {
   client::Work& work = tree.work();
   std::vector<std::pair<Serial, Key>> moves;
   std::vector<ObjectId> buckets;
   for (const Item& item : items) {
     const Serial serial = Bucket::serial_for(tree.root(), item.key);
     moves.emplace_back(serial, item.key);
-    buckets.insert(buckets.end(), {object_id(leaf.donor, serial), object_id(leaf.page, serial)});
+    buckets.insert(buckets.end(), {object_id(from, serial), object_id(to, serial)});
   }
   // Locks are cheapest to take together, and in order.
   std::ranges::sort(moves);
@@ -114,32 +114,17 @@ void drain(const Tree& tree, Leaf leaf, std::span<const Item> items, PageId next
   work.prefetch(buckets);
 
   for (const auto& [serial, key] : moves) {
-    const Bucket from(work, leaf.donor, serial);
-    const auto value = from.find(key);
+    const Bucket old(work, from, serial);
+    const auto value = old.find(key);
     if (!value) continue;
-    Bucket(work, leaf.page, serial).save(work, key, value);
-    from.save(work, key, std::nullopt);
+    Bucket(work, to, serial).save(work, key, value);
+    old.save(work, key, std::nullopt);
   }
-  leaf.donor = next_donor;
-  leaf.save(work);
 }
 
-void absorb(const Tree& tree, const Leaf& leaf) {
-  client::Work& work = tree.work();
-  const auto [page, parent] = tree.path(leaf.bounds.low).back();
-  const std::size_t index = parent.index_for(leaf.bounds.low);
-  if (index == 0 || leaf.donor != 0 || work.read_page(leaf.page).count() > 1) return;
-
-  const PageId before = parent.page(index - 1);
-  auto sibling = Leaf::parse(before, work.find_for_update(object_id(before, header_serial)));
-  if (!sibling) damaged();
-  sibling->bounds.high = leaf.bounds.high;
-  sibling->save(work);
-  work.erase(leaf.header());
-
-  std::vector<Child> children = parent.children();
-  children.erase(children.begin() + static_cast<std::ptrdiff_t>(index));
-  save_branch(tree, page, 1, children);
+void drain(const Tree& tree, Leaf leaf, std::span<const Item> items, PageId next_donor) {
+  move_items(tree, std::exchange(leaf.donor, next_donor), leaf.page, items);
+  leaf.save(tree.work());
 }
 
 }  // namespace strake::tree

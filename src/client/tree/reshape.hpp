@@ -23,7 +23,9 @@ std::vector<Leaf> divide(const Tree& tree, const Leaf& leaf, std::span<const Key
 // `next_donor`, which becomes the donor.
 void drain(const Tree& tree, Leaf leaf, std::span<const Item> items, PageId next_donor = 0);
 
-// If the leaf is empty, and has a sibling before it, gives its keys to that sibling.
-void absorb(const Tree& tree, const Leaf& leaf);
+// Parts of those steps, and of a merge.
+void move_items(const Tree& tree, PageId from, PageId to, std::span<const Item> items);
+void save_branch(const Tree& tree, PageId page, unsigned level,
+                 std::span<const Branch::Child> children);
 
 }  // namespace strake::tree

@@ -5,23 +5,12 @@
 #include <fmt/core.h>
 #include <strake/errors.hpp>
 
+#include "tree/seeking.hpp"
+
 namespace strake::tree {
 namespace {
 
 using client::Work;
-
-// What an empty system page stands for.
-Branch initial_root(PageId root) {
-  // Never destroyed: a transaction may run during static destruction.
-  static const auto& roots = []() -> const auto& {
-    auto& all = *new std::array<Buffer, system_pages>;
-    for (PageId page = 0; page < system_pages; ++page) {
-      all[page] = Branch::build(1, true, std::array{Branch::Child{.page = page + 1}});
-    }
-    return all;
-  }();
-  return Branch(roots[root].bytes());
-}
 
 bool is_child(const std::optional<Branch>& lower, const Branch& upper) {
   return lower && lower->level() + 1 == upper.level();
@@ -65,10 +54,7 @@ void Tree::note_near(PageId page, Key key) const {
 
 std::optional<Branch> Tree::branch(PageId page, Read read) const {
   if (read != &Work::peek) note_near(page);
-  const auto object = (work_->*read)(object_id(page, branch_serial));
-  if (object && object->kind == Kind::internal) return Branch(object->bytes);
-  if (page < system_pages) return initial_root(page);
-  return std::nullopt;
+  return branch_in(page, (work_->*read)(object_id(page, branch_serial)));
 }
 
 Branch Tree::root_branch(Read read) const {
@@ -81,7 +67,7 @@ std::optional<Branch> Tree::lowest_branch(Key key, Read read) const {
   auto node = branch(root_, read);
   if (!node || !node->root()) return std::nullopt;
   while (node->level() > 1) {
-    const auto lower = branch(node->page(node->index_for(key)), read);
+    const auto lower = branch(node->child_for(key), read);
     if (!is_child(lower, *node)) return std::nullopt;
     node = lower.value();
   }
@@ -90,17 +76,21 @@ std::optional<Branch> Tree::lowest_branch(Key key, Read read) const {
 
 std::optional<PageId> Tree::descend(Key key, Read read) const {
   const auto node = lowest_branch(key, read);
-  return node ? std::optional(node->page(node->index_for(key))) : std::nullopt;
+  return node ? std::optional(node->child_for(key)) : std::nullopt;
 }
 
-Tree::Pages Tree::read_leaves(const Bounds& bounds, std::size_t most) const {
-  const auto node = lowest_branch(bounds.low, &Work::peek);
+Tree::Pages Tree::read_leaves(Key start, Order order, const Bounds& bounds,
+                              std::size_t most) const {
+  const auto node = lowest_branch(start, &Work::peek);
   if (!node) return {};
-  const std::size_t first = node->index_for(bounds.low);
-  std::vector<PageId> ids{node->page(first)};
-  for (std::size_t i = first + 1; i < node->count() && ids.size() < most; ++i) {
-    if (!bounds.covers(node->low(i))) break;
-    ids.push_back(node->page(i));
+  std::size_t index = node->index_for(start);
+  const auto has_next = [&] {
+    if (order == Order::descending) return index > 0 && node->low(index) > bounds.low;
+    return index + 1 < node->count() && bounds.covers(node->low(index + 1));
+  };
+  std::vector<PageId> ids{node->page(index)};
+  while (ids.size() < most && has_next()) {
+    ids.push_back(node->page(order == Order::descending ? --index : ++index));
   }
   Pages pages;
   for (auto id = ids.begin(); Page & page : work_->read_pages(ids, false)) {
@@ -123,20 +113,52 @@ Leaf Tree::leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const {
   damaged();
 }
 
+std::optional<PageId> Tree::likely_leaf(Key key) const {
+  const Seeking seeking(*work_, root_, {&key, 1});
+  return descend(key, &Work::peek);
+}
+
+ObjectId Tree::noted_bucket(PageId page, Serial serial, Key key) const {
+  const ObjectId bucket = object_id(page, serial);
+  if (!work_->is_view()) work_->sought_keys().note(bucket, root_, key);
+  return bucket;
+}
+
+void Tree::prefetch(std::span<const Key> keys) const {
+  std::vector<std::pair<ObjectId, Key>> buckets;
+  std::vector<ObjectId> ids;
+  for (Seeking seeking(*work_, root_, keys); const Key key : keys) {
+    if (const auto page = descend(key, &Work::peek)) {
+      buckets.emplace_back(noted_bucket(*page, Bucket::serial_for(root_, key), key), key);
+      ids.insert(ids.end(), {object_id(*page, header_serial), buckets.back().first});
+    }
+    seeking.advance();
+  }
+  std::ranges::sort(ids);
+  work_->prefetch(std::exchange(ids, {}));
+
+  // Only a leaf's header says whether its donor may have the key instead.
+  for (const auto& [bucket, key] : buckets) {
+    if (work_->find(bucket)) continue;
+    const PageId donor = donor_in(work_->find(object_id(page_of(bucket), header_serial)));
+    if (donor != 0) ids.push_back(noted_bucket(donor, serial_of(bucket), key));
+  }
+  if (!ids.empty()) work_->prefetch(ids);
+}
+
 Tree::Spot Tree::locate(Key key, bool likely_absent) const {
+  const Seeking seeking(*work_, root_, {&key, 1});
   const Serial serial = Bucket::serial_for(root_, key);
-  const auto noted = [&](PageId page) {
-    if (!work_->is_view()) work_->sought_keys().note(object_id(page, serial), root_, key);
-    return page;
-  };
   const auto look_in = [&](PageId page) {
-    const Bucket bucket(*work_, noted(page), serial);
+    noted_bucket(page, serial, key);
+    const Bucket bucket(*work_, page, serial);
     return Spot{bucket, bucket.find(key)};
   };
   const auto hint = descend(key, &Work::peek);
   if (hint) {
     if (likely_absent)
-      work_->prefetch(std::array{object_id(noted(*hint), header_serial), object_id(*hint, serial)});
+      work_->prefetch(
+          std::array{object_id(*hint, header_serial), noted_bucket(*hint, serial, key)});
     if (const Spot spot = look_in(*hint); spot.value) return spot;
   }
   const Leaf found =
@@ -167,7 +189,7 @@ std::vector<Tree::Step> Tree::path(Key key) const {
   std::vector<Step> steps{{root_, root_branch(read_at(hint ? hint->level() : 1))}};
   while (steps.back().branch.level() > 1) {
     const Branch upper = steps.back().branch;
-    const PageId page = upper.page(upper.index_for(key));
+    const PageId page = upper.child_for(key);
     const auto lower = branch(page, read_at(upper.level() - 1));
     if (!is_child(lower, upper)) damaged();
     steps.push_back({page, lower.value()});

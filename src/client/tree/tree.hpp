@@ -1,4 +1,6 @@
 #pragma once
+#include <strake/index.hpp>
+
 #include "tree/leaf.hpp"
 
 // An ordered map from keys to numbers, as ordinary transactional data. docs/objects.md has the
@@ -54,17 +56,19 @@ class Tree {
   // Locks the key, present or absent. An absence takes two locks, best asked for together.
   [[nodiscard]] Spot locate(Key key, bool likely_absent = false) const;
   [[nodiscard]] std::optional<Value> find(Key key) const { return locate(key).value; }
+  // Fetches what locate() will read for each key, in a round trip or two for about a thousand. An
+  // update locks it.
+  void prefetch(std::span<const Key> keys) const;
   // Takes its page out of `read`, if it is there.
   [[nodiscard]] WholeLeaf whole_leaf(Key key, Pages* read = nullptr) const {
     return whole_leaf(key, likely_leaf(key), read);
   }
   [[nodiscard]] WholeLeaf whole_leaf(Key key, std::optional<PageId> hint, Pages* read) const;
   // Locks nothing, and so may be out of date.
-  [[nodiscard]] std::optional<PageId> likely_leaf(Key key) const {
-    return descend(key, &client::Work::peek);
-  }
-  // The first few leaves within `bounds`, in one round trip.
-  [[nodiscard]] Pages read_leaves(const Bounds& bounds, std::size_t most) const;
+  [[nodiscard]] std::optional<PageId> likely_leaf(Key key) const;
+  // A few leaves within `bounds`, from the one that covers `start` on, in one round trip.
+  [[nodiscard]] Pages read_leaves(Key start, Order order, const Bounds& bounds,
+                                  std::size_t most) const;
   // The branches from the root down to a key, locked, the last one for update.
   [[nodiscard]] std::vector<Step> path(Key key) const;
 
@@ -77,6 +81,7 @@ class Tree {
   [[nodiscard]] std::optional<PageId> descend(Key key, Read read) const;
   template <class HeaderOf>
   [[nodiscard]] Leaf leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const;
+  ObjectId noted_bucket(PageId page, Serial serial, Key key) const;
   void note_near(PageId page, Key key = {}) const;
   void destroy(PageId page, const Branch& branch) const;
 

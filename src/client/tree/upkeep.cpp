@@ -3,6 +3,7 @@
 #include <strake/errors.hpp>
 
 #include "model/limits.hpp"
+#include "tree/merge.hpp"
 #include "tree/reshape.hpp"
 
 namespace strake::tree {
@@ -11,6 +12,7 @@ namespace {
 using client::Work;
 
 constexpr std::size_t chores_per_commit = 64;
+constexpr std::size_t merges_per_commit = 256;
 // Some 500 short keys.
 constexpr std::size_t widest_scanned = limits::page * 3 / 2;
 
@@ -26,27 +28,33 @@ class Round {
     const Contents contents(view_, leaf, page);
     const std::vector<Key> cuts = choose_cuts(contents.items(), chore.key);
     if (leaf.donor == 0) find_heirs(chore.root, leaf, page);
-    if (leaf.donor == 0 && cuts.empty() && !contents.items().empty()) return;
-    if (Leaf::parse(leaf.page, update_.find_for_update(leaf.header())) != leaf) return;
+    const bool may_merge = cuts.empty() && !chore.is_new;
+    if (leaf.donor == 0 && cuts.empty()) {
+      if (may_merge) thin_out(chore);
+      return;
+    }
+    if (Leaf::parse(leaf.page, update_.find_for_update(leaf.header())) != leaf) {
+      return next_.push_back(chore);  // It has changed since the view began.
+    }
 
     const Tree tree(update_, chore.root);
+    changed_ = true;
     if (leaf.donor != 0) {
       const Page donor = view_.read_page(leaf.donor);  // The items point into it.
       std::vector<Item> left;
       collect(donor, leaf.bounds, left);
       drain(tree, leaf, left);
-      if (!cuts.empty()) next_.push_back(chore);
-    } else if (cuts.empty()) {
-      absorb(tree, leaf);
+      if (!cuts.empty() || may_merge) next_.push_back(chore);
     } else {
       divide(tree, leaf, cuts);
-      for (const Key cut : cuts) next_.push_back({chore.root, std::string(cut)});
+      for (const Key cut : cuts)
+        next_.push_back({.root = chore.root, .key = std::string(cut), .is_new = true});
     }
   }
 
   // Returns the chores that follow from these.
   std::vector<Chore> commit() {
-    update_.commit();
+    if (changed_) update_.commit();
     return std::move(next_);
   }
 
@@ -58,15 +66,37 @@ class Round {
     collect(page, {leaf.bounds.high, {}}, strays);
     std::ranges::sort(strays, {}, &Item::key);
     for (auto next = strays.begin(); next != strays.end();) {
-      next_.push_back({root, std::string(next->key)});
+      next_.push_back({.root = root, .key = std::string(next->key), .is_new = true});
       const Tree::WholeLeaf heir = Tree(view_, root).whole_leaf(next->key);
       next = std::partition_point(
           next, strays.end(), [&](const Item& item) { return heir.leaf.bounds.covers(item.key); });
     }
   }
 
+  // What a merge leaves may be thin too, so this also mends what earlier upkeep gave up on.
+  void thin_out(const Chore& chore) {
+    const Tree seen(view_, chore.root);
+    if (!can_merge(seen, chore.key, {}) || !can_merge(seen, chore.key, set_aside())) return;
+    for (; merges_ < merges_per_commit; ++merges_) {
+      if (!merge(Tree(update_, chore.root), chore.key, set_aside())) return;
+      changed_ = true;
+    }
+    next_.push_back(chore);
+  }
+
+  // Lost keys can be put back only into leaves that have kept their bounds since the loss.
+  const Spared& set_aside() {
+    if (set_aside_) return *set_aside_;
+    Spared pages;
+    for (const AsidePage& aside : view_.aside().pages) pages.insert(aside.page);
+    return set_aside_.emplace(std::move(pages));
+  }
+
   Work view_;
   Work update_;
+  std::optional<Spared> set_aside_;
+  bool changed_ = false;
+  std::size_t merges_ = 0;
   std::vector<Chore> next_;
 };
 
@@ -77,29 +107,34 @@ bool is_wide(client::Client& client, PageId id) {
   return leaf && (leaf->donor != 0 || page.size() > widest_scanned);
 }
 
-// Returns the chores that follow from these.
-std::vector<Chore> perform(client::Client& client, std::span<const Chore> chores) {
+// Returns the chores that follow from these, or nothing if someone is using one of their leaves.
+std::optional<std::vector<Chore>> perform(client::Client& client, std::span<const Chore> chores) {
   try {
     Round round(client);
     for (const Chore& chore : chores) round.perform(chore);
     return round.commit();
   } catch (const Conflict&) {
-    return {};  // Someone is using one of these leaves. The others may be free.
+    return std::nullopt;
   }
 }
 
 }  // namespace
 
-void keep_up(client::Client& client, std::vector<Chore> chores) noexcept {
+std::vector<Chore> keep_up(client::Client& client, std::vector<Chore> chores) noexcept {
+  const client::WaitRecord::Hidden hidden;
   try {
+    std::vector<Chore> lost;
     while (!chores.empty()) {
       const std::size_t kept = chores.size() - std::min(chores.size(), chores_per_commit);
-      std::vector<Chore> next = perform(client, std::span(chores).subspan(kept));
+      const std::span round = std::span(chores).subspan(kept);
+      auto next = perform(client, round);
+      if (!next) std::ranges::move(round, std::back_inserter(lost));
       chores.resize(kept);
-      std::ranges::move(next, std::back_inserter(chores));
+      if (next) std::ranges::move(*next, std::back_inserter(chores));
     }
+    return lost;
   } catch (const std::exception&) {
-    return;
+    return {};
   }
 }
 

@@ -5,16 +5,18 @@
 
 namespace strake::tree {
 
-// The leaf that covers `key` may be too full, empty, or waiting for its items.
+// The leaf that covers `key` may be too full, too thin, or waiting for its items.
 struct Chore {
   PageId root = 0;
   std::string key;
+  bool is_new = false;  // It has just been split off, and so is not to be merged again.
+  bool urgent = false;  // It has grown so far that whoever adds to it must wait for its split.
 };
 
 // Reshapes leaves in short transactions that yield to all others. The tree is right whether or not
 // they commit, so failures are ignored: a later change to the leaf, or a scan, brings the chore
-// back.
-void keep_up(client::Client& client, std::vector<Chore> chores) noexcept;
+// back. Returns the chores that gave way.
+std::vector<Chore> keep_up(client::Client& client, std::vector<Chore> chores) noexcept;
 
 // The likely leaf for a key, for a transaction that is about to lock all of it. If an earlier split
 // has left it holding too many keys, an update has it split first.

@@ -81,6 +81,10 @@ class Buffer {
     return build(bytes.size(), [&](std::byte* to) { copy_bytes(bytes, to); });
   }
 
+  // Refers to bytes that outlive it and all its copies, which then cost no atomic operations.
+  [[nodiscard]] static Buffer borrow(Bytes bytes) { return {std::shared_ptr<void>(), bytes}; }
+  [[nodiscard]] bool has_owner() const { return data_.use_count() > 0; }
+
   [[nodiscard]] const std::byte* data() const { return data_.get(); }
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] Bytes bytes() const { return {data(), size_}; }

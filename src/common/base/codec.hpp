@@ -1,5 +1,7 @@
 #pragma once
 #include <chrono>
+#include <concepts>
+#include <limits>
 #include <optional>
 #include <stdexcept>
 #include <string>
@@ -19,6 +21,9 @@
 //   optional              a bool, then the value if it is true
 //   variant               the alternative's index in one byte, then the alternative
 //   class                 what its encoded() returns, read back through its parse()
+//
+// Within a struct that has a `compact` member, unsigned integers and counts are LEB128 instead.
+// That is for messages only: nothing that is stored has one.
 namespace strake {
 
 // Bytes from outside that are not in the format they claim.
@@ -33,16 +38,24 @@ template <class T>
 concept List = requires(T list) { list.resize(0); };
 template <class T>
 concept SelfChecking = requires(const T value) { T::parse(value.encoded()); };
+template <class T>
+concept Compact = T::compact;
 
 // Hands a value's encoding, piece by piece, to `sink(Bytes)`.
-template <class Sink>
+template <class Sink, bool compact = false>
 class Encoder {
  public:
-  explicit Encoder(Sink sink) : sink_(std::move(sink)) {}
+  explicit Encoder(Sink sink) : sink_(std::forward<Sink>(sink)) {}
 
   template <class T>
   void put(const T& value) {
-    if constexpr (Scalar<T>) {
+    if constexpr (compact && std::unsigned_integral<T> && sizeof(T) > 1) {
+      T rest = value;
+      for (; rest >= 0x80; rest >>= 7) put(static_cast<std::uint8_t>(rest | 0x80));
+      put(static_cast<std::uint8_t>(rest));
+    } else if constexpr (Compact<T> && !compact) {
+      Encoder<Sink&, true>(sink_).put(value);
+    } else if constexpr (Scalar<T>) {
       sink_(std::as_bytes(std::span(&value, 1)));
     } else if constexpr (SelfChecking<T>) {
       put(value.encoded());
@@ -85,10 +98,10 @@ class Decoder {
       : rest_(source.bytes()), source_(&source), least_shared_(least_shared) {}
   [[nodiscard]] bool done() const { return rest_.empty(); }
 
-  template <class T>
+  template <class T, bool compact = false>
   [[nodiscard]] T get() {
     T value{};
-    get(value);
+    fill<compact>(value);
     return value;
   }
 
@@ -100,45 +113,64 @@ class Decoder {
   }
 
  private:
-  template <class T>
-  void get(T& value) {
-    if constexpr (Scalar<T>) {
+  template <bool compact, class T>
+  void fill(T& value) {
+    if constexpr (std::is_same_v<T, bool>) {
+      const auto byte = get<std::uint8_t>();
+      if (byte > 1) throw Malformed("a flag is neither 0 nor 1");
+      value = byte == 1;
+    } else if constexpr (compact && std::unsigned_integral<T> && sizeof(T) > 1) {
+      value = get_leb128<T>();
+    } else if constexpr (Scalar<T>) {
       value = load<T>(take(sizeof value).data());
     } else if constexpr (SelfChecking<T>) {
-      value = T::parse(get<std::remove_cvref_t<decltype(value.encoded())>>());
+      value = T::parse(get<std::remove_cvref_t<decltype(value.encoded())>, compact>());
     } else if constexpr (List<T>) {
-      const auto count = get<std::uint32_t>();
+      const auto count = get<std::uint32_t, compact>();
       value.reserve(std::min<std::size_t>({count, rest_.size(), 256}));
-      for (std::uint32_t i = 0; i < count; ++i) value.push_back(get<typename T::value_type>());
+      for (std::uint32_t i = 0; i < count; ++i) {
+        value.push_back({});
+        fill<compact>(value.back());
+      }
     } else {
-      boost::pfr::for_each_field(value, [this](auto& field) { this->get(field); });
+      boost::pfr::for_each_field(
+          value, [this](auto& field) { this->fill<(compact || Compact<T>)>(field); });
     }
   }
 
-  void get(bool& value) {
-    const auto byte = get<std::uint8_t>();
-    if (byte > 1) throw Malformed("a flag is neither 0 nor 1");
-    value = byte == 1;
-  }
-
-  void get(Buffer& buffer) {
-    const Bytes bytes = take(get<std::uint32_t>());
+  template <bool compact>
+  void fill(Buffer& buffer) {
+    const Bytes bytes = take(get<std::uint32_t, compact>());
+    if (bytes.empty()) return;
     const bool shares = source_ != nullptr && bytes.size() >= least_shared_;
     buffer =
         shares ? source_->part(bytes.data() - source_->data(), bytes.size()) : Buffer::copy(bytes);
   }
 
-  template <class T>
-  void get(std::optional<T>& value) {
-    if (get<bool>()) value = get<T>();
+  template <bool compact, class T>
+  void fill(std::optional<T>& value) {
+    if (get<bool>()) fill<compact>(value.emplace(T{}));
   }
 
-  template <class... T>
-  void get(std::variant<T...>& value) {
+  template <bool compact, class... T>
+  void fill(std::variant<T...>& value) {
     const auto index = get<std::uint8_t>();
     if (index >= sizeof...(T)) throw Malformed("it is of an unknown type");
     boost::mp11::mp_with_index<sizeof...(T)>(
-        index, [&](auto known) { this->get(value.template emplace<known>()); });
+        index, [&](auto known) { this->fill<compact>(value.template emplace<known>()); });
+  }
+
+  template <class T>
+  [[nodiscard]] T get_leb128() {
+    T value = 0;
+    for (int shift = 0; shift < std::numeric_limits<T>::digits; shift += 7) {
+      const auto byte = get<std::uint8_t>();
+      const T bits = byte & 0x7fU;
+      if (bits > std::numeric_limits<T>::max() >> shift) break;
+      value |= bits << shift;
+      if (byte < 0x80) return value;
+    }
+    throw Malformed("a number is too large");
   }
 
   Bytes rest_;

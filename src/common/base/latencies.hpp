@@ -18,9 +18,13 @@ struct Latencies {
     return shortest * (std::int64_t{1} << bucket);
   }
 
-  void add(Duration wait) {
+  [[nodiscard]] static constexpr std::size_t bucket_of(Duration wait) {
     const auto units = static_cast<std::uint64_t>(std::max(wait - Duration(1), {}) / shortest);
-    ++counts[std::min<std::size_t>(std::bit_width(units), bounded)];
+    return std::min<std::size_t>(std::bit_width(units), bounded);
+  }
+
+  void add(Duration wait) {
+    ++counts[bucket_of(wait)];
     total += wait;
   }
 

@@ -27,8 +27,11 @@ inline constexpr std::size_t client_frame = 8 * mib;
 inline constexpr std::size_t pages_per_fetch = 128;
 // Once a reply has this many bytes of pages, it withholds the rest.
 inline constexpr std::size_t reply_bytes = 512 * kib;
-inline constexpr std::size_t server_frame = (pages_per_fetch + 4) * spilled_page;
-inline constexpr std::size_t confirmations_per_fetch = 1024;
+inline constexpr std::size_t server_frame = (pages_per_fetch + 8) * spilled_page;
+inline constexpr std::size_t upkeep_per_fetch = 1024;
+inline constexpr std::size_t follow_bytes = 4 * mib;
+inline constexpr std::size_t leads_per_fetch = 65536;
+inline constexpr std::size_t seeks_per_fetch = 1024;
 inline constexpr std::size_t enclosing_updates = 128;
 inline constexpr std::size_t open_transactions = 1024;  // Per session.
 // Per session: those, and the commits that its client has stopped waiting for.

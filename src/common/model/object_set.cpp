@@ -12,11 +12,6 @@ using Range = ObjectSet::Range;
 // Whether at least one serial lies between the two.
 bool well_before(Range low, Range high) { return std::uint64_t{low.last} + 1 < high.first; }
 
-bool covers(const ObjectSet::Ranges& ranges, Range wanted) {
-  const auto found = std::ranges::lower_bound(ranges, wanted.last, {}, &Range::last);
-  return found != ranges.end() && found->first <= wanted.first;
-}
-
 }  // namespace
 
 ObjectSet ObjectSet::all() {
@@ -47,7 +42,7 @@ void ObjectSet::add(const ObjectSet& other) {
     return;
   }
   if (other.ranges_.size() == 1) return add(other.ranges_.front());
-  Ranges both(ranges_.size() + other.ranges_.size());
+  boost::container::small_vector<Range, 64> both(ranges_.size() + other.ranges_.size());
   std::ranges::merge(ranges_, other.ranges_, both.begin(), {}, &Range::first, &Range::first);
   clear();
   for (const Range range : both) add(range);
@@ -63,10 +58,8 @@ void ObjectSet::remove(Range range) {
   ranges_.insert(ranges_.erase(first, last), rest.begin(), rest.end());
 }
 
-bool ObjectSet::contains(Serial serial) const { return covers(ranges_, {serial, serial}); }
-
 bool ObjectSet::contains(const ObjectSet& other) const {
-  return std::ranges::all_of(other.ranges_, [&](Range range) { return covers(ranges_, range); });
+  return std::ranges::all_of(other.ranges_, [&](Range range) { return contains(range); });
 }
 
 std::optional<Serial> ObjectSet::overlap(const ObjectSet& other) const {
@@ -83,6 +76,21 @@ std::optional<Serial> ObjectSet::overlap(const ObjectSet& other) const {
     }
   }
   return std::nullopt;
+}
+
+ObjectSet ObjectSet::without(const ObjectSet& other) const {
+  ObjectSet rest;
+  auto cut = other.ranges_.begin();
+  for (const auto [first, last] : ranges_) {
+    while (cut != other.ranges_.end() && cut->last < first) ++cut;
+    std::uint64_t from = first;
+    for (auto next = cut; next != other.ranges_.end() && next->first <= last; ++next) {
+      if (next->first > from) rest.ranges_.push_back({static_cast<Serial>(from), next->first - 1});
+      from = std::uint64_t{next->last} + 1;
+    }
+    if (from <= last) rest.ranges_.push_back({static_cast<Serial>(from), last});
+  }
+  return rest;
 }
 
 ObjectSet ObjectSet::parse(Ranges ranges) {

@@ -1,4 +1,5 @@
 #pragma once
+#include <algorithm>
 #include <limits>
 #include <optional>
 
@@ -30,10 +31,18 @@ class ObjectSet {
 
   [[nodiscard]] bool empty() const { return ranges_.empty(); }
   [[nodiscard]] bool is_all() const { return ranges_.size() == 1 && ranges_[0] == everything; }
-  [[nodiscard]] bool contains(Serial serial) const;
+  [[nodiscard]] bool contains(Serial serial) const { return contains(Range{serial, serial}); }
+  [[nodiscard]] bool contains(Range wanted) const {
+    if (ranges_.size() == 1)
+      return ranges_[0].first <= wanted.first && wanted.last <= ranges_[0].last;
+    const auto found = std::ranges::lower_bound(ranges_, wanted.last, {}, &Range::last);
+    return found != ranges_.end() && found->first <= wanted.first;
+  }
   [[nodiscard]] bool contains(const ObjectSet& other) const;
   // The lowest serial that is in both sets.
   [[nodiscard]] std::optional<Serial> overlap(const ObjectSet& other) const;
+  [[nodiscard]] ObjectSet without(const ObjectSet& other) const;
+  [[nodiscard]] ObjectSet within(const ObjectSet& other) const { return without(without(other)); }
   [[nodiscard]] const Ranges& ranges() const { return ranges_; }
   bool operator==(const ObjectSet&) const = default;
 
@@ -44,5 +53,15 @@ class ObjectSet {
   static constexpr Range everything{0, std::numeric_limits<Serial>::max()};
   Ranges ranges_;
 };
+
+// Calls `each(ObjectId)` for every serial in the set.
+template <class Each>
+void for_each_id(PageId page, const ObjectSet& serials, Each each) {
+  for (const auto [first, last] : serials.ranges()) {
+    for (std::uint64_t serial = first; serial <= last; ++serial) {
+      each(object_id(page, static_cast<Serial>(serial)));
+    }
+  }
+}
 
 }  // namespace strake

@@ -6,6 +6,7 @@
 
 #include "base/check.hpp"
 #include "base/codec.hpp"
+#include "base/containers.hpp"
 #include "model/remnant.hpp"
 
 namespace strake {
@@ -106,15 +107,34 @@ std::vector<Object> Page::objects() const {
   return all;
 }
 
-Page Page::select(const ObjectSet& serials) const {
-  if (!whole_) report_loss();
-  std::vector<Object> chosen;
+std::size_t Page::count_in(const ObjectSet& serials) const {
+  const std::size_t end = count();
+  std::size_t index = 0;
+  std::size_t found = 0;
   for (const auto [first, last] : serials.ranges()) {
-    for (std::size_t index = lower_bound(first); index < count_ && serial(index) <= last; ++index) {
-      chosen.push_back((*this)[index]);
-    }
+    for (; index < end && serial(index) <= last; ++index) found += serial(index) >= first ? 1 : 0;
   }
-  return build(chosen);
+  return found;
+}
+
+Page Page::select(const ObjectSet& serials) const {
+  SmallVector<Object, 64> some;
+  for_each_in(serials, [&](const Object& object) { some.push_back(object); });
+  return some.size() == count_ ? *this : build({some.data(), some.size()});
+}
+
+Page Page::join(const ObjectSet& own, const Page& other, const ObjectSet& theirs) const {
+  SmallVector<Object, 64> mine;
+  for_each_in(own, [&](const Object& object) { mine.push_back(object); });
+  SmallVector<Object, 64> both;
+  auto next = mine.begin();
+  other.for_each_in(theirs, [&](const Object& object) {
+    while (next != mine.end() && next->serial < object.serial) both.push_back(*next++);
+    both.push_back(object);
+  });
+  if (both.empty()) return mine.size() == count_ ? *this : build({mine.data(), mine.size()});
+  both.insert(both.end(), next, mine.end());
+  return mine.empty() && both.size() == other.count_ ? other : build({both.data(), both.size()});
 }
 
 Page Page::replace(const ObjectSet& serials, const Page& newer) const {
@@ -123,14 +143,7 @@ Page Page::replace(const ObjectSet& serials, const Page& newer) const {
     for (const ObjectSet::Range range : serials.ranges()) left->loss.serials.remove(range);
     return left->as_page();
   }
-  std::vector<Object> merged = objects();
-  std::erase_if(merged, [&](const Object& object) { return serials.contains(object.serial); });
-  const auto kept = std::ssize(merged);
-  for (std::size_t index = 0; index < newer.count(); ++index) {
-    if (serials.contains(newer.serial(index))) merged.push_back(newer[index]);
-  }
-  std::ranges::inplace_merge(merged, merged.begin() + kept, {}, &Object::serial);
-  return build(merged);
+  return join(ObjectSet::all().without(serials), newer, serials);
 }
 
 }  // namespace strake

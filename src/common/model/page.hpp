@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/buffer.hpp"
+#include "model/address.hpp"
 #include "model/object_set.hpp"
 
 namespace strake {
@@ -63,13 +64,13 @@ class Page {
 
   // The index of the first object whose serial is at least `wanted`, or count().
   [[nodiscard]] std::size_t lower_bound(Serial wanted) const {
-    // A page as it was filled has its serials in order from zero, and objects of like sizes. So
-    // the memory misses for the slot and the object can overlap.
-    if (wanted < count_) {
+    // A page as it was filled has its serials in order from the first, and objects of like sizes.
+    // So the memory misses for the slot and the object can overlap.
+    if (const Serial index = dense_index(wanted); index < count_) {
       const std::size_t likely =
-          slot_offset(count_) + (size() - slot_offset(count_)) / count_ * wanted;
+          slot_offset(count_) + (size() - slot_offset(count_)) / count_ * index;
       warm(image_.bytes().subspan(likely).first(std::min<std::size_t>(size() - likely, 256)));
-      if (serial(wanted) == wanted) return wanted;
+      if (serial(index) == wanted) return index;
     }
     auto [low, span] = guess(wanted) == 0 ? Window{0, count_} : window(wanted);
     while (span > 0) {
@@ -92,7 +93,7 @@ class Page {
 
   // Likewise, for one serial.
   void warm_for(Serial wanted) const {
-    guess(wanted) == 0 ? warm_slots() : warm_around(guess(wanted));
+    guess(wanted) == 0 || dense_index(wanted) < count_ ? warm_slots() : warm_around(guess(wanted));
   }
 
   [[nodiscard]] std::vector<Object> objects() const;
@@ -100,6 +101,19 @@ class Page {
   [[nodiscard]] Page select(const ObjectSet& serials) const;
   // This page with all that it has in `serials` replaced by what `newer` has there.
   [[nodiscard]] Page replace(const ObjectSet& serials, const Page& newer) const;
+  // What this page has in `own` and `other` has in `theirs`. The two sets share no serial.
+  [[nodiscard]] Page join(const ObjectSet& own, const Page& other, const ObjectSet& theirs) const;
+  [[nodiscard]] std::size_t count_in(const ObjectSet& serials) const;
+  // Calls `each(Object)` for the objects in `serials`, in order.
+  template <class Each>
+  void for_each_in(const ObjectSet& serials, Each each) const {
+    const std::size_t end = count();
+    for (const auto [first, last] : serials.ranges()) {
+      for (std::size_t index = lower_bound(first); index < end && serial(index) <= last; ++index) {
+        each((*this)[index]);
+      }
+    }
+  }
 
  private:
   struct Slot {
@@ -118,6 +132,10 @@ class Page {
   [[noreturn]] void report_loss() const;
   [[nodiscard]] std::optional<Object> find_in_remnant(Serial wanted) const;
 
+  // Where a serial would be if the page had all that it came with when fresh.
+  [[nodiscard]] Serial dense_index(Serial wanted) const {
+    return wanted - (first_block_ * fresh_serials);
+  }
   // Where a serial would be if the page's were hashes, as a tree's are. Zero for small serials.
   [[nodiscard]] std::size_t guess(Serial wanted) const {
     return std::uint64_t{wanted} * count_ >> 32;
@@ -127,7 +145,9 @@ class Page {
   [[nodiscard]] Window window(Serial wanted) const;
 
   Page(Buffer image, std::size_t count)
-      : image_(std::move(image)), count_(static_cast<std::uint32_t>(count)) {}
+      : image_(std::move(image)),
+        count_(static_cast<std::uint32_t>(count)),
+        first_block_(serial(0) / fresh_serials) {}
   static constexpr std::size_t padded(std::size_t size) { return (size + 7) & ~std::size_t{7}; }
   static constexpr std::size_t slot_offset(std::size_t index) { return 8 + index * sizeof(Slot); }
   [[nodiscard]] Slot slot(std::size_t index) const {
@@ -136,6 +156,7 @@ class Page {
 
   Buffer image_;
   std::uint32_t count_ = 0;
+  std::uint32_t first_block_ : 24 = 0;  // The first serial, in units of fresh_serials.
   bool has_stubs_ = false;
   bool whole_ = true;
 };

@@ -60,6 +60,8 @@ PageRedo next_section(Decoder& redo) {
     }
     if (!clears) least_serial = std::uint64_t{object.serial} + 1;
     section.clears |= clears;
+    section.erases |= clears || operation == Operation::erase;
+    section.patches |= !section.clears && operation == Operation::patch;
     section.empties = clears || (section.empties && operation == Operation::erase);
     section.blind = section.clears && (clears || !section.empties);
     if (!clears || records.done()) section.objects.add(object.serial);
@@ -223,6 +225,16 @@ Redo RedoBuilder::finish() {
   return Redo::parse({owner, *owner});
 }
 
+ObjectSet replaced_by(const PageRedo& redo) {
+  if (!redo.patches) return redo.changed();
+  ObjectSet serials;
+  for (Decoder records(redo.records); !records.done();) {
+    const Record record = next_record(records);
+    if (record.operation != Operation::patch) serials.add(record.object.serial);
+  }
+  return serials;
+}
+
 Page apply_redo(const Page& base, std::span<const Bytes> changes) {
   if (changes.empty()) return base;
   if (auto left = Remnant::of(base)) return apply_to_remnant(std::move(*left), changes);
@@ -231,6 +243,16 @@ Page apply_redo(const Page& base, std::span<const Bytes> changes) {
   Draft draft(base);
   for (const Bytes change : changes) draft.apply(change);
   return draft.finish();
+}
+
+bool add_changed(Bytes records, ObjectSet& changed, std::size_t& budget) {
+  for (Decoder decoder(records); !decoder.done(); --budget) {
+    if (budget == 0) return false;
+    const Record record = next_record(decoder);
+    if (record.operation == Operation::clear) changed = ObjectSet::all();
+    changed.add(record.object.serial);
+  }
+  return true;
 }
 
 Bytes first_records(Bytes records, std::size_t size) {

@@ -11,6 +11,8 @@ struct PageRedo {
   Bytes records;           // Points into the Redo.
   ObjectSet objects;       // The serials that the records name.
   std::size_t growth = 0;  // The most that the records can add to the page's image.
+  bool patches = false;    // Some outcome depends on what an object held before.
+  bool erases = false;     // They erase or clear.
   bool clears = false;     // They begin by erasing every object.
   bool empties = false;    // They clear, and then only erase.
   bool blind = false;      // They clear, and do not go on to name what that erases.
@@ -70,6 +72,11 @@ class RedoBuilder {
   std::size_t section_ = 0;  // Where the newest page's header is.
 };
 
+// The serials that `redo` puts, erases or clears, so that what they held before does not matter.
+[[nodiscard]] ObjectSet replaced_by(const PageRedo& redo);
+// Adds to `changed` the serials that a PageRedo's `records` change, and deducts their number from
+// `budget`. Fails if that runs out.
+[[nodiscard]] bool add_changed(Bytes records, ObjectSet& changed, std::size_t& budget);
 // `base` after each of `changes`, the `records` of its PageRedos, oldest first.
 [[nodiscard]] Page apply_redo(const Page& base, std::span<const Bytes> changes);
 // The fewest whole records at the front that take `size` bytes, or else all.

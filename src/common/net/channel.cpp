@@ -29,8 +29,8 @@ void limit_stall(int descriptor) {
   setsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &stall_limit_ms, sizeof stall_limit_ms);
 }
 
-void append(std::vector<std::byte>& to, Bytes bytes) {
-  to.insert(to.end(), bytes.begin(), bytes.end());
+ssize_t send_now(int descriptor, const char* from, std::size_t size) {
+  return send(descriptor, from, size, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
 }  // namespace
@@ -45,6 +45,7 @@ struct Channel::Transport {
     BIO_clear_retry_flags(bio);
     if (!std::exchange(channel.has_read_, true)) {
       const ssize_t size = recv(channel.descriptor_, to, room, MSG_DONTWAIT);
+      channel.drained_ = size < room;
       channel.bytes_read_ += std::max<ssize_t>(size, 0);
       if (size > 0) return static_cast<int>(size);
       if (size == 0 || errno != EAGAIN) channel.read_error_ = size == 0 ? 0 : errno;
@@ -54,9 +55,13 @@ struct Channel::Transport {
   }
 
   static int write(BIO* bio, const char* from, int size) {
-    std::vector<char>& sealed = of(bio).sealed_;
+    Channel& channel = of(bio);
+    std::vector<char>& sealed = channel.sealed_;
+    // If this fails, so will write_sealed().
+    const ssize_t sent =
+        channel.lone_record_ && sealed.empty() ? send_now(channel.descriptor_, from, size) : 0;
     try {
-      sealed.insert(sealed.end(), from, from + size);
+      sealed.insert(sealed.end(), from + std::max<ssize_t>(sent, 0), from + size);
     } catch (const std::bad_alloc&) {
       return -1;
     }
@@ -110,6 +115,10 @@ void Channel::probe_silence(bool wanted) const {
   setsockopt(descriptor_, IPPROTO_TCP, TCP_KEEPIDLE, &seconds, sizeof seconds);
   setsockopt(descriptor_, IPPROTO_TCP, TCP_KEEPINTVL, &seconds, sizeof seconds);
   setsockopt(descriptor_, SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
+}
+
+void Channel::limit_unsent(int bytes) const {
+  setsockopt(descriptor_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &bytes, sizeof bytes);
 }
 
 bool Channel::handshake() {
@@ -191,39 +200,48 @@ void Channel::queue(protocol::Frame frame) {
 
 Channel::Flow Channel::flush() noexcept {
   try {
-    if (sealed_.empty() && !queued_.empty()) seal();
-  } catch (const std::bad_alloc&) {
+    if (sealed_.empty() && !queued_.empty()) seal_queued();
+  } catch (const std::exception&) {
     abandon_output();
   }
-  if (sealed_.empty() || !can_send_) return Flow::idle;
+  return write_sealed();
+}
 
-  const ssize_t size = send(descriptor_, sealed_.data() + sent_, sealed_.size() - sent_,
-                            MSG_DONTWAIT | MSG_NOSIGNAL);
-  if (size < 0 && errno != EAGAIN) {
-    abandon_output();
-    return Flow::idle;
+std::uint32_t Channel::header_for(protocol::Frame::Kind kind, std::size_t size) {
+  return static_cast<std::uint32_t>(static_cast<std::size_t>(kind) << length_bits | size);
+}
+
+Channel::Flow Channel::write_sealed() {
+  if (!can_send_) return Flow::idle;
+  if (!sealed_.empty()) {
+    const ssize_t size = send_now(descriptor_, sealed_.data() + sent_, sealed_.size() - sent_);
+    if (size < 0 && errno != EAGAIN) {
+      abandon_output();
+      return Flow::idle;
+    }
+    sent_ += std::max<ssize_t>(size, 0);
+    if (sent_ < sealed_.size()) return Flow::blocked;
+    sealed_ = std::vector<char>();
+    sent_ = 0;
   }
-  sent_ += std::max<ssize_t>(size, 0);
-  if (sent_ < sealed_.size()) return Flow::blocked;
-  sealed_ = std::vector<char>();
-  sent_ = 0;
   return queued_.empty() ? Flow::idle : Flow::more;
 }
 
 // Encrypts a slice of the queue. Small frames share a record, and so a system call.
-void Channel::seal() {
-  std::vector<std::byte> plain;
-  plain.reserve(std::min(backlog_, slice) + header_.size());
+void Channel::seal_queued() {
+  const std::size_t most = std::min(backlog_ + queued_.size() * header_.size(), slice);
+  Plain plain(most + header_.size(), boost::container::default_init);
+  std::size_t size = 0;
   auto frame = queued_.begin();
-  while (frame != queued_.end() && plain.size() < slice) {
+  while (frame != queued_.end() && size < slice) {
     const Bytes rest = frame->bytes.bytes().subspan(taken_);
-    const Bytes piece = rest.first(std::min(rest.size(), slice - plain.size()));
+    const Bytes piece = rest.first(std::min(rest.size(), slice - size));
     if (taken_ == 0) {
-      const auto header = static_cast<std::uint32_t>(
-          static_cast<std::size_t>(frame->kind) << length_bits | rest.size());
-      append(plain, std::as_bytes(std::span(&header, 1)));
+      store(plain.data() + size, header_for(frame->kind, rest.size()));
+      size += header_.size();
     }
-    append(plain, piece);
+    copy_bytes(piece, plain.data() + size);
+    size += piece.size();
     backlog_ -= piece.size();
     taken_ += piece.size();
     if (piece.size() == rest.size()) {
@@ -232,13 +250,21 @@ void Channel::seal() {
     }
   }
   queued_.erase(queued_.begin(), frame);
-  sealed_.reserve(plain.size() + sealing_overhead);
-  const std::size_t records = (plain.size() - 1) / SSL3_RT_MAX_PLAIN_LENGTH + 1;
+  seal({plain.data(), size});
+}
+
+void Channel::seal(Bytes plain) {
+  if (!can_send_) return;
+  const std::size_t records = (plain.size() + record - 1) / record;
   if (records_ += records; records_ > records_per_key_) {
     records_ = records;
     if (SSL_key_update(tls_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return abandon_output();
   }
-  if (SSL_write(tls_.get(), plain.data(), static_cast<int>(plain.size())) <= 0) abandon_output();
+  lone_record_ = records == 1;
+  if (!lone_record_) sealed_.reserve(plain.size() + sealing_overhead);
+  const int size = SSL_write(tls_.get(), plain.data(), static_cast<int>(plain.size()));
+  lone_record_ = false;
+  if (size <= 0) abandon_output();
 }
 
 // What the other end has sent can still be read: it may say why it has gone.

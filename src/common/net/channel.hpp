@@ -9,6 +9,7 @@
 #include <boost/asio/ip/tcp.hpp>
 
 #include "base/buffer.hpp"
+#include "base/codec.hpp"
 #include "base/containers.hpp"
 #include "net/tls.hpp"
 #include "net/trickle.hpp"
@@ -60,11 +61,33 @@ class Channel {
   // Call it when there is no frame. Says whether a slow link has just delivered more of one.
   [[nodiscard]] bool trickled(Time now);
 
+  // For a caller that hears only when the socket becomes readable, and passes that on. Once
+  // receive() has given nothing, it may wait if the socket is drained, and must call again if not.
+  void note_readable() { drained_ = false; }
+  [[nodiscard]] bool drained() const { return drained_; }
+
   void queue(protocol::Frame frame);
   void queue(Buffer message) { queue(protocol::Frame{std::move(message)}); }
   // If the connection has failed, or memory has run out, the frames are dropped and receive()
   // reports the end.
   Flow flush() noexcept;
+  // As queue(encode(value)) and flush(), but a small message needs no memory of its own.
+  template <class T>
+  Flow send(const T& value) {
+    const std::size_t size = encoded_size(value);
+    if (!queued_.empty() || !sealed_.empty() || size + header_.size() > record) {
+      queue(encode(value));
+      return flush();
+    }
+    Plain plain(header_.size() + size, boost::container::default_init);
+    store(plain.data(), header_for(protocol::Frame::Kind::message, size));
+    encode_into(plain.data() + header_.size(), value);
+    seal({plain.data(), plain.size()});
+    return write_sealed();
+  }
+  // The kernel then takes only about so many bytes that it cannot send yet. The rest stay here,
+  // where the sender can see that the link is slow.
+  void limit_unsent(int bytes) const;
   // Bytes queued and not yet encrypted.
   [[nodiscard]] std::size_t backlog() const { return backlog_; }
   // The memory that a frame takes while it arrives.
@@ -84,11 +107,16 @@ class Channel {
   void move_to(asio::io_context& context);
   // Takes the socket out of Asio's hands, and gives it. From then on the caller does the waiting.
   [[nodiscard]] int withdraw();
+  [[nodiscard]] int descriptor() const { return descriptor_; }
   // A withdrawn socket keeps its number until the channel is destroyed.
   void close();
 
  private:
   struct Transport;  // What OpenSSL reads from and writes to.
+  static constexpr std::size_t record = std::size_t{16} << 10;  // The most that TLS seals at once.
+  using Plain = SmallVector<std::byte, record>;
+
+  [[nodiscard]] static std::uint32_t header_for(protocol::Frame::Kind kind, std::size_t size);
 
   template <class Then>
   void when(Socket::wait_type ready, Then then) {
@@ -100,7 +128,9 @@ class Channel {
   bool fill(std::span<std::byte> part);
   void make_room(std::size_t size);
   void end_turn();
-  void seal();
+  void seal_queued();
+  void seal(Bytes plain);
+  Flow write_sealed();
   void abandon_output();
 
   Socket socket_;
@@ -113,6 +143,7 @@ class Channel {
   std::uint64_t bytes_read_ = 0;
   Trickle trickle_;
   bool has_read_ = false;          // This turn's one read of the socket is spent.
+  bool drained_ = false;           // The last read took all that had come.
   std::optional<int> read_error_;  // Zero for the end of the stream.
   std::array<std::byte, sizeof(std::uint32_t)> header_{};
   std::shared_ptr<std::byte[]> body_;  // Set once the header is whole.
@@ -123,7 +154,8 @@ class Channel {
   std::size_t taken_ = 0;  // Of the first queued frame.
   std::size_t backlog_ = 0;
   std::vector<char> sealed_;
-  std::size_t sent_ = 0;  // Of `sealed_`.
+  std::size_t sent_ = 0;      // Of `sealed_`.
+  bool lone_record_ = false;  // Is being sealed, and so need not wait for others in `sealed_`.
   bool can_send_ = true;
 };
 

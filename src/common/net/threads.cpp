@@ -19,13 +19,6 @@ using CpuSet = std::array<cpu_set_t, most_cpus / CPU_SETSIZE>;
 
 std::atomic<void (*)()> beginning = nullptr;
 
-// If it is refused, the thread only runs less evenly.
-void keep_to(const Cpus& cpus) {
-  CpuSet set{};
-  for (const unsigned cpu : cpus) CPU_SET_S(cpu, sizeof set, set.data());
-  sched_setaffinity(0, sizeof set, set.data());
-}
-
 // A new thread inherits the mask of the one that starts it.
 class SignalsBlocked {
  public:
@@ -58,7 +51,9 @@ std::optional<std::size_t> quota_of(const std::filesystem::path& group) {
 }  // namespace
 
 std::size_t cpu_share() {
-  std::size_t share = usable_cpus().size();
+  CpuSet usable{};
+  sched_getaffinity(0, sizeof usable, usable.data());
+  std::size_t share = CPU_COUNT_S(sizeof usable, usable.data());
   std::ifstream groups("/proc/self/cgroup");
   // Each line is "number:controllers:path". The second version names no controllers.
   for (std::string line; std::getline(groups, line);) {
@@ -77,24 +72,12 @@ std::size_t cpu_share() {
   return share;
 }
 
-Cpus usable_cpus() {
-  CpuSet set{};
-  sched_getaffinity(0, sizeof set, set.data());
-  Cpus cpus;
-  for (unsigned cpu = 0; cpu < most_cpus; ++cpu) {
-    if (CPU_ISSET_S(cpu, sizeof set, set.data())) cpus.push_back(cpu);
-  }
-  std::ranges::rotate(cpus, std::ranges::find(cpus, sched_getcpu()));
-  return cpus;
-}
-
 void begin_threads_with(void (*first)()) { beginning = first; }
 
-std::jthread start_thread(const char* name, std::function<void()> body, const Cpus& cpus) {
+std::jthread start_thread(const char* name, std::function<void()> body) {
   const SignalsBlocked blocked;
-  return std::jthread([name, body = std::move(body), cpus] {
+  return std::jthread([name, body = std::move(body)] {
     pthread_setname_np(pthread_self(), name);
-    if (!cpus.empty()) keep_to(cpus);
     if (const auto first = beginning.load()) first();
     body();
   });

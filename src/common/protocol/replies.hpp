@@ -9,33 +9,50 @@ namespace strake::protocol {
 // What the server promises about a client's copy of a page.
 enum class Standing : std::uint8_t {
   untracked,   // Nothing: it is private to the transaction that asked.
-  unretained,  // It is the newest version, and the next message after a change will say so.
+  unretained,  // It is the newest version, and notices will name the objects that change.
   retained,    // Also, it will not change within the read lease without a callback.
   withheld,    // The reply had no room for the page, which must be fetched again.
 };
 
+// All or part of a page.
 struct PageReply {
+  static constexpr bool compact = true;
   PageId page = 0;
   CommitNumber version = 0;
   Standing standing = Standing::untracked;
-  // The serials that `content` replaces in the client's copy: all of them, some or none.
-  ObjectSet replaces;
+  std::uint32_t size = 0;  // Of the whole page, if it was read.
+  std::optional<ObjectSet>
+      changed;       // What is no longer right of the request's base, if it had one.
+  ObjectSet covers;  // The serials that `content` speaks for, present or absent.
   Page content;
 };
 
 struct Pages {
   std::vector<PageReply> pages;     // In the order asked.
-  std::vector<Standing> confirmed;  // Likewise. A copy that is out of date is untracked.
+  std::vector<PageReply> upkeep;    // Likewise.
+  std::vector<PageReply> reached;   // For the fetch's chunks, leads and seeks.
+  std::vector<PageReply> followed;  // The server's guesses.
+  bool cut_short = false;           // The leads went on beyond `reach_bytes`.
+  PageId page_limit = 0;            // No page from here on has been handed out.
 };
 
 struct PageList {
   std::vector<PageRun> runs;
+  std::vector<PageRun> empty;  // The file's other pages, which have no objects in that state.
+};
+
+// A page that has been filled before, and has room again.
+struct Vacancy {
+  PageId page = 0;
+  Serial first_serial = 0;  // Of fresh_serials that it has never had.
+  std::uint32_t size = 0;
 };
 
 struct FreshPages {
   FileId file{};
   PageRun run;
-  Serial first_serial = 0;  // Of the fresh_serials that come with each page.
+  Serial first_serial = 0;         // Of the fresh_serials that come with each page.
+  std::vector<Vacancy> vacancies;  // In place of the run.
   Serial id_origin = 0;
 };
 
@@ -45,10 +62,18 @@ struct Serials {
   std::uint32_t count = 0;
 };
 
+// What a transaction waited for at the server.
+struct CommitWaits {
+  Duration locks{};
+  Duration callbacks{};
+  Duration room{};
+  Duration log{};
+  std::string waited_for;  // Who caused the longest wait, if anyone did.
+};
+
 struct Committed {
   CommitNumber commit = 0;
-  // Of the client's copy of each page of the redo, once the client has applied the redo to it.
-  std::vector<Standing> standings;
+  CommitWaits waits;
 };
 
 struct Status {
@@ -62,6 +87,7 @@ struct Credentials {
   bool operator==(const Credentials&) const = default;
 };
 
+// Backups store this, and archives store Credentials, so a change to either changes those formats.
 struct Inventory {
   std::uint64_t history = 0;
   CommitNumber commit = 0;
@@ -84,10 +110,18 @@ struct Anchor {
   CommitNumber snapshot = 0;
 };
 
-// A copy is out of date from `commit` on, and no longer tracked.
+struct Answer {
+  MessageNumber request = 0;
+  Reply reply;
+};
+
+// Another session's commit has changed these objects of a tracked page. If they are all of it, the
+// page is no longer tracked.
 struct Change {
+  static constexpr bool compact = true;
   PageId page = 0;
   CommitNumber commit = 0;
+  ObjectSet objects;
 };
 
 // A transaction has lost its locks. If it was overruled, it can carry on at `snapshot`.
@@ -97,34 +131,47 @@ struct Loss {
   std::optional<CommitNumber> snapshot;
 };
 
+// Who made a commit.
+struct Author {
+  std::uint64_t session = 0;
+  std::string account;
+  std::string label;
+};
+
 // A commit changed `count` watched objects, whose ids count up from `first`.
 struct Touch {
   Key watch = 0;
   CommitNumber commit = 0;
   ObjectId first{};
   std::uint32_t count = 0;
+  // An Author, encoded once for all who watch. It is empty in some of one commit's touches.
+  Buffer author;
 };
+
+// How long after a notice that an object is contested an update asks the server before reading it.
+inline constexpr Duration contested_for = std::chrono::seconds(10);
 
 // Every message carries all that the server has noted for the client since its last one.
 struct Notices {
   std::vector<Anchor> anchors;
   std::vector<PageId> recalled;  // No longer retained.
-  std::vector<Change> changes;
+  std::vector<Change> changes;   // In commit order.
   std::vector<Loss> losses;
   std::vector<Touch> touches;        // In commit order. A message has all of a commit's or none.
   std::vector<Key> lapsed;           // Watches that the server has given up.
   std::vector<PageObjects> adopted;  // In extents where the session has been granted ids (S7).
+  std::vector<ObjectId>
+      contested;        // Updates take turns at these, so it should not read them unasked.
   bool answer = false;  // A certifier is waiting to hear that the client has seen this.
 };
 
 struct ServerMessage {
-  MessageNumber seen = 0;    // The client's messages that have taken effect.
-  CommitNumber visible = 0;  // Tracked copies are current in this state, once notices apply.
-  Witness witness;
+  MessageNumber seen = 0;       // The client's messages that have taken effect.
+  CommitNumber visible = 0;     // Tracked copies are current in this state, once notices apply.
+  Attestation attested;         // Brings the client's witness up to date.
   std::optional<Time> renewed;  // The newest `renew` that has taken effect.
   Notices notices;
-  MessageNumber reply_to = 0;  // Zero if there is no reply.
-  Reply reply;
+  std::vector<Answer> answers;
 };
 
 // A Failure on its own refuses or ends the session, and is the last frame.

@@ -27,12 +27,13 @@ struct Begin {
   std::uint32_t retries = 0;
   bool yields = false;  // It loses every deadlock, and aborts rather than overrule anyone.
   std::string label;
+  ObjectId last_loss{};  // The write over which it last lost, once it has lost twice.
 };
 
 // What an update transaction has done on its own since the client's last message.
 struct Progress {
   Key key = 0;
-  std::vector<PageObjects> read;     // Under retained locks. These become S locks.
+  std::vector<PageObjects> read;     // From the cache, by ascending page. These become S locks.
   std::vector<PageObjects> written;  // Asks for X locks.
   std::vector<PageObjects> adopted;  // Ids that it chose for new objects, instead of taking them.
 };
@@ -43,29 +44,61 @@ struct Disclosure {
   std::vector<Begin> begun;
   std::vector<Progress> progress;
   std::vector<Key> ended;
-  std::vector<PageId> evicted;
+  std::vector<PageId> evicted;  // Or kept, but no longer to be tracked.
 };
 
-// A copy that the client has, and a commit in whose state it was the newest version.
-struct Copy {
-  PageId page = 0;
+// The most that a client wants promised of its copy of a page.
+enum class Keep : std::uint8_t {
+  no,
+  tracked,
+  retained_if_quiet,  // Unless another session has lately written nearby.
+  retained,           // The client has found that it reads the page more often than it changes.
+};
+
+// The serials that a client's copy knows, and a commit in whose state it was right about them.
+struct Base {
   CommitNumber current_at = 0;
+  ObjectSet known;
 };
 
 struct PageRequest {
   PageId page = 0;
-  std::optional<CommitNumber> current_at;  // Of the client's copy, if it has one.
-  ObjectSet objects;                       // To lock, for an update transaction.
-  bool again = false;                      // The transaction has already locked part of the page.
+  ObjectSet objects;  // Those that it needs. An update transaction locks them.
+  bool part = false;  // Whether they will do, or it wants the whole page.
+  Keep keep = Keep::retained_if_quiet;
+  std::optional<Base> base;  // What is unchanged of this is not sent again.
+};
+
+// An object that is wanted together with what it refers to, to `depth` references from it.
+struct Lead {
+  ObjectId id{};
+  std::uint32_t depth = 0;
+};
+
+// The way down a tree to a key is wanted, from one of its nodes on.
+struct Seek {
+  PageId from = 0;
+  std::string key;
+  Serial bucket = 0;  // The key's.
+  bool whole_leaf = false;
 };
 
 // Pages as transaction `key` must see them. Answered by Pages.
 struct Fetch {
   Key key = 0;
-  bool bulk = false;        // The client will not cache them.
-  bool for_update = false;  // Lock in X mode as well as S.
+  bool bulk = false;               // The client will not cache them.
+  bool for_update = false;         // Lock in X mode as well as S.
+  std::uint32_t follow_bytes = 0;  // How much it will take of what the objects refer to.
   std::vector<PageRequest> pages;
-  std::vector<Copy> confirm;  // Copies from an earlier session.
+  std::vector<PageRequest> upkeep;  // For the cache's sake. These lock nothing, and may go unmet.
+  bool keep_followed = true;        // Otherwise what is followed stays private to its view.
+  std::vector<ObjectId> siblings;   // Guesses of its own, to be followed within `follow_bytes` too.
+
+  // The rest are for Pages::reached. They lock nothing, and each kind stops at `reach_bytes`.
+  std::uint32_t reach_bytes = 0;
+  bool chunks = false;      // Of the stubs that `pages` name.
+  std::vector<Lead> leads;  // By descending depth.
+  std::vector<Seek> seeks;
 };
 
 // The pages of a file, which an update transaction thereby locks. Answered by PageList.
@@ -74,15 +107,10 @@ struct ListPages {
   FileId file{};
 };
 
-// Fresh pages of `file`, or the first of a new file.
+// Fresh pages of `file`, or the first of a new file. Answered by FreshPages.
 struct TakePages {
   std::optional<FileId> file;
   std::uint32_t count = 0;
-};
-
-// Answered by FreshPages.
-struct TakeFreshPages {
-  TakePages pages;
 };
 
 // Serials that only this session may use, on any page of an extent. Answered by Serials.
@@ -120,6 +148,9 @@ struct TakeWatch {
   Key key = 0;
   std::vector<PageObjects> objects;
   std::vector<FileId> files;
+  // Goes on from an earlier session. It is refused unless nothing has changed after this commit.
+  std::optional<CommitNumber> since;
+  Duration within = Duration::max();  // News is gathered for no longer, if the server has room.
 };
 
 // The snapshot of an open view, in any session.
@@ -197,14 +228,12 @@ struct AskStatus {};  // Answered by Status.
 struct Ping {};       // Answered by Done.
 struct Goodbye {};    // The client no longer trusts its cache. Not answered.
 
-// Keeps the numbers of the requests that follow it. No client sends it.
-struct Unused {};
-
-// No request at all just delivers the disclosure, and is not answered.
-using Request = std::variant<std::monostate, Fetch, ListPages, Unused, TakeSerials, Upload, Commit,
-                             AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch,
+// No request at all just delivers the disclosure, and is not answered. A request's place in
+// this list is its number, so new ones go at the end.
+using Request = std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, Upload,
+                             Commit, AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch,
                              JoinSnapshot, AskInventory, End, Identify, Enclose, NoteBackup,
-                             TakeFreshPages, CheckChunks, BackupFinished, AskAside>;
+                             CheckChunks, BackupFinished, AskAside>;
 
 struct ClientMessage {
   MessageNumber seen = 0;     // Answers the callbacks in the server's messages up to this one.

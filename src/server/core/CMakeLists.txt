@@ -1,1 +1,1 @@
-strake_library(strake_core strake_net strake_store nlohmann_json::nlohmann_json)
+strake_library(strake_core strake_coherence strake_net nlohmann_json::nlohmann_json)

@@ -4,9 +4,11 @@
 
 namespace strake::core {
 
-void AccountChanger::begin(AccountRecord record, std::vector<ConnectionId> ended, Done done) {
+void AccountChanger::begin(AccountRecord record, std::span<Session* const> ended, Done done) {
   check(!change_, "accounts change one at a time");
-  change_ = {std::move(record), std::move(ended), std::move(done)};
+  change_ = {std::move(record), {}, std::move(done)};
+  for (const Session* session : ended)
+    change_->ended.push_back({session->holder, session->responder});
   try_to_append(*change_);
 }
 
@@ -20,11 +22,10 @@ void AccountChanger::on_forced(LogPosition through) {
   if (!change_) return;
   if (!change_->position) return try_to_append(*change_);
   if (*change_->position > through) return;
-  for (const ConnectionId connection : change_->ended) {
-    host_.send(connection, {.frame = Failure{Cause::denied,
-                                             "the account has been revoked; ask the administrator "
-                                             "for a new URL"}});
-    host_.close(connection);
+  for (const auto& [holder, responder] : change_->ended) {
+    sessions_.hang_up(holder->mailbox, responder,
+                      Failure{Cause::denied,
+                              "the account has been revoked; ask the administrator for a new URL"});
   }
   const Done done = std::move(change_->done);
   change_.reset();

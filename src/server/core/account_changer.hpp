@@ -11,24 +11,29 @@ class AccountChanger {
  public:
   using Done = std::function<void(Admission)>;
 
-  AccountChanger(Host& host, Committer& committer) : host_(host), committer_(committer) {}
+  AccountChanger(Sessions& sessions, Committer& committer)
+      : sessions_(sessions), committer_(committer) {}
 
-  // The store has admitted the record, and the sessions on the `ended` connections have ended.
-  void begin(AccountRecord record, std::vector<ConnectionId> ended, Done done);
+  // The store has admitted the record, and the `ended` sessions are closed.
+  void begin(AccountRecord record, std::span<Session* const> ended, Done done);
   // After the committer has been told.
   void on_forced(LogPosition through);
 
  private:
+  struct Connection {
+    std::shared_ptr<coherence::Holder> holder;
+    std::weak_ptr<Responder> responder;
+  };
   struct Change {
     AccountRecord record;
-    std::vector<ConnectionId> ended;
+    std::vector<Connection> ended;
     Done done;
     std::optional<LogPosition> position;
   };
 
   void try_to_append(Change& change);
 
-  Host& host_;
+  Sessions& sessions_;
   Committer& committer_;
   std::optional<Change> change_;
 };

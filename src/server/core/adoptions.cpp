@@ -72,7 +72,11 @@ bool Adoptions::adopt(Transaction& adopter, std::span<const PageObjects> adopted
   for (const PageObjects& part : adopted) {
     if (part.objects.empty()) continue;
     for (Session* holder : holders_of(part.page)) {
-      tell(*holder, {part, adopter.id(), holder->sent + 1, now, adopter.aborted, &weights});
+      tell(*holder, {.ids = part,
+                     .adopter = adopter.id(),
+                     .when = now,
+                     .aborted = adopter.aborted,
+                     .weights = &weights});
     }
   }
   return true;
@@ -80,8 +84,8 @@ bool Adoptions::adopt(Transaction& adopter, std::span<const PageObjects> adopted
 
 void Adoptions::tell(Session& holder, Session::Adoption adoption) {
   *adoption.weights += weight_of_adoption(adoption.ids);
+  adoption.sent_in = holder.mailbox().post_adoption(adoption.ids);
   const PageObjects& adopted = holder.adoptions.emplace_back(std::move(adoption)).ids;
-  holder.notices.adopted.push_back(adopted);
   SmallVector<Transaction*, 4> waiting;
   for (const auto& [key, transaction] : holder.transactions) {
     using enum Transaction::Phase;

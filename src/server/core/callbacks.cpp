@@ -10,32 +10,41 @@ void Callbacks::start(PageId page, SessionId writer, Time now) {
   ++steps_taken;
   ++contested.certifiers;
   std::size_t called = 0;
-  copies_.recall(page, writer, [&](SessionId id) {
+  for (const SessionId id : copies_.contest(page, writer)) {
     ++steps_taken;
     Session& holder = *sessions_.find(id);
-    // C1: whether or not it is waited for, the holder hears of this before its next renewal.
-    if (holder.open) holder.notices.recalled.push_back(page);
-    if (holder.read_lease_end <= now) return probe<"lock broken after its lease">();
-
-    // C13: a later renewal does not move the deadline.
-    if (holder.callbacks.empty() || holder.callbacks.back().deadline != holder.read_lease_end) {
-      deadlines_.emplace(holder.read_lease_end, id);
+    const auto recall = holder.mailbox().post_recall(page, now);
+    if (!recall) {
+      probe<"lock broken after its lease">();
+      continue;
     }
-    holder.callbacks.push_back({page, holder.sent + 1, holder.read_lease_end, now});
-    const bool has_turn = std::exchange(holder.notices.answer, true);
+    // C13: a later renewal does not move the deadline.
+    if (holder.callbacks.empty() || holder.callbacks.back().deadline != recall->lease_end) {
+      deadlines_.emplace(recall->lease_end, id);
+    }
+    holder.callbacks.push_back({page, recall->sent_in, recall->lease_end, now});
     ++contested.unanswered;
     ++sent_;
-    if (++called <= settings_.callback_burst) return sessions_.hurry(holder);
-    if (has_turn) return;
-    probe<"callback paced">();
-    if (paced_.empty()) next_burst_ = now + settings_.callback_interval;
-    paced_.push_back(id);
-  });
+    if (++called <= settings_.callback_burst) {
+      sessions_.wake(holder);
+    } else if (!recall->was_due) {
+      probe<"callback paced">();
+      if (paced_.empty()) next_burst_ = now + settings_.callback_interval;
+      paced_.push_back(id);
+    }
+  }
 }
 
 void Callbacks::finish(PageId page) {
   Contested& contested = pages_.at(page);
-  if (--contested.certifiers == 0 && contested.unanswered == 0) pages_.erase(page);
+  --contested.certifiers;
+  settle_if_done(page, contested);
+}
+
+void Callbacks::settle_if_done(PageId page, const Contested& contested) {
+  if (contested.certifiers > 0 || contested.unanswered > 0) return;
+  copies_.settle(page);
+  pages_.erase(page);
   shrink_if_sparse(pages_);
 }
 
@@ -68,8 +77,8 @@ void Callbacks::on_timer(Time now) {
   for (std::size_t burst = 0; burst < settings_.callback_burst && !paced_.empty();
        paced_.pop_front()) {
     const Session* holder = sessions_.find(paced_.front());
-    if (holder == nullptr || !holder->notices.answer) continue;  // A reply has carried it.
-    sessions_.hurry(*holder);
+    if (holder == nullptr || !holder->mailbox().has_unsent_recall()) continue;
+    sessions_.wake(*holder);
     ++burst;
   }
 }
@@ -86,12 +95,16 @@ void Callbacks::settle_oldest(Session& session, Time now) {
   if (!session.slow_callback.recent(now) || delay >= session.slow_callback.delay) {
     session.slow_callback = {page, delay, now};
   }
+  // S6: a holder that is slow to answer would hold up each write.
+  if (delay >= settings_.slow_answer)
+    session.holder->distrust(page, now + Session::SlowCallback::memory);
   session.callbacks.pop_front();
   Contested& contested = pages_.at(page);
+  contested.last_to_answer = session.id;
   if (--contested.unanswered > 0) return;
   woken_.insert(woken_.end(), contested.waiters.begin(), contested.waiters.end());
   contested.waiters.clear();
-  if (contested.certifiers == 0) pages_.erase(page);
+  settle_if_done(page, contested);
 }
 
 }  // namespace strake::core

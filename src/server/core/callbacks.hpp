@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "base/latencies.hpp"
-#include "core/copy_table.hpp"
 #include "core/sessions.hpp"
 #include "core/settings.hpp"
 
@@ -17,7 +16,7 @@ namespace strake::core {
 // answer, since each discloses what the client has read.
 class Callbacks {
  public:
-  Callbacks(const Settings& settings, Sessions& sessions, CopyTable& copies)
+  Callbacks(const Settings& settings, Sessions& sessions, coherence::CopyTable& copies)
       : settings_(settings), sessions_(sessions), copies_(copies) {}
 
   // Calls back every other session's lock on the page, and bars new ones until finish().
@@ -31,8 +30,10 @@ class Callbacks {
     const Contested* contested = find_in(pages_, page);
     return contested != nullptr && contested->unanswered == 0;
   }
-  // C3.
-  [[nodiscard]] bool may_retain(PageId page) const { return !pages_.contains(page); }
+  // The holder that has kept the page's certifiers waiting longest so far, or zero.
+  [[nodiscard]] SessionId last_to_answer(PageId page) const {
+    return pages_.at(page).last_to_answer;
+  }
 
   // The client has seen messages up to `seen`. Take in its disclosure first (C6).
   void on_answer(Session& session, MessageNumber seen, Time now);
@@ -45,15 +46,17 @@ class Callbacks {
   struct Contested {
     std::size_t certifiers = 0;
     std::size_t unanswered = 0;
+    SessionId last_to_answer = 0;
     std::vector<std::uint64_t> waiters;
   };
   using Deadline = std::pair<Time, SessionId>;
 
+  void settle_if_done(PageId page, const Contested& contested);
   void settle_oldest(Session& session, Time now);
 
   const Settings& settings_;
   Sessions& sessions_;
-  CopyTable& copies_;
+  coherence::CopyTable& copies_;
   HashMap<PageId, Contested> pages_;
   std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>> deadlines_;
   std::deque<SessionId> paced_;

@@ -59,21 +59,19 @@ std::size_t leading_bytes(const Transaction& transaction, std::size_t bytes) {
 
 }  // namespace
 
-Committer::Committer(const Settings& settings, Store& store, Host& host, Sessions& sessions,
-                     Transactions& transactions, Callbacks& callbacks, Caches& caches,
-                     const ClaimTable& claims, const SpaceMap& space, WatchTable& watches, Time now)
+Committer::Committer(const Settings& settings, Store& store, Sessions& sessions,
+                     Transactions& transactions, Callbacks& callbacks, Publisher& publisher,
+                     const ClaimTable& claims, const SpaceMap& space, Time now)
     : settings_(settings),
       store_(store),
-      host_(host),
       sessions_(sessions),
       transactions_(transactions),
       callbacks_(callbacks),
-      caches_(caches),
+      publisher_(publisher),
       claims_(claims),
       space_(space),
-      watches_(watches),
       opens_at_(store.epochs().size() > 1 ? now + settings.read_lease_with_margin() : now),
-      last_commit_(caches.visible().commit()),
+      last_commit_(publisher.witness().commit),
       aside_(transactions, admission_retry) {}
 
 // S2: all that could keep redo from applying is checked before the log.
@@ -199,14 +197,6 @@ void Committer::certify(Transaction& transaction, Time now) {
     callbacks_.start(transaction.pages[transaction.called_back++], transaction.session, now);
   }
   if (!ready(transaction, now) || transaction.throttled) return;
-  Transaction::Preparation& preparation = transaction.preparation;
-  for (const std::size_t prepared = preparation.pages;
-       preparation.pages < transaction.pages.size();) {
-    if (steps_taken >= enough && preparation.pages > prepared) {
-      return transactions_.wake_at(transaction.id(), now);
-    }
-    caches_.prepare(transaction.pages[preparation.pages++], transaction.session, preparation, now);
-  }
   const bool large = store_.is_large(transaction.redo_bytes - transaction.parts.back().size());
   transaction.large = large;
   Queue& queue = large ? large_ : small_;
@@ -231,10 +221,19 @@ bool Committer::ready(Transaction& transaction, Time now) {
       return false;
     }
   }
-  // Every answer may wake it, and it would gain nothing by overruling readers before the last.
   const bool settled = transaction.settled == transaction.pages.size();
-  return (settled || transaction.search_for_deadlock) && transactions_.outwait(transaction, now) &&
-         settled;
+  Timeline& timeline = transaction.timeline;
+  if (!settled) {
+    transaction.unsettled = transaction.pages[transaction.settled];
+  } else if (const auto page = std::exchange(transaction.unsettled, std::nullopt)) {
+    timeline.blame({callbacks_.last_to_answer(*page)});
+  }
+  // Every answer may wake it, and it would gain nothing by overruling readers before the last.
+  if ((settled || transaction.search_for_deadlock) && !transactions_.outwait(transaction, now))
+    return false;
+  // Unless it enters the log at once, it waits for room there.
+  timeline.enter(settled ? Timeline::Stage::room : Timeline::Stage::callbacks, now);
+  return settled;
 }
 
 Duration Committer::pause_for(const Transaction& transaction) const {
@@ -307,6 +306,7 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
   }
   transactions_.locks().certify(transaction);
   transaction.phase = Phase::logged;
+  transaction.timeline.enter(Timeline::Stage::log, now);
   session.logged.add(sequence);
   append(transaction, 0);
   return true;
@@ -314,6 +314,7 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
 
 void Committer::admit_throttled(Time now) {
   next_admission_ = now + admission_retry;
+  admit_small_records(now);
   if (now >= next_large_admission_) admit_from(large_, now);
   if (small_may_pass(now)) admit_from(small_, now);
 }
@@ -334,9 +335,10 @@ void Committer::admit_from(Queue& queue, Time now) {
 void Committer::append(Transaction& transaction, std::size_t index) {
   const Redo& part = transaction.parts[index];
   const bool last = index + 1 == transaction.parts.size();
-  const LogPosition position =
-      last ? store_.append_commit(transaction.commit_id, ++last_commit_, part)
-           : store_.append_part(transaction.commit_id, part);
+  if (last) publisher_.notifier().expect(++last_commit_, transaction.session, transaction.parts);
+  const LogPosition position = last
+                                   ? store_.append_commit(transaction.commit_id, last_commit_, part)
+                                   : store_.append_part(transaction.commit_id, part);
   deferred_.on_appended(position);
   if (last) {
     transactions_.locks().release_reads(transaction);
@@ -346,31 +348,46 @@ void Committer::append(Transaction& transaction, std::size_t index) {
     deferred_.on_first_part(transaction);
   }
   unforced_.push_back({position, &transaction, index, last ? last_commit_ : 0});
-  host_.flush();
 }
 
-std::optional<Failure> Committer::refusal_to_log() {
-  const Admission admission = store_.admit({});
-  return admission == Admission::granted ? std::nullopt : std::optional(failure_for(admission));
+void Committer::when_log_has_room(Asker asker, std::function<void()> log, Time now) {
+  if (queues_due() == never) next_admission_ = now + admission_retry;
+  small_records_.push_back({asker, std::move(log), now});
+  admit_small_records(now);
+}
+
+void Committer::admit_small_records(Time now) {
+  for (; !small_records_.empty(); small_records_.pop_front()) {
+    const auto& [asker, log, since] = small_records_.front();
+    const Admission admission = store_.admit({});
+    if (admission == Admission::granted) {
+      log();
+    } else if (admission != Admission::later || now - since > settings_.longest_throttle) {
+      sessions_.reply(asker, failure_for(admission));
+    } else {
+      return;
+    }
+  }
 }
 
 void Committer::log_extent(ExtentIndex index) {
   deferred_.on_appended(store_.append_extent(index, space_[index]));
-  host_.flush();
 }
 
 LogPosition Committer::log_accounts(const AccountRecord& record) {
   const LogPosition position = store_.append_accounts(record);
   deferred_.on_appended(position);
-  host_.flush();
   return position;
 }
 
 bool Committer::may_be_logging_for(std::string_view account) const {
   return std::ranges::any_of(deferred_.partly_logged(), [&](const Transaction* transaction) {
-    const Session* session = sessions_.find(transaction->session);
-    return session == nullptr || session->peer.account == account;
+    return sessions_.find(transaction->session)->peer.account == account;
   });
+}
+
+void Committer::reply_when_forced(Asker asker, protocol::Reply reply, const Concerns& concerns) {
+  when_forced([this, asker, reply = std::move(reply)] { sessions_.reply(asker, reply); }, concerns);
 }
 
 void Committer::on_forced(Forced forced, Time now) {
@@ -379,12 +396,13 @@ void Committer::on_forced(Forced forced, Time now) {
                      });
   for (const Part& part : group) warm_one(*part.transaction);
   for (const Part& part : group) warm_all(part.transaction->parts[part.index].pages());
+  SmallVector<Transaction*, 16> committed;
   auto logged = forced.leading_parts.begin();
   while (!unforced_.empty() && unforced_.front().position <= forced.through) {
     const Part part = unforced_.front();
     unforced_.pop_front();
     if (part.commit != 0) {
-      publish(*part.transaction, part.commit, now);
+      announce(*committed.emplace_back(part.transaction), part.commit, now);
     } else {
       if (part.transaction->large) large_logged_ = now;
       check(logged != forced.leading_parts.end(), "the store gives back each leading part");
@@ -394,22 +412,25 @@ void Committer::on_forced(Forced forced, Time now) {
       append(*part.transaction, part.index + 1);
     }
   }
-  caches_.set_visible(std::move(forced.state));
+  // N1: only now may anyone be told of the commits, or have their locks.
+  publisher_.advance(std::move(forced.state));
+  for (Transaction* transaction : committed) finish(*transaction);
   deferred_.on_forced(forced.through);
   admit_throttled(now);
 }
 
-void Committer::publish(Transaction& transaction, CommitNumber commit, Time now) {
-  protocol::Committed reply{.commit = commit};
-  reply.standings.reserve(transaction.parts.front().pages().size());
-  transaction.for_each_page([&](const PageRedo& redo) {
-    reply.standings.push_back(
-        caches_.publish(redo, commit, transaction.session, transaction.preparation, now));
-    watches_.publish(redo, commit, now);
-  });
-  sessions_.set_visible(commit);
-  sessions_.reply({transaction.session, transaction.commit_request}, std::move(reply),
-                  {.spent = std::move(transaction.parts)});
+void Committer::announce(Transaction& transaction, CommitNumber commit, Time now) {
+  Byline byline(sessions_, transaction.session, transaction.label);
+  transaction.for_each_page(
+      [&](const PageRedo& redo) { publisher_.post(redo, commit, byline, now); });
+  sessions_.reply({transaction.session, transaction.commit_request},
+                  protocol::Committed{commit, times_.record(transaction, commit, now)});
+}
+
+void Committer::finish(Transaction& transaction) {
+  publisher_.send_news(transaction.session);
+  if (transaction.parts.size() > 1)
+    std::ranges::move(transaction.parts, std::back_inserter(spent_));
   transactions_.end(transaction);
   ++commits_;
 }

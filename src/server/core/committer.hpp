@@ -3,10 +3,11 @@
 #include <deque>
 
 #include "core/claim_table.hpp"
+#include "core/commit_times.hpp"
 #include "core/deferred_replies.hpp"
 #include "core/polling.hpp"
+#include "core/publisher.hpp"
 #include "core/transactions.hpp"
-#include "core/watch_table.hpp"
 
 namespace strake::core {
 
@@ -22,9 +23,9 @@ namespace strake::core {
 // page of its own is in neither queue, and asks again by itself.
 class Committer {
  public:
-  Committer(const Settings& settings, Store& store, Host& host, Sessions& sessions,
-            Transactions& transactions, Callbacks& callbacks, Caches& caches,
-            const ClaimTable& claims, const SpaceMap& space, WatchTable& watches, Time now);
+  Committer(const Settings& settings, Store& store, Sessions& sessions, Transactions& transactions,
+            Callbacks& callbacks, Publisher& publisher, const ClaimTable& claims,
+            const SpaceMap& space, Time now);
 
   // These say whether the transaction survived.
   bool upload(Transaction& transaction, Redo part, Time now);
@@ -32,25 +33,34 @@ class Committer {
   // Goes as far as it can, for a transaction that has its X locks.
   void certify(Transaction& transaction, Time now);
 
-  // Why the store cannot take a small record now.
-  [[nodiscard]] std::optional<Failure> refusal_to_log();
+  // Calls `log` once the store can take a small record, or else tells the asker why it cannot.
+  void when_log_has_room(Asker asker, std::function<void()> log, Time now);
   // Whether no client can still trust a page or a claim from an earlier epoch.
   [[nodiscard]] bool is_open(Time now) const { return now >= opens_at_; }
   void log_extent(ExtentIndex index);
   LogPosition log_accounts(const AccountRecord& record);
   // Whether a commit that is only partly in the log may be that account's.
   [[nodiscard]] bool may_be_logging_for(std::string_view account) const;
-  // Sends the reply once all that is in the log is forced and visible (S1), but for large commits
+  // Runs `reply` once all that is in the log is forced and visible (S1), but for large commits
   // that are only partly in it and do not concern the reply.
-  void reply_when_forced(Asker asker, protocol::Reply reply, Outgoing rest = {},
-                         const DeferredReplies::Concerns& concerns = {}) {
-    deferred_.add(asker, std::move(reply), std::move(rest), concerns);
+  using Concerns = DeferredReplies::Concerns;
+  void when_forced(std::function<void()> reply, const Concerns& concerns = {}) {
+    deferred_.add(std::move(reply), concerns);
   }
+  void reply_when_forced(Asker asker, protocol::Reply reply, const Concerns& concerns = {});
+  // Whether anything has entered the log since the last call.
+  [[nodiscard]] bool take_appended() {
+    return std::exchange(reported_, deferred_.appended()) != deferred_.appended();
+  }
+  // The redo of large commits that have become visible since the last call.
+  [[nodiscard]] std::vector<Redo> take_spent() { return std::exchange(spent_, {}); }
 
   void on_forced(Forced forced, Time now);
   void on_timer(Time now);
   [[nodiscard]] Time next_timer() const { return std::min(queues_due(), aside_.next_timer()); }
   [[nodiscard]] std::uint64_t commits() const { return commits_; }
+  [[nodiscard]] const CommitTimes& times() const { return times_; }
+  [[nodiscard]] std::optional<std::string> take_slow_commit() { return times_.take_line(); }
 
  private:
   struct Part {
@@ -63,6 +73,11 @@ class Committer {
     std::uint64_t transaction;
     Time since;
   };
+  struct SmallRecord {
+    Asker asker;
+    std::function<void()> log;
+    Time since;
+  };
   using Queue = std::deque<Throttled>;
 
   [[nodiscard]] std::optional<Failure> refusal(const Transaction& transaction, const Redo& part,
@@ -70,7 +85,7 @@ class Committer {
   // Says whether `bytes` more of its redo may wait for the log. It may abort others' uploads.
   [[nodiscard]] bool make_room(const Transaction& transaction, std::size_t bytes, Time now);
   [[nodiscard]] Time queues_due() const {
-    return small_.empty() && large_.empty() ? never : next_admission_;
+    return small_.empty() && large_.empty() && small_records_.empty() ? never : next_admission_;
   }
   [[nodiscard]] bool small_may_pass(Time now) const;
   [[nodiscard]] bool ready(Transaction& transaction, Time now);
@@ -82,27 +97,30 @@ class Committer {
   // Says whether the transaction has stopped waiting for room in the store.
   bool enter_log(Transaction& transaction, Time now);
   void admit_throttled(Time now);
+  void admit_small_records(Time now);
   void admit_from(Queue& queue, Time now);
   void append(Transaction& transaction, std::size_t index);
-  void publish(Transaction& transaction, CommitNumber commit, Time now);
+  void announce(Transaction& transaction, CommitNumber commit, Time now);
+  void finish(Transaction& transaction);
 
   const Settings& settings_;
   Store& store_;
-  Host& host_;
   Sessions& sessions_;
   Transactions& transactions_;
   Callbacks& callbacks_;
-  Caches& caches_;
+  Publisher& publisher_;
   const ClaimTable& claims_;
   const SpaceMap& space_;
-  WatchTable& watches_;
 
   Time opens_at_;  // By then, every read lease of an earlier epoch has ended.
   CommitNumber last_commit_;
   std::deque<Part> unforced_;
-  DeferredReplies deferred_{sessions_};
+  DeferredReplies deferred_;
+  LogPosition reported_ = 0;
+  std::vector<Redo> spent_;
   Queue small_;
   Queue large_;
+  std::deque<SmallRecord> small_records_;
   Polling aside_;  // Those that wait for their pages.
   // The oldest commit that waits for each nearly full page to be measured. Younger ones do not pass
   // it there, or the measurement might never hold.
@@ -111,6 +129,7 @@ class Committer {
   Time next_admission_;
   Time next_large_admission_;
   std::uint64_t commits_ = 0;
+  CommitTimes times_{sessions_};
 };
 
 }  // namespace strake::core

@@ -1,6 +1,7 @@
 #include "core/core.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <deque>
 #include <limits>
 #include <ranges>
@@ -16,6 +17,24 @@
 namespace strake::core {
 namespace {
 
+// The core replaces it while other threads format it. GCC 12's atomic shared_ptr unlocks a load
+// with no ordering, which is a data race.
+class NewestReport {
+ public:
+  void store(std::shared_ptr<const Report> report) {
+    const Latched latched(latch_);
+    report_.swap(report);
+  }
+  [[nodiscard]] std::shared_ptr<const Report> load() {
+    const Latched latched(latch_);
+    return report_;
+  }
+
+ private:
+  Latch latch_;
+  std::shared_ptr<const Report> report_ STRAKE_GUARDED_BY(latch_);
+};
+
 // Sessions that have left are forgotten in steps this small and this close together.
 constexpr std::size_t runs_per_sweep = 512;
 constexpr Duration sweep_interval = 1ms;
@@ -27,6 +46,8 @@ constexpr std::size_t record_weight = 2048;
 // After a long report, requests for the status wait for one that they share.
 constexpr std::size_t report_bytes_per_millisecond = 32 * limits::kib;
 
+Failure old_disk() { return {Cause::unavailable, "the server is on an old disk and has stopped"}; }
+
 }  // namespace
 
 Failure server_full(bool of_files) {
@@ -37,56 +58,48 @@ Failure server_full(bool of_files) {
 
 // The lives of sessions, from their Hello until they are forgotten.
 struct Core::State : Parts {
-  State(Settings chosen, Store& opened, Host& effects, Time now)
-      : Parts(std::move(chosen), opened, effects, now) {
-    sessions.set_visible(caches.visible().commit());
-    sessions.set_witness(notary.attest(caches.visible().commit()));
-  }
+  using Parts::Parts;
 
-  std::optional<Failure> refusal(const protocol::Hello& hello) {
+  std::optional<Failure> refusal(const protocol::Hello& hello, Time now) {
     if (hello.label.size() > limits::label) {
       return Failure{Cause::limit_exceeded,
                      fmt::format("a label may be {} bytes long", limits::label)};
     }
     if (!hello.witness) return std::nullopt;
-    const Notary::Finding finding = notary.judge(*hello.witness, caches.visible().commit());
+    const Notary::Finding finding = publisher.judge(*hello.witness);
     if (finding == Notary::Finding::consistent) return std::nullopt;
     if (finding == Notary::Finding::forged)
       return Failure{Cause::denied, "the client's record of this server is forged"};
     probe<"old disk found out">();
     halted = true;
-    host.halt(fmt::format(
+    halt = fmt::format(
         "a client has seen commit {} of epoch {:016x}, which this database lacks: it is on an "
         "old disk. Serve the current one, or restore a backup to start a new history",
-        hello.witness->commit, hello.witness->epoch));
-    return Failure{Cause::unavailable, "the server is on an old disk and has stopped"};
+        hello.witness->commit, hello.witness->commit_epoch);
+    expel_if([](const Session& /*any*/) { return true; }, old_disk(), now);
+    return old_disk();
   }
 
   // Says whether there is a seat for the newcomer, which a greedier account may have to give up.
   bool make_seat(const Peer& peer, std::size_t seats, Time now) {
     if (sessions.connected().size() < std::min(seats, settings.sessions)) return true;
-    const auto ousted =
+    const auto chosen =
         who_gives_way(sessions, {&peer, 1, 1, 1, [](const Session&) { return std::size_t{1}; }});
-    for (Session* session : ousted) {
+    for (Session* session : chosen) {
       oust(*session,
            "the server is full, and this account has more than its share of the connections", now);
     }
-    return !ousted.empty();
+    return !chosen.empty();
   }
 
-  void refuse(ConnectionId connection, Failure failure) {
-    host.send(connection, {.frame = std::move(failure)});
-    host.close(connection);
-  }
-
-  void expel(Session& session, Failure failure, Time now) {
+  void expel(Session& session, std::optional<Failure> farewell, Time now) {
     end(session, now);
-    refuse(session.connection, std::move(failure));
+    sessions.hang_up(session.mailbox(), session.responder, std::move(farewell));
   }
 
   void oust(Session& session, std::string reason, Time now) {
-    host.note_ousted(session.peer, reason);
-    expel(session, {Cause::unavailable, std::move(reason)}, now);
+    ousted.push_back({session.peer, reason});
+    expel(session, Failure{Cause::unavailable, std::move(reason)}, now);
   }
 
   // P4. Its retained locks and claims stay until its read lease ends (C12), and what is in the log
@@ -97,14 +110,21 @@ struct Core::State : Parts {
     for (const auto& [account, count] : session.others_fences) fences.at(account) -= count;
     session.fenced = {};
     Adoptions::on_answer(session, std::numeric_limits<MessageNumber>::max());
-    session.notices.adopted = std::vector<protocol::PageObjects>();
+    bool committing = false;
     for (const auto& [key, transaction] : std::exchange(session.transactions, {})) {
-      if (transaction->phase != Transaction::Phase::logged) transactions.withdraw(*transaction, {});
+      if (transaction->phase == Transaction::Phase::logged) {
+        committing = true;
+      } else {
+        transactions.withdraw(*transaction, {});
+      }
     }
-    session.readers.clear();
-    claims.abandon(session.id, session.read_lease_end, now);
+    claims.abandon(session.id, session.mailbox().summary().read_lease_end, now);
     watches.remove_all(session.id);
-    departed.push_back(session.id);
+    occupancy.on_session_end(session.id);
+    if (!committing) return departed.push_back(session.id);
+    // Watchers are yet to be told whose the commit was.
+    committer.when_forced([this, id = session.id] { departed.push_back(id); },
+                          [&](const Transaction& writer) { return writer.session == session.id; });
   }
 
   void set_weight(Session& session, std::size_t bytes) {
@@ -121,8 +141,7 @@ struct Core::State : Parts {
   }
 
   [[nodiscard]] std::size_t weight_of(const Session& session) const {
-    const std::size_t records =
-        session.transactions.size() + session.readers.size() + session.unanswered;
+    const std::size_t records = session.transactions.size() + session.mailbox().summary().records;
     return lasting_weight_of(session) + session.lock_weight + records * record_weight;
   }
 
@@ -175,7 +194,7 @@ struct Core::State : Parts {
     set_weight(session, weight_of(session));
     if (drawn > settings.session_pool || weight > 2 * settings.session_pool) {
       // The others were weighed at their last messages, and their transactions may have ended.
-      for (const auto& [connection, other] : sessions.connected()) {
+      for (const auto& [id, other] : sessions.connected()) {
         set_weight(*other, std::min(other->weight, weight_of(*other)));
       }
     }
@@ -206,32 +225,37 @@ struct Core::State : Parts {
   void tell_store_of_views(Time now) {
     if (now < next_census) return;
     next_census = now + census_interval;
-    caches.visible().note_viewers(states_by_viewer(sessions));
+    visible.pin().note_viewers(states_by_viewer(sessions));
   }
 
   void answer_status(Time now) {
     if (status_askers.empty() || now < next_report) return;
-    const auto report = std::make_shared<const Report>(*this, now);
-    const std::size_t bytes = report->weight();
-    next_report = now + 1ms * static_cast<std::int64_t>(bytes / report_bytes_per_millisecond);
+    auto report = std::make_shared<const Report>(*this, now);
+    next_report =
+        now + 1ms * static_cast<std::int64_t>(report->weight() / report_bytes_per_millisecond);
+    // Earlier askers who are yet to be answered get this one too, so unread reports do not pile up.
+    auto newest = newest_report.lock();
+    if (!newest) newest_report = newest = std::make_shared<NewestReport>();
+    newest->store(std::move(report));
     for (const Asker asker : std::exchange(status_askers, {})) {
-      sessions.reply(asker, protocol::Status{},
-                     {.status = std::bind_front(&Report::to_json, report), .status_bytes = bytes});
+      sessions.reply_to_inquiry(asker, [newest](Store& store, Premises* premises) {
+        const HostReport host = premises != nullptr ? premises->report() : HostReport{};
+        return protocol::Status{newest->load()->to_json(store.status(), host)};
+      });
     }
   }
 
   // C12: the client has stopped trusting its cache, so nobody need wait for it.
   void say_goodbye(Session& session, Time now) {
-    session.read_lease_end = now;
+    session.mailbox().end_read_lease(now);
     callbacks.on_answer(session, std::numeric_limits<MessageNumber>::max(), now);
-    end(session, now);
-    host.close(session.connection);
+    expel(session, std::nullopt, now);
   }
 
   template <class Predicate>
   void expel_if(Predicate predicate, const Failure& failure, Time now) {
     std::vector<Session*> chosen;
-    for (const auto& [connection, session] : sessions.connected()) {
+    for (const auto& [id, session] : sessions.connected()) {
       if (predicate(*session)) chosen.push_back(session);
     }
     for (Session* session : chosen) expel(*session, failure, now);
@@ -240,8 +264,9 @@ struct Core::State : Parts {
   void expire_sessions(Time now) {
     Time oldest = now;
     const auto lapsed = [&](const Session& session) {
-      if (now - session.heard >= settings.session_lease) return true;
-      oldest = std::min(oldest, session.heard);
+      const Time heard = session.mailbox().summary().heard;
+      if (now - heard >= settings.session_lease) return true;
+      oldest = std::min(oldest, heard);
       return false;
     };
     expel_if(lapsed, {Cause::unavailable, "the session's lease ran out"}, now);
@@ -252,9 +277,9 @@ struct Core::State : Parts {
     next_sweep = now + sweep_interval;
     for (std::size_t budget = runs_per_sweep; !departed.empty(); departed.pop_front()) {
       const Session& session = *sessions.find(departed.front());
-      next_sweep = std::max(next_sweep, session.read_lease_end);
-      if (now < session.read_lease_end || !session.callbacks.empty() ||
-          !copies.forget(session.id, budget))
+      const Time lease_end = session.mailbox().summary().read_lease_end;
+      next_sweep = std::max(next_sweep, lease_end);
+      if (now < lease_end || !session.callbacks.empty() || !copies.forget(*session.holder, budget))
         return;
       sessions.erase(departed.front());
     }
@@ -263,93 +288,95 @@ struct Core::State : Parts {
   void settle(Time now) {
     run_transactions(*this, now);
     answer_status(now);
-    sessions.send_urgent();
+  }
+
+  [[nodiscard]] Session* open_session(SessionId id) const {
+    Session* const* found = find_in(sessions.connected(), id);
+    return found != nullptr ? *found : nullptr;
+  }
+
+  [[nodiscard]] Time next_timer() const {
+    if (halted) return never;
+    return std::min({callbacks.next_timer(), transactions.next_timer(), committer.next_timer(),
+                     uploads.next_timer(), watches.next_timer(), claims.next_timer(),
+                     status_askers.empty() ? never : next_report, next_expiry,
+                     departed.empty() ? never : next_sweep});
   }
 
   std::size_t weight = 0;  // The sums over the open sessions.
   std::size_t drawn = 0;
+  std::weak_ptr<NewestReport> newest_report;  // Kept by the replies that are yet to be made.
   Time next_report;
   Time next_census;
   bool halted = false;
+  std::optional<std::string> halt;  // Until the host is told.
+  std::vector<Ousted> ousted;       // Likewise.
   std::deque<SessionId> departed;
   Time next_expiry;
   Time next_sweep;
 };
 
-Core::Core(Settings settings, Store& store, Host& host, Time now)
-    : state_(std::make_unique<State>(std::move(settings), store, host, now)) {}
+Core::Core(Settings settings, Store& store, coherence::VisibleState& visible,
+           coherence::CopyTable& copies, Time now)
+    : state_(std::make_unique<State>(std::move(settings), store, visible, copies, now)) {}
 
 Core::~Core() = default;
 
-void Core::on_open(ConnectionId connection, Peer peer, const protocol::Hello& hello, Time now,
-                   std::size_t seats) {
+std::variant<Core::Admitted, Failure> Core::on_open(Peer peer, const protocol::Hello& hello,
+                                                    std::weak_ptr<Responder> responder, Time now,
+                                                    std::size_t seats) {
   State& core = *state_;
-  if (core.halted) return core.host.close(connection);
-  if (auto failure = core.refusal(hello)) return core.refuse(connection, std::move(*failure));
-  if (!core.make_seat(peer, seats, now)) {
-    return core.refuse(connection, server_full(seats < core.settings.sessions));
-  }
-  Session& session = core.sessions.open(connection, std::move(peer), hello.label, now);
-  core.host.send(connection, {.frame = protocol::Welcome{core.sessions.witness(), session.id,
-                                                         core.settings.read_lease,
-                                                         core.settings.session_lease}});
+  if (core.halted) return old_disk();
+  if (auto failure = core.refusal(hello, now)) return std::move(*failure);
+  if (!core.make_seat(peer, seats, now)) return server_full(seats < core.settings.sessions);
+  const Session& session =
+      core.sessions.open(std::move(peer), hello.label, std::move(responder), now);
   core.settle(now);
+  return Admitted{
+      {core.publisher.witness(), session.id, core.settings.read_lease, core.settings.session_lease},
+      session.holder};
 }
 
-void Core::on_message(ConnectionId connection, protocol::ClientMessage message, Time now) {
+void Core::on_message(SessionId id, MessageNumber number, protocol::ClientMessage& message,
+                      Time now) {
   State& core = *state_;
-  Session* session = core.sessions.on(connection);
-  if (session == nullptr || core.halted) return;
-  try {
-    if (std::holds_alternative<protocol::Goodbye>(message.request)) {
-      core.say_goodbye(*session, now);
-    } else {
-      dispatch(core, *session, std::move(message), now,
-               [&core](Session& asker, Time at) { core.weigh(asker, at); });
-      core.weigh(*session, now);
-    }
-  } catch (const Violation& violation) {
-    core.expel(*session,
-               {Cause::misuse, fmt::format("the client broke the protocol: {}", violation.what())},
-               now);
+  Session* session = core.open_session(id);
+  if (session == nullptr) return;
+  if (std::holds_alternative<protocol::Goodbye>(message.request)) {
+    core.say_goodbye(*session, now);
+  } else {
+    dispatch(core, *session, number, message, now,
+             [&core](Session& asker, Time at) { core.weigh(asker, at); });
+    core.watches.send_news(id);
+    core.weigh(*session, now);
   }
   if (const auto dismissal = std::exchange(core.dismissal, std::nullopt);
       dismissal && dismissal->session->open) {
-    core.expel(*dismissal->session, {Cause::unavailable, dismissal->why}, now);
+    core.expel(*dismissal->session, Failure{Cause::unavailable, dismissal->why}, now);
   }
   core.settle(now);
 }
 
-void Core::anticipate(ConnectionId connection, const protocol::ClientMessage& message) const {
-  if (const Session* session = state_->sessions.on(connection)) warm_one(*session);
-  warm_all(message.disclosure.anchored);
-  warm_all(message.disclosure.ended);
-  warm_all(message.disclosure.begun);
-  if (const auto* fetch = std::get_if<protocol::Fetch>(&message.request)) warm_all(fetch->pages);
-  if (const auto* commit = std::get_if<protocol::Commit>(&message.request)) {
-    warm_all(commit->last_part.pages());
-  }
-  if (!message.disclosure.progress.empty()) warm_all(message.disclosure.progress.front().read);
-}
-
-void Core::on_heartbeat(ConnectionId connection, Time heard) {
-  Session* session = state_->sessions.on(connection);
+void Core::on_violation(SessionId id, const Violation& violation, Time now) {
+  Session* session = state_->open_session(id);
   if (session == nullptr) return;
-  session->beating = true;
-  session->heard = std::max(session->heard, heard);
+  state_->expel(
+      *session,
+      Failure{Cause::misuse, fmt::format("the client broke the protocol: {}", violation.what())},
+      now);
+  state_->settle(now);
 }
 
-void Core::on_close(ConnectionId connection, Time now) {
-  Session* session = state_->sessions.on(connection);
-  if (session == nullptr || state_->halted) return;
-  state_->end(*session, now);
+void Core::on_close(SessionId id, Time now) {
+  Session* session = state_->open_session(id);
+  if (session == nullptr) return;
+  state_->expel(*session, std::nullopt, now);
   state_->settle(now);
 }
 
 void Core::on_forced(Forced forced, Time now) {
   State& core = *state_;
   if (core.halted) return;
-  core.sessions.set_witness(core.notary.attest(forced.state.commit()));
   const LogPosition through = forced.through;
   core.committer.on_forced(std::move(forced), now);
   core.account_changer.on_forced(through);
@@ -362,14 +389,14 @@ void Core::change_accounts(AccountRecord record, std::function<void(Admission)> 
   if (core.halted) return;
   const Admission admission = core.store.admit_accounts(record);
   if (admission != Admission::granted) return done(admission);
-  std::vector<ConnectionId> ended;
+  std::vector<Session*> ended;
   if (const auto* revoked = std::get_if<AccountRevoked>(&record.change)) {
-    for (const auto& [connection, session] : core.sessions.connected()) {
-      if (session->peer.account == revoked->name) ended.push_back(connection);
+    for (const auto& [id, session] : core.sessions.connected()) {
+      if (session->peer.account == revoked->name) ended.push_back(session);
     }
   }
-  for (const ConnectionId connection : ended) core.end(*core.sessions.on(connection), now);
-  core.account_changer.begin(std::move(record), std::move(ended), std::move(done));
+  for (Session* session : ended) core.end(*session, now);
+  core.account_changer.begin(std::move(record), ended, std::move(done));
   core.settle(now);
 }
 
@@ -391,14 +418,21 @@ std::shared_ptr<const Report> Core::report(Time now) const {
   return std::make_shared<Report>(*state_, now);
 }
 
-Time Core::next_timer() const {
-  const State& core = *state_;
-  if (core.halted) return never;
-  return std::min({core.callbacks.next_timer(), core.transactions.next_timer(),
-                   core.committer.next_timer(), core.uploads.next_timer(),
-                   core.watches.next_timer(), core.claims.next_timer(),
-                   core.status_askers.empty() ? never : core.next_report, core.next_expiry,
-                   core.departed.empty() ? never : core.next_sweep});
+Core::Effects Core::take_effects() {
+  State& core = *state_;
+  return {.woken = core.sessions.take_woken(),
+          .flush = core.committer.take_appended(),
+          .halt = std::exchange(core.halt, std::nullopt),
+          .timer = core.next_timer(),
+          .slow_commit = core.committer.take_slow_commit(),
+          .ousted = std::exchange(core.ousted, {}),
+          .spent = core.committer.take_spent()};
 }
+
+const std::atomic<PageId>& Core::page_limit() const { return state_->space.page_limit(); }
+
+Notifier& Core::notifier() const { return state_->publisher.notifier(); }
+
+Traffic& Core::traffic() const { return state_->traffic; }
 
 }  // namespace strake::core

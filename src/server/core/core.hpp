@@ -1,42 +1,70 @@
 #pragma once
+#include <atomic>
 #include <functional>
 #include <limits>
 #include <memory>
 
-#include "core/host.hpp"
-#include "core/settings.hpp"
+#include "core/sessions.hpp"
 
 namespace strake::core {
 
+class Notifier;
 struct Report;
+struct Traffic;
 
-[[nodiscard]] protocol::Failure server_full(bool of_files);
+[[nodiscard]] Failure server_full(bool of_files);
 
-// The server's protocol logic: events in, effects out through the Host. It has no I/O, clock or
-// thread of its own, and is called from one thread at a time.
+// Locks, claims and the order of commits: events in, posts to sessions' mailboxes out. It has no
+// I/O, clock or thread of its own, and is called from one thread at a time. No page passes through.
 class Core {
  public:
-  Core(Settings settings, Store& store, Host& host, Time now);
+  struct Admitted {
+    protocol::Welcome welcome;
+    std::shared_ptr<coherence::Holder> holder;
+  };
+  // A session that has been ended to make room.
+  struct Ousted {
+    Peer peer;
+    std::string reason;
+  };
+  // What the caller must do after an event, once it has let go of the core.
+  struct Effects {
+    Sessions::Woken woken;
+    bool flush = false;  // The log has records to force.
+    // The core answers nobody from now on, and the server must exit with this reason.
+    std::optional<std::string> halt;
+    Time timer = never;                      // When on_timer() is next due.
+    std::optional<std::string> slow_commit;  // A line for the log.
+    std::vector<Ousted> ousted;              // Likewise.
+    std::vector<Redo> spent;                 // Of large commits, which take long to free.
+  };
+
+  Core(Settings settings, Store& store, coherence::VisibleState& visible,
+       coherence::CopyTable& copies, Time now);
   ~Core();
 
   // The host has checked the Hello's version and account, and has `seats` for connections in all.
-  void on_open(ConnectionId connection, Peer peer, const protocol::Hello& hello, Time now,
-               std::size_t seats = std::numeric_limits<std::size_t>::max());
-  void on_message(ConnectionId connection, protocol::ClientMessage message, Time now);
-  // Starts bringing a message that will soon come, and its session, into the processor's cache.
-  void anticipate(ConnectionId connection, const protocol::ClientMessage& message) const;
-  // P4: the client was alive, and heard from the server, at `heard`. From the first call on,
-  // nothing else renews its lease: a message may have been on its way for any time.
-  void on_heartbeat(ConnectionId connection, Time heard);
-  void on_close(ConnectionId connection, Time now);
+  [[nodiscard]] std::variant<Admitted, Failure> on_open(
+      Peer peer, const protocol::Hello& hello, std::weak_ptr<Responder> responder, Time now,
+      std::size_t seats = std::numeric_limits<std::size_t>::max());
+  // After Mailbox::arrive(). It leaves the message its evictions. Throws Violation.
+  void on_message(SessionId id, MessageNumber number, protocol::ClientMessage& message, Time now);
+  void on_violation(SessionId id, const coherence::Violation& violation, Time now);
+  void on_close(SessionId id, Time now);
+  // After the notifier has posted its commits (N1).
   void on_forced(Forced forced, Time now);
   // Logs a change of the accounts, one at a time. `done` is told once it is durable, or why it was
   // not admitted. A revocation ends the account's sessions, and the host must open no more.
   void change_accounts(AccountRecord record, std::function<void(Admission)> done, Time now);
-  // Due at next_timer(), which any event may move.
   void on_timer(Time now);
-  [[nodiscard]] Time next_timer() const;
+  [[nodiscard]] Effects take_effects();
+
   [[nodiscard]] std::shared_ptr<const Report> report(Time now) const;
+  [[nodiscard]] Notifier& notifier() const;
+  // Any thread may count here at any time.
+  [[nodiscard]] Traffic& traffic() const;
+  // No page from here on has been handed out. Any thread may read it at any time.
+  [[nodiscard]] const std::atomic<PageId>& page_limit() const;
 
  private:
   struct State;

@@ -2,9 +2,8 @@
 
 namespace strake::core {
 
-void DeferredReplies::add(Asker asker, protocol::Reply reply, Outgoing rest,
-                          const Concerns& concerns) {
-  Deferred deferred{asker, std::move(reply), std::move(rest)};
+void DeferredReplies::add(std::function<void()> reply, const Concerns& concerns) {
+  Deferred deferred{std::move(reply)};
   for (const Transaction* large : partly_logged_) {
     if (concerns && concerns(*large)) deferred.awaited.push_back(large);
   }
@@ -30,8 +29,7 @@ void DeferredReplies::on_forced(LogPosition through) {
   forced_ = through;
   for (; !awaiting_force_.empty() && awaiting_force_.front().after <= forced_;
        awaiting_force_.pop_front()) {
-    Deferred& deferred = awaiting_force_.front();
-    sessions_.reply(deferred.asker, std::move(deferred.reply), std::move(deferred.rest));
+    awaiting_force_.front().reply();
   }
 }
 

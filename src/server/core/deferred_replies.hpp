@@ -4,7 +4,6 @@
 #include <functional>
 #include <vector>
 
-#include "core/sessions.hpp"
 #include "core/transaction.hpp"
 
 namespace strake::core {
@@ -15,14 +14,13 @@ class DeferredReplies {
  public:
   using Concerns = std::function<bool(const Transaction&)>;
 
-  explicit DeferredReplies(Sessions& sessions) : sessions_(sessions) {}
-
-  void add(Asker asker, protocol::Reply reply, Outgoing rest, const Concerns& concerns);
+  void add(std::function<void()> reply, const Concerns& concerns);
   void on_appended(LogPosition position) { appended_ = position; }
   // Of a commit of several parts, once that part has been appended.
   void on_first_part(const Transaction& transaction) { partly_logged_.push_back(&transaction); }
   void on_last_part(const Transaction& transaction);
   void on_forced(LogPosition through);
+  [[nodiscard]] LogPosition appended() const { return appended_; }
   [[nodiscard]] const std::vector<const Transaction*>& partly_logged() const {
     return partly_logged_;
   }
@@ -32,16 +30,13 @@ class DeferredReplies {
 
  private:
   struct Deferred {
-    Asker asker;
-    protocol::Reply reply;
-    Outgoing rest;
+    std::function<void()> reply;
     std::vector<const Transaction*> awaited;
     LogPosition after = 0;
   };
 
   void queue(Deferred deferred);
 
-  Sessions& sessions_;
   LogPosition appended_ = 0;
   LogPosition forced_ = 0;
   std::vector<const Transaction*> partly_logged_;

@@ -1,5 +1,7 @@
 #include "core/disclosure.hpp"
 
+#include "core/turns.hpp"
+
 namespace strake::core {
 namespace {
 
@@ -7,11 +9,12 @@ using protocol::PageObjects;
 
 void end(const Exchange& exchange, Key key, MessageNumber seen) {
   const auto& [core, session, asker, now] = exchange;
-  session.readers.erase(key);
+  session.mailbox().close_view(key);  // It may just have been overruled.
   core.claims.release({session.id, key});
   core.watches.remove(session.id, key);
   Transaction* const* found = find_in(session.transactions, key);
   if (found != nullptr && (*found)->phase == Transaction::Phase::running) {
+    learn_from_end(core, **found, now);
     core.transactions.abandon(**found, Exchange::lost(), seen, now);
   }
 }
@@ -39,19 +42,19 @@ void lock_writes(const Exchange& exchange, Transaction& transaction,
 std::vector<PageObjects> take_in_disclosure(const Exchange& exchange,
                                             protocol::ClientMessage& message) {
   const auto& [core, session, asker, now] = exchange;
-  protocol::Disclosure disclosure = std::move(message.disclosure);
+  protocol::Disclosure& disclosure = message.disclosure;
   Adoptions::on_answer(session, message.seen);
   require(!core.adoptions.holds_up_others(session, now), "it does not read its notices");
   for (const Key key : disclosure.ended) end(exchange, key, message.seen);
-  for (const Key key : disclosure.anchored) {
-    exchange.require_new(key);
-    session.readers[key] = {core.caches.visible(), now};
-    session.notices.anchors.push_back({key, core.caches.visible().commit()});
-  }
+  const auto* enclose = std::get_if<protocol::Enclose>(&message.request);
   for (protocol::Begin& begin : disclosure.begun) {
     exchange.require_new(begin.key);
     require(begin.label.size() <= limits::label, "a label is too long");
-    core.transactions.begin(session, std::move(begin), now);
+    // An update within another must not come to wait for it.
+    const bool may_queue =
+        exchange.may_write() && (enclose == nullptr || enclose->key != begin.key);
+    const ObjectId last_loss = may_queue ? begin.last_loss : ObjectId{};
+    queue_rerun(core, core.transactions.begin(session, std::move(begin), now), last_loss);
   }
   const auto* commit = std::get_if<protocol::Commit>(&message.request);
   std::vector<PageObjects> last_reads;
@@ -60,9 +63,11 @@ std::vector<PageObjects> take_in_disclosure(const Exchange& exchange,
     for (const auto* parts : {&progress.read, &progress.written, &progress.adopted}) {
       require_distinct(*parts, &PageObjects::page);
     }
+    require(std::ranges::is_sorted(progress.read, {}, &PageObjects::page),
+            "its reads are out of order");
     Transaction* transaction = exchange.running(progress.key);
     if (transaction == nullptr) continue;  // C6: one that has lost takes no more locks.
-    if (!core.transactions.verify_reads(*transaction, progress.read, message.horizon)) continue;
+    if (!core.transactions.verify_reads(*transaction, progress.read)) continue;
     if (!core.adoptions.adopt(*transaction, progress.adopted, now)) continue;
     if (commit != nullptr && commit->key == progress.key && transaction->parts.empty()) {
       last_reads = std::move(progress.read);
@@ -71,7 +76,6 @@ std::vector<PageObjects> take_in_disclosure(const Exchange& exchange,
       lock_writes(exchange, *transaction, progress.written);
     }
   }
-  for (const PageId page : disclosure.evicted) core.copies.evict(page, session.id);
   return last_reads;
 }
 

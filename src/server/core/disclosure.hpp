@@ -3,7 +3,7 @@
 
 namespace strake::core {
 
-// Acts on what the client has done since its last message, emptying the message's disclosure.
+// Acts on what the client has done since its last message, but for its views and evictions.
 //
 // If the message is the whole commit of a transaction, that one's reads are checked but returned
 // unlocked: the caller locks them if the commit has to wait. Throws Violation.

@@ -2,12 +2,16 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
 
 #include <fmt/format.h>
 
 #include "base/probe.hpp"
 #include "core/disclosure.hpp"
+#include "core/premises.hpp"
+#include "core/resumption.hpp"
 #include "core/runner.hpp"
+#include "core/turns.hpp"
 
 namespace strake::core {
 namespace {
@@ -26,22 +30,26 @@ class Dispatcher : private Exchange {
   void operator()(Ping /*ping*/) { reply(Done{}); }
 
   void operator()(Fetch& fetch) {
-    require(fetch.pages.size() <= limits::pages_per_fetch &&
-                fetch.confirm.size() <= limits::confirmations_per_fetch,
-            "a fetch names too many pages");
-    if (const auto* reader = find_in(session.readers, fetch.key)) {
-      return core.caches.serve(asker, fetch, reader->snapshot, now);
+    if (auto state = session.mailbox().view(fetch.key)) {
+      return core.sessions.reply_with(asker,
+                                      coherence::Gathering{std::move(fetch), std::move(*state)});
     }
     Transaction* transaction = running_or_reply(fetch.key);
     if (transaction == nullptr) return;
     Transaction::Step step{.request = asker.request};
-    for (const PageRequest& request : fetch.pages) {
+    for (PageRequest& request : fetch.pages) {
       if (request.objects.empty()) continue;
       Lock lock = Lock::reading(request.objects);
-      // An X lock that could never be used must not overrule a claim's holder.
-      if (fetch.for_update && may_write() &&
-          !core.claims.obstacle(session.id, request.page, request.objects)) {
-        lock.write = lock.read;
+      if (may_write()) {
+        ObjectSet writes = to_lock_for_writing(*this, *transaction, request, fetch.for_update);
+        // An X lock that could never be used must not overrule a claim's holder.
+        if (!writes.empty() && !core.claims.obstacle(session.id, request.page, writes)) {
+          // The next in the queue would spend a round trip of its turn on the callback.
+          if (!core.contested.among(request.page, writes).empty()) {
+            request.keep = std::min(request.keep, Keep::tracked);
+          }
+          lock.write.objects = std::move(writes);
+        }
       }
       step.wanted.push_back({Granule::of(request.page), std::move(lock)});
     }
@@ -51,7 +59,9 @@ class Dispatcher : private Exchange {
 
   void operator()(const ListPages& list) {
     if (!core.space.exists(list.file)) return reply(no_such(list.file));
-    if (session.readers.contains(list.key)) return reply(PageList{core.space.pages_of(list.file)});
+    if (const auto snapshot = session.mailbox().view(list.key)) {
+      return reply(core.occupancy.list(list.file, snapshot->commit()));
+    }
     if (Transaction* transaction = running_or_reply(list.key)) {
       add_step(*transaction, {.wanted = {{Granule::of(list.file), Lock::of(Mode::s)}},
                               .request = asker.request,
@@ -59,28 +69,36 @@ class Dispatcher : private Exchange {
     }
   }
 
-  void operator()(Unused /*request*/) { throw Violation("there is no such request"); }
-
-  void operator()(const TakeFreshPages& request) {
-    const TakePages& take = request.pages;
+  void operator()(const TakePages& take) {
     if (take.file && !core.space.exists(*take.file)) return reply(no_such(*take.file));
-    if (!may_allocate()) return;
-    const auto fresh = core.space.take_pages(take.file, take.count);
-    if (!fresh)
-      return reply(Failure{Cause::limit_exceeded, "the database has used all its page numbers"});
-    core.adoptions.note_grant(extent_of(fresh->run.first), session.id);
-    core.committer.log_extent(extent_of(fresh->run.first));
-    core.committer.reply_when_forced(asker, *fresh);
+    allocate([&core = core, asker = asker, take] {
+      if (!core.sessions.connected().contains(asker.session))
+        return;  // It would hold them for ever.
+      const auto fresh = core.occupancy.take_pages(asker.session, take.file, take.count);
+      if (!fresh) {
+        return core.sessions.reply(
+            asker, Failure{Cause::limit_exceeded, "the database has used all its page numbers"});
+      }
+      std::set<ExtentIndex> changed;
+      if (fresh->run.count > 0) changed.insert(extent_of(fresh->run.first));
+      for (const Vacancy& vacancy : fresh->vacancies) changed.insert(extent_of(vacancy.page));
+      for (const ExtentIndex extent : changed) {
+        core.adoptions.note_grant(extent, asker.session);
+        core.committer.log_extent(extent);
+      }
+      core.committer.reply_when_forced(asker, *fresh);
+    });
   }
 
   void operator()(TakeSerials take) {
     if (!core.space.exists(take.extent))
       return reply(Failure{Cause::not_found, "there is no such page"});
-    if (!may_allocate()) return;
-    const Serials serials = core.space.take_serials(take.extent);
-    core.adoptions.note_grant(take.extent, session.id);
-    core.committer.log_extent(take.extent);
-    core.committer.reply_when_forced(asker, serials);
+    allocate([&core = core, asker = asker, take] {
+      const Serials serials = core.space.take_serials(take.extent);
+      core.adoptions.note_grant(take.extent, asker.session);
+      core.committer.log_extent(take.extent);
+      core.committer.reply_when_forced(asker, serials);
+    });
   }
 
   void operator()(Upload& upload) {
@@ -100,6 +118,7 @@ class Dispatcher : private Exchange {
     core.uploads.release(*transaction, now);
     if (!core.committer.commit(*transaction, asker.request, std::move(commit), now)) return;
     if (!core.adoptions.vet(session, *transaction)) return;
+    learn_from_end(core, *transaction, now);
     weigh_(session, now);  // Once it is in the log, only its session's end could make room.
     transaction = core.transactions.find(id);
     if (transaction == nullptr) return;
@@ -123,9 +142,12 @@ class Dispatcher : private Exchange {
     if (id.epoch == epochs.back().id) {
       if (const auto failure = fence(id)) return reply(*failure);
     }
-    core.committer.reply_when_forced(
-        asker, Verdict{}, {.verdict_of = id},
-        [&](const Transaction& writer) { return writer.commit_id == id; });
+    const auto answer = [&sessions = core.sessions, to = asker, id] {
+      sessions.reply_to_inquiry(
+          to, [id](Store& store, Premises* /*unused*/) { return store.outcome(id); });
+    };
+    core.committer.when_forced(answer,
+                               [&](const Transaction& writer) { return writer.commit_id == id; });
   }
 
   void operator()(TakeClaim& take) {
@@ -145,7 +167,7 @@ class Dispatcher : private Exchange {
     if (failure) return reply(*failure);
     // Writers that are already in the log finish first.
     const auto& claimed = core.claims.all().at({session.id, take.key}).objects;
-    core.committer.reply_when_forced(asker, Done{}, {}, [&](const Transaction& writer) {
+    core.committer.reply_when_forced(asker, Done{}, [&](const Transaction& writer) {
       return std::ranges::any_of(claimed, [&](const PageObjects& part) {
         const Lock* lock = writer.lock_on(Granule::of(part.page));
         return lock != nullptr && lock->write.objects.overlap(part.objects);
@@ -172,6 +194,9 @@ class Dispatcher : private Exchange {
 
   void operator()(TakeWatch& take) {
     require_distinct(take.objects, &PageObjects::page);
+    if (take.since && !has_missed_nothing(take, core.visible.pin(), core.store, core.space)) {
+      return reply(Failure{Cause::snapshot_expired, "the watch may have missed a change"});
+    }
     const auto failure = core.watches.add(session, std::move(take));
     reply(failure ? Reply{*failure} : Reply{Done{}});
   }
@@ -186,15 +211,14 @@ class Dispatcher : private Exchange {
     const Session* owner = join.name.epoch == core.store.epochs().back().id
                                ? core.sessions.find(join.name.session)
                                : nullptr;
-    const auto* view = owner != nullptr ? find_in(owner->readers, join.name.view) : nullptr;
-    if (view == nullptr || view->snapshot.commit() != join.name.commit ||
-        view->snapshot.expired()) {
+    const auto state = owner != nullptr ? owner->mailbox().view(join.name.view) : std::nullopt;
+    if (!state || state->commit() != join.name.commit || state->expired()) {
       return reply(Failure{Cause::snapshot_expired,
                            "the view that shared this snapshot has ended or expired; share a new "
                            "one, and keep it open while others use its token"});
     }
     probe<"snapshot joined">();
-    session.readers.emplace(join.key, Session::Reader{view->snapshot, now});
+    session.mailbox().open_view(join.key, *state, now);
     reply(Done{});
   }
 
@@ -202,30 +226,45 @@ class Dispatcher : private Exchange {
 
   void operator()(AskInventory ask) {
     if (ask.credentials && !is_administrator()) return reply(only_administrators());
-    auto* reader = find_in(session.readers, ask.key);
-    if (reader == nullptr) return reply(lost());
-    if (ask.credentials) reader->snapshot = reader->snapshot.for_backup();
-    core.sessions.reply(
-        asker, Inventory{core.store.history(), reader->snapshot.commit(), core.space.all()},
-        {.credentials_of = ask.credentials ? std::optional(reader->snapshot) : std::nullopt});
+    Mailbox& mailbox = session.mailbox();
+    const auto state = ask.credentials ? mailbox.hold_for_backup(ask.key) : mailbox.view(ask.key);
+    if (!state) return reply(lost());
+    Inventory inventory{
+        .history = core.store.history(), .commit = state->commit(), .extents = core.space.all()};
+    if (!ask.credentials) return reply(std::move(inventory));
+    core.sessions.reply_with(asker, [inventory = std::move(inventory), state = *state](
+                                        Store& store, Premises* premises) mutable {
+      if (premises != nullptr)
+        inventory.credentials = premises->credentials(store.accounts_at(state));
+      return std::move(inventory);
+    });
   }
 
   void operator()(NoteBackup note) {
     if (!is_administrator()) return reply(only_administrators());
-    const auto* reader = find_in(session.readers, note.key);
-    if (reader == nullptr) return reply(lost());
-    const CommitNumber commit = reader->snapshot.commit();
-    core.sessions.reply(asker, BackupDate{epoch_of(commit, core.store.epochs())},
-                        {.backup = {{commit, note.stage}}});
+    const auto state = session.mailbox().view(note.key);
+    if (!state) return reply(lost());
+    const CommitNumber commit = state->commit();
+    const std::uint64_t epoch = epoch_of(commit, core.store.epochs());
+    core.sessions.reply_with(asker, [note, commit, epoch](Store& /*unused*/, Premises* premises) {
+      if (premises == nullptr) return BackupDate{epoch};
+      const BackupDate date{epoch, premises->time_of_day()};
+      if (note.stage == BackupStage::coming) premises->before_backup();
+      if (note.stage == BackupStage::finished) premises->on_backup(commit);
+      return date;
+    });
   }
 
   void operator()(BackupFinished backup) {
     if (!is_administrator()) return reply(only_administrators());
-    if (backup.history != core.store.history() || backup.commit > core.caches.visible().commit() ||
+    if (backup.history != core.store.history() || backup.commit > core.publisher.witness().commit ||
         backup.epoch != epoch_of(backup.commit, core.store.epochs())) {
       return reply(Failure{Cause::history_discarded, "the backup is of another history or copy"});
     }
-    core.sessions.reply(asker, Done{}, {.backup = {{backup.commit, BackupStage::finished}}});
+    core.sessions.reply_with(asker, [backup](Store& /*unused*/, Premises* premises) {
+      if (premises != nullptr) premises->on_backup(backup.commit);
+      return Done{};
+    });
   }
 
   void operator()(const CheckChunks& chunks) {
@@ -236,20 +275,23 @@ class Dispatcher : private Exchange {
                   "part of this upload is damaged on the server's disk: start another"});
   }
 
-  void operator()(AskAside ask) { core.sessions.reply(asker, AsidePages{}, {.aside = ask}); }
+  void operator()(AskAside ask) {
+    core.sessions.reply_with(
+        asker, [ask](Store& store, Premises* /*unused*/) { return store.read_aside(ask.page); });
+  }
 
   void operator()(End end) {
     if (!is_administrator()) return reply(only_administrators());
     Session* target = core.sessions.find(end.session);
     if (target == nullptr || !target->open || target == &session ||
-        (end.snapshot && target->readers.erase(*end.snapshot) == 0)) {
+        (end.snapshot && !target->mailbox().close_view(*end.snapshot))) {
       return reply(
           Failure{Cause::not_found, "it is not open; `strake status` shows those that are"});
     }
     if (end.snapshot) {
-      target->notices.losses.push_back(
-          {*end.snapshot, {Cause::snapshot_expired, "an administrator ended the view's snapshot"}});
-      core.sessions.hurry(*target);
+      target->mailbox().post(Loss{
+          *end.snapshot, {Cause::snapshot_expired, "an administrator ended the view's snapshot"}});
+      core.sessions.wake(*target);
     } else {
       core.dismissal = {target, "an administrator ended the session"};
     }
@@ -263,10 +305,9 @@ class Dispatcher : private Exchange {
 
   [[nodiscard]] bool is_administrator() const { return session.peer.role == Role::administrator; }
 
-  bool may_allocate() {
-    const auto failure = may_write() ? core.committer.refusal_to_log() : read_only_account();
-    if (failure) reply(*failure);
-    return !failure;
+  void allocate(std::function<void()> grant) {
+    if (!may_write()) return reply(read_only_account());
+    core.committer.when_log_has_room(asker, std::move(grant), now);
   }
 
   void add_step(Transaction& transaction, Transaction::Step step) {
@@ -323,28 +364,13 @@ class Dispatcher : private Exchange {
 
 }  // namespace
 
-void dispatch(Parts& core, Session& session, ClientMessage message, Time now, const Weigh& weigh) {
-  ++core.messages_received;
-  ++session.received;
-  if (!session.beating) session.heard = now;
-  require(message.seen <= session.sent && message.horizon <= core.caches.visible().commit(),
-          "it answers a message that was never sent");
-  if (!std::holds_alternative<std::monostate>(message.request)) {
-    require(++session.unanswered <= core.settings.waiting_requests,
-            "too many requests are waiting");
-  }
-  if (message.renew) {
-    session.renewed = message.renew;
-    session.read_lease_end = now + core.settings.read_lease_with_margin();
-  }
-  const Exchange exchange{core, session, {session.id, session.received}, now};
+void dispatch(Parts& core, Session& session, MessageNumber number, ClientMessage& message, Time now,
+              const Weigh& weigh) {
+  const Exchange exchange{core, session, {session.id, number}, now};
   Dispatcher dispatcher(exchange, take_in_disclosure(exchange, message), weigh);
   core.callbacks.on_answer(session, message.seen, now);
-  core.transactions.on_answer(session, message.seen, now);
+  core.transactions.on_answer(session, now);
   std::visit(dispatcher, message.request);
-  if (!session.open) return;
-  // Otherwise they would pile up for as long as it asks for nothing.
-  if (session.notices.anchors.size() > limits::open_transactions) core.sessions.notify(session);
 }
 
 }  // namespace strake::core

@@ -1,20 +1,12 @@
 #pragma once
 #include <algorithm>
-#include <stdexcept>
 
 #include "core/parts.hpp"
 
 namespace strake::core {
 
-// A message that no correct client sends. It ends the session.
-class Violation : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
-
-inline void require(bool holds, const char* otherwise) {
-  if (!holds) throw Violation(otherwise);
-}
+using coherence::require;
+using coherence::Violation;
 
 // Each repeat would cost as much as all that came before it.
 template <class Entry, class Name>
@@ -42,9 +34,9 @@ struct Exchange {
   [[nodiscard]] bool may_write() const { return session.peer.role != Role::read_only; }
 
   void require_new(Key key) const {
-    require(!session.readers.contains(key) && !session.transactions.contains(key),
-            "a key is in use");
-    require(session.readers.size() + session.transactions.size() < limits::unfinished_transactions,
+    require(!session.transactions.contains(key) && !session.mailbox().view(key), "a key is in use");
+    require(session.transactions.size() + session.mailbox().summary().views <
+                limits::unfinished_transactions,
             "too many transactions are open");
   }
 

@@ -79,7 +79,7 @@ bool LockTable::await_certification(Locker& locker, std::size_t most) {
     locker.waits_.reserve(locker.holds_.size());
   }
   for (const Hold* hold : next_holds(locker, most)) {
-    if (hold->lock.write.empty()) continue;
+    if (hold->lock.write.empty() || hold->entry->granule.level == Level::neighbourhood) continue;
     if (!hold->lock.bars_readers) begin_relay(*hold);
     Wait& wait = locker.waits_.emplace_back();
     wait.locker = &locker;
@@ -128,6 +128,32 @@ void LockTable::release_reads(Locker& locker) {
     return false;
   });
   wake_watchers(locker);
+}
+
+void LockTable::revoke(Locker& locker, Granule granule) {
+  Hold& hold = *locker.holds_.at(granule);
+  locker.runs_ -= hold.lock.runs();
+  locker.weight_ -= hold.lock.weight();
+  drop(hold);
+  locker.holds_.erase(granule);
+  wake_watchers(locker);
+}
+
+bool LockTable::demote(Locker& locker, ObjectId object) {
+  Hold& hold = *locker.holds_.at(Granule::of(page_of(object)));
+  ObjectSet& written = hold.lock.write.objects;
+  if (!written.contains(serial_of(object))) return false;
+  locker.runs_ -= hold.lock.runs();
+  locker.weight_ -= hold.lock.weight();
+  written = written.without(ObjectSet(serial_of(object)));
+  locker.runs_ += hold.lock.runs();
+  locker.weight_ += hold.lock.weight();
+  if (written.empty()) {
+    hold.lock.bars_readers = false;
+    hold.entry->writers.erase(std::ranges::find(hold.entry->writers, &hold));
+  }
+  wake_watchers(locker);
+  return true;
 }
 
 bool LockTable::release(Locker& locker, std::size_t most) {

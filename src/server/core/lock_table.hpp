@@ -10,7 +10,13 @@
 
 namespace strake::core {
 
-enum class Level : std::uint8_t { database, file, page };
+enum class Level : std::uint8_t {
+  database,
+  file,
+  page,
+  neighbourhood,  // Of 64 pages. It is outside the hierarchy and guards nothing: reruns queue
+                  // there.
+};
 
 struct Granule {
   Level level = Level::database;
@@ -20,6 +26,9 @@ struct Granule {
     return {Level::file, static_cast<std::uint32_t>(file)};
   }
   [[nodiscard]] static Granule of(PageId page) { return {Level::page, page}; }
+  [[nodiscard]] static Granule near(ObjectId object) {
+    return {Level::neighbourhood, page_of(object) / 64};
+  }
   bool operator==(const Granule&) const = default;
   friend std::size_t hash_value(Granule granule) {
     return std::size_t{granule.id} << 2 | static_cast<std::size_t>(granule.level);
@@ -76,6 +85,10 @@ class LockTable {
   // Does so, once nothing blocks the locker.
   void certify(Locker& locker);
   void release_reads(Locker& locker);
+  // Takes one lock from a locker that has not begun to certify.
+  void revoke(Locker& locker, Granule granule);
+  // Likewise leaves it only its read lock on the object. Says whether it had the write lock too.
+  bool demote(Locker& locker, ObjectId object);
   // Releases all of its locks, and frees `most` of them. Call it again until it says that was all.
   bool release(Locker& locker, std::size_t most = unlimited);
 
@@ -192,8 +205,9 @@ class Locker {
   // Nobody will ask when it took its later locks.
   void stop_dating_grants() { dated_ = false; }
   [[nodiscard]] bool waiting() const { return !waits_.empty(); }
+  // Whether it waits for a lock there. A certifier's waits are for locks that it already holds.
   [[nodiscard]] bool awaits(Granule granule) const {
-    return waiting() && waits_[0].entry->granule == granule;
+    return waiting() && !waits_[0].lock.certified && waits_[0].entry->granule == granule;
   }
   [[nodiscard]] const Lock* lock_on(Granule granule) const {
     const auto* hold = find_in(holds_, granule);

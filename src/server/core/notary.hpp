@@ -7,7 +7,8 @@
 namespace strake::core {
 
 // Signs statements of how far the history has come, and judges those that clients bring back.
-// The signature keeps a client from stopping the server with a lie.
+// The signature keeps a client from stopping the server with a lie. A statement names only a commit
+// and the epoch that made it, so one from an old copy that only served reads is true here too.
 class Notary {
  public:
   enum class Finding : std::uint8_t { consistent, forged, server_behind };
@@ -19,10 +20,7 @@ class Notary {
   [[nodiscard]] Finding judge(const protocol::Witness& witness, CommitNumber visible) const;
 
  private:
-  [[nodiscard]] std::uint64_t maker_of(CommitNumber commit) const;
-  [[nodiscard]] std::uint64_t signature(const protocol::Witness& witness,
-                                        std::uint64_t maker) const;
-  [[nodiscard]] std::uint64_t mac(std::span<const std::uint64_t> statement) const;
+  [[nodiscard]] std::uint64_t signature(const protocol::Witness& witness) const;
 
   std::string key_;
   const Store& store_;

@@ -1,37 +1,53 @@
 #pragma once
+#include "base/shared_latencies.hpp"
 #include "core/account_changer.hpp"
 #include "core/adoptions.hpp"
 #include "core/committer.hpp"
-#include "core/notary.hpp"
+#include "core/contested_objects.hpp"
 #include "core/upload_turns.hpp"
 
 namespace strake::core {
 
+// Counted by the threads that serve sessions, outside the core.
+struct Traffic {
+  std::atomic<std::uint64_t> messages_received = 0;
+  std::atomic<std::uint64_t> messages_sent = 0;
+  std::atomic<std::uint64_t> pages_sent = 0;
+  SharedLatencies core_waits;
+  SharedLatencies fetch_locks;
+  SharedLatencies fetch_memory;
+  SharedLatencies fetch_disk;
+  SharedLatencies fetch_scan;
+};
+
 // All of the core's state. Each part uses only those above it.
 struct Parts {
-  Parts(Settings chosen, Store& opened, Host& effects, Time now)
+  Parts(Settings chosen, Store& opened, coherence::VisibleState& state, coherence::CopyTable& table,
+        Time now)
       : settings(std::move(chosen)),
         store(opened),
-        host(effects),
-        committer(settings, store, host, sessions, transactions, callbacks, caches, claims, space,
-                  watches, now) {}
+        visible(state),
+        copies(table),
+        committer(settings, store, sessions, transactions, callbacks, publisher, claims, space,
+                  now) {}
 
   const Settings settings;
   Store& store;
-  Host& host;
-  Notary notary{settings.signing_key, store};
-  Sessions sessions{host};
+  coherence::VisibleState& visible;
+  coherence::CopyTable& copies;
+  Sessions sessions{settings, visible};
   SpaceMap space{store.recovered_extents()};
+  Occupancy occupancy{space, store};
   ClaimTable claims;
+  ContestedObjects contested{settings.contested_objects};
   WatchTable watches{settings, sessions, space};
-  CopyTable copies{settings.tracked_runs};
   Callbacks callbacks{settings, sessions, copies};
-  Caches caches{settings, store, sessions, copies, callbacks};
-  Transactions transactions{settings, sessions, space, caches, callbacks};
+  Publisher publisher{settings, store, visible, copies, watches, occupancy};
+  Transactions transactions{settings, sessions, space, callbacks};
   Adoptions adoptions{settings, sessions, space, transactions};
   UploadTurns uploads{settings, store, sessions, transactions};
   Committer committer;
-  AccountChanger account_changer{host, committer};
+  AccountChanger account_changer{sessions, committer};
   struct Dismissal {
     Session* session;
     const char* why;
@@ -39,7 +55,7 @@ struct Parts {
   std::optional<Dismissal> dismissal;  // By the message that is being dispatched.
   std::vector<Asker> status_askers;
   HashMap<std::string, std::size_t> fences;  // On other sessions' ids, by the account that asked.
-  std::uint64_t messages_received = 0;
+  Traffic traffic;
 };
 
 }  // namespace strake::core

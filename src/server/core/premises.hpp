@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/containers.hpp"
 #include "base/latencies.hpp"
 #include "protocol/replies.hpp"
 #include "store/accounts.hpp"
@@ -15,13 +16,28 @@ struct HostReport {
     std::uint64_t gaps = 0;
   };
 
+  struct Threads {
+    std::string kind;
+    std::size_t count = 0;
+    Duration running{};
+    Duration runnable{};  // Waiting for a CPU.
+  };
+  struct Link {
+    std::uint64_t bytes_received = 0;
+    std::uint64_t bytes_sent = 0;
+    Duration round_trip{};
+  };
+
   std::vector<std::string> problems;  // What an operator should act on.
   Latencies flushes;
+  Latencies worker_waits;  // Of requests that have arrived, until a worker takes them up.
+  std::vector<Threads> threads;
+  HashMap<std::string, Link> links;  // By the client's address.
   std::optional<Archive> archive;
   std::string metrics_address;
 };
 
-// What only the host knows. It is asked while a frame is completed, never on the core's thread.
+// What only the host knows. It is never asked under the core's latch.
 class Premises {
  public:
   virtual ~Premises() = default;
@@ -38,6 +54,8 @@ class Premises {
   virtual void on_damage(const std::string& message) = 0;
   // A client's request has read from the disk, or has failed to.
   virtual void on_read(const std::optional<std::string>& failure) = 0;
+  // A line for the log. It must not wait.
+  virtual void on_slow_commit(const std::string& line) = 0;
 };
 
 }  // namespace strake::core

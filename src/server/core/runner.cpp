@@ -5,13 +5,15 @@ namespace strake::core {
 void run_transaction(Parts& core, Transaction& transaction, Time now) {
   while (!transaction.steps.empty()) {
     if (!core.transactions.acquire(transaction, now)) return;
-    const Transaction::Step step = std::move(transaction.steps.front());
+    const Duration waited = transaction.timeline.enter(Timeline::Stage::none, now);
+    Transaction::Step step = std::move(transaction.steps.front());
     transaction.steps.pop_front();
     const Asker asker{transaction.session, step.request};
-    if (const auto* fetch = std::get_if<protocol::Fetch>(&step.then)) {
-      core.caches.serve(asker, *fetch, core.caches.visible(), now);
+    if (auto* fetch = std::get_if<protocol::Fetch>(&step.then)) {
+      core.traffic.fetch_locks.add(waited);
+      core.sessions.reply_with(asker, coherence::Gathering{std::move(*fetch), core.visible.pin()});
     } else if (const auto* list = std::get_if<protocol::ListPages>(&step.then)) {
-      core.sessions.reply(asker, protocol::PageList{core.space.pages_of(list->file)});
+      core.sessions.reply(asker, core.occupancy.list(list->file, core.publisher.witness().commit));
     }
   }
   using Phase = Transaction::Phase;

@@ -5,19 +5,27 @@
 #include <boost/icl/interval_set.hpp>
 
 #include "base/containers.hpp"
-#include "core/host.hpp"
-#include "core/round_trip.hpp"
+#include "coherence/copy_table.hpp"
+#include "core/peer.hpp"
 
 namespace strake::core {
 
-using SessionId = std::uint64_t;
+using coherence::Mailbox;
+using coherence::SessionId;
 using protocol::Cause;
 using protocol::Failure;
 using protocol::Key;
 using protocol::MessageNumber;
-using protocol::Standing;
 
 struct Transaction;
+
+// Sends what has been posted to a session's mailbox.
+class Responder {
+ public:
+  virtual ~Responder() = default;
+  // Called with no latch held.
+  virtual void wake() = 0;
+};
 
 // A request that is yet to be answered.
 struct Asker {
@@ -25,7 +33,7 @@ struct Asker {
   MessageNumber request = 0;
 };
 
-// The server's side of one connection. Once closed, it lingers until its read lease has ended
+// What the core keeps for one connection. Once closed, it lingers until its read lease has ended
 // and its copies are forgotten.
 struct Session {
   struct Callback {
@@ -54,36 +62,24 @@ struct Session {
     std::size_t* weights = nullptr;  // Of all that the adopter's account has caused.
   };
 
-  struct Reader {
-    Snapshot snapshot;
-    Time since;
-  };
+  [[nodiscard]] Mailbox& mailbox() const { return holder->mailbox; }
 
   SessionId id = 0;
-  ConnectionId connection = 0;
   Peer peer;
   std::string label;
+  std::shared_ptr<coherence::Holder> holder;  // The part that other threads share.
+  std::weak_ptr<Responder> responder;
   std::optional<std::uint64_t> identity;  // Its client's secret.
   bool open = true;
 
-  Time heard;            // Its lease runs from then.
-  bool beating = false;  // From its first heartbeat, only those renew that.
-  Time read_lease_end;
-  std::optional<Time> renewed;  // On the client's clock.
-
-  RoundTrip round_trip;
+  // When it was asked the last question whose answer the core has taken in.
+  Time answered = Time::min();
   HashSet<std::uint64_t> awaiting_answer;  // Transactions that will then overrule one of its own.
 
-  MessageNumber received = 0;
-  MessageNumber sent = 0;
-  std::size_t unanswered = 0;  // Requests.
-  protocol::Notices notices;
-  bool has_news = false;           // For its watches, and not yet in `notices`.
   std::deque<Callback> callbacks;  // Not yet answered, oldest first.
   SlowCallback slow_callback;
   std::vector<Adoption> adoptions;  // Not yet seen, oldest first.
 
-  SmallMap<Key, Reader, 2> readers;
   SmallMap<Key, Transaction*, 2> transactions;
   // Of the locks that its transactions hold or are yet to take.
   std::size_t locked_ranges = 0;

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "model/limits.hpp"
-
 namespace strake::core {
 
 std::string describe(const Session& session, const std::string& label) {
@@ -12,26 +10,33 @@ std::string describe(const Session& session, const std::string& label) {
   return fmt::format("{} ({:?})", session.peer.account, shown);
 }
 
-Session& Sessions::open(ConnectionId connection, Peer peer, std::string label, Time now) {
+Session& Sessions::open(Peer peer, std::string label, std::weak_ptr<Responder> responder,
+                        Time now) {
   auto& session = sessions_[++last_id_];
+  auto holder = std::make_shared<coherence::Holder>(last_id_, peer.role, visible_, limits_, now);
   session = std::make_unique<Session>(Session{.id = last_id_,
-                                              .connection = connection,
                                               .peer = std::move(peer),
                                               .label = std::move(label),
-                                              .heard = now,
-                                              .read_lease_end = now});
-  session->round_trip = RoundTrip(now);
-  connected_[connection] = session.get();
+                                              .holder = std::move(holder),
+                                              .responder = std::move(responder)});
+  connected_[last_id_] = session.get();
   by_account_[{session->peer.role, session->peer.account}].insert(session.get());
   return *session;
 }
 
 void Sessions::close(Session& session) {
   session.open = false;
-  connected_.erase(session.connection);
+  session.mailbox().silence();
+  connected_.erase(session.id);
   const auto account = by_account_.find({session.peer.role, session.peer.account});
   account->second.erase(&session);
   if (account->second.empty()) by_account_.erase(account);
+}
+
+void Sessions::hang_up(Mailbox& mailbox, std::weak_ptr<Responder> responder,
+                       std::optional<Failure> farewell) {
+  mailbox.close(std::move(farewell));
+  woken_.push_back(std::move(responder));
 }
 
 Session* Sessions::identify(Session& session, std::uint64_t secret) {
@@ -54,43 +59,42 @@ Session* Sessions::find(SessionId id) const {
   return found != nullptr ? found->get() : nullptr;
 }
 
-Session* Sessions::on(ConnectionId connection) const {
-  const auto* found = find_in(connected_, connection);
-  return found != nullptr ? *found : nullptr;
+std::string Sessions::name(SessionId id, const std::string& label) const {
+  const Session* session = find(id);
+  return session != nullptr ? describe(*session, label) : "a client that has left";
 }
 
-void Sessions::reply(Asker asker, protocol::Reply reply, Outgoing&& rest) {
-  Session* session = find(asker.session);
-  if (session == nullptr) return;
-  --session->unanswered;
-  send(*session, asker.request, std::move(reply), std::move(rest));
-}
-
-void Sessions::send_urgent() {
-  for (const SessionId id : urgent_) {
-    Session* session = find(id);
-    if (session != nullptr && (session->notices.answer || !session->notices.losses.empty())) {
-      notify(*session);
-    }
+void Sessions::reply(Asker asker, protocol::Reply reply) {
+  if (const Session* session = find(asker.session)) {
+    session->mailbox().post(asker.request, std::move(reply));
+    wake(*session);
   }
-  urgent_.clear();
 }
 
-void Sessions::send(Session& session, MessageNumber reply_to, protocol::Reply reply,
-                    Outgoing&& rest) {
-  if (!session.open) return;
-  if (session.has_news) collect_(session);
-  ++session.sent;
-  ++messages_sent_;
-  rest.room = limits::reply_bytes;
-  rest.frame = protocol::ServerMessage{.seen = session.received,
-                                       .visible = visible_,
-                                       .witness = witness_,
-                                       .renewed = session.renewed,
-                                       .notices = std::exchange(session.notices, {}),
-                                       .reply_to = reply_to,
-                                       .reply = std::move(reply)};
-  host_.send(session.connection, std::move(rest));
+void Sessions::reply_with(Asker asker, decltype(coherence::Errand::work) work) {
+  post(asker.session, {.request = asker.request, .work = std::move(work)});
+}
+
+void Sessions::reply_to_inquiry(Asker asker, coherence::Chore chore) {
+  post(asker.session, {.request = asker.request, .work = std::move(chore), .inquiry = true});
+}
+
+void Sessions::post(SessionId id, coherence::Errand errand) {
+  if (const Session* session = find(id)) {
+    session->mailbox().post(std::move(errand));
+    wake(*session);
+  }
+}
+
+void Sessions::wake(const Session& session) {
+  if (session.open && std::exchange(last_woken_, session.id) != session.id) {
+    woken_.push_back(session.responder);
+  }
+}
+
+Sessions::Woken Sessions::take_woken() {
+  last_woken_ = 0;
+  return std::exchange(woken_, {});
 }
 
 }  // namespace strake::core

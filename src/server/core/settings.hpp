@@ -1,4 +1,5 @@
 #pragma once
+#include <algorithm>
 #include <cstddef>
 #include <string>
 
@@ -19,8 +20,7 @@ struct Settings {
   Duration first_patience = 30ms;
   Duration longest_patience = 900ms;
 
-  // How long another session's write counts against retaining its page, and the page's neighbours.
-  Duration page_unrest = 2s;
+  // How long another session's write counts against retaining its page's neighbours.
   Duration neighbourhood_unrest = 10s;
   // For a session that has taken this long to answer a callback, any such write counts for a
   // minute.
@@ -42,6 +42,7 @@ struct Settings {
   // Watchers hear of a commit within an interval, in which all together get about `watch_notes`.
   Duration watch_interval = 192ms;
   std::size_t watch_notes = std::size_t{1} << 20;
+  std::size_t early_news = 4096;  // Messages in an interval, for watches that want them sooner.
   std::size_t watched = std::size_t{4} << 20;  // Files and ranges of objects, in all watches.
 
   std::size_t sessions = 65536;
@@ -50,7 +51,8 @@ struct Settings {
   std::size_t session_pool = 2048 * limits::mib;
   std::size_t fences = std::size_t{4} << 20;         // That one account puts on others' ids.
   std::size_t tracked_runs = std::size_t{16} << 20;  // Of 64 pages, in all caches together.
-  std::size_t remembered_changes = std::size_t{32} << 10;
+  std::size_t unseen_changes = 4096;  // For each session. Past that, its copies are dropped.
+  std::size_t contested_objects = 1024;
   std::size_t waiting_redo_bytes = 512 * limits::mib;
   // Past this much of that, large commits take turns to arrive.
   std::size_t upload_room = 256 * limits::mib;

@@ -14,7 +14,8 @@ std::vector<std::vector<CommitNumber>> states_by_viewer(const Sessions& sessions
   for (const auto& [account, members] : sessions.by_account()) {
     std::vector<CommitNumber>& states = accounts.emplace_back();
     for (const Session* member : members) {
-      for (const auto& [key, reader] : member->readers) states.push_back(reader.snapshot.commit());
+      for (const auto& [key, view] : member->mailbox().views())
+        states.push_back(view.snapshot.commit());
     }
     std::ranges::sort(states);
     states.erase(std::ranges::unique(states).begin(), states.end());

@@ -13,22 +13,20 @@ Serial serials_left(const Extent& extent) {
   return std::numeric_limits<Serial>::max() - extent.next_serial;
 }
 
+Serial take_block(Extent& extent) {
+  const Serial first = (extent.next_serial + fresh_serials - 1) / fresh_serials * fresh_serials;
+  extent.next_serial = first + fresh_serials;
+  return first;
+}
+
 }  // namespace
 
-SpaceMap::SpaceMap(std::vector<Extent> extents) : extents_(std::move(extents)) {
+SpaceMap::SpaceMap(std::vector<Extent> extents)
+    : extents_(std::move(extents)),
+      page_limit_(static_cast<PageId>(extents_.size() * extent_pages)) {
   for (ExtentIndex index = 0; index < extents_.size(); ++index) {
     files_[extents_[index].file].push_back(index);
   }
-}
-
-std::vector<PageRun> SpaceMap::pages_of(FileId file) const {
-  std::vector<PageRun> runs;
-  for (const ExtentIndex index : files_.at(file)) {
-    const PageId first = index * extent_pages;
-    if (runs.empty() || runs.back().first + runs.back().count != first) runs.push_back({first, 0});
-    runs.back().count += extents_[index].pages;
-  }
-  return runs;
 }
 
 bool SpaceMap::issued(const PageRedo& redo) const {
@@ -45,6 +43,7 @@ FileId SpaceMap::add_extent(std::optional<FileId> file) {
   }
   extents_.push_back({*file, 0, is_drawn(origin) ? origin : first_shared_serial});
   files_[*file].push_back(index);
+  page_limit_ += extent_pages;
   return *file;
 }
 
@@ -66,12 +65,15 @@ std::optional<protocol::FreshPages> SpaceMap::take_pages(std::optional<FileId> f
   const PageRun run{index * extent_pages + extent.pages,
                     std::clamp(count, 1U, extent_pages - extent.pages)};
   extent.pages += run.count;
-  Serial first = 0;
-  if (takes_serials) {
-    first = (extent.next_serial + fresh_serials - 1) / fresh_serials * fresh_serials;
-    extent.next_serial = first + fresh_serials;
-  }
-  return protocol::FreshPages{*file, run, first, origin};
+  return protocol::FreshPages{.file = *file,
+                              .run = run,
+                              .first_serial = takes_serials ? take_block(extent) : 0,
+                              .id_origin = origin};
+}
+
+std::optional<Serial> SpaceMap::take_serials_to_refill(ExtentIndex index) {
+  if (serials_left(extents_[index]) < std::numeric_limits<Serial>::max() / 4) return std::nullopt;
+  return take_block(extents_[index]);
 }
 
 protocol::Serials SpaceMap::take_serials(ExtentIndex index) {

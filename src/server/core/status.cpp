@@ -8,20 +8,22 @@ namespace {
 constexpr std::size_t most_waits = 1000;
 constexpr std::size_t most_hot_pages = 10;
 
-std::string name(const Sessions& sessions, SessionId id, const std::string& label = {}) {
-  const Session* session = sessions.find(id);
-  return session != nullptr ? describe(*session, label) : "a client that has left";
-}
-
 }  // namespace
 
 Report::Report(const Parts& core, Time now)
-    : state(core.sessions.witness()),
+    : state(core.publisher.witness()),
       callback_delays(core.callbacks.delays()),
+      core_waits(core.traffic.core_waits.sum()),
+      fetch_locks(core.traffic.fetch_locks.sum()),
+      fetch_memory(core.traffic.fetch_memory.sum()),
+      fetch_disk(core.traffic.fetch_disk.sum()),
+      fetch_scan(core.traffic.fetch_scan.sum()),
+      commit_waits(core.committer.times().histograms()),
       counters{{"commits", core.committer.commits()},
-               {"messages_received", core.messages_received},
-               {"messages_sent", core.sessions.messages_sent()},
-               {"pages_sent", core.caches.pages_sent()},
+               {"slow_commits", core.committer.times().slow_commits()},
+               {"messages_received", core.traffic.messages_received},
+               {"messages_sent", core.traffic.messages_sent},
+               {"pages_sent", core.traffic.pages_sent},
                {"callbacks", core.callbacks.sent()},
                {"locks_granted", core.transactions.locks().grants()},
                {"deadlocks", core.transactions.deadlocks()},
@@ -32,11 +34,11 @@ Report::Report(const Parts& core, Time now)
                {"watch_lapses", core.watches.lapses()},
                {"tracked_runs", core.copies.size()}} {
   clients.reserve(core.sessions.connected().size());
-  for (const auto& [connection, session] : core.sessions.connected()) add_session(*session, now);
+  for (const auto& [id, session] : core.sessions.connected()) add_session(*session, now);
   add_waits(core.transactions, core.sessions, now);
   add_claims(core.claims, now);
-  for (const HotPages::Page& page : core.caches.hot_pages().hottest(most_hot_pages, now)) {
-    hot_pages.push_back({page, name(core.sessions, page.last_writer)});
+  for (const HotPages::Page& page : core.publisher.notifier().hottest(most_hot_pages, now)) {
+    hot_pages.push_back({page, core.sessions.name(page.last_writer)});
   }
 }
 
@@ -51,9 +53,10 @@ std::size_t Report::weight() const {
 }
 
 void Report::add_session(const Session& session, Time now) {
-  clients.push_back({session.id, session.peer, session.label, now - session.heard,
-                     session.transactions.size(), session.callbacks.size()});
-  for (const auto& [key, reader] : session.readers) {
+  clients.push_back({session.id, session.peer, session.label,
+                     now - session.mailbox().summary().heard, session.transactions.size(),
+                     session.callbacks.size()});
+  for (const auto& [key, reader] : session.mailbox().views()) {
     snapshots.push_back(
         {session.id, key, describe(session, ""), reader.snapshot.commit(), now - reader.since});
   }
@@ -74,9 +77,9 @@ void Report::add_waits(const Transactions& transactions, const Sessions& session
   for (const Transaction* waiter : waiters) {
     for (const Blocker& blocker : LockTable::holders_blocking(*waiter)) {
       const auto& holder = static_cast<const Transaction&>(*blocker.locker);
-      waits.push_back({waiter->session, name(sessions, waiter->session, waiter->label),
+      waits.push_back({waiter->session, sessions.name(waiter->session, waiter->label),
                        now - waiter->waiting_since, blocker.object, holder.session,
-                       name(sessions, holder.session, holder.label)});
+                       sessions.name(holder.session, holder.label)});
       // Every waiter is listed, but a crowd that waits for a crowd names one holder each.
       if (waits.size() >= most_waits) break;
     }

@@ -7,7 +7,7 @@
 
 namespace strake::core {
 
-// What `strake status` shows, gathered on the core's thread and formatted on another.
+// What `strake status` shows, gathered in the core and formatted outside it.
 struct Report {
   struct Client {
     SessionId session = 0;
@@ -65,6 +65,12 @@ struct Report {
   std::vector<Reader> snapshots;
   std::vector<Claim> claims;
   Latencies callback_delays;
+  Latencies core_waits;
+  Latencies fetch_locks;
+  Latencies fetch_memory;
+  Latencies fetch_disk;
+  Latencies fetch_scan;
+  CommitTimes::Histograms commit_waits;
   std::vector<std::pair<const char*, std::uint64_t>> counters;
 
  private:

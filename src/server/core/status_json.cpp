@@ -85,6 +85,18 @@ Json describe(const Latencies& latencies) {
   return {{"total_seconds", seconds(latencies.total)}, {"buckets", latencies.counts}};
 }
 
+Json describe(const HostReport::Threads& threads) {
+  return {{"count", threads.count},
+          {"running_seconds", seconds(threads.running)},
+          {"runnable_seconds", seconds(threads.runnable)}};
+}
+
+Json describe(const HostReport::Link& link) {
+  return {{"bytes_in", link.bytes_received},
+          {"bytes_out", link.bytes_sent},
+          {"round_trip_ms", std::chrono::duration<double, std::milli>(link.round_trip).count()}};
+}
+
 // The largest `rank` first.
 template <class T, class Rank>
 Json describe(std::vector<T> items, Rank rank) {
@@ -121,13 +133,31 @@ std::string Report::to_json(const StoreStatus& store, const HostReport& host) co
   }
   for (const auto& [name, value] : counters) json["counters"][name] = value;
   json["latencies"] = {{"log_flush", describe(host.flushes)},
-                       {"callback", describe(callback_delays)}};
+                       {"worker_wait", describe(host.worker_waits)},
+                       {"callback", describe(callback_delays)},
+                       {"core_wait", describe(core_waits)},
+                       {"fetch_locks", describe(fetch_locks)},
+                       {"fetch_memory", describe(fetch_memory)},
+                       {"fetch_disk", describe(fetch_disk)},
+                       {"fetch_scan", describe(fetch_scan)},
+                       {"commit_locks", describe(commit_waits.locks)},
+                       {"commit_callbacks", describe(commit_waits.callbacks)},
+                       {"commit_room", describe(commit_waits.room)},
+                       {"commit_log", describe(commit_waits.log)}};
+  json["threads"] = Json::object();
+  for (const HostReport::Threads& threads : host.threads) {
+    json["threads"][threads.kind] = describe(threads);
+  }
   json["lock_waits"] = describe(waits, &Wait::waited);
   json["slow_callbacks"] = describe(laggards, &Laggard::delay);
   json["hot_pages"] = describe(hot_pages, [](const HotPage& page) { return page.counts.outdated; });
   json["claims"] = describe(claims, &Claim::age);
   json["snapshots"] = describe(snapshots, &Reader::age);
   json["sessions"] = describe(clients, busy);
+  for (Json& session : json["sessions"]) {
+    const auto* link = find_in(host.links, session["address"].get<std::string>());
+    session.update(describe(link != nullptr ? *link : HostReport::Link{}));
+  }
   return json.dump(-1, ' ', true, Json::error_handler_t::replace);
 }
 

@@ -19,6 +19,7 @@ class Topic {
     CommitNumber commit = 0;
     PageId page = 0;
     ObjectSet::Range serials;
+    Buffer author;
     std::uint32_t readers = 0;  // That are behind from here.
     bool blind = false;         // Nobody knows what else it erased.
   };
@@ -37,11 +38,15 @@ class Topic {
 
   // Calls `fall_behind(Reader&, Position)` for each reader that was waiting.
   template <class FallBehind>
-  void append(const PageRedo& redo, CommitNumber commit, FallBehind fall_behind) {
+  void append(const PageRedo& redo, CommitNumber commit, const Buffer& author,
+              FallBehind fall_behind) {
     const Position position = first_ + notes_.size();
     for (const ObjectSet::Range range : redo.objects.ranges()) {
-      notes_.push_back(
-          {.commit = commit, .page = redo.page, .serials = range, .blind = redo.blind});
+      notes_.push_back({.commit = commit,
+                        .page = redo.page,
+                        .serials = range,
+                        .author = author,
+                        .blind = redo.blind});
     }
     if (position == first_ + notes_.size()) return;
     notes_[position - first_].readers = static_cast<std::uint32_t>(waiting_.size());

@@ -5,6 +5,7 @@
 
 #include "core/lock_table.hpp"
 #include "core/session.hpp"
+#include "core/timeline.hpp"
 #include "store/vouchers.hpp"
 
 namespace strake::core {
@@ -31,13 +32,6 @@ struct Transaction : Locker {
     std::variant<std::monostate, protocol::Fetch, protocol::ListPages> then;
   };
 
-  // What has been done ahead of publishing its commit to other clients' caches.
-  struct Preparation {
-    std::size_t pages = 0;
-    std::size_t steps_left = 0;             // For publishing to take.
-    HashMap<PageId, std::size_t> outdated;  // How many copies it has outdated already.
-  };
-
   using Locker::Locker;
 
   SessionId session = 0;
@@ -48,7 +42,10 @@ struct Transaction : Locker {
   bool yields = false;
   std::vector<Key> outer;  // Its session's updates that cannot go on until it has ended.
 
+  std::vector<ObjectId> contested;  // What it has fetched of the objects that others have lost.
+
   Phase phase = Phase::running;
+  Timeline timeline;
   std::list<Step> steps;
   struct Load {
     std::size_t runs = 0;
@@ -70,10 +67,10 @@ struct Transaction : Locker {
   std::shared_ptr<bool> aborted;  // For its adoptions, which outlive it.
 
   std::vector<Redo> parts;
-  SmallVector<PageId, 16> pages;  // That its redo changes.
-  std::size_t called_back = 0;    // So many of them,
-  std::size_t settled = 0;        // and of those so many have no answer to come.
-  Preparation preparation;
+  SmallVector<PageId, 16> pages;    // That its redo changes.
+  std::size_t called_back = 0;      // So many of them,
+  std::size_t settled = 0;          // and of those so many have no answer to come.
+  std::optional<PageId> unsettled;  // The last whose callbacks it had to await.
   std::size_t redo_bytes = 0;
   Time next_part_due;                       // After this, its upload has stalled.
   std::vector<MessageNumber> held_uploads;  // Unanswered until its turn.
@@ -83,6 +80,10 @@ struct Transaction : Locker {
   bool large = false;  // Known once it asks for room in the log.
   bool throttled = false;
   Vouchers vouchers;
+
+  [[nodiscard]] bool queues_to_rerun() const {
+    return awaited.level == Level::neighbourhood && awaits(awaited);
+  }
 
   template <class Each>
   void for_each_page(Each each) const {

@@ -12,12 +12,21 @@ namespace {
 
 using Phase = Transaction::Phase;
 
+std::size_t weight_of(const protocol::PageRequest& request) {
+  const std::size_t known = request.base ? request.base->known.ranges().size() : 0;
+  return sizeof request + (request.objects.ranges().size() + known) * sizeof(ObjectSet::Range);
+}
+
 // Of the request, beyond its locks.
 std::size_t weight_of(const Transaction::Step& step) {
   const auto* fetch = std::get_if<protocol::Fetch>(&step.then);
-  return fetch == nullptr ? 0
-                          : fetch->pages.size() * sizeof(protocol::PageRequest) +
-                                fetch->confirm.size() * sizeof(protocol::Copy);
+  if (fetch == nullptr) return 0;
+  std::size_t bytes =
+      fetch->siblings.size() * sizeof(ObjectId) + fetch->leads.size() * sizeof(protocol::Lead);
+  for (const protocol::PageRequest& request : fetch->pages) bytes += weight_of(request);
+  for (const protocol::PageRequest& request : fetch->upkeep) bytes += weight_of(request);
+  for (const protocol::Seek& seek : fetch->seeks) bytes += sizeof seek + seek.key.size();
+  return bytes;
 }
 
 }  // namespace
@@ -45,16 +54,15 @@ Transaction* Transactions::find(std::uint64_t id) const {
 }
 
 bool Transactions::verify_reads(Transaction& transaction,
-                                std::span<const protocol::PageObjects> reads,
-                                CommitNumber horizon) {
-  std::optional<ObjectId> lost = caches_.overwritten(reads, horizon);
+                                std::span<const protocol::PageObjects> reads) {
+  std::optional<ObjectId> lost = sessions_.find(transaction.session)->mailbox().overwritten(reads);
   for (const auto& [page, objects] : reads) {
     if (!lost) lost = locks_.overwritten(transaction, page, objects);
     // Its client has no lock there that the writer must still wait for.
     if (!lost && callbacks_.all_answered(page)) lost = locks_.being_certified(page, objects);
   }
   if (!lost) return true;
-  probe<"retained read overwritten">();
+  probe<"cached read overwritten">();
   abort(transaction,
         {Cause::conflict,
          fmt::format("{} changed after this transaction read it; run it again", describe(*lost)),
@@ -179,7 +187,7 @@ bool Transactions::acquire_one(Transaction& transaction, const Transaction::Want
     const bool was_waiting = transaction.waiting();
     if (locks_.acquire(transaction, granule, lock, now)) {
       if (was_waiting) {
-        transaction.granted_in = sessions_.find(transaction.session)->sent + 1;
+        transaction.granted_in = sessions_.find(transaction.session)->mailbox().summary().sent + 1;
         transaction.granted_at = now;
       }
       return true;
@@ -206,7 +214,7 @@ bool Transactions::outwait(Transaction& transaction, Time now) {
 }
 
 SmallVector<Granule, 2> Transactions::above(Granule granule) const {
-  if (granule.level == Level::database) return {};
+  if (granule.level == Level::database || granule.level == Level::neighbourhood) return {};
   if (granule.level == Level::file || !space_.exists(extent_of(granule.id))) return {Granule{}};
   return {Granule{}, Granule::of(space_[extent_of(granule.id)].file)};
 }
@@ -247,14 +255,9 @@ void Transactions::escalate(Transaction& transaction, Granule page, bool first_l
 }
 
 void Transactions::abort(Transaction& transaction, const Failure& failure) {
-  lose(transaction, failure, std::nullopt);
-}
-
-void Transactions::lose(Transaction& transaction, const Failure& failure,
-                        std::optional<CommitNumber> snapshot) {
-  Session& session = *sessions_.find(transaction.session);
-  session.notices.losses.push_back({transaction.key, failure, snapshot});
-  sessions_.hurry(session);
+  const Session& session = *sessions_.find(transaction.session);
+  session.mailbox().post(protocol::Loss{transaction.key, failure});
+  sessions_.wake(session);
   withdraw(transaction, failure);
 }
 

@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 
-#include "core/caches.hpp"
+#include "core/callbacks.hpp"
 #include "core/space_map.hpp"
 #include "core/transaction.hpp"
 
@@ -24,21 +24,16 @@ namespace strake::core {
 class Transactions {
  public:
   Transactions(const Settings& settings, Sessions& sessions, const SpaceMap& space,
-               const Caches& caches, Callbacks& callbacks)
-      : settings_(settings),
-        sessions_(sessions),
-        space_(space),
-        caches_(caches),
-        callbacks_(callbacks) {}
+               Callbacks& callbacks)
+      : settings_(settings), sessions_(sessions), space_(space), callbacks_(callbacks) {}
 
   Transaction& begin(Session& session, protocol::Begin begin, Time now);
   [[nodiscard]] Transaction* find(std::uint64_t id) const;
   [[nodiscard]] const auto& all() const { return transactions_; }
 
-  // C2: reads under retained locks stand unless they have been overwritten in the log.
+  // N13: reads from the cache stand unless they have been overwritten in the log.
   [[nodiscard]] bool verify_reads(Transaction& transaction,
-                                  std::span<const protocol::PageObjects> reads,
-                                  CommitNumber horizon);
+                                  std::span<const protocol::PageObjects> reads);
   // Turns them into S locks, before any other transaction runs.
   void lock_reads(Transaction& transaction, std::span<protocol::PageObjects> reads, Time now);
   // Adds nothing, and says so, if the session would have too many locks.
@@ -60,8 +55,8 @@ class Transactions {
   void wake(std::uint64_t id);
   // Wakes it with the timer, once the messages that have arrived are served.
   void wake_at(std::uint64_t id, Time when);
-  // The client has seen messages up to `seen`.
-  void on_answer(Session& session, MessageNumber seen, Time now);
+  // The session's latest message has taken effect.
+  void on_answer(Session& session, Time now);
   // A transaction that may be able to go on.
   [[nodiscard]] Transaction* next_runnable();
   void on_timer(Time now);
@@ -97,13 +92,14 @@ class Transactions {
   // Frees a turn's worth of what an ended transaction held, and says whether that was all.
   bool clear_away(Transaction& transaction);
   void escalate(Transaction& transaction, Granule page, bool first_lock);
-  void lose(Transaction& transaction, const Failure& failure, std::optional<CommitNumber> snapshot);
 
   // These are in transactions_waits.cpp.
   void review(Transaction& waiter, Time now);
   void break_deadlock(Transaction& waiter, const std::vector<Blocker>& cycle, Time now);
   void overrule(Transaction& holder, const Transaction& waiter, ObjectId object, Time now);
   void make_view(Transaction& holder, const Failure& failure, Time now);
+  // For a lock that it took at `since`.
+  [[nodiscard]] Time patience_spent(const Transaction& holder, Time since) const;
   [[nodiscard]] Time safe_until(Transaction& holder, Time since, const Transaction& waiter,
                                 Time now);
   [[nodiscard]] Duration round_trip_allowance(const Transaction& transaction) const;
@@ -113,7 +109,6 @@ class Transactions {
   const Settings& settings_;
   Sessions& sessions_;
   const SpaceMap& space_;
-  const Caches& caches_;
   Callbacks& callbacks_;
   LockTable locks_{settings_.longest_patience};
   HashMap<std::uint64_t, std::unique_ptr<Transaction>> transactions_;

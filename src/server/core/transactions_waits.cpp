@@ -18,12 +18,31 @@ Transaction& owner(const Blocker& blocker) { return static_cast<Transaction&>(*b
 }  // namespace
 
 void Transactions::review(Transaction& waiter, Time now) {
+  waiter.timeline.enter(Timeline::Stage::locks, now);
   Time next = never;
   std::vector<std::pair<std::uint64_t, ObjectId>> overruled;
   for (const Blocker& blocker : LockTable::watch(waiter)) {
     Transaction& holder = owner(blocker);
+    waiter.timeline.blame({holder.session, holder.label});
     if (holder.phase != Phase::running) continue;
+    if (waiter.queues_to_rerun()) {
+      // They may have nothing in common, so one that takes long loses only its turn.
+      const Time spent = patience_spent(holder, *blocker.held_since) + round_trip_allowance(holder);
+      if (now < spent) {
+        next = spent;
+        continue;
+      }
+      locks_.revoke(holder, waiter.awaited);
+      recount(holder);
+      return wake(waiter.id());
+    }
     if (holder.session == waiter.session && std::ranges::count(waiter.outer, holder.key) > 0) {
+      // A turn's write lock was only a guess. If it does write, its commit asks for that again.
+      if (std::ranges::count(holder.contested, blocker.object) > 0 &&
+          locks_.demote(holder, blocker.object)) {
+        recount(holder);
+        return wake(waiter.id());
+      }
       return abort(waiter, {Cause::misuse,
                             fmt::format("this update needs {}, which an update that encloses it "
                                         "holds; do the work in that one's transaction, or after it",
@@ -49,17 +68,21 @@ void Transactions::review(Transaction& waiter, Time now) {
   if (!cycle.empty()) break_deadlock(waiter, cycle, now);
 }
 
+Time Transactions::patience_spent(const Transaction& holder, Time since) const {
+  return since + std::min(settings_.first_patience * (1 << std::min(holder.retries, 20U)),
+                          settings_.longest_patience);
+}
+
 // Patience is time for the holder's own work. So once it is spent, the holder's client is asked for
 // an answer, and whatever it sent before that is in time.
 Time Transactions::safe_until(Transaction& holder, Time since, const Transaction& waiter,
                               Time now) {
   const Time limit = since + settings_.longest_patience;
-  const Time spent =
-      std::min(since + settings_.first_patience * (1 << std::min(holder.retries, 20U)), limit);
+  const Time spent = patience_spent(holder, since);
   Session& session = *sessions_.find(holder.session);
   const Time answered_by = std::min(spent + round_trip_allowance(holder), limit);
   if (!waiter.yields) holder.overruled_at = std::min(holder.overruled_at, answered_by);
-  if (now < spent || session.round_trip.answered() >= spent) return spent;
+  if (now < spent || session.answered >= spent) return spent;
   if (now < answered_by) {
     ask_for_answer(session, now);
     session.awaiting_answer.insert(waiter.id());
@@ -68,7 +91,7 @@ Time Transactions::safe_until(Transaction& holder, Time since, const Transaction
 }
 
 Duration Transactions::round_trip_allowance(const Transaction& transaction) const {
-  return std::min(2 * sessions_.find(transaction.session)->round_trip.bound(),
+  return std::min(2 * sessions_.find(transaction.session)->mailbox().summary().round_trip,
                   settings_.read_lease);
 }
 
@@ -101,13 +124,13 @@ void Transactions::abandon(Transaction& transaction, const Failure& failure, Mes
 }
 
 void Transactions::ask_for_answer(Session& session, Time now) {
-  if (!session.round_trip.ask(session.sent + 1, now)) return;
-  session.notices.answer = true;
-  sessions_.hurry(session);
+  if (session.mailbox().ask_for_answer(now)) sessions_.wake(session);
 }
 
-void Transactions::on_answer(Session& session, MessageNumber seen, Time now) {
-  if (!session.round_trip.on_message(seen, session.sent + 1, now)) return;
+// The mailbox has the answer sooner, but the same message may hold the commit that is in time.
+void Transactions::on_answer(Session& session, Time now) {
+  const Time answered = session.mailbox().summary().answered;
+  if (std::exchange(session.answered, answered) == answered) return;
   for (const std::uint64_t id : std::exchange(session.awaiting_answer, {})) wake_at(id, now);
 }
 
@@ -124,10 +147,15 @@ void Transactions::break_deadlock(Transaction& waiter, const std::vector<Blocker
   ++deadlocks_;
   probe<"deadlock">();
   wake(waiter.id());
-  const Failure failure{Cause::conflict,
-                        fmt::format("deadlocked with an older transaction over {}; run it again",
-                                    describe(youngest.object)),
-                        youngest.object};
+  // One that is only awaited for its turn has lost over what that waiter holds.
+  const auto queued = std::ranges::find_if(
+      cycle, [](const Blocker& blocker) { return owner(blocker).queues_to_rerun(); });
+  const ObjectId object =
+      youngest.object == ObjectId{} && queued != cycle.end() ? queued->object : youngest.object;
+  const Failure failure{
+      Cause::conflict,
+      fmt::format("deadlocked with an older transaction over {}; run it again", describe(object)),
+      object};
   Transaction& loser = owner(youngest);
   if (only_reads(loser) && loser.phase == Phase::running) return make_view(loser, failure, now);
   abort(loser, failure);
@@ -157,8 +185,10 @@ void Transactions::overrule(Transaction& holder, const Transaction& waiter, Obje
 
 // C11: all that it has read is still current, so it can read on in this state.
 void Transactions::make_view(Transaction& holder, const Failure& failure, Time now) {
-  sessions_.find(holder.session)->readers[holder.key] = {caches_.visible(), now};
-  lose(holder, failure, caches_.visible().commit());
+  const Session& session = *sessions_.find(holder.session);
+  session.mailbox().overrule(holder.key, failure, now);
+  sessions_.wake(session);
+  withdraw(holder, failure);
 }
 
 }  // namespace strake::core

@@ -38,11 +38,13 @@ void UploadTurns::answer(Transaction& transaction, MessageNumber request, std::s
     held_.insert(transaction.retries > 0 ? std::ranges::find_if(held_, younger) : held_.end(),
                  transaction.id());
   }
+  transaction.timeline.enter(Timeline::Stage::room, now);
   transaction.held_uploads.push_back(request);
 }
 
 void UploadTurns::release(Transaction& transaction, Time now) {
   transaction.next_part_due = std::max(transaction.next_part_due, now + settings_.upload_pace);
+  if (!transaction.held_uploads.empty()) transaction.timeline.enter(Timeline::Stage::none, now);
   for (const MessageNumber request : std::exchange(transaction.held_uploads, {})) {
     sessions_.reply({transaction.session, request}, protocol::Done{});
   }

@@ -50,9 +50,7 @@ void intersect(const ObjectSet& set, ObjectSet::Range range, Each each) {
 }  // namespace
 
 WatchTable::WatchTable(const Settings& settings, Sessions& sessions, const SpaceMap& space)
-    : settings_(settings), sessions_(sessions), space_(space) {
-  sessions.collect_news_with([this](Session& session) { collect(session); });
-}
+    : settings_(settings), sessions_(sessions), space_(space) {}
 
 std::optional<Failure> WatchTable::add(Session& session, protocol::TakeWatch request) {
   drop_repeats(request, space_);
@@ -73,14 +71,16 @@ std::optional<Failure> WatchTable::add(Session& session, protocol::TakeWatch req
   ++watches_;
   watcher.weight += weight;
   weight_ += weight;
-  Watch& watch = watcher.watches[request.key] = {&watcher, request.key, weight};
+  Watch& watch = watcher.watches[request.key] = {
+      &watcher, request.key, weight,
+      std::clamp(request.within, Duration(), settings_.watch_interval)};
   const auto follow = [&](Subject subject, ObjectSet objects) {
     watch.interests.push_back({&watch, subject, &topics_[subject], std::move(objects)});
   };
   for (auto& [page, objects] : request.objects) follow(page, std::move(objects));
   for (const FileId file : request.files) follow(subject_of(file), ObjectSet::all());
-  watch.files = std::move(request.files);
   for (Interest& interest : watch.interests) interest.topic->wait(&interest);
+  watch.files = std::move(request.files);
   return std::nullopt;
 }
 
@@ -96,14 +96,15 @@ bool WatchTable::make_room(const Watcher& asker, std::size_t weight) {
                                  weight_ + weight - settings_.watched, use})) {
     const auto& watches = watchers_.at(session->id).watches;
     while (!watches.empty() && !fits()) lapse(*session, watches.rbegin()->first);
-    sessions_.notify(*session);
   }
   return fits();
 }
 
 void WatchTable::lapse(Session& session, Key key) {
+  probe<"watch lapsed at the server">();
   ++lapses_;
-  session.notices.lapsed.push_back(key);
+  session.mailbox().post_news({}, {key});
+  sessions_.wake(session);
   remove(session.id, key);
 }
 
@@ -139,15 +140,21 @@ void WatchTable::advance(Time now) {
   if (now - interval_ < settings_.watch_interval) return;
   interval_ = now;
   notes_ = 0;
+  early_news_ = 0;
 }
 
-void WatchTable::publish(const PageRedo& redo, CommitNumber commit, Time now) {
+void WatchTable::recount(Watch& watch) const {
+  if (std::exchange(watch.interval, interval_) != interval_) watch.notes = watch.early_news = 0;
+}
+
+void WatchTable::publish(const PageRedo& redo, CommitNumber commit, Byline& byline, Time now) {
   if (topics_.empty()) return;
   advance(now);
   for (const Subject subject :
        {Subject{redo.page}, subject_of(space_[extent_of(redo.page)].file)}) {
     if (Changes* topic = find_in(topics_, subject)) {
-      topic->append(redo, commit, std::bind_front(&WatchTable::fall_behind, this));
+      topic->append(redo, commit, byline.encoded(),
+                    std::bind_front(&WatchTable::fall_behind, this));
     }
   }
 }
@@ -156,29 +163,53 @@ void WatchTable::fall_behind(Interest& interest, Changes::Position position) {
   Watch& watch = *interest.watch;
   Watcher& watcher = *watch.watcher;
   interest.behind_from = position;
-  if (watch.behind.empty()) watcher.behind.push_back(&watch);
   watch.behind.push_back(&interest);
-  if (watcher.due != never) return;
-  Session& session = *watcher.session;
-  const auto moment = static_cast<std::int64_t>(session.id % moments);
-  watcher.due = std::max(now_ + settings_.watch_interval / 3 * moment / moments,
-                         watcher.told + settings_.watch_interval);
-  session.has_news = true;
-  due_.emplace(watcher.due, session.id);
+  if (watch.behind.size() > 1) return;
+  watcher.behind.push_back(&watch);
+  Time due = due_within(watcher, watch.within);
+  if (due >= watcher.due) return;
+  if (watch.within < settings_.watch_interval && !may_hurry(watch)) {
+    due = due_within(watcher, settings_.watch_interval);
+    if (due >= watcher.due) return;
+  }
+  watcher.due = due;
+  watcher.session->mailbox().summon();
+  due_.emplace(due, watcher.session->id);
 }
 
-void WatchTable::collect(Session& session) {
-  Watcher& watcher = watchers_.at(session.id);
-  session.has_news = false;
+Time WatchTable::due_within(const Watcher& watcher, Duration interval) const {
+  const auto moment = static_cast<std::int64_t>(watcher.session->id % moments);
+  return std::max(now_ + interval / 3 * moment / moments, watcher.told + interval);
+}
+
+bool WatchTable::may_hurry(Watch& watch) {
+  recount(watch);
+  const std::size_t most = settings_.early_news;
+  if (early_news_ >= most && (watch.early_news + 1) * watches_ > most) return false;
+  ++early_news_;
+  ++watch.early_news;
+  return true;
+}
+
+void WatchTable::send_news(SessionId session) {
+  Watcher* watcher = topics_.empty() ? nullptr : find_in(watchers_, session);
+  if (watcher != nullptr && watcher->due != never) send_news(*watcher);
+}
+
+void WatchTable::send_news(Watcher& watcher) {
+  Session& session = *watcher.session;
   watcher.due = never;
+  std::vector<protocol::Touch> touches;
   for (Watch* watch : std::exchange(watcher.behind, {})) {
-    const std::size_t before = session.notices.touches.size();
-    if (catch_up(*watch, session.notices.touches)) continue;
-    probe<"watch lapsed at the server">();
-    session.notices.touches.resize(before);
+    const std::size_t before = touches.size();
+    if (catch_up(*watch, touches)) continue;
+    touches.resize(before);
     lapse(session, watch->key);
   }
-  if (!session.notices.touches.empty()) watcher.told = now_;
+  if (touches.empty()) return;
+  watcher.told = now_;
+  session.mailbox().post_news(std::move(touches), {});
+  sessions_.wake(session);
 }
 
 bool WatchTable::catch_up(Watch& watch, std::vector<protocol::Touch>& touches) {
@@ -186,7 +217,7 @@ bool WatchTable::catch_up(Watch& watch, std::vector<protocol::Touch>& touches) {
   for (const Interest* interest : watch.behind) {
     notes += interest->topic->since(*interest->behind_from).size();
   }
-  if (std::exchange(watch.interval, interval_) != interval_) watch.notes = 0;
+  recount(watch);
   watch.notes += notes;
   // Once the interval's notes are spent, only a watch that wants more than its share loses.
   const std::size_t most = settings_.watch_notes;
@@ -195,6 +226,7 @@ bool WatchTable::catch_up(Watch& watch, std::vector<protocol::Touch>& touches) {
 
   const auto start = std::ssize(touches);
   std::size_t changes = 0;
+  CommitNumber last = 0;
   for (Interest* interest : std::exchange(watch.behind, {})) {
     for (const Changes::Note& note : interest->topic->since(*interest->behind_from)) {
       if (note.blind) changes = limits::watch_backlog + 1;  // Only rereading can tell.
@@ -202,7 +234,9 @@ bool WatchTable::catch_up(Watch& watch, std::vector<protocol::Touch>& touches) {
       // The page may have joined one of the files since the watch began.
       if (interest->subject == note.page && is_in(watch.files, note.page, space_)) break;
       intersect(interest->objects, note.serials, [&](Serial first, std::uint32_t count) {
-        touches.push_back({watch.key, note.commit, object_id(note.page, first), count});
+        const bool named = std::exchange(last, note.commit) == note.commit;
+        touches.push_back({watch.key, note.commit, object_id(note.page, first), count,
+                           named ? Buffer() : note.author});
         changes += count;
       });
     }
@@ -218,13 +252,8 @@ bool WatchTable::catch_up(Watch& watch, std::vector<protocol::Touch>& touches) {
 void WatchTable::on_timer(Time now) {
   advance(now);
   for (; next_timer() <= now; due_.pop()) {
-    const Watcher* watcher = find_in(watchers_, due_.top().second);
-    if (watcher == nullptr || watcher->due > now) continue;
-    Session& session = *watcher->session;
-    collect(session);
-    if (!session.notices.touches.empty() || !session.notices.lapsed.empty()) {
-      sessions_.notify(session);
-    }
+    Watcher* watcher = find_in(watchers_, due_.top().second);
+    if (watcher != nullptr && watcher->due <= now) send_news(*watcher);
   }
 }
 

@@ -1,251 +1,299 @@
 #include "runtime/connection.hpp"
 
 #include <fmt/core.h>
-#include <boost/asio/dispatch.hpp>
 
-#include "base/codec.hpp"
 #include "model/limits.hpp"
 #include "runtime/complaints.hpp"
+#include "runtime/link_figures.hpp"
+#include "runtime/service_host.hpp"
 
 namespace strake::server {
 namespace {
 
-namespace asio = net::asio;
+using Flow = net::Channel::Flow;
 
-// A message uses its size of the quota, and at least `least_message_cost`.
-constexpr std::size_t quota = 1 * limits::mib;
-constexpr std::size_t least_message_cost = quota / 32;
+constexpr std::size_t messages_per_turn = 4;
+constexpr std::size_t most_pages_in_front = 32;
+constexpr std::size_t large_message = 32 * limits::kib;
 
-constexpr std::size_t most_waiting_weight = 2 * limits::mib;
-constexpr std::size_t frames_built_ahead = 4;
-constexpr std::size_t deliveries_per_write = 32;
-constexpr auto linger_time = std::chrono::seconds(1);
+// A reply that follows pages waits for these to cross the link, and for the rest of their frame.
+constexpr int most_unsent_in_kernel = 32 * limits::kib;
+// A fast link has this much left to send while the next pages are built.
+constexpr std::size_t most_backlog_to_build = 4 * net::Channel::slice;
+constexpr std::size_t most_waiting_bytes = 2 * limits::mib;
+
+bool gives_way(const protocol::ClientMessage& message) {
+  const auto* fetch = std::get_if<protocol::Fetch>(&message.request);
+  return fetch != nullptr && (fetch->bulk || fetch->pages.size() > most_pages_in_front);
+}
 
 }  // namespace
 
-Connection::Connection(ConnectionId id, Guest guest, const Services& services)
+Connection::Connection(std::uint64_t id, Guest guest, ServiceHost& host)
     : id_(id),
+      peer_(guest.peer),
+      host_(host),
       guest_(std::move(guest)),
-      services_(services),
-      strand_(services.threads.executor_for(id)),
-      home_(strand_.get_inner_executor().context().get_executor()),
-      linger_(home_.get_executor()) {
-  guest_.channel->move_to(home_.get_executor().context());
+      memory_(host.pool_, id, peer_, [this] {
+        ousted_ = true;
+        Task::wake();
+      }) {
+  std::ignore = guest_->channel->withdraw();
+  guest_->channel->limit_unsent(most_unsent_in_kernel);
 }
 
-template <class Step>
-auto Connection::in_turn(Step step) {
-  return [self = shared_from_this(), step](auto... /*error*/) {
-    asio::dispatch(self->strand_, std::bind_front(step, self));
-  };
+std::shared_ptr<Connection> Connection::shared() {
+  return std::static_pointer_cast<Connection>(shared_from_this());
 }
 
-void Connection::take(core::Outgoing&& outgoing) {
-  if (closing_) return;
-  scanning_ = outgoing.bulk;
-  const std::size_t weight = sizeof(Waiting) + encoded_size(outgoing.frame) + outgoing.status_bytes;
-  waiting_weight_ += weight;
-  waiting_.push_back({std::move(outgoing), weight});
-}
-
-void Connection::take(Resume /*unused*/) {
-  paused_ = false;
-  read_soon();
-}
-
-void Connection::take(Close /*unused*/) {
-  if (std::exchange(closing_, true)) return;
-  linger_.expires_after(linger_time);
-  linger_.async_wait(in_turn(&Connection::finish));
-}
-
-void Connection::take(Oust /*unused*/) {
-  if (finished_) return;
-  complain(guest_.address, "the server has no room for more messages on their way");
-  finish();
-  services_.core.submit(Closed{id_});
-}
-
-bool Connection::may_take_in() const {
-  return !closing_ && !paused_ && waiting_weight_ < most_waiting_weight;
-}
-
-bool Connection::may_read() const {
-  return !watching_ && (may_take_in() || (!closing_ && !hung_up_ && intake_.has_room()));
-}
-
-void Connection::read_soon() {
-  if (reading_ || !(may_read() || (may_take_in() && intake_.waiting()))) return;
-  reading_ = true;
-  asio::post(strand_, [self = shared_from_this()] {
-    self->reading_ = false;
-    self->read();
+void Connection::open(const protocol::Hello& hello, std::size_t seats) {
+  host_.use_service([&] {
+    auto session = host_.service_.on_open(shared(), peer_, hello, seats);
+    const Latched hold(latch_);
+    session_ = std::move(session);
   });
+  if (!session_) return finish();
+  host_.workers_.add(shared());
+  Task::wake();  // For all that has happened to it so far.
 }
 
-void Connection::read_again() {
-  watching_ = false;
-  read();
+void Connection::respond() {
+  latch_.lock();
+  const auto session = session_;
+  latch_.unlock();
+  if (session && !host_.alarm_.sounded()) host_.service_.respond(*session);
 }
 
-void Connection::read() {
-  std::vector<Event> events;
-  try {
-    receive(events);
-  } catch (const net::Disconnected&) {
-    hung_up_ = true;
-    if (!intake_.waiting()) {
-      events.emplace_back(Closed{id_});
-      finish();
-    }
-  } catch (const std::bad_alloc&) {
-    finish();
-    services_.core.submit(Closed{id_});
-    return;
-  } catch (const Malformed& error) {
-    const auto reason = fmt::format("the server cannot accept a message: {}", error.what());
-    complain(guest_.address, reason);
-    events.emplace_back(Closed{id_});
-    take(core::Outgoing{protocol::Failure{protocol::Cause::misuse, reason}});
-    take(Close{});
-    write();
-  }
-  if (!events.empty()) services_.core.submit(events);
-  if (!finished_ && weigh() && queue_receipt(false)) write();
+void Connection::dismiss(const protocol::Failure& last_words) {
+  const Latched hold(latch_);
+  if (!ending_) last_words_ = last_words;
+  Task::wake();
 }
 
-void Connection::receive(std::vector<Event>& events) {
-  for (take_in(events); may_read(); take_in(events)) {
-    if (auto frame = guest_.channel->receive_frame(limits::client_frame)) {
-      intake_.add(std::move(*frame), LeaseClock::now());
-      if (const auto heard = intake_.take_heard()) events.emplace_back(Alive{id_, *heard});
-    } else {
-      if (guest_.channel->trickled(LeaseClock::now())) intake_.note_arriving();
-      watching_ = true;
-      guest_.channel->when_readable(in_turn(&Connection::read_again));
-    }
-  }
+void Connection::describe(core::HostReport& report) {
+  const Latched hold(latch_);
+  if (guest_) report.links[peer_.address] = measure_link(guest_->channel->descriptor());
 }
 
-void Connection::take_in(std::vector<Event>& events) {
-  while (may_take_in()) {
-    const auto frame = intake_.next();
-    if (!frame) return;
-    const Decoder decoder(*frame, frame->size() / 4 * 3);
-    events.emplace_back(Received{id_, decode<protocol::ClientMessage>(decoder)});
-    quota_used_ += std::max(frame->size(), least_message_cost);
-    if (quota_used_ >= quota) {
-      quota_used_ = 0;
-      paused_ = true;
-      events.emplace_back(Paused{id_});
-    }
-  }
-}
-
-// Sends one slice, and then lets other connections have their turn.
-void Connection::write() {
-  if (finished_) return;
-  queue_receipt(false);
-  build_frames();
-  read_soon();
-  const auto flow = writing_ ? net::Channel::Flow::blocked : guest_.channel->flush();
-  if (!weigh() || writing_) return;
-
-  const bool more = building_.empty() ? !waiting_.empty() : building_.front().has_value();
-  if (flow == net::Channel::Flow::idle && !more) {
-    if (closing_ && building_.empty()) finish();
-    return;
-  }
-  write_later(flow);
-}
-
-void Connection::write_later(net::Channel::Flow flow) {
-  if (std::exchange(writing_, true)) return;
-  if (flow == net::Channel::Flow::blocked) {
-    guest_.channel->when_writable(in_turn(&Connection::write_again));
-  } else if (scanning_) {
-    services_.threads.post_bulk(in_turn(&Connection::write_again));
+void Connection::send(const protocol::ServerFrame& frame) {
+  const Latched hold(latch_);
+  if (ending_) return;
+  net::Channel& channel = *guest_->channel;
+  if (auto receipt = intake_.receipt(LeaseClock::now(), true)) channel.queue(std::move(*receipt));
+  if (flow_ == Flow::idle) {
+    note(channel.send(frame));
   } else {
-    asio::post(strand_, [self = shared_from_this()] { self->write_again(); });
+    channel.queue(encode(frame));
   }
+  weigh();
+  if (held_back_ && held_back_.exchange(false)) Task::wake();
 }
 
-// Frames that come together share a system call.
-void Connection::write_after_delivery() {
-  if (--deliveries_ == 0 || ++taken_ % deliveries_per_write == 0) write();
+bool Connection::congested(unsigned under_way) {
+  const Latched hold(latch_);
+  if (!ending_ && !backed_up()) return under_way > 0 && host_.pool_.tight();
+  pages_wait_ = true;
+  return true;
 }
 
-void Connection::write_again() {
-  writing_ = false;
-  write();
+void Connection::wake() {
+  ServiceHost::Woken* const woken = ServiceHost::woken_by_this_thread;
+  woken != nullptr ? woken->push_back(shared()) : Task::wake();
 }
 
-bool Connection::may_build() const {
-  if (!services_.pool.tight()) return building_.size() < frames_built_ahead;
-  return building_.empty() && guest_.channel->backlog() < net::Channel::slice;
+void Connection::resume() { Task::wake(); }
+
+void Connection::close() {
+  const Latched hold(latch_);
+  end();
 }
 
-void Connection::build_frames() {
-  net::Channel& channel = *guest_.channel;
-  while (true) {
-    if (!building_.empty() && building_.front() && channel.backlog() < net::Channel::slice) {
-      queue_receipt(true);
-      channel.queue(std::move(*building_.front()));
-      building_.pop_front();
-      ++frames_passed_;
-    } else if (!waiting_.empty() && may_build()) {
-      waiting_weight_ -= waiting_.front().weight;
-      start_building(std::move(waiting_.front().outgoing));
-      waiting_.pop_front();
-    } else {
-      return;
+void Connection::end() {
+  if (!ending_.exchange(true)) Task::wake();
+}
+
+void Connection::note(Flow flow) {
+  flow_ = flow;
+  if (flow == Flow::more) continue_later();
+}
+
+bool Connection::backed_up() const {
+  const std::size_t most = host_.pool_.tight() ? net::Channel::slice : most_backlog_to_build;
+  return flow_ == Flow::blocked || guest_->channel->backlog() > most;
+}
+
+void Connection::weigh() {
+  const net::Channel& channel = *guest_->channel;
+  const std::size_t coming = channel.arriving() + intake_.memory() + untaken_;
+  if (memory_.cover(coming + unbuilt_ + channel.backlog())) return;
+  ousted_ = true;
+  end();
+}
+
+void Connection::run(Reasons reasons) {
+  try {
+    if (!std::exchange(watched_, true)) {
+      const Latched hold(latch_);
+      watch(guest_->channel->descriptor());
     }
+    if (write(reasons) || (reasons & reason::woken) != 0) {
+      host_.use_service([this] { respond(); });
+    }
+    if ((reasons & reason::woken) != 0) {
+      const Latched hold(latch_);
+      if (last_words_) ending_ = true;
+    }
+    read(reasons);
+  } catch (const Malformed& error) {
+    const auto why = fmt::format("the server cannot accept a message: {}", error.what());
+    complain(peer_.address, why);
+    dismiss({protocol::Cause::misuse, why});
+    close();
+  } catch (const std::exception& error) {  // It lacks memory, or cannot watch the socket.
+    complain(peer_.address, fmt::format("the server cannot serve it: {}", error.what()));
+    const Latched hold(latch_);
+    guest_->channel->close();
+    end();
+  }
+  if (ending_ || ousted_) finish();
+}
+
+bool Connection::write(Reasons reasons) {
+  const Latched hold(latch_);
+  if (ending_) return false;
+  if ((reasons & reason::readable) != 0) guest_->channel->note_readable();
+  if (flow_ == Flow::blocked && (reasons & reason::writable) != 0) {
+    note(Flow::more);
+  } else if (flow_ == Flow::more && (reasons & reason::spare) != 0) {
+    note(guest_->channel->flush());
+    weigh();
+  }
+  return pages_wait_ && !backed_up() && std::exchange(pages_wait_, false);
+}
+
+void Connection::read(Reasons reasons) {
+  hung_up_ = hung_up_ || (reasons & reason::hung_up) != 0;
+  unread_ = unread_ || (reasons & reason::readable) != 0;
+  const bool behind = (reasons & reason::spare) != 0;
+  if (postponed_ && !behind) return;
+  postponed_ = false;
+  serve_messages(behind);
+  exchange_heartbeats();
+}
+
+void Connection::serve_messages(bool behind) {
+  for (std::size_t served = 0; !ending_ && host_.may_serve() && has_next(); ++served) {
+    if (!host_.service_.is_ready_for(*session_)) return;
+    const bool long_one = gives_way(*next_);
+    if (served == messages_per_turn || (long_one && (!behind || served > 0))) {
+      return postpone_reading();
+    }
+    host_.use_service([this] { host_.service_.on_message(*session_, std::move(*next_)); });
+    next_.reset();
   }
 }
 
-bool Connection::queue_receipt(bool with_message) {
-  if (closing_ || guest_.channel->backlog() >= net::Channel::slice) return false;
-  auto receipt = intake_.receipt(LeaseClock::now(), with_message);
-  if (receipt) guest_.channel->queue(std::move(*receipt));
-  return receipt.has_value();
+bool Connection::has_next() {
+  if (next_) return true;
+  if (untaken_ > 0) {
+    if (!host_.service_.is_ready_for(*session_)) return false;
+    untaken_ = 0;
+  }
+  if (may_take_in()) take_in();
+  return next_.has_value();
 }
 
-void Connection::start_building(core::Outgoing outgoing) {
-  const std::uint64_t number = frames_passed_ + building_.size();
-  if (building_.emplace_back(services_.readers.try_build(outgoing))) return;
-  // A stalled read must not keep the connection, and so its thread, from ending.
-  services_.readers.build(
-      std::move(outgoing),
-      [weak = weak_from_this(), &threads = services_.threads, number](Buffer frame) {
-        const auto self = weak.lock();
-        if (!self) return;
-        asio::post(self->strand_,
-                   [self, number, frame = std::move(frame)] { self->take_built(number, frame); });
-        threads.wake();
-      });
+bool Connection::may_take_in() {
+  const auto has_room = [this] {
+    unbuilt_ = host_.service_.waiting_bytes(*session_);
+    const Latched hold(latch_);
+    return unbuilt_ + guest_->channel->backlog() < most_waiting_bytes;
+  };
+  if (has_room()) return true;
+  held_back_ = true;
+  return has_room();  // The last reply may have gone just before that.
 }
 
-void Connection::take_built(std::uint64_t number, Buffer frame) {
-  building_[number - frames_passed_] = std::move(frame);
-  if (scanning_) write_later(net::Channel::Flow::more);
-  write();
+void Connection::take_in() {
+  const Latched hold(latch_);
+  std::optional<Buffer> message = intake_.next();
+  while (!message && read_frame()) message = intake_.next();
+  if (!message) return;
+  next_ = decode<protocol::ClientMessage>(Decoder(*message, message->size() / 4 * 3));
+  if (message->size() > large_message) untaken_ = message->size();
 }
 
-bool Connection::weigh() {
-  std::size_t kept = guest_.channel->arriving() + guest_.channel->backlog() + waiting_weight_;
-  kept += intake_.memory();
-  for (const std::optional<Buffer>& frame : building_) kept += frame ? frame->size() : 0;
-  if (memory_.cover(kept)) return true;
-  take(Oust{});
+// Messages that must wait are read too, as far as the client's window goes, since heartbeats may be
+// behind them.
+void Connection::exchange_heartbeats() {
+  std::optional<Time> heard;
+  {
+    const Latched hold(latch_);
+    if (ending_) return;
+    while (!postponed_ && intake_.has_room() && read_frame()) {
+    }
+    if (disconnected_ && !next_ && !intake_.waiting()) ending_ = true;
+    heard = intake_.take_heard();
+    net::Channel& channel = *guest_->channel;
+    const bool has_room = channel.backlog() < net::Channel::slice;
+    if (auto receipt = has_room ? intake_.receipt(LeaseClock::now(), false) : std::nullopt) {
+      channel.queue(std::move(*receipt));
+      if (flow_ == Flow::idle) note(channel.flush());
+    }
+    weigh();
+  }
+  if (heard) host_.service_.on_heartbeat(*session_, *heard);
+}
+
+bool Connection::read_frame() {
+  if (!unread_ || disconnected_) return false;
+  net::Channel& channel = *guest_->channel;
+  try {
+    if (auto frame = channel.receive_frame(limits::client_frame)) {
+      intake_.add(std::move(*frame), LeaseClock::now());
+      return true;
+    }
+  } catch (const net::Disconnected&) {
+    disconnected_ = true;
+    return false;
+  }
+  if (channel.trickled(LeaseClock::now())) intake_.note_arriving();
+  unread_ = hung_up_ || !channel.drained();
+  if (unread_) postpone_reading();
   return false;
 }
 
+void Connection::postpone_reading() {
+  postponed_ = true;
+  continue_later();
+}
+
 void Connection::finish() {
-  if (std::exchange(finished_, true)) return;
-  closing_ = true;
-  linger_.cancel();
-  memory_.let_go();
-  guest_.channel->close();
+  leave();
+  std::shared_ptr<serving::Session> session;
+  {
+    const Latched hold(latch_);
+    ending_ = true;
+    net::Channel& channel = *guest_->channel;
+    if (ousted_) {
+      complain(peer_.address, "the server has no room for more messages on their way");
+    } else {
+      // The kernel goes on sending what it takes now.
+      channel.limit_unsent(std::numeric_limits<int>::max());
+      if (last_words_) channel.queue(encode(protocol::ServerFrame(*last_words_)));
+      while (channel.flush() == Flow::more) {
+      }
+    }
+    channel.close();
+    guest_.reset();
+    intake_ = {};
+    memory_.let_go();
+    session.swap(session_);
+  }
+  next_.reset();
+  if (session) host_.use_service([&] { host_.service_.on_close(*session); });
+  session.reset();
+  host_.forget(id_);
 }
 
 }  // namespace strake::server

@@ -1,118 +1,97 @@
 #pragma once
-#include <deque>
-#include <memory>
+#include <optional>
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/steady_timer.hpp>
-#include <boost/asio/strand.hpp>
-
-#include "net/channel.hpp"
+#include "base/latch.hpp"
 #include "net/intake.hpp"
-#include "runtime/core_runner.hpp"
+#include "runtime/guest.hpp"
 #include "runtime/message_pool.hpp"
-#include "runtime/network_threads.hpp"
-#include "runtime/readers.hpp"
+#include "runtime/workers.hpp"
+#include "serving/service.hpp"
 
 namespace strake::server {
 
-// One admitted client, served by one network thread at a time. Its limits, none of which a healthy
-// client meets:
+class ServiceHost;
+
+// One admitted client. A worker reads each of its messages and runs it to its end, and any thread
+// may send to it. Its limits, none of which a healthy client meets:
 //
-// 1. It has a bounded quota of messages waiting for the core. Past that, no more are taken in until
-//    the core has caught up, so a flood takes a fair share of each batch and no more.
-// 2. The core's frames wait here unbuilt, and are built a few at a time as the socket drains. If
-//    they pile up, no more messages are taken in. A client that never reads loses its lease.
+// 1. A turn is one read and a few messages, or one slice of output. The rest continues behind other
+//    clients' small requests, as does any request for many pages. So a flood gets only its share.
+// 2. Pages are built only as the socket drains. If replies or requests for them pile up, no more
+//    messages are taken in. A client that never reads loses its lease.
 // 3. Frames on their way in or out draw on a pool that all connections share. While that is tight,
 //    it builds one frame at a time. If that runs out, the greediest account's connections end.
 //
-// Heartbeats and their receipts wait for none of that, nor for the disk.
-// Scans take turns to send a slice, and other connections go between any two of them.
-class Connection : public std::enable_shared_from_this<Connection> {
+// Heartbeats and their receipts wait for none of that, nor for the core or the disk.
+class Connection final : public Task, public serving::Outlet {
  public:
-  struct Services {
-    CoreRunner& core;
-    Readers& readers;
-    MessagePool& pool;
-    NetworkThreads& threads;
-  };
+  Connection(std::uint64_t id, Guest guest, ServiceHost& host);
 
-  // It must give up its part of the pool.
-  struct Oust {};
-
-  Connection(ConnectionId id, Guest guest, const Services& services);
-
-  // From any thread, which must then see to NetworkThreads::wake(). Takes effect in order.
-  template <class Item>
-  void deliver(Item item) {
-    ++deliveries_;
-    net::asio::post(strand_, [self = shared_from_this(), item = std::move(item)]() mutable {
-      self->take(std::move(item));
-      self->write_after_delivery();
-    });
-  }
+  // Opens its session. Whatever happens, the host is told to forget it in the end.
+  void open(const protocol::Hello& hello, std::size_t seats);
+  // Has the service send what it has for this client, from this thread.
+  void respond();
+  // It ends in its next turn.
+  void dismiss(const protocol::Failure& last_words);
+  // Adds its traffic and its round trip, as TCP has measured them.
+  void describe(core::HostReport& report);
 
  private:
-  struct Waiting {
-    core::Outgoing outgoing;
-    std::size_t weight = 0;
-  };
+  void send(const protocol::ServerFrame& frame) override;
+  bool congested(unsigned under_way) override;
+  void wake() override;
+  void resume() override;
+  void close() override;
 
-  // A callback for a network thread, which keeps the connection alive and does `step` in its turn.
-  template <class Step>
-  auto in_turn(Step step);
-  void take(core::Outgoing&& outgoing);
-  void take(Resume /*unused*/);
-  void take(Close /*unused*/);
-  void take(Oust /*unused*/);
-  void read();
-  void read_again();
-  void receive(std::vector<Event>& events);
-  void read_soon();
-  [[nodiscard]] bool may_take_in() const;
-  [[nodiscard]] bool may_read() const;
-  void take_in(std::vector<Event>& events);
-  // Sends what it can, and reads whenever it may.
-  void write();
-  void write_after_delivery();
-  void write_again();
-  void write_later(net::Channel::Flow flow);
-  [[nodiscard]] bool may_build() const;
-  void build_frames();
-  // Says whether there was one to queue.
-  bool queue_receipt(bool with_message);
-  void start_building(core::Outgoing outgoing);
-  void take_built(std::uint64_t number, Buffer frame);
-  // Says whether the connection may go on.
-  [[nodiscard]] bool weigh();
+  void run(Reasons reasons) override;
+  // Says whether the service should hear that it may build pages again.
+  [[nodiscard]] bool write(Reasons reasons);
+  void read(Reasons reasons);
+  void serve_messages(bool behind);
+  [[nodiscard]] bool has_next();
+  // Whether few enough replies are waiting to be built or sent.
+  [[nodiscard]] bool may_take_in();
+  void take_in();
+  void exchange_heartbeats();
+  void postpone_reading();
   void finish();
 
-  const ConnectionId id_;
-  Guest guest_;
-  const Services& services_;
-  net::asio::strand<NetworkThreads::Executor> strand_;
-  // Its socket's, whose thread goes on until the connection has gone.
-  net::asio::executor_work_guard<net::asio::io_context::executor_type> home_;
-  std::atomic<std::size_t> deliveries_ = 0;  // On their way through the strand.
-  std::size_t taken_ = 0;                    // Of those that had others behind them.
-  MessagePool::Holder memory_{services_.pool, id_, guest_.peer};
+  // Passes a frame from the socket to the intake, and says whether there was one.
+  [[nodiscard]] bool read_frame() STRAKE_REQUIRES(latch_);
+  void note(net::Channel::Flow flow) STRAKE_REQUIRES(latch_);
+  [[nodiscard]] bool backed_up() const STRAKE_REQUIRES(latch_);
+  void weigh() STRAKE_REQUIRES(latch_);
+  void end() STRAKE_REQUIRES(latch_);
+  [[nodiscard]] std::shared_ptr<Connection> shared();
 
-  net::Intake intake_;
-  bool reading_ = false;   // A call of read() is on its way.
-  bool watching_ = false;  // Another will come once the socket is readable.
-  bool hung_up_ = false;   // Only what waits in `intake_` is left.
-  bool paused_ = false;    // For the core to catch up.
-  std::size_t quota_used_ = 0;
+  const std::uint64_t id_;
+  const core::Peer peer_;
+  ServiceHost& host_;
 
-  std::deque<Waiting> waiting_;
-  std::size_t waiting_weight_ = 0;
-  std::deque<std::optional<Buffer>> building_;  // In order. Those with a value are built.
-  std::uint64_t frames_passed_ = 0;             // From `building_` to the channel.
-  bool writing_ = false;                        // A call of write() is on its way.
-  bool scanning_ = false;                       // The core's latest frame is a bulk one.
+  // These belong to the task's turns.
+  std::optional<protocol::ClientMessage> next_;  // It has been taken in, and waits.
+  bool watched_ = false;
+  bool unread_ = true;  // More may have come than has been read.
+  bool hung_up_ = false;
+  bool disconnected_ = false;  // Only what waits in `intake_` is left.
+  bool postponed_ = false;     // It reads no more until its turn behind the others.
 
-  bool closing_ = false;
-  bool finished_ = false;
-  net::asio::steady_timer linger_;
+  std::atomic<bool> ousted_ = false;     // By the pool.
+  std::atomic<bool> ending_ = false;     // Changes under the latch.
+  std::atomic<bool> held_back_ = false;  // It wants a turn once another reply has been built.
+  // The size of a large message, until the service has taken it in. No other follows meanwhile.
+  std::atomic<std::size_t> untaken_ = 0;
+  std::atomic<std::size_t> unbuilt_ = 0;  // What the service keeps for its replies, when last seen.
+
+  Latch latch_;
+  std::optional<Guest> guest_ STRAKE_GUARDED_BY(latch_);  // Until it has ended.
+  std::shared_ptr<serving::Session> session_;  // Changes under the latch, and never during a call.
+  net::Intake intake_ STRAKE_GUARDED_BY(latch_);
+  MessagePool::Holder memory_ STRAKE_GUARDED_BY(latch_);
+  std::optional<protocol::Failure> last_words_ STRAKE_GUARDED_BY(latch_);
+  // Nothing is sent until the socket is watched, so a client is welcomed only if it can be served.
+  net::Channel::Flow flow_ STRAKE_GUARDED_BY(latch_) = net::Channel::Flow::blocked;
+  bool pages_wait_ STRAKE_GUARDED_BY(latch_) = false;  // For the socket to drain.
 };
 
 }  // namespace strake::server

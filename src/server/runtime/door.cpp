@@ -4,6 +4,7 @@
 #include <boost/asio/post.hpp>
 
 #include "base/codec.hpp"
+#include "core/core.hpp"
 #include "net/crypto.hpp"
 #include "runtime/complaints.hpp"
 #include "runtime/errors.hpp"
@@ -35,15 +36,17 @@ protocol::Hello decode_hello(Bytes frame) {
   if (version != protocol::version) {
     throw Refusal(Cause::denied,
                   fmt::format("the client speaks version {} of the protocol and the server version "
-                              "{}; upgrade the {}",
+                              "{}; {}",
                               version, protocol::version,
-                              version < protocol::version ? "client library" : "server"));
+                              version < protocol::version
+                                  ? "upgrade the client library, and rebuild the program with it"
+                                  : "upgrade the server"));
   }
   return decode<protocol::Hello>(frame);
 }
 
 void refuse(Guest& guest, Cause cause, const std::string& message) {
-  complain(guest.address, message);
+  complain(guest.peer.address, message);
   guest.channel->queue(encode(protocol::ServerFrame(protocol::Failure{cause, message})));
   guest.channel->flush();
 }
@@ -70,7 +73,7 @@ tcp::acceptor listen_on(asio::io_context& context, const net::Address& address, 
 }
 
 Door::Door(asio::io_context& context, tcp::acceptor acceptor, const Folder& folder,
-           std::size_t capacity, CoreRunner& core, Registrar& registrar)
+           std::size_t capacity, ServiceHost& host, Registrar& registrar)
     : context_(context),
       acceptor_(std::move(acceptor)),
       patrol_timer_(context),
@@ -78,7 +81,7 @@ Door::Door(asio::io_context& context, tcp::acceptor acceptor, const Folder& fold
       command_secret_(command_secret(folder.keys())),
       registrar_(registrar),
       capacity_(capacity),
-      core_(core) {
+      host_(host) {
   patrol();
 }
 
@@ -104,9 +107,9 @@ void Door::greet(net::Socket socket) {
   if (strangers_.size() >= most_strangers || connections() >= capacity_) {
     turn_away_oldest("others needed its place before it had finished its handshake");
   }
-  std::string address = address_of(socket);
+  core::Peer peer{.address = address_of(socket)};
   strangers_[++arrivals_] = {
-      {std::make_shared<net::Channel>(tls_, std::move(socket)), std::move(address), seats_},
+      {std::make_shared<net::Channel>(tls_, std::move(socket)), seats_, std::move(peer)},
       LeaseClock::now() + time_to_say_hello};
   listen_to(arrivals_);
 }
@@ -127,7 +130,7 @@ void Door::listen_to(std::uint64_t number) {
     }
     admit(guest, frame->bytes());
   } catch (const net::Disconnected& error) {
-    complain(guest.address, fmt::format("its connection ended early: {}", error.what()));
+    complain(guest.peer.address, fmt::format("its connection ended early: {}", error.what()));
   } catch (const Malformed& error) {
     refuse(guest, Cause::misuse,
            fmt::format("the server cannot accept the first message: {}", error.what()));
@@ -148,8 +151,8 @@ void Door::admit(Guest& guest, Bytes first_frame) {
     if (connections() - strangers_.size() + porch / 2 >= capacity_) {
       throw Refusal(Cause::unavailable, core::server_full(true).message);
     }
-    guest.peer = {account, role, guest.address};
-    core_.submit(Opened{std::move(guest), std::move(hello), capacity_ - porch});
+    guest.peer = {account, role, guest.peer.address};
+    host_.admit(std::move(guest), hello, capacity_ - porch);
   });
   if (finding == Roster::Finding::undecided) {
     throw Refusal(Cause::unavailable, "the account is being revoked");
@@ -182,7 +185,7 @@ void Door::take_command(std::uint64_t number, Bytes first_frame) {
 
 void Door::turn_away_oldest(std::string_view reason) {
   if (strangers_.empty()) return;
-  complain(strangers_.begin()->second.guest.address, reason);
+  complain(strangers_.begin()->second.guest.peer.address, reason);
   strangers_.erase(strangers_.begin());
 }
 

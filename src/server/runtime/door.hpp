@@ -19,7 +19,7 @@ class Door {
  public:
   // Keeps at most `capacity` connections open, admitted ones included.
   Door(net::asio::io_context& context, net::asio::ip::tcp::acceptor acceptor, const Folder& folder,
-       std::size_t capacity, CoreRunner& core, Registrar& registrar);
+       std::size_t capacity, ServiceHost& host, Registrar& registrar);
 
  private:
   struct Stranger {
@@ -46,7 +46,7 @@ class Door {
   const std::string command_secret_;
   Registrar& registrar_;
   const std::size_t capacity_;
-  CoreRunner& core_;
+  ServiceHost& host_;
 
   bool accepting_ = false;
   std::shared_ptr<const void> seats_ = std::make_shared<char>();  // Each guest holds a copy.

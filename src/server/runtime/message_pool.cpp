@@ -26,7 +26,7 @@ bool MessagePool::cover(Holder& holder, std::size_t kept) {
   for (Holder* loser : chosen) {
     loser->ousted_ = true;
     set_drawn(*loser, 0);
-    if (loser != &holder) oust_(loser->id);
+    if (loser != &holder) loser->oust_();
   }
   return !holder.ousted_;
 }

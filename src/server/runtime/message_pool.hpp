@@ -4,7 +4,6 @@
 #include <mutex>
 
 #include "core/shares.hpp"
-#include "runtime/events.hpp"
 
 namespace strake::server {
 
@@ -16,8 +15,11 @@ class MessagePool {
   // One connection's part, for one thread at a time.
   class Holder {
    public:
-    Holder(MessagePool& pool, ConnectionId connection, const core::Peer& peer)
-        : id(connection), pool_(pool), peer_(peer) {}
+    // `oust` is called if it must give way to another. That is on the other's thread and under the
+    // pool's mutex, so it should only post a message.
+    Holder(MessagePool& pool, std::uint64_t connection, const core::Peer& peer,
+           std::function<void()> oust)
+        : id(connection), pool_(pool), peer_(peer), oust_(std::move(oust)) {}
     Holder(const Holder&) = delete;
     Holder& operator=(const Holder&) = delete;
     ~Holder() { let_go(); }
@@ -26,21 +28,20 @@ class MessagePool {
     [[nodiscard]] bool cover(std::size_t kept) { return pool_.cover(*this, kept); }
     void let_go() { std::ignore = cover(0); }
 
-    const ConnectionId id;
+    const std::uint64_t id;
 
    private:
     friend MessagePool;
 
     MessagePool& pool_;
     const core::Peer& peer_;
+    const std::function<void()> oust_;
     std::size_t asked_ = 0;
     std::size_t drawn_ = 0;  // This and the next are guarded by the pool.
     bool ousted_ = false;
   };
 
-  // `oust` is called for each connection that must give way to another, on the latter's thread.
-  MessagePool(std::size_t size, std::function<void(ConnectionId)> oust)
-      : size_(size), oust_(std::move(oust)) {}
+  explicit MessagePool(std::size_t size) : size_(size) {}
 
   // Whether work that can wait should.
   [[nodiscard]] bool tight() const { return drawn_ > size_ / 2; }
@@ -50,7 +51,6 @@ class MessagePool {
   void set_drawn(Holder& holder, std::size_t drawn);
 
   const std::size_t size_;
-  const std::function<void(ConnectionId)> oust_;
   std::mutex mutex_;
   std::atomic<std::size_t> drawn_ = 0;
   core::ByAccount<Holder> drawing_;

@@ -1,9 +1,12 @@
 #include "runtime/registrar.hpp"
 
+#include <future>
+
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
 #include "folder/inherited_accounts.hpp"
+#include "net/threads.hpp"
 #include "runtime/archive_hooks.hpp"
 
 namespace strake::server {
@@ -16,10 +19,10 @@ constexpr Duration poll_interval = 10ms;
 
 }  // namespace
 
-Registrar::Registrar(const Folder& folder, const Store& store, Accounts accounts, CoreRunner& core,
+Registrar::Registrar(const Folder& folder, const Store& store, Accounts accounts, ServiceHost& host,
                      Vitals& vitals, Alarm& alarm)
     : folder_(folder),
-      core_(core),
+      host_(host),
       vitals_(vitals),
       roster_(std::move(accounts)),
       imported_(store.accounts().has_value()),
@@ -91,9 +94,8 @@ bool Registrar::log(const AccountRecord& record) {
     const auto promise = std::make_shared<std::promise<Admission>>();
     auto outcome = promise->get_future();
     roster_.begin(record);
-    core_.submit(
-        AccountsChanging{std::make_unique<AccountRecord>(record),
-                         [promise](Admission admission) { promise->set_value(admission); }});
+    host_.change_accounts(record,
+                          [promise](Admission admission) { promise->set_value(admission); });
     while (outcome.wait_for(poll_interval) != std::future_status::ready) {
       if (stopping_) throw Stopped();
     }

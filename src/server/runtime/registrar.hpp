@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "folder/account_request.hpp"
-#include "runtime/core_runner.hpp"
 #include "runtime/roster.hpp"
+#include "runtime/service_host.hpp"
 #include "runtime/vitals.hpp"
 
 namespace strake::server {
@@ -19,7 +19,7 @@ class Registrar {
   using Reply = std::function<void(CommandReply)>;
 
   // `accounts` are the store's or, if it had no room to import them, those that it should have.
-  Registrar(const Folder& folder, const Store& store, Accounts accounts, CoreRunner& core,
+  Registrar(const Folder& folder, const Store& store, Accounts accounts, ServiceHost& host,
             Vitals& vitals, Alarm& alarm);
   Registrar(const Registrar&) = delete;
   Registrar& operator=(const Registrar&) = delete;
@@ -45,7 +45,7 @@ class Registrar {
   void check_keys();
 
   const Folder& folder_;
-  CoreRunner& core_;
+  ServiceHost& host_;
   Vitals& vitals_;
   Roster roster_;
   bool imported_;

@@ -5,16 +5,15 @@
 #include <spdlog/spdlog.h>
 #include <boost/asio/ip/host_name.hpp>
 
-#include "core/status.hpp"
 #include "folder/archive_link.hpp"
 #include "folder/errors.hpp"
 #include "folder/inherited_accounts.hpp"
 #include "net/crypto.hpp"
+#include "net/threads.hpp"
 #include "runtime/archiver.hpp"
-#include "runtime/cpu_plan.hpp"
 #include "runtime/door.hpp"
 #include "runtime/monitor/monitor.hpp"
-#include "runtime/network.hpp"
+#include "runtime/service_host.hpp"
 #include "runtime/stop_signals.hpp"
 #include "runtime/store_threads.hpp"
 #include "store/posix_disk.hpp"
@@ -50,6 +49,17 @@ std::size_t connections_within(std::size_t file_limit) {
   return file_limit - std::max(own, std::min<std::size_t>(file_limit / 2, 4096));
 }
 
+// One for each CPU. Under a quota, more would only spend it early and then all stand still
+// together. But a second must be there to read heartbeats while the first is in the core.
+std::size_t workers_within(std::size_t file_limit) {
+  constexpr std::size_t fewest = 2;
+  constexpr std::size_t most = 32;
+  // Each keeps three files open. They get a quarter of what a modest limit has to spare.
+  constexpr std::size_t modest_limit = 256;
+  const std::size_t affordable = (file_limit - std::min(file_limit, modest_limit)) / 4 / 3;
+  return std::clamp(std::min(net::cpu_share(), affordable), fewest, most);
+}
+
 // The size of each pool that connections share.
 std::size_t pool_bytes(const StoreOptions& options) {
   return std::max<std::size_t>(options.memory_bytes / 4, 256 * limits::mib);
@@ -65,50 +75,30 @@ StoreOptions fitted(StoreOptions options) {
 // Every thread but the door's, started and stopped in a safe order.
 class Engine {
  public:
-  Engine(const Folder& folder, Store& store, const StoreOptions& options, Vitals& vitals,
-         Alarm& alarm)
-      : core_(core::with_room_for_commits({.signing_key = folder.keys().signing,
+  Engine(const Folder& folder, Store& store, const StoreOptions& options, std::size_t workers,
+         Vitals& vitals, Alarm& alarm)
+      : workers_(workers, alarm),
+        host_(core::with_room_for_commits({.signing_key = folder.keys().signing,
                                            .session_pool = pool_bytes(options),
                                            .tracked_runs = std::min(core::Settings().tracked_runs,
                                                                     pool_bytes(options) / 64)},
                                           options.memory_bytes),
-              store, flush_wanted_, alarm),
-        readers_(store, vitals, alarm) {
-    const CpuPlan plan(net::usable_cpus(), net::cpu_share());
-    core_.start(network_.emplace(core_, readers_, pool_bytes(options), alarm, plan.network),
-                plan.core);
-    store_threads_.emplace(store, flush_wanted_, core_, vitals, alarm, plan.store);
-  }
+              pool_bytes(options), store, {workers_, flush_wanted_, vitals, alarm}),
+        store_threads_(store, flush_wanted_, std::bind_front(&ServiceHost::on_forced, &host_),
+                       vitals, alarm) {}
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;
-
   // Commits that are in the log are forced and acknowledged before the clients are dismissed.
-  // NOLINTNEXTLINE(bugprone-exception-escape): failing here is a crash, which recovery handles.
-  ~Engine() {
-    core_.submit(Draining{});
-    store_threads_.reset();
-    core_.stop();
-    network_->dismiss_all();
-    readers_.stop();
-  }
+  ~Engine() { host_.drain(); }
 
-  [[nodiscard]] CoreRunner& core() { return core_; }
+  [[nodiscard]] ServiceHost& host() { return host_; }
 
  private:
   Signal flush_wanted_;
-  CoreRunner core_;
-  Readers readers_;
-  std::optional<Network> network_;
-  std::optional<StoreThreads> store_threads_;
+  Workers workers_;
+  ServiceHost host_;
+  StoreThreads store_threads_;
 };
-
-std::optional<std::string> status_json(CoreRunner& core, const Store& store, Vitals& vitals) {
-  Inspection inspection;
-  auto report = inspection.report.get_future();
-  core.submit(std::move(inspection));
-  if (report.wait_for(std::chrono::seconds(3)) != std::future_status::ready) return std::nullopt;
-  return report.get()->to_json(store.status(), vitals.report());
-}
 
 // Where clients can reach a server that listens on `endpoint`.
 net::Address public_address(const asio::ip::tcp::endpoint& endpoint) {
@@ -181,15 +171,15 @@ void serve(const ServeOptions& options) {
     if (options.archive) archiver.emplace(*options.archive, folder, store, vitals.archive(), alarm);
     mark_if_behind(folder, alarm);  // The archive may have shown it, and then nobody is served.
     alarm.rethrow_if_sounded();
-    Engine engine(folder, store, options.store, vitals, alarm);
-    Registrar registrar(folder, store, std::move(accounts), engine.core(), vitals, alarm);
+    Engine engine(folder, store, options.store, workers_within(file_limit), vitals, alarm);
+    Registrar registrar(folder, store, std::move(accounts), engine.host(), vitals, alarm);
     const Monitor monitor(options.metrics,
-                          [&] { return status_json(engine.core(), store, vitals); });
+                          [&] { return engine.host().status(std::chrono::seconds(3)); });
     vitals.on_monitor(monitor.address().to_string());
     spdlog::info("metrics on http://{}/metrics", monitor.address().to_string());
     std::optional<StopSignals> signals(stop);
     const std::size_t capacity = connections_within(file_limit);
-    Door door(context, std::move(acceptor), folder, capacity, engine.core(), registrar);
+    Door door(context, std::move(acceptor), folder, capacity, engine.host(), registrar);
     spdlog::info("ready on {} at commit {}, with room for {} connections",
                  net::Address{endpoint.address().to_string(), endpoint.port()}.to_string(),
                  store.newest().commit(), capacity);

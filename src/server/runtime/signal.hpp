@@ -3,6 +3,8 @@
 #include <mutex>
 #include <utility>
 
+#include "base/time.hpp"
+
 namespace strake::server {
 
 // Tells one thread that it has work. Raising it while that thread is busy makes no system call.
@@ -18,10 +20,12 @@ class Signal {
     return std::exchange(raised_, false);
   }
 
-  // Says whether `span` passes without its being raised or closed.
-  [[nodiscard]] bool quiet_for(std::chrono::milliseconds span) {
+  // Likewise, but it waits no longer than until `due`, and is then true.
+  [[nodiscard]] bool wait_until(Time due) {
+    if (due == never) return wait();
     std::unique_lock lock(mutex_);
-    return !changed_.wait_for(lock, span, [this] { return raised_ || closed_; });
+    changed_.wait_for(lock, due - LeaseClock::now(), [this] { return raised_ || closed_; });
+    return std::exchange(raised_, false) || !closed_;
   }
 
  private:

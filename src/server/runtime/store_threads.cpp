@@ -4,7 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "runtime/flush_pace.hpp"
+#include "net/threads.hpp"
 
 namespace strake::server {
 namespace {
@@ -20,64 +20,43 @@ constexpr std::uint64_t steps_per_report = 64;
 
 }  // namespace
 
-StoreThreads::StoreThreads(Store& store, Signal& flush_wanted, CoreRunner& core, Vitals& vitals,
-                           Alarm& alarm, const net::Cpus& cpus)
-    : store_(store), flush_wanted_(flush_wanted), core_(core), vitals_(vitals), alarm_(alarm) {
+StoreThreads::StoreThreads(Store& store, Signal& flush_wanted, std::function<void(Forced)> publish,
+                           Vitals& vitals, Alarm& alarm)
+    : store_(store),
+      flush_wanted_(flush_wanted),
+      publish_(std::move(publish)),
+      vitals_(vitals),
+      alarm_(alarm) {
   const auto start = [&](const char* name, void (StoreThreads::*job)()) {
     alarm_.guard([&] {
       threads_.push_back(
-          net::start_thread(name, [this, job] { alarm_.guard([&] { (this->*job)(); }); }, cpus));
+          net::start_thread(name, [this, job] { alarm_.guard([&] { (this->*job)(); }); }));
     });
   };
-  start("strake-log", &StoreThreads::force);
-  start("strake-index", &StoreThreads::index_when_asked);
+  start("strake-log", &StoreThreads::write);
+  start("strake-index", &StoreThreads::index);
   for (int i = 0; i < maintainers; ++i) start("strake-clean", &StoreThreads::maintain);
   for (int i = 0; i < readers; ++i) start("strake-fetch", &StoreThreads::read_for_commits);
 }
 
 StoreThreads::~StoreThreads() {
   stopping_ = true;
-  flush_wanted_.raise();
   flush_wanted_.close();
   index_wanted_.close();  // The log's thread indexes its last group, and all before it.
 }
 
-void StoreThreads::force() {
-  FlushPace pace;
-  while (flush_wanted_.wait()) {
-    while (!alarm_.sounded()) {
-      std::this_thread::sleep_for(pace.next_force() - LeaseClock::now());
-      const Time began = LeaseClock::now();
-      if (!store_.force()) break;
-      vitals_.on_flush(LeaseClock::now() - began);
-      pace.note(began, LeaseClock::now());
-      store_.note_disk(pace.disk_state());
-      // The disk should not stand idle for the indexing, nor a lone commit wait for a wake-up.
-      if (store_.has_unforced()) {
-        index_wanted_.raise();
-      } else {
-        index();
-      }
-    }
-    if (flush_wanted_.quiet_for(Store::cap_after)) cap_log();
-  }
-  cap_log();
-}
-
-void StoreThreads::index_when_asked() {
-  while (index_wanted_.wait()) index();
+void StoreThreads::write() {
+  for (Time due = never; flush_wanted_.wait_until(due) && !alarm_.sounded();) due = driver_.write();
+  if (!alarm_.sounded()) driver_.finish();
 }
 
 void StoreThreads::index() {
-  const std::scoped_lock lock(indexing_);
-  auto forced = store_.index();
-  if (!forced) return;
-  vitals_.archive().let_through(forced->state.commit());
-  core_.submit(std::move(*forced));
+  while (index_wanted_.wait()) driver_.index();
 }
 
-void StoreThreads::cap_log() {
-  if (!alarm_.sounded()) store_.cap_log();
+void StoreThreads::publish(Forced forced) {
+  vitals_.archive().let_through(forced.state.commit());
+  publish_(std::move(forced));
 }
 
 void StoreThreads::maintain() {

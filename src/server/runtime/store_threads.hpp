@@ -3,40 +3,45 @@
 #include <thread>
 #include <vector>
 
-#include "runtime/core_runner.hpp"
+#include "base/alarm.hpp"
+#include "runtime/signal.hpp"
 #include "runtime/vitals.hpp"
+#include "store/log_driver.hpp"
 
 namespace strake::server {
 
 // The threads that the store lacks: one forces the log, one indexes it, some clean and
 // checkpoint, and others read the pages that commits wait for.
-class StoreThreads {
+class StoreThreads final : private LogDriver::Host {
  public:
-  StoreThreads(Store& store, Signal& flush_wanted, CoreRunner& core, Vitals& vitals, Alarm& alarm,
-               const net::Cpus& cpus);
+  StoreThreads(Store& store, Signal& flush_wanted, std::function<void(Forced)> publish,
+               Vitals& vitals, Alarm& alarm);
   StoreThreads(const StoreThreads&) = delete;
   StoreThreads& operator=(const StoreThreads&) = delete;
-  // Forces what has been appended, and tells the core, before it returns.
-  ~StoreThreads();
+  // Forces what has been appended, and publishes it, before it returns.
+  ~StoreThreads() override;
 
  private:
-  void force();
-  void index_when_asked();
+  Time now() override { return LeaseClock::now(); }
+  void wake_indexer() override { index_wanted_.raise(); }
+  void publish(Forced forced) override;
+  void note_force(Duration took) override { vitals_.on_flush(took); }
+
+  void write();
   void index();
-  void cap_log();
   void maintain();
   void read_for_commits();
   void log_damage();
 
   Store& store_;
   Signal& flush_wanted_;
-  CoreRunner& core_;
+  const std::function<void(Forced)> publish_;
   Vitals& vitals_;
   Alarm& alarm_;
   Signal index_wanted_;
-  std::mutex indexing_;  // Keeps the forced states in order on their way to the core.
-  std::mutex resting_;   // Idle readers take turns to look for work.
-  std::mutex logging_;   // Guards the next.
+  LogDriver driver_{store_, *this};
+  std::mutex resting_;  // Idle readers take turns to look for work.
+  std::mutex logging_;  // Guards the next.
   std::string logged_damage_;
   std::atomic<bool> stopping_ = false;
   std::vector<std::jthread> threads_;

@@ -55,7 +55,22 @@ void Vitals::complain(Topic topic, std::string problem) {
   problems_[topic] = std::move(problem);
 }
 
+void Vitals::on_slow_commit(const std::string& line) { spdlog::warn("{}", line); }
+
+void Vitals::set_client_reporter(std::function<void(core::HostReport&)> reporter) {
+  const std::scoped_lock lock(measuring_);
+  client_reporter_ = std::move(reporter);
+}
+
 core::HostReport Vitals::report() {
+  core::HostReport report = what_was_told();
+  const std::scoped_lock lock(measuring_);
+  report.threads = thread_times_.measure();
+  if (client_reporter_) client_reporter_(report);
+  return report;
+}
+
+core::HostReport Vitals::what_was_told() {
   const Time long_ago = LeaseClock::now() - stalled;
   const std::scoped_lock lock(mutex_);
   forget_failed_reads();

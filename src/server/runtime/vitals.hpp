@@ -1,10 +1,12 @@
 #pragma once
+#include <functional>
 #include <map>
 #include <mutex>
 
 #include "core/premises.hpp"
 #include "folder/folder.hpp"
 #include "runtime/archive_gate.hpp"
+#include "runtime/thread_times.hpp"
 #include "runtime/watched_disk.hpp"
 
 namespace strake::server {
@@ -16,6 +18,9 @@ class Vitals final : public core::Premises {
 
   void on_monitor(std::string address);
 
+  // While it is set, this adds what is known of the clients' connections to each report.
+  void set_client_reporter(std::function<void(core::HostReport&)> reporter);
+
   void on_flush(Duration took);
 
   [[nodiscard]] ArchiveGate& archive() { return archive_; }
@@ -25,6 +30,7 @@ class Vitals final : public core::Premises {
   void on_backup(CommitNumber commit) override { archive_.on_backup(commit); }
   void on_damage(const std::string& message) override;
   void on_read(const std::optional<std::string>& failure) override;
+  void on_slow_commit(const std::string& line) override;
 
   [[nodiscard]] core::HostReport report() override;
   [[nodiscard]] protocol::Credentials credentials(const std::optional<Accounts>& accounts) override;
@@ -36,11 +42,17 @@ class Vitals final : public core::Premises {
   enum class Topic : std::uint8_t { damage, reading, keys };
   void complain(Topic topic, std::string problem);
   void forget_failed_reads();
+  [[nodiscard]] core::HostReport what_was_told();
 
   const Folder& folder_;
   WatchedDisk& disk_;
   ArchiveGate archive_;
-  std::mutex mutex_;
+
+  std::mutex measuring_;  // Guards these two, which are too slow for the log's thread to wait for.
+  ThreadTimes thread_times_;
+  std::function<void(core::HostReport&)> client_reporter_;
+
+  std::mutex mutex_;  // Guards the rest.
   core::HostReport report_;
   std::map<Topic, std::string> problems_;
   bool last_read_failed_ = false;

@@ -570,6 +570,19 @@ CommitNumber Store::version(PageId page, const Snapshot& state) const {
   return state_->contents.index.version(page, state.commit());
 }
 
+CommitNumber Store::head(PageId page) const { return state_->contents.index.head(page).newest; }
+
+std::optional<ObjectSet> Store::changed_since(PageId page, CommitNumber since,
+                                              const Snapshot& state) const {
+  return state_->contents.index.changed_between(page, since, state.commit());
+}
+
+std::optional<std::size_t> Store::page_size(PageId page) const {
+  PageIndex& index = state_->contents.index;
+  if (index.damage().has(page) || !index.aside().list(page).images.empty()) return std::nullopt;
+  return index.measured_size(page);
+}
+
 std::vector<Page> Store::read(std::span<const PageId> pages, const Snapshot& state, bool bulk) {
   return state_->contents.builder.read(pages, state, bulk);
 }

@@ -96,6 +96,7 @@ using OnProgress = std::function<void(std::uint64_t done, std::uint64_t total)>;
 //
 // The store has no thread and holds no mutex across a disk operation. Its owner may use a thread
 // each for appending, force() and index(), and any number for maintain() and for reading.
+// LogDriver makes the calls that move the log.
 class Store {
  public:
   // Makes an empty database. Refuses a disk that holds one.
@@ -157,9 +158,8 @@ class Store {
   [[nodiscard]] std::optional<Forced> index();
   [[nodiscard]] std::optional<Forced> flush() { return force() ? index() : std::nullopt; }
   // Follows the last group with an empty one, so that damage to it cannot pass for a torn write.
-  // For the forcing thread, when it has been idle for `cap_after` and before it stops.
+  // For the forcing thread, when it has been idle for a while and before it stops.
   void cap_log();
-  static constexpr std::chrono::milliseconds cap_after{100};
   // For a history that starts from old data: durably moves the ids that it will hand out away from
   // those of any other that has the same data. Only while no other thread writes.
   void draw_ids();
@@ -179,6 +179,15 @@ class Store {
   // The last commit in `state` that changed the page, or zero. Never waits for the disk.
   // If `state` has expired and the version is gone, it is later than any commit.
   [[nodiscard]] CommitNumber version(PageId page, const Snapshot& state) const;
+  // The newest indexed commit to the page. It moves before a Forced holds that commit. No lock.
+  [[nodiscard]] CommitNumber head(PageId page) const;
+  // At least the serials that were written or erased after `since`, up to `state`. Nothing if that
+  // is not known, as when the changes have been folded into the page. Never waits for the disk.
+  [[nodiscard]] std::optional<ObjectSet> changed_since(PageId page, CommitNumber since,
+                                                       const Snapshot& state) const;
+  // The size of the page's image at its head: zero if it has no objects, and a little too high if
+  // it is not cached. Nothing if that takes building it, or it is damaged or set aside. No I/O.
+  [[nodiscard]] std::optional<std::size_t> page_size(PageId page) const;
   // From any thread. A page that was never written is empty. A `bulk` read leaves the cache as it
   // is. A damaged page is not whole(). All throw Corrupt or SnapshotExpired; try_read gives nothing
   // where read would wait.

@@ -29,7 +29,7 @@ NewDatabase::NewDatabase(const std::filesystem::path& path)
       disk_(folder_),
       store_(with_empty_store(disk_), options, net::random_number()),
       forced_{0, store_.newest()} {
-  keep_doing("strake-log", [this] { return flush_a_group(); });
+  keep_doing("strake-log", [this] { return write_log(); });
   for (int i = 0; i < maintainers; ++i) {
     keep_doing("strake-clean", [this] { return store_.maintain(); });
   }
@@ -78,18 +78,15 @@ void NewDatabase::commit(std::span<const Redo> parts) {
   store_.append_commit(id, last_commit_, parts.back());
 }
 
-bool NewDatabase::flush_a_group() {
+bool NewDatabase::write_log() {
   const std::scoped_lock lock(flushing_);
-  const auto forced = store_.flush();
-  if (forced) forced_ = *forced;
-  return forced.has_value();
+  return driver_.write() <= now();
 }
 
 Forced NewDatabase::flush() {
   alarm_.rethrow_if_sounded();
-  while (flush_a_group()) {
-  }
   const std::scoped_lock lock(flushing_);
+  driver_.flush();
   return forced_;
 }
 

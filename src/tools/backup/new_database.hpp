@@ -5,20 +5,20 @@
 #include "backup/new_folder.hpp"
 #include "base/alarm.hpp"
 #include "folder/accounts.hpp"
-#include "store/store.hpp"
+#include "store/log_driver.hpp"
 
 namespace strake::backup {
 
 // A database with a new history that is being filled, through the store's ordinary calls. It has
 // no keys until finish(), so a crash leaves nothing that can be served, and a failure nothing at
 // all. For one thread. Calls throw DiskError or StorageFull.
-class NewDatabase {
+class NewDatabase final : private LogDriver::Host {
  public:
   // Throws WrongFolder unless the folder is new or empty.
   explicit NewDatabase(const std::filesystem::path& path);
   NewDatabase(const NewDatabase&) = delete;
   NewDatabase& operator=(const NewDatabase&) = delete;
-  ~NewDatabase() { stop(); }
+  ~NewDatabase() override { stop(); }
 
   void append(const ExtentRecord& record);
   void commit(std::span<const Redo> parts);
@@ -34,11 +34,15 @@ class NewDatabase {
   void finish(const Credentials& credentials);
 
  private:
+  Time now() override { return LeaseClock::now(); }
+  void wake_indexer() override { driver_.index(); }
+  void publish(Forced forced) override { forced_ = std::move(forced); }
+
   void admit(std::span<const Redo> parts);
   // Asks until the store grants it.
   void await(const std::function<Admission()>& ask);
   void keep_doing(const char* name, std::function<bool()> job);
-  bool flush_a_group();
+  bool write_log();
   void stop();
 
   NewFolder folder_;
@@ -46,8 +50,9 @@ class NewDatabase {
   Store store_;
   CommitNumber last_commit_ = 0;
 
-  std::mutex flushing_;
+  std::mutex flushing_;  // Makes its holder the driver's writer, and guards the next.
   Forced forced_;
+  LogDriver driver_{store_, *this};
   Alarm alarm_{[] {}};
   std::atomic<bool> stopping_ = false;
   std::vector<std::jthread> threads_;

@@ -160,19 +160,15 @@ class Copier {
 
 // The archive then begins a file, so that no damage in its older ones can stop this backup.
 void announce(client::Client& client) {
-  client::Work view(client);
-  if (has_first_format(view.inventory(/*credentials=*/true).credentials.value().keys)) {
-    throw Denied("the server is of an earlier release; back it up with its own `strake`");
-  }
-  view.note_backup(protocol::BackupStage::coming);
+  client::Work(client).note_backup(protocol::BackupStage::coming);
 }
 
 // So that the server no longer holds its archive to an earlier backup.
 void report_finish(client::Client& client, client::Work& view, protocol::BackupFinished backup) {
   try {
-    view.note_backup(protocol::BackupStage::finished);  // A server of 0.2 knows only this way.
+    view.note_backup(protocol::BackupStage::finished);
   } catch (const Error&) {
-    client.note_finished(backup);
+    client.note_finished(backup);  // The view has been lost.
   }
 }
 

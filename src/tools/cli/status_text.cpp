@@ -1,7 +1,9 @@
 #include "cli/status_text.hpp"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
+#include <span>
 #include <vector>
 
 #include <fmt/core.h>
@@ -15,6 +17,8 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 using Row = std::vector<std::string>;
+
+constexpr std::size_t most_kinds = 3;  // Of thread.
 
 std::string heading(std::string key) {
   std::ranges::replace(key, '_', ' ');
@@ -56,6 +60,12 @@ std::string list(const Json& items, std::size_t most) {
   return table(rows, "  ");
 }
 
+std::string problems_of(const Json& status) {
+  std::string text;
+  for (const Json& problem : status.at("problems")) text += "PROBLEM: " + cell(problem) + '\n';
+  return text;
+}
+
 // What has happened since the server started, or since an earlier status.
 class Summary {
  public:
@@ -71,6 +81,16 @@ class Summary {
                      count("messages_received"), count("pages_sent"), count("locks_granted"))},
         {"contention", fmt::format("{} callbacks, {} overrulings, {} deadlocks", count("callbacks"),
                                    count("overrulings"), count("deadlocks"))},
+        {"threads", threads()},
+        {"wait for a worker", waits("worker_wait")},
+        {"wait for the core", waits("core_wait")},
+        {"fetch: locks", waits("fetch_locks")},
+        {"fetch: memory", waits("fetch_memory")},
+        {"fetch: disk", waits("fetch_disk")},
+        {"commit: locks", waits("commit_locks")},
+        {"commit: callbacks", waits("commit_callbacks")},
+        {"commit: room", waits("commit_room")},
+        {"commit: log", waits("commit_log")},
         {"callback delay", waits("callback")},
         {"log flush", waits("log_flush")},
         {"log", fmt::format("{} since the checkpoint at commit {}", size("log_bytes"),
@@ -105,6 +125,33 @@ class Summary {
     return fmt::format("{:.0f}/s", static_cast<double>(more) / seconds_);
   }
 
+  // The busiest first. For an interval, each kind's share of the time that its threads had.
+  [[nodiscard]] std::string threads() const {
+    std::vector<std::pair<double, std::string>> kinds;
+    for (const auto& [kind, figures] : status_.at("threads").items()) {
+      const auto count = figures.at("count").get<std::size_t>();
+      const auto time = [&, path = Json::json_pointer("/threads") / kind](const char* name) {
+        return status_.at(path / name).get<double>() -
+               (earlier_ ? earlier_->value(path / name, 0.0) : 0);
+      };
+      const double percent =
+          earlier_ && count > 0 ? 100 / (seconds_ * static_cast<double>(count)) : 0;
+      const double running = time("running_seconds");
+      kinds.emplace_back(
+          earlier_ ? running * percent : running,
+          fmt::format("{} {}: {}", count, printable(kind),
+                      earlier_ ? fmt::format("{:.0f}% busy, {:.0f}% waiting for a CPU",
+                                             running * percent, time("runnable_seconds") * percent)
+                               : fmt::format("{:.1f} s", running)));
+    }
+    std::ranges::sort(kinds, std::greater{});
+    std::string text;
+    for (const auto& [rank, words] : std::span(kinds).first(std::min(kinds.size(), most_kinds))) {
+      text += (text.empty() ? "" : "; ") + words;
+    }
+    return text;
+  }
+
   [[nodiscard]] std::string waits(const char* name) const {
     std::array<std::uint64_t, Latencies::bounded + 1> within{};
     for (std::size_t i = 0; i < within.size(); ++i) {
@@ -127,14 +174,38 @@ class Summary {
   double seconds_;
 };
 
+// Gives each session's traffic as a rate, and puts those with most first.
+Json with_rates(const Json& sessions, const Json& earlier, double seconds) {
+  std::map<std::uint64_t, const Json*> before;
+  for (const Json& session : earlier) before[session.at("session")] = &session;
+  std::vector<std::pair<double, Json>> ranked;
+  for (Json session : sessions) {
+    double total = 0;
+    for (const std::string way : {"in", "out"}) {
+      const Json* was = before[session.at("session")];
+      const std::string key = "bytes_" + way;
+      const double bytes = session.value(key, 0.0) - (was != nullptr ? was->value(key, 0.0) : 0);
+      session.erase(key);
+      session[way] = size_text(static_cast<std::uint64_t>(std::max(bytes, 0.0) / seconds)) + "/s";
+      total += bytes;
+    }
+    ranked.emplace_back(total, std::move(session));
+  }
+  std::ranges::stable_sort(ranked, std::greater{}, &std::pair<double, Json>::first);
+  Json list = Json::array();
+  for (auto& [total, session] : ranked) list.push_back(std::move(session));
+  return list;
+}
+
 }  // namespace
 
 std::string status_text(const Json& status, std::size_t rows, const Json* earlier, double seconds) {
-  std::string text;
-  for (const Json& problem : status.at("problems")) text += "PROBLEM: " + cell(problem) + '\n';
-  text += Summary(status, earlier, seconds).text() + '\n';
-  for (const auto& [key, items] : status.items()) {
-    if (!items.is_array() || key == "problems") continue;
+  std::string text = problems_of(status) + Summary(status, earlier, seconds).text() + '\n';
+  for (const auto& [key, listed] : status.items()) {
+    if (!listed.is_array() || key == "problems") continue;
+    const Json items = key == "sessions" && earlier != nullptr
+                           ? with_rates(listed, earlier->at("sessions"), seconds)
+                           : listed;
     text += fmt::format("{}: {}{}\n{}", heading(key), items.size(),
                         items.size() > rows ? fmt::format(", the first {} shown", rows) : "",
                         list(items, rows));

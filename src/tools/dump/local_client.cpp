@@ -1,30 +1,44 @@
 #include "dump/local_client.hpp"
 
 #include <deque>
+#include <thread>
+
+#include <strake/errors.hpp>
 
 #include "base/codec.hpp"
-#include "core/core.hpp"
 #include "net/crypto.hpp"
+#include "serving/service.hpp"
 
 namespace strake::dump {
 namespace {
 
 // With one client there is nobody to give way to, so no lease or patience runs out.
 constexpr Duration for_ever = std::chrono::years(10);
-constexpr core::ConnectionId connection = 1;
 
-// Runs the core whenever the client waits.
-class LocalLink final : public client::Link, private core::Host {
+// Keeps the service's frames for the client's thread.
+class LocalOutlet final : public serving::Outlet {
+ public:
+  void send(const protocol::ServerFrame& frame) override { frames.push_back(encode(frame)); }
+  bool congested(unsigned /*under_way*/) override { return false; }
+  void resume() override {}
+  void wake() override {}
+  void close() override { throw Error("the load failed: its own session ended"); }
+
+  std::deque<Buffer> frames;
+};
+
+// Runs the service whenever the client waits.
+class LocalLink final : public client::Link, private serving::Host {
  public:
   explicit LocalLink(backup::NewDatabase& database)
       : database_(database),
-        core_({.signing_key = "unused", .session_lease = for_ever, .longest_throttle = for_ever},
-              database.store(), *this, LeaseClock::now()) {}
+        service_({.signing_key = "unused", .session_lease = for_ever, .longest_throttle = for_ever},
+                 database.store(), *this, nullptr) {}
 
   void start(Listener& listener) override { listener_ = &listener; }
   void stop() override {}
   void connect(Attempt attempt) override { attempt_ = attempt; }
-  void send(Buffer frame) override { to_core_.push_back(std::move(frame)); }
+  void send(Buffer frame) override { to_service_.push_back(std::move(frame)); }
   void disconnect() override {}
   Time now() override { return LeaseClock::now(); }
   std::uint64_t random() override { return net::random_number(); }
@@ -34,13 +48,11 @@ class LocalLink final : public client::Link, private core::Host {
     lock.unlock();
     const std::unique_ptr<std::unique_lock<std::mutex>, Relock> relock(&lock);
     if (!std::exchange(connected_, true)) listener_->on_connected(attempt_);
-    run_core();
-    if (to_client_.empty() && !must_flush_)
-      std::this_thread::sleep_for(std::chrono::milliseconds(1));
-    for (; !to_client_.empty(); to_client_.pop_front()) {
-      to_client_.front().complete(database_.store());
-      listener_->on_frame(attempt_, encode(to_client_.front().frame).bytes());
-    }
+    run_service();
+    std::deque<Buffer>& frames = outlet_->frames;
+    if (frames.empty() && !must_flush_) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    for (; !frames.empty(); frames.pop_front())
+      listener_->on_frame(attempt_, frames.front().bytes());
   }
 
  private:
@@ -48,36 +60,37 @@ class LocalLink final : public client::Link, private core::Host {
     void operator()(std::unique_lock<std::mutex>* lock) const { lock->lock(); }
   };
 
-  void run_core() {
-    for (; !to_core_.empty(); to_core_.pop_front()) {
-      const Bytes frame = to_core_.front().bytes();
-      if (std::exchange(greeted_, true)) {
-        core_.on_message(connection, decode<protocol::ClientMessage>(frame), now());
+  void run_service() {
+    for (; !to_service_.empty(); to_service_.pop_front()) {
+      if (session_) {
+        service_.on_message(*session_,
+                            decode<protocol::ClientMessage>(to_service_.front().bytes()));
       } else {
-        core_.on_open(connection, {.role = Role::read_write}, {}, now());
+        session_ = service_.on_open(outlet_, {.role = Role::read_write}, {});
       }
     }
     must_flush_ = false;
-    core_.on_forced(database_.flush(), now());
-    if (core_.next_timer() <= now()) core_.on_timer(now());
+    service_.on_forced(database_.flush());
+    std::ignore = service_.on_timer();
+    if (session_) service_.respond(*session_);
   }
 
-  void send(core::ConnectionId /*connection*/, core::Outgoing&& outgoing) override {
-    to_client_.push_back(std::move(outgoing));
-  }
   void flush() override { must_flush_ = true; }
-  void close(core::ConnectionId /*connection*/) override { halt("its own session ended"); }
+  void set_timer(Time /*due*/) override {}
+  void defer(serving::Job job) override {
+    job.run([](const std::function<void()>& read) { read(); });
+  }
   void halt(const std::string& reason) override { throw Error("the load failed: " + reason); }
 
   backup::NewDatabase& database_;
-  core::Core core_;
+  serving::Service service_;
+  const std::shared_ptr<LocalOutlet> outlet_ = std::make_shared<LocalOutlet>();
+  std::shared_ptr<serving::Session> session_;
   Listener* listener_ = nullptr;
   Attempt attempt_ = 0;
   bool connected_ = false;
-  bool greeted_ = false;
   bool must_flush_ = false;
-  std::deque<Buffer> to_core_;
-  std::deque<core::Outgoing> to_client_;
+  std::deque<Buffer> to_service_;
 };
 
 }  // namespace

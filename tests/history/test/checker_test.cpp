@@ -61,6 +61,16 @@ class Checker : public testing::Test {
   Machine machine = 0;
 };
 
+TEST_F(Checker, CatchesAWatchThatNamesTheWrongAuthor) {
+  commit(2, 6, 7, {write(x, 2)});
+  std::get<Attempt>(history.end()[-2]).process = 2;
+  const ObjectId a{x.index};
+  history.push_back(parse_line(to_line(Telling{machine, 1, 5s, {a}, {{2, a}}, {{2, 2}}})));
+  EXPECT_THAT(found(), IsEmpty());
+  std::get<Telling>(history.back()).authors = {{2, 3}};
+  EXPECT_THAT(found(), ElementsAre(Anomaly::mistold));
+}
+
 TEST_F(Checker, CatchesADirtyReadOfAWriteThatCommitsLater) {
   commit(2, 2, 9, {write(x, 2)});
   std::get<Attempt>(history.end()[-2]).end = at(8);
@@ -282,16 +292,37 @@ TEST_F(Checker, CatchesAClaimLostThatNoEditExplains) {
 TEST_F(Checker, CatchesASaveOverAnEditThatItsDraftLacked) {
   const ObjectId part{x.index};
   commit(2, 4, 5, {write(x, 2)});
-  const TransactionId id = commit(3, 8, 9, {read(x, 2), write(x, 3)});
+  const ObjectId further{0xf0};
+  const ObjectId unclaimed{y.index};
+  commit(3, 5, 6, {write(y, 2), write({Key::Space::object, 0xf0}, 2)});
+  const TransactionId id = commit(4, 8, 9, {read(x, 2), write(x, 3)});
   std::get<Attempt>(history.end()[-2]).process = 2;
-  history.emplace_back(Save{0, 2, part, 2, 3s, true, id});
+  history.emplace_back(Save{0, 2, part, 2, 3s, further, id});
   EXPECT_THAT(found(), IsEmpty());
-  history.back() = Save{0, 2, part, 1, 3s, true, id};
+  history.back() = Save{0, 2, part, 1, 3s, further, id};
   EXPECT_THAT(found(), ElementsAre(Anomaly::overwritten));
-  history.insert(history.begin(), Refusal{0, 2, part, 6s, 7s});
+  history.insert(history.begin(), Refusal{0, 2, unclaimed, 6s, 7s});
+  EXPECT_THAT(found(), ElementsAre(Anomaly::overwritten)) << "it was told of another claim";
+  history.front() = Refusal{0, 2, further, 6s, 7s};
+  EXPECT_THAT(found(), IsEmpty()) << "it was told of the wider claim";
+  history.front() = Refusal{0, 2, part, 6s, 7s};
   EXPECT_THAT(found(), IsEmpty()) << "it was told, and had claimed again";
-  history.back() = Save{0, 2, part, 1, 3s, false, id};
+  history.back() = Save{0, 2, part, 1, 3s, {}, id};
   EXPECT_THAT(found(), ElementsAre(Anomaly::overwritten));
+}
+
+TEST_F(Checker, LetsASaveReplaceAnEditThatWasUndoneToItsOwnLaterWrite) {
+  const ObjectId part{x.index};
+  commit(2, 4, 5, {write(x, 2)});
+  std::get<Attempt>(history.end()[-2]).process = 2;
+  commit(3, 6, 7, {write(x, 3)});
+  commit(4, 8, 9, {write(x, 2)});
+  const TransactionId id = commit(5, 10, 11, {read(x, 2), write(x, 5)});
+  std::get<Attempt>(history.end()[-2]).process = 2;
+  history.emplace_back(Save{0, 2, part, 1, 3s, {}, id});
+  EXPECT_THAT(found(), IsEmpty());
+  history.back() = Save{0, 2, part, 3, 7s, {}, id};
+  EXPECT_THAT(found(), ElementsAre(Anomaly::overwritten)) << "its draft is newer than that write";
 }
 
 TEST_F(Checker, FindsOneStaleReadAmongAMillionTransactions) {
@@ -311,10 +342,11 @@ TEST_F(Checker, ReadsBackWhatWasWrittenUpToATornLine) {
   commit(2, 2, 3, {read(x, 1), create(y, 0xabc), add(size, ~Value{0})});
   answer(4, offer(3, {}), std::nullopt);
   view(4, 5, {});
-  history.insert(history.end(),
-                 {Silence{1, 2, 3s}, Obstruction{1, 2, 4s, 5s},
-                  Holding{1, 2, ObjectId{0xab}, 4s, 5s, 6s}, Refusal{1, 2, ObjectId{0xab}, 6s, 7s},
-                  Save{1, 2, ObjectId{0xab}, 0xcd, 6s, true, {1, 2, 3, 4}}, Complaint{"a\nb"}});
+  history.insert(
+      history.end(),
+      {Silence{1, 2, 3s}, Obstruction{1, 2, 4s, 5s}, Holding{1, 2, ObjectId{0xab}, 4s, 5s, 6s},
+       Refusal{1, 2, ObjectId{0xab}, 6s, 7s},
+       Save{1, 2, ObjectId{0xab}, 0xcd, 6s, ObjectId{0xef}, {1, 2, 3, 4}}, Complaint{"a\nb"}});
   const auto path =
       std::filesystem::temp_directory_path() / ("history-" + std::to_string(getpid()));
   FileWriter writer(path);

@@ -6,7 +6,7 @@
 namespace strake::history {
 
 Claim Worker::take_claim(std::span<const ObjectId> objects) {
-  return database_.claim(objects, fmt::format("{}{}", claim_label, world_.process));
+  return database_.claim(objects, label());
 }
 
 void Worker::complain_of_claim(ObjectId object, std::string_view what) {
@@ -28,13 +28,15 @@ std::shared_ptr<void> Worker::turn_to_widen(ObjectId further) {
   return dice_.percent(40) ? grapevine_.edits.take({world_.process, further}) : nullptr;
 }
 
-// The new claim either joins the first or is assigned to it.
-void Worker::widen(ObjectId object, ObjectId further, Claim& first, Claim& wider) {
+// The new claim either joins the first or is assigned to it. Says whether it is assigned.
+bool Worker::widen(ObjectId object, ObjectId further, Claim& first, Claim& wider) {
   const Duration asked = world_.now();
   Claim taken = take_claim(std::array{object, further});
-  (dice_.percent(50) ? wider : first) = std::move(taken);
+  const bool assigns = dice_.percent(50);
+  (assigns ? first : wider) = std::move(taken);
   world_.record(
       Holding{world_.machine, world_.process, further, asked, world_.now(), world_.now()});
+  return assigns;
 }
 
 // Only bytes that name their writer are sure never to come back, but by an undo.
@@ -43,8 +45,7 @@ bool Worker::is_unchanged(const std::string& draft, const std::string& found) {
          !grapevine_.restored.contains(draft);
 }
 
-void Worker::work_under_claim() {
-  const Layout::Fixture fixture = dice_.percent(60) ? steps_.first_fixture() : steps_.any_fixture();
+void Worker::work_under_claim(Layout::Fixture fixture) {
   // Another edit by this process could rightly end the protection that this one is checked for.
   const auto turn = grapevine_.edits.take({world_.process, fixture.id});
   if (!turn) return;
@@ -58,6 +59,8 @@ void Worker::work_under_claim() {
     return bytes;
   };
 
+  std::shared_ptr<void> further_turn;  // Outlasts the claims.
+  const std::uint64_t session = database_.counters().sessions;
   Holding holding{world_.machine, world_.process, fixture.id, world_.now()};
   Claim claim = take_claim(std::array{fixture.id});
   holding.granted = holding.confirmed = world_.now();
@@ -75,29 +78,34 @@ void Worker::work_under_claim() {
   steps_.think();
   // Some edits claim more as they go, and never ask whether the first claim has been lost.
   const ObjectId further = steps_.any_fixture().id;
-  const auto further_turn = lost ? nullptr : turn_to_widen(further);
+  if (!lost) further_turn = turn_to_widen(further);
   const bool widened = further_turn != nullptr;
+  const ObjectId also_claimed = widened ? further : ObjectId{};
   Claim wider;
-  if (widened) {
-    widen(fixture.id, further, claim, wider);
-  } else if (dice_.percent(50)) {
+  const bool reassigned = widened && widen(fixture.id, further, claim, wider);
+  if (!widened && dice_.percent(50)) {
     const std::string later = look();
     if (held() && is_anothers_edit(later)) complain("another wrote it while the claim was held");
-  } else {
+  } else if (!widened) {
     for (auto looks = dice_.below(8); looks > 0 && held(); --looks) steps_.think();
   }
 
+  // A claim that took the first one's place speaks for it only if both are of one session.
+  const auto never_lost = [&] {
+    if (!reassigned) return held();
+    return claim.held() && database_.counters().sessions == session;
+  };
   std::string replaced;
   try {
     update([&](Recording& txn) {
       replaced = read(txn);
       txn.write(fixture.id, steps_.fresh_bytes(fixture.file));
       world_.record(Save{world_.machine, world_.process, fixture.id, value_of(bytes_of(draft)),
-                         holding.asked, widened, offered_.value()});
+                         holding.asked, also_claimed, offered_.value()});
     });
   } catch (const ClaimLost&) {
     const bool unchanged = drafted_under_claim && is_unchanged(draft, replaced);
-    if ((!widened && held()) || unchanged) complain("was wrongly told of its loss");
+    if (never_lost() || unchanged) complain("was wrongly told of its loss");
     throw;
   }
   if (!widened && is_anothers_edit(replaced)) complain("its save overwrote another's edit");

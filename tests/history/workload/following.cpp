@@ -13,7 +13,24 @@ using namespace std::chrono_literals;
 // Longer than any session can last without hearing from the server.
 constexpr auto time_for_news = 10s;
 
+// One for each commit, in order.
+bool has_its_authors(const News& news) {
+  std::set<CommitNumber> commits;
+  for (const Change& change : news.changes) commits.insert(change.commit);
+  return std::ranges::equal(commits, news.authors, {}, {}, &Author::commit);
+}
+
 }  // namespace
+
+void Worker::note_authors(const News& news, Telling& telling) {
+  if (!has_its_authors(news)) {
+    world_.record(Complaint{fmt::format("a watch of process {} lacked authors", world_.process)});
+  }
+  for (const Author& author : news.authors) {
+    const std::optional<Process> process = process_in(author.label);
+    if (process) telling.authors.emplace_back(author.commit, *process);
+  }
+}
 
 void Worker::watch() {
   std::vector<Layout::Fixture> fixtures(dice_.scale(1, 12));
@@ -28,7 +45,9 @@ void Worker::watch() {
     if (std::ranges::count(files, fixture.file) == 0) objects.push_back(fixture.id);
   }
 
-  Watch watch = database_.watch(objects, files);
+  WatchOptions options;
+  if (dice_.percent(50)) options.within = std::chrono::milliseconds(dice_.below(3) * 20);
+  Watch watch = database_.watch(objects, files, options);
   telling.begin = world_.now();
   const auto listen = [&](std::chrono::milliseconds wait) {
     const News news = watch.next(wait);
@@ -37,6 +56,7 @@ void Worker::watch() {
       if (!files.empty() && std::ranges::count(telling.watched, object) == 0) continue;
       telling.changes.emplace_back(commit, object);
     }
+    note_authors(news, telling);
     if (!news.changes.empty()) world_.record(telling);
     return static_cast<bool>(news);
   };

@@ -1,5 +1,7 @@
 #include "history/workload/recording.hpp"
 
+#include <numeric>
+
 #include <fmt/format.h>
 
 namespace strake::history {
@@ -103,10 +105,19 @@ std::optional<ObjectId> Recording::lookup(std::uint64_t name) {
   return id;
 }
 
-void Recording::scan_names(const std::string& prefix, std::uint64_t names) {
+void Recording::lookup_many(std::span<const std::uint64_t> names) {
+  std::vector<std::string> texts(names.size());
+  std::ranges::transform(names, texts.begin(), name_of);
+  saw_many(Key::Space::name, names, view_.lookup_many(texts));
+}
+
+void Recording::scan_names(const std::string& prefix, std::uint64_t names, Order order) {
   std::map<std::string, std::optional<ObjectId>> found;
-  for (const auto& [name, id] : view_.names(KeyRange::prefix(prefix)))
-    found[std::string(name)] = id;
+  for (const auto& [name, id] : view_.names(KeyRange::prefix(prefix), order)) {
+    const auto [at, is_new] = found.emplace(name, id);
+    const auto end = order == Order::ascending ? std::prev(found.end()) : found.begin();
+    if (!is_new || at != end) complain("a scan gave a name out of order");
+  }
   for (std::uint64_t number = 0; number < names; ++number) {
     const std::string name = name_of(number);
     if (name.starts_with(prefix)) saw({Key::Space::name, number}, value_of(found[name]));
@@ -129,6 +140,17 @@ std::vector<ObjectId> Recording::scan(FileId file, const std::function<void()>& 
   }
   saw(key_of(file), ids.size() - growth_[file]);
   return ids;
+}
+
+void Recording::scan_after(FileId file, ObjectId after, std::span<const ObjectId> known) {
+  std::set<ObjectId> due(known.begin(), known.end());
+  due.erase(due.begin(), due.upper_bound(after));
+  for (const Entry& entry : view_.scan(file, after)) {
+    if (entry.id <= std::exchange(after, entry.id)) complain("a scan went backwards");
+    due.erase(entry.id);
+    saw(key_of(entry.id), value_of(entry.bytes));
+  }
+  for (const ObjectId missed : due) saw(key_of(missed), absent);
 }
 
 std::optional<FileId> Recording::create_file(std::uint64_t name) {
@@ -250,14 +272,45 @@ std::optional<ObjectId> Recording::lookup(IndexId index, std::uint64_t key) {
   return id;
 }
 
-void Recording::scan(IndexId index, std::uint64_t from, std::uint64_t before) {
-  std::uint64_t next = from;
-  for (const auto& [key, id] : view_.scan(index, {index_key(from), index_key(before)})) {
-    while (next < before && index_key(next) != key) saw({Key::Space::index_key, next++}, absent);
-    if (next == before) complain("a scan gave a key out of order, or out of range");
-    saw({Key::Space::index_key, next++}, value_of(id));
+void Recording::lookup_many(IndexId index, std::span<const std::uint64_t> keys) {
+  std::vector<std::string> texts(keys.size());
+  std::ranges::transform(keys, texts.begin(), index_key);
+  saw_many(Key::Space::index_key, keys, view_.lookup_many(index, texts));
+}
+
+void Recording::scan(IndexId index, std::uint64_t from, std::uint64_t before, Order order) {
+  const std::uint64_t count = before - from;
+  const auto nth = [&](std::uint64_t n) {
+    return Key{Key::Space::index_key, order == Order::ascending ? from + n : before - 1 - n};
+  };
+  std::uint64_t next = 0;
+  for (const auto& [key, id] : view_.scan(index, {index_key(from), index_key(before)}, order)) {
+    while (next < count && index_key(nth(next).index) != key) saw(nth(next++), absent);
+    if (next == count) return complain("a scan gave a key out of order, or out of range");
+    saw(nth(next++), value_of(id));
   }
-  while (next < before) saw({Key::Space::index_key, next++}, absent);
+  while (next < count) saw(nth(next++), absent);
+}
+
+void Recording::bind_many(IndexId index, std::uint64_t from, std::span<const ObjectId> ids) {
+  std::vector<std::uint64_t> keys(ids.size());
+  std::iota(keys.begin(), keys.end(), from);
+  std::vector<std::string> texts(keys.size());
+  std::ranges::transform(keys, texts.begin(), index_key);
+  std::vector<Binding<ObjectId>> bindings(ids.size());
+  for (std::size_t i = 0; i < ids.size(); ++i) bindings[i] = {texts[i], ids[i]};
+  try {
+    transaction_->bind_many(index, bindings);
+  } catch (const AlreadyExists&) {
+    // These reads also show that it bound none.
+    const auto is_taken = [&](std::uint64_t key) { return lookup(index, key).has_value(); };
+    if (std::ranges::count_if(keys, is_taken) == 0) complain("keys were both taken and free");
+    return;
+  }
+  for (std::size_t i = 0; i < ids.size(); ++i) {
+    saw({Key::Space::index_key, keys[i]}, absent);
+    set({Key::Space::index_key, keys[i]}, value_of(ids[i]));
+  }
 }
 
 void Recording::rebind(IndexId index, std::uint64_t key, ObjectId id) {
@@ -278,6 +331,12 @@ void Recording::saw(Key key, Value value) {
     complain(
         fmt::format("it missed its own write to {}{:x}", static_cast<char>(key.space), key.index));
   }
+}
+
+void Recording::saw_many(Key::Space space, std::span<const std::uint64_t> asked,
+                         const View::Found& found) {
+  if (found.size() != asked.size()) return complain("a batch gave too many answers or too few");
+  for (std::size_t i = 0; i < asked.size(); ++i) saw({space, asked[i]}, value_of(found[i]));
 }
 
 void Recording::set(Key key, Value value, Operation::Kind kind) {

@@ -36,14 +36,19 @@ class Recording {
   // Reads an object that exists, in pieces of `piece` bytes.
   void read_in_pieces(ObjectId id, std::size_t piece);
   void prefetch(std::span<const ObjectId> ids) { view_.prefetch(ids); }
+  void prefetch(std::span<const ObjectId> ids, Follow follow) { view_.prefetch(ids, follow); }
   void release();
   [[nodiscard]] SharedView share() { return {view_.share(), attempt_.operations}; }
   std::optional<ObjectId> lookup(std::uint64_t name);
+  void lookup_many(std::span<const std::uint64_t> names);
   // Lists the names that begin with `prefix`, which tells of each one below `names`.
-  void scan_names(const std::string& prefix, std::uint64_t names);
+  void scan_names(const std::string& prefix, std::uint64_t names, Order order);
   std::optional<FileId> file(std::uint64_t name);
   // Calls `between` after each step.
   std::vector<ObjectId> scan(FileId file, const std::function<void()>& between = [] {});
+
+  // Reads only the objects whose ids are above `after`. `known` are some of the file's objects.
+  void scan_after(FileId file, ObjectId after, std::span<const ObjectId> known);
 
   std::optional<FileId> create_file(std::uint64_t name);  // Nothing if the name is taken.
   void drop_file(std::uint64_t name, FileId file);
@@ -65,12 +70,16 @@ class Recording {
   IndexId create_index();
   void drop_index(std::uint64_t keys);
   std::optional<ObjectId> lookup(IndexId index, std::uint64_t key);
-  void scan(IndexId index, std::uint64_t from, std::uint64_t before);
+  void lookup_many(IndexId index, std::span<const std::uint64_t> keys);
+  void scan(IndexId index, std::uint64_t from, std::uint64_t before, Order order);
+  // Binds the keys from `from` on, or none if one is taken.
+  void bind_many(IndexId index, std::uint64_t from, std::span<const ObjectId> ids);
   void rebind(IndexId index, std::uint64_t key, ObjectId id);
   void unbind(IndexId index, std::uint64_t key);
 
  private:
   void saw(Key key, Value value);
+  void saw_many(Key::Space space, std::span<const std::uint64_t> asked, const View::Found& found);
   void set(Key key, Value value, Operation::Kind kind = Operation::Kind::write);
   void resize(FileId file, Value change);
   void check_held_bytes();

@@ -48,7 +48,7 @@ void Steps::read_everything(Recording& txn) {
     const std::optional<FileId> file = txn.file(name);
     if (file && name > shape_.files) txn.scan(*file);
   }
-  if (const auto index = txn.index()) txn.scan(*index, 0, keys());
+  if (const auto index = txn.index()) txn.scan(*index, 0, keys(), any_order());
 }
 
 void Steps::any(Recording& txn) {
@@ -93,6 +93,10 @@ void Steps::read_fixtures(Recording& txn) {
     if (const auto rumoured = grapevine_.objects.hear(dice_)) ids.push_back(*rumoured);
   }
   if (dice_.percent(25)) txn.prefetch(ids);
+  if (dice_.percent(15)) {
+    txn.prefetch(std::span(ids).first(1), {.depth = static_cast<std::uint32_t>(dice_.below(4)),
+                                           .bytes = dice_.scale(100, 100'000)});
+  }
   if (dice_.percent(10)) txn.read_in_pieces(ids[0], dice_.scale(1000, 100'000));
   for (const ObjectId id : ids) txn.find(id);
 }
@@ -112,7 +116,10 @@ void Steps::read_named(Recording& txn) {
   if (dice_.percent(10)) {
     use_spare_file(txn);
   } else if (dice_.percent(shape_.scans * 2)) {
-    txn.scan_names(dice_.percent(30) ? "" : std::to_string(dice_.below(10)), shape_.names);
+    txn.scan_names(dice_.percent(30) ? "" : std::to_string(dice_.below(10)), shape_.names,
+                   any_order());
+  } else if (dice_.percent(15)) {
+    txn.lookup_many(some_below(shape_.names));
   } else if (const auto id = txn.lookup(dice_.below(shape_.names))) {
     txn.find(*id);
     grapevine_.objects.tell(*id);
@@ -169,10 +176,12 @@ void Steps::read_index(Recording& txn) {
   const std::optional<IndexId> index = txn.index();
   if (!index) return;
   const std::uint64_t key = dice_.below(keys());
-  if (dice_.percent(50)) {
+  if (dice_.percent(20)) {
+    txn.lookup_many(*index, some_below(keys()));
+  } else if (dice_.percent(50)) {
     txn.lookup(*index, key);
   } else {
-    txn.scan(*index, key, key + dice_.scale(1, keys() - key));
+    txn.scan(*index, key, key + dice_.scale(1, keys() - key), any_order());
   }
 }
 
@@ -183,6 +192,11 @@ void Steps::change_index(Recording& txn) {
   if (dice_.percent(2)) return txn.drop_index(keys());
   const std::uint64_t from = dice_.below(keys());
   const std::uint64_t before = from + dice_.scale(1, keys() - from);
+  if (dice_.percent(20)) {
+    std::vector<ObjectId> ids(before - from);
+    std::ranges::generate(ids, [&] { return ObjectId{dice_.next() | 1}; });
+    return txn.bind_many(index, from, ids);
+  }
   const bool filling = dice_.percent(60);
   for (std::uint64_t key = from; key < before; ++key) {
     if (filling) {
@@ -193,7 +207,24 @@ void Steps::change_index(Recording& txn) {
   }
 }
 
+// Some may come twice.
+std::vector<std::uint64_t> Steps::some_below(std::uint64_t bound) {
+  std::vector<std::uint64_t> some(dice_.scale(1, 20));
+  std::ranges::generate(some, [&] { return dice_.below(bound); });
+  return some;
+}
+
+void Steps::scan_from_the_middle(Recording& txn) {
+  const auto [after, file] = any_fixture();
+  std::vector<ObjectId> known;
+  for (const Layout::Fixture& fixture : layout_.fixtures) {
+    if (fixture.file == file) known.push_back(fixture.id);
+  }
+  txn.scan_after(file, after, known);
+}
+
 void Steps::scan(Recording& txn) {
+  if (dice_.percent(20)) return scan_from_the_middle(txn);
   const bool slowly = dice_.percent(30);
   txn.scan(dice_.pick(layout_.files), [&] {
     if (slowly) world_.sleep(dice_.scale(10us, 10ms));
@@ -211,7 +242,10 @@ std::vector<std::byte> Steps::fresh_bytes(FileId file, std::size_t size) {
   std::uint64_t word = dice_.next();
   store(bytes.data(), Header{word, file, world_.process});
   for (std::size_t at = sizeof(Header); at + sizeof word <= bytes.size(); at += sizeof word) {
-    store(&bytes[at], word += 0x9e3779b97f4a7c15);
+    // The first few words may be references, for the server to follow.
+    const bool refers = at < 2 * sizeof(Header) && !layout_.fixtures.empty() && dice_.percent(50);
+    word += 0x9e3779b97f4a7c15;
+    store(&bytes[at], refers ? any_fixture().id : ObjectId{word});
   }
   return bytes;
 }

@@ -69,6 +69,11 @@ class Steps {
   void read_index(Recording& txn);
   void change_index(Recording& txn);
   [[nodiscard]] std::uint64_t keys() const { return std::uint64_t{4} * shape_.names; }
+  [[nodiscard]] std::vector<std::uint64_t> some_below(std::uint64_t bound);
+  [[nodiscard]] Order any_order() {
+    return dice_.percent(50) ? Order::ascending : Order::descending;
+  }
+  void scan_from_the_middle(Recording& txn);
   void scan(Recording& txn);
   [[nodiscard]] std::vector<std::byte> changed(Bytes old, FileId file);
 

@@ -5,15 +5,14 @@
 #include <fmt/format.h>
 
 namespace strake::history {
-namespace {
 
-std::optional<Process> process_in(const std::string& holder) {
-  const std::size_t at = holder.find(Worker::claim_label);
+std::string Worker::label() const { return fmt::format("{}{}", claim_label, world_.process); }
+
+std::optional<Process> Worker::process_in(const std::string& text) {
+  const std::size_t at = text.find(claim_label);
   if (at == std::string::npos) return std::nullopt;
-  return std::stoul(holder.substr(at + Worker::claim_label.size()));
+  return std::stoul(text.substr(at + claim_label.size()));
 }
-
-}  // namespace
 
 Worker::Worker(Database& database, Surroundings world, Grapevine& grapevine, Shape shape,
                std::uint64_t seed)
@@ -69,7 +68,9 @@ void Worker::audit(std::span<const TransactionId> ids) {
 void Worker::act() {
   if (!steps_.has_layout()) return view([&](Recording& txn) { steps_.load_layout(txn); });
   if (shape_.undos > 0 && dice_.percent(shape_.undos)) return edit_and_undo();
-  if (dice_.percent(shape_.claims)) return work_under_claim();
+  if (dice_.percent(shape_.claims)) {
+    return work_under_claim(dice_.percent(60) ? steps_.first_fixture() : steps_.any_fixture());
+  }
   if (dice_.percent(shape_.uploads)) return upload();
   if (dice_.percent(shape_.watches)) return watch();
   if (dice_.percent(shape_.shares)) return share_snapshot();
@@ -96,7 +97,8 @@ void Worker::view(const Body& body) {
   });
 }
 
-void Worker::update(const Body& body, const UpdateOptions& options) {
+void Worker::update(const Body& body, UpdateOptions options) {
+  options.label = label();
   Duration begin = world_.now();
   std::optional<TransactionId> last;
   const auto attempt = [&](Transaction& transaction) {
@@ -107,15 +109,20 @@ void Worker::update(const Body& body, const UpdateOptions& options) {
     body(txn);
     txn.offer();
   };
+  std::optional<CommitNumber> commit;
   try {
-    database_.update(attempt, options);
+    if (dice_.percent(50)) {
+      database_.update(attempt, options);
+    } else {
+      commit = database_.update_numbered(attempt, options).commit;
+    }
   } catch (const OutcomeUnknown&) {
     throw;
   } catch (const Error&) {
     if (last) answer(*last, {Outcome::aborted});
     throw;
   }
-  answer(last.value(), {Outcome::committed});
+  answer(last.value(), {Outcome::committed, commit});
 }
 
 void Worker::update_once(const Body& body) {

@@ -34,20 +34,25 @@ class Worker {
  private:
   using Body = std::function<void(Recording&)>;
 
+  // Of its claims and updates.
+  [[nodiscard]] std::string label() const;
+  [[nodiscard]] static std::optional<Process> process_in(const std::string& text);
+
   void act();
   void steps(Recording& txn);
   void view(const Body& body);
-  void update(const Body& body, const UpdateOptions& options = {});
+  void update(const Body& body, UpdateOptions options = {});
   void update_once(const Body& body);
-  void work_under_claim();
+  void work_under_claim(Layout::Fixture fixture);
   Claim take_claim(std::span<const ObjectId> objects);
   void complain_of_claim(ObjectId object, std::string_view what);
   bool confirm(const Claim& claim, Holding& holding, bool& lost);
   std::shared_ptr<void> turn_to_widen(ObjectId further);
-  void widen(ObjectId object, ObjectId further, Claim& first, Claim& wider);
+  bool widen(ObjectId object, ObjectId further, Claim& first, Claim& wider);
   bool is_unchanged(const std::string& draft, const std::string& found);
   void edit_and_undo();
   void upload();
+  void note_authors(const News& news, Telling& telling);
   void watch();
   void share_snapshot();
   void join_snapshot();

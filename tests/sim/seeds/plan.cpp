@@ -24,9 +24,8 @@ void vary_core(Dice& dice, core::Settings& core) {
   vary(dice, core.locks_before_files, 1, 8, 25);
   vary(dice, core.locks_before_database, 2, 16, 25);
   vary(dice, core.tracked_runs, 1, 32, 15);
-  vary(dice, core.page_unrest, 1ns, 100ms, 75);
   vary(dice, core.neighbourhood_unrest, 1ns, 100ms, 75);
-  vary(dice, core.remembered_changes, 1, 64);
+  vary(dice, core.unseen_changes, 1, 16, 25);
   vary(dice, core.longest_throttle, 10ms, 1s);
   vary(dice, core.steps_per_turn, 1, 8, 25);
 }
@@ -104,6 +103,7 @@ Plan draw_plan(Dice& dice) {
   plan.server.maintainers = dice.between(1, 4);
   vary(dice, plan.server.maintenance_interval, 20ms, 500ms);
   vary(dice, plan.server.thread_latency, 10us, 3ms);
+  vary(dice, plan.server.congestion, 1, 50, 25);
 
   const std::uint64_t share = dice.percent(10) ? 0 : dice.between(20, 90);
   for (int fault = 0; fault <= static_cast<int>(Fault::fill_disk); ++fault) {
@@ -126,6 +126,9 @@ Plan draw_plan(Dice& dice) {
     plan.server.store.old_version_bytes = dice.below(4 * kib);
   }
   if (dice.percent(10)) strain_claims(dice, plan);
+  if (Dice spare = dice; plan.ending == Ending::none && spare.percent(20)) {
+    plan.ending = spare.percent(70) ? Ending::adopted_disk : Ending::old_then_real;
+  }
   return plan;
 }
 

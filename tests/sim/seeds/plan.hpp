@@ -18,7 +18,13 @@ enum class Fault : std::uint8_t {
 };
 
 // What the server is started on after the audit.
-enum class Ending : std::uint8_t { none, old_disk, new_history };
+enum class Ending : std::uint8_t {
+  none,
+  old_disk,
+  new_history,    // An empty database.
+  adopted_disk,   // An old disk that has been given a new history.
+  old_then_real,  // An old disk that a client only reads from, and then the real one again.
+};
 
 // All that a seed decides before its run begins. Each seed leaves out some faults and some kinds
 // of work, and shrinks some limits, since what is always on hides bugs in what it crowds out.

@@ -1,5 +1,6 @@
 #include "sim/seeds/run.hpp"
 
+#include "history/succession.hpp"
 #include "sim/leftovers.hpp"
 #include "sim/seeds/saboteur.hpp"
 
@@ -7,6 +8,7 @@ namespace strake::sim {
 namespace {
 
 constexpr std::int64_t drift_ppm = 10'000;
+constexpr unsigned steps_after_adoption = 30;
 const client::Settings auditor_settings{.cache_bytes = limits::mib, .timeout = 30s};
 
 class Run {
@@ -22,11 +24,17 @@ class Run {
   history::Report play() {
     try {
       server_.start();
-      with_auditor([](Database&, history::Worker& worker) { worker.populate(); });
-      if (plan_.ending == Ending::old_disk) old_disk_ = server_.disk().clone();
+      with_auditor([this](Database&, history::Worker& worker) {
+        worker.populate();
+        // Its commit's number cannot be asked for once the history is discarded.
+        if (plan_.ending == Ending::adopted_disk) worker.audit(history::ids_in(crew_.history()));
+      });
+      old_disk_ = server_.disk().clone();
+      before_old_disk_ = crew_.history();
       work_under_faults();
       with_auditor(
           [this](Database& database, history::Worker& worker) { audit(database, worker); });
+      if (plan_.ending == Ending::old_then_real) read_old_disk_then_edit_real_one();
     } catch (const Error& error) {
       complain(fmt::format("with no fault in force, the auditor got: {}", error.what()));
     }
@@ -77,6 +85,43 @@ class Run {
     worker.audit(history::ids_in(crew_.history()));
     if (plan_.ending == Ending::old_disk) start_on_old_disk(worker);
     if (plan_.ending == Ending::new_history) start_on_new_history(worker);
+    if (plan_.ending == Ending::adopted_disk) start_on_adopted_disk(database);
+  }
+
+  // The auditor keeps its connection, and with it all that it has cached or been given.
+  void start_on_adopted_disk(Database& database) {
+    server_.stop(Crash::kill);
+    server_.replace_disk(std::move(old_disk_));
+    Store::adopt(server_.disk(), world_.scheduler().dice().next());
+    server_.start();
+    world_.scheduler().sleep(plan_.server.core.read_lease);
+    history::History discarded = std::exchange(crew_.history(), {});
+    history::Grapevine grapevine;
+    history::Worker worker(database, crew_.surroundings(auditor_), grapevine, plan_.shape,
+                           world_.scheduler().dice().next());
+    for (unsigned i = 0; i < steps_after_adoption; ++i) worker.step();
+    worker.audit(history::ids_in(crew_.history()));
+    const history::Report report =
+        history::check_succession(before_old_disk_, discarded, crew_.history());
+    crew_.history() = std::move(discarded);
+    for (const auto& breach : report.breaches) complain("after an adoption, " + breach.explanation);
+  }
+
+  // The real server lacks nothing, so what the reader has seen must not stop it.
+  void read_old_disk_then_edit_real_one() {
+    server_.stop(Crash::kill);
+    auto real_disk = server_.disk().clone();
+    server_.replace_disk(std::move(old_disk_));
+    server_.start();
+    with_auditor([&](Database& database, history::Worker& worker) {
+      database.view([](View& view) { std::ignore = view.lookup("anything"); });
+      server_.stop(Crash::kill);
+      server_.replace_disk(std::move(real_disk));
+      server_.start();
+      world_.scheduler().sleep(plan_.server.core.read_lease);
+      worker.edit();
+      worker.audit(history::ids_in(crew_.history()));
+    });
   }
 
   // H3: the same addresses and commit numbers come again, and the auditor's cache must not show.
@@ -117,6 +162,7 @@ class Run {
   Crew crew_{world_, plan_};
   Saboteur saboteur_{world_, crew_, plan_};
   std::unique_ptr<SimDisk> old_disk_;
+  history::History before_old_disk_;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "api/c/call.hpp"
 
 #include "api/connect/connect.hpp"
+#include "engine/unattended.hpp"
 
 using namespace strake;
 using namespace strake::c;
@@ -14,6 +15,7 @@ namespace strake::c {
 namespace {
 
 using namespace std::chrono_literals;
+using client::Unattended;
 
 // How often a wait looks whether it has been cancelled.
 constexpr Duration look_interval = 50ms;
@@ -24,7 +26,9 @@ class CallsLink final : public api::WrappedLink {
  public:
   using WrappedLink::WrappedLink;
 
-  bool interrupted() override { return Call::current().is_giving_up(); }
+  bool interrupted() override {
+    return Unattended::here() ? Unattended::abandoned() : Call::current().is_giving_up();
+  }
   void wait(std::unique_lock<std::mutex>& lock, Time deadline) override {
     WrappedLink::wait(lock, std::min(deadline, now() + look_interval));
   }

@@ -45,7 +45,8 @@ strake_code strake_get_counters(strake_db* db, strake_counters* counters) {
                     .callbacks = now.callbacks,
                     .sessions = now.sessions,
                     .cached_bytes = now.cached_bytes,
-                    .restores = now.restores});
+                    .restores = now.restores,
+                    .round_trips = now.round_trips});
   });
 }
 
@@ -120,5 +121,23 @@ strake_code strake_outcome(strake_db* db, const char* txn_id, int32_t* committed
     const Verdict verdict = call.use(db).value.outcome(id);
     if (commit != nullptr) *commit = verdict.commit.value_or(0);
     return verdict.outcome == Outcome::committed ? 1 : 0;
+  });
+}
+
+strake_code strake_last_waits(strake_waits* waits) {
+  return guarded([&](Call& /*call*/) {
+    const auto nanoseconds = [](Waits::Duration wait) {
+      return static_cast<std::uint64_t>(wait.count());
+    };
+    const Waits last = last_waits();
+    strake_waits all{.reruns = last.reruns,
+                     .reading_ns = nanoseconds(last.reading),
+                     .committing_ns = nanoseconds(last.committing),
+                     .locks_ns = nanoseconds(last.locks),
+                     .callbacks_ns = nanoseconds(last.callbacks),
+                     .room_ns = nanoseconds(last.room),
+                     .log_ns = nanoseconds(last.log)};
+    copy_text(last.waited_for, all.waited_for);
+    fill(waits, all);
   });
 }

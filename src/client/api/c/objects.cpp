@@ -50,6 +50,17 @@ strake_code strake_prefetch(strake_txn* txn, const strake_object_id* ids, size_t
   return guarded([&](Call& call) { call.use(txn).view.prefetch(to_ids<ObjectId>(ids, count)); });
 }
 
+strake_code strake_prefetch_following(strake_txn* txn, const strake_object_id* ids, size_t count,
+                                      const strake_follow* follow) {
+  return guarded([&](Call& call) {
+    const strake_follow given = to_options(follow);
+    Follow chosen;
+    if (given.depth != 0) chosen.depth = std::min<std::uint64_t>(given.depth, chosen.depth);
+    if (given.bytes != 0) chosen.bytes = given.bytes;
+    call.use(txn).view.prefetch(to_ids<ObjectId>(ids, count), chosen);
+  });
+}
+
 strake_code strake_release(strake_txn* txn) {
   return guarded([&](Call& call) { call.use(txn).view.release(); });
 }

@@ -59,33 +59,37 @@ strake_code open_scan(strake_txn* txn, strake_scan** scan, Begin begin) {
 
 // The keys that meet all of its bounds.
 KeyRange to_range(const strake_range& given) {
-  KeyRange range = KeyRange::prefix(to_key(given.prefix));
-  range.from = std::max(range.from, std::string(to_key(given.from)));
-  if (given.before.data != nullptr || given.before.size != 0) {
-    const std::string_view before = to_key(given.before);
-    if (!range.before || before < *range.before) range.before = before;
-  }
-  return range;
+  KeyRange bounds{std::string(to_key(given.from))};
+  if (given.before.data != nullptr || given.before.size != 0) bounds.before = to_key(given.before);
+  return bounds.within(KeyRange::prefix(to_key(given.prefix)));
 }
 
-// Here `begin` takes a KeyRange too.
+// Here `begin` takes a KeyRange and an Order too.
 template <class Begin>
 strake_code open_key_scan(strake_txn* txn, const strake_range* range, strake_scan** scan,
                           Begin begin) {
-  return open_scan(
-      txn, scan, [&](View& view) { return std::invoke(begin, view, to_range(to_options(range))); });
+  return open_scan(txn, scan, [&](View& view) {
+    const strake_range given = to_options(range);
+    return std::invoke(begin, view, to_range(given),
+                       given.reverse != 0 ? Order::descending : Order::ascending);
+  });
 }
 
 }  // namespace
 
 strake_code strake_scan_file(strake_txn* txn, strake_file_id file, strake_scan** scan) {
-  return open_scan(txn, scan, [&](View& view) { return view.scan(FileId{file}); });
+  return strake_scan_file_after(txn, file, 0, scan);
+}
+
+strake_code strake_scan_file_after(strake_txn* txn, strake_file_id file, strake_object_id after,
+                                   strake_scan** scan) {
+  return open_scan(txn, scan, [&](View& view) { return view.scan(FileId{file}, ObjectId{after}); });
 }
 
 strake_code strake_scan_index(strake_txn* txn, strake_index_id index, const strake_range* range,
                               strake_scan** scan) {
-  return open_key_scan(txn, range, scan, [&](View& view, KeyRange keys) {
-    return view.scan(IndexId{index}, std::move(keys));
+  return open_key_scan(txn, range, scan, [&](View& view, KeyRange keys, Order order) {
+    return view.scan(IndexId{index}, std::move(keys), order);
   });
 }
 

@@ -8,6 +8,7 @@ struct strake_watch : Holder<Watch> {
   using Holder::Holder;
 
   // The last news. Each of these points into the one before it.
+  News last;
   std::vector<strake_change> changes;
   std::vector<const strake_change*> pointers;
   strake_news news{};
@@ -19,8 +20,10 @@ strake_code strake_begin_watch(strake_db* db, const strake_watch_options* option
   return give(watch, [&](Call& call) {
     const strake_watch_options given = to_options(options);
     strake_db& source = call.use(db);
+    WatchOptions chosen;
+    if (given.within_us != 0) chosen.within = to_milliseconds(given.within_us / 1000);
     Watch begun = source.value.watch(to_ids<ObjectId>(given.objects, given.object_count),
-                                     to_ids<FileId>(given.files, given.file_count));
+                                     to_ids<FileId>(given.files, given.file_count), chosen);
     return open_handle(std::make_unique<strake_watch>(std::move(begun)), &source);
   });
 }
@@ -28,16 +31,24 @@ strake_code strake_begin_watch(strake_db* db, const strake_watch_options* option
 strake_code strake_watch_next(strake_watch* watch, uint64_t wait_ms, const strake_news** news) {
   return give(news, [&](Call& call) {
     strake_watch& open = call.use(watch);
-    const News next =
+    const News& next = open.last =
         open.dropped_news ? News{.reread = true} : open.value.next(to_milliseconds(wait_ms));
     if (!next && call.gave_up()) throw Cancelled();
     open.dropped_news = true;
     open.changes.clear();
     open.pointers.clear();
-    for (const auto [commit, object] : next.changes) open.changes.push_back({commit, to_c(object)});
+    for (const Change& change : next.changes) {
+      const Author& author = next.author(change);
+      open.changes.push_back({change.commit, to_c(change.object), author.account.c_str(),
+                              author.label.c_str(), author.own ? 1 : 0});
+    }
     for (const strake_change& change : open.changes) open.pointers.push_back(&change);
     open.dropped_news = false;
     open.news = {next.reread ? 1 : 0, open.pointers.size(), open.pointers.data()};
     return &open.news;
   });
+}
+
+strake_code strake_watch_descriptor(strake_watch* watch, int32_t* descriptor) {
+  return give(descriptor, [&](Call& call) { return call.use(watch).value.descriptor(); });
 }

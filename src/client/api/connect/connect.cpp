@@ -1,6 +1,8 @@
 #include "api/connect/connect.hpp"
 
 #include "link/dial.hpp"
+#include "net/threads.hpp"
+#include "tree/janitor.hpp"
 
 namespace strake {
 
@@ -11,13 +13,16 @@ std::shared_ptr<client::Client> api::connect(std::string_view url, Options optio
   constexpr std::chrono::milliseconds longest = std::chrono::years(10);
 
   net::Dialed dialed = net::dial(url);
-  return std::make_shared<client::Client>(
+  auto client = std::make_unique<client::Client>(
       wrap(std::move(dialed.link)),
       client::Settings{.account = std::move(dialed.account),
                        .secret = std::move(dialed.secret),
                        .label = std::move(options.label),
                        .cache_bytes = options.cache_bytes,
                        .timeout = std::min(options.timeout, longest)});
+  return tree::Janitor::employ(std::move(client), [](std::function<void()> body) {
+    return net::start_thread("strake-upkeep", std::move(body));
+  });
 }
 
 Database Database::connect(std::string_view url, Options options) {

@@ -30,6 +30,7 @@ constexpr auto metrics = std::to_array<Metric>({
     {"oldest_snapshot_seconds", "/snapshots/0/seconds", "The age of the oldest snapshot."},
     {"cpu_seconds_total", "/cpu_seconds", "Processor time used."},
     {"commits_total", "/counters/commits", "Commits acknowledged."},
+    {"slow_commits_total", "/counters/slow_commits", "Commits that waited 100 ms or more."},
     {"messages_received_total", "/counters/messages_received", "Messages from clients."},
     {"messages_sent_total", "/counters/messages_sent", "Messages to clients."},
     {"pages_sent_total", "/counters/pages_sent", "Pages sent, whole or in part."},
@@ -53,20 +54,42 @@ constexpr auto metrics = std::to_array<Metric>({
 constexpr auto histograms = std::to_array<Metric>({
     {"log_flush_seconds", "/latencies/log_flush", "How long a group of commits takes to force."},
     {"callback_seconds", "/latencies/callback", "How long a cache takes to give a page up."},
+    {"worker_wait_seconds", "/latencies/worker_wait", "How long a request waits for a worker."},
+    {"core_wait_seconds", "/latencies/core_wait", "How long a message waits for the lock table."},
+    {"fetch_locks_seconds", "/latencies/fetch_locks", "An update's fetch: waiting for locks."},
+    {"fetch_memory_seconds", "/latencies/fetch_memory", "A fetch: gathering from memory."},
+    {"fetch_disk_seconds", "/latencies/fetch_disk", "A fetch that needs the disk: reading."},
+    {"fetch_scan_seconds", "/latencies/fetch_scan", "A scan's fetch: giving way, and reading."},
+    {"commit_locks_seconds", "/latencies/commit_locks", "A commit: all its waits for locks."},
+    {"commit_callbacks_seconds", "/latencies/commit_callbacks", "A commit: waiting for caches."},
+    {"commit_room_seconds", "/latencies/commit_room", "A commit: waiting for room in the store."},
+    {"commit_log_seconds", "/latencies/commit_log", "A commit: becoming durable and visible."},
 });
+
+constexpr auto thread_metrics = std::to_array<Metric>({
+    {"threads", "count", "Threads of each kind."},
+    {"thread_running_seconds_total", "running_seconds", "Time that they have run."},
+    {"thread_runnable_seconds_total", "runnable_seconds", "Time that they have waited for a CPU."},
+});
+
+std::string number(const Json& value) {
+  return value.is_array() ? std::to_string(value.size()) : value.dump();
+}
 
 std::string heading(const Metric& metric, const char* type) {
   return fmt::format("# HELP strake_{0} {1}\n# TYPE strake_{0} {2}\n", metric.name, metric.help,
                      type);
 }
 
+std::string heading(const Metric& metric) {
+  return heading(metric, metric.name.ends_with("_total") ? "counter" : "gauge");
+}
+
 std::string sample(const Metric& metric, const Json& status) {
   const Json::json_pointer source(metric.source);
   const Json zero = 0;
   const Json& value = status.contains(source) ? status.at(source) : zero;
-  return heading(metric, metric.name.ends_with("_total") ? "counter" : "gauge") +
-         fmt::format("strake_{} {}\n", metric.name,
-                     value.is_array() ? std::to_string(value.size()) : value.dump());
+  return heading(metric) + fmt::format("strake_{} {}\n", metric.name, number(value));
 }
 
 std::string histogram(const Metric& metric, const Json& status) {
@@ -83,12 +106,25 @@ std::string histogram(const Metric& metric, const Json& status) {
                             latencies.at("total_seconds").dump(), count);
 }
 
+std::string thread_samples(const Json& threads) {
+  std::string text;
+  for (const Metric& metric : thread_metrics) {
+    text += heading(metric);
+    for (const auto& [kind, figures] : threads.items()) {
+      text += fmt::format("strake_{}{{kind={}}} {}\n", metric.name, Json(kind).dump(),
+                          number(figures.at(metric.source)));
+    }
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string prometheus_text(const Json& status) {
   std::string text;
   for (const Metric& metric : metrics) text += sample(metric, status);
   for (const Metric& metric : histograms) text += histogram(metric, status);
+  text += thread_samples(status.at("threads"));
   return text;
 }
 

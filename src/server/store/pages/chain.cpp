@@ -8,6 +8,8 @@ namespace {
 // Rewriting an object counts as growth until the page is measured. Measuring after this much
 // keeps the bound far from the limit.
 constexpr std::uint64_t growth_between_measures = limits::spilled_page / 16;
+// The records that changed_between() goes through, while other pages' readers wait.
+constexpr std::size_t most_records_compared = 512;
 
 // With spare capacity and a share of the page's entry in the index.
 std::uint64_t memory_of(const Version& version) {
@@ -60,6 +62,21 @@ Recipe Chain::recipe(PageId id, const Version& version, Use use) const {
   return recipe;
 }
 
+std::optional<ObjectSet> Chain::changed_between(CommitNumber after, CommitNumber through) const {
+  if (after < base().commit) return std::nullopt;
+  const auto versions = unfolded();
+  const auto first = std::ranges::upper_bound(versions, after, {}, &Version::commit);
+  const auto end = std::ranges::upper_bound(first, versions.end(), through, {}, &Version::commit);
+  if (std::cmp_greater(end - first, most_records_compared)) return std::nullopt;
+  for (const Version& version : std::span(first, end)) strake::warm(version.change.redo.bytes(), 1);
+  ObjectSet changed;
+  std::size_t budget = most_records_compared;
+  for (const Version& version : std::span(first, end)) {
+    if (!add_changed(version.change.redo.bytes(), changed, budget)) return std::nullopt;
+  }
+  return changed;
+}
+
 std::vector<CommitNumber> Chain::to_store_before(CommitNumber commit, const Snapshots& snapshots) {
   std::vector<CommitNumber> commits;
   for (std::size_t stored = base_; stored + longest_replay + 1 < versions_.size();) {
@@ -89,6 +106,15 @@ void Chain::note_size(CommitNumber commit, std::size_t size) {
   if (commit != newest().commit) return;
   size_ = size;
   growth_ = 0;
+}
+
+void Chain::drop_image_before(const Version& version) {
+  for (std::size_t index = index_of(version); index > base_ + 1;) {
+    auto& cached = versions_[--index].cached;
+    if (!cached) continue;
+    if (cached->tier() == ImageCache::Tier::derived) cached.reset();
+    return;
+  }
 }
 
 Location Chain::store(Version& version, Location location) {

@@ -104,6 +104,10 @@ class Chain {
   [[nodiscard]] Version* exactly(CommitNumber commit);
   [[nodiscard]] ImageCache::Tier tier_of(const Version& version) const;
   [[nodiscard]] Recipe recipe(PageId id, const Version& version, Use use) const;
+  // The serials that the commits in that span changed. Nothing if some of those have been folded,
+  // or they are too many to go through.
+  [[nodiscard]] std::optional<ObjectSet> changed_between(CommitNumber after,
+                                                         CommitNumber through) const;
   // The versions that snapshots would be too far from, if the one at `commit` became the base.
   // A backup's is always too far, since only a stored one can be shelved. Ascending.
   [[nodiscard]] std::vector<CommitNumber> to_store_before(CommitNumber commit,
@@ -112,6 +116,8 @@ class Chain {
   // Says whether the new version should be built at once, as a milestone or to measure it.
   bool append(CommitNumber commit, Change change, std::size_t growth);
   void note_size(CommitNumber commit, std::size_t size);
+  // For a version that has just been cached: the derived image that it was built from is spent.
+  void drop_image_before(const Version& version);
   // Records where a version is now stored. Returns where it was before.
   Location store(Version& version, Location location);
   // Has the redo of the old versions after `commit` let go of the log in memory. It is copied, or

@@ -24,7 +24,7 @@ class ImageCache {
   enum class Tier : std::uint8_t {
     old,      // Only snapshots can see it.
     current,  // A base image, or a milestone that spares a hot page's readers most of its redo.
-    derived,  // Cheap to build again, so it has a small allowance of its own.
+    derived,  // Cheap to build again, so beyond a small allowance it has only spare room.
   };
 
   class Entry : public boost::intrusive::list_base_hook<> {
@@ -80,13 +80,13 @@ class ImageCache {
 
   // The entry to drop next, while the cache is over `allowance`.
   [[nodiscard]] Entry* victim(std::uint64_t allowance) {
+    // Old images come and go in crowds, and the holes that they leave need room too.
+    const std::uint64_t limit = allowance - (bytes_in(Tier::old) > 0 ? allowance / 12 : 0);
+    if (bytes() <= limit) return nullptr;
     Queue& derived = queue(Tier::derived);
     const bool crowded = bytes() - bytes_in(Tier::old) > allowance;
     if (derived.bytes > allowance / (crowded ? 128 : 32) && derived.entries.size() > 1)
       return &coldest(derived);
-    // Old images come and go in crowds, and the holes that they leave need room too.
-    const std::uint64_t limit = allowance - (bytes_in(Tier::old) > 0 ? allowance / 12 : 0);
-    if (bytes() <= limit) return nullptr;
     return &coldest(*std::ranges::find_if(queues_, [](const Queue& q) { return q.bytes > 0; }));
   }
 

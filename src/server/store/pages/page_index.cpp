@@ -59,6 +59,7 @@ class PageIndex::Access {
     if (version.cached || !image.page.whole() || version.commit == 0) return;
     version.cached = std::make_unique<ImageCache::Entry>(shard_.cache, chain().tier_of(version),
                                                          id_, version.commit, image.page);
+    chain().drop_image_before(version);
     cache_grew_ = true;
   }
 
@@ -137,6 +138,17 @@ CommitNumber PageIndex::version(PageId id, CommitNumber as_of) {
   const Access access(*this, id);
   const Version* version = access.chain().as_of(as_of);
   return version ? version->commit : std::numeric_limits<CommitNumber>::max();
+}
+
+std::optional<ObjectSet> PageIndex::changed_between(PageId id, CommitNumber after,
+                                                    CommitNumber through) {
+  const auto known = head(id);
+  if (known.newest <= after) return ObjectSet();
+  if (!known.dirty) return std::nullopt;
+  Shard& shard = shard_of(id);
+  const std::lock_guard lock(shard.mutex);
+  const Chain* chain = find_in(shard.chains, id);
+  return chain != nullptr ? chain->changed_between(after, through) : std::nullopt;
 }
 
 CommitNumber PageIndex::base_commit(PageId id) {

@@ -37,6 +37,9 @@ class PageIndex {
 
   [[nodiscard]] PageTable::Head head(PageId id) const { return table_.head(id); }
   [[nodiscard]] CommitNumber version(PageId id, CommitNumber as_of);
+  // As in Chain.
+  [[nodiscard]] std::optional<ObjectSet> changed_between(PageId id, CommitNumber after,
+                                                         CommitNumber through);
   [[nodiscard]] CommitNumber base_commit(PageId id);
   [[nodiscard]] ImageAddress base_address(PageId id);
   // The newest image's size, if no redo has come since that was last built.

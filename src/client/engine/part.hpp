@@ -1,0 +1,49 @@
+#pragma once
+#include "model/page.hpp"
+
+namespace strake::client {
+
+[[nodiscard]] inline std::uint64_t count_of(const ObjectSet& objects) {
+  std::uint64_t count = 0;
+  for (const auto [first, last] : objects.ranges()) count += std::uint64_t{last} - first + 1;
+  return count;
+}
+
+// All or some of a page, in one state. Of a serial outside `known` it says nothing, even if the
+// image has such an object (N9). A remnant is always all of its page.
+struct Part {
+  Page image;
+  ObjectSet known;
+  std::uint32_t page_size = 0;  // Of the whole page, roughly.
+  // Of a transaction's own part: the program may point into the image.
+  mutable bool lent = false;
+
+  [[nodiscard]] static Part whole(Page page) {
+    const auto size = static_cast<std::uint32_t>(page.size());
+    return {std::move(page), ObjectSet::all(), size};
+  }
+
+  [[nodiscard]] bool has(Serial serial) const { return known.contains(serial); }
+  // Whether reading the object would not throw Corrupt, either.
+  [[nodiscard]] bool has_sound(Serial serial) const {
+    return has(serial) && (image.whole() || !image.is_lost(serial));
+  }
+  [[nodiscard]] bool is_all_sound() const { return known.is_all() && image.whole(); }
+  // Whether it has had the whole page, of which some may since have changed.
+  [[nodiscard]] bool was_whole() const { return has(std::numeric_limits<Serial>::max()); }
+
+  // Takes what `content` has in `covers`, in place of its own.
+  void add(const Page& content, const ObjectSet& covers) {
+    if (covers.empty()) return;
+    const ObjectSet kept = known.without(covers);
+    image = kept.empty() ? content : image.join(kept, content, covers);
+    known.add(covers);
+  }
+
+  // Takes whatever it lacks of `serials` from another image of the same state.
+  void complete_from(const Page& other, const ObjectSet& serials) {
+    if (!known.contains(serials)) add(other, serials.without(known));
+  }
+};
+
+}  // namespace strake::client

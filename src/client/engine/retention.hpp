@@ -1,0 +1,32 @@
+#pragma once
+#include <algorithm>
+
+namespace strake::client {
+
+// Learns whether retained copies pay for this connection's program. They spare a transaction its
+// exchange only if all that it reads is retained, and each callback makes a writer wait.
+class RetentionAccount {
+ public:
+  // Every transaction earns a little, so that a client in debt tries again in the end.
+  void on_transaction(bool spared_an_exchange) {
+    balance_ = std::min(balance_ + (spared_an_exchange ? for_an_exchange : 1), most);
+    if (spared_an_exchange && !has_settled()) ++spared_;
+  }
+  void on_callback() { balance_ = std::max(balance_ - for_a_callback, -most); }
+
+  [[nodiscard]] bool in_debt() const { return balance_ < 0; }
+  [[nodiscard]] bool thrives() const { return balance_ > most / 2; }
+  // Whether the cache has shown that it holds what the program works on.
+  [[nodiscard]] bool has_settled() const { return spared_ == spared_to_settle; }
+
+ private:
+  static constexpr int spared_to_settle = 8;
+  static constexpr int for_an_exchange = 32;
+  static constexpr int for_a_callback = 16 * for_an_exchange;
+  static constexpr int most = 8 * for_a_callback;
+
+  int balance_ = most / 2;
+  int spared_ = 0;
+};
+
+}  // namespace strake::client

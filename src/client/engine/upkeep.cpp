@@ -1,0 +1,189 @@
+#include "engine/upkeep.hpp"
+
+#include <algorithm>
+
+#include "base/probe.hpp"
+#include "model/limits.hpp"
+
+namespace strake::client {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Keep;
+
+constexpr PageId neighbours = Neighbourhoods::pages;
+constexpr unsigned busy_changes_a_second = 8;
+constexpr Duration busy_for = 10s;
+// The server refuses to have a page retained because of writes that are no older than this.
+constexpr Duration refusal_lasts = 10s;
+
+constexpr unsigned most_credit = 8;
+constexpr unsigned credit_to_refresh = 2;
+// This many uses with no change show that a page is quiet, whatever its neighbours are. This many
+// changes with no use show that it is no longer wanted.
+constexpr unsigned long_streak = 64;
+// They delay the fetch that they go with.
+constexpr std::size_t most_refreshes = 48;
+constexpr std::size_t most_ranges_refreshed = 1024;  // Of one page.
+
+void count_up(std::uint8_t& count, unsigned most) { count += count < most ? 1 : 0; }
+
+// Whether they lie side by side, as objects do that were made to be used together.
+bool are_clustered(const ObjectSet& objects) {
+  return count_of(objects) >= 2 * objects.ranges().size();
+}
+
+Keep ask_to_retain(Usage& usage, Time now) {
+  usage.to_retain = false;
+  usage.quiet_uses = 0;
+  usage.asked_to_retain = now;
+  count_up(usage.refusals, 5);  // Until the reply says otherwise.
+  return Keep::retained;
+}
+
+Keep wish_for(Usage& usage, Time now) {
+  return usage.to_retain ? ask_to_retain(usage, now) : Keep::tracked;
+}
+
+}  // namespace
+
+void Upkeep::on_use(PageId page, Copy& copy, Time now) {
+  Usage& usage = copy.usage;
+  copy.referenced = usage.credit > 0;  // One use may be a glance.
+  usage.unheeded = 0;
+  if (usage.asked_to_retain < now - refusal_lasts) usage.refusals = 0;
+  count_up(usage.credit, most_credit);
+  count_up(usage.quiet_uses, long_streak);
+  if (copy.standing != Standing::unretained) return;
+  neighbourhoods_.on_use(page, now);
+  if (!usage.to_retain) consider_retaining(page, usage, usage.quiet_uses, now);
+}
+
+void Upkeep::consider_retaining(PageId page, Usage& usage, unsigned uses, Time now) {
+  usage.to_retain = deserves_retaining(page, usage, uses, now);
+  if (usage.to_retain && to_retain_.size() < 16 * limits::upkeep_per_fetch) {
+    to_retain_.push_back(page);
+  }
+}
+
+bool Upkeep::deserves_retaining(PageId page, const Usage& usage, unsigned uses, Time now) const {
+  if (uses < 2U << usage.refusals) return false;
+  if (uses >= long_streak) return true;
+  // Debt only delays it: nothing is earned until all that a transaction reads is retained.
+  if (account_.in_debt() && uses < 4U << usage.refusals) return false;
+  return !neighbourhoods_.is_restless(page, now) ||
+         (account_.thrives() && !neighbourhoods_.is_worked_on(page, now));
+}
+
+void Upkeep::on_recall(PageId page, Time now) {
+  if (Copy* copy = cache_.find(page)) copy->usage.recalled = true;
+  // If a second writer has come to where one was at work, the other pages there would be called
+  // back one by one.
+  if (!neighbourhoods_.is_worked_on(page, now)) return;
+  const PageId first = page / neighbours * neighbours;
+  if (to_release_.empty() || to_release_.back() != first) to_release_.push_back(first);
+}
+
+void Upkeep::on_change(const protocol::Change& change, Copy& copy, Time now) {
+  const bool hit = copy.known.overlap(change.objects).has_value();
+  neighbourhoods_.on_change(change, now);
+  Usage& usage = copy.usage;
+  const unsigned quiet_uses = std::exchange(usage.quiet_uses, 0);
+  const bool was_retained = std::exchange(usage.recalled, false);
+  usage.to_retain = false;
+  if (usage.counting_since < now - 1s) {
+    usage.counting_since = now;
+    usage.recent_changes = 0;
+  }
+  count_up(usage.recent_changes, busy_changes_a_second);
+  count_up(usage.unheeded, long_streak);
+  const bool busy = usage.recent_changes == busy_changes_a_second;
+  if (busy) usage.busy_until = now + busy_for;
+
+  // The pages of large objects are fetched only when they are wanted.
+  const bool refresh = usage.credit >= credit_to_refresh && copy.page_size <= 4 * limits::page;
+  if (busy || usage.unheeded == long_streak || (hit && !refresh)) {
+    if (!std::exchange(usage.to_untrack, true)) to_untrack_.push_back(change.page);
+    if (hit) neighbourhoods_.on_loss(change.page, now);
+    return;
+  }
+  if (hit && refreshes_.on_change(change, copy.known)) {
+    --usage.credit;
+    neighbourhoods_.on_loss(change.page, now);
+  }
+  // One that paid for its callback is retained again before its next use.
+  if (was_retained && account_.thrives()) consider_retaining(change.page, usage, quiet_uses, now);
+}
+
+void Upkeep::on_merge(Copy& copy, Time now) {
+  if (copy.standing == Standing::retained) copy.usage.refusals = 0;
+  if (now >= copy.usage.busy_until) copy.usage.to_untrack = false;
+}
+
+void Upkeep::untrack_idle(CommitNumber horizon) {
+  for (const PageId page : to_untrack_) {
+    Copy& copy = *cache_.find(page);
+    if (!std::exchange(copy.usage.to_untrack, false) || !copy.tracked()) continue;
+    probe<"copy no longer worth tracking">();
+    copy.usage.credit = 0;
+    cache_.untrack(page, copy, horizon);
+    refreshes_.cancel(page);
+  }
+  to_untrack_.clear();
+  for (const PageId first : std::exchange(to_release_, {})) {
+    for (PageId page = first; page - first < neighbours; ++page) {
+      Copy* copy = cache_.find(page);
+      if (copy == nullptr || copy->standing != Standing::retained) continue;
+      probe<"retained lock given up">();
+      cache_.release(page, *copy, horizon);
+    }
+  }
+}
+
+Keep Upkeep::keep_for(const protocol::PageRequest& request, Copy* copy, Time now, bool in_use) {
+  // A cache that is still filling is likely to be taking in what it will keep.
+  const bool filling = cache_.has_room() && are_clustered(request.objects);
+  const bool stays = !account_.in_debt() && (filling || (copy == nullptr && !request.part));
+  if (copy == nullptr) return stays ? Keep::retained_if_quiet : Keep::tracked;
+  if (refreshes_.on_miss(request)) neighbourhoods_.on_loss(request.page, now);
+  Usage& usage = copy->usage;
+  if (now < usage.busy_until) return Keep::no;
+  // Once it has settled, a page that comes by two fetches of one transaction is mostly a glance.
+  const bool counts = !in_use || (stays && !account_.has_settled());
+  const unsigned uses = usage.quiet_uses + (counts ? 1 : 0);
+  const bool retain = copy->standing != Standing::retained &&
+                      (usage.to_retain || deserves_retaining(request.page, usage, uses, now));
+  return retain ? ask_to_retain(usage, now) : Keep::tracked;
+}
+
+void Upkeep::add_requests(protocol::Fetch& fetch, Time now) {
+  std::vector<protocol::PageRequest>& requests = fetch.upkeep;
+  while (requests.size() < most_refreshes) {
+    const auto due = refreshes_.take();
+    if (!due) break;
+    Copy* copy = cache_.find(due->page);
+    if (copy == nullptr || !copy->tracked()) continue;
+    ObjectSet lacking = due->objects.without(copy->known);
+    for (const auto* others : {&fetch.pages, &requests}) {
+      const auto asked = std::ranges::find(*others, due->page, &protocol::PageRequest::page);
+      if (asked == others->end()) continue;
+      lacking = asked->part ? lacking.without(asked->objects) : ObjectSet();
+    }
+    if (lacking.empty() || lacking.ranges().size() > most_ranges_refreshed) continue;
+    probe<"copy refreshed ahead of its use">();
+    requests.push_back({due->page, std::move(lacking), true, wish_for(copy->usage, now)});
+  }
+  for (; !to_retain_.empty() && requests.size() < limits::upkeep_per_fetch; to_retain_.pop_back()) {
+    Copy* copy = cache_.find(to_retain_.back());
+    if (copy == nullptr || !copy->tracked() || !copy->usage.to_retain) continue;
+    requests.push_back({to_retain_.back(), {}, true, ask_to_retain(copy->usage, now)});
+  }
+  while (requests.size() < limits::upkeep_per_fetch) {
+    const auto page = cache_.take_unconfirmed();
+    if (!page) break;
+    probe<"untracked copy confirmed">();
+    requests.push_back({*page, {}, true, wish_for(cache_.find(*page)->usage, now)});
+  }
+}
+
+}  // namespace strake::client

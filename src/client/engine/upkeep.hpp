@@ -1,0 +1,56 @@
+#pragma once
+#include "engine/neighbourhoods.hpp"
+#include "engine/page_cache.hpp"
+#include "engine/refreshes.hpp"
+#include "engine/retention.hpp"
+
+namespace strake::client {
+
+// Decides what each cached copy is worth, from how often it is used and how often it changes:
+//
+//   used, and nothing near it changes   retained, so that using it takes no message
+//   used more often than it changes     tracked, and refreshed with fetches that are going anyway
+//   changed more often than it is used  untracked, so that writers no longer send notices of it
+//   changed many times a second         for a while, not tracked even when it is fetched
+class Upkeep {
+ public:
+  using Copy = PageCache::Copy;
+
+  explicit Upkeep(PageCache& cache) : cache_(cache) {}
+
+  // Once for each transaction.
+  void on_use(PageId page, Copy& copy, Time now);
+  void on_recall(PageId page, Time now);
+  // Before the copy is outdated.
+  void on_change(const protocol::Change& change, Copy& copy, Time now);
+  static void on_merge(Copy& copy, Time now);
+  // Once a message has taken effect.
+  void untrack_idle(CommitNumber horizon);
+
+  [[nodiscard]] RetentionAccount& account() { return account_; }
+  [[nodiscard]] bool is_dependable(PageId page) const {
+    return neighbourhoods_.is_dependable(page);
+  }
+
+  // For a page that a transaction is about to fetch. There may be no copy. `in_use` says that the
+  // transaction has been counted among its users already.
+  [[nodiscard]] protocol::Keep keep_for(const protocol::PageRequest& request, Copy* copy, Time now,
+                                        bool in_use = false);
+  // Adds to the fetch's upkeep what is to go along with it, with no bases yet.
+  void add_requests(protocol::Fetch& fetch, Time now);
+
+ private:
+  [[nodiscard]] bool deserves_retaining(PageId page, const Usage& usage, unsigned uses,
+                                        Time now) const;
+  void consider_retaining(PageId page, Usage& usage, unsigned uses, Time now);
+
+  PageCache& cache_;
+  Neighbourhoods neighbourhoods_;
+  RetentionAccount account_;
+  Refreshes refreshes_;
+  std::vector<PageId> to_retain_;
+  std::vector<PageId> to_untrack_;
+  std::vector<PageId> to_release_;  // The first pages of neighbourhoods.
+};
+
+}  // namespace strake::client

@@ -1,0 +1,28 @@
+#pragma once
+#include <optional>
+
+#include "base/time.hpp"
+
+namespace strake::client {
+
+// Which of a transaction's misses a guess went with, or that it filled a gap among references that
+// were mostly cached. They pay very differently.
+enum class Miss : std::uint8_t { first, later, prefetch, gap };
+
+// How a cached copy has lately been used and changed. It steers costs, never answers.
+struct Usage {
+  Time counting_since = Time::min();
+  Time busy_until = Time::min();
+  Time asked_to_retain = Time::min();
+  std::uint8_t recent_changes = 0;  // Since `counting_since`.
+  std::uint8_t unheeded = 0;        // Changes since its last use.
+  std::uint8_t quiet_uses = 0;      // Since its last change, or the last request to retain it.
+  std::uint8_t credit = 0;          // Uses, less the changes to what it knew.
+  std::uint8_t refusals = 0;        // To retain it, in a row.
+  bool recalled = false;            // And its change is yet to come.
+  bool to_retain = false;
+  bool to_untrack = false;
+  std::optional<Miss> guessed;  // Until it is first used.
+};
+
+}  // namespace strake::client

@@ -1,0 +1,1 @@
+strake_library(strake_coherence strake_protocol strake_store)

@@ -1,0 +1,143 @@
+#pragma once
+#include <array>
+#include <atomic>
+
+#include "coherence/mailbox.hpp"
+#include "model/role.hpp"
+
+namespace strake::coherence {
+
+using SessionId = std::uint64_t;
+using protocol::Standing;
+
+// A session, as the copy table knows it. Forget it before destroying it.
+class Holder {
+ public:
+  Holder(SessionId session, Role role, const VisibleState& visible, MailboxLimits limits, Time now)
+      : id(session), mailbox(visible, limits, now), role_(role) {}
+
+  // S6: it has kept a writer of `page` waiting, and would hold up each write. For a while it
+  // retains neither that page nor any near what others write.
+  void distrust(PageId page, Time until) {
+    slow_page_ = page;
+    distrusted_until_ = until;
+  }
+
+  const SessionId id;
+  Mailbox mailbox;
+
+ private:
+  friend class CopyTable;
+  const Role role_;
+  std::atomic<PageId> slow_page_ = 0;
+  std::atomic<Time> distrusted_until_ = Time::min();
+  Latch latch_;
+  // For each run that it has an entry in, where that was last seen.
+  HashMap<std::uint32_t, std::uint32_t> runs_ STRAKE_GUARDED_BY(latch_);
+  bool forgotten_ STRAKE_GUARDED_BY(latch_) = false;
+};
+
+// Which sessions cache all or part of which pages. Clients cache neighbours, so the table keeps two
+// bits a page in runs of 64 pages: one entry for each run and session. Thread-safe.
+//
+// 1. A tracked copy gets a notice of every commit to its page by another session (N3).
+// 2. No other session retains a page from contest() until the commit's notices are posted (N4).
+class CopyTable {
+ public:
+  struct Wish {
+    PageId page = 0;
+    protocol::Keep keep = protocol::Keep::no;
+    Standing* standing = nullptr;  // Where the answer goes.
+  };
+  using Sessions = SmallVector<SessionId, 8>;
+
+  // `unrest` is how long another session's write counts against retaining its page's neighbours.
+  CopyTable(const Store& store, std::size_t capacity, Duration unrest)
+      : store_(store), capacity_(capacity), unrest_(unrest) {}
+
+  // For copies that were gathered at `state`. It never lowers a standing.
+  void track(Holder& holder, std::span<const Wish> wishes, CommitNumber state, Time now);
+  void evict(Holder& holder, std::span<const PageId> pages);
+  // Forgets up to `budget` of a holder's runs, deducting them. Says whether all are gone.
+  bool forget(Holder& holder, std::size_t& budget);
+
+  // Bars new retained copies until settle(). Demotes other sessions' copies, and says whose.
+  [[nodiscard]] Sessions contest(PageId page, SessionId writer);
+  void settle(PageId page);
+  // Posts a notice to every other session with a copy, and says how many there were.
+  std::size_t publish(const PageRedo& redo, CommitNumber commit, SessionId writer, Time now);
+  // The same for some of a wide commit's pages, in ascending order, at a step for each run and
+  // holder. The notices name no objects, so the copies are tracked no more.
+  void publish_coarsely(std::span<const PageRedo> redos, CommitNumber commit, SessionId writer,
+                        Time now);
+
+  [[nodiscard]] std::size_t size() const { return size_; }
+
+ private:
+  using RunIndex = std::uint32_t;
+
+  using Place = std::uint32_t;
+
+  static constexpr PageId run_pages = 64;
+  // A run takes about three times the memory of one of its entries.
+  static constexpr std::size_t run_load = 3;
+  static constexpr std::size_t entries_per_step = 32;  // That are only looked at.
+  // How long others' writes count against a holder that is distrusted.
+  static constexpr Duration long_unrest = std::chrono::minutes(1);
+
+  struct Entry {
+    Holder* holder = nullptr;  // Null if its place is vacant.
+    std::uint64_t cached = 0;
+    std::uint64_t retained = 0;
+  };
+
+  // Entries keep their places, so that a holder finds its own among hundreds at once, until most
+  // of the places are vacant.
+  struct Run {
+    std::vector<Entry> entries;
+    std::vector<Place> vacant;
+    std::uint64_t contested = 0;
+    std::uint64_t ever_retained = 0;  // Since the page was last contested.
+    std::uint64_t ever_cached = 0;    // Since a commit last found that nobody had the page.
+    SessionId writer = 0;             // Who last committed to any of its pages, and when.
+    Time written;
+
+    [[nodiscard]] bool unused() const { return entries.empty() && contested == 0; }
+    [[nodiscard]] Place add(Holder& holder);
+    // The holder has an entry. This corrects `place` if that has moved.
+    [[nodiscard]] Entry& entry_of(const Holder& holder, Place& place);
+    void remove(Place place);
+  };
+
+  struct alignas(64) Shard {
+    Latch latch;
+    HashMap<RunIndex, Run> runs STRAKE_GUARDED_BY(latch);
+  };
+
+  static constexpr RunIndex run_of(PageId page) { return page / run_pages; }
+  static constexpr std::uint64_t bit(PageId page) { return std::uint64_t{1} << page % run_pages; }
+  [[nodiscard]] Shard& shard_of(RunIndex index) { return shards_[index % shards_.size()]; }
+
+  // Makes it if need be.
+  [[nodiscard]] Run& run_in(Shard& shard, RunIndex index) STRAKE_REQUIRES(shard.latch);
+  void drop_if_unused(Shard& shard, RunIndex index, const Run& run) STRAKE_REQUIRES(shard.latch);
+
+  void track_in_run(Holder& holder, std::span<const Wish> wishes, CommitNumber state, Time now)
+      STRAKE_REQUIRES(holder.latch_);
+  // Null if there is no room.
+  [[nodiscard]] Entry* entry_for(Holder& holder, RunIndex index, Run& run)
+      STRAKE_REQUIRES(holder.latch_);
+  [[nodiscard]] bool may_retain(const Holder& holder, const Run& run, const Wish& wish,
+                                Time now) const;
+  // Says whether the holder has nothing left in the run.
+  bool remove(const Holder& holder, RunIndex index, Place& place, std::uint64_t pages);
+
+  const Store& store_;
+  const std::size_t capacity_;
+  const Duration unrest_;
+  std::array<Shard, 1024> shards_;
+  alignas(64) std::atomic<std::size_t> size_ = 0;  // Entries.
+  std::atomic<std::size_t> runs_ = 0;
+};
+
+}  // namespace strake::coherence

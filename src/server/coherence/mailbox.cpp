@@ -1,0 +1,324 @@
+#include "coherence/mailbox.hpp"
+
+#include <algorithm>
+
+#include "base/probe.hpp"
+#include "model/limits.hpp"
+
+namespace strake::coherence {
+namespace {
+
+// The core shares memory out among sessions, and need not hear of one that keeps only this many.
+constexpr std::size_t few_records = 4;
+// Each holder has its own copy of a notice. If that has many ranges, and they come to this many in
+// all, it names the whole page. That fails updates that have read its other objects.
+constexpr std::size_t most_ranges_for_all = 1 << 16;
+
+bool is_ready(const protocol::Answer& answer, CommitNumber visible) {
+  const auto* committed = std::get_if<protocol::Committed>(&answer.reply);
+  return committed == nullptr || committed->commit <= visible;
+}
+
+auto first_after(auto& changes, CommitNumber commit) {
+  return std::ranges::upper_bound(changes, commit, {},
+                                  [](const auto& some) { return some.commit; });
+}
+
+}  // namespace
+
+std::optional<Mailbox::Arrival> Mailbox::arrive(protocol::ClientMessage& message, Time now) {
+  const Latched latched(latch_);
+  if (!open_) return std::nullopt;
+  Arrival arrival{.number = ++received_, .awaited = seen_ < awaited_, .for_core = seen_ < awaited_};
+  note_receipt(message, now);
+
+  protocol::Disclosure& disclosure = message.disclosure;
+  auto& ended = disclosure.ended;
+  end_views(ended);  // These make room.
+  for (const Key key : disclosure.anchored) {
+    Snapshot state = visible_.pin();
+    notices_.anchors.push_back({key, state.commit()});
+    add_view(key, std::move(state), now);
+  }
+  end_views(ended);
+  if (const auto* fetch = std::get_if<protocol::Fetch>(&message.request)) {
+    if (const View* view = find_in(views_, fetch->key)) arrival.view = *view;
+  }
+  arrival.for_core |= std::exchange(summoned_, views_.size() + unanswered_ > few_records);
+  arrival.for_core |=
+      summoned_ || !ended.empty() || !disclosure.begun.empty() || !disclosure.progress.empty();
+  return arrival;
+}
+
+void Mailbox::end_views(std::vector<Key>& ended) {
+  std::erase_if(ended, [this](Key key) STRAKE_REQUIRES(latch_) { return views_.erase(key) > 0; });
+}
+
+void Mailbox::note_receipt(const protocol::ClientMessage& message, Time now) {
+  require(message.seen <= sent_ && (message.seen == 0 || message.horizon <= horizon_),
+          "it answers a message that was never sent");
+  if (!std::holds_alternative<std::monostate>(message.request)) {
+    require(++unanswered_ <= limits_.waiting_requests, "too many requests are waiting");
+  }
+  seen_ = message.seen;
+  round_trip_.on_message(message.seen, sent_ + 1, now);
+  if (!beating_) heard_ = now;
+  if (message.renew) {
+    renewed_ = message.renew;
+    read_lease_end_ = now + limits_.read_lease;
+  }
+  const std::size_t seen = std::min<std::size_t>(
+      first_after(changes_, message.horizon) - changes_.begin(), changes_sent_);
+  changes_.erase(changes_.begin(), changes_.begin() + static_cast<std::ptrdiff_t>(seen));
+  changes_sent_ -= seen;
+}
+
+void Mailbox::note_heartbeat(Time heard) {
+  const Latched latched(latch_);
+  beating_ = true;
+  heard_ = std::max(heard_, heard);
+}
+
+Mailbox::Outlook Mailbox::look(bool take_errand) {
+  const Latched latched(latch_);
+  Outlook outlook{.closed = closed_, .urgent = is_urgent()};
+  if (take_errand && !errands_.empty()) outlook.errand = errands_.pop();
+  return outlook;
+}
+
+bool Mailbox::is_urgent() const {
+  // Otherwise they would pile up for as long as the client asks for nothing.
+  if (notices_.anchors.size() > limits::open_transactions) return true;
+  if (notices_.answer || !notices_.losses.empty() || !notices_.touches.empty() ||
+      !notices_.lapsed.empty()) {
+    return true;
+  }
+  return std::ranges::any_of(answers_, [this](const protocol::Answer& answer) {
+    return is_ready(answer, visible_.heading().commit);
+  });
+}
+
+std::optional<protocol::ServerMessage> Mailbox::compose(std::size_t errands) {
+  const Latched latched(latch_);
+  if (!open_) return std::nullopt;
+  return next_message(errands);
+}
+
+protocol::ServerMessage Mailbox::next_message(std::size_t errands) {
+  // Loaded under the latch, so it is no older than any snapshot that has been posted.
+  const auto [visible, attested] = visible_.heading();
+  protocol::ServerMessage message{.visible = visible,
+                                  .attested = attested,
+                                  .renewed = renewed_,
+                                  .notices = std::exchange(notices_, {})};
+  for (; changes_sent_ < changes_.size(); ++changes_sent_) {
+    const Changes& some = changes_[changes_sent_];
+    if (some.commit > visible) break;
+    some.for_each_page(
+        [&](PageId page) { message.notices.changes.push_back({page, some.commit, some.objects}); });
+  }
+  std::erase_if(answers_, [&](protocol::Answer& answer) {
+    if (!is_ready(answer, message.visible)) return false;
+    message.answers.push_back(std::move(answer));
+    return true;
+  });
+  unanswered_ -= message.answers.size() + errands;
+  horizon_ = visible;
+  ++sent_;
+  return message;
+}
+
+void Mailbox::post(MessageNumber request, protocol::Reply reply) {
+  const Latched latched(latch_);
+  if (open_) answers_.push_back({request, std::move(reply)});
+}
+
+void Mailbox::post(Errand errand) {
+  const Latched latched(latch_);
+  if (!open_) return;
+  auto* gathering = std::get_if<Gathering>(&errand.work);
+  if (gathering != nullptr && gathering->fetch.bulk) {
+    const View* view = find_in(views_, gathering->fetch.key);
+    gathering->checks_images = view != nullptr && view->for_backup;
+  }
+  errands_.push(std::move(errand));
+}
+
+void Mailbox::post(protocol::Loss loss) {
+  const Latched latched(latch_);
+  if (open_) notices_.losses.push_back(std::move(loss));
+}
+
+void Mailbox::post_news(std::vector<protocol::Touch> touches, std::vector<Key> lapsed) {
+  const Latched latched(latch_);
+  if (!open_) return;
+  std::ranges::copy(touches, std::back_inserter(notices_.touches));
+  std::ranges::copy(lapsed, std::back_inserter(notices_.lapsed));
+}
+
+void Mailbox::summon() {
+  const Latched latched(latch_);
+  summoned_ = true;
+}
+
+void Mailbox::post_contested(ObjectId object) {
+  const Latched latched(latch_);
+  if (open_) notices_.contested.push_back(object);
+}
+
+MessageNumber Mailbox::post_adoption(protocol::PageObjects adopted) {
+  const Latched latched(latch_);
+  if (open_) notices_.adopted.push_back(std::move(adopted));
+  return awaited_ = sent_ + 1;
+}
+
+bool Mailbox::post_change(const PageRedo& redo, CommitNumber commit, std::size_t holders) {
+  const Latched latched(latch_);
+  if (!open_) return false;
+  const bool behind = changes_.size() >= limits_.unseen_changes;
+  if (behind) probe<"copy dropped for a client that is behind">();
+  const std::size_t ranges = redo.objects.ranges().size();
+  const bool whole = behind || (ranges > few_ranges && ranges * holders > most_ranges_for_all);
+  changes_.push_back(
+      {.first = redo.page, .commit = commit, .objects = whole ? ObjectSet::all() : redo.changed()});
+  return !changes_.back().objects.is_all();
+}
+
+void Mailbox::post_changes(PageId first, std::uint64_t pages, CommitNumber commit) {
+  const Latched latched(latch_);
+  if (open_) changes_.push_back({first, pages, commit, ObjectSet::all()});
+}
+
+bool Mailbox::ask_for_answer(Time now) {
+  const Latched latched(latch_);
+  if (!round_trip_.ask(sent_ + 1, now)) return false;
+  notices_.answer = open_;
+  awaited_ = sent_ + 1;
+  return true;
+}
+
+std::optional<Mailbox::Recall> Mailbox::post_recall(PageId page, Time now) {
+  const Latched latched(latch_);
+  // Whether or not it is waited for, the holder hears of this no later than of its next renewal.
+  if (open_) notices_.recalled.push_back(page);
+  if (read_lease_end_ <= now) return std::nullopt;
+  awaited_ = sent_ + 1;
+  return Recall{awaited_, read_lease_end_, std::exchange(notices_.answer, open_)};
+}
+
+void Mailbox::overrule(Key key, protocol::Failure failure, Time now) {
+  const Latched latched(latch_);
+  if (!open_) return;
+  Snapshot state = visible_.pin();
+  notices_.losses.push_back({key, std::move(failure), state.commit()});
+  views_[key] = {std::move(state), now};
+}
+
+std::optional<ObjectId> Mailbox::overwritten(std::span<const protocol::PageObjects> reads) const {
+  const Latched latched(latch_);
+  std::optional<ObjectId> found;
+  for (auto some = changes_.begin(); some != changes_.end() && !found; ++some) {
+    some->for_each_page([&](PageId page) {
+      const auto read = std::ranges::lower_bound(reads, page, {}, &protocol::PageObjects::page);
+      if (read == reads.end() || read->page != page) return;
+      if (const auto serial = some->objects.overlap(read->objects))
+        found = object_id(page, *serial);
+    });
+  }
+  return found;
+}
+
+bool Mailbox::is_behind() const {
+  const Latched latched(latch_);
+  return changes_.size() > limits_.unseen_changes;
+}
+
+bool Mailbox::has_unsent_recall() const {
+  const Latched latched(latch_);
+  return notices_.answer;
+}
+
+std::size_t Mailbox::waiting_bytes() const {
+  const Latched latched(latch_);
+  return errands_.weight();
+}
+
+void Mailbox::open_view(Key key, Snapshot snapshot, Time now) {
+  const Latched latched(latch_);
+  if (open_) add_view(key, std::move(snapshot), now);
+}
+
+void Mailbox::add_view(Key key, Snapshot snapshot, Time now) {
+  require(views_.size() < limits_.views, "too many transactions are open");
+  require(views_.emplace(key, View{std::move(snapshot), now}).second, "a key is in use");
+}
+
+bool Mailbox::close_view(Key key) {
+  const Latched latched(latch_);
+  return views_.erase(key) > 0;
+}
+
+std::optional<Snapshot> Mailbox::hold_for_backup(Key key) {
+  const Latched latched(latch_);
+  View* view = find_in(views_, key);
+  if (view == nullptr) return std::nullopt;
+  view->for_backup = true;
+  return view->snapshot = view->snapshot.for_backup();
+}
+
+std::optional<Snapshot> Mailbox::view(Key key) const {
+  const Latched latched(latch_);
+  const View* view = find_in(views_, key);
+  return view != nullptr ? std::optional(view->snapshot) : std::nullopt;
+}
+
+std::vector<std::pair<Key, Mailbox::View>> Mailbox::views() const {
+  const Latched latched(latch_);
+  return {views_.begin(), views_.end()};
+}
+
+Mailbox::Summary Mailbox::summary() const {
+  const Latched latched(latch_);
+  return {.heard = heard_,
+          .read_lease_end = read_lease_end_,
+          .records = views_.size() + unanswered_,
+          .views = views_.size(),
+          .sent = sent_,
+          .round_trip = round_trip_.bound(),
+          .answered = round_trip_.answered()};
+}
+
+void Mailbox::end_read_lease(Time now) {
+  const Latched latched(latch_);
+  heard_ = read_lease_end_ = now;
+}
+
+void Mailbox::close(std::optional<protocol::Failure> farewell) {
+  const Latched latched(latch_);
+  if (std::exchange(closed_, true)) return;
+  parting_.farewell = std::move(farewell);
+  drop_all();
+}
+
+void Mailbox::silence() {
+  const Latched latched(latch_);
+  drop_all();
+}
+
+void Mailbox::drop_all() {
+  if (!answers_.empty()) parting_.message = next_message(0);
+  open_ = false;
+  notices_ = {};
+  changes_ = std::vector<Changes>();
+  changes_sent_ = 0;
+  answers_.clear();
+  errands_.clear();
+  views_.clear();
+}
+
+Mailbox::Parting Mailbox::take_parting() {
+  const Latched latched(latch_);
+  return std::exchange(parting_, {});
+}
+
+}  // namespace strake::coherence

@@ -1,0 +1,193 @@
+#pragma once
+#include <bit>
+#include <stdexcept>
+
+#include "base/containers.hpp"
+#include "coherence/errand_queue.hpp"
+#include "coherence/round_trip.hpp"
+#include "coherence/visible_state.hpp"
+
+namespace strake::coherence {
+
+using protocol::Key;
+using protocol::MessageNumber;
+
+// A message that no correct client sends. It ends the session.
+class Violation : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+inline void require(bool holds, const char* otherwise) {
+  if (!holds) throw Violation(otherwise);
+}
+
+struct MailboxLimits {
+  Duration read_lease{};  // As the server honours it.
+  std::size_t views = 0;
+  std::size_t waiting_requests = 0;
+  std::size_t unseen_changes = 0;  // Past this, each page that changes stops being tracked.
+};
+
+// All that waits to be told to one client, with its views and its leases. Thread-safe. Nothing here
+// sends: whoever posts something urgent must see that the session responds.
+//
+// 1. Each message speaks of one state. It carries every change and acknowledgement up to that
+//    state and none later, and all else that has been posted (N5).
+// 2. Changes stay here until the client has seen them. So they tell whether a read that it
+//    discloses was out of date (N13).
+// 3. Once it is closed, posts are dropped and no more messages are composed.
+class Mailbox {
+ public:
+  struct View {
+    Snapshot snapshot;
+    Time since;
+    bool for_backup = false;
+  };
+  struct Arrival {
+    MessageNumber number = 0;
+    bool awaited = false;      // The core waits to hear what the client has seen.
+    bool for_core = false;     // The core must hear of it, whatever its request.
+    std::optional<View> view;  // Whose fetch it is.
+  };
+  struct Recall {
+    MessageNumber sent_in = 0;
+    Time lease_end;
+    bool was_due = false;  // A message that asks for an answer was waiting to go already.
+  };
+  struct Summary {
+    Time heard;
+    Time read_lease_end;
+    std::size_t records = 0;  // Views and unanswered requests.
+    std::size_t views = 0;
+    MessageNumber sent = 0;
+    Duration round_trip{};  // At most.
+    Time answered;          // When the last ask_for_answer() that it has answered was called.
+  };
+  // The last that a closed session is sent, in this order.
+  struct Parting {
+    std::optional<protocol::ServerMessage> message;  // With the answers that were ready.
+    std::optional<protocol::Failure> farewell;
+  };
+  struct Outlook {
+    bool closed = false;
+    bool urgent = false;  // Whether a message is due even without pages.
+    std::optional<Errand> errand;
+  };
+
+  Mailbox(const VisibleState& visible, MailboxLimits limits, Time now)
+      : visible_(visible), limits_(limits), round_trip_(now), heard_(now), read_lease_end_(now) {}
+
+  // Takes in a message's lease, anchors and ended views (N7), and leaves it the other ended keys.
+  // Nothing if the mailbox is closed. Throws Violation.
+  [[nodiscard]] std::optional<Arrival> arrive(protocol::ClientMessage& message, Time now);
+  // P4: the client was alive, and heard from the server, at `heard`. From the first call on,
+  // nothing else renews its session's lease: a message may have been on its way for any time.
+  void note_heartbeat(Time heard);
+  // Gives the next errand only if `take_errand`.
+  [[nodiscard]] Outlook look(bool take_errand);
+  // The next message, which must then be sent. It will also answer `errands`.
+  [[nodiscard]] std::optional<protocol::ServerMessage> compose(std::size_t errands);
+
+  void post(MessageNumber request, protocol::Reply reply);
+  void post(Errand errand);
+  void post(protocol::Loss loss);
+  void post_news(std::vector<protocol::Touch> touches, std::vector<Key> lapsed);
+  // Has the next message that arrives go to the core.
+  void summon();
+  void post_contested(ObjectId object);
+  // Gives the number of the message that will carry it.
+  MessageNumber post_adoption(protocol::PageObjects adopted);
+  // A notice with up to this many ranges costs about as little as any.
+  static constexpr std::size_t few_ranges = 64;
+  // This is one of `holders` that are told. Says whether the page is still tracked.
+  [[nodiscard]] bool post_change(const PageRedo& redo, CommitNumber commit,
+                                 std::size_t holders = 1);
+  // Page `first + i` has changed entirely, for each bit `i` of `pages`. None is tracked any more.
+  void post_changes(PageId first, std::uint64_t pages, CommitNumber commit);
+  // Has the client answer at once, which measures its round trip. Says whether that is news: it is
+  // not while such an answer is awaited.
+  bool ask_for_answer(Time now);
+  // N4. Nothing if the read lease has ended, so that there is no answer to wait for.
+  [[nodiscard]] std::optional<Recall> post_recall(PageId page, Time now);
+  // N14: turns an update into a view of the visible state.
+  void overrule(Key key, protocol::Failure failure, Time now);
+
+  // One of the objects that a change which the client has not seen may have overwritten.
+  [[nodiscard]] std::optional<ObjectId> overwritten(
+      std::span<const protocol::PageObjects> reads) const;
+  // Whether its copies are being dropped. Each page that it tracked anew could add to its changes.
+  [[nodiscard]] bool is_behind() const;
+  [[nodiscard]] bool has_unsent_recall() const;
+  // The memory of the requests whose replies are yet to be begun.
+  [[nodiscard]] std::size_t waiting_bytes() const;
+
+  void open_view(Key key, Snapshot snapshot, Time now);  // Throws Violation.
+  // Says whether it was open.
+  bool close_view(Key key);
+  // Makes the view a backup's: see Snapshot::for_backup(). Nothing if it is not open.
+  [[nodiscard]] std::optional<Snapshot> hold_for_backup(Key key);
+  [[nodiscard]] std::optional<Snapshot> view(Key key) const;
+  [[nodiscard]] std::vector<std::pair<Key, View>> views() const;
+
+  [[nodiscard]] Summary summary() const;
+  // The client has stopped trusting its cache.
+  void end_read_lease(Time now);
+  // Drops all, and takes and says no more, but leaves the connection open until close().
+  void silence();
+  void close(std::optional<protocol::Failure> farewell);
+  [[nodiscard]] Parting take_parting();
+
+ private:
+  // The same objects have changed in page `first + i`, for each bit `i` of `pages`.
+  struct Changes {
+    PageId first = 0;
+    std::uint64_t pages = 1;
+    CommitNumber commit = 0;
+    ObjectSet objects;
+
+    template <class Each>
+    void for_each_page(Each each) const {
+      for (auto rest = pages; rest != 0; rest &= rest - 1) each(first + std::countr_zero(rest));
+    }
+  };
+
+  void add_view(Key key, Snapshot snapshot, Time now) STRAKE_REQUIRES(latch_);
+  [[nodiscard]] protocol::ServerMessage next_message(std::size_t errands) STRAKE_REQUIRES(latch_);
+  void drop_all() STRAKE_REQUIRES(latch_);
+  // Leaves the keys that are not of views.
+  void end_views(std::vector<Key>& ended) STRAKE_REQUIRES(latch_);
+  void note_receipt(const protocol::ClientMessage& message, Time now) STRAKE_REQUIRES(latch_);
+  [[nodiscard]] bool is_urgent() const STRAKE_REQUIRES(latch_);
+
+  const VisibleState& visible_;
+  const MailboxLimits limits_;
+
+  mutable Latch latch_;
+  bool open_ STRAKE_GUARDED_BY(latch_) = true;
+  bool closed_ STRAKE_GUARDED_BY(latch_) = false;  // If neither, it is silenced.
+  // In commit order. The first `changes_sent_` are on their way.
+  std::vector<Changes> changes_ STRAKE_GUARDED_BY(latch_);
+  std::size_t changes_sent_ STRAKE_GUARDED_BY(latch_) = 0;
+  protocol::Notices notices_ STRAKE_GUARDED_BY(latch_);  // But for changes.
+  std::vector<protocol::Answer> answers_ STRAKE_GUARDED_BY(latch_);
+  ErrandQueue errands_ STRAKE_GUARDED_BY(latch_);
+  SmallMap<Key, View, 2> views_ STRAKE_GUARDED_BY(latch_);
+
+  MessageNumber received_ STRAKE_GUARDED_BY(latch_) = 0;
+  MessageNumber sent_ STRAKE_GUARDED_BY(latch_) = 0;
+  MessageNumber seen_ STRAKE_GUARDED_BY(latch_) = 0;
+  MessageNumber awaited_ STRAKE_GUARDED_BY(latch_) = 0;  // The core waits for it to be seen.
+  CommitNumber horizon_ STRAKE_GUARDED_BY(latch_) = 0;   // Of the last message sent.
+  std::size_t unanswered_ STRAKE_GUARDED_BY(latch_) = 0;
+  bool summoned_ STRAKE_GUARDED_BY(latch_) = false;
+
+  RoundTrip round_trip_ STRAKE_GUARDED_BY(latch_);
+  Time heard_ STRAKE_GUARDED_BY(latch_);
+  bool beating_ STRAKE_GUARDED_BY(latch_) = false;
+  Time read_lease_end_ STRAKE_GUARDED_BY(latch_);
+  std::optional<Time> renewed_ STRAKE_GUARDED_BY(latch_);  // On the client's clock.
+  Parting parting_ STRAKE_GUARDED_BY(latch_);
+};
+
+}  // namespace strake::coherence

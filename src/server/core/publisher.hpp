@@ -1,0 +1,54 @@
+#pragma once
+#include "core/notary.hpp"
+#include "core/notifier.hpp"
+#include "core/occupancy.hpp"
+#include "core/watch_table.hpp"
+
+namespace strake::core {
+
+// Makes durable commits known: first to the caches and watches that they concern, then to all (N1).
+class Publisher {
+ public:
+  Publisher(const Settings& settings, Store& store, coherence::VisibleState& visible,
+            coherence::CopyTable& copies, WatchTable& watches, Occupancy& occupancy)
+      : visible_(visible),
+        notifier_(copies, settings.steps_per_turn),
+        watches_(watches),
+        occupancy_(occupancy),
+        notary_(settings.signing_key, store) {
+    advance(store.newest());
+  }
+
+  // The notifier has told the caches.
+  void post(const PageRedo& redo, CommitNumber commit, Byline& byline, Time now) {
+    watches_.publish(redo, commit, byline, now);
+    occupancy_.on_commit(redo);
+  }
+
+  // Every page of every commit in `state` has been posted.
+  void advance(Snapshot state) {
+    witness_ = notary_.attest(state.commit());
+    visible_.advance(std::move(state), {witness_.commit, witness_.signature});
+  }
+
+  // So that a writer's acknowledgement carries the news of its own commit.
+  void send_news(SessionId writer) { watches_.send_news(writer); }
+
+  // Of the visible state.
+  [[nodiscard]] const protocol::Witness& witness() const { return witness_; }
+  [[nodiscard]] Notary::Finding judge(const protocol::Witness& witness) const {
+    return notary_.judge(witness, witness_.commit);
+  }
+  [[nodiscard]] Notifier& notifier() { return notifier_; }
+  [[nodiscard]] const Notifier& notifier() const { return notifier_; }
+
+ private:
+  coherence::VisibleState& visible_;
+  Notifier notifier_;
+  WatchTable& watches_;
+  Occupancy& occupancy_;
+  Notary notary_;
+  protocol::Witness witness_;
+};
+
+}  // namespace strake::core

@@ -1,0 +1,75 @@
+#include "runtime/job_pool.hpp"
+
+#include <system_error>
+#include <utility>
+
+#include "net/threads.hpp"
+
+namespace strake::server {
+
+JobPool::JobPool(Settings settings) : settings_(settings) {
+  const std::scoped_lock lock(mutex_);
+  start_thread(settings.priority);
+}
+
+void JobPool::post(Job job) {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (stopping_) return;
+    jobs_.push_back(std::move(job));
+  }
+  posted_.notify_one();
+}
+
+void JobPool::stop() {
+  std::unique_lock lock(mutex_);
+  stopping_ = true;
+  const std::deque<Job> dropped = std::exchange(jobs_, {});
+  const Threads threads = std::exchange(threads_, {});
+  const std::jthread retired = std::move(retired_);
+  lock.unlock();
+  posted_.notify_all();
+}
+
+std::size_t JobPool::threads() {
+  const std::scoped_lock lock(mutex_);
+  return threads_.size();
+}
+
+// Only the pool's own threads start more, since a thread inherits its starter's priority and CPUs.
+void JobPool::start_thread(Priority priority) {
+  Threads started(1);
+  started.front() = net::start_thread(settings_.name, [this, self = started.begin(), priority] {
+    set_priority(priority);
+    work(self);
+  });
+  threads_.splice(threads_.end(), started);
+  ++idle_;
+}
+
+void JobPool::work(Threads::iterator self) {
+  std::unique_lock lock(mutex_);
+  while (!stopping_) {
+    if (!posted_.wait_for(lock, settings_.longest_idle,
+                          [this] { return stopping_ || !jobs_.empty(); })) {
+      if (idle_ == 1) continue;
+      --idle_;
+      retired_ = std::move(*self);
+      threads_.erase(self);
+      return;
+    }
+    if (stopping_) return;
+    Job job = std::move(jobs_.front());
+    jobs_.pop_front();
+    try {
+      if (--idle_ == 0 && threads_.size() < settings_.most_threads) start_thread(Priority::normal);
+    } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): it makes do with fewer.
+    }
+    lock.unlock();
+    std::exchange(job, nullptr)();
+    lock.lock();
+    ++idle_;
+  }
+}
+
+}  // namespace strake::server

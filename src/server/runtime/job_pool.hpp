@@ -1,0 +1,52 @@
+#pragma once
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <list>
+#include <mutex>
+#include <thread>
+
+#include "base/priority.hpp"
+
+namespace strake::server {
+
+// Runs jobs that may wait for the disk, in the order that they came. It has one thread, and starts
+// more while those that it has are all taken. They end once they have been idle for a while.
+class JobPool {
+ public:
+  using Job = std::function<void()>;
+  struct Settings {
+    const char* name = "";
+    std::size_t most_threads = 1;
+    Priority priority = Priority::normal;
+    std::chrono::milliseconds longest_idle = std::chrono::seconds(5);
+  };
+
+  explicit JobPool(Settings settings);
+  JobPool(const JobPool&) = delete;
+  JobPool& operator=(const JobPool&) = delete;
+  ~JobPool() { stop(); }
+
+  // From any thread. The job must not throw.
+  void post(Job job);
+  // Waits for the jobs that are running, and drops the rest, now and later.
+  void stop();
+  [[nodiscard]] std::size_t threads();
+
+ private:
+  using Threads = std::list<std::jthread>;
+
+  void start_thread(Priority priority);
+  void work(Threads::iterator self);
+
+  const Settings settings_;
+  std::mutex mutex_;  // Guards the rest.
+  std::condition_variable posted_;
+  std::deque<Job> jobs_;
+  std::size_t idle_ = 0;
+  bool stopping_ = false;
+  Threads threads_;
+  std::jthread retired_;  // The last to have ended, which the next one joins.
+};
+
+}  // namespace strake::server

@@ -1,0 +1,115 @@
+#include "runtime/service_host.hpp"
+
+#include <future>
+
+#include "core/status.hpp"
+#include "folder/errors.hpp"
+#include "runtime/complaints.hpp"
+#include "runtime/connection.hpp"
+
+namespace strake::server {
+namespace {
+
+// So few replies leave soonest from the thread that caused them. More would hold that thread up.
+constexpr std::size_t few_replies = 4;
+
+}  // namespace
+
+thread_local ServiceHost::Woken* ServiceHost::woken_by_this_thread = nullptr;
+
+ServiceHost::ServiceHost(core::Settings settings, std::size_t pool_bytes, Store& store,
+                         Surroundings around)
+    : store_(store),
+      workers_(around.workers),
+      flush_wanted_(around.flush_wanted),
+      vitals_(around.vitals),
+      alarm_(around.alarm),
+      pool_(pool_bytes),
+      readers_(store),
+      timer_(Timer::start(workers_,
+                          [this] { use_service([this] { set_timer(service_.on_timer()); }); })),
+      service_(std::move(settings), store, *this, &vitals_) {
+  timer_->set(LeaseClock::now());
+  vitals_.set_client_reporter([this](core::HostReport& report) {
+    report.worker_waits = workers_.waits();
+    for (const auto& [id, connection] : connections()) connection->describe(report);
+  });
+}
+
+// NOLINTNEXTLINE(bugprone-exception-escape): failing here is a crash, which recovery handles.
+ServiceHost::~ServiceHost() {
+  drain();
+  timer_->stop();
+  for (const auto& [id, connection] : connections()) {
+    connection->dismiss(
+        {protocol::Cause::unavailable, "the server is stopping; try again once it is back"});
+  }
+  {
+    std::unique_lock lock(mutex_);
+    emptied_.wait(lock, [this] { return connections_.empty(); });
+  }
+  readers_.stop();
+  vitals_.set_client_reporter(nullptr);
+}
+
+void ServiceHost::admit(Guest guest, const protocol::Hello& hello, std::size_t seats) {
+  const std::uint64_t id = ++last_connection_;
+  const auto connection = std::make_shared<Connection>(id, std::move(guest), *this);
+  {
+    const std::scoped_lock lock(mutex_);
+    connections_[id] = connection;
+  }
+  connection->open(hello, seats);
+}
+
+ServiceHost::Connections ServiceHost::connections() {
+  const std::scoped_lock lock(mutex_);
+  return connections_;
+}
+
+void ServiceHost::forget(std::uint64_t connection) {
+  const std::scoped_lock lock(mutex_);
+  connections_.erase(connection);
+  if (connections_.empty()) emptied_.notify_all();
+}
+
+void ServiceHost::change_accounts(AccountRecord record, std::function<void(Admission)> done) {
+  use_service([&] { service_.change_accounts(std::move(record), std::move(done)); });
+}
+
+void ServiceHost::on_forced(Forced forced) {
+  use_service([&] { service_.on_forced(std::move(forced)); });
+}
+
+std::optional<std::string> ServiceHost::status(Duration patience) {
+  const auto promise = std::make_shared<std::promise<std::shared_ptr<const core::Report>>>();
+  auto report = promise->get_future();
+  defer({.kind = serving::Job::Kind::inquiry,
+         .run = [this, promise](const auto& /*turn*/) { promise->set_value(service_.report()); }});
+  if (report.wait_for(patience) != std::future_status::ready) return std::nullopt;
+  return report.get()->to_json(store_.status(), vitals_.report());
+}
+
+void ServiceHost::halt(const std::string& reason) {
+  alarm_.guard([&] { throw Halted(reason); });
+}
+
+void ServiceHost::note_ousted(const core::Peer& peer, const std::string& reason) {
+  complain(peer.address, reason);
+}
+
+void ServiceHost::defer(serving::Job job) {
+  job.run = [this, run = std::move(job.run)](const serving::Job::Turn& turn) {
+    use_service([&] { run(turn); });
+  };
+  readers_.post(std::move(job));
+}
+
+void ServiceHost::respond_to(const Woken& woken) {
+  for (const auto& connection : woken) {
+    woken.size() <= few_replies ? alarm_.guard([&] { connection->respond(); })
+                                : connection->Task::wake();
+  }
+}
+
+}  // namespace strake::server

@@ -1,0 +1,94 @@
+#pragma once
+#include <condition_variable>
+#include <mutex>
+
+#include "base/containers.hpp"
+#include "runtime/guest.hpp"
+#include "runtime/message_pool.hpp"
+#include "runtime/readers.hpp"
+#include "runtime/signal.hpp"
+#include "runtime/timer.hpp"
+#include "runtime/vitals.hpp"
+#include "serving/service.hpp"
+
+namespace strake::server {
+
+class Connection;
+
+// Serves a store for as long as it lives: a Service, its clients' connections, its timer, and the
+// threads for its deferred jobs. Thread-safe.
+class ServiceHost final : private serving::Host {
+ public:
+  struct Surroundings {
+    Workers& workers;
+    Signal& flush_wanted;
+    Vitals& vitals;
+    Alarm& alarm;
+  };
+
+  // Messages on their way in or out share a pool of `pool_bytes`.
+  ServiceHost(core::Settings settings, std::size_t pool_bytes, Store& store, Surroundings around);
+  ServiceHost(const ServiceHost&) = delete;
+  ServiceHost& operator=(const ServiceHost&) = delete;
+  // Sends each client what is ready for it and word that the server is stopping, and waits until
+  // all are gone.
+  ~ServiceHost() override;
+
+  // For a guest whose account the door has checked. There are `seats` for sessions in all.
+  void admit(Guest guest, const protocol::Hello& hello, std::size_t seats);
+  // See Core::change_accounts().
+  void change_accounts(AccountRecord record, std::function<void(Admission)> done);
+  void on_forced(Forced forced);
+  // As JSON. Nothing if the core has not answered in that time.
+  [[nodiscard]] std::optional<std::string> status(Duration patience);
+  // Acts on no more messages. Commits that are in the log are still acknowledged.
+  void drain() { draining_ = true; }
+
+ private:
+  friend class Connection;
+  using Woken = SmallVector<std::shared_ptr<Connection>, 8>;
+  using Connections = HashMap<std::uint64_t, std::shared_ptr<Connection>>;
+
+  void flush() override { flush_wanted_.raise(); }
+  void halt(const std::string& reason) override;
+  void note_ousted(const core::Peer& peer, const std::string& reason) override;
+  void set_timer(Time due) override { timer_->set(due); }
+  void defer(serving::Job job) override;
+  Time now() override { return LeaseClock::now(); }
+
+  // Every call of the service that has effects goes through this, unless the server has failed.
+  // Afterwards it sees to the connections that the call woke.
+  template <class Call>
+  void use_service(Call call) {
+    if (alarm_.sounded()) return;
+    Woken woken;
+    Woken* const outer = std::exchange(woken_by_this_thread, &woken);
+    alarm_.guard(call);
+    woken_by_this_thread = outer;
+    if (!woken.empty()) respond_to(woken);
+  }
+  void respond_to(const Woken& woken);
+  [[nodiscard]] bool may_serve() const { return !draining_ && !alarm_.sounded(); }
+  [[nodiscard]] Connections connections();
+  void forget(std::uint64_t connection);
+
+  static thread_local Woken* woken_by_this_thread;
+
+  Store& store_;
+  Workers& workers_;
+  Signal& flush_wanted_;
+  Vitals& vitals_;
+  Alarm& alarm_;
+  MessagePool pool_;
+  std::atomic<bool> draining_ = false;
+  std::atomic<std::uint64_t> last_connection_ = 0;
+  Readers readers_;
+  const std::shared_ptr<Timer> timer_;
+  serving::Service service_;
+
+  std::mutex mutex_;  // Guards the rest.
+  std::condition_variable emptied_;
+  Connections connections_;
+};
+
+}  // namespace strake::server

@@ -1,0 +1,85 @@
+#pragma once
+#include <deque>
+
+#include "core/core.hpp"
+#include "serving/session.hpp"
+
+namespace strake::serving {
+
+// Lets one thread at a time into the core, and carries out the effects afterwards. Thread-safe.
+//
+// 1. A message never waits for the core on its thread. If the core is busy the message is *parked*,
+//    and whoever is inside runs it. So a thread that loses its CPU there holds up no view, and a
+//    busy core stays in one processor's cache.
+// 2. Nobody runs more than a few for others. The rest go to the next to come, or to the timer.
+// 3. Other events wait their turn, and have the next.
+// 4. A message that only opens an update gives way to the rest. So an overloaded core finishes what
+//    it has begun, and locks are held no longer than at other times.
+class CoreGate {
+ public:
+  CoreGate(core::Core& core, Host& host, core::Premises* premises)
+      : core_(core), host_(host), premises_(premises), traffic_(core.traffic()) {}
+
+  // The core takes in the message, now or soon, and then the session finishes it. It is `awaited`
+  // if it may answer a callback.
+  void submit(Session& session, protocol::MessageNumber number, protocol::ClientMessage message,
+              bool awaited);
+
+  // Gives `event` the core and the time. If there is a `caller`, that is after its parked message,
+  // and it is not woken, since it is about to respond. Says when the timer is next due.
+  template <class Event>
+  Time visit(Event event, const Session* caller = nullptr) {
+    Visit visit{.caller = caller};
+    announce_visit();
+    {
+      const Latched latched(latch_);
+      run_callers_message(visit);
+      event(core_, host_.now());
+      end_visit(visit);
+    }
+    carry_out(visit);
+    return visit.effects.timer;
+  }
+
+ private:
+  struct Parked {
+    std::shared_ptr<Session> session;
+    protocol::MessageNumber number = 0;
+    protocol::ClientMessage message;
+    Time since;
+  };
+  using Line = std::deque<std::unique_ptr<Parked>>;
+  struct Visit {
+    const Session* caller = nullptr;
+    SmallVector<std::unique_ptr<Parked>, 4> run;
+    core::Core::Effects effects;
+    std::optional<Time> timer;  // If the host must bring it forward.
+  };
+
+  void announce_visit();
+  // If that is parked. All the others go with it.
+  void run_callers_message(Visit& visit) STRAKE_REQUIRES(latch_);
+  // Runs some parked messages, unless another visitor is coming, and takes the effects.
+  void end_visit(Visit& visit) STRAKE_REQUIRES(latch_);
+  void run(std::unique_ptr<Parked> parked, Visit& visit) STRAKE_REQUIRES(latch_);
+  // Null if none is parked.
+  [[nodiscard]] std::unique_ptr<Parked> take_next() STRAKE_REQUIRES(parked_latch_);
+  void carry_out(const Visit& visit);
+
+  core::Core& core_ STRAKE_GUARDED_BY(latch_);
+  Host& host_;
+  core::Premises* const premises_;
+  core::Traffic& traffic_;
+
+  alignas(64) Latch latch_;
+  Time timer_ STRAKE_GUARDED_BY(latch_) = Time::min();
+
+  alignas(64) Latch parked_latch_;  // Taken after the other.
+  Line continuing_ STRAKE_GUARDED_BY(parked_latch_);
+  Line opening_ STRAKE_GUARDED_BY(parked_latch_);
+  unsigned passed_ STRAKE_GUARDED_BY(parked_latch_) = 0;  // Have gone before the first that opens.
+  // Threads that are inside or on their way in. The last to leave sees to what is parked.
+  unsigned visitors_ STRAKE_GUARDED_BY(parked_latch_) = 0;
+};
+
+}  // namespace strake::serving

@@ -1,0 +1,199 @@
+#include "serving/gather.hpp"
+
+#include "base/containers.hpp"
+#include "model/limits.hpp"
+#include "serving/follow.hpp"
+#include "serving/seek.hpp"
+
+namespace strake::serving {
+namespace {
+
+using protocol::PageReply;
+using protocol::PageRequest;
+
+constexpr std::size_t most_upkeep_bytes = 256 * limits::kib;
+// Of the images that upkeep looks at. Each may have to be built, and is kept until the reply is
+// made.
+constexpr std::size_t most_upkeep_image_bytes = 2 * limits::upkeep_per_fetch * limits::page;
+
+// One page that a fetch names.
+struct Item {
+  const PageRequest& request;
+  PageReply& reply;
+  bool upkeep = false;  // Which is done only as far as it is cheap.
+  ObjectSet held;       // What the client has, and is still right.
+  ObjectSet to_send;
+  const Page* image = nullptr;
+};
+using Items = SmallVector<Item, 32>;
+
+// Gives each reply its version, and lists those whose client may lack something.
+void list_outdated(PageSource& source, std::span<const PageRequest> requests,
+                   std::vector<PageReply>& replies, bool upkeep, Items& items) {
+  replies.reserve(requests.size());
+  for (const PageRequest& request : requests) {
+    PageReply& reply = replies.emplace_back();
+    reply.page = request.page;
+    reply.version = source.version(request.page);
+    if (const auto& base = request.base) {
+      reply.changed.emplace();
+      const bool complete =
+          request.part ? base->known.contains(request.objects) : base->known.is_all();
+      if (complete && reply.version <= base->current_at) continue;
+    }
+    items.push_back({request, reply, upkeep});
+  }
+}
+
+// Works out what the client lacks, as far as that can be told without the page.
+void assess(PageSource& source, bool bulk, Item& item) {
+  const PageRequest& request = item.request;
+  if (const auto& base = request.base) {
+    if (item.reply.version > base->current_at) {
+      // A bulk reader has not kept its copy at hand.
+      item.reply.changed =
+          bulk ? ObjectSet::all() : source.changed_since(request.page, base->current_at);
+    }
+    item.held = base->known.without(*item.reply.changed);
+  }
+  item.to_send = (request.part ? request.objects : ObjectSet::all()).without(item.held);
+}
+
+// Starts loading the objects. A client that will have three quarters of them is given the rest.
+// Gives a size that their encoding has at least.
+std::size_t choose_objects(Item& item) {
+  const Page& image = *item.image;
+  if (!image.whole()) item.to_send = ObjectSet::all();
+  if (item.to_send.is_all()) {
+    warm(image.encoded().bytes());
+    return image.size();
+  }
+  std::size_t count = 0;
+  std::size_t bytes = 0;
+  image.for_each_in(item.to_send, [&](const Object& object) {
+    warm(object.bytes, 256);
+    ++count;
+    bytes += object.bytes.size();
+  });
+  if (item.request.part && 4 * (count + image.count_in(item.held)) >= 3 * image.count()) {
+    item.to_send = ObjectSet::all().without(item.held);
+  }
+  return bytes;
+}
+
+// The bytes that a reply still has for named pages, and for upkeep. The last page may overdraw.
+class Room {
+ public:
+  [[nodiscard]] bool is_left_for(const Item& item) const {
+    return (item.upkeep ? upkeep_ : named_) > 0;
+  }
+  void take(const Item& item, std::size_t bytes) {
+    std::size_t& left = item.upkeep ? upkeep_ : named_;
+    left -= std::min(left, bytes);
+  }
+
+ private:
+  std::size_t named_ = limits::reply_bytes;
+  std::size_t upkeep_ = most_upkeep_bytes;
+};
+
+// Says whether it could, without waiting for the disk unless it may. It passes over the pages that
+// are sure to find no room.
+bool find_images(PageSource& source, bool bulk, Items& items) {
+  Room room;
+  SmallVector<Item*, 8> waiting;
+  std::vector<PageId> on_disk;
+  std::size_t upkeep_image_bytes = 0;
+  for (Item& item : items) {
+    assess(source, bulk, item);
+    if (item.to_send.empty() || !room.is_left_for(item)) continue;
+    if (item.upkeep && upkeep_image_bytes >= most_upkeep_image_bytes) continue;
+    item.image = source.find(item.request.page);
+    if (item.image != nullptr) {
+      room.take(item, choose_objects(item));
+      if (item.upkeep) upkeep_image_bytes += item.image->size();
+    } else if (!item.upkeep) {
+      if (!source.may_wait()) return false;
+      waiting.push_back(&item);
+      on_disk.push_back(item.request.page);
+    }
+  }
+  if (on_disk.empty()) return true;
+  for (auto next = waiting.begin(); const Page* image : source.read(on_disk)) {
+    Item& item = **next++;
+    item.image = image;
+    choose_objects(item);
+  }
+  return true;
+}
+
+// Says whether there was room for all the named pages.
+bool fill(Items& items) {
+  Room room;
+  bool all = true;
+  for (Item& item : items) {
+    auto& [request, reply, upkeep, held, to_send, image] = item;
+    if (to_send.empty()) continue;
+    if (image != nullptr && room.is_left_for(item)) {
+      reply.size = static_cast<std::uint32_t>(image->size());
+      reply.content = to_send.is_all() ? *image : image->select(to_send);
+      reply.covers = std::move(to_send);
+      room.take(item, reply.content.size());
+    } else if (!upkeep) {
+      reply = {.page = request.page, .standing = protocol::Standing::withheld};
+      all = false;
+    }
+  }
+  return all;
+}
+
+// Says whether it could, without waiting for the disk unless it may.
+bool add_extras(PageSource& source, const protocol::Fetch& fetch, bool may_guess,
+                protocol::Pages& pages) {
+  if (fetch.reach_bytes > 0) {
+    Extras extras(source, fetch, pages, Extras::OnDisk::needed);
+    if (fetch.chunks) add_chunks(extras);
+    pages.cut_short = !follow_leads(extras);
+    if (!fetch.seeks.empty()) seek(extras);
+    if (extras.gave_up()) return false;
+    pages.reached = extras.replies();
+  }
+  if (may_guess && fetch.follow_bytes > 0) {
+    // A client that names siblings would otherwise wait for the disk once for each of them.
+    Extras guesses(source, fetch, pages,
+                   fetch.siblings.empty() ? Extras::OnDisk::skipped : Extras::OnDisk::needed);
+    guess(guesses);
+    if (guesses.gave_up()) return false;
+    pages.followed = guesses.replies();
+  }
+  return true;
+}
+
+// Each step is taken for every page before the next, so that their memory misses overlap.
+std::optional<protocol::Pages> gather(Store& store, const coherence::Gathering& gathering,
+                                      PageId page_limit, bool may_wait) {
+  const protocol::Fetch& fetch = gathering.fetch;
+  PageSource source(store, gathering.state, fetch.bulk, may_wait);
+  protocol::Pages pages{.page_limit = page_limit};
+  Items items;
+  list_outdated(source, fetch.pages, pages.pages, false, items);
+  list_outdated(source, fetch.upkeep, pages.upkeep, true, items);
+  if (!find_images(source, fetch.bulk, items)) return std::nullopt;
+  const bool all_fitted = fill(items);
+  if (!add_extras(source, fetch, /*may_guess=*/all_fitted, pages)) return std::nullopt;
+  source.require_unexpired();
+  return pages;
+}
+
+}  // namespace
+
+protocol::Pages gather(Store& store, const coherence::Gathering& gathering, PageId page_limit) {
+  return *gather(store, gathering, page_limit, true);
+}
+
+std::optional<protocol::Pages> try_gather(Store& store, const coherence::Gathering& gathering,
+                                          PageId page_limit) {
+  return gather(store, gathering, page_limit, false);
+}
+
+}  // namespace strake::serving

@@ -1,0 +1,35 @@
+#include "serving/page_source.hpp"
+
+#include <strake/errors.hpp>
+
+#include "base/probe.hpp"
+
+namespace strake::serving {
+
+const Page* PageSource::find(PageId page) {
+  auto image = store_.try_read(page, state_, bulk_);
+  return image ? &kept_.emplace_front(std::move(*image)) : nullptr;
+}
+
+std::vector<const Page*> PageSource::read(std::span<const PageId> pages) {
+  std::vector<const Page*> images;
+  for (Page& image : store_.read(pages, state_, bulk_)) {
+    images.push_back(&kept_.emplace_front(std::move(image)));
+  }
+  return images;
+}
+
+void PageSource::require_unexpired() const {
+  if (!state_.expired()) return;
+  throw SnapshotExpired(
+      "the view lasted too long for the server to keep its old versions; run it again");
+}
+
+ObjectSet PageSource::changed_since(PageId page, CommitNumber since) const {
+  auto changed = store_.changed_since(page, since, state_);
+  if (!changed) return ObjectSet::all();
+  probe<"copy refreshed by its changes">();
+  return std::move(*changed);
+}
+
+}  // namespace strake::serving

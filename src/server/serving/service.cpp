@@ -1,0 +1,146 @@
+#include "serving/service.hpp"
+
+#include "core/parts.hpp"
+#include "serving/core_gate.hpp"
+
+namespace strake::serving {
+namespace {
+
+void check_limits(const protocol::Fetch& fetch) {
+  coherence::require(fetch.pages.size() <= limits::pages_per_fetch &&
+                         fetch.upkeep.size() <= limits::upkeep_per_fetch,
+                     "a fetch names too many pages");
+  coherence::require(std::max(fetch.follow_bytes, fetch.reach_bytes) <= limits::follow_bytes &&
+                         fetch.leads.size() + fetch.siblings.size() <= limits::leads_per_fetch &&
+                         fetch.seeks.size() <= limits::seeks_per_fetch,
+                     "a fetch follows too far");
+}
+
+}  // namespace
+
+class Service::State {
+ public:
+  State(const core::Settings& settings, Store& store, Host& host, core::Premises* premises)
+      : copies_(store, settings.tracked_runs, settings.neighbourhood_unrest),
+        core_(settings, store, visible_, copies_, host.now()),
+        gate_(core_, host, premises),
+        around_{store, host, premises, copies_, core_.traffic(), core_.page_limit()} {}
+
+  [[nodiscard]] const Surroundings& around() const { return around_; }
+  [[nodiscard]] CoreGate& gate() { return gate_; }
+
+  // N1: this comes before the core makes the state visible.
+  void post_notices(const Snapshot& durable) {
+    core_.notifier().post_through(durable.commit(), around_.host.now());
+  }
+
+  // N7: anchors, then the core, then evictions. Throws Violation.
+  void take(Session& session, protocol::ClientMessage& message) {
+    coherence::Holder& holder = session.holder();
+    auto* fetch = std::get_if<protocol::Fetch>(&message.request);
+    if (fetch != nullptr) check_limits(*fetch);
+    auto arrival = holder.mailbox.arrive(message, around_.host.now());
+    if (!arrival) return;
+    const bool is_ping = std::holds_alternative<protocol::Ping>(message.request);
+    const bool is_bare = std::holds_alternative<std::monostate>(message.request);
+    if (arrival->for_core || !(arrival->view || is_ping || is_bare)) {
+      return gate_.submit(session, arrival->number, std::move(message), arrival->awaited);
+    }
+    if (auto& view = arrival->view) {
+      holder.mailbox.post(
+          {arrival->number, coherence::Gathering{std::move(*fetch), std::move(view->snapshot)}});
+    } else if (is_ping) {
+      holder.mailbox.post(arrival->number, protocol::Done{});
+    }
+    session.finish_message(arrival->number, message.disclosure.evicted);
+  }
+
+ private:
+  coherence::VisibleState visible_;
+  coherence::CopyTable copies_;
+  core::Core core_;
+  CoreGate gate_;
+  alignas(64) const Surroundings around_;
+};
+
+Service::Service(core::Settings settings, Store& store, Host& host, core::Premises* premises)
+    : state_(std::make_unique<State>(settings, store, host, premises)) {}
+
+Service::~Service() = default;
+
+std::shared_ptr<Session> Service::on_open(std::shared_ptr<Outlet> outlet, core::Peer peer,
+                                          const protocol::Hello& hello, std::size_t seats) {
+  auto session = std::make_shared<Session>(state_->around(), outlet);
+  std::variant<core::Core::Admitted, protocol::Failure> decision;
+  state_->gate().visit(
+      [&](core::Core& core, Time now) {
+        decision = core.on_open(std::move(peer), hello, session, now, seats);
+      },
+      session.get());
+  if (const auto* failure = std::get_if<protocol::Failure>(&decision)) {
+    outlet->send(*failure);
+    outlet->close();
+    return nullptr;
+  }
+  auto& [welcome, holder] = std::get<core::Core::Admitted>(decision);
+  session->welcome(std::move(holder), welcome);
+  session->respond();  // It may have been ended already.
+  return session;
+}
+
+void Service::on_message(Session& session, protocol::ClientMessage message) {
+  state_->around().traffic.messages_received.fetch_add(1, std::memory_order_relaxed);
+  try {
+    state_->take(session, message);
+  } catch (const coherence::Violation& violation) {
+    state_->gate().visit(
+        [&](core::Core& core, Time now) { core.on_violation(session.holder().id, violation, now); },
+        &session);
+  }
+  session.respond();
+}
+
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): a session is opaque to the host.
+void Service::respond(Session& session) { session.respond(); }
+
+void Service::on_close(Session& session) {
+  state_->gate().visit([&](core::Core& core, Time now) { core.on_close(session.holder().id, now); },
+                       &session);
+  session.respond();
+}
+
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): likewise.
+bool Service::is_ready_for(Session& session) { return session.is_ready(); }
+
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): likewise.
+void Service::on_heartbeat(Session& session, Time heard) {
+  session.holder().mailbox.note_heartbeat(heard);
+}
+
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): likewise.
+std::size_t Service::waiting_bytes(Session& session) {
+  return session.holder().mailbox.waiting_bytes();
+}
+
+void Service::on_forced(Forced forced) {
+  state_->post_notices(forced.state);
+  state_->gate().visit([&](core::Core& core, Time now) { core.on_forced(std::move(forced), now); });
+}
+
+void Service::change_accounts(AccountRecord record, std::function<void(Admission)> done) {
+  state_->gate().visit([&](core::Core& core, Time now) {
+    core.change_accounts(std::move(record), std::move(done), now);
+  });
+}
+
+Time Service::on_timer() {
+  return state_->gate().visit([](core::Core& core, Time now) { core.on_timer(now); });
+}
+
+std::shared_ptr<const core::Report> Service::report() {
+  std::shared_ptr<const core::Report> report;
+  state_->gate().visit([&](core::Core& core, Time now) { report = core.report(now); });
+  return report;
+}
+
+}  // namespace strake::serving

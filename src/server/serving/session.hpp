@@ -1,0 +1,77 @@
+#pragma once
+#include "core/session.hpp"
+#include "serving/service.hpp"
+
+namespace strake::core {
+struct Traffic;
+}
+
+namespace strake::serving {
+
+// What every session works with.
+struct Surroundings {
+  Store& store;
+  Host& host;
+  core::Premises* premises;
+  coherence::CopyTable& copies;
+  core::Traffic& traffic;
+  const std::atomic<PageId>& page_limit;
+};
+
+// Turns what is in one client's mailbox into messages, on whichever thread has a reason to.
+//
+// 1. Pages are gathered with no latch held, from a state that is pinned.
+// 2. A message is composed, its pages are tracked and it is sent in one hold of the latch. So a
+//    notice or a recall never overtakes the page that it concerns, nor rides with it (N5).
+// 3. Evictions take effect under the same latch, and only then is their message `seen` (N7, N8).
+// 4. Few errands are under way at a time, and none begins while the connection is congested. Small
+//    replies do not wait for them.
+class Session final : public core::Responder, public std::enable_shared_from_this<Session> {
+ public:
+  Session(const Surroundings& around, std::shared_ptr<Outlet> outlet)
+      : around_(around), doorbell_(outlet), outlet_(std::move(outlet)) {}
+
+  // Comes before every other call but wake() and respond().
+  void welcome(std::shared_ptr<coherence::Holder> holder, const protocol::Welcome& welcome);
+  [[nodiscard]] coherence::Holder& holder() const { return *holder_; }
+
+  // A message is on its way to the core, and no other may be taken until it is finished.
+  void begin_message() { intake_ = Intake::busy; }
+  [[nodiscard]] bool has_message() const { return intake_ != Intake::ready; }
+  // If not, it tells its outlet when it is.
+  [[nodiscard]] bool is_ready();
+  // The core has done with the message.
+  void finish_message(protocol::MessageNumber number, std::span<const PageId> evicted);
+  void respond();
+  void wake() override;
+
+ private:
+  enum class Intake : std::uint8_t { ready, busy, awaited };
+
+  static constexpr unsigned most_errands = 4;
+
+  // Sends what is urgent, unless there is an errand whose reply will soon carry it.
+  [[nodiscard]] std::optional<coherence::Errand> next_errand();
+  void run(coherence::Errand errand);
+  // Says whether it could, without waiting for the disk.
+  [[nodiscard]] bool try_finish(const coherence::Errand& errand, Time began);
+  void finish_on_disk(const coherence::Errand& errand, const Job::Turn& turn, Time began);
+  // What `make()` gives, or else the failure that it throws.
+  template <class Make>
+  [[nodiscard]] std::invoke_result_t<Make> or_failure(Make make) const;
+  void finish_errand(const coherence::Errand& errand, protocol::Reply reply);
+  void track(const coherence::Gathering& gathering, protocol::Pages& pages) STRAKE_REQUIRES(latch_);
+  void send(protocol::ServerMessage message) STRAKE_REQUIRES(latch_);
+
+  const Surroundings& around_;
+  const std::weak_ptr<Outlet> doorbell_;
+  std::shared_ptr<coherence::Holder> holder_;  // Set once, under the latch.
+  std::atomic<Intake> intake_ = Intake::ready;
+
+  Latch latch_;
+  std::shared_ptr<Outlet> outlet_ STRAKE_GUARDED_BY(latch_);  // Null once it is closed.
+  protocol::MessageNumber seen_ STRAKE_GUARDED_BY(latch_) = 0;
+  unsigned errands_ STRAKE_GUARDED_BY(latch_) = 0;
+};
+
+}  // namespace strake::serving

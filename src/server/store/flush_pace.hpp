@@ -1,0 +1,37 @@
+#pragma once
+#include "base/time.hpp"
+#include "store/disk_state.hpp"
+
+namespace strake {
+
+// Spaces the log's forces on a disk that rations its operations, as cloud volumes do. Forcing flat
+// out spends the ration in a burst, and every commit then waits for the next. No I/O or clock.
+//
+// 1. The gap grows while forces keep stalling. An evenly slow disk never stalls, and gets none.
+// 2. It stays near the rate that the disk has lately granted, since a disk that stalls for reasons
+//    of its own gains nothing from it.
+// 3. It shrinks once the stalls stop: soon at first, and later each time that they come back.
+class FlushPace {
+ public:
+  void note(Time began, Time ended);
+  [[nodiscard]] Time next_force() const { return last_began_ + gap_; }
+  [[nodiscard]] DiskState disk_state() const;
+
+ private:
+  void widen();
+  void narrow();
+
+  Duration usual_ = std::chrono::milliseconds(1);  // Follows the quicker forces.
+  Duration gap_{};
+  Time last_began_;
+
+  Time window_began_;
+  Duration stalled_{};  // In this window.
+  unsigned forces_ = 0;
+
+  double granted_ = 0;  // The most forces in a window that stalled, fading.
+  unsigned calm_windows_ = 0;
+  unsigned patience_ = 1;  // In calm windows.
+};
+
+}  // namespace strake

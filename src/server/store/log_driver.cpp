@@ -1,0 +1,49 @@
+#include "store/log_driver.hpp"
+
+namespace strake {
+
+Time LogDriver::write() {
+  if (store_.has_unforced()) {
+    if (host_.now() < pace_.next_force()) return pace_.next_force();
+    force();
+    // The disk should not stand idle for the indexing, nor a lone commit wait for a wake-up.
+    if (store_.has_unforced()) {
+      host_.wake_indexer();
+    } else {
+      index();
+    }
+  } else if (host_.now() >= cap_at_) {
+    store_.cap_log();
+    cap_at_ = never;
+  }
+  return store_.has_unforced() ? pace_.next_force() : cap_at_;
+}
+
+void LogDriver::force() {
+  const Time began = host_.now();
+  store_.force();
+  const Time ended = host_.now();
+  host_.note_force(ended - began);
+  pace_.note(began, ended);
+  store_.note_disk(pace_.disk_state());
+  cap_at_ = ended + cap_after;
+}
+
+void LogDriver::index() {
+  const std::scoped_lock lock(indexing_);
+  if (auto forced = store_.index()) host_.publish(std::move(*forced));
+}
+
+void LogDriver::flush() {
+  do {
+    if (store_.has_unforced()) force();
+    index();
+  } while (store_.has_unforced());
+}
+
+void LogDriver::finish() {
+  flush();
+  store_.cap_log();
+}
+
+}  // namespace strake

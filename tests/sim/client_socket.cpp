@@ -1,0 +1,81 @@
+#include "sim/client_socket.hpp"
+
+#include "base/check.hpp"
+#include "base/codec.hpp"
+
+namespace strake::sim {
+namespace {
+
+// A client is an administrator, unless its name says otherwise.
+core::Peer peer_of(const protocol::Hello& hello, const std::string& address) {
+  if (hello.label.starts_with("guest")) return {"guest", Role::read_only, address};
+  if (hello.label.starts_with("editor")) return {"yard", Role::read_write, address};
+  return {hello.account, Role::administrator, address};
+}
+
+}  // namespace
+
+void ClientSocket::receive(const Packet& packet) {
+  inbox_.push_back(packet);
+  if (inbox_.size() > 1) return;
+  owner_.hand_over([self = shared_from_this()] { self->take_all(); });
+}
+
+void ClientSocket::resume() {
+  if (!std::exchange(paused_, false)) return;
+  owner_.hand_over([self = shared_from_this()] { self->take_all(); });
+}
+
+void ClientSocket::take_all() {
+  for (; !inbox_.empty() && !owner_.ended(); inbox_.pop_front()) {
+    const bool is_message = session_ && inbox_.front().kind == Packet::Kind::frame;
+    paused_ = is_message && !owner_.service().is_ready_for(*session_);
+    if (paused_) return;
+    owner_.turn([&] { take(inbox_.front()); });
+  }
+}
+
+// A simulated client sends only well-formed frames.
+void ClientSocket::take(const Packet& packet) {
+  if (closed_) return;
+  if (packet.kind != Packet::Kind::frame) {
+    close();
+    if (session_) owner_.service().on_close(*session_);
+    return;
+  }
+  const Bytes frame = packet.frame.bytes();
+  check(frame.size() <= limits::client_frame, "a client's frame is within its limit");
+  if (session_)
+    return owner_.service().on_message(*session_, decode<protocol::ClientMessage>(frame));
+  const auto hello = decode<protocol::Hello>(frame);
+  session_ = owner_.service().on_open(shared_from_this(),
+                                      peer_of(hello, connection_.route().name()), hello);
+  respond();
+}
+
+void ClientSocket::send(const protocol::ServerFrame& frame) {
+  if (closed_ || owner_.ended()) return;
+  connection_.send(to_client, {Packet::Kind::frame, encode(frame)});
+}
+
+bool ClientSocket::congested(unsigned /*under_way*/) {
+  if (congestion_ == 0 || !dice_.percent(congestion_)) return false;
+  owner_.hand_over([self = shared_from_this()] { self->respond(); });
+  return true;
+}
+
+void ClientSocket::wake() {
+  if (dice_.percent(50)) return respond();
+  owner_.hand_over([self = shared_from_this()] { self->respond(); });
+}
+
+void ClientSocket::respond() {
+  if (session_) owner_.service().respond(*session_);
+}
+
+void ClientSocket::close() {
+  if (std::exchange(closed_, true) || owner_.ended()) return;
+  connection_.send(to_client, {Packet::Kind::close});
+}
+
+}  // namespace strake::sim
