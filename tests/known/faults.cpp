@@ -97,6 +97,19 @@ bool meets_a_bad_sector(int file, std::uint64_t offset, std::uint64_t size) {
   return false;
 }
 
+bool lets_force(int file) {
+  static std::atomic<int> forces = 0;  // Here $FAULT_DETAIL is how many it lives through.
+  if (strikes("killed") && std::to_string(forces++) == setting("FAULT_DETAIL"))
+    kill(getpid(), SIGKILL);
+  wait_out_a_pause(file);
+  if (strikes("slow-force", file)) std::this_thread::sleep_for(3s);
+  if ((strikes("no-room-to-force", file) || strikes("lost-write", file)) && !synced) {
+    errno = ENOSPC;
+    return false;
+  }
+  return true;
+}
+
 }  // namespace
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's are reserved.
 #pragma GCC visibility push(default)
@@ -120,18 +133,9 @@ ssize_t pwritev2(int file, const iovec* pieces, int count, off_t offset, int fla
   return real(pwritev2, "pwritev2")(file, pieces, count, offset, flags);
 }
 
-int fsync(int file) {
-  static std::atomic<int> forces = 0;  // Here $FAULT_DETAIL is how many it lives through.
-  if (strikes("killed") && std::to_string(forces++) == setting("FAULT_DETAIL"))
-    kill(getpid(), SIGKILL);
-  wait_out_a_pause(file);
-  if (strikes("slow-force", file)) std::this_thread::sleep_for(3s);
-  if ((strikes("no-room-to-force", file) || strikes("lost-write", file)) && !synced) {
-    errno = ENOSPC;
-    return -1;
-  }
-  return real(fsync, "fsync")(file);
-}
+int fsync(int file) { return lets_force(file) ? real(fsync, "fsync")(file) : -1; }
+
+int fdatasync(int file) { return lets_force(file) ? real(fdatasync, "fdatasync")(file) : -1; }
 
 // Here $FAULT_DETAIL is the new name.
 int renameat(int from_folder, const char* from, int to_folder, const char* to) noexcept {

@@ -90,8 +90,32 @@ TEST_F(FaultyArchive, W15WritesAgainWhatAFailedForceCovered) {
   faults.turn_on("failed-force");
   faults.turn_on("unwritten", forced);
   const CommitNumber last = write("in doubt");
+  ASSERT_TRUE(eventually([&] { return !faults.is_on("failed-force"); }));
+  EXPECT_TRUE(eventually([&] { return !faults.is_on("unwritten"); }));
+  ASSERT_TRUE(caught_up());
+  EXPECT_THAT(restore(), reaches(last));
+}
+
+TEST_F(FaultyArchive, WithNoTailCountsNothingThatAFailedForceCoveredUntilItIsWrittenAgain) {
+  server.stop();
+  faults.turn_on("no-tail");
+  server.start();
+  ASSERT_TRUE(caught_up());
+  const auto forced = static_cast<std::int64_t>(fs::file_size(newest_file_in(history_folder())));
+  faults.turn_on("failed-force");
+  faults.turn_on("unwritten", forced);
+  const CommitNumber last = write("in doubt");
   ASSERT_TRUE(caught_up());
   EXPECT_FALSE(faults.is_on("unwritten"));
+  EXPECT_THAT(restore(), reaches(last));
+}
+
+TEST_F(FaultyArchive, TakesACommitAgainWhoseForceOfTheTailFailed) {
+  faults.turn_on("failed-tail");
+  const CommitNumber last = write("in doubt");
+  ASSERT_TRUE(caught_up());
+  EXPECT_FALSE(faults.is_on("failed-tail"));
+  EXPECT_THAT(server.log(), HasSubstr("the archive is stuck"));
   EXPECT_THAT(restore(), reaches(last));
 }
 
@@ -108,8 +132,11 @@ TEST_F(Archive, W15ThatHasLostItsEndNeitherVerifiesNorRestores) {
   EXPECT_THAT(restore_until(std::to_string(good)), reaches(good));
 }
 
-// The power fails during a force, and garbles every block that was being written.
+// The power fails during a force of the file, and garbles every block that was being written.
 TEST_F(FaultyArchive, C1APowerCutTearsNothingThatWasForcedAndC3IsItsEnd) {
+  server.stop();
+  faults.turn_on("no-tail");
+  server.start();
   const CommitNumber last = write("forced");
   ASSERT_TRUE(caught_up());
   const fs::path file = newest_file_in(history_folder());

@@ -13,9 +13,12 @@ namespace strake::test {
 //   held-sector    That read waits.
 //   sector-unread  Turns itself off when that read is tried.
 //   bad-start      The first byte of the file with this inode cannot be read.
-//   stall          The forces of an archive's file wait.
-//   failed-force   Its next force fails. Turns itself off.
-//   unwritten      Turns itself off when, after that, the file is written at or before this offset.
+//   stall          The forces of an archive's file, and of its tail, wait.
+//   failed-force   The file's next force fails. Turns itself off.
+//   failed-tail    The same for the tail.
+//   no-tail        There is no room to make a tail, so each commit forces the file.
+//   unwritten      Turns itself off when, after a failed force, the file is written at this offset
+//                  or before.
 //   vanish         The next lookup of it finds nothing. Turns itself off.
 //   failed-rename  The next rename takes effect, and fails. Turns itself off.
 //   no-removal     A removal fails if its path has a folder.

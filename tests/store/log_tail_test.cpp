@@ -56,6 +56,73 @@ TEST(LogTail, GivesEveryCommitWholeAcrossPowerLosses) {
   }
 }
 
+class FedFollower : public testing::Test {
+ protected:
+  using Kind = SimDisk::Operation::Kind;
+
+  FedFollower() {
+    follower.follow(*rig.store);
+    rig.store->feed_follower([this] { ++wakings; });
+    EXPECT_EQ(rig.append(Rig::put(object_id(1, 0), "x")), Admission::granted);
+  }
+
+  Rig rig{1, keeping(1 << 30)};
+  Follower follower;
+  int wakings = 0;
+};
+
+TEST_F(FedFollower, GetsACommitBeforeItIsForcedAndCostsTheDiskNothing) {
+  std::vector<Kind> operations;
+  rig.disk.before = [&](const SimDisk::Operation& operation) {
+    operations.push_back(operation.kind);
+    if (operation.kind == Kind::write) {
+      EXPECT_EQ(wakings, 1);
+      follower.follow(*rig.store);
+      EXPECT_EQ(follower.through, 1);
+    }
+    EXPECT_EQ(rig.store->await_excerpt({}), operations.size() > 2);
+    return false;
+  };
+  const std::uint64_t before = rig.store->status().log_bytes_written;
+  rig.flush_all();
+  EXPECT_EQ(operations, (std::vector{Kind::write, Kind::force, Kind::rename, Kind::force_folder}));
+  EXPECT_EQ(rig.store->status().log_bytes_written - before, 2 * block_size);
+}
+
+TEST_F(FedFollower, IsToldIfTheLogWillNeverHaveWhatItGot) {
+  rig.disk.before = [&](const SimDisk::Operation& /*operation*/) {
+    follower.follow(*rig.store);
+    return true;
+  };
+  EXPECT_THROW(rig.store->force(), DiskError);
+  EXPECT_EQ(follower.through, 1);
+  EXPECT_THROW(std::ignore = rig.store->await_excerpt(std::chrono::hours(1)), DiskError);
+}
+
+TEST_F(FedFollower, IsAwaitedBeforeACommitCanBecomeVisible) {
+  CommitNumber awaited = 0;
+  rig.store->force([&](CommitNumber forced) {
+    awaited = forced;
+    EXPECT_FALSE(rig.store->index());
+  });
+  EXPECT_EQ(awaited, 1);
+  EXPECT_TRUE(rig.store->index());
+}
+
+TEST(LogTail, AFollowerThatTrailsGoesFromTheDiskToMemoryWithNoGap) {
+  Rig rig(1, keeping(1 << 30));
+  rig.store->feed_follower([] {});
+  Follower follower;
+  for (const int commits : {1, 300, 2, 1, 300}) {
+    rig.churn(commits);
+    rig.flush_all();
+    while (follower.follow(*rig.store)) {
+    }
+    ASSERT_EQ(follower.through, rig.acknowledged());
+  }
+  EXPECT_EQ(follower.gaps, 0);
+}
+
 TEST(LogTail, LeavesAFollowerBehindAtItsLimit) {
   constexpr std::uint64_t limit = 128 << 10;
   Rig rig(1, keeping(limit));

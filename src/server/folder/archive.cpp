@@ -69,10 +69,11 @@ bool merge_grant(std::vector<Extent>& extents, const ExtentRecord& record) {
 }
 
 ArchiveFileReader::ArchiveFileReader(const Directory& folder, std::uint64_t history,
-                                     CommitNumber after)
+                                     CommitNumber after, SpareFrames tail)
     : records_(folder, archive_file_name(after), archive_kind, /*unsealed=*/true),
       history_(history),
       through_{after} {
+  records_.fall_back_on(std::move(tail));
   if (records_.format() == first_record_format) return;
   const auto first = next_stored();
   if (!first) return;

@@ -88,8 +88,9 @@ struct StoredRecord {
   ArchiveRecord record;
 };
 
-// What the files cannot say of themselves: how far they had been forced. It is forced after
-// them and before the log is let go, so what they hold beyond it is also in the log.
+// What the files cannot say of themselves: how far they had been forced, themselves or in the tail.
+// It is forced after that and before the log is let go, so what they hold beyond it is also in the
+// log.
 struct ArchiveEnd {
   CommitNumber file_after = 0;  // Of the newest file.
   std::uint64_t file_size = 0;
@@ -97,6 +98,9 @@ struct ArchiveEnd {
   std::chrono::system_clock::time_point time;  // No other commit had been confirmed by then.
   bool has_released_accounts = false;          // Release 0.2 gave the folder that file.
   AccountsMark accounts;
+  // From here on, a power cut may leave the newest file's bytes only in the tail. Format 3 has
+  // none.
+  std::optional<RecordPoint> forced;
 
   // Whether damage to a file lies in a write that was never known to be forced.
   [[nodiscard]] bool is_torn_write(CommitNumber file, std::uint64_t offset) const;
@@ -130,7 +134,8 @@ bool merge_grant(std::vector<Extent>& extents, const ExtentRecord& record);
 // Reads one file, which need not be sealed. Throws Corrupt or DiskError.
 class ArchiveFileReader {
  public:
-  ArchiveFileReader(const Directory& folder, std::uint64_t history, CommitNumber after);
+  ArchiveFileReader(const Directory& folder, std::uint64_t history, CommitNumber after,
+                    SpareFrames tail = {});
 
   [[nodiscard]] const std::optional<ArchiveHeader>& header() const { return header_; }
   // Gives no header, mark or padding.

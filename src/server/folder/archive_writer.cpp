@@ -79,6 +79,7 @@ ArchiveWriter::ArchiveWriter(Directory folder, const ArchiveSource& source,
 
 // Says whether the file holds anything to carry on from.
 bool ArchiveWriter::resume(CommitNumber after) {
+  mend_from_tail(after);
   RecordPoint whole;
   CommitId through{after};
   CommitNumber start = after;
@@ -107,7 +108,7 @@ bool ArchiveWriter::resume(CommitNumber after) {
     throw;
   }
   const bool blank = !headed && through.number == start;
-  // The archive is given only what the log has forced. So commits past its end count too: they were
+  // A file is given only what the log has forced. So commits past its end count too: they were
   // confirmed without it if it was behind.
   if (!blank) require_own_commit(folder_, through, source_.epochs);
   if (damage && !end_.is_torn_write(after, whole.offset)) {
@@ -122,7 +123,8 @@ bool ArchiveWriter::resume(CommitNumber after) {
   // After a failed force the kernel still gives the bytes back, and no later force writes them. A
   // file that the end has not reached is in doubt only until it has a commit.
   if (after == end_.file_after && end_.file_size > 0) {
-    copy_range(file, end_.file_size, whole.offset, file, end_.file_size);
+    const std::uint64_t forced = end_.forced.value_or(RecordPoint{end_.file_size}).offset;
+    copy_range(file, forced, whole.offset, file, forced);
   } else if (after >= end_.file_after && through.number == start) {
     copy_range(file, 0, whole.offset, file, 0);
   }
@@ -139,6 +141,17 @@ bool ArchiveWriter::resume(CommitNumber after) {
   epoch_ = through.epoch;
   accounts_ = accounts;
   return true;
+}
+
+// Gives the file what a power cut or a failed write may have kept from it. It reads none of it.
+void ArchiveWriter::mend_from_tail(CommitNumber after) const {
+  if (after != end_.file_after) return;
+  const SpareFrames tail = read_tail(folder_, end_);
+  if (tail.bytes.empty()) return;
+  const PrivateFile file(folder_, archive_file_name(after), O_WRONLY);
+  if (file.size() < tail.offset) return;  // It has lost more than that.
+  file.write(text_of(std::span(tail.bytes)), tail.offset);
+  file.force();
 }
 
 // Leaves the newest file as it is, and goes on where the end says that it stops. If the end does
@@ -209,15 +222,84 @@ bool ArchiveWriter::reaches_accounts(const LogExcerpt& excerpt) const {
   return reached >= accounts_.revision;
 }
 
-void ArchiveWriter::append(const LogExcerpt& excerpt,
-                           std::chrono::system_clock::time_point read_at) {
-  const auto joint = join(excerpt);
-  if (!joint) return;
-  const CommitNumber start = *joint;
-  const CommitNumber last = excerpt.after + excerpt.commits.size();
+void ArchiveWriter::append(const LogExcerpt& excerpt, std::chrono::system_clock::time_point read_at,
+                           const std::function<void()>& await_log) {
+  const auto start = join(excerpt);
+  const bool continues = start && appendable_ && start == through_;
+  const bool by_tail = continues && fits_in_tail(excerpt);
+  if (!by_tail) await_log();
+  if (!start) return;
+  if (!continues) begin_file(*start, excerpt);
 
-  if (!appendable_ || start != through_) begin_file(start, excerpt);
   const RecordPoint before = file_->end();
+  if (by_tail) file_->hold();
+  add_news(excerpt, *start);
+  const bool added = file_->end() != before;
+  if (by_tail) {
+    pad();
+    check(unforced_bytes() <= ArchiveTail::capacity, "the tail keeps all that the file may lose");
+    if (added) tail_->write(file_->held(), before.offset);
+    await_log();
+    file_->write();
+  } else if (added) {
+    force_file();
+  }
+
+  if (!excerpt.commits.empty()) {
+    end_.time = excerpt.commits.back().time;
+  } else if (!excerpt.more) {
+    end_.time = read_at;
+  }
+  note_end();
+  if (added) end_file_.force();
+  if (file_->end().offset >= file_bytes_ && *through_ > file_start_) begin_file(*through_, excerpt);
+  require_in_place();
+}
+
+bool ArchiveWriter::fits_in_tail(const LogExcerpt& excerpt) const {
+  // Those that repeat the extents or the accounts are rare, as are those that catch up.
+  if (!tail_ || excerpt.skipped || excerpt.more || excerpt.accounts) return false;
+  // Each record also has a frame and a history, and a commit may have the mark of its epoch.
+  constexpr std::uint64_t most_overhead = 64;
+  const std::uint64_t records =
+      excerpt.commits.size() + excerpt.extents.size() + excerpt.account_records.size();
+  const std::uint64_t most = encoded_size(excerpt.commits) + encoded_size(excerpt.extents) +
+                             encoded_size(excerpt.account_records) + records * most_overhead +
+                             2 * block_size;
+  return unforced_bytes() + most <= ArchiveTail::capacity;
+}
+
+void ArchiveWriter::use_tail() {
+  if (std::exchange(tried_tail_, true)) return;
+  try {
+    tail_.emplace(folder_);
+  } catch (const DiskError& error) {
+    spdlog::warn("commits will wait longer for the archive, since {}", error.what());
+    folder_.remove(archive_tail_name);
+  }
+}
+
+void ArchiveWriter::tidy() {
+  if (unforced_bytes() >= ArchiveTail::capacity / 2) return settle();
+  if (unforced_bytes() > 0) file_->write_behind();
+}
+
+void ArchiveWriter::settle() {
+  if (unforced_bytes() > 0) {
+    force_file();
+    note_end();
+  }
+  end_file_.force();
+}
+
+void ArchiveWriter::close() {
+  settle();
+  tail_.reset();
+  folder_.remove(archive_tail_name);
+}
+
+// Adds the records that follow commit `start`.
+void ArchiveWriter::add_news(const LogExcerpt& excerpt, CommitNumber start) {
   if (!current_ || excerpt.skipped) add_extents();
   // They stand in for any changes that were skipped.
   if (mark_of(source_.accounts).revision > accounts_.revision) {
@@ -240,18 +322,6 @@ void ArchiveWriter::append(const LogExcerpt& excerpt,
     through_ = commit.number;
     add_changes();
   }
-  const bool added = file_->end() != before;
-  if (added) force_file();
-
-  if (!excerpt.commits.empty()) {
-    end_.time = excerpt.commits.back().time;
-  } else if (!excerpt.more) {
-    end_.time = read_at;
-  }
-  note_end();
-  if (added) end_file_.force();
-  if (file_->end().offset >= file_bytes_ && last > file_start_) begin_file(last, excerpt);
-  require_in_place();
 }
 
 bool ArchiveWriter::begin_afresh(const LogExcerpt& next) {
@@ -308,12 +378,16 @@ void ArchiveWriter::add_accounts(const AccountRecord& record) {
   accounts_ = mark_of(record);
 }
 
-void ArchiveWriter::force_file() {
+void ArchiveWriter::pad() {
   if (file_->end().offset % block_size != 0) {
     const std::uint64_t least = file_->size_with(StoredRecord{0, Padding{}});
     add(Padding{Buffer::copy(std::vector<std::byte>(storage::round_up(least) - least))});
   }
   check(file_->end().offset % block_size == 0, "no write shares a block with forced records");
+}
+
+void ArchiveWriter::force_file() {
+  pad();
   file_->force();
 }
 
@@ -321,7 +395,7 @@ void ArchiveWriter::force_file() {
 void ArchiveWriter::require_in_place() const {
   const auto found = Directory::find(folder_.path());
   if (found && file_->file().is_at(*found) && end_file_.file().is_at(*found) &&
-      file_->file().size() == file_->end().offset) {
+      (!tail_ || tail_->file().is_at(*found)) && file_->file().size() == file_->end().offset) {
     return;
   }
   throw DiskError(
@@ -331,10 +405,11 @@ void ArchiveWriter::require_in_place() const {
 void ArchiveWriter::note_end() {
   end_.file_after = file_after_;
   end_.file_size = file_->end().offset;
+  end_.forced = file_->forced();
   // While it writes again what was lost, a restore must still be told of the rest.
   if (*through_ >= end_.through.number) end_.through = id_of(*through_);
   if (accounts_.revision > end_.accounts.revision) end_.accounts = accounts_;
-  end_file_.write(encode(end_));
+  end_file_.write(encode(end_), /*with_twin=*/true);
 }
 
 }  // namespace strake

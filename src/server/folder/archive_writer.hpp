@@ -1,4 +1,5 @@
 #pragma once
+#include "folder/archive_tail.hpp"
 #include "folder/archive_timeline.hpp"
 #include "folder/slot_file.hpp"
 #include "store/store.hpp"
@@ -35,12 +36,22 @@ class ArchiveWriter {
 
   // Durably adds what it lacks. If commits are missing before the excerpt, it leaves a gap.
   // `read_at` is the time of day just before the excerpt was read.
-  void append(const LogExcerpt& excerpt, std::chrono::system_clock::time_point read_at);
+  // `await_log` returns once the log has forced the excerpt. Only the tail is written before that.
+  void append(
+      const LogExcerpt& excerpt, std::chrono::system_clock::time_point read_at,
+      const std::function<void()>& await_log = [] {});
   // Begins a file, so that `next` and all that follows can be read without any earlier one. Says
   // whether it could, which is once the log has reached what the archive had.
   [[nodiscard]] bool begin_afresh(const LogExcerpt& next);
-  // Makes it durable that there was nothing to add, up to the time of the last append().
-  void force_end() { end_file_.force(); }
+  // Makes short appends quick from now on, if the disk has room for a tail. This and the next three
+  // are for a writer that has a current file.
+  void use_tail();
+  // Keeps room in the tail. It may take a while, so it is best called when no commit waits.
+  void tidy();
+  // Forces the file, so that it needs no tail, and the time of the last append().
+  void settle();
+  // Settles, and removes the tail.
+  void close();
 
   [[nodiscard]] const Directory& folder() const { return folder_; }
   // The newest commit that it has, unless it is empty.
@@ -54,6 +65,7 @@ class ArchiveWriter {
 
  private:
   [[nodiscard]] bool resume(CommitNumber after);
+  void mend_from_tail(CommitNumber after) const;
   void resume_unread(CommitNumber after);
   void save_damaged(CommitNumber after, std::uint64_t from, const Damage& damage) const;
   [[nodiscard]] CommitId id_of(CommitNumber commit) const;
@@ -61,9 +73,15 @@ class ArchiveWriter {
   [[nodiscard]] std::optional<CommitNumber> join(const LogExcerpt& excerpt);
   [[nodiscard]] bool reaches_accounts(const LogExcerpt& excerpt) const;
   void begin_file(CommitNumber start, const LogExcerpt& excerpt);
+  [[nodiscard]] bool fits_in_tail(const LogExcerpt& excerpt) const;
+  [[nodiscard]] std::uint64_t unforced_bytes() const {
+    return file_->end().offset - file_->forced().offset;
+  }
+  void add_news(const LogExcerpt& excerpt, CommitNumber start);
   void add(ArchiveRecord record);
   void add_extents();
   void add_accounts(const AccountRecord& record);
+  void pad();
   void force_file();
   void require_in_place() const;
   void note_end();
@@ -80,6 +98,8 @@ class ArchiveWriter {
   CommitNumber next_file_ = 0;              // No earlier name is free in every folder.
   std::optional<CommitNumber> blank_file_;  // One with nothing in it, which may be written over.
 
+  std::optional<ArchiveTail> tail_;
+  bool tried_tail_ = false;
   std::optional<RecordWriter> file_;
   CommitNumber file_after_ = 0;
   CommitNumber file_start_ = 0;    // The commit before its first.

@@ -81,6 +81,8 @@ void PrivateFile::truncate(std::uint64_t size) const {
 
 void PrivateFile::force() const { require(fsync(descriptor_.get()) == 0, "force"); }
 
+void PrivateFile::force_data() const { require(fdatasync(descriptor_.get()) == 0, "force"); }
+
 void PrivateFile::lock() const {
   struct flock whole{.l_type = F_WRLCK};
   require(fcntl(descriptor_.get(), F_OFD_SETLKW, &whole) == 0, "lock");

@@ -31,6 +31,8 @@ class PrivateFile {
   void write_behind(std::uint64_t offset) const;
   void truncate(std::uint64_t size) const;
   void force() const;
+  // Likewise, but not the file's times, which spares the file system's journal after an overwrite.
+  void force_data() const;
 
   // Waits for the file's lock, which lasts until it is closed.
   void lock() const;

@@ -31,7 +31,33 @@ PrivateFile open_to_read(const Directory& folder, const std::string& name) {
   return {folder, name, O_RDONLY};
 }
 
+// Gives the payload of the frame at `point` and moves past it, if `spare` has it and it is sound.
+std::optional<Bytes> take_frame(const SpareFrames& spare, RecordPoint& point) {
+  if (point.offset < spare.offset ||
+      point.offset + record_header > spare.offset + spare.bytes.size()) {
+    return std::nullopt;
+  }
+  const Bytes frame = Bytes(spare.bytes).subspan(point.offset - spare.offset);
+  const auto header = load<FrameHeader>(frame.data());
+  if (header.size != ~header.complement || header.size > frame.size() - record_header) {
+    return std::nullopt;
+  }
+  const Bytes payload = frame.subspan(record_header, header.size);
+  if (storage::checksum(payload, point.chain) != header.checksum) return std::nullopt;
+  point = {point.offset + record_header + header.size, header.checksum};
+  return payload;
+}
+
 }  // namespace
+
+SpareFrames SpareFrames::in(std::vector<std::byte> bytes, RecordPoint begin) {
+  SpareFrames spare{begin.offset, std::move(bytes)};
+  RecordPoint end = begin;
+  while (take_frame(spare, end)) {
+  }
+  spare.bytes.resize(end.offset - begin.offset);
+  return spare;
+}
 
 bool ends_unwritten(const PrivateFile& file, std::uint64_t offset) {
   // The stamp is forced before anything follows it.
@@ -71,8 +97,12 @@ void RecordWriter::add_frame(std::size_t size, const storage::Pieces& payload) {
 
 void RecordWriter::append(Bytes bytes) {
   while (!bytes.empty()) {
-    if (buffer_.size() == write_bytes) write();
-    const Bytes some = bytes.first(std::min(bytes.size(), write_bytes - buffer_.size()));
+    if (!holding_ && buffer_.size() == write_bytes) {
+      write();
+      write_behind();
+    }
+    const Bytes some =
+        holding_ ? bytes : bytes.first(std::min(bytes.size(), write_bytes - buffer_.size()));
     buffer_.insert(buffer_.end(), some.begin(), some.end());
     end_.offset += some.size();
     bytes = bytes.subspan(some.size());
@@ -80,15 +110,21 @@ void RecordWriter::append(Bytes bytes) {
 }
 
 void RecordWriter::write() {
-  const std::uint64_t offset = end_.offset - buffer_.size();
-  file_.write(text_of(std::span(buffer_)), offset);
-  file_.write_behind(offset);
+  file_.write(text_of(std::span(buffer_)), end_.offset - buffer_.size());
   buffer_.clear();
+  holding_ = false;
+}
+
+void RecordWriter::write_behind() {
+  if (end_.offset < written_behind_ + write_bytes) return;
+  file_.write_behind(end_.offset - write_bytes);
+  written_behind_ = end_.offset;
 }
 
 void RecordWriter::force() {
   write();
   file_.force();
+  forced_ = end_;
   if (!std::exchange(named_, true)) folder_.force();
 }
 
@@ -113,6 +149,17 @@ RecordReader::RecordReader(const Directory& folder, const std::string& name, Fil
 }
 
 std::optional<Bytes> RecordReader::next_frame() {
+  try {
+    const auto payload = next_own_frame();
+    return payload || sealed_ ? payload : take_frame(spare_, end_);
+  } catch (const Damage&) {
+    const auto payload = take_frame(spare_, end_);
+    if (!payload) throw;
+    return payload;
+  }
+}
+
+std::optional<Bytes> RecordReader::next_own_frame() {
   frame_ = end_;
   past_frame_.reset();
   const auto front = bytes_at(frame_.offset, sizeof(FrameHeader));

@@ -32,6 +32,15 @@ struct RecordPoint {
   bool operator==(const RecordPoint&) const = default;
 };
 
+// A second copy of some of a file's frames.
+struct SpareFrames {
+  // As many as are sound at the front of `bytes`, which belong at `begin`.
+  [[nodiscard]] static SpareFrames in(std::vector<std::byte> bytes, RecordPoint begin);
+
+  std::uint64_t offset = 0;
+  std::vector<std::byte> bytes;
+};
+
 // A file was read, and its bytes are wrong.
 class Damage : public Corrupt {
  public:
@@ -65,22 +74,33 @@ class RecordWriter {
   [[nodiscard]] std::uint64_t size_with(const T& record) const {
     return end_.offset + record_header + encoded_size(record);
   }
+  // Keeps what is added from the file, until the next write() or force().
+  void hold() { holding_ = true; }
+  [[nodiscard]] Bytes held() const { return buffer_; }
+  // Lets readers see all that has been added, though a crash may undo it.
+  void write();
+  // Starts to write the file out, once enough of it waits for that.
+  void write_behind();
   // Makes the file and its name durable.
   void force();
   void seal();
 
   [[nodiscard]] const PrivateFile& file() const { return file_; }
   [[nodiscard]] RecordPoint end() const { return end_; }
+  // Where it ended at the last force().
+  [[nodiscard]] RecordPoint forced() const { return forced_; }
 
  private:
   void add_frame(std::size_t size, const storage::Pieces& payload);
   void append(Bytes bytes);
-  void write();
 
   Directory folder_;
   PrivateFile file_;
   RecordPoint end_;
+  RecordPoint forced_;
+  std::uint64_t written_behind_ = 0;
   std::vector<std::byte> buffer_;
+  bool holding_ = false;
   bool named_ = false;
 };
 
@@ -90,6 +110,9 @@ class RecordReader {
   // An `unsealed` file may end anywhere, as one does that is still being written.
   RecordReader(const Directory& folder, const std::string& name, FileKind kind,
                bool unsealed = false);
+
+  // It turns to these for any frame that the file lacks or has wrong.
+  void fall_back_on(SpareFrames spare) { spare_ = std::move(spare); }
 
   // Nothing at the end.
   template <class T>
@@ -117,6 +140,7 @@ class RecordReader {
 
  private:
   [[nodiscard]] std::optional<Bytes> next_frame();
+  [[nodiscard]] std::optional<Bytes> next_own_frame();
   [[nodiscard]] std::optional<Bytes> bytes_at(std::uint64_t offset, std::size_t size);
 
   PrivateFile file_;
@@ -127,6 +151,7 @@ class RecordReader {
   RecordPoint end_;
   RecordPoint frame_;
   std::optional<RecordPoint> past_frame_;
+  SpareFrames spare_;
   std::vector<std::byte> buffer_;
 };
 

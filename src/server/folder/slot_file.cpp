@@ -7,6 +7,7 @@ namespace strake {
 namespace {
 
 constexpr std::uint64_t slot_seed = 3;  // The format, so that no other is misread.
+constexpr std::uint64_t twins_at = 2 * block_size;
 
 }  // namespace
 
@@ -46,15 +47,18 @@ void SlotFile::replace(const Directory& folder, const std::string& name, const B
   replace_file(folder, name, block_of({0, value}) + block_of({1, value}));
 }
 
-void SlotFile::write(const Buffer& value) {
+void SlotFile::write(const Buffer& value, bool with_twin) {
   const Slot slot{forced_ + 1, value};
-  file_.write(block_of(slot), slot.sequence % 2 * block_size);
+  const std::string block = block_of(slot);
+  const std::uint64_t offset = slot.sequence % 2 * block_size;
+  file_.write(block, offset);
+  if (with_twin) file_.write(block, twins_at + offset);
   written_ = true;
 }
 
 void SlotFile::force() {
   if (!written_) return;
-  file_.force();
+  file_.force_data();
   written_ = false;
   ++forced_;
 }
@@ -64,9 +68,10 @@ std::string SlotFile::block_of(const Slot& slot) {
   return std::string(text_of(storage::seal(memory, slot, slot_seed)));
 }
 
-std::optional<SlotFile::Slot> SlotFile::newest_slot(const PrivateFile& file, bool* unreadable) {
+std::optional<SlotFile::Slot> SlotFile::newest_slot(const PrivateFile& file, bool* unreadable,
+                                                    std::uint64_t from) {
   std::optional<Slot> newest;
-  for (const std::uint64_t offset : {std::size_t{0}, block_size}) {
+  for (const std::uint64_t offset : {from, from + block_size}) {
     std::array<std::byte, block_size> block{};
     try {
       std::ignore = file.read(block, offset);
@@ -81,6 +86,15 @@ std::optional<SlotFile::Slot> SlotFile::newest_slot(const PrivateFile& file, boo
     if (!newest || slot.sequence > newest->sequence) newest = std::move(slot);
   }
   return newest;
+}
+
+// A twin is the later only if its own block was damaged, or a power cut lost that.
+std::optional<SlotFile::Slot> SlotFile::newest_slot_or_twin(const PrivateFile& file,
+                                                            bool* unreadable) {
+  const auto slot = newest_slot(file, unreadable);
+  bool twin_unreadable = false;
+  const auto twin = newest_slot(file, &twin_unreadable, twins_at);
+  return slot && twin && twin->sequence > slot->sequence ? twin : slot;
 }
 
 void SlotFile::report_damage(const std::filesystem::path& path) {

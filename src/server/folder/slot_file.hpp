@@ -15,7 +15,7 @@ class SlotFile {
   [[nodiscard]] static std::optional<T> read(const Directory& folder, const std::string& name,
                                              bool* unreadable = nullptr) {
     if (!folder.contains(name)) return std::nullopt;
-    const auto slot = newest_slot(PrivateFile(folder, name, O_RDONLY), unreadable);
+    const auto slot = newest_slot_or_twin(PrivateFile(folder, name, O_RDONLY), unreadable);
     try {
       if (slot) {
         std::array<std::byte, block_size> bytes{};
@@ -35,8 +35,9 @@ class SlotFile {
   // Makes it, with `initial`, if it is missing or damaged. Throws FolderInUse if it has a writer.
   SlotFile(const Directory& folder, const std::string& name, const Buffer& initial);
 
-  // Readers see it at once, and a crash may undo it until force().
-  void write(const Buffer& value);
+  // Readers see it at once, and a crash may undo it until force(). A twin is a copy of its block,
+  // after the first two. With one, damage to that block does not undo the write.
+  void write(const Buffer& value, bool with_twin = false);
   void force();
   [[nodiscard]] const PrivateFile& file() const { return file_; }
 
@@ -48,7 +49,10 @@ class SlotFile {
 
   // Given `unreadable`, it passes a block that the disk will not give, and says so there.
   [[nodiscard]] static std::optional<Slot> newest_slot(const PrivateFile& file,
-                                                       bool* unreadable = nullptr);
+                                                       bool* unreadable = nullptr,
+                                                       std::uint64_t from = 0);
+  [[nodiscard]] static std::optional<Slot> newest_slot_or_twin(const PrivateFile& file,
+                                                               bool* unreadable);
   static void lock(const PrivateFile& file);
   static void replace(const Directory& folder, const std::string& name, const Buffer& value);
   [[nodiscard]] static std::string block_of(const Slot& slot);

@@ -43,6 +43,14 @@ void ArchiveGate::close() {
   changed_.notify_all();
 }
 
+void ArchiveGate::on_news() {
+  {
+    const std::scoped_lock lock(mutex_);
+    news_ = true;
+  }
+  changed_.notify_all();
+}
+
 void ArchiveGate::let_through(CommitNumber commit) {
   std::unique_lock lock(mutex_);
   if (!open_ || commit <= let_through_) return;
@@ -131,9 +139,10 @@ void ArchiveGate::add_to(core::HostReport& report) {
 bool ArchiveGate::wait_for_work(Duration rest, bool eager) {
   std::unique_lock lock(mutex_);
   changed_.wait_for(lock, rest, [&] {
-    const bool wanted = archived_ < wanted_ || archived_revision_ < wanted_revision_;
+    const bool wanted = news_ || archived_ < wanted_ || archived_revision_ < wanted_revision_;
     return closed_ || backup_ || prepared_ < announced_ || (eager && wanted);
   });
+  news_ = false;
   return !closed_;
 }
 
@@ -174,6 +183,11 @@ void ArchiveGate::on_archived(CommitNumber through, std::uint64_t revision, bool
     set_problem(behind_, behind);
   }
   changed_.notify_all();
+}
+
+void ArchiveGate::on_awaiting_log() {
+  const std::scoped_lock lock(mutex_);
+  if (!stuck_) heard_ = LeaseClock::now();
 }
 
 void ArchiveGate::on_failure(const std::string& reason) {

@@ -14,6 +14,8 @@ class ArchiveGate {
   // The most that a commit waits, its wait behind the commit before it included.
   static constexpr std::chrono::milliseconds longest_wait{800};
 
+  // The log is forcing a commit or a change, which the archiver can take at once.
+  void on_news();
   // Returns once the archive has `commit`, or is reported to be behind. With no archive, at once.
   void let_through(CommitNumber commit);
   // Likewise for the change to the accounts that has this revision. Says why the archive lacks it.
@@ -45,6 +47,8 @@ class ArchiveGate {
   // The archive has all the log up to `through` and `revision`. `quick` says that it could keep
   // pace with commits.
   void on_archived(CommitNumber through, std::uint64_t revision, bool quick);
+  // It is waiting for the log's disk, and not for its own.
+  void on_awaiting_log();
   void on_failure(const std::string& reason);
   // Why a restore would not reach the present, if it would not.
   void on_survey(std::optional<std::string> problem);
@@ -61,6 +65,7 @@ class ArchiveGate {
   std::condition_variable changed_;
   bool open_ = false;
   bool closed_ = false;
+  bool news_ = false;
   bool holding_ = true;  // Whether commits wait.
   CommitNumber wanted_ = 0;
   CommitNumber let_through_ = 0;

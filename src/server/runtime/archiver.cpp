@@ -27,12 +27,13 @@ constexpr Duration quick_write = ArchiveGate::longest_wait / 4;
 }  // namespace
 
 Archiver::Archiver(const fs::path& archive, const Folder& folder, Store& store, ArchiveGate& gate,
-                   Alarm& alarm)
+                   Alarm& alarm, Use use)
     : archive_(fs::absolute(archive)),
       folder_(folder),
       store_(store),
       gate_(gate),
       alarm_(alarm),
+      use_(use),
       source_{store.history(), store.epochs(), store.recovered_extents()},
       newest_accounts_(mark_of(store.accounts())) {
   const std::uint64_t recovered_revision = newest_accounts_.revision;
@@ -44,9 +45,13 @@ Archiver::Archiver(const fs::path& archive, const Folder& folder, Store& store, 
     }
   });
   gate_.open(store.epochs().back().after, recovered_revision);
+  store_.feed_follower([&gate] { gate.on_news(); });
 }
 
-Archiver::~Archiver() { gate_.close(); }
+Archiver::~Archiver() {
+  store_.feed_follower(nullptr);
+  gate_.close();
+}
 
 void Archiver::run() {
   for (bool last = false, worked_before = false;;) {
@@ -76,14 +81,16 @@ bool Archiver::try_to_catch_up(bool last) {
         if (more) continue;
         throw ForeignArchive(writer_->folder(), writer_->through().value());
       }
+      if (use_ == Use::serving && !more) writer_->use_tail();
       const bool surveying = began >= survey_due_;
       if (surveying) survey();
       gate_.on_archived(*writer_->through(), writer_->revision(),
                         !more && LeaseClock::now() - began < quick_write);
-      if (surveying || last) writer_->force_end();
+      surveying ? writer_->settle() : writer_->tidy();
       // A backup is noted between passes, and under load the log may never end.
       if (gate_.backup() && !surveying && !last) break;
     }
+    if (last) writer_->close();
     return true;
   } catch (const ForeignArchive&) {
     throw;
@@ -207,17 +214,22 @@ Archiver::Reading Archiver::read_log() {
   return reading;
 }
 
+void Archiver::await_log() {
+  while (!store_.await_excerpt(interval)) gate_.on_awaiting_log();
+}
+
 void Archiver::write(const Reading& reading) {
   if (const auto had = writer_->through(); had && *had < reading.excerpt.after) {
     gate_.on_gap(reading.excerpt.after);
   }
   // The excerpt was read before any later backup chose its state, however slow this write is.
   const std::uint64_t announced = gate_.announced();
+  if (announced > afresh_for_) await_log();
   if (announced > afresh_for_ && writer_->begin_afresh(reading.excerpt)) {
     afresh_for_ = announced;
     gate_.on_prepared(announced);
   }
-  writer_->append(reading.excerpt, reading.time);
+  writer_->append(reading.excerpt, reading.time, [this] { await_log(); });
   source_.accounts = accounts_after(std::numeric_limits<CommitNumber>::max(),
                                     std::move(source_.accounts), reading.excerpt);
   const auto file = writer_->current_file();

@@ -11,15 +11,16 @@
 
 namespace strake::server {
 
-// Copies the forced log to an archive, on a thread of its own, and watches that
-// the archive still carries the newest backup to the present. No failure of it stops the server:
-// it tells the gate, and keeps trying. But if the archive proves the database an old copy, it
-// sounds the alarm with Halted: before the constructor returns, unless the archive cannot be read
-// by then.
+// Copies the log to an archive as it is forced, on a thread of its own, and watches that the
+// archive still carries the newest backup to the present. No failure of it stops the server: it
+// tells the gate, and keeps trying. But if the archive proves the database an old copy, it sounds
+// the alarm with Halted: before the constructor returns, unless the archive cannot be read by then.
 class Archiver {
  public:
+  enum class Use : std::uint8_t { serving, catching_up };
+
   Archiver(const std::filesystem::path& archive, const Folder& folder, Store& store,
-           ArchiveGate& gate, Alarm& alarm);
+           ArchiveGate& gate, Alarm& alarm, Use use = Use::serving);
   Archiver(const Archiver&) = delete;
   Archiver& operator=(const Archiver&) = delete;
   // Makes one last attempt to copy all that has been forced.
@@ -40,6 +41,7 @@ class Archiver {
   void open();
   void look_for_a_later_history();
   [[nodiscard]] Reading read_log();
+  void await_log();
   void write(const Reading& reading);
   void survey();
   [[nodiscard]] std::optional<std::string> try_to_save();
@@ -49,6 +51,7 @@ class Archiver {
   Store& store_;
   ArchiveGate& gate_;
   Alarm& alarm_;
+  const Use use_;
 
   ArchiveSource source_;
   AccountsMark newest_accounts_;  // The last that were recovered, or read from the log since.

@@ -54,11 +54,6 @@ void StoreThreads::index() {
   while (index_wanted_.wait()) driver_.index();
 }
 
-void StoreThreads::publish(Forced forced) {
-  vitals_.archive().let_through(forced.state.commit());
-  publish_(std::move(forced));
-}
-
 void StoreThreads::maintain() {
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + maintainer_niceness);
   for (std::uint64_t steps = 0; !stopping_ && !alarm_.sounded(); ++steps) {

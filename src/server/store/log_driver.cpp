@@ -21,12 +21,14 @@ Time LogDriver::write() {
 
 void LogDriver::force() {
   const Time began = host_.now();
-  store_.force();
-  const Time ended = host_.now();
-  host_.note_force(ended - began);
-  pace_.note(began, ended);
-  store_.note_disk(pace_.disk_state());
-  cap_at_ = ended + cap_after;
+  store_.force([&](CommitNumber forced) {
+    const Time ended = host_.now();
+    host_.note_force(ended - began);
+    pace_.note(began, ended);
+    store_.note_disk(pace_.disk_state());
+    host_.await_followers(forced);
+  });
+  cap_at_ = host_.now() + cap_after;
 }
 
 void LogDriver::index() {

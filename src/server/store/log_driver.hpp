@@ -25,8 +25,10 @@ class LogDriver {
     virtual void wake_indexer() = 0;
     // A later state is visible. These come in order, from either thread.
     virtual void publish(Forced forced) = 0;
-    // From the writer, after each force.
+    // Both are from the writer, after each force. The commits up to the one that is given become
+    // durable when the second returns, and the next group waits for that.
     virtual void note_force(Duration /*took*/) {}
+    virtual void await_followers(CommitNumber /*forced*/) {}
   };
 
   // The log is capped once it has stood still for this long.

@@ -19,7 +19,7 @@ struct WholeCommit {
   std::vector<Redo> parts;
 };
 
-// A stretch of the forced log, with all that it takes to carry a copy of the database forward.
+// A stretch of the log, with all that it takes to carry a copy of the database forward.
 struct LogExcerpt {
   CommitNumber after = 0;  // The commits are those that follow this one.
   std::vector<ExtentRecord> extents;

@@ -6,8 +6,15 @@ namespace strake::storage {
 namespace {
 
 constexpr std::uint64_t excerpt_bytes = 8 << 20;
+// Besides the newest group. A follower that trails by more reads the disk.
+constexpr std::uint64_t most_fed_bytes = 1 << 20;
 // Commits may be waiting for the room meanwhile.
 constexpr auto longest_stall = std::chrono::milliseconds(300);
+
+bool is_awaited(const LogRecord& record) {
+  return std::holds_alternative<CommitRecord>(record) ||
+         std::holds_alternative<SharedAccountRecord>(record);
+}
 
 }  // namespace
 
@@ -24,13 +31,69 @@ LogTail::LogTail(const Disk& disk, const Segments& segments, const LogWriter& lo
       commit_(root.replay.commit),
       held_(root.replay) {}
 
+void LogTail::feed(std::function<void()> wake) {
+  const std::lock_guard lock(mutex_);
+  wake_ = std::move(wake);
+  fed_.clear();
+}
+
+void LogTail::on_sealed(const Group& group) {
+  const std::lock_guard lock(mutex_);
+  if (!wake_) return;
+  fed_.push_back({group.begin, group.end, {}, group.time, group.bytes});
+  while (group.begin.address - fed_.front().begin.address > most_fed_bytes) fed_.pop_front();
+  if (std::ranges::any_of(group.records, is_awaited)) wake_();
+}
+
+void LogTail::on_force_ended(bool failed) {
+  {
+    const std::lock_guard lock(mutex_);
+    force_failed_ |= failed;
+  }
+  force_ended_.notify_one();
+}
+
+bool LogTail::await_forced(Duration patience) {
+  const auto forced = [this] { return log_.forced() >= next_.address; };
+  std::unique_lock lock(mutex_);
+  force_ended_.wait_for(lock, patience, [&] { return forced() || force_failed_; });
+  if (force_failed_ && !forced()) throw DiskError("the database's log could not be written");
+  return forced();
+}
+
 LogExcerpt LogTail::read() {
   const bool skipped = release_or_skip();
   LogExcerpt excerpt{.after = commit_, .skipped = skipped};
   if (skipped) knows_accounts_ = false;
   const std::uint64_t forced = log_.forced();
-  const std::uint64_t enough = std::min(forced, next_.address + excerpt_bytes);
+  const std::uint64_t from = next_.address;
+  std::deque<Group> fed = fed_from(from);
+  std::vector<Group> groups = read_from_disk(fed.empty() ? forced : fed.front().begin.address);
+  if (!std::exchange(knows_accounts_, true)) excerpt.accounts = accounts_.before(from);
+  for (Group& group : groups) take(std::move(group), excerpt);
+  for (Group& group : fed) {
+    if (group.begin.address != next_.address) break;
+    // What has been forced must not wait for what has not, since the log's disk may be failing.
+    const bool has_news = !excerpt.commits.empty() || !excerpt.account_records.empty();
+    if (has_news && group.end.address > log_.forced()) break;
+    const Buffer body = group.bytes.part(group_header, group.bytes.size() - group_header);
+    group.records = Decoder(body, 0).get<std::vector<LogRecord>>();
+    take(std::move(group), excerpt);
+  }
+  excerpt.more = next_.address < forced;
+  return excerpt;
+}
+
+std::deque<Group> LogTail::fed_from(std::uint64_t address) {
+  const std::lock_guard lock(mutex_);
+  while (!fed_.empty() && fed_.front().begin.address < address) fed_.pop_front();
+  return fed_;
+}
+
+std::vector<Group> LogTail::read_from_disk(std::uint64_t forced) const {
   std::vector<Group> groups;
+  if (next_.address >= forced) return groups;
+  const std::uint64_t enough = std::min(forced, next_.address + excerpt_bytes);
   try {
     LogReader reader(segments_, identity_, next_, forced);
     for (std::uint64_t address = next_.address; address < enough;) {
@@ -41,10 +104,7 @@ LogExcerpt LogTail::read() {
   } catch (const Corrupt&) {
     if (!left_behind()) throw;  // Otherwise its files have been reused.
   }
-  if (!std::exchange(knows_accounts_, true)) excerpt.accounts = accounts_.before(next_.address);
-  for (Group& group : groups) take(std::move(group), excerpt);
-  excerpt.more = next_.address < forced;
-  return excerpt;
+  return groups;
 }
 
 void LogTail::take(Group group, LogExcerpt& excerpt) {

@@ -1,11 +1,14 @@
 #pragma once
+#include <condition_variable>
+
 #include "store/log/reassembler.hpp"
 #include "store/log/writer.hpp"
 #include "store/state/root.hpp"
 
 namespace strake::storage {
 
-// Lets one follower read the forced log, and keeps for it what it has yet to make safe.
+// Lets one follower read the log, and keeps for it what it has yet to make safe. One that keeps up
+// can have each group from memory, while the log's disk is still forcing it.
 //
 // The log is kept by holding the checkpoint's replay point back, so it is kept across restarts too.
 // A follower is left behind rather than allowed to stop commits: once it holds more than its limit,
@@ -15,8 +18,18 @@ class LogTail {
   LogTail(const Disk& disk, const Segments& segments, const LogWriter& log, const Root& root,
           const AccountHistory& accounts, std::uint64_t limit);
 
+  // From now on the follower is fed, and woken for each commit and change to the accounts. Null
+  // ends that.
+  void feed(std::function<void()> wake);
+  // For the log's writer, before and after it forces a group.
+  void on_sealed(const Group& group);
+  void on_force_ended(bool failed);
+
   // For the follower, which thereby says that it has made the last excerpt safe. Throws Corrupt.
   [[nodiscard]] LogExcerpt read();
+  // Whether the log has forced all that was read, within `patience`. Throws DiskError if it never
+  // will.
+  [[nodiscard]] bool await_forced(Duration patience);
   // For maintenance: how much of what is `cleaned` a checkpoint may let go.
   [[nodiscard]] ReplayPoint releasable(const ReplayPoint& cleaned, bool scarce);
   [[nodiscard]] std::uint64_t held_bytes() const;
@@ -34,6 +47,8 @@ class LogTail {
   // Says whether it skipped.
   bool release_or_skip();
   [[nodiscard]] bool left_behind() const;
+  [[nodiscard]] std::deque<Group> fed_from(std::uint64_t address);
+  [[nodiscard]] std::vector<Group> read_from_disk(std::uint64_t forced) const;
   void take(Group group, LogExcerpt& excerpt);
 
   const Disk& disk_;
@@ -54,6 +69,10 @@ class LogTail {
   ReplayPoint held_;
   bool left_behind_ = false;
   std::optional<Pressure> pressure_;
+  std::function<void()> wake_;
+  std::deque<Group> fed_;  // The newest, with their bytes but not their records.
+  std::condition_variable force_ended_;
+  bool force_failed_ = false;
 };
 
 }  // namespace strake::storage

@@ -34,6 +34,16 @@ void apply_recovered(Group& group, const Segments& segments, Contents& contents)
   }
 }
 
+// Or `earlier`, if that is the greater.
+CommitNumber last_commit_in(const Group& group, CommitNumber earlier) {
+  for (const LogRecord& record : group.records) {
+    if (const auto* commit = std::get_if<CommitRecord>(&record)) {
+      earlier = std::max(earlier, commit->commit);
+    }
+  }
+  return earlier;
+}
+
 struct Replayed {
   LogPoint applied;
   LogPoint end;
@@ -47,11 +57,7 @@ Replayed replay(Disk& disk, Root root, const Segments& segments, LogReader& read
   CommitNumber last = contents.last_commit();
   bool fits = true;
   while (auto group = reader.next()) {
-    for (const LogRecord& record : group->records) {
-      if (const auto* commit = std::get_if<CommitRecord>(&record)) {
-        last = std::max(last, commit->commit);
-      }
-    }
+    last = last_commit_in(*group, last);
     if (!fits) continue;
     apply_recovered(*group, segments, contents);
     applied = group->end;
@@ -97,7 +103,7 @@ struct Store::State {
         maintenance(disk, options, contents, segments, log, checkpoints, space, tail, tail_memory),
         log_begin(log.forced()) {
     if (replayed.applied.address < log_begin) replay_rest(root.identity);
-    appended_commit = contents.last_commit();
+    appended_commit = forced_commit = contents.last_commit();
   }
 
   // Applies the log that memory had no room for, as fast as the cleaner makes room. To the cleaner
@@ -133,7 +139,15 @@ struct Store::State {
   // The log's new end is recorded outside it, once the group is whole and before anyone hears of
   // it. If the mark cannot take it the root does, which needs no room.
   [[nodiscard]] Group write_group(std::vector<LogRecord> records) {
-    Group group = log.write(std::move(records), disk.now());
+    Group group = log.seal_group(std::move(records), disk.now());
+    tail.on_sealed(group);
+    try {
+      log.force(group);
+    } catch (...) {
+      tail.on_force_ended(/*failed=*/true);
+      throw;
+    }
+    tail.on_force_ended(/*failed=*/false);
     while (!group.records.empty() && !end_mark.advance(group.end.address) &&
            !unless_failed([&] { return maintenance.try_record_log_end(); })) {
       std::this_thread::yield();
@@ -166,8 +180,11 @@ struct Store::State {
     maintenance.reserve_pages();
   }
 
-  void force(std::vector<LogRecord> records) {
+  void force(std::vector<LogRecord> records,
+             const std::function<void(CommitNumber)>& await_followers) {
     Group group = write_group(std::move(records));
+    forced_commit = last_commit_in(group, forced_commit);
+    await_followers(forced_commit);
     const std::lock_guard lock(mutex);
     unindexed.push_back(std::move(group));
   }
@@ -255,6 +272,7 @@ struct Store::State {
   const std::uint64_t log_begin;
   std::vector<Epoch> epochs;
   CommitNumber appended_commit = 0;
+  CommitNumber forced_commit = 0;
   std::optional<std::uint64_t> erasing_from;  // Guarded by `space.admitting`.
   LogPosition forced = 0;
   LogPosition capped = 0;
@@ -481,13 +499,13 @@ Admission Store::write_accounts(AccountRecord record) {
   return admission;
 }
 
-bool Store::force() {
+bool Store::force(const std::function<void(CommitNumber)>& await_followers) {
   State& state = *state_;
   return state.unless_failed([&] {
     auto records = state.log.take();
     if (records.empty()) return false;
     state.forced += records.size();
-    state.force(std::move(records));
+    state.force(std::move(records), await_followers);
     ++state.flushes;
     return true;
   });
@@ -618,6 +636,10 @@ Verdict Store::outcome(const TransactionId& id) {
 }
 
 LogExcerpt Store::read_log() { return state_->tail.read(); }
+
+void Store::feed_follower(std::function<void()> wake) { state_->tail.feed(std::move(wake)); }
+
+bool Store::await_excerpt(Duration patience) { return state_->tail.await_forced(patience); }
 
 StoreStatus Store::status() const {
   const State& state = *state_;

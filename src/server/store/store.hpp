@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/time.hpp"
 #include "model/aside.hpp"
 #include "model/redo.hpp"
 #include "store/disk_state.hpp"
@@ -150,11 +151,12 @@ class Store {
   // Both of those and, if it is admitted, flush(). Only while no other thread writes.
   [[nodiscard]] Admission write_accounts(AccountRecord record);
 
-  // Forces one group of appended records, and says whether there were any. After it throws, stop
-  // the server.
-  bool force();
+  // Forces one group of appended records and then the log's new end, and says whether there were
+  // any. The group is durable, and so can be indexed, once `await_followers` has returned too. That
+  // is given the newest forced commit. After it throws, stop the server.
+  bool force(const std::function<void(CommitNumber)>& await_followers = [](CommitNumber) {});
   [[nodiscard]] bool has_unforced() const;
-  // Makes readable the groups forced since the last call, if any. Never waits for the disk.
+  // Makes readable the groups made durable since the last call, if any. Never waits for the disk.
   [[nodiscard]] std::optional<Forced> index();
   [[nodiscard]] std::optional<Forced> flush() { return force() ? index() : std::nullopt; }
   // Follows the last group with an empty one, so that damage to it cannot pass for a torn write.
@@ -213,6 +215,13 @@ class Store {
   // The next stretch of the forced log, for one follower, which thereby says that it has made the
   // last one safe. After a restart it may repeat, and past `kept_log_bytes` it skips.
   [[nodiscard]] LogExcerpt read_log();
+  // From now on an excerpt may end with the group that is being forced, so that the follower can
+  // force it too. `wake` tells of a group that somebody will wait for, and must not call the store.
+  // Null ends this.
+  void feed_follower(std::function<void()> wake);
+  // Whether the log has forced the last excerpt, within `patience`. Until then the follower may not
+  // let it count, nor read another. Throws DiskError if it never will.
+  [[nodiscard]] bool await_excerpt(Duration patience);
   [[nodiscard]] StoreStatus status() const;
 
  private:

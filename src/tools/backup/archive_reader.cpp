@@ -7,6 +7,7 @@
 #include <fmt/core.h>
 
 #include "folder/archive_passed.hpp"
+#include "folder/archive_tail.hpp"
 #include "folder/slot_file.hpp"
 
 namespace strake::backup {
@@ -83,6 +84,7 @@ ArchiveReader::ArchiveReader(Directory folder, std::uint64_t history)
     : folder_(std::move(folder)), history_(history) {
   try {
     end_ = SlotFile::read<ArchiveEnd>(folder_, end_name_in(folder_));
+    if (end_) tail_ = read_tail(folder_, *end_);
   } catch (const DiskError& error) {
     end_error_ = error.what();  // Its other block may be the older, so neither counts.
   }
@@ -132,7 +134,7 @@ std::optional<ArchiveReader::DatedCommit> ArchiveReader::last_commit() const {
 
 std::optional<std::uint64_t> ArchiveReader::first_epoch() const {
   for (const CommitNumber file : files_) {
-    ArchiveFileReader reader(folder_, history_, file);
+    ArchiveFileReader reader(folder_, history_, file, tail_of(file));
     while (reader.through().number == 0 && reader.next()) {
     }
     if (reader.through().number == 1) return reader.through().epoch;
@@ -185,7 +187,10 @@ void ArchiveReader::salvage_accounts(CommitNumber file, const Visit& visit,
   std::optional<RecordReader> records;
   for (bool more = true, damaged = false; more;) {
     try {
-      if (!records) records.emplace(folder_, archive_file_name(file), archive_kind, true);
+      if (!records) {
+        records.emplace(folder_, archive_file_name(file), archive_kind, true);
+        records->fall_back_on(tail_of(file));
+      }
       if (records->format() == first_record_format) return;
       const auto stored = records->next<StoredRecord>();
       if (!stored) return;
@@ -242,7 +247,7 @@ void ArchiveReader::skim(CommitNumber from,
   CommitNumber reached = from;
   for (const CommitNumber file : files_from(from, files_)) {
     try {
-      ArchiveFileReader reader(folder_, history_, file);
+      ArchiveFileReader reader(folder_, history_, file, tail_of(file));
       while (const auto record = reader.next()) {
         const auto* commit = std::get_if<WholeCommit>(&*record);
         if (commit == nullptr || commit->number < from) continue;
@@ -301,7 +306,8 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
     require_checked_join(own, reached, path_of(files[i]));
     if (tolerate == Tolerate::nothing && reader && own) require_whole(files[i - 1], *reader, *own);
     try {
-      const RecordReader& records = reader.emplace(folder_, history_, files[i]).records();
+      const RecordReader& records =
+          reader.emplace(folder_, history_, files[i], tail_of(files[i])).records();
       needs_end |= records.end().offset > 0 && records.format() != first_record_format;
       if (!read_file(*reader, reached, runs, revision, visit, rest_is_elsewhere)) return;
     } catch (const Damage& damage) {
@@ -352,6 +358,10 @@ bool ArchiveReader::is_unborn(CommitNumber file, const std::optional<ArchiveHead
 
 std::optional<ArchiveHeader> ArchiveReader::header(CommitNumber file) const {
   return header_of(folder_, history_, file);
+}
+
+SpareFrames ArchiveReader::tail_of(CommitNumber file) const {
+  return end_ && end_->file_after == file ? tail_ : SpareFrames{};
 }
 
 // In format 1 nothing says how far a file was forced, and the newest may end anywhere.

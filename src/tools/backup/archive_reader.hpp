@@ -61,6 +61,7 @@ class ArchiveReader {
   void salvage_accounts(CommitNumber file, const Visit& visit,
                         std::vector<std::string>& doubts) const;
   [[nodiscard]] std::optional<ArchiveHeader> header(CommitNumber file) const;
+  [[nodiscard]] SpareFrames tail_of(CommitNumber file) const;
   [[nodiscard]] bool is_torn_write(CommitNumber file, std::uint64_t offset) const;
   [[nodiscard]] bool is_torn(std::span<const CommitNumber> files,
                              const std::optional<ArchiveFileReader>& reader,
@@ -80,6 +81,7 @@ class ArchiveReader {
   Directory folder_;
   std::uint64_t history_;
   std::optional<ArchiveEnd> end_;  // Read before the files are listed, as a server may be adding.
+  SpareFrames tail_;
   bool has_end_file_ = false;
   std::optional<std::string> end_error_;  // Why the disk would not give that file.
   std::vector<CommitNumber> files_;

@@ -31,6 +31,7 @@ std::string name_of(int file) {
 }
 
 bool is_archived(int file) { return name_of(file).ends_with(".log"); }
+bool is_tail(int file) { return name_of(file).ends_with(".tail"); }
 
 long refuse(int error) {
   errno = error;
@@ -46,6 +47,7 @@ long refuse(int error) {
 long read_at(int file, void* into, std::size_t size, off_t offset) asm("pread");
 long write_at(int file, const void* from, std::size_t size, off_t offset) asm("pwrite");
 long force(int file) asm("fsync");
+long force_data(int file) asm("fdatasync");
 long examine_at(int folder, const char* name, void* status, int flags) asm("fstatat");
 long examine(const char* name, void* status) asm("stat");
 long rename_at(int folder, const char* from, int to_folder, const char* to) asm("renameat");
@@ -84,11 +86,20 @@ long write_at(int file, const void* from, std::size_t size, off_t offset) {
 }
 
 long force(int file) {
+  if (is_tail(file) && is_on("no-tail")) return refuse(ENOSPC);
   if (is_archived(file)) {
     while (is_on("stall")) usleep(1000);
     if (happens_once("failed-force")) return refuse(EIO);
   }
   return syscall(SYS_fsync, file);
+}
+
+long force_data(int file) {
+  if (is_tail(file)) {
+    while (is_on("stall")) usleep(1000);
+    if (happens_once("failed-tail")) return refuse(EIO);
+  }
+  return syscall(SYS_fdatasync, file);
 }
 
 long examine_at(int folder, const char* name, void* status, int flags) {

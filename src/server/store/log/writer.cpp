@@ -64,7 +64,8 @@ std::vector<LogRecord> LogWriter::take() {
   return records;
 }
 
-Group LogWriter::write(std::vector<LogRecord> records, std::chrono::system_clock::time_point time) {
+Group LogWriter::seal_group(std::vector<LogRecord> records,
+                            std::chrono::system_clock::time_point time) {
   GroupHeader header{identity_.history, epoch_, {forced_, chain_}, encoded_size(records)};
   header.time = time;
   auto [group, bytes] = memory_.take(group_size(header.size));
@@ -76,16 +77,21 @@ Group LogWriter::write(std::vector<LogRecord> records, std::chrono::system_clock
   seal(group.first(group_header), group_header - frame_header, group_seed(identity_.salt));
   fill_parity(group);
 
-  check(forced_ + group.size() <= segments_.writable_end(), "log space is reserved first");
-  force(forced_, group);
-  chain_ = load<std::uint64_t>(group.data());
-  forced_ += group.size();
+  const LogPoint end{forced_ + group.size(), load<std::uint64_t>(group.data())};
+  return {header.begin, end, std::move(records), time, std::move(bytes)};
+}
+
+void LogWriter::force(const Group& group) {
+  check(group.end.address <= segments_.writable_end(), "log space is reserved first");
+  force(forced_, group.bytes.bytes());
+  chain_ = group.end.chain;
+  forced_ = group.end.address;
 
   std::uint64_t room = 0;
-  for (const LogRecord& record : records) room += room_for(redo_size(record));
-  check(records.empty() || group.size() <= room, "a group fits the room that was reserved");
+  for (const LogRecord& record : group.records) room += room_for(redo_size(record));
+  check(group.records.empty() || group.bytes.size() <= room,
+        "a group fits the room that was reserved");
   check(reserved_.fetch_sub(room) >= room, "every record was admitted");
-  return {header.begin, {forced_, chain_}, std::move(records), time, std::move(bytes)};
 }
 
 void LogWriter::force(std::uint64_t address, Bytes bytes) {

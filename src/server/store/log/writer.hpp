@@ -26,9 +26,10 @@ class LogWriter {
 
   // Takes a group's worth of records from the queue, and at least one if there is any.
   [[nodiscard]] std::vector<LogRecord> take();
-  // Writes and forces one group. One thread at a time.
-  [[nodiscard]] Group write(std::vector<LogRecord> records,
-                            std::chrono::system_clock::time_point time);
+  // Makes the next group, in memory. One thread at a time may call this and then the next.
+  [[nodiscard]] Group seal_group(std::vector<LogRecord> records,
+                                 std::chrono::system_clock::time_point time);
+  void force(const Group& group);
 
   // The address up to which the log is forced.
   [[nodiscard]] std::uint64_t forced() const { return forced_; }
@@ -37,7 +38,7 @@ class LogWriter {
   [[nodiscard]] std::uint64_t queued_bytes() const { return queued_bytes_; }
   // No record that is admitted so far will pass this address.
   [[nodiscard]] std::uint64_t promised() const {
-    const std::uint64_t room = reserved_;  // First, as write() releases it last.
+    const std::uint64_t room = reserved_;  // First, as force() releases it last.
     return forced_ + room;
   }
 
