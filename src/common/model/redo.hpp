@@ -19,6 +19,7 @@ struct PageRedo {
   // What they write is of no use without the page's image: they patch, or belong to a tree.
   bool needs_image = false;
 
+  [[nodiscard]] bool writes_tree() const { return needs_image && !patches; }
   [[nodiscard]] ObjectSet changed() const { return clears ? ObjectSet::all() : objects; }
 };
 

@@ -78,6 +78,7 @@ void CopyTable::track_in_run(Holder& holder, std::span<const Wish> wishes, Commi
   for (const Wish& wish : wishes) {
     // N6: a later commit's notices may already have been posted.
     if (store_.head(wish.page) > state) continue;
+    if (run.churn.is_busy(bit(wish.page), now) && run.entries.size() > crowd) continue;
     if (entry == nullptr) entry = entry_for(holder, index, run);
     if (entry == nullptr) break;
     entry->cached |= bit(wish.page);
@@ -188,6 +189,7 @@ std::size_t CopyTable::publish(const PageRedo& redo, CommitNumber commit, Sessio
   Shard& shard = shard_of(run_of(redo.page));
   const Latched latched(shard.latch);
   Run& run = shard.runs.at(run_of(redo.page));
+  if (redo.writes_tree() && run.writer != writer) run.churn.note_change(bit(redo.page), now);
   run.writer = writer;
   run.written = now;
   if ((run.ever_cached & bit(redo.page)) == 0) return 0;

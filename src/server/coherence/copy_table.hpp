@@ -2,6 +2,7 @@
 #include <array>
 #include <atomic>
 
+#include "coherence/churn.hpp"
 #include "coherence/mailbox.hpp"
 #include "model/role.hpp"
 
@@ -79,6 +80,8 @@ class CopyTable {
   using Place = std::uint32_t;
 
   static constexpr PageId run_pages = 64;
+  // With more holders than this, a busy node's notices cost more than sending it whole does.
+  static constexpr std::size_t crowd = 16;
   // A run takes about three times the memory of one of its entries.
   static constexpr std::size_t run_load = 3;
   static constexpr std::size_t entries_per_step = 32;  // That are only looked at.
@@ -101,6 +104,7 @@ class CopyTable {
     std::uint64_t ever_cached = 0;    // Since a commit last found that nobody had the page.
     SessionId writer = 0;             // Who last committed to any of its pages, and when.
     Time written;
+    Churn churn;  // Of the nodes of trees, as one session after another writes them.
 
     [[nodiscard]] bool unused() const { return entries.empty() && contested == 0; }
     [[nodiscard]] Place add(Holder& holder);
