@@ -235,7 +235,7 @@ void Reader::replace(PageId page, std::optional<Part>& part, Part newer, const O
   part = std::move(newer);
 }
 
-std::optional<Object> Reader::peek(ObjectId id) {
+std::optional<Object> Reader::peek(ObjectId id, bool anew) {
   const PageId page = page_of(id);
   if (is_view_) return find(id);
   Lock lock = participant_.lock();
@@ -243,6 +243,10 @@ std::optional<Object> Reader::peek(ObjectId id) {
   if (footprint_.locking) {
     Footprint::Hold& hold = footprint_.holds[page];
     const auto has = [&] { return hold.part && hold.part->has_sound(serial_of(id)); };
+    if (anew && has() && hold.part->image.whole() && !hold.locked.contains(serial_of(id))) {
+      hold.part->known.remove({serial_of(id), serial_of(id)});
+      hold.cached_in = 0;
+    }
     const PageCache::Copy* copy =
         has() || hold_cached(page, hold, client_.now()) ? nullptr : client_.cache_.find(page);
     if (copy != nullptr && copy->tracked()) {  // It will do for a hint, though not for a read.

@@ -25,8 +25,9 @@ class Reader {
     return find_in_page(viewed_->image, serial_of(id));
   }
   [[nodiscard]] std::optional<Object> find_for_update(ObjectId id) { return find_slowly(id, true); }
-  // In an update, takes no lock and may give an old version.
-  [[nodiscard]] std::optional<Object> peek(ObjectId id);
+  // In an update, takes no lock and may give an old version. With `anew`, that is no older than
+  // anything that the update has read.
+  [[nodiscard]] std::optional<Object> peek(ObjectId id, bool anew = false);
   // Says whether any of the objects may be a stub. Their pages are likely to hold `page_bytes`.
   bool prefetch(std::span<const ObjectId> ids, std::size_t page_bytes);
   // Fetches the objects and what they refer to, without locks.

@@ -76,6 +76,11 @@ std::optional<Object> Work::peek(ObjectId id) {
   return reader_.peek(id);
 }
 
+std::optional<Object> Work::peek_anew(ObjectId id) {
+  if (const auto* write = writes_.find(id)) return lend(*write);
+  return reader_.peek(id, /*anew=*/true);
+}
+
 std::optional<Object> Work::lend(const WriteSet::Write& write) {
   if (write.kind && write.lent_after != releases_) {
     lent_.push_back(write.bytes);

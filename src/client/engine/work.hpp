@@ -38,6 +38,8 @@ class Work {
   [[nodiscard]] std::optional<Object> find_for_update(ObjectId id);
   // For hints: in an update it takes no lock, and may give an old version.
   [[nodiscard]] std::optional<Object> peek(ObjectId id);
+  // Likewise, but none that is older than anything that the update has read.
+  [[nodiscard]] std::optional<Object> peek_anew(ObjectId id);
   // Whether an update has read or written the object.
   [[nodiscard]] bool has_locked(ObjectId id) {
     return writes_.find(id) != nullptr || reader_.has_locked(id);

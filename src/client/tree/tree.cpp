@@ -5,12 +5,16 @@
 #include <fmt/core.h>
 #include <strake/errors.hpp>
 
+#include "base/probe.hpp"
 #include "tree/seeking.hpp"
 
 namespace strake::tree {
 namespace {
 
 using client::Work;
+
+// From far away, the end of a busy index may have moved on each time.
+constexpr unsigned most_fresh_hints = 2;
 
 bool is_child(const std::optional<Branch>& lower, const Branch& upper) {
   return lower && lower->level() + 1 == upper.level();
@@ -108,6 +112,13 @@ Leaf Tree::leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const {
     return found && found->bounds.covers(key) ? found : std::nullopt;
   };
   if (const auto hinted = confirm(hint)) return *hinted;
+  // A lock on a branch would be in the way of every split below it, so that is the last resort.
+  for (unsigned tries = 0; hint && tries < most_fresh_hints; ++tries) {
+    probe<"hint of a leaf out of date">();
+    const auto newer = descend(key, &Work::peek_anew);
+    if (std::exchange(hint, newer) == newer) break;
+    if (const auto hinted = confirm(hint)) return *hinted;
+  }
   std::ignore = root_branch(&Work::find);
   if (const auto exact = confirm(descend(key, &Work::find))) return *exact;
   damaged();
