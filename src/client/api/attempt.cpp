@@ -53,6 +53,7 @@ void Attempt::restore(Mark mark) {
   open_->objects.outdate_all();
   open_->editor.gaps().clear();
   open_->known_file.reset();
+  open_->known_index.reset();
 }
 
 void Attempt::interrupt(const View& view) noexcept {

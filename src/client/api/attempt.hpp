@@ -27,6 +27,7 @@ class Attempt {
     tree::Editor editor;
     KeyErrors key_errors{};
     std::optional<FileId> known_file{};  // The last one that was found to exist.
+    std::optional<std::pair<IndexId, PageId>> known_index{};  // The last one used, and its root.
     std::vector<ObjectId> erased{};      // One at a time, not with their file.
     std::vector<ObjectId> published{};   // The records of uploads, which are still listed.
     std::list<std::shared_ptr<void>> cursors{};

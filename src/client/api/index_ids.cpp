@@ -32,12 +32,14 @@ PageId root_of(client::Work& work, IndexId index) {
 }
 
 PageId root_of(Attempt::Open& open, IndexId index, std::span<const tree::Key> keys) {
+  if (open.known_index && open.known_index->first == index) return open.known_index->second;
   std::optional<tree::Seeking> seeking;
   if (const auto id = static_cast<std::uint32_t>(index); id < least_drawn_index) {
     seeking.emplace(open.work, id, keys);
   }
   const PageId root = root_of(open.work, index);
   if (root != static_cast<PageId>(index)) open.key_errors.note_root(index, root);
+  open.known_index = {index, root};
   return root;
 }
 
@@ -75,6 +77,7 @@ void make_index_at(Attempt::Open& open, IndexId index) {
 // A drawn id keeps its entry, which now leads to no tree, so that it is never drawn again.
 void destroy_index(Attempt::Open& open, IndexId index) {
   const PageId root = root_of(open, index, tree::Key());
+  open.known_index.reset();
   tree::Tree(open.work, root).destroy();
   if (root != static_cast<PageId>(index)) open.work.erase(object_id(root, note_serial));
 }

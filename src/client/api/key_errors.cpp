@@ -9,8 +9,8 @@ namespace strake::api {
 
 protocol::Failure KeyErrors::reword(protocol::Failure failure,
                                     const client::SoughtKeys& keys) const {
-  const auto* sought = keys.find(failure.object);
-  if (sought == nullptr) return failure;
+  const auto sought = keys.find(failure.object);
+  if (!sought) return failure;
   const std::string internal = fmt::format("object {}", fmt::underlying(failure.object));
   // A rival's label comes earlier, and may hold any text.
   if (const std::size_t at = failure.message.rfind(internal); at != std::string::npos) {

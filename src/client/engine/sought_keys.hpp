@@ -2,37 +2,45 @@
 #include <string>
 
 #include "base/containers.hpp"
-#include "model/address.hpp"
+#include "model/branch.hpp"
 
 namespace strake::client {
 
 // Which key of which tree led an update to each internal object, so that errors can speak of keys.
+// Every lookup adds to this and few updates fail, so the searching is left to find().
 class SoughtKeys {
  public:
   struct Sought {
     PageId root = 0;
-    std::string key;
+    tree::Key key;
     bool exact = false;  // Or else the object concerns other keys, near this one.
   };
 
-  void note(ObjectId bucket, PageId root, std::string_view key) {
-    if (!buckets_.contains(bucket)) buckets_.emplace(bucket, Sought{root, std::string(key), true});
-    note_near(page_of(bucket), root, key);
+  void note(ObjectId bucket, PageId root, tree::Key key) {
+    if (notes_.size() == few) notes_.reserve(16 * few);
+    const Note note{keys_.size(), static_cast<std::uint32_t>(key.size()), root};
+    keys_ += key;
+    if (!notes_.try_emplace(bucket, note).second) keys_.resize(note.offset);
   }
   // The key is empty if there was none.
-  void note_near(PageId page, PageId root, std::string_view key) {
-    if (!pages_.contains(page)) pages_.emplace(page, Sought{root, std::string(key)});
+  void note_near(PageId page, PageId root, tree::Key key) {
+    note(object_id(page, tree::header_serial), root, key);
   }
 
-  // Null if the object is not on a page of those trees.
-  [[nodiscard]] const Sought* find(ObjectId id) const {
-    const Sought* exact = find_in(buckets_, id);
-    return exact != nullptr ? exact : find_in(pages_, page_of(id));
-  }
+  // Nothing if the object is not of those trees. The key lasts until the next note.
+  [[nodiscard]] std::optional<Sought> find(ObjectId id) const;
 
  private:
-  HashMap<ObjectId, Sought> buckets_;
-  HashMap<PageId, Sought> pages_;
+  static constexpr std::size_t few = 8;
+
+  struct Note {
+    std::size_t offset = 0;  // In `keys_`.
+    std::uint32_t length = 0;
+    PageId root = 0;
+  };
+
+  HashMap<ObjectId, Note> notes_;
+  std::string keys_;
 };
 
 }  // namespace strake::client

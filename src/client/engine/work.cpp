@@ -226,6 +226,7 @@ std::optional<FileId> Work::take_reserved(ObjectId id) {
 }
 
 void Work::roll_back(WriteSet::Mark mark) {
+  finger_.lift();
   writes_.roll_back(mark);
   while (!taken_.empty() && writes_.find(taken_.back()) == nullptr) taken_.pop_back();
 }

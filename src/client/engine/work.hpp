@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "engine/baseline.hpp"
+#include "engine/finger.hpp"
 #include "engine/page_stream.hpp"
 #include "engine/sought_keys.hpp"
 
@@ -130,6 +131,7 @@ class Work {
   [[nodiscard]] std::optional<ObjectId> lost_write();
   [[nodiscard]] Participant& participant() { return participant_; }
   [[nodiscard]] SoughtKeys& sought_keys() { return sought_keys_; }
+  [[nodiscard]] Finger& finger() { return finger_; }
   [[nodiscard]] bool timed_out() const { return participant_.timed_out(); }
   // Throws if the transaction has failed.
   void verify() { participant_.verify(); }
@@ -179,6 +181,7 @@ class Work {
   SmallVector<ObjectId, 8> taken_;  // For objects of its own making, in order.
   HashSet<ObjectId> adopted_;
   SoughtKeys sought_keys_;
+  Finger finger_;
 };
 
 }  // namespace strake::client

@@ -52,6 +52,7 @@ void graft(const Tree& tree, std::vector<Child> added) {
 }  // namespace
 
 void save_branch(const Tree& tree, PageId page, unsigned level, std::span<const Child> children) {
+  tree.work().finger().lift();
   tree.work().put(object_id(page, branch_serial), Kind::internal,
                   Branch::build(level, page == tree.root(), children).bytes());
 }

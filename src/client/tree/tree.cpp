@@ -35,7 +35,10 @@ Tree Tree::create(Work& work, std::optional<PageId> at) {
   return {work, root};
 }
 
-void Tree::destroy() const { destroy(root_, root_branch(&Work::find_for_update)); }
+void Tree::destroy() const {
+  work_->finger().lift();
+  destroy(root_, root_branch(&Work::find_for_update));
+}
 
 void Tree::destroy(PageId page, const Branch& branch) const {
   for (const Branch::Child& child : branch.children()) {
@@ -67,25 +70,38 @@ Branch Tree::root_branch(Read read) const {
   return *found;
 }
 
-std::optional<Branch> Tree::lowest_branch(Key key, Read read) const {
+std::optional<Branch> Tree::lowest_branch(Key key, Read read, Bounds& bounds) const {
   auto node = branch(root_, read);
   if (!node || !node->root()) return std::nullopt;
-  while (node->level() > 1) {
-    const auto lower = branch(node->child_for(key), read);
+  for (;;) {
+    const std::size_t index = node->index_for(key);
+    if (index > 0) bounds.low = node->low(index);
+    if (index + 1 < node->count()) bounds.high = node->low(index + 1);
+    if (node->level() == 1) return node;
+    const auto lower = branch(node->page(index), read);
     if (!is_child(lower, *node)) return std::nullopt;
     node = lower.value();
   }
-  return node;
 }
 
 std::optional<PageId> Tree::descend(Key key, Read read) const {
-  const auto node = lowest_branch(key, read);
-  return node ? std::optional(node->child_for(key)) : std::nullopt;
+  client::Finger& finger = work_->finger();
+  if (read == &Work::peek && finger.covers(root_, key)) return finger.leaf;
+  finger.lift();
+  Bounds bounds;
+  const auto node = lowest_branch(key, read, bounds);
+  if (!node) return std::nullopt;
+  finger.low = bounds.low;
+  finger.high = bounds.high;
+  finger.leaf = node->child_for(key);
+  finger.root = root_;
+  return finger.leaf;
 }
 
 Tree::Pages Tree::read_leaves(Key start, Order order, const Bounds& bounds,
                               std::size_t most) const {
-  const auto node = lowest_branch(start, &Work::peek);
+  Bounds of_first;
+  const auto node = lowest_branch(start, &Work::peek, of_first);
   if (!node) return {};
   std::size_t index = node->index_for(start);
   const auto has_next = [&] {

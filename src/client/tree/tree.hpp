@@ -77,7 +77,8 @@ class Tree {
 
   [[nodiscard]] std::optional<Branch> branch(PageId page, Read read) const;
   [[nodiscard]] Branch root_branch(Read read) const;
-  [[nodiscard]] std::optional<Branch> lowest_branch(Key key, Read read) const;
+  // Narrows `bounds` to those of the key's leaf.
+  [[nodiscard]] std::optional<Branch> lowest_branch(Key key, Read read, Bounds& bounds) const;
   [[nodiscard]] std::optional<PageId> descend(Key key, Read read) const;
   template <class HeaderOf>
   [[nodiscard]] Leaf leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const;
