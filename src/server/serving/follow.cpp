@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.hpp"
+#include "model/branch.hpp"
 #include "model/references.hpp"
 #include "model/stub.hpp"
 
@@ -46,7 +47,14 @@ class Follower {
   // The client has the object, but not what it refers to.
   void start_from(PageId page, const Object& object) {
     reached_.insert(object_id(page, object.serial));
-    if (object.kind == Kind::plain) add_references(object.bytes);
+    object.kind == Kind::plain ? add_references(object.bytes) : start_from_key(object);
+  }
+
+  // A bucket begins with what its first key is bound to.
+  void start_from_key(const Object& bucket) {
+    if (bucket.kind == Kind::internal && bucket.serial >= tree::first_bucket_serial) {
+      add_references(bucket.bytes.first(std::min(bucket.bytes.size(), sizeof(ObjectId))));
+    }
   }
 
   void add_to_next(ObjectId id) {
@@ -164,6 +172,11 @@ void guess(Extras& extras) {
     if (image == nullptr) continue;
     image->for_each_in(request.objects,
                        [&](const Object& object) { follower.start_from(request.page, object); });
+  }
+  for (const protocol::PageReply& sent : extras.reply().pages) {
+    // Keys that have changed together are likely to be used together.
+    if (sent.covers.is_all() || !sent.content.whole()) continue;
+    for (std::size_t i = 0; i < sent.content.count(); ++i) follower.start_from_key(sent.content[i]);
   }
   for (const ObjectId id : extras.fetch().siblings) follower.add_to_next(id);
   if (!extras.fetch().siblings.empty()) {
