@@ -28,8 +28,8 @@ class Attempt {
     KeyErrors key_errors{};
     std::optional<FileId> known_file{};  // The last one that was found to exist.
     std::optional<std::pair<IndexId, PageId>> known_index{};  // The last one used, and its root.
-    std::vector<ObjectId> erased{};      // One at a time, not with their file.
-    std::vector<ObjectId> published{};   // The records of uploads, which are still listed.
+    std::vector<ObjectId> erased{};                           // One at a time, not with their file.
+    std::vector<ObjectId> published{};  // The records of uploads, which are still listed.
     std::list<std::shared_ptr<void>> cursors{};
 
     explicit Open(std::shared_ptr<client::Client> owner)

@@ -3,7 +3,6 @@
 #include <strake/text.hpp>
 
 #include "api/catalogue.hpp"
-#include "tree/seeking.hpp"
 
 namespace strake::api {
 namespace {
@@ -31,11 +30,11 @@ PageId root_of(client::Work& work, IndexId index) {
   return id;
 }
 
-PageId root_of(Attempt::Open& open, IndexId index, std::span<const tree::Key> keys) {
+PageId root_of(Attempt::Open& open, IndexId index, std::span<const tree::Key> keys, tree::Aim aim) {
   if (open.known_index && open.known_index->first == index) return open.known_index->second;
   std::optional<tree::Seeking> seeking;
   if (const auto id = static_cast<std::uint32_t>(index); id < least_drawn_index) {
-    seeking.emplace(open.work, id, keys);
+    seeking.emplace(open.work, id, keys, aim);
   }
   const PageId root = root_of(open.work, index);
   if (root != static_cast<PageId>(index)) open.key_errors.note_root(index, root);

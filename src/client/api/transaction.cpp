@@ -214,7 +214,8 @@ void Transaction::drop_index(std::string_view name) {
 
 void Transaction::bind(IndexId index, std::string_view key, ObjectId id) & {
   attempt().change([&](Open& open) {
-    api::insert_key(open, api::root_of(open, index, key), key, value_of(id), "key");
+    api::insert_key(open, api::root_of(open, index, key, tree::Aim::lock), key, value_of(id),
+                    "key");
   });
 }
 

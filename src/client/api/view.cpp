@@ -195,7 +195,7 @@ View::Found View::lookup_many(IndexId index, std::span<const std::string> keys) 
 
 Scan<Binding<ObjectId>> View::scan(IndexId index, KeyRange range, Order order) & {
   const std::string first = tree::Cursor::first_key(range.from, range.before, order);
-  const PageId root = api::root_of(attempt().open(), index, first);
+  const PageId root = api::root_of(attempt().open(), index, first, tree::Aim::scan);
   return scan_keys<ObjectId>(attempt_, root, std::move(range), order);
 }
 

@@ -4,8 +4,11 @@
 
 namespace strake::tree {
 
-Seeking::Seeking(client::Work& work, PageId root, std::span<const Key> keys)
-    : wishes_(work.wishes()), root_(root), keys_(keys) {
+Seeking::Seeking(client::Work& work, PageId root, std::span<const Key> keys, Aim aim)
+    : wishes_(work.wishes()),
+      root_(root),
+      keys_(keys),
+      aim_(aim == Aim::scan && !work.is_view() ? Aim::lock : aim) {
   if (wishes_.seeker == nullptr) wishes_.seeker = this;
 }
 
@@ -17,9 +20,9 @@ std::vector<protocol::Seek> Seeking::seeks(const client::Holdings& holdings) con
   std::vector<protocol::Seek> seeks;
   for (const Key key : keys_.first(std::min(keys_.size(), limits::seeks_per_fetch))) {
     if (key.size() > max_key) continue;  // A scan may begin at a key of any length.
-    const Serial bucket = Bucket::serial_for(root_, key);
+    const Serial bucket = aim_ == Aim::scan ? header_serial : Bucket::serial_for(root_, key);
     if (const auto gap = first_gap(holdings, key, bucket)) {
-      seeks.push_back({*gap, std::string(key), bucket, keys_.size() == 1});
+      seeks.push_back({*gap, std::string(key), bucket, aim_ == Aim::lookup && keys_.size() == 1});
     }
   }
   return seeks;

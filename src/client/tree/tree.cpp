@@ -141,7 +141,7 @@ Leaf Tree::leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const {
 }
 
 std::optional<PageId> Tree::likely_leaf(Key key) const {
-  const Seeking seeking(*work_, root_, {&key, 1});
+  const Seeking seeking(*work_, root_, {&key, 1}, Aim::scan);
   return descend(key, &Work::peek);
 }
 
@@ -174,7 +174,7 @@ void Tree::prefetch(std::span<const Key> keys) const {
 }
 
 Tree::Spot Tree::locate(Key key, bool likely_absent) const {
-  const Seeking seeking(*work_, root_, {&key, 1});
+  const Seeking seeking(*work_, root_, {&key, 1}, likely_absent ? Aim::lock : Aim::lookup);
   const Serial serial = Bucket::serial_for(root_, key);
   const auto look_in = [&](PageId page) {
     noted_bucket(page, serial, key);

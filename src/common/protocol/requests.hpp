@@ -79,7 +79,7 @@ struct Lead {
 struct Seek {
   PageId from = 0;
   std::string key;
-  Serial bucket = 0;  // The key's.
+  Serial bucket = 0;  // The key's, or zero for a scan, which gets all of the leaf and its donor.
   bool whole_leaf = false;
 };
 

@@ -26,10 +26,11 @@ class Seeker {
     if (!take(page, *image, seek.bucket) || !take(page, *image, tree::header_serial)) {
       return std::nullopt;
     }
-    if (seek.whole_leaf && page != seek.from) take_whole(page, *image);
+    const bool scans = seek.bucket == tree::header_serial;
+    if (scans || (seek.whole_leaf && page != seek.from)) take_whole(page, *image);
     const PageId donor = tree::donor_in(image->find(tree::header_serial));
     if (const Page* left = donor != 0 ? extras_.image(donor) : nullptr) {
-      take(donor, *left, seek.bucket);
+      scans ? take_whole(donor, *left) : take(donor, *left, seek.bucket);
     }
     return std::nullopt;
   } catch (const Corrupt&) {
