@@ -28,6 +28,7 @@ std::string name_of(std::uint64_t number) {
 
 // Likewise, and in the order of their numbers.
 std::string index_key(std::uint64_t number) {
+  if (number >= first_long_key) return fmt::format("{:08}{:1000}", number, "");
   return fmt::format("{:08}{}", number, name_of(number));
 }
 

@@ -7,6 +7,9 @@
 
 namespace strake::history {
 
+// The index's keys from this number on are so long that seven fill a leaf.
+inline constexpr std::uint64_t first_long_key = 1000;
+
 // How a history names an object's bytes.
 [[nodiscard]] Value value_of(std::optional<Bytes> bytes);
 

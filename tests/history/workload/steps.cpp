@@ -64,6 +64,7 @@ void Steps::any(Recording& txn) {
     });
   }
   if (dice_.percent(shape_.thoughts)) return think();
+  if (shape_.long_keys > 0 && dice_.percent(80)) return use_long_keys(txn, writing);
   if (dice_.percent(shape_.scans)) return scan(txn);
   if (dice_.percent(shape_.indexed)) return writing ? change_index(txn) : read_index(txn);
   if (dice_.percent(shape_.named)) return writing ? change_named(txn) : read_named(txn);
@@ -205,6 +206,44 @@ void Steps::change_index(Recording& txn) {
       txn.unbind(index, key);
     }
   }
+}
+
+// A run has only the process's own keys, so it splits and merges others' leaves and conflicts with
+// none of them. What they do conflict over is the few keys between those.
+void Steps::use_long_keys(Recording& txn, bool writing) {
+  constexpr std::uint64_t owners = 4;
+  constexpr std::uint64_t contested = 6;
+  std::optional<IndexId> index = txn.index();
+  if (!index && !writing) return;
+  if (!index) index = txn.create_index();
+  if (writing && dice_.percent(1)) return txn.drop_index(keys());
+  const std::uint64_t places = shape_.long_keys / (owners + 1);
+  const auto key_at = [](std::uint64_t place, std::uint64_t owner) {
+    return first_long_key + (place * (owners + 1)) + owner;
+  };
+  const auto change = [&](std::uint64_t key, bool filling) {
+    if (filling) {
+      txn.rebind(*index, key, ObjectId{dice_.next() | 1});
+    } else if (txn.lookup(*index, key)) {
+      txn.unbind(*index, key);
+    }
+  };
+  const std::uint64_t place = dice_.below(contested) * places / contested;
+  const std::uint64_t key = key_at(place, owners);
+  if (dice_.percent(5)) return txn.scan(*index, key, key + owners, any_order());
+  if (!writing || dice_.percent(50)) {
+    const bool absent = !txn.lookup(*index, key);
+    if (writing) change(key, absent);
+    return;
+  }
+  const bool is_new = std::exchange(filled_, index) != index;  // So it may still be one leaf.
+  const std::uint64_t count = dice_.percent(is_new ? 50 : 3) ? places : dice_.scale(1, 16);
+  const auto run = [&, filling = is_new || dice_.percent(60)] {
+    for (std::uint64_t i = 0; i < count; ++i) {
+      change(key_at((place + places - (count / 2) + i) % places, world_.process % owners), filling);
+    }
+  };
+  dice_.percent(10) ? txn.try_out(run) : run();
 }
 
 // Some may come twice.

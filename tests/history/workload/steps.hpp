@@ -11,6 +11,8 @@ struct Shape {
   std::uint32_t small_object = 600;  // The most bytes in most objects.
   std::uint32_t large_object = 600'000;
   std::uint32_t most_steps = 8;  // In a transaction.
+  std::uint32_t long_keys =
+      0;  // In the index. They come and go in runs, around a few contested ones.
   Duration longest_thought = std::chrono::milliseconds(700);
 
   // How often, in percent, ...
@@ -68,7 +70,11 @@ class Steps {
   void use_spare_file(Recording& txn);
   void read_index(Recording& txn);
   void change_index(Recording& txn);
-  [[nodiscard]] std::uint64_t keys() const { return std::uint64_t{4} * shape_.names; }
+  void use_long_keys(Recording& txn, bool writing);
+  [[nodiscard]] std::uint64_t keys() const {
+    return shape_.long_keys > 0 ? first_long_key + shape_.long_keys
+                                : std::uint64_t{4} * shape_.names;
+  }
   [[nodiscard]] std::vector<std::uint64_t> some_below(std::uint64_t bound);
   [[nodiscard]] Order any_order() {
     return dice_.percent(50) ? Order::ascending : Order::descending;
@@ -82,6 +88,7 @@ class Steps {
   const Shape& shape_;
   Dice& dice_;
   Layout layout_;
+  std::optional<IndexId> filled_;  // The index of its last run of long keys.
 };
 
 }  // namespace strake::history

@@ -93,9 +93,26 @@ void strain_claims(Dice& dice, Plan& plan) {
   if (dice.percent(50)) plan.shape.undos = dice.between(20, 60);
 }
 
+// Lower seeds keep the histories that bugs were found with.
+constexpr std::uint64_t first_seed_with_long_keys = 800;
+
+// A phantom needs a leaf to split or merge while an update that found a key absent there is open.
+void strain_index(Dice& dice, Plan& plan) {
+  plan.shape.long_keys = dice.percent(30) ? 1500 : dice.scale(100, 600);
+  plan.shape.indexed = 0;
+  plan.shape.claims = plan.shape.undos = 0;
+  plan.shape.updates = dice.between(60, 95);
+  plan.shape.most_steps = dice.between(3, 10);
+  plan.shape.thoughts = dice.between(5, 30);
+  plan.shape.longest_thought = dice.scale(20ms, 500ms);
+  plan.longest_rest = dice.scale(1ms, 100ms);
+  plan.server.store.segment_bytes *= 16;  // A split gives up if the log has no room for its pages.
+  plan.transactions = 120;
+}
+
 }  // namespace
 
-Plan draw_plan(Dice& dice) {
+Plan draw_plan(Dice& dice, std::uint64_t seed) {
   Plan plan{.shape = draw_shape(dice)};
   vary_core(dice, plan.server.core);
   vary_store(dice, plan.server.store);
@@ -129,6 +146,7 @@ Plan draw_plan(Dice& dice) {
   if (Dice spare = dice; plan.ending == Ending::none && spare.percent(20)) {
     plan.ending = spare.percent(70) ? Ending::adopted_disk : Ending::old_then_real;
   }
+  if (seed >= first_seed_with_long_keys && seed % 4 == 3) strain_index(dice, plan);
   return plan;
 }
 

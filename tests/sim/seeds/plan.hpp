@@ -45,6 +45,6 @@ struct Plan {
   Ending ending = Ending::none;
 };
 
-[[nodiscard]] Plan draw_plan(Dice& dice);
+[[nodiscard]] Plan draw_plan(Dice& dice, std::uint64_t seed);
 
 }  // namespace strake::sim

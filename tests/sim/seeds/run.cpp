@@ -13,8 +13,8 @@ const client::Settings auditor_settings{.cache_bytes = limits::mib, .timeout = 3
 
 class Run {
  public:
-  Run(Dice& dice, Tracer tracer)
-      : plan_(draw_plan(dice)), world_(dice.next(), plan_.server, drift_ppm) {
+  Run(Dice& dice, std::uint64_t seed, Tracer tracer)
+      : plan_(draw_plan(dice, seed)), world_(dice.next(), plan_.server, drift_ppm) {
     world_.scheduler().tracer = std::move(tracer);
   }
   Run(const Run&) = delete;
@@ -169,7 +169,7 @@ class Run {
 
 history::Report run_seed(std::uint64_t seed, Tracer tracer) {
   Dice dice(seed);
-  return Run(dice, std::move(tracer)).play();
+  return Run(dice, seed, std::move(tracer)).play();
 }
 
 }  // namespace strake::sim

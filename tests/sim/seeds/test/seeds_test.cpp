@@ -18,7 +18,7 @@ TEST_P(FixedSeeds, KeepEveryPromise) {
     EXPECT_GT(report.commits, 1U);
   }
 }
-INSTANTIATE_TEST_SUITE_P(Batch, FixedSeeds, testing::Range<std::uint64_t>(0, 8));
+INSTANTIATE_TEST_SUITE_P(Batch, FixedSeeds, testing::Range<std::uint64_t>(0, 9));
 
 TEST(Seeds, ReplayExactly) {
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
