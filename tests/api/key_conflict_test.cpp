@@ -37,6 +37,16 @@ TEST_F(KeyConflicts, CostNoRoundTripForEachKey) {
   EXPECT_LT(db.counters().messages_received - before, 400);
 }
 
+TEST_F(KeyConflicts, DoNotComeOfTwoImportsIntoOneLeaf) {
+  Transaction one = db.begin();
+  Transaction another = other.begin();
+  for (int i = 0; i < 20'000; ++i) one.bind(index, fmt::format("A-{:08}", i), part);
+  for (int i = 0; i < 20'000; ++i) another.bind(index, fmt::format("B-{:08}", i), part);
+  one.commit();
+  another.commit();
+  EXPECT_EQ(key_count(), 40'000);
+}
+
 TEST_F(KeyConflicts, LetOnlyOneBindAKeyAndNameIt) {
   Transaction late = db.begin();
   late.bind(late.index("tags").value(), "PMP-42", part);

@@ -21,6 +21,7 @@ Attempt::Attempt(std::shared_ptr<client::Client> client, const client::Lineage& 
   work.participant().reword_with([&state = *open_](const protocol::Failure& failure) {
     return state.key_errors.reword(failure, state.work.sought_keys());
   });
+  work.participant().allow_trades();
   work.participant().enclose(managed);
 }
 
@@ -41,9 +42,11 @@ void Attempt::roll_back(std::uint64_t savepoint) {
 }
 
 void Attempt::restore(Mark mark) {
-  if (spoiled_ || open_->work.mark() == mark.writes) return;
+  tree::Draft& draft = open_->editor.draft();
+  if (spoiled_ || (open_->work.mark() == mark.writes && draft.mark() == mark.draft)) return;
   try {
     open_->work.roll_back(mark.writes);
+    draft.roll_back(mark.draft);
   } catch (...) {
     spoil();
     throw;
@@ -104,6 +107,7 @@ CommitNumber Attempt::commit(client::CommitStart& start) {
     const auto began = start.take();
     // One that was begun by hand may have been passed into another's function since.
     if (!managed_) state.work.participant().enclose(false);
+    state.editor.place(state.work);
     if (!state.published.empty()) unlist_published(state);
     chores = state.editor.chores();
     number = state.work.commit(began);
@@ -125,6 +129,11 @@ void Attempt::end() noexcept {
   if (!open_) return;
   lost_write_ = open_->work.lost_write();
   timed_out_ = open_->work.timed_out();
+  if (const auto chores = open_->editor.chores_if_aborted();
+      !chores.empty() && !may_have_committed_) {
+    if (tree::Janitor* janitor = tree::Janitor::of(open_->client))
+      std::ignore = janitor->take(chores);
+  }
   open_.reset();
 }
 

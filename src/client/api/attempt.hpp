@@ -34,9 +34,8 @@ class Attempt {
 
     explicit Open(std::shared_ptr<client::Client> owner)
         : client(std::move(owner)), work(*client) {}
-    // A load that has lost is rerun the quicker way, since it may have lost to another load.
     Open(std::shared_ptr<client::Client> owner, const client::Lineage& lineage)
-        : client(std::move(owner)), work(*client, lineage), editor(lineage.retries == 0) {}
+        : client(std::move(owner)), work(*client, lineage) {}
   };
 
   // A view, and an update. A `managed` one leaves its commit and its end to the loop that reruns
@@ -62,7 +61,10 @@ class Attempt {
   template <class Make>
   auto change(Make make) {
     Open& state = open();
-    if (savepoints_.empty()) state.work.forget_marks();
+    if (savepoints_.empty()) {
+      state.work.forget_marks();
+      state.editor.draft().forget_marks();
+    }
     const Mark before = mark();
     try {
       return make(state);
@@ -102,12 +104,14 @@ class Attempt {
  private:
   struct Mark {
     client::WriteSet::Mark writes;
+    std::size_t draft = 0;
     std::size_t erased = 0;
     std::size_t published = 0;
   };
 
   [[nodiscard]] Mark mark() const {
-    return {open_->work.mark(), open_->erased.size(), open_->published.size()};
+    return {open_->work.mark(), open_->editor.draft().mark(), open_->erased.size(),
+            open_->published.size()};
   }
   void restore(Mark mark);
   // Throws the transaction's failure, which is `error` unless it has another.

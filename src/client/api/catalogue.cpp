@@ -58,7 +58,7 @@ void require_file(Attempt::Open& open, FileId file) {
 }
 
 std::optional<Value> find_key(Attempt::Open& open, PageId root, Key key) {
-  return tree_for(open, root, key).find(key);
+  return open.editor.find(tree_for(open, root, key), key);
 }
 
 void assign_key(Attempt::Open& open, PageId root, Key key, Value value) {

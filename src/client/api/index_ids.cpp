@@ -8,7 +8,7 @@ namespace strake::api {
 namespace {
 
 constexpr Serial note_serial = 4;
-static_assert(note_serial > tree::branch_serial && note_serial < tree::first_bucket_serial);
+static_assert(note_serial > tree::branch_serial && note_serial < tree::existence_serial);
 
 // The note is made with the root, so any copy of the page that has the root settles it.
 bool has_drawn_id(client::Work& work, PageId root) {
@@ -50,6 +50,7 @@ std::optional<std::uint64_t> noted_id(const Page& root) {
 void record_drawn_id(client::Work& work, tree::Editor& editor, std::uint32_t id, PageId root) {
   const std::string key = key_of(id);
   editor.assign({work, roots::index_ids}, key, root);
+  editor.place({work, roots::index_ids}, {});  // root_of() looks only in the tree.
   work.put(object_id(root, note_serial), Kind::internal, bytes_of(key));
 }
 
@@ -77,7 +78,7 @@ void make_index_at(Attempt::Open& open, IndexId index) {
 void destroy_index(Attempt::Open& open, IndexId index) {
   const PageId root = root_of(open, index, tree::Key());
   open.known_index.reset();
-  tree::Tree(open.work, root).destroy();
+  open.editor.destroy({open.work, root});
   if (root != static_cast<PageId>(index)) open.work.erase(object_id(root, note_serial));
 }
 

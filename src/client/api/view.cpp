@@ -48,8 +48,8 @@ class Stream final : public Scan<T>::Source {
 template <class Id>
 class BindingCursor {
  public:
-  BindingCursor(tree::Tree tree, KeyRange range, Order order, tree::Gaps* gaps)
-      : items_(tree, range.from, std::move(range.before), order, gaps) {}
+  BindingCursor(tree::Tree tree, KeyRange range, Order order, tree::Editor* editor)
+      : items_(tree, range.from, std::move(range.before), order, editor) {}
 
   const Binding<Id>* next() {
     const tree::Item* item = items_.next();
@@ -69,9 +69,13 @@ Scan<Binding<Id>> scan_keys(const std::shared_ptr<Attempt>& attempt, PageId root
   using Cursor = BindingCursor<Id>;
   if (!attempt) api::moved_from("transaction");
   const tree::Tree tree(attempt->open().work, root);
-  tree::Gaps* gaps = attempt->is_update() ? &attempt->open().editor.gaps() : nullptr;
+  tree::Editor* editor = attempt->is_update() ? &attempt->open().editor : nullptr;
+  if (editor != nullptr && editor->draft().count() > 0) {
+    attempt->change(
+        [&](auto& /*open*/) { editor->place(tree, {range.from, range.before.value_or("")}); });
+  }
   return Scan<Binding<Id>>(std::make_unique<Stream<Binding<Id>, Cursor>>(
-      attempt, std::make_shared<Cursor>(tree, std::move(range), order, gaps)));
+      attempt, std::make_shared<Cursor>(tree, std::move(range), order, editor)));
 }
 
 template <class Id>

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/containers.hpp"
+#include "engine/absences.hpp"
 #include "engine/part.hpp"
 #include "protocol/replies.hpp"
 
@@ -19,6 +20,7 @@ struct Footprint {
     ObjectSet locked;          // By the server, or read from the cache.
     ObjectSet undisclosed;     // Those that the server is yet to hear of.
     protocol::MessageNumber disclosed_in = 0;
+    protocol::MessageNumber header_disclosed_in = 0;  // If the page is a leaf.
     bool covered = false;  // A lock on another object keeps it from changing, so it takes none.
     // The cache's generation when `part` was taken from it. While that lasts, all of it may be
     // read.
@@ -51,6 +53,9 @@ struct Footprint {
   std::vector<PageId> undisclosed_pages;
   std::vector<ObjectId> undisclosed_writes;
   std::vector<ObjectId> undisclosed_adoptions;
+  Absences absences;
+  std::vector<protocol::Trade> undisclosed_trades;
+  std::span<const protocol::PageRequest> fetching;  // Locks that `holds` is yet to show.
 
   [[nodiscard]] bool has_used(PageId page) const {
     const Hold* hold = locking ? find_in(holds, page) : nullptr;
@@ -60,7 +65,7 @@ struct Footprint {
   [[nodiscard]] bool has_news() const {
     if (failure) return false;
     return locking ? !undisclosed_pages.empty() || !undisclosed_writes.empty() ||
-                         !undisclosed_adoptions.empty()
+                         !undisclosed_adoptions.empty() || !undisclosed_trades.empty()
                    : !known && !seen.empty();
   }
 

@@ -78,6 +78,11 @@ ClaimedObjects::State Participant::state() const {
           footprint_.snapshot.value_or(client_.current_->session.horizon())};
 }
 
+void Participant::allow_trades() {
+  const Lock lock(client_.mutex_);
+  footprint_.absences.allow_trades();
+}
+
 void Participant::verify() {
   const Lock lock(client_.mutex_);
   raise_failure();

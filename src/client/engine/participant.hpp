@@ -25,6 +25,8 @@ class Participant {
   [[nodiscard]] bool timed_out() const { return timed_out_; }
   // Throws if the transaction has failed.
   void verify();
+  // For an update that notes every absence that it relies on.
+  void allow_trades();
   // Whether a call has thrown the transaction's failure.
   [[nodiscard]] bool failure_raised() const { return failure_raised_; }
   // From now on its failure is thrown as `reword` gives it, which is called under the lock.

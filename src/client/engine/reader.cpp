@@ -576,6 +576,11 @@ std::optional<Reader::Fetched> Reader::fetch(Lock& lock, Requests wanted,
                                              const FetchOptions& options) {
   const bool locking = footprint_.locking;
   guess_used_.reset();
+  struct Fetching {
+    Footprint& footprint;
+    ~Fetching() { footprint.fetching = {}; }
+  } const fetching{footprint_};
+  footprint_.fetching = wanted;
   Calls calls;
   for (auto rest = wanted; !rest.empty();) {
     const Pace& pace = client_.pace_;

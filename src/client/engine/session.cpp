@@ -41,6 +41,17 @@ bool is_settled_leaf(const Part& part) {
          image.serial(image.count() - 1) >= tree::first_bucket_serial;
 }
 
+// Whether both ends know of the lock, and no request that is under way will take it again.
+bool has_settled_lock_on_header(const Footprint& update, PageId leaf, MessageNumber seen) {
+  const auto has_header = [](const ObjectSet& set) { return set.contains(tree::header_serial); };
+  const auto* hold = update.locking && !update.failure ? find_in(update.holds, leaf) : nullptr;
+  return hold != nullptr && has_header(hold->locked) && !hold->locked.is_all() &&
+         !has_header(hold->undisclosed) && hold->header_disclosed_in <= seen &&
+         std::ranges::none_of(update.fetching, [&](const PageRequest& request) {
+           return request.page == leaf && has_header(request.objects);
+         });
+}
+
 // The snapshot that a message gives the transaction, if any.
 std::optional<CommitNumber> snapshot_in(const Notices& notices, Key key) {
   const auto anchor = std::ranges::find(notices.anchors, key, &Anchor::key);
@@ -317,11 +328,13 @@ void Session::disclose(Footprint& footprint, Disclosure& disclosure, Time now) c
   for (const PageId page : footprint.undisclosed_pages) {
     Footprint::Hold& hold = footprint.holds.at(page);
     if (hold.undisclosed.empty()) continue;
+    if (hold.undisclosed.contains(tree::header_serial)) hold.header_disclosed_in = sent_;
     progress.read.push_back({page, std::exchange(hold.undisclosed, {})});
     hold.disclosed_in = sent_;
   }
   footprint.undisclosed_pages.clear();
   progress.written = by_page(std::exchange(footprint.undisclosed_writes, {}));
+  progress.trades = std::exchange(footprint.undisclosed_trades, {});
   progress.adopted = by_page(std::exchange(footprint.undisclosed_adoptions, {}));
 }
 
@@ -370,6 +383,7 @@ bool Session::receive(ServerMessage message, Time now) {
   }
   take_changes(message.notices, message.seen, now);
   take_snapshots(message.notices);
+  trade_headers(message.notices.reshaping, message.seen);
   contested_.note(message.notices.contested, now);
   cache_.note_seen(message.seen);
   for (Answer& answer : message.answers) finish(std::move(answer), message.seen, now);
@@ -432,6 +446,22 @@ void Session::take_snapshots(const Notices& notices) {
     loser->overruled = loss.failure;
     loser->snapshot = loss.snapshot;
     loser->locking = false;
+  }
+}
+
+void Session::trade_headers(std::span<const PageId> leaves, MessageNumber seen) {
+  static_assert(Absences::most_keys <= most_news);
+  std::size_t room = most_news;
+  for (const PageId leaf : leaves) {
+    for (Footprint* update : open_) {
+      if (!has_settled_lock_on_header(*update, leaf, seen)) continue;
+      auto trade = update->absences.trade(leaf, room);
+      if (!trade) continue;
+      room -= trade->absent.size();
+      update->holds.at(leaf).locked.remove({tree::header_serial, tree::header_serial});
+      update->undisclosed_trades.push_back(std::move(*trade));
+      cache_.advance_generation();
+    }
   }
 }
 

@@ -145,6 +145,8 @@ class Session {
   void take_commit(CommitNumber commit, const Call& call);
   void take_changes(const protocol::Notices& notices, protocol::MessageNumber seen, Time now);
   void take_snapshots(const protocol::Notices& notices);
+  // K1: has each update that can give up its lock on these leaves' headers do so.
+  void trade_headers(std::span<const PageId> leaves, protocol::MessageNumber seen);
   void take_pages(protocol::Pages& reply, Call& call, Time now);
   void take_extras(const protocol::Pages& reply, Miss miss, Time now);
   // Gives the copy that the reply went into, if any. Otherwise it leaves the reply in `base`.

@@ -184,6 +184,21 @@ IdPool& Work::writable() {
   return client_.current_->ids;
 }
 
+void Work::intend_to_write() {
+  const Lock lock = participant_.lock();
+  std::ignore = writable();
+  participant_.footprint().wrote = true;
+}
+
+HeaderLock Work::note_absence(PageId leaf, PageId root, std::optional<tree::KeyPrint> key) {
+  if (is_view() || writes_.covers(leaf)) return HeaderLock::pinned;
+  const Lock lock = participant_.lock();
+  Footprint& footprint = participant_.footprint();
+  const Footprint::Hold* hold = find_in(footprint.holds, leaf);
+  return footprint.absences.note(leaf, root,
+                                 hold != nullptr && hold->locked.is_all() ? std::nullopt : key);
+}
+
 void Work::check_writable() {
   const Lock lock = participant_.lock();
   std::ignore = writable();

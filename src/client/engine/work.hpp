@@ -45,6 +45,9 @@ class Work {
   [[nodiscard]] bool has_locked(ObjectId id) {
     return writes_.find(id) != nullptr || reader_.has_locked(id);
   }
+  // Call once a leaf's header and buckets have shown a key to be absent, as Absences::note() says.
+  [[nodiscard]] HeaderLock note_absence(PageId leaf, PageId root,
+                                        std::optional<tree::KeyPrint> key);
   // Says whether any of the objects may be a stub.
   bool prefetch(std::span<const ObjectId> ids, std::size_t page_bytes = limits::page);
   // These two are as in Reader.
@@ -91,6 +94,9 @@ class Work {
   [[nodiscard]] bool exempt(std::size_t bytes) { return writes_.exempt(bytes); }
   // As in WriteSet.
   void set_aside(std::size_t bytes) { writes_.set_aside(bytes); }
+  void give_back(std::size_t bytes) { writes_.give_back(bytes); }
+  // For a write that is put off: it counts as a writer from now on. Throws as a write would.
+  void intend_to_write();
   void use_what_is_set_aside() { writes_.use_what_is_set_aside(); }
   // About how large the page is with this transaction's changes. Locks nothing.
   [[nodiscard]] std::size_t page_size(PageId page);

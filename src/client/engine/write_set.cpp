@@ -11,7 +11,6 @@
 namespace strake::client {
 namespace {
 
-constexpr std::size_t record_overhead = 16;  // A record's header and, at worst, its page's.
 const WriteSet::Write absent;
 
 std::ptrdiff_t footprint(const std::optional<Object>& object) {
@@ -19,7 +18,8 @@ std::ptrdiff_t footprint(const std::optional<Object>& object) {
 }
 
 std::size_t logged_size(const WriteSet::Write& write) {
-  return record_overhead + (write.offset ? sizeof(*write.offset) : 0) + write.bytes.size();
+  return WriteSet::record_overhead + (write.offset ? sizeof(*write.offset) : 0) +
+         write.bytes.size();
 }
 
 }  // namespace

@@ -15,6 +15,9 @@ class WriteSet {
  public:
   class Room;
 
+  // A record's header and, at worst, its page's.
+  static constexpr std::size_t record_overhead = 16;
+
   struct Write {
     Serial serial = 0;
     std::optional<Kind> kind;  // Nothing if the object is erased.
@@ -50,6 +53,7 @@ class WriteSet {
   [[nodiscard]] bool exempt(std::size_t bytes);
   // Keeps part of the limit for its last writes. Throws LimitExceeded, changing nothing.
   void set_aside(std::size_t bytes);
+  void give_back(std::size_t bytes) { set_aside_ -= bytes; }
   void use_what_is_set_aside() { set_aside_ = 0; }
   // The commit will erase all of the page that has not been written. It is undone with the last
   // write, which must be a whole one to this page.

@@ -29,9 +29,9 @@ std::string last_key_before(Key bound) {
 
 }  // namespace
 
-Cursor::Cursor(Tree tree, Key from, std::optional<std::string> before, Order order, Gaps* gaps)
+Cursor::Cursor(Tree tree, Key from, std::optional<std::string> before, Order order, Editor* editor)
     : tree_(tree),
-      gaps_(gaps),
+      editor_(editor),
       began_(tree.work().baseline()),
       order_(order),
       from_(from),
@@ -53,7 +53,9 @@ const Item* Cursor::next() {
     // Whatever changes a key, or moves it, writes to the page where it was.
     const bool changed = began_.has_changed(pages_[0]) || began_.has_changed(pages_[1]);
     if (changed && !tree_.exists()) break;
-    const std::optional value = changed ? tree_.find(item_.key) : item_.value;
+    std::optional value = item_.value;
+    if (changed)
+      value = editor_ != nullptr ? editor_->find(tree_, item_.key) : tree_.find(item_.key);
     rest_ = rest_.subspan(ascending ? 1 : 0, rest_.size() - 1);
     if (!value) continue;
     item_.value = *value;
@@ -68,7 +70,7 @@ const Item* Cursor::next() {
 void Cursor::load() {
   ++steps_taken;
   // They speak of the tree as it is now, and the cursor of how it was.
-  Gaps* const gaps = began_.has_changed() ? nullptr : gaps_;
+  Gaps* const gaps = editor_ == nullptr || began_.has_changed() ? nullptr : &editor_->gaps();
   if (gaps != nullptr && !skip(*gaps) && tree_.exists()) {
     more_leaves_ = false;
     return;

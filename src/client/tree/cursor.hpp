@@ -2,8 +2,7 @@
 #include <array>
 #include <string>
 
-#include "tree/gaps.hpp"
-#include "tree/tree.hpp"
+#include "tree/editor.hpp"
 
 namespace strake::tree {
 
@@ -12,9 +11,9 @@ namespace strake::tree {
 // values then.
 class Cursor {
  public:
-  // Without `before`, to the end. It skips `gaps`, and adds to them.
+  // Without `before`, to the end. An update's `editor` must have placed the keys in the range.
   Cursor(Tree tree, Key from, std::optional<std::string> before, Order order = Order::ascending,
-         Gaps* gaps = nullptr);
+         Editor* editor = nullptr);
 
   // The key whose leaf such a cursor reads first.
   [[nodiscard]] static std::string first_key(Key from, const std::optional<std::string>& before,
@@ -30,7 +29,7 @@ class Cursor {
   void pass(const Bounds& leaf);
 
   Tree tree_;
-  Gaps* gaps_;
+  Editor* editor_;
   client::Baseline began_;
   Order order_;
   // The range that lies in the leaves to come.

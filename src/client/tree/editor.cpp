@@ -9,11 +9,16 @@
 namespace strake::tree {
 namespace {
 
-// Beyond this, a leaf is split at once, whoever else is using it.
+// Beyond this, a leaf is split before the commit, whoever else is using it.
 constexpr std::size_t spilled_leaf = 256 * limits::kib;
 static_assert(spilled_leaf * 8 <= limits::spilled_page, "concurrent inserters need room too");
 // Beyond this, upkeep has fallen behind the inserters, so they wait for it.
 constexpr std::size_t urgent_leaf = spilled_leaf / 4;
+
+// A key in the draft costs a lock, where one in a leaf of the transaction's own making does not.
+constexpr std::size_t most_drafted = 100'000;
+constexpr std::size_t most_drafted_bytes = 16 * limits::mib;
+static_assert(most_drafted < client::Absences::most_keys);
 
 // Everyone who adds to a full leaf could split it, and would if a slow reader prevented that.
 // The key's hash picks about one of them for each eighth by which it grows.
@@ -46,14 +51,27 @@ Tree Editor::create(client::Work& work, std::optional<PageId> at) {
   return tree;
 }
 
+void Editor::destroy(const Tree& tree) {
+  tree.destroy();
+  for (const Item& item : draft_.items(tree.root(), {})) draft_.set(tree, item.key, std::nullopt);
+}
+
+std::optional<Value> Editor::find(const Tree& tree, Key key) const {
+  const auto drafted = draft_.find(tree.root(), key);
+  return drafted ? drafted : tree.find(key);
+}
+
 bool Editor::insert(const Tree& tree, Key key, Value value) {
-  const Tree::Spot spot = tree.locate(key, true);
+  if (draft_.find(tree.root(), key)) return false;
+  const Tree::Spot spot = tree.locate(key, drafts_ ? Tree::Intent::bind : Tree::Intent::place);
   if (!spot.value) add(tree, spot, {key, value});
   return !spot.value;
 }
 
 void Editor::assign(const Tree& tree, Key key, Value value) {
-  if (const Tree::Spot spot = tree.locate(key); spot.value) {
+  if (draft_.find(tree.root(), key)) {
+    draft_.set(tree, key, value);
+  } else if (const Tree::Spot spot = tree.locate(key); spot.value) {
     spot.bucket.save(tree.work(), key, value);
   } else {
     add(tree, spot, {key, value});
@@ -61,6 +79,10 @@ void Editor::assign(const Tree& tree, Key key, Value value) {
 }
 
 std::optional<Value> Editor::erase(const Tree& tree, Key key) {
+  if (const auto drafted = draft_.find(tree.root(), key)) {
+    draft_.set(tree, key, std::nullopt);
+    return drafted;
+  }
   const Tree::Spot spot = tree.locate(key);
   if (!spot.value) return std::nullopt;
   spot.bucket.save(tree.work(), key, std::nullopt);
@@ -78,19 +100,68 @@ std::vector<Chore> Editor::chores() const {
 }
 
 void Editor::add(const Tree& tree, const Tree::Spot& spot, Item item) {
+  if (spot.pinned) return put(tree, spot, item);
+  draft_.set(tree, item.key, item.value);
+  drafts_ = drafts_ && draft_.count() <= most_drafted && draft_.key_bytes() <= most_drafted_bytes;
+  if (!drafts_) place(tree.work());
+}
+
+void Editor::place(client::Work& work) {
+  for (const PageId root : draft_.roots()) place({work, root}, {});
+}
+
+void Editor::place(const Tree& tree, const Bounds& bounds) {
+  const std::vector<Item> items = draft_.items(tree.root(), bounds);
+  if (!reshaped_.contains(tree.root())) make_room(tree, items);
+  for (std::size_t done = 0; done < items.size(); ++done) {
+    if (done % limits::seeks_per_fetch == 0 && done + 1 < items.size()) {
+      std::vector<Key> keys(std::min(items.size() - done, limits::seeks_per_fetch));
+      std::ranges::transform(std::span(items).subspan(done, keys.size()), keys.begin(), &Item::key);
+      tree.prefetch(keys);
+    }
+    const Item& item = items[done];
+    const Tree::Spot spot = tree.locate(item.key, Tree::Intent::place);
+    if (spot.value) damaged();  // It has been locked as absent ever since it was added.
+    put(tree, spot, item);
+    draft_.set(tree, item.key, std::nullopt);
+  }
+}
+
+void Editor::make_room(const Tree& tree, std::span<const Item> items) {
+  std::vector<Chore> chores;
+  while (!items.empty()) {
+    const std::optional<PageId> leaf = tree.likely_leaf(items.front().key);
+    std::size_t size = leaf ? tree.work().page_size(*leaf) : 0;
+    std::size_t count = 0;
+    do {
+      size += items[count++].footprint();
+    } while (count < items.size() && tree.likely_leaf(items[count].key) == leaf);
+    const std::span coming = items.first(count);
+    items = items.subspan(count);
+    if (size <= spilled_leaf) continue;
+
+    chores.push_back({.root = tree.root(),
+                      .key = std::string(coming.front().key),
+                      .is_new = true,
+                      .coming = coming});
+    for (std::size_t passed = 0; const Item& item : coming) {  // A key in each new leaf.
+      passed += item.footprint();
+      if (passed < limits::page / 3) continue;
+      chores_if_aborted_.push_back({tree.root(), std::string(item.key)});
+      passed = 0;
+    }
+  }
+  if (!chores.empty()) split_ahead(tree.work().client(), std::move(chores));
+}
+
+void Editor::put(const Tree& tree, const Tree::Spot& spot, Item item) {
   gaps_.fill(tree.root(), item.key);
   spot.bucket.save(tree.work(), item.key, item.value);
   const PageId page = page_of(spot.bucket.id());
   const std::size_t size = tree.work().page_size(page);
   const bool full = size > limits::page + (limits::page / 16);
-  const bool heir = heirs_.contains(page);
-  if (heir && may_inherit_ > 0) --may_inherit_;
-  if (size > spilled_leaf || (full && (heir || unshared_.contains(page)))) {
-    // Only a whole split shrinks a leaf that others have filled.
-    const bool own =
-        may_inherit_ > 0 && !unshared_.contains(page) &&
-        (heir || (tree.work().own_page(page).size() > size / 2 && donors_.insert(page).second));
-    own ? split_own(tree, page, item.key) : split_now(tree, item.key);
+  if (size > spilled_leaf || (full && unshared_.contains(page))) {
+    split_now(tree, item.key);
   } else if ((full || spot.draining) && volunteers(serial_of(spot.bucket.id()), item, size)) {
     chores_[page] = {
         .root = tree.root(), .key = std::string(item.key), .urgent = size > urgent_leaf};
@@ -98,6 +169,7 @@ void Editor::add(const Tree& tree, const Tree::Spot& spot, Item item) {
 }
 
 void Editor::split_now(const Tree& tree, Key key) {
+  reshaped_.insert(tree.root());
   auto [leaf, page] = tree.whole_leaf(key);
   const Contents contents(tree.work(), leaf, page);
   const std::vector<Item>& items = contents.items();
@@ -110,34 +182,6 @@ void Editor::split_now(const Tree& tree, Key key) {
   }
   unshared_.insert(leaf.page);
   chores_.erase(leaf.page);
-}
-
-void Editor::split_own(const Tree& tree, PageId page, Key key) {
-  client::Work& work = tree.work();
-  const auto header = Leaf::parse(page, work.find(object_id(page, header_serial)));
-  if (!header) damaged();
-  Leaf leaf = *header;
-  if (leaf.donor != 0 && !heirs_.contains(page)) {
-    // A view that begins now is later than the division, and so lists all that is left.
-    const Page donor = client::Work(work.client()).read_page(leaf.donor);
-    const Page own = work.own_page(leaf.donor);
-    std::vector<Item> left;
-    for (const Page* part : {&donor, &own}) collect(*part, leaf.bounds, left);
-    drain(tree, leaf, left);
-    leaf.donor = 0;
-  }
-  const Page own = work.own_page(page);
-  std::vector<Item> items;
-  collect(own, leaf.bounds, items);
-  std::ranges::sort(items, {}, &Item::key);
-  // An heir's page has only this transaction's items, so the rest are all in its donor.
-  const PageId donor = leaf.donor != 0 ? leaf.donor : page;
-  for (const Leaf& added : divide(tree, leaf, choose_cuts(items, key))) {
-    drain(tree, added, within(items, added.bounds), donor);
-    heirs_.insert(added.page);
-    chores_[added.page] = {
-        .root = tree.root(), .key = std::string(added.bounds.low), .is_new = true};
-  }
 }
 
 }  // namespace strake::tree

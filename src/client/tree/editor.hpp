@@ -3,43 +3,57 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "tree/draft.hpp"
 #include "tree/gaps.hpp"
 #include "tree/upkeep.hpp"
 
 namespace strake::tree {
 
-// Makes one transaction's changes to any trees. A split would conflict with everyone else who is
-// adding to the leaf, so it lets shared leaves spill, and notes them for upkeep after the commit.
+// Makes one transaction's changes to any trees. It keeps new keys in a draft until the commit, so
+// that their leaves can be split meanwhile. It then lets shared leaves spill, and notes them for
+// upkeep after the commit.
 class Editor {
  public:
-  // With `beside_others`, a large load leaves others free to change the leaves that it splits.
-  explicit Editor(bool beside_others = true) : may_inherit_(beside_others ? most_inherited : 0) {}
+  // Without `beside_others` it keeps no draft, and so needs no call of place().
+  explicit Editor(bool beside_others = true) : drafts_(beside_others) {}
 
   [[nodiscard]] Tree create(client::Work& work, std::optional<PageId> at = {});
+  void destroy(const Tree& tree);
+  [[nodiscard]] std::optional<Value> find(const Tree& tree, Key key) const;
   // False, with nothing changed, if the key is there.
   bool insert(const Tree& tree, Key key, Value value);
   void assign(const Tree& tree, Key key, Value value);
   // Returns the value, if the key was there.
   std::optional<Value> erase(const Tree& tree, Key key);
 
+  // Writes the draft's keys into their leaves. Call it before scanning them,
+  void place(const Tree& tree, const Bounds& bounds);
+  // and before the commit.
+  void place(client::Work& work);
+
   [[nodiscard]] std::vector<Chore> chores() const;
+  // Those that are due if the transaction does not commit.
+  [[nodiscard]] std::span<const Chore> chores_if_aborted() const { return chores_if_aborted_; }
   [[nodiscard]] Gaps& gaps() { return gaps_; }
+  [[nodiscard]] Draft& draft() { return draft_; }
+  [[nodiscard]] const Draft& draft() const { return draft_; }
 
  private:
-  // Each key that is added to an heir takes a lock on its donor.
-  static constexpr std::size_t most_inherited = 1 << 16;
-
+  // The key is absent, at `spot`.
   void add(const Tree& tree, const Tree::Spot& spot, Item item);
+  // Likewise, and the spot is pinned.
+  void put(const Tree& tree, const Tree::Spot& spot, Item item);
+  // Has the leaves that could not take these sorted items split first, by other transactions.
+  void make_room(const Tree& tree, std::span<const Item> items);
   // Locks the whole leaf, and moves all of its items.
   void split_now(const Tree& tree, Key key);
-  // Moves only the items that this transaction has written, and so locks no other key.
-  void split_own(const Tree& tree, PageId page, Key key);
 
+  bool drafts_;
+  Draft draft_;
   boost::unordered_flat_set<PageId> unshared_;  // Leaves that it has made, or split.
-  boost::unordered_flat_set<PageId> donors_;    // Shared leaves that split_own() has split,
-  boost::unordered_flat_set<PageId> heirs_;     // and the new leaves whose donors those remain.
-  std::size_t may_inherit_;                     // How many more keys may go into heirs.
+  boost::unordered_flat_set<PageId> reshaped_;  // The roots of trees whose branches it has locked.
   std::map<PageId, Chore> chores_;
+  std::vector<Chore> chores_if_aborted_;
   Gaps gaps_;
 };
 

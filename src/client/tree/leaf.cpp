@@ -12,34 +12,22 @@
 namespace strake::tree {
 namespace {
 
-using Length = std::uint16_t;
 using Scratch = boost::container::small_vector<std::byte, 256>;
 
-// Headers and items both begin with a number and a key.
+// As take() reads them.
 template <class Number>
 void append(Scratch& to, Number number, Key key) {
   const std::size_t begin = to.size();
-  to.resize(begin + sizeof number + sizeof(Length) + key.size());
+  to.resize(begin + sizeof number + sizeof(KeyLength) + key.size());
   store(&to[begin], number);
-  store(&to[begin + sizeof number], static_cast<Length>(key.size()));
+  store(&to[begin + sizeof number], static_cast<KeyLength>(key.size()));
   std::ranges::copy(bytes_of(key), to.end() - std::ssize(key));
-}
-
-template <class Number>
-std::pair<Number, Key> take(Bytes& from) {
-  constexpr std::size_t fixed = sizeof(Number) + sizeof(Length);
-  if (from.size() < fixed) damaged();
-  const auto length = load<Length>(from.data() + sizeof(Number));
-  if (from.size() - fixed < length) damaged();
-  const std::pair taken(load<Number>(from.data()), text_of(from.subspan(fixed, length)));
-  from = from.subspan(fixed + length);
-  return taken;
 }
 
 }  // namespace
 
 std::size_t Item::footprint() const {
-  return Page::footprint(sizeof value + sizeof(Length) + key.size());
+  return Page::footprint(sizeof value + sizeof(KeyLength) + key.size());
 }
 
 std::optional<Leaf> Leaf::parse(PageId page, const std::optional<Object>& header) {

@@ -2,12 +2,10 @@
 #include <optional>
 
 #include "engine/work.hpp"
-#include "model/branch.hpp"
+#include "model/bucket.hpp"
 
 // A leaf is a page with a header and a bucket for each key, so that each key has its own lock.
 namespace strake::tree {
-
-using Value = std::uint64_t;
 
 struct Item {
   Key key;

@@ -123,8 +123,8 @@ void move_items(const Tree& tree, PageId from, PageId to, std::span<const Item> 
   }
 }
 
-void drain(const Tree& tree, Leaf leaf, std::span<const Item> items, PageId next_donor) {
-  move_items(tree, std::exchange(leaf.donor, next_donor), leaf.page, items);
+void drain(const Tree& tree, Leaf leaf, std::span<const Item> items) {
+  move_items(tree, std::exchange(leaf.donor, 0), leaf.page, items);
   leaf.save(tree.work());
 }
 

@@ -19,9 +19,8 @@ std::vector<Branch::Child> spread(const Tree& tree, PageId page, unsigned level,
 std::vector<Leaf> divide(const Tree& tree, const Leaf& leaf, std::span<const Key> cuts);
 
 // Moves items from the leaf's donor, and forgets the donor. `items` has every key that is left
-// there: none can be added once the division has committed. Items that it leaves out must be in
-// `next_donor`, which becomes the donor.
-void drain(const Tree& tree, Leaf leaf, std::span<const Item> items, PageId next_donor = 0);
+// there: none can be added once the division has committed.
+void drain(const Tree& tree, Leaf leaf, std::span<const Item> items);
 
 // Parts of those steps, and of a merge.
 void move_items(const Tree& tree, PageId from, PageId to, std::span<const Item> items);

@@ -38,6 +38,7 @@ Tree Tree::create(Work& work, std::optional<PageId> at) {
 void Tree::destroy() const {
   work_->finger().lift();
   destroy(root_, root_branch(&Work::find_for_update));
+  work_->erase(object_id(root_, existence_serial));
 }
 
 void Tree::destroy(PageId page, const Branch& branch) const {
@@ -152,6 +153,10 @@ ObjectId Tree::noted_bucket(PageId page, Serial serial, Key key) const {
 }
 
 void Tree::prefetch(std::span<const Key> keys) const {
+  if (const auto moved = prefetch_as_hinted(keys); !moved.empty()) prefetch_as_hinted(moved);
+}
+
+std::vector<Key> Tree::prefetch_as_hinted(std::span<const Key> keys) const {
   std::vector<std::pair<ObjectId, Key>> buckets;
   std::vector<ObjectId> ids;
   for (Seeking seeking(*work_, root_, keys); const Key key : keys) {
@@ -164,16 +169,25 @@ void Tree::prefetch(std::span<const Key> keys) const {
   std::ranges::sort(ids);
   work_->prefetch(std::exchange(ids, {}));
 
-  // Only a leaf's header says whether its donor may have the key instead.
+  // Only a leaf's header says whether its donor, or another leaf, may have the key instead.
+  std::vector<Key> moved;
   for (const auto& [bucket, key] : buckets) {
     if (work_->find(bucket)) continue;
-    const PageId donor = donor_in(work_->find(object_id(page_of(bucket), header_serial)));
-    if (donor != 0) ids.push_back(noted_bucket(donor, serial_of(bucket), key));
+    const PageId page = page_of(bucket);
+    const auto leaf = Leaf::parse(page, work_->find(object_id(page, header_serial)));
+    if (!leaf || !leaf->bounds.covers(key)) {
+      if (descend(key, &Work::peek) == page) std::ignore = descend(key, &Work::peek_anew);
+      moved.push_back(key);
+    } else if (leaf->donor != 0) {
+      ids.push_back(noted_bucket(leaf->donor, serial_of(bucket), key));
+    }
   }
   if (!ids.empty()) work_->prefetch(ids);
+  return moved;
 }
 
-Tree::Spot Tree::locate(Key key, bool likely_absent) const {
+Tree::Spot Tree::locate(Key key, Intent intent) const {
+  const bool likely_absent = intent != Intent::lookup;
   const Seeking seeking(*work_, root_, {&key, 1}, likely_absent ? Aim::lock : Aim::lookup);
   const Serial serial = Bucket::serial_for(root_, key);
   const auto look_in = [&](PageId page) {
@@ -181,20 +195,31 @@ Tree::Spot Tree::locate(Key key, bool likely_absent) const {
     const Bucket bucket(*work_, page, serial);
     return Spot{bucket, bucket.find(key)};
   };
-  const auto hint = descend(key, &Work::peek);
-  if (hint) {
-    if (likely_absent)
-      work_->prefetch(
-          std::array{object_id(*hint, header_serial), noted_bucket(*hint, serial, key)});
-    if (const Spot spot = look_in(*hint); spot.value) return spot;
+  const auto lock_both = [&](PageId page) {
+    work_->prefetch(std::array{object_id(page, header_serial), noted_bucket(page, serial, key)});
+  };
+  for (;;) {
+    const auto hint = descend(key, &Work::peek);
+    if (hint) {
+      if (likely_absent) lock_both(*hint);
+      if (const Spot spot = look_in(*hint); spot.value) return spot;
+    }
+    const Leaf found = leaf(key, hint, [&](PageId page) {
+      if (page != hint) lock_both(page);
+      return work_->find(object_id(page, header_serial));
+    });
+    Spot spot = look_in(found.page);
+    if (spot.value) return spot;
+    if (found.donor != 0) {
+      if (const Spot left = look_in(found.donor); left.value) return left;
+      spot.draining = true;
+    }
+    const client::HeaderLock header = work_->note_absence(
+        found.page, root_,
+        intent == Intent::place ? std::nullopt : std::optional(print_of(serial, key)));
+    spot.pinned = header == client::HeaderLock::pinned;
+    if (header != client::HeaderLock::traded) return spot;
   }
-  const Leaf found =
-      leaf(key, hint, [&](PageId page) { return work_->find(object_id(page, header_serial)); });
-  Spot spot = look_in(found.page);
-  if (spot.value || found.donor == 0) return spot;
-  if (const Spot left = look_in(found.donor); left.value) return left;
-  spot.draining = true;
-  return spot;
 }
 
 Tree::WholeLeaf Tree::whole_leaf(Key key, std::optional<PageId> hint, Pages* read) const {

@@ -26,6 +26,13 @@ class Tree {
     Bucket bucket;
     std::optional<Value> value;
     bool draining = false;  // If it would go into a leaf that has a donor.
+    bool pinned = true;     // Whether it may be put there: no split can come before the commit.
+  };
+
+  enum class Intent : std::uint8_t {
+    lookup,
+    bind,   // The key is likely to be absent, which takes two locks, best asked for together.
+    place,  // Also, the spot is to be pinned.
   };
 
   // A leaf, with all of its page locked.
@@ -53,8 +60,8 @@ class Tree {
 
   // False once this transaction has destroyed it, or rolled back past its creation.
   [[nodiscard]] bool exists() const { return branch(root_, &client::Work::peek).has_value(); }
-  // Locks the key, present or absent. An absence takes two locks, best asked for together.
-  [[nodiscard]] Spot locate(Key key, bool likely_absent = false) const;
+  // Locks the key, present or absent.
+  [[nodiscard]] Spot locate(Key key, Intent intent = Intent::lookup) const;
   [[nodiscard]] std::optional<Value> find(Key key) const { return locate(key).value; }
   // Fetches what locate() will read for each key, in a round trip or two for about a thousand. An
   // update locks it.
@@ -82,6 +89,8 @@ class Tree {
   [[nodiscard]] std::optional<PageId> descend(Key key, Read read) const;
   template <class HeaderOf>
   [[nodiscard]] Leaf leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const;
+  // Gives the keys whose hints proved to be out of date, and have been renewed.
+  std::vector<Key> prefetch_as_hinted(std::span<const Key> keys) const;
   ObjectId noted_bucket(PageId page, Serial serial, Key key) const;
   void note_near(PageId page, Key key = {}) const;
   void destroy(PageId page, const Branch& branch) const;

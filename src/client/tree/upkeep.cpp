@@ -2,6 +2,7 @@
 
 #include <strake/errors.hpp>
 
+#include "base/probe.hpp"
 #include "model/limits.hpp"
 #include "tree/merge.hpp"
 #include "tree/reshape.hpp"
@@ -12,6 +13,9 @@ namespace {
 using client::Work;
 
 constexpr std::size_t chores_per_commit = 64;
+constexpr std::ptrdiff_t many_chores = 8;
+// Enough for another import to write its keys and commit.
+constexpr Duration longest_splitting_ahead = std::chrono::milliseconds(500);
 constexpr std::size_t merges_per_commit = 256;
 // Some 500 short keys.
 constexpr std::size_t widest_scanned = limits::page * 3 / 2;
@@ -23,17 +27,34 @@ class Round {
   explicit Round(client::Client& client)
       : view_(client), update_(client, {.label = "index upkeep", .yields = true}) {}
 
-  void perform(const Chore& chore) {
+  // Many leaves that have just been split off take two round trips in all, rather than each.
+  void prepare(std::span<const Chore> chores) {
+    if (std::ranges::count_if(chores, &Chore::is_new) < many_chores) return;
+    std::vector<ObjectId> headers;
+    for (const Chore& chore : chores) {
+      const auto leaf = Tree(view_, chore.root).likely_leaf(chore.key);
+      if (leaf && chore.is_new) headers.push_back(object_id(*leaf, header_serial));
+    }
+    view_.prefetch(headers);
+    std::erase_if(headers, [&](ObjectId header) { return donor_in(view_.find(header)) == 0; });
+    update_.prefetch(headers);
+    for (const ObjectId header : headers) std::ignore = update_.find(header);
+  }
+
+  void perform(Chore chore) {
     const auto [leaf, page] = Tree(view_, chore.root).whole_leaf(chore.key);
     const Contents contents(view_, leaf, page);
-    const std::vector<Key> cuts = choose_cuts(contents.items(), chore.key);
+    const std::vector<Key> cuts = cuts_for(chore, leaf, contents.items());
     if (leaf.donor == 0) find_heirs(chore.root, leaf, page);
     const bool may_merge = cuts.empty() && !chore.is_new;
     if (leaf.donor == 0 && cuts.empty()) {
       if (may_merge) thin_out(chore);
       return;
     }
-    if (Leaf::parse(leaf.page, update_.find_for_update(leaf.header())) != leaf) {
+    const ObjectId header = leaf.header();
+    if (Leaf::parse(leaf.page, update_.has_locked(header)
+                                   ? update_.find(header)
+                                   : update_.find_for_update(header)) != leaf) {
       return next_.push_back(chore);  // It has changed since the view began.
     }
 
@@ -59,6 +80,23 @@ class Round {
   }
 
  private:
+  // Keys that are coming beyond the leaf go to a chore of their own.
+  std::vector<Key> cuts_for(Chore& chore, const Leaf& leaf, std::span<const Item> items) {
+    if (chore.coming.empty()) return choose_cuts(items, chore.key);
+    const auto end = std::ranges::partition_point(
+        chore.coming, [&](const Item& item) { return leaf.bounds.covers(item.key); });
+    if (end != chore.coming.end()) {
+      Chore& rest = next_.emplace_back(chore);
+      rest.key = end->key;
+      rest.coming = {end, chore.coming.end()};
+      chore.coming = {chore.coming.begin(), end};
+    }
+    std::vector<Item> all;
+    std::ranges::set_union(items, chore.coming, std::back_inserter(all), {}, &Item::key,
+                           &Item::key);
+    return choose_cuts(all, chore.coming.back().key);
+  }
+
   // Adds a chore for each leaf whose items are still on this one's page.
   void find_heirs(PageId root, const Leaf& leaf, const Page& page) {
     if (leaf.bounds.high.empty()) return;
@@ -111,6 +149,7 @@ bool is_wide(client::Client& client, PageId id) {
 std::optional<std::vector<Chore>> perform(client::Client& client, std::span<const Chore> chores) {
   try {
     Round round(client);
+    round.prepare(chores);
     for (const Chore& chore : chores) round.perform(chore);
     return round.commit();
   } catch (const Conflict&) {
@@ -135,6 +174,18 @@ std::vector<Chore> keep_up(client::Client& client, std::vector<Chore> chores) no
     return lost;
   } catch (const std::exception&) {
     return {};
+  }
+}
+
+void split_ahead(client::Client& client, std::vector<Chore> chores) {
+  probe<"leaf split ahead of an import">();
+  Time until = never;
+  for (unsigned tries = 0;; ++tries) {
+    chores = keep_up(client, std::move(chores));
+    std::erase_if(chores, [](const Chore& chore) { return chore.coming.empty(); });
+    until = std::min(until, client.now() + longest_splitting_ahead);
+    if (chores.empty() || client.over(until)) return;
+    client.back_off(tries);
   }
 }
 

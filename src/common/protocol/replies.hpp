@@ -161,7 +161,9 @@ struct Notices {
   std::vector<Key> lapsed;           // Watches that the server has given up.
   std::vector<PageObjects> adopted;  // In extents where the session has been granted ids (S7).
   std::vector<ObjectId>
-      contested;        // Updates take turns at these, so it should not read them unasked.
+      contested;  // Updates take turns at these, so it should not read them unasked.
+  std::vector<PageId>
+      reshaping;        // Leaves whose headers a commit waits to write. It asks for trades.
   bool answer = false;  // A certifier is waiting to hear that the client has seen this.
 };
 

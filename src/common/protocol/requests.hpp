@@ -30,12 +30,21 @@ struct Begin {
   ObjectId last_loss{};  // The write over which it last lost, once it has lost twice.
 };
 
+// An update gives up its lock on a leaf's header. In its place the server keeps absent the keys
+// that the header showed to be, in whichever leaves come to cover them (K1).
+struct Trade {
+  PageId leaf = 0;
+  PageId root = 0;                    // Unless there are no keys.
+  std::vector<std::uint64_t> absent;  // Each is a tree::KeyPrint.
+};
+
 // What an update transaction has done on its own since the client's last message.
 struct Progress {
   Key key = 0;
   std::vector<PageObjects> read;     // From the cache, by ascending page. These become S locks.
   std::vector<PageObjects> written;  // Asks for X locks.
   std::vector<PageObjects> adopted;  // Ids that it chose for new objects, instead of taking them.
+  std::vector<Trade> trades;
 };
 
 // Every message discloses all that the client has done since its last one.

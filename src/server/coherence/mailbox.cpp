@@ -166,6 +166,13 @@ void Mailbox::post_contested(ObjectId object) {
   if (open_) notices_.contested.push_back(object);
 }
 
+void Mailbox::post_reshaping(PageId leaf) {
+  const Latched latched(latch_);
+  if (!open_) return;
+  notices_.reshaping.push_back(leaf);
+  notices_.answer = true;
+}
+
 MessageNumber Mailbox::post_adoption(protocol::PageObjects adopted) {
   const Latched latched(latch_);
   if (open_) notices_.adopted.push_back(std::move(adopted));

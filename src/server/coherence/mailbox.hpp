@@ -96,6 +96,7 @@ class Mailbox {
   // Has the next message that arrives go to the core.
   void summon();
   void post_contested(ObjectId object);
+  void post_reshaping(PageId leaf);
   // Gives the number of the message that will carry it.
   MessageNumber post_adoption(protocol::PageObjects adopted);
   // A notice with up to this many ranges costs about as little as any.

@@ -213,6 +213,7 @@ bool Committer::small_may_pass(Time now) const {
 }
 
 bool Committer::ready(Transaction& transaction, Time now) {
+  if (!transactions_.guard_absences(transaction, now)) return false;
   const std::size_t enough = transaction.settled + settings_.steps_per_turn;
   while (transaction.settled < transaction.pages.size() &&
          callbacks_.settled(transaction.pages[transaction.settled], transaction.id())) {

@@ -73,6 +73,9 @@ std::vector<PageObjects> take_in_disclosure(const Exchange& exchange,
       last_reads = std::move(progress.read);
     } else {
       core.transactions.lock_reads(*transaction, progress.read, now);
+      for (const protocol::Trade& trade : progress.trades) {
+        core.transactions.trade(*transaction, trade, now);
+      }
       lock_writes(exchange, *transaction, progress.written);
     }
   }

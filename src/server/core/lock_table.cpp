@@ -156,6 +156,33 @@ bool LockTable::demote(Locker& locker, ObjectId object) {
   return true;
 }
 
+Locker* LockTable::release_read(Locker& locker, ObjectId object) {
+  const Granule page = Granule::of(page_of(object));
+  const Serial serial = serial_of(object);
+  Hold& hold = *locker.holds_.at(page);
+  Locker* writer = nullptr;
+  for (const Hold* other : hold.entry->writers) {
+    if (other->lock.write.objects.contains(serial) && !other->locker->released_)
+      writer = other->locker;
+  }
+  if (hold.lock.write.empty() && hold.lock.read.objects == ObjectSet(serial)) {
+    revoke(locker, page);
+    return writer;
+  }
+  locker.runs_ -= hold.lock.runs();
+  locker.weight_ -= hold.lock.weight();
+  hold.lock.read.objects.remove({serial, serial});
+  locker.runs_ += hold.lock.runs();
+  locker.weight_ += hold.lock.weight();
+  for (Grant& grant : hold.grants) {  // If it takes the lock again, that has a new date.
+    locker.weight_ -= grant.lock.weight();
+    grant.lock.read.objects.remove({serial, serial});
+    locker.weight_ += grant.lock.weight();
+  }
+  wake_watchers(locker);
+  return writer;
+}
+
 bool LockTable::release(Locker& locker, std::size_t most) {
   const auto end_pass = [&] {
     locker.pass_.clear();

@@ -89,6 +89,8 @@ class LockTable {
   void revoke(Locker& locker, Granule granule);
   // Likewise leaves it only its read lock on the object. Says whether it had the write lock too.
   bool demote(Locker& locker, ObjectId object);
+  // Takes away its read lock on the object. Gives whoever has the write lock, if anyone has.
+  Locker* release_read(Locker& locker, ObjectId object);
   // Releases all of its locks, and frees `most` of them. Call it again until it says that was all.
   bool release(Locker& locker, std::size_t most = unlimited);
 

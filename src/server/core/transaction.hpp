@@ -6,6 +6,7 @@
 #include "core/lock_table.hpp"
 #include "core/session.hpp"
 #include "core/timeline.hpp"
+#include "model/bucket.hpp"
 #include "store/vouchers.hpp"
 
 namespace strake::core {
@@ -43,6 +44,15 @@ struct Transaction : Locker {
   std::vector<Key> outer;  // Its session's updates that cannot go on until it has ended.
 
   std::vector<ObjectId> contested;  // What it has fetched of the objects that others have lost.
+
+  // When it was first asked to trade a leaf's header, and is next to be.
+  struct Asking {
+    Time first = Time::min();
+    Time next;
+  };
+  HashMap<PageId, Asking> askings;
+  std::vector<tree::KeyPrint> absences;  // What it has traded headers for.
+  std::size_t parts_searched = 0;        // Of its own, for keys that others need absent.
 
   Phase phase = Phase::running;
   Timeline timeline;

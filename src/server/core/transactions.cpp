@@ -277,6 +277,7 @@ void Transactions::withdraw(Transaction& transaction, const Failure& failure) {
 }
 
 void Transactions::end(Transaction& transaction) {
+  forget_absences(transaction);
   const bool cleared = clear_away(transaction);
   redo_bytes_ -= transaction.redo_bytes;
   if (Session* session = sessions_.find(transaction.session)) {

@@ -43,6 +43,12 @@ class Transactions {
   // Says whether nothing blocks a certifier.
   [[nodiscard]] bool outwait(Transaction& transaction, Time now);
 
+  // These two are in transactions_absences.cpp.
+  void trade(Transaction& transaction, const protocol::Trade& trade, Time now);
+  // K2: gives whoever needs a key absent that the certifier adds a lock in its way. False if the
+  // search goes on in a later turn.
+  [[nodiscard]] bool guard_absences(Transaction& certifier, Time now);
+
   // Tells the client, and fails the transaction's requests.
   void abort(Transaction& transaction, const Failure& failure);
   // The same, for a transaction whose client knows already.
@@ -106,6 +112,14 @@ class Transactions {
   [[nodiscard]] bool is_doomed(const Transaction& waiter, Granule granule, Time now) const;
   void ask_for_answer(Session& session, Time now);
 
+  // These are in transactions_absences.cpp.
+  // While the holder may yet trade the lock that is in the way, gives the time to look again.
+  [[nodiscard]] std::optional<Time> ask_to_trade(const Blocker& blocker, const Transaction& waiter,
+                                                 Time now);
+  void guard_absences(Transaction& certifier, const PageRedo& redo, Time now);
+  void forget_absences(const Transaction& transaction);
+  [[nodiscard]] bool is_of_a_tree(PageId page) const;
+
   const Settings& settings_;
   Sessions& sessions_;
   const SpaceMap& space_;
@@ -113,6 +127,7 @@ class Transactions {
   LockTable locks_{settings_.longest_patience};
   HashMap<std::uint64_t, std::unique_ptr<Transaction>> transactions_;
   std::vector<std::unique_ptr<Transaction>> ended_;  // And not yet cleared away.
+  HashMap<tree::KeyPrint, SmallVector<Transaction*, 1>> absences_;
   std::uint64_t last_id_ = 0;
   std::deque<std::uint64_t> runnable_;
   std::map<std::uint64_t, Time> reviews_;  // When a waiter can next overrule someone, or go on.

@@ -36,6 +36,10 @@ void Transactions::review(Transaction& waiter, Time now) {
       recount(holder);
       return wake(waiter.id());
     }
+    if (const auto again = ask_to_trade(blocker, waiter, now)) {
+      next = std::min(next, *again);
+      continue;
+    }
     if (holder.session == waiter.session && std::ranges::count(waiter.outer, holder.key) > 0) {
       // A turn's write lock was only a guess. If it does write, its commit asks for that again.
       if (std::ranges::count(holder.contested, blocker.object) > 0 &&

@@ -55,6 +55,7 @@ api::Attempt::Open& Loader::open(std::size_t bytes) {
   }
   if (!attempt_ || !attempt_->is_open()) {
     attempt_.emplace(client_, client::Lineage{});
+    attempt_->open().editor = tree::Editor(/*beside_others=*/false);
     attempt_bytes_ = 0;
   }
   attempt_bytes_ += bytes + line_overhead;

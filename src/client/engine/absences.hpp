@@ -1,0 +1,41 @@
+#pragma once
+#include "base/containers.hpp"
+#include "model/bucket.hpp"
+#include "protocol/requests.hpp"
+
+namespace strake::client {
+
+// How an update holds the header of a leaf that it has just read.
+enum class HeaderLock : std::uint8_t {
+  traded,    // Perhaps before that read was over, so it must be repeated.
+  tradable,  // It will give way to a split.
+  pinned,    // It is kept to the end, so keys may be written into the leaf.
+};
+
+// The keys that an update has found absent, by the leaf whose header it locked to show that. It can
+// trade such a lock for the keys (K1).
+class Absences {
+ public:
+  // Past this many, headers are pinned.
+  static constexpr std::size_t most_keys = 1 << 17;
+
+  // Until this is called, every header is pinned.
+  void allow_trades() { allowed_ = true; }
+  // With no key, it pins the header.
+  [[nodiscard]] HeaderLock note(PageId leaf, PageId root, std::optional<tree::KeyPrint> key);
+  // Nothing if the header is pinned, or there are more keys than `most`.
+  [[nodiscard]] std::optional<protocol::Trade> trade(PageId leaf, std::size_t most);
+
+ private:
+  struct Leaf {
+    PageId root = 0;
+    HeaderLock header = HeaderLock::tradable;
+    HashSet<tree::KeyPrint> keys;
+  };
+
+  HashMap<PageId, Leaf> leaves_;
+  std::size_t keys_ = 0;
+  bool allowed_ = false;
+};
+
+}  // namespace strake::client

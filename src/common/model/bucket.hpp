@@ -1,0 +1,32 @@
+#pragma once
+#include <strake/text.hpp>
+
+#include "model/branch.hpp"
+
+// As much of a leaf's format as it takes to tell which keys a commit adds.
+namespace strake::tree {
+
+using Value = std::uint64_t;
+using KeyLength = std::uint16_t;
+
+// Nothing is stored under this serial of a root's page. Destroying the tree erases it, so a lock on
+// it keeps the tree in being, and is in the way of no split.
+inline constexpr Serial existence_serial = 5;
+
+// Stands for a key of a tree in whichever leaf: its bucket's serial, and 32 more bits of hash.
+using KeyPrint = std::uint64_t;
+[[nodiscard]] KeyPrint print_of(Serial bucket, Key key);
+
+// Headers and items both begin with a number and a key. Throws Corrupt.
+template <class Number>
+std::pair<Number, Key> take(Bytes& from) {
+  constexpr std::size_t fixed = sizeof(Number) + sizeof(KeyLength);
+  if (from.size() < fixed) damaged();
+  const auto length = load<KeyLength>(from.data() + sizeof(Number));
+  if (from.size() - fixed < length) damaged();
+  const std::pair taken(load<Number>(from.data()), text_of(from.subspan(fixed, length)));
+  from = from.subspan(fixed + length);
+  return taken;
+}
+
+}  // namespace strake::tree
