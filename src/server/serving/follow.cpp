@@ -173,11 +173,6 @@ void guess(Extras& extras) {
     image->for_each_in(request.objects,
                        [&](const Object& object) { follower.start_from(request.page, object); });
   }
-  for (const protocol::PageReply& sent : extras.reply().pages) {
-    // Keys that have changed together are likely to be used together.
-    if (sent.covers.is_all() || !sent.content.whole()) continue;
-    for (std::size_t i = 0; i < sent.content.count(); ++i) follower.start_from_key(sent.content[i]);
-  }
   for (const ObjectId id : extras.fetch().siblings) follower.add_to_next(id);
   if (!extras.fetch().siblings.empty()) {
     while (follower.has_next() && follower.take_level(true)) probe<"siblings followed">();
