@@ -1,5 +1,6 @@
 // The rules for caches that a client keeps.
 #include "engine/page_cache.hpp"
+#include "engine/session.hpp"
 #include "rules/cache_stage.hpp"
 #include "rules/raw_client.hpp"
 
@@ -226,6 +227,34 @@ TEST_F(N12, AViewReadsOnIfTheNoticeComesWithAnOlderSnapshot) {
   ASSERT_EQ(get(view, p), "0");
   b.write({p, q}, "1");
   EXPECT_EQ(next_read(view, q), "0");
+}
+
+// Whether an update fails when one message overrules it and says that a page changed before that.
+// It has read that page from its cache, and disclosed the read in message 1.
+bool fails_when_overruled(protocol::MessageNumber seen_before) {
+  constexpr PageId page = 0x400;
+  client::PageCache cache(limits::page);
+  client::Session session(cache, {}, {});
+  client::Footprint update;
+  update.key = 1;
+  update.locking = true;
+  session.attach(update);
+  update.holds[page].locked.add(0);
+  update.holds[page].undisclosed.add(0);
+  update.undisclosed_pages = {page};
+  std::ignore = session.tell({}, {});
+
+  std::ignore = session.receive({.seen = seen_before, .visible = 1}, {});
+  protocol::ServerMessage overruling{.seen = 1, .visible = 4};
+  overruling.notices.changes = {{page, 2, ObjectSet::all()}};
+  overruling.notices.losses = {{update.key, {protocol::Cause::conflict, "overruled"}, 3}};
+  std::ignore = session.receive(overruling, {});
+  return update.failure.has_value();
+}
+
+TEST_F(N12, ANoticeOfAWholePageFailsAReadThatMayHaveBeenDisclosedAfterAnOverruling) {
+  EXPECT_TRUE(fails_when_overruled(0));
+  EXPECT_FALSE(fails_when_overruled(1));
 }
 
 TEST_F(N12, ANoticeFailsAnUpdateWhoseDisclosureIsStillOnItsWay) {

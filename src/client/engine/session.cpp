@@ -50,18 +50,18 @@ std::optional<CommitNumber> snapshot_in(const Notices& notices, Key key) {
 }
 
 // N12: an object that the transaction has read, and that `change` has overwritten. A view may go on
-// reading the images that it has, so for it any change to their pages counts.
+// reading the images that it has, so for it any change to their pages counts. The server has locked
+// what was disclosed up to the message `locked_through`.
 std::optional<ObjectId> overwritten_read(const Footprint& footprint, const protocol::Change& change,
-                                         MessageNumber seen) {
+                                         MessageNumber locked_through) {
   if (footprint.snapshot) return std::nullopt;
   if (!footprint.locking) {
     return footprint.seen.contains(change.page) ? std::optional(ObjectId{}) : std::nullopt;
   }
   const Footprint::Hold* hold = find_in(footprint.holds, change.page);
   if (hold == nullptr || hold->covered) return std::nullopt;  // What covers it fails it instead.
-  // A notice of the whole page may name more than has changed. What the server has locked is safe,
-  // or else its Loss has come.
-  if (change.objects.is_all() && hold->undisclosed.empty() && hold->disclosed_in <= seen)
+  // A notice of the whole page may name more than has changed. What the server has locked is safe.
+  if (change.objects.is_all() && hold->undisclosed.empty() && hold->disclosed_in <= locked_through)
     return std::nullopt;
   const auto serial = hold->locked.overlap(change.objects);
   return serial ? std::optional(object_id(change.page, *serial)) : std::nullopt;
@@ -371,6 +371,7 @@ bool Session::receive(ServerMessage message, Time now) {
   take_changes(message.notices, message.seen, now);
   take_snapshots(message.notices);
   contested_.note(message.notices.contested, now);
+  seen_ = message.seen;
   cache_.note_seen(message.seen);
   for (Answer& answer : message.answers) finish(std::move(answer), message.seen, now);
   horizon_ = message.visible;
@@ -401,13 +402,15 @@ void Session::take_changes(const Notices& notices, MessageNumber seen, Time now)
   cache_.warm(notices.changes, &protocol::Change::page);
   for (const protocol::Change& change : notices.changes) {
     for (Footprint* footprint : open_) {
-      const auto object = overwritten_read(*footprint, change, seen);
+      // The server ignores what is disclosed after a loss, which came since its last message.
+      const auto loss = std::ranges::find(notices.losses, footprint->key, &Loss::key);
+      const bool has_lost = loss != notices.losses.end();
+      const auto object = overwritten_read(*footprint, change, has_lost ? seen_ : seen);
       if (!object) continue;
       const auto snapshot = snapshot_in(notices, footprint->key);
       if (snapshot && *snapshot < change.commit) continue;
       probe<"read found out of date">();
-      const auto loss = std::ranges::find(notices.losses, footprint->key, &Loss::key);
-      footprint->fail(loss != notices.losses.end() ? loss->failure : read_too_early(*object));
+      footprint->fail(has_lost ? loss->failure : read_too_early(*object));
     }
     PageCache::Copy* copy = cache_.find(change.page);
     if (copy == nullptr || !copy->tracked()) continue;

@@ -171,6 +171,7 @@ class Session {
   protocol::MessageNumber sent_ = 0;
   protocol::MessageNumber received_ = 0;
   protocol::MessageNumber answered_ = 0;  // The newest request that has been.
+  protocol::MessageNumber seen_ = 0;      // By the server, as of its last message.
   Time fresh_until_;                      // After which that answer is too old to read by.
   HashMap<protocol::MessageNumber, std::shared_ptr<Call>> calls_;
   std::size_t commits_ = 0;  // Among those.
