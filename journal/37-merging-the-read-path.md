@@ -138,3 +138,15 @@ They are single runs, with 100 clients, a million objects and two cores of a ver
 
 Half of what is left is misses of the processor's cache on the way to an image, under the mutex of its extent's shard. 02f84ef read a current image with no lock, and overlapped those misses. That was not brought,
 and is the next thing to try, above all with many workers on one area.
+
+## Tests that were replaced
+
+| Was | Is | Why |
+|---|---|---|
+| `C1.*`, `C2.*`, `C3.*`, `C5.*`, `C7.*` | `N12`, `N13`, `N4`, `N6`, `N8` | The rules were renumbered. The bodies are the same |
+| `C8.EachReadOnAnUnretainedPageNeedsALockThatCoversIt` | Three tests of `N11` | An update now reads a tracked copy without asking. Where C8 demanded the new value, it gets the old one of one state, and then `Conflict` |
+| `SharedSending.*` | `Turns.*` | The network threads are gone |
+| `CpuPlans.*` | None | The merge pinned no thread |
+| `BadClient.ThatSendsFarAheadGetsEveryReplyInOrder` | `...GetsEveryReplyOnce` | Replies may now pass each other |
+| Python's `Together.test_watch` | The same, with a write before it expects `reread` | A watch that has missed nothing now resumes |
+| `Known.Q6_wide_commit_holds_core` | The same, probing with `status_json` | `View::share` no longer takes the core |
