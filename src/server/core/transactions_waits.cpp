@@ -15,6 +15,10 @@ constexpr Duration lessons_last = 10s;
 
 Transaction& owner(const Blocker& blocker) { return static_cast<Transaction&>(*blocker.locker); }
 
+bool encloses(const Transaction& outer, const Transaction& inner) {
+  return outer.session == inner.session && std::ranges::count(inner.outer, outer.key) > 0;
+}
+
 }  // namespace
 
 void Transactions::review(Transaction& waiter, Time now) {
@@ -36,7 +40,7 @@ void Transactions::review(Transaction& waiter, Time now) {
       recount(holder);
       return wake(waiter.id());
     }
-    if (holder.session == waiter.session && std::ranges::count(waiter.outer, holder.key) > 0) {
+    if (encloses(holder, waiter)) {
       // A turn's write lock was only a guess. If it does write, its commit asks for that again.
       if (std::ranges::count(holder.contested, blocker.object) > 0 &&
           locks_.demote(holder, blocker.object)) {
