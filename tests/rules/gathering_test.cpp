@@ -251,6 +251,11 @@ TEST_F(Gathering, AChainOnASlowDiskIsCutShortInTime) {
     return link[0];
   });
   server.options.store.memory_bytes = StoreOptions::tiny().memory_bytes;
+  const auto turns = std::make_shared<std::vector<std::size_t>>();
+  server.options.turn_at_disk = [turns](const auto& read, std::size_t pages) {
+    turns->push_back(pages);
+    read();
+  };
   restart_after([] {});
   server.before_disk = [&](const SimDisk::Operation& operation) {
     if (operation.kind == SimDisk::Operation::Kind::read) pass(45ms);
@@ -261,6 +266,8 @@ TEST_F(Gathering, AChainOnASlowDiskIsCutShortInTime) {
   EXPECT_LT(timed([&] { reply = pages_of(hint); }), 10s);
   EXPECT_TRUE(reply.cut_short);
   EXPECT_GT(reply.reached.size(), 60U);
+  // Timed together, its waits would pass for one slow read, to which scans give way.
+  EXPECT_THAT(*turns, testing::AllOf(testing::SizeIs(testing::Gt(60U)), testing::Each(1U)));
 }
 
 TEST_F(Gathering, ANoticeOfManyScatteredObjectsToManyHoldersNamesTheWholePage) {

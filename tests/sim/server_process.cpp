@@ -164,7 +164,7 @@ void ServerProcess::set_timer(Time due) {
 }
 
 void ServerProcess::defer(serving::Job job) {
-  hand_over([run = std::move(job.run)] { run([](const auto& read) { read(); }); });
+  hand_over([this, run = std::move(job.run)] { run(options_.turn_at_disk); });
 }
 
 void ServerProcess::change_accounts(AccountRecord record, std::function<void(Admission)> done) {

@@ -15,6 +15,7 @@ struct ServerOptions {
   Duration longest_indexing = 10us;  // From a force to its indexing, and from that to the core.
   // How often, in percent, a connection has no room for more pages, and the core is busy.
   unsigned congestion = 0;
+  serving::Job::Turn turn_at_disk = serving::Job::at_once;
 };
 
 // Unwinds the threads of a process that has ended.

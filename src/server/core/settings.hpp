@@ -53,6 +53,8 @@ struct Settings {
   std::size_t tracked_runs = std::size_t{16} << 20;  // Of 64 pages, in all caches together.
   std::size_t unseen_changes = 4096;  // For each session. Past that, its copies are dropped.
   std::size_t contested_objects = 1024;
+  // Replies that keep this much in all stop waiting for the disk for hints and guesses.
+  std::size_t waiting_image_bytes = 256 * limits::mib;
   std::size_t waiting_redo_bytes = 512 * limits::mib;
   // Past this much of that, large commits take turns to arrive.
   std::size_t upload_room = 256 * limits::mib;

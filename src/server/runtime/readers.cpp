@@ -26,15 +26,14 @@ void Readers::post(serving::Job job) {
   using Kind = serving::Job::Kind;
   using Read = std::function<void()>;
   const bool bulk = job.kind == Kind::scan;
-  const std::size_t pages = std::max<std::size_t>(job.pages, 1);
   if (bulk || (job.kind == Kind::fetch && is_old(job.state))) {
-    const Time due = ViewPace::due_for(pages, bulk);
-    return (bulk ? bulk_ : old_).post([this, pages, due, run = std::move(job.run)] {
-      run([&](const Read& read) { pace_.take_turn(read, pages, due); });
+    const Time due = ViewPace::due_for(std::max<std::size_t>(job.pages, 1), bulk);
+    return (bulk ? bulk_ : old_).post([this, due, run = std::move(job.run)] {
+      run([&](const Read& read, std::size_t pages) { pace_.take_turn(read, pages, due); });
     });
   }
-  (job.kind == Kind::inquiry ? inquiries_ : urgent_).post([this, pages, run = std::move(job.run)] {
-    run([&](const Read& read) {
+  (job.kind == Kind::inquiry ? inquiries_ : urgent_).post([this, run = std::move(job.run)] {
+    run([&](const Read& read, std::size_t pages) {
       const Time began = LeaseClock::now();
       read();
       pace_.note_urgent_read(LeaseClock::now() - began, pages);

@@ -13,7 +13,6 @@ namespace {
 // These bound the memory and the disk reads of one reply, whatever its request and the pages hold.
 constexpr std::size_t most_extra_pages = 4096;
 constexpr std::size_t most_bytes_read = 64 * limits::mib;
-// A chain on a slow disk would otherwise take longer than its client waits for a reply.
 constexpr std::size_t most_waits = 128;
 constexpr std::size_t most_bytes_sent_whole = 2 * limits::follow_bytes;
 constexpr std::size_t usual_pages = 100;
@@ -22,7 +21,7 @@ constexpr std::size_t usual_pages = 100;
 
 bool Extras::is_full() const {
   return pages_.size() >= most_extra_pages || bytes_read_ >= most_bytes_read ||
-         waits_ >= most_waits;
+         waits_ >= most_waits || spent_;
 }
 
 bool Extras::load_from_memory(PageId page) {
@@ -46,7 +45,8 @@ void Extras::load_from_disk(std::span<const PageId> pages) {
 }
 
 void Extras::read(std::span<const PageId> pages) try {
-  if (disk_failed_) return;
+  spent_ = spent_ || !source_.affords_extras();
+  if (disk_failed_ || spent_) return;
   ++waits_;
   for (auto page = pages.begin(); const Page* image : source_.read(pages)) keep(*page++, *image);
 } catch (const DiskError&) {

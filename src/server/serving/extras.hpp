@@ -57,6 +57,7 @@ class Extras {
   std::size_t bytes_read_ = 0;
   std::size_t bytes_sent_whole_ = 0;
   std::size_t waits_ = 0;  // For the disk.
+  bool spent_ = false;     // There is no time or room for another wait.
   bool gave_up_ = false;
   bool disk_failed_ = false;
 };

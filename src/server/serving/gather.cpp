@@ -171,9 +171,9 @@ bool add_extras(PageSource& source, const protocol::Fetch& fetch, bool may_guess
 
 // Each step is taken for every page before the next, so that their memory misses overlap.
 std::optional<protocol::Pages> gather(Store& store, const coherence::Gathering& gathering,
-                                      PageId page_limit, bool may_wait) {
+                                      PageId page_limit, DiskAccess* disk) {
   const protocol::Fetch& fetch = gathering.fetch;
-  PageSource source(store, gathering.state, fetch.bulk, may_wait);
+  PageSource source(store, gathering.state, fetch.bulk, disk);
   protocol::Pages pages{.page_limit = page_limit};
   Items items;
   list_outdated(source, fetch.pages, pages.pages, false, items);
@@ -187,13 +187,14 @@ std::optional<protocol::Pages> gather(Store& store, const coherence::Gathering& 
 
 }  // namespace
 
-protocol::Pages gather(Store& store, const coherence::Gathering& gathering, PageId page_limit) {
-  return *gather(store, gathering, page_limit, true);
+protocol::Pages gather(Store& store, const coherence::Gathering& gathering, PageId page_limit,
+                       DiskAccess& disk) {
+  return *gather(store, gathering, page_limit, &disk);
 }
 
 std::optional<protocol::Pages> try_gather(Store& store, const coherence::Gathering& gathering,
                                           PageId page_limit) {
-  return gather(store, gathering, page_limit, false);
+  return gather(store, gathering, page_limit, nullptr);
 }
 
 }  // namespace strake::serving

@@ -6,16 +6,22 @@
 
 namespace strake::serving {
 
+const Page* PageSource::keep(Page image) {
+  kept_bytes_ += image.size();
+  return &kept_.emplace_front(std::move(image));
+}
+
 const Page* PageSource::find(PageId page) {
   auto image = store_.try_read(page, state_, bulk_);
-  return image ? &kept_.emplace_front(std::move(*image)) : nullptr;
+  return image ? keep(std::move(*image)) : nullptr;
 }
 
 std::vector<const Page*> PageSource::read(std::span<const PageId> pages) {
   std::vector<const Page*> images;
-  for (Page& image : store_.read(pages, state_, bulk_)) {
-    images.push_back(&kept_.emplace_front(std::move(image)));
-  }
+  const auto read = [&] {
+    for (Page& image : store_.read(pages, state_, bulk_)) images.push_back(keep(std::move(image)));
+  };
+  disk_->wait_for(read, pages.size());
   return images;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 #include <forward_list>
 
+#include "serving/disk_access.hpp"
 #include "store/store.hpp"
 
 namespace strake::serving {
@@ -8,10 +9,13 @@ namespace strake::serving {
 // The pages of one state, for one reply. What it gives stays valid for as long as it lives.
 class PageSource {
  public:
-  PageSource(Store& store, const Snapshot& state, bool bulk, bool may_wait)
-      : store_(store), state_(state), bulk_(bulk), may_wait_(may_wait) {}
+  // With no `disk`, it may not wait.
+  PageSource(Store& store, const Snapshot& state, bool bulk, DiskAccess* disk)
+      : store_(store), state_(state), bulk_(bulk), disk_(disk) {}
 
-  [[nodiscard]] bool may_wait() const { return may_wait_; }
+  [[nodiscard]] bool may_wait() const { return disk_ != nullptr; }
+  // Only if it may wait: whether there is time and room to do so for what the fetch does not name.
+  [[nodiscard]] bool affords_extras() { return disk_->affords_extras(kept_bytes_); }
 
   // Null if it is only on the disk. What is in memory is never a remnant.
   [[nodiscard]] const Page* find(PageId page);
@@ -25,11 +29,14 @@ class PageSource {
   void require_unexpired() const;
 
  private:
+  [[nodiscard]] const Page* keep(Page image);
+
   Store& store_;
   const Snapshot& state_;
   const bool bulk_;
-  const bool may_wait_;
+  DiskAccess* const disk_;
   std::forward_list<Page> kept_;
+  std::size_t kept_bytes_ = 0;
 };
 
 }  // namespace strake::serving

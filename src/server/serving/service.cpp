@@ -24,7 +24,8 @@ class Service::State {
       : copies_(store, settings.tracked_runs, settings.neighbourhood_unrest),
         core_(settings, store, visible_, copies_, host.now()),
         gate_(core_, host, premises),
-        around_{store, host, premises, copies_, core_.traffic(), core_.page_limit()} {}
+        images_{settings.waiting_image_bytes},
+        around_{store, host, premises, copies_, core_.traffic(), core_.page_limit(), images_} {}
 
   [[nodiscard]] const Surroundings& around() const { return around_; }
   [[nodiscard]] CoreGate& gate() { return gate_; }
@@ -60,6 +61,7 @@ class Service::State {
   coherence::CopyTable copies_;
   core::Core core_;
   CoreGate gate_;
+  ImageRoom images_;
   alignas(64) const Surroundings around_;
 };
 

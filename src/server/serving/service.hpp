@@ -46,14 +46,15 @@ struct Job {
     inquiry,  // A verdict or the status, which must not wait behind a sick page file.
     chore,
   };
-  // Calls `read` once, when it is that read's turn at the disk.
-  using Turn = std::function<void(const std::function<void()>& read)>;
+  // Calls `read`, which reads that many pages, when it is its turn at the disk.
+  using Turn = std::function<void(const std::function<void()>& read, std::size_t pages)>;
+  static void at_once(const std::function<void()>& read, std::size_t /*pages*/) { read(); }
 
   Kind kind = Kind::chore;
   // Of a fetch or a scan: the state that it reads, and how many pages it names.
   CommitNumber state = 0;
   std::size_t pages = 0;
-  // Only a fetch or a scan takes a turn, and not if its pages prove to be in memory.
+  // Only a fetch or a scan takes turns: one for each wait for the disk.
   std::function<void(const Turn&)> run;
 };
 

@@ -70,9 +70,7 @@ std::invoke_result_t<Make> Session::or_failure(Make make) const try {
 } catch (const Error& error) {
   // A read that failed may succeed next time. One that gave the wrong bytes will not.
   const bool corrupt = dynamic_cast<const Corrupt*>(&error) != nullptr;
-  if (core::Premises* premises = around_.premises) {
-    corrupt ? premises->on_damage(error.what()) : premises->on_read(error.what());
-  }
+  report_failed_read(around_.premises, error);
   return Failure{corrupt ? Cause::corrupt : Cause::unavailable, error.what()};
 }
 
@@ -125,14 +123,18 @@ void Session::finish_on_disk(const Errand& errand, const Job::Turn& turn, Time b
     return;
   }
   protocol::Reply reply;
-  turn([&] {
+  const auto make_reply = [&](const Job::Turn& each_wait) {
+    DiskAccess disk(around_.host, around_.premises, around_.images, each_wait);
     reply = or_failure([&]() -> protocol::Reply {
       around_.store.check_images(to_check);
-      protocol::Pages pages = gather(around_.store, gathering, around_.page_limit);
-      if (around_.premises != nullptr) around_.premises->on_read(std::nullopt);
-      return pages;
+      return gather(around_.store, gathering, around_.page_limit, disk);
     });
-  });
+  };
+  if (to_check.empty()) {
+    make_reply(turn);
+  } else {  // Each page is either checked or read, so one turn does for both.
+    turn([&] { make_reply(Job::at_once); }, to_check.size());
+  }
   core::Traffic& traffic = around_.traffic;
   (bulk ? traffic.fetch_scan : traffic.fetch_disk).add(around_.host.now() - began);
   finish_errand(errand, std::move(reply));

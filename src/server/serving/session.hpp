@@ -1,5 +1,6 @@
 #pragma once
 #include "core/session.hpp"
+#include "serving/disk_access.hpp"
 #include "serving/service.hpp"
 
 namespace strake::core {
@@ -16,6 +17,7 @@ struct Surroundings {
   coherence::CopyTable& copies;
   core::Traffic& traffic;
   const std::atomic<PageId>& page_limit;
+  ImageRoom& images;
 };
 
 // Turns what is in one client's mailbox into messages, on whichever thread has a reason to.

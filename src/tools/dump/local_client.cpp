@@ -77,9 +77,7 @@ class LocalLink final : public client::Link, private serving::Host {
 
   void flush() override { must_flush_ = true; }
   void set_timer(Time /*due*/) override {}
-  void defer(serving::Job job) override {
-    job.run([](const std::function<void()>& read) { read(); });
-  }
+  void defer(serving::Job job) override { job.run(serving::Job::at_once); }
   void halt(const std::string& reason) override { throw Error("the load failed: " + reason); }
 
   backup::NewDatabase& database_;

@@ -1,0 +1,48 @@
+#include "serving/disk_access.hpp"
+
+#include <exception>
+#include <utility>
+
+#include "core/premises.hpp"
+#include "model/limits.hpp"
+
+namespace strake::serving {
+namespace {
+
+// Far less than any client waits for a reply. It asks again for what it still wants.
+constexpr Duration time_for_extras = std::chrono::milliseconds(500);
+// As much as a fetch may name. So wide hints cannot keep a seek or a chain from its pages.
+constexpr std::size_t always_afforded = limits::pages_per_fetch * limits::page;
+
+}  // namespace
+
+void report_failed_read(core::Premises* premises, const Error& error) {
+  if (premises == nullptr) return;
+  const bool corrupt = dynamic_cast<const Corrupt*>(&error) != nullptr;
+  corrupt ? premises->on_damage(error.what()) : premises->on_read(error.what());
+}
+
+void DiskAccess::wait_for(const std::function<void()>& read, std::size_t pages) {
+  std::exception_ptr failure;
+  const auto attempt = [&] {
+    try {
+      read();
+      if (premises_ != nullptr) premises_->on_read(std::nullopt);
+    } catch (const SnapshotExpired&) {
+      failure = std::current_exception();
+    } catch (const Error& error) {
+      report_failed_read(premises_, error);
+      failure = std::current_exception();
+    }
+  };
+  turn_(attempt, pages);
+  if (failure) std::rethrow_exception(failure);
+}
+
+bool DiskAccess::affords_extras(std::size_t kept) {
+  const std::size_t all = room_.taken += kept - std::exchange(taken_, kept);
+  return kept <= always_afforded ||
+         (all <= room_.capacity && host_.now() - began_ < time_for_extras);
+}
+
+}  // namespace strake::serving

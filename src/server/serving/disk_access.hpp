@@ -1,0 +1,42 @@
+#pragma once
+#include <atomic>
+
+#include <strake/errors.hpp>
+
+#include "serving/service.hpp"
+
+namespace strake::serving {
+
+// The images that all replies together keep while they wait for the disk. No cache counts them.
+struct ImageRoom {
+  const std::size_t capacity = 0;
+  std::atomic<std::size_t> taken = 0;
+};
+
+// Has health tell of a read that failed or met damage. There may be no premises.
+void report_failed_read(core::Premises* premises, const Error& error);
+
+// One reply's waits for the disk. Each takes its own turn, and counts in health.
+class DiskAccess {
+ public:
+  DiskAccess(Host& host, core::Premises* premises, ImageRoom& room, const Job::Turn& turn)
+      : host_(host), premises_(premises), room_(room), turn_(turn), began_(host.now()) {}
+  DiskAccess(const DiskAccess&) = delete;
+  DiskAccess& operator=(const DiskAccess&) = delete;
+  ~DiskAccess() { room_.taken -= taken_; }
+
+  // Calls `read`, which reads that many pages or throws.
+  void wait_for(const std::function<void()>& read, std::size_t pages);
+  // Whether a reply that keeps `kept` bytes of images may wait for pages that it can do without.
+  [[nodiscard]] bool affords_extras(std::size_t kept);
+
+ private:
+  Host& host_;
+  core::Premises* const premises_;
+  ImageRoom& room_;
+  const Job::Turn& turn_;
+  const Time began_;
+  std::size_t taken_ = 0;
+};
+
+}  // namespace strake::serving
