@@ -110,6 +110,28 @@ TEST(OnAVerySlowLink, R5AMessageThatOutlastsTheTimeoutIsSavedAndCostsNoClaim) {
   EXPECT_NO_THROW(save.get());
 }
 
+// Pages are built only once the link has room, so the answers to pings pass them.
+TEST(OnAVerySlowLink, AReadBehindOtherThreadsRepliesDoesNotTimeOut) {
+  test::ServerProcess server;
+  const Relay relay(server.port().number(), 100'000);
+  Database distant = test::patiently([&] {
+    return Database::connect(relay.divert(server.url()), {.cache_bytes = 0, .timeout = 3s});
+  });
+  const auto ids = Database::connect(server.url()).update([](Transaction& tx) {
+    const FileId file = tx.create_file("parts");
+    std::vector<ObjectId> made(128);
+    for (ObjectId& id : made) id = tx.create(file, bytes_of(std::string(1790, 'p')));
+    return made;
+  });
+  std::array<std::future<void>, 8> others;
+  for (auto& other : others) {
+    other = std::async(std::launch::async, [&] { distant.begin_view().prefetch(ids); });
+  }
+  while (distant.counters().bytes_received < 100'000) std::this_thread::sleep_for(1ms);
+  EXPECT_NO_THROW(distant.begin_view().prefetch(std::span(ids).first(20)));
+  for (auto& other : others) EXPECT_NO_THROW(other.get());
+}
+
 // What the link tells a client, whose use of it is tested with simulated time.
 class HeadwayOfALink : public testing::Test, private client::Link::Listener {
  protected:

@@ -17,14 +17,17 @@ inline constexpr unsigned most_breaks = 3;
 // does not run while the link is carrying the request, its reply, or what is ahead of either.
 //
 // Whose reply is arriving cannot be told until it is whole. But the server's messages come in
-// order, so an answer to a request that was sent after the deadline shows that it has been missed.
-// So other traffic never keeps a wait going for good, and nor does a peer that sends nothing.
+// order, so an answer to a request that was sent after the deadline shows that it has been missed,
+// unless the server says that it holds the reply back. So other traffic never keeps a wait going
+// for good, and nor does a peer that sends nothing.
 class Headway {
  public:
   // The link carried more of the request, or of something that is known to be ahead of it.
   void note_moved(Time when) { moved_ = std::max(moved_, when); }
   // It carried more of some message from the server.
   void note_receiving(Time when) { receiving_ = std::max(receiving_, when); }
+  // The server holds the reply back for lack of room, so all that has come was ahead of it.
+  void note_held_back() { note_moved(receiving_); }
   // A request that was sent then has been answered.
   void note_passed(Time sent) { passed_ = std::max(passed_, sent); }
 

@@ -156,6 +156,12 @@ void Session::note_receiving(Time when) {
   for (const auto& [number, call] : calls_) call->headway.note_receiving(when);
 }
 
+void Session::note_held_back(MessageNumber first) {
+  for (const auto& [number, call] : calls_) {
+    if (number >= first) call->headway.note_held_back();
+  }
+}
+
 void Session::note_reply(const Call& answered, MessageNumber seen) {
   note_sending(seen + 1, answered.answered);  // Those had not reached the server when it was sent.
   for (const auto& [number, call] : calls_) call->headway.note_passed(answered.sent);
@@ -373,6 +379,7 @@ bool Session::receive(ServerMessage message, Time now) {
   contested_.note(message.notices.contested, now);
   seen_ = message.seen;
   cache_.note_seen(message.seen);
+  if (message.held_back != 0) note_held_back(message.held_back);
   for (Answer& answer : message.answers) finish(std::move(answer), message.seen, now);
   horizon_ = message.visible;
   upkeep_.untrack_idle(horizon_);

@@ -141,6 +141,7 @@ class Session {
   void add_bases(protocol::Fetch& fetch, const Footprint& reader, Call& call);
   // Throws Malformed unless the answer is of a kind that an unanswered request may get.
   [[nodiscard]] Call& call_for(const protocol::Answer& answer) const;
+  void note_held_back(protocol::MessageNumber first);
   void note_reply(const Call& answered, protocol::MessageNumber seen);
   void take_commit(CommitNumber commit, const Call& call);
   void take_changes(const protocol::Notices& notices, protocol::MessageNumber seen, Time now);

@@ -172,6 +172,7 @@ struct ServerMessage {
   std::optional<Time> renewed;  // The newest `renew` that has taken effect.
   Notices notices;
   std::vector<Answer> answers;
+  MessageNumber held_back = 0;  // The first request whose reply waits for room on the link, if any.
 };
 
 // A Failure on its own refuses or ends the session, and is the last frame.

@@ -15,6 +15,11 @@ class ErrandQueue {
   [[nodiscard]] bool empty() const { return queued_.empty(); }
   // About how many bytes they keep in memory.
   [[nodiscard]] std::size_t weight() const { return weight_; }
+  // Zero if there is none.
+  [[nodiscard]] protocol::MessageNumber first_request() const {
+    const auto request = [](const Queued& queued) { return queued.errand.request; };
+    return empty() ? 0 : std::ranges::min(queued_ | std::views::transform(request));
+  }
   void clear() { *this = {}; }
 
   void push(Errand errand) {

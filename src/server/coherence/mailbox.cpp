@@ -243,6 +243,11 @@ std::size_t Mailbox::waiting_bytes() const {
   return errands_.weight();
 }
 
+MessageNumber Mailbox::first_waiting() const {
+  const Latched latched(latch_);
+  return errands_.first_request();
+}
+
 void Mailbox::open_view(Key key, Snapshot snapshot, Time now) {
   const Latched latched(latch_);
   if (open_) add_view(key, std::move(snapshot), now);

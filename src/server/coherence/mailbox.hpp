@@ -121,6 +121,8 @@ class Mailbox {
   [[nodiscard]] bool has_unsent_recall() const;
   // The memory of the requests whose replies are yet to be begun.
   [[nodiscard]] std::size_t waiting_bytes() const;
+  // The first of those, or zero.
+  [[nodiscard]] MessageNumber first_waiting() const;
 
   void open_view(Key key, Snapshot snapshot, Time now);  // Throws Violation.
   // Says whether it was open.

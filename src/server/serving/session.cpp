@@ -47,8 +47,8 @@ std::optional<Errand> Session::next_errand() {
   const Latched latched(latch_);
   if (!outlet_ || !holder_) return std::nullopt;
   coherence::Mailbox& mailbox = holder_->mailbox;
-  auto [closed, urgent, errand] =
-      mailbox.look(errands_ < most_errands && !outlet_->congested(errands_));
+  const bool congested = errands_ < most_errands && outlet_->congested(errands_);
+  auto [closed, urgent, errand] = mailbox.look(errands_ < most_errands && !congested);
   if (closed) {
     auto [last, farewell] = mailbox.take_parting();
     if (last) send(std::move(*last));
@@ -57,6 +57,7 @@ std::optional<Errand> Session::next_errand() {
   } else if (errand) {
     ++errands_;
   } else if (auto message = urgent ? mailbox.compose(0) : std::nullopt) {
+    if (congested) message->held_back = mailbox.first_waiting();
     send(std::move(*message));
   }
   return std::move(errand);
