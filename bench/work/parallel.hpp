@@ -23,6 +23,7 @@ class Dealer {
 // Runs `body(thread)` on that many threads, waits for all, and passes on an exception from any.
 template <class Body>
 void in_parallel(std::size_t threads, Body body) {
+  if (threads == 1) return body(0);
   std::vector<std::future<void>> running;
   running.reserve(threads);
   for (std::size_t thread = 0; thread < threads; ++thread) {

@@ -1,14 +1,17 @@
-// Round trips and bytes hardly depend on the host, and they decide the waits on a real network.
-// These tests keep them from creeping back. Each bound is about a quarter above its count.
+// Round trips and bytes decide the waits on a real network, and these tests keep them from creeping
+// back. Leases and the cache's choices depend on time, so time is simulated.
 // When a change lowers a count, lower its bound.
-#include <thread>
-
 #include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
 
+#include "bench/check/ship.hpp"
 #include "bench/library/ship_target.hpp"
+#include "bench/library/vessel.hpp"
 #include "bench/library/vessel_target.hpp"
+#include "bench/measure/costs.hpp"
+#include "bench/paths/paths.hpp"
 #include "bench/work/planner.hpp"
-#include "bench_program.hpp"
+#include "counts/simulated_site.hpp"
 
 namespace strake::bench {
 namespace {
@@ -52,9 +55,8 @@ constexpr auto bounds = std::to_array<Bound>({
 });
 // clang-format on
 
-// Runs every transaction of the workload, one at a time and none early. So a slow host takes
-// longer, where in a real run it would count fewer of them, with colder caches.
-nlohmann::json costs_in_turn(const Workload& workload, Target& target, const std::string& url) {
+// Runs every transaction of the workload, one at a time and none early.
+nlohmann::json costs_in_turn(const Workload& workload, Target& target, sim::Scheduler& scheduler) {
   struct Member {
     std::unique_ptr<Client> client;
     Planner planner;
@@ -65,17 +67,18 @@ nlohmann::json costs_in_turn(const Workload& workload, Target& target, const std
   std::uint32_t attempts = 0;
   std::vector<Member> members;
   for (ClientNumber number = 0; number < workload.engineers; ++number) {
-    members.push_back({target.connect(url, ledger), {territory, number}, {workload, number}});
+    members.push_back(
+        {target.connect(SimulatedSite::url, ledger), {territory, number}, {workload, number}});
     for (const Plan& plan : members.back().planner.cache_fillers())
       members.back().client->execute(plan, attempts);
   }
 
   std::map<std::string, Costs> costs;  // By where a run's result has them.
-  for (const auto origin = Clock::now();;) {
+  for (const auto origin = scheduler.now();;) {
     auto& [client, planner, next] = *std::ranges::min_element(
         members, {}, [](const Member& member) { return member.next.at(); });
     if (next.over()) break;
-    std::this_thread::sleep_until(origin + next.at());
+    scheduler.sleep(std::max(origin + next.at() - scheduler.now(), Duration{}));
     const Counters before = client->counters();
     const Plan& plan = planner.plan(next.job(), next.at());
     client->execute(plan, attempts);
@@ -98,23 +101,20 @@ nlohmann::json costs_in_turn(const Workload& workload, Target& target, const std
 
 class Counts : public testing::Test {
  public:
-  [[nodiscard]] test::Ran run(const std::string& words) const {
-    return test::run(bench_command(words + " --url " + server.url()));
-  }
-
-  void check_profile(Profile profile, const std::string& objects) const {
-    const std::string name = name_of(profile);
-    ASSERT_EQ(run("load " + name + " --objects " + objects).code, 0);
+  void check_profile(Profile profile, std::uint64_t objects) {
+    const std::string url = SimulatedSite::url;
     const Model model = model_of(profile);
-    const auto target =
-        model == Model::roam ? open_ship(server.url()) : vessel_opener(model)(server.url());
+    ASSERT_TRUE(model == Model::roam
+                    ? load_ship([&] { return connect_to_ship(url); }, Shape(objects), 1)
+                    : load_vessel(url, model, Shape(objects), 1));
+    const auto target = model == Model::roam ? open_ship(url) : vessel_opener(model)(url);
     const Workload workload{.profile = profile,
                             .engineers = crew_size,
                             .load = 0.004,
                             .warmup_seconds = 1,
                             .seconds = 2,
                             .seed = 1};
-    EXPECT_GT(check(name, costs_in_turn(workload, *target, server.url())), 0);
+    EXPECT_GT(check(name_of(profile), costs_in_turn(workload, *target, site.world.scheduler())), 0);
   }
 
   // Returns how many bounds there were.
@@ -131,25 +131,21 @@ class Counts : public testing::Test {
     return checked;
   }
 
-  test::ServerProcess server;
+  SimulatedSite site;
 };
 
-TEST_F(Counts, OfYard) { check_profile(Profile::yard, "60000"); }
-TEST_F(Counts, OfShare) { check_profile(Profile::share, "100000"); }
-TEST_F(Counts, OfRoam) { check_profile(Profile::roam, "100000"); }
-TEST_F(Counts, OfSpatial) { check_profile(Profile::spatial, "20000"); }
-TEST_F(Counts, OfKeys) { check_profile(Profile::keys, "20000"); }
-TEST_F(Counts, OfTangle) { check_profile(Profile::tangle, "60000"); }
+TEST_F(Counts, OfYard) { check_profile(Profile::yard, 60'000); }
+TEST_F(Counts, OfShare) { check_profile(Profile::share, 100'000); }
+TEST_F(Counts, OfRoam) { check_profile(Profile::roam, 100'000); }
+TEST_F(Counts, OfSpatial) { check_profile(Profile::spatial, 20'000); }
+TEST_F(Counts, OfKeys) { check_profile(Profile::keys, 20'000); }
+TEST_F(Counts, OfTangle) { check_profile(Profile::tangle, 60'000); }
 
 TEST_F(Counts, OfADistantClient) {
-  const test::Ran ran = run("paths distant --json");
-  ASSERT_EQ(ran.code, 0) << ran.err;
-  std::istringstream lines(ran.out);
   std::ptrdiff_t checked = 0;
-  for (std::string line; std::getline(lines, line);) {
-    const auto result = nlohmann::json::parse(line);
-    checked += static_cast<std::ptrdiff_t>(check(result.at("path").get<std::string>(), result));
-  }
+  time_paths({.url = SimulatedSite::url, .groups = {"distant"}}, [&](const Timing& timing) {
+    checked += static_cast<std::ptrdiff_t>(check(timing.name, timing.figures));
+  });
   const auto is_far = [](const Bound& bound) { return bound.subject.starts_with("far"); };
   EXPECT_EQ(checked, std::ranges::count_if(bounds, is_far));
 }
