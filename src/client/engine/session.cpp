@@ -374,6 +374,7 @@ bool Session::receive(ServerMessage message, Time now) {
     const auto* committed = std::get_if<Committed>(&answer.reply);
     if (committed != nullptr) take_commit(committed->commit, call_for(answer));
   }
+  take_recalls(message.notices, now);
   take_changes(message.notices, message.seen, now);
   take_snapshots(message.notices);
   contested_.note(message.notices.contested, now);
@@ -397,7 +398,7 @@ Call& Session::call_for(const Answer& answer) const {
   return **call;
 }
 
-void Session::take_changes(const Notices& notices, MessageNumber seen, Time now) {
+void Session::take_recalls(const Notices& notices, Time now) {
   for (const PageId page : notices.recalled) {
     cache_.recall(page);
     upkeep_.on_recall(page, now);
@@ -406,6 +407,9 @@ void Session::take_changes(const Notices& notices, MessageNumber seen, Time now)
   if (!notices.recalled.empty()) {  // Those pages are about to change.
     for (Footprint* footprint : open_) footprint->first_exchange = sent_ + 1;
   }
+}
+
+void Session::take_changes(const Notices& notices, MessageNumber seen, Time now) {
   cache_.warm(notices.changes, &protocol::Change::page);
   for (const protocol::Change& change : notices.changes) {
     for (Footprint* footprint : open_) {

@@ -144,6 +144,7 @@ class Session {
   void note_held_back(protocol::MessageNumber first);
   void note_reply(const Call& answered, protocol::MessageNumber seen);
   void take_commit(CommitNumber commit, const Call& call);
+  void take_recalls(const protocol::Notices& notices, Time now);
   void take_changes(const protocol::Notices& notices, protocol::MessageNumber seen, Time now);
   void take_snapshots(const protocol::Notices& notices);
   void take_pages(protocol::Pages& reply, Call& call, Time now);
