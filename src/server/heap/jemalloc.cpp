@@ -23,6 +23,7 @@
 #include <strake/errors.hpp>
 
 #include "base/check.hpp"
+#include "base/priority.hpp"
 #include "heap/ready_memory.hpp"
 
 // One arena, so that what any thread frees every other can use. It asks for memory as it needs it.
@@ -217,7 +218,10 @@ void stop_caching() {
 
 void keep_memory_ready(std::uint64_t limit) {
   frontier = new Frontier(std::min(limit / 64, longest_lead));
-  run_for_ever("strake-heap", [] { frontier->touch_ahead(); });
+  run_for_ever("strake-heap", [] {
+    set_priority(Priority::background);  // A virtual machine takes milliseconds over each page.
+    frontier->touch_ahead();
+  });
   run_for_ever("strake-trim", [limit] { stay_within(limit); });
 
   extent_hooks_t* chosen = &hooks;

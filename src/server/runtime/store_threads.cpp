@@ -1,9 +1,8 @@
 #include "runtime/store_threads.hpp"
 
-#include <sys/resource.h>
-
 #include <spdlog/spdlog.h>
 
+#include "base/priority.hpp"
 #include "net/threads.hpp"
 
 namespace strake::server {
@@ -11,8 +10,6 @@ namespace {
 
 // Each waits for the disk about half of the time, and a checkpoint or a prune keeps one for long.
 constexpr int maintainers = 4;
-// They give way to the log, but not so far that they starve while holding a lock.
-constexpr int maintainer_niceness = 8;
 // Twice as many as the store lets one commit keep.
 constexpr int readers = 8;
 constexpr auto maintainer_rest = std::chrono::milliseconds(10);
@@ -46,16 +43,18 @@ StoreThreads::~StoreThreads() {
 }
 
 void StoreThreads::write() {
+  set_priority(Priority::urgent);  // It wakes several times in each force (journal/39).
   for (Time due = never; flush_wanted_.wait_until(due) && !alarm_.sounded();) due = driver_.write();
   if (!alarm_.sounded()) driver_.finish();
 }
 
 void StoreThreads::index() {
+  set_priority(Priority::urgent);
   while (index_wanted_.wait()) driver_.index();
 }
 
 void StoreThreads::maintain() {
-  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + maintainer_niceness);
+  set_priority(Priority::background);
   for (std::uint64_t steps = 0; !stopping_ && !alarm_.sounded(); ++steps) {
     if (!store_.clean()) std::this_thread::sleep_for(maintainer_rest);
     if (steps % steps_per_report == 0) log_damage();
@@ -63,7 +62,7 @@ void StoreThreads::maintain() {
 }
 
 void StoreThreads::read_for_commits() {
-  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + maintainer_niceness);
+  set_priority(Priority::background);
   while (!stopping_ && !alarm_.sounded()) {
     if (store_.read_for_commits()) continue;
     const std::scoped_lock lock(resting_);
