@@ -1,16 +1,32 @@
-"""A server with a quota of one CPU starts no more threads than one that is confined to two."""
+"""How many threads a server starts, and on which CPUs."""
 
 import os
 from pathlib import Path
 
-from harness import Server, mount, skip_without
+from harness import HANG_TIME, Server, mount, skip_without, within
 
 
 def threads_of(server):
     return len(os.listdir(f"/proc/{server.process.pid}/task"))
 
 
+def test_the_log_has_a_cpu_to_itself():
+    cpus = os.sched_getaffinity(0)
+    skip_without(len(cpus) >= 8, "8 CPUs")
+    mount("/sys/fs/cgroup", "-t", "tmpfs", "groups")  # No quota.
+    server = Server()
+
+    def cpus_of(log):
+        tasks = Path(f"/proc/{server.process.pid}/task").iterdir()
+        chosen = (task for task in tasks if ((task / "comm").read_text() == "strake-log\n") == log)
+        return set().union(*(os.sched_getaffinity(int(task.name)) for task in chosen))
+
+    assert within(HANG_TIME, lambda: len(cpus_of(log=True)) == 1)
+    assert cpus_of(log=False) == cpus - cpus_of(log=True)
+
+
 def test_threads():
+    """With a quota of one CPU, it starts no more than when it is confined to two."""
     cpus = sorted(os.sched_getaffinity(0))
     skip_without(len(cpus) >= 8, "8 CPUs")
     confined = threads_of(Server(launcher=("taskset", "-c", f"{cpus[0]},{cpus[1]}")))

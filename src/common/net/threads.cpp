@@ -17,7 +17,18 @@ namespace {
 constexpr unsigned most_cpus = 8192;  // Linux's limit.
 using CpuSet = std::array<cpu_set_t, most_cpus / CPU_SETSIZE>;
 
+constexpr std::size_t fewest_cpus_to_spare_one = 8;
+
 std::atomic<void (*)()> beginning = nullptr;
+std::atomic<int> cpu_set_aside = -1;
+
+CpuSet usable_cpus() {
+  CpuSet usable{};
+  sched_getaffinity(0, sizeof usable, usable.data());
+  return usable;
+}
+
+std::size_t count_cpus(const CpuSet& cpus) { return CPU_COUNT_S(sizeof cpus, cpus.data()); }
 
 // A new thread inherits the mask of the one that starts it.
 class SignalsBlocked {
@@ -51,9 +62,7 @@ std::optional<std::size_t> quota_of(const std::filesystem::path& group) {
 }  // namespace
 
 std::size_t cpu_share() {
-  CpuSet usable{};
-  sched_getaffinity(0, sizeof usable, usable.data());
-  std::size_t share = CPU_COUNT_S(sizeof usable, usable.data());
+  std::size_t share = count_cpus(usable_cpus());
   std::ifstream groups("/proc/self/cgroup");
   // Each line is "number:controllers:path". The second version names no controllers.
   for (std::string line; std::getline(groups, line);) {
@@ -70,6 +79,21 @@ std::size_t cpu_share() {
     }
   }
   return share;
+}
+
+void set_cpu_aside() {
+  CpuSet rest = usable_cpus();
+  const int cpu = sched_getcpu();  // So two servers choose the same one only by chance.
+  if (cpu < 0 || cpu_share() < std::max(count_cpus(rest), fewest_cpus_to_spare_one)) return;
+  CPU_CLR_S(cpu, sizeof rest, rest.data());
+  if (sched_setaffinity(0, sizeof rest, rest.data()) == 0) cpu_set_aside = cpu;
+}
+
+void move_to_cpu_set_aside() {
+  if (cpu_set_aside < 0) return;
+  CpuSet one{};
+  CPU_SET_S(cpu_set_aside.load(), sizeof one, one.data());
+  sched_setaffinity(0, sizeof one, one.data());  // If it is refused, the thread shares the others'.
 }
 
 void begin_threads_with(void (*first)()) { beginning = first; }

@@ -43,7 +43,9 @@ StoreThreads::~StoreThreads() {
 }
 
 void StoreThreads::write() {
-  set_priority(Priority::urgent);  // It wakes several times in each force (journal/39).
+  // It wakes several times in each force, and must not queue for a CPU (journal/39).
+  net::move_to_cpu_set_aside();
+  set_priority(Priority::urgent);
   for (Time due = never; flush_wanted_.wait_until(due) && !alarm_.sounded();) due = driver_.write();
   if (!alarm_.sounded()) driver_.finish();
 }

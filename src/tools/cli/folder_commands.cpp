@@ -78,6 +78,7 @@ void init(const std::string& folder) {
 void serve(const server::ServeOptions& options) {
   // Neither a log that nobody reads nor a limit on file size may kill the server.
   for (const int ignored : {SIGPIPE, SIGXFSZ}) std::ignore = std::signal(ignored, SIG_IGN);
+  net::set_cpu_aside();  // For the thread that forces commits.
   const ExitDeadline deadline;
   const ServerLog log;
   heap::keep_memory_ready(options.store.memory_bytes);
