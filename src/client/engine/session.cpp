@@ -61,18 +61,18 @@ std::optional<CommitNumber> snapshot_in(const Notices& notices, Key key) {
 }
 
 // N12: an object that the transaction has read, and that `change` has overwritten. A view may go on
-// reading the images that it has, so for it any change to their pages counts.
+// reading the images that it has, so for it any change to their pages counts. The server has locked
+// what was disclosed up to the message `locked_through`.
 std::optional<ObjectId> overwritten_read(const Footprint& footprint, const protocol::Change& change,
-                                         MessageNumber seen) {
+                                         MessageNumber locked_through) {
   if (footprint.snapshot) return std::nullopt;
   if (!footprint.locking) {
     return footprint.seen.contains(change.page) ? std::optional(ObjectId{}) : std::nullopt;
   }
   const Footprint::Hold* hold = find_in(footprint.holds, change.page);
   if (hold == nullptr || hold->covered) return std::nullopt;  // What covers it fails it instead.
-  // A notice of the whole page may name more than has changed. What the server has locked is safe,
-  // or else its Loss has come.
-  if (change.objects.is_all() && hold->undisclosed.empty() && hold->disclosed_in <= seen)
+  // A notice of the whole page may name more than has changed. What the server has locked is safe.
+  if (change.objects.is_all() && hold->undisclosed.empty() && hold->disclosed_in <= locked_through)
     return std::nullopt;
   const auto serial = hold->locked.overlap(change.objects);
   return serial ? std::optional(object_id(change.page, *serial)) : std::nullopt;
@@ -165,6 +165,12 @@ void Session::note_waiting(MessageNumber message, Time when) {
 
 void Session::note_receiving(Time when) {
   for (const auto& [number, call] : calls_) call->headway.note_receiving(when);
+}
+
+void Session::note_held_back(MessageNumber first) {
+  for (const auto& [number, call] : calls_) {
+    if (number >= first) call->headway.note_held_back();
+  }
 }
 
 void Session::note_reply(const Call& answered, MessageNumber seen) {
@@ -381,11 +387,14 @@ bool Session::receive(ServerMessage message, Time now) {
     const auto* committed = std::get_if<Committed>(&answer.reply);
     if (committed != nullptr) take_commit(committed->commit, call_for(answer));
   }
+  take_recalls(message.notices, now);
   take_changes(message.notices, message.seen, now);
   take_snapshots(message.notices);
   trade_headers(message.notices.reshaping, message.seen);
   contested_.note(message.notices.contested, now);
+  seen_ = message.seen;
   cache_.note_seen(message.seen);
+  if (message.held_back != 0) note_held_back(message.held_back);
   for (Answer& answer : message.answers) finish(std::move(answer), message.seen, now);
   horizon_ = message.visible;
   upkeep_.untrack_idle(horizon_);
@@ -403,7 +412,7 @@ Call& Session::call_for(const Answer& answer) const {
   return **call;
 }
 
-void Session::take_changes(const Notices& notices, MessageNumber seen, Time now) {
+void Session::take_recalls(const Notices& notices, Time now) {
   for (const PageId page : notices.recalled) {
     cache_.recall(page);
     upkeep_.on_recall(page, now);
@@ -412,16 +421,21 @@ void Session::take_changes(const Notices& notices, MessageNumber seen, Time now)
   if (!notices.recalled.empty()) {  // Those pages are about to change.
     for (Footprint* footprint : open_) footprint->first_exchange = sent_ + 1;
   }
+}
+
+void Session::take_changes(const Notices& notices, MessageNumber seen, Time now) {
   cache_.warm(notices.changes, &protocol::Change::page);
   for (const protocol::Change& change : notices.changes) {
     for (Footprint* footprint : open_) {
-      const auto object = overwritten_read(*footprint, change, seen);
+      // The server ignores what is disclosed after a loss, which came since its last message.
+      const auto loss = std::ranges::find(notices.losses, footprint->key, &Loss::key);
+      const bool has_lost = loss != notices.losses.end();
+      const auto object = overwritten_read(*footprint, change, has_lost ? seen_ : seen);
       if (!object) continue;
       const auto snapshot = snapshot_in(notices, footprint->key);
       if (snapshot && *snapshot < change.commit) continue;
       probe<"read found out of date">();
-      const auto loss = std::ranges::find(notices.losses, footprint->key, &Loss::key);
-      footprint->fail(loss != notices.losses.end() ? loss->failure : read_too_early(*object));
+      footprint->fail(has_lost ? loss->failure : read_too_early(*object));
     }
     PageCache::Copy* copy = cache_.find(change.page);
     if (copy == nullptr || !copy->tracked()) continue;
