@@ -14,7 +14,7 @@ class CacheUpkeep : public testing::Test {
   static constexpr PageId page = 70;
 
   void use(unsigned times) {
-    for (unsigned i = 0; i < times; ++i) upkeep.on_use(page, copy, now);
+    for (unsigned i = 0; i < times; ++i) upkeep.on_use(page, copy, now, false);
   }
 
   // As a session takes in a notice, a while after the last.

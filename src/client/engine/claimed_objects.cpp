@@ -176,6 +176,8 @@ void ClaimedObjects::for_each_changed(std::span<const Redo> parts, Each each) co
   }
 }
 
+bool ClaimedObjects::has_any_on(PageId page) const { return !entries_on(known_, page).empty(); }
+
 void ClaimedObjects::note_pages(const protocol::Pages& reply, std::uint64_t restores,
                                 std::uint64_t history) {
   for (const auto* pages : {&reply.pages, &reply.upkeep, &reply.reached, &reply.followed}) {

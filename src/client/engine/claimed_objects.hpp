@@ -61,6 +61,7 @@ class ClaimedObjects {
   // That session has answered since, so the claim was never lost, and no commit checks it.
   void note_never_lost(protocol::Key claim) noexcept;
 
+  [[nodiscard]] bool has_any_on(PageId page) const;
   // Call for every reply to a Fetch, as it came. Whatever it brings may be read, asked for or not.
   void note_pages(const protocol::Pages& reply, std::uint64_t restores, std::uint64_t history);
   // Call as a commit is about to be sent, in state `now`.

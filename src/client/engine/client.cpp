@@ -241,6 +241,10 @@ void Client::take(protocol::ServerMessage message) {
     if (pages != nullptr)
       claimed_.note_pages(*pages, counters_.restores, session.witness().history);
   }
+  // Claims judge bytes that come as objects, so a claimed page's must not come as redo.
+  for (protocol::Change& change : message.notices.changes) {
+    if (change.redo.size() > 0 && claimed_.has_any_on(change.page)) change.redo = {};
+  }
   const bool called_back = session.receive(std::move(message), now());
   claimed_.take_replies();
   if (called_back) {

@@ -1,5 +1,6 @@
 #pragma once
 #include "base/containers.hpp"
+#include "model/limits.hpp"
 #include "protocol/replies.hpp"
 
 namespace strake::client {
@@ -8,7 +9,7 @@ namespace strake::client {
 // too late, so each 64 neighbouring pages are judged together.
 class Neighbourhoods {
  public:
-  static constexpr PageId pages = 64;
+  static constexpr PageId pages = limits::neighbourhood_pages;
 
   void on_change(const protocol::Change& change, Time now);
   // A change has taken objects from the cache that were wanted there.

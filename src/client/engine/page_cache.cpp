@@ -60,12 +60,16 @@ void PageCache::keep_if_room(PageId page, const Page& image, CommitNumber versio
   advance_generation();
 }
 
-void PageCache::rewrite(Copy& copy, Page image, const PageRedo& redo, CommitNumber commit) {
+void PageCache::set_image(Copy& copy, Page image) {
   const std::size_t growth = image.size() - copy.image.size();  // It wraps if the page shrinks.
   bytes_ += growth;
   copy.page_size = static_cast<std::uint32_t>(
       std::max<std::ptrdiff_t>(static_cast<std::ptrdiff_t>(copy.page_size + growth), 0));
   copy.image = std::move(image);
+}
+
+void PageCache::rewrite(Copy& copy, Page image, const PageRedo& redo, CommitNumber commit) {
+  set_image(copy, std::move(image));
   if (!copy.known.is_all()) copy.known.add(replaced_by(redo));
   copy.version = commit;
   advance_generation();
@@ -78,9 +82,40 @@ void PageCache::recall(PageId page) {
   advance_generation();
 }
 
-void PageCache::outdate(Copy& copy, const ObjectSet& objects) {
-  if (copy.known.overlap(objects)) copy.known = copy.known.without(objects);
+void PageCache::take_changes(Changes& changes) {
+  if (changes.empty()) return;
   advance_generation();
+  std::ranges::sort(changes);
+  for (auto next = changes.begin(); next != changes.end();) {
+    const PageId page = next->first;
+    Copy& copy = copies_.at(page);
+    SmallVector<Bytes, 16> redo;
+    for (; next != changes.end() && next->first == page; ++next) {
+      if (take_change(copy, *next->second)) redo.push_back(next->second->redo.bytes());
+    }
+    if (!redo.empty()) set_image(copy, apply_redo(copy.image, {redo.data(), redo.size()}));
+  }
+}
+
+bool PageCache::take_change(Copy& copy, const protocol::Change& change) {
+  if (!copy.tracked()) return false;
+  if (change.objects.is_all()) {
+    untrack(change.page, copy, change.commit - 1);
+    return false;
+  }
+  if (!copy.known.overlap(change.objects)) return false;
+  // N16: the redo must not undo a later commit of this session, which the copy has taken in.
+  if (change.redo.size() == 0 || change.commit <= copy.version) {
+    copy.known = copy.known.without(change.objects);
+    return false;
+  }
+  const auto redo = PageRedo::parse(change.page, change.redo.bytes());
+  if (redo.changed() != change.objects) throw Malformed("a notice has another change's redo");
+  probe<"notice's redo applied">();
+  if (redo.patches) probe<"notice's patch applied">();
+  if (!copy.known.contains(change.objects)) copy.known.add(replaced_by(redo));
+  copy.version = change.commit;
+  return true;
 }
 
 void PageCache::untrack(PageId page, Copy& copy, CommitNumber current_through) {

@@ -66,7 +66,9 @@ class PageCache {
   // The page as this session's own commit has left it.
   void rewrite(Copy& copy, Page image, const PageRedo& redo, CommitNumber commit);
   void recall(PageId page);
-  void outdate(Copy& copy, const ObjectSet& objects);
+  // One message's notices of tracked copies, which lie in commit order. Each page is built once.
+  using Changes = SmallVector<std::pair<PageId, const protocol::Change*>, 64>;
+  void take_changes(Changes& changes);
   void untrack(PageId page, Copy& copy, CommitNumber current_through);
   // Gives up a retained lock, by untracking the copy until the next fetch confirms it.
   void release(PageId page, Copy& copy, CommitNumber horizon);
@@ -103,6 +105,9 @@ class PageCache {
 
   [[nodiscard]] std::size_t room_limit() const { return capacity_ / 4 * 3; }
   Copy& find_or_add(PageId page);
+  // Says whether the copy's image must now take the notice's redo.
+  [[nodiscard]] bool take_change(Copy& copy, const protocol::Change& change);
+  void set_image(Copy& copy, Page image);
 
   HashMap<PageId, Copy> copies_;
   std::deque<PageId> clock_;  // Every copy, next to be evicted first.

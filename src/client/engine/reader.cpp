@@ -84,6 +84,7 @@ std::optional<Object> Reader::find_with_mutex(ObjectId id, bool for_update) {
   Lock lock = participant_.lock();
   for (bool fetched = false;; fetched = true, for_update = false) {
     participant_.raise_failure();
+    note_want({&id, 1});
     const Part* part = nullptr;
     if (!footprint_.locking) {
       part = view_part_with(id);
@@ -199,12 +200,18 @@ void Reader::note_use(PageId page, PageCache::Copy& copy, bool first) {
   if (const auto miss = std::exchange(copy.usage.guessed, std::nullopt)) guess_used_ = miss;
   if (!first) return;
   ++client_.counters_.page_hits;
-  client_.current_->session.note_use(page, copy, footprint_.began);
+  upkeep().on_use(page, copy, footprint_.began, footprint_.fetched);
 }
 
-void Reader::note_fetched_use(PageId page) {
-  PageCache::Copy* copy = footprint_.has_used(page) ? nullptr : client_.cache_.find(page);
-  if (copy != nullptr) client_.current_->session.note_use(page, *copy, footprint_.began);
+void Reader::note_fetched_use(const protocol::PageRequest& request, bool late) {
+  PageCache::Copy* copy = client_.cache_.find(request.page);
+  if (copy == nullptr) return;
+  Upkeep::on_fetched(request, *copy);
+  if (!footprint_.has_used(request.page)) upkeep().on_use(request.page, *copy, footprint_.began, late);
+}
+
+void Reader::note_want(std::span<const ObjectId> run) {
+  if (footprint_.fetched) upkeep().on_want(run, footprint_.key);
 }
 
 void Reader::credit_guess() {
@@ -431,6 +438,7 @@ std::vector<ObjectId> Reader::lacking(std::span<const ObjectId> ids) {
   std::vector<ObjectId> lacking;
   const Time now = client_.now();
   for_each_run(ids, [&](PageId page, auto run) {
+    note_want(run);
     if (footprint_.locking) return add_lacking_of_hold(run, now, lacking);
     const Part* part = part_of(page);
     const auto has = [&](ObjectId id) { return part != nullptr && part->has_sound(serial_of(id)); };
@@ -494,6 +502,7 @@ std::vector<Page> Reader::read_pages(std::span<const PageId> pages, bool bulk,
 
 std::optional<Page> Reader::whole_page(PageId page) {
   if (streamed_ && streamed_->first == page) return streamed_->second;
+  note_want(std::array{object_id(page, chunk_serial)});
   Session& session = client_.current_->session;
   const Part* had = part_of(page);
   Footprint::Hold* hold = footprint_.locking ? &footprint_.holds[page] : nullptr;
@@ -507,7 +516,7 @@ std::optional<Page> Reader::whole_page(PageId page) {
     copy = hold->covered ? session.tracked(page) : session.retained(page, client_.now());
   }
   if (copy == nullptr || !copy->known.is_all()) return std::nullopt;
-  session.note_use(page, *copy, footprint_.began);
+  upkeep().on_use(page, *copy, footprint_.began, footprint_.fetched);
   if (hold == nullptr) {
     viewed_ = nullptr;
     if (!footprint_.snapshot) footprint_.seen.try_emplace(page);
@@ -575,6 +584,7 @@ void Reader::hold_fetched(const protocol::PageRequest& request, const Part& part
 std::optional<Reader::Fetched> Reader::fetch(Lock& lock, Requests wanted,
                                              const FetchOptions& options) {
   const bool locking = footprint_.locking;
+  const bool late = footprint_.fetched;
   guess_used_.reset();
   struct Fetching {
     Footprint& footprint;
@@ -605,7 +615,7 @@ std::optional<Reader::Fetched> Reader::fetch(Lock& lock, Requests wanted,
       }
       last_page_bytes_ = part.page_size;
       fetched_bytes_ += part.image.size();
-      if (!options.bulk && !request.objects.empty()) note_fetched_use(page.page);
+      if (!options.bulk && !request.objects.empty()) note_fetched_use(request, late);
       if (locking) {
         hold_fetched(request, part, options.keep);
       } else if (options.keep) {
@@ -659,7 +669,7 @@ void Reader::fetch_and_keep_only(Lock& lock, Requests wanted, FetchOptions optio
   auto fetched = fetch(lock, wanted, options);
   if (!fetched) return;
   if (options.chunks) {
-    for (const protocol::PageReply& chunk : fetched->reached) note_fetched_use(chunk.page);
+    for (const protocol::PageReply& chunk : fetched->reached) note_fetched_use({chunk.page}, false);
   }
   take_reached(fetched->reached);
 }

@@ -17,9 +17,9 @@ ObjectSet worth_refreshing(const ObjectSet& changed, const ObjectSet& known) {
 
 }  // namespace
 
-bool Refreshes::on_change(const protocol::Change& change, const ObjectSet& known) {
-  const bool affords = credit_ > 0;
-  if (affords) --credit_;
+bool Refreshes::on_change(const protocol::Change& change, const ObjectSet& known, bool paid) {
+  const bool affords = paid || credit_ > 0;
+  if (affords && !paid) --credit_;
   if (!affords && forgone_.size() >= most_forgone) forgone_.clear();
   (affords ? due_ : forgone_)[change.page].add(worth_refreshing(change.objects, known));
   return affords;

@@ -9,8 +9,9 @@ namespace strake::client {
 // refreshes are on credit, which is earned when a transaction has to fetch one that was forgone.
 class Refreshes {
  public:
-  // The copy knew some of the objects. Says whether they will be refreshed.
-  bool on_change(const protocol::Change& change, const ObjectSet& known);
+  // The copy knew some of the objects. Says whether they will be refreshed, as they are if that is
+  // `paid` for already.
+  bool on_change(const protocol::Change& change, const ObjectSet& known, bool paid);
   // Says whether the request is for something whose refresh was forgone.
   [[nodiscard]] bool on_miss(const protocol::PageRequest& request);
   void cancel(PageId page) { due_.erase(page); }

@@ -425,6 +425,7 @@ void Session::take_recalls(const Notices& notices, Time now) {
 
 void Session::take_changes(const Notices& notices, MessageNumber seen, Time now) {
   cache_.warm(notices.changes, &protocol::Change::page);
+  PageCache::Changes changes;
   for (const protocol::Change& change : notices.changes) {
     for (Footprint* footprint : open_) {
       // The server ignores what is disclosed after a loss, which came since its last message.
@@ -439,13 +440,10 @@ void Session::take_changes(const Notices& notices, MessageNumber seen, Time now)
     }
     PageCache::Copy* copy = cache_.find(change.page);
     if (copy == nullptr || !copy->tracked()) continue;
-    if (change.objects.is_all()) {
-      cache_.untrack(change.page, *copy, change.commit - 1);
-      continue;
-    }
-    upkeep_.on_change(change, *copy, now);
-    cache_.outdate(*copy, change.objects);
+    if (!change.objects.is_all()) upkeep_.on_change(change, *copy, now);
+    changes.emplace_back(change.page, &change);
   }
+  cache_.take_changes(changes);
 }
 
 void Session::take_snapshots(const Notices& notices) {

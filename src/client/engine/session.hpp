@@ -84,8 +84,7 @@ class Session {
   // Whether any exchange at all is very likely to let the transaction read these from the cache.
   [[nodiscard]] bool needs_only_an_exchange(const Footprint& reader,
                                             const protocol::PageObjects& wanted, Time now);
-  // Call once for each transaction that uses a copy.
-  void note_use(PageId page, PageCache::Copy& copy, Time now) { upkeep_.on_use(page, copy, now); }
+  [[nodiscard]] Upkeep& upkeep() { return upkeep_; }
 
   // Whether a request that nobody needs yet may be sent. It leaves room for those that are needed.
   [[nodiscard]] bool may_ask_ahead() const { return calls_.size() < limits::waiting_requests / 4; }

@@ -22,11 +22,31 @@ constexpr unsigned credit_to_refresh = 2;
 // This many uses with no change show that a page is quiet, whatever its neighbours are. This many
 // changes with no use show that it is no longer wanted.
 constexpr unsigned long_streak = 64;
+// A page in a reply costs about as much as this many notices, and a round trip as the second.
+constexpr unsigned notices_for_a_page = 8;
+constexpr unsigned notices_for_a_trip = 64;
+constexpr unsigned most_paid_notices = 255;
+constexpr std::size_t bytes_for_a_redo = 64;  // Beyond its own.
 // They delay the fetch that they go with.
 constexpr std::size_t most_refreshes = 48;
 constexpr std::size_t most_ranges_refreshed = 1024;  // Of one page.
 
 void count_up(std::uint8_t& count, unsigned most) { count += count < most ? 1 : 0; }
+
+std::uint64_t bit_of(Serial serial) { return std::uint64_t{1} << serial % 64; }
+
+std::uint64_t bits_of(const ObjectSet& objects) {
+  std::uint64_t bits = 0;
+  for (const auto [first, last] : objects.ranges()) {
+    bits |= std::rotl(~std::uint64_t{0} >> (63 - std::min<Serial>(last - first, 63)), static_cast<int>(first % 64));
+  }
+  return bits;
+}
+
+// Roughly, judging by those that the copy has.
+std::size_t bytes_of(std::size_t objects, const Part& copy) {
+  return std::min<std::size_t>(objects * copy.image.size() / std::max<std::size_t>(copy.image.count(), 1), copy.page_size);
+}
 
 // Whether they lie side by side, as objects do that were made to be used together.
 bool are_clustered(const ObjectSet& objects) {
@@ -47,8 +67,9 @@ Keep wish_for(Usage& usage, Time now) {
 
 }  // namespace
 
-void Upkeep::on_use(PageId page, Copy& copy, Time now) {
+void Upkeep::on_use(PageId page, Copy& copy, Time now, bool late) {
   Usage& usage = copy.usage;
+  usage.paid_notices = std::min(usage.paid_notices + (late ? notices_for_a_trip : notices_for_a_page), most_paid_notices);
   copy.referenced = usage.credit > 0;  // One use may be a glance.
   usage.unheeded = 0;
   if (usage.asked_to_retain < now - refusal_lasts) usage.refusals = 0;
@@ -57,6 +78,21 @@ void Upkeep::on_use(PageId page, Copy& copy, Time now) {
   if (copy.standing != Standing::unretained) return;
   neighbourhoods_.on_use(page, now);
   if (!usage.to_retain) consider_retaining(page, usage, usage.quiet_uses, now);
+}
+
+void Upkeep::on_want(std::span<const ObjectId> ids, protocol::Key transaction) {
+  const PageId page = page_of(ids.front());
+  Copy* copy = cache_.find(page);
+  if (copy == nullptr || copy->usage.changed == 0) return;
+  std::uint64_t wanted = 0;
+  for (const ObjectId id : ids) wanted |= bit_of(serial_of(id)) & copy->usage.changed;
+  if (wanted == 0) return;
+  copy->usage.changed &= ~wanted;
+  redo_accounts_.on_want(page, bytes_of(std::popcount(wanted), *copy), transaction);
+}
+
+void Upkeep::on_fetched(const protocol::PageRequest& request, Copy& copy) {
+  copy.usage.changed &= request.part ? ~bits_of(request.objects) : 0;
 }
 
 void Upkeep::consider_retaining(PageId page, Usage& usage, unsigned uses, Time now) {
@@ -97,19 +133,28 @@ void Upkeep::on_change(const protocol::Change& change, Copy& copy, Time now) {
   }
   count_up(usage.recent_changes, busy_changes_a_second);
   count_up(usage.unheeded, long_streak);
-  const bool busy = usage.recent_changes == busy_changes_a_second;
+  const bool paid = usage.paid_notices > 0;
+  if (paid) --usage.paid_notices;
+  const bool busy = !paid && usage.recent_changes == busy_changes_a_second;
   if (busy) usage.busy_until = now + busy_for;
+
+  const bool has_redo = change.redo.size() > 0;
+  redo_accounts_.on_change(change.page, bytes_for_a_redo + (has_redo ? change.redo.size() : bytes_of(count_of(change.objects), copy)));
+  if (hit) usage.changed |= bits_of(change.objects);
+  const bool loses = hit && !has_redo;
 
   // The pages of large objects are fetched only when they are wanted.
   const bool refresh = usage.credit >= credit_to_refresh && copy.page_size <= 4 * limits::page;
-  if (busy || usage.unheeded == long_streak || (hit && !refresh)) {
+  if (busy || (!paid && usage.unheeded == long_streak) || (loses && !refresh)) {
     if (!std::exchange(usage.to_untrack, true)) to_untrack_.push_back(change.page);
     if (hit) neighbourhoods_.on_loss(change.page, now);
     return;
   }
-  if (hit && refreshes_.on_change(change, copy.known)) {
+  if (loses && refreshes_.on_change(change, copy.known, redo_accounts_.is_in_credit(change.page))) {
     --usage.credit;
     neighbourhoods_.on_loss(change.page, now);
+  } else if (hit && has_redo) {
+    neighbourhoods_.on_loss(change.page, now);  // So a first fetch goes on naming, and locking, it.
   }
   // One that paid for its callback is retained again before its next use.
   if (was_retained && account_.thrives()) consider_retaining(change.page, usage, quiet_uses, now);
@@ -157,6 +202,7 @@ Keep Upkeep::keep_for(const protocol::PageRequest& request, Copy* copy, Time now
 }
 
 void Upkeep::add_requests(protocol::Fetch& fetch, Time now) {
+  fetch.with_redo = redo_accounts_.in_credit();
   std::vector<protocol::PageRequest>& requests = fetch.upkeep;
   while (requests.size() < most_refreshes) {
     const auto due = refreshes_.take();

@@ -1,6 +1,7 @@
 #pragma once
 #include "engine/neighbourhoods.hpp"
 #include "engine/page_cache.hpp"
+#include "engine/redo_accounts.hpp"
 #include "engine/refreshes.hpp"
 #include "engine/retention.hpp"
 
@@ -10,18 +11,23 @@ namespace strake::client {
 //
 //   used, and nothing near it changes   retained, so that using it takes no message
 //   used more often than it changes     tracked, and refreshed with fetches that are going anyway
+//   what changes near it is soon read   tracked, and kept whole by the redo that notices carry
 //   changed more often than it is used  untracked, so that writers no longer send notices of it
-//   changed many times a second         for a while, not tracked even when it is fetched
+//   changed many times for each use     for a while, not tracked even when it is fetched
 class Upkeep {
  public:
   using Copy = PageCache::Copy;
 
   explicit Upkeep(PageCache& cache) : cache_(cache) {}
 
-  // Once for each transaction.
-  void on_use(PageId page, Copy& copy, Time now);
+  // Once for each transaction. It is `late` if that had made an exchange before it needed the page.
+  void on_use(PageId page, Copy& copy, Time now, bool late);
+  // A transaction that has made an exchange wants these objects, which are on one page.
+  void on_want(std::span<const ObjectId> ids, protocol::Key transaction);
+  // The reply to this request has come, so its objects needed no redo.
+  static void on_fetched(const protocol::PageRequest& request, Copy& copy);
   void on_recall(PageId page, Time now);
-  // Before the copy is outdated.
+  // Before the copy is outdated, or takes the change's redo.
   void on_change(const protocol::Change& change, Copy& copy, Time now);
   static void on_merge(Copy& copy, Time now);
   // Once a message has taken effect.
@@ -48,6 +54,7 @@ class Upkeep {
   Neighbourhoods neighbourhoods_;
   RetentionAccount account_;
   Refreshes refreshes_;
+  RedoAccounts redo_accounts_;
   std::vector<PageId> to_retain_;
   std::vector<PageId> to_untrack_;
   std::vector<PageId> to_release_;  // The first pages of neighbourhoods.

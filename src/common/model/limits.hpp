@@ -1,5 +1,6 @@
 #pragma once
 #include <cstddef>
+#include <cstdint>
 
 // Limits that both ends enforce. docs/limits.md lists them for users.
 namespace strake::limits {
@@ -32,6 +33,8 @@ inline constexpr std::size_t upkeep_per_fetch = 1024;
 inline constexpr std::size_t follow_bytes = 4 * mib;
 inline constexpr std::size_t leads_per_fetch = 65536;
 inline constexpr std::size_t seeks_per_fetch = 1024;
+inline constexpr std::uint32_t neighbourhood_pages = 64;
+inline constexpr std::size_t neighbourhoods_per_fetch = 64;
 inline constexpr std::size_t enclosing_updates = 128;
 inline constexpr std::size_t open_transactions = 1024;  // Per session.
 // Per session: those, and the commits that its client has stopped waiting for.

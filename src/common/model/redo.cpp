@@ -45,13 +45,14 @@ Record next_record(Decoder& records) {
   return {operation, offset, {serial, kind, records.take(size)}};
 }
 
-PageRedo next_section(Decoder& redo) {
-  PageRedo section{.page = redo.get<PageId>()};
-  section.records = redo.take(redo.get<std::uint32_t>());
+}  // namespace
+
+PageRedo PageRedo::parse(PageId page, Bytes records) {
+  PageRedo section{.page = page, .records = records};
   if (section.records.empty()) throw Malformed("redo names a page but does not change it");
   std::uint64_t least_serial = 0;
-  for (Decoder records(section.records); !records.done();) {
-    const Record record = next_record(records);
+  for (Decoder rest(records); !rest.done();) {
+    const Record record = next_record(rest);
     const auto& [operation, offset, object] = record;
     const bool clears = operation == Operation::clear;
     const bool first = !section.clears && section.objects.empty();
@@ -64,7 +65,7 @@ PageRedo next_section(Decoder& redo) {
     section.patches |= !section.clears && operation == Operation::patch;
     section.empties = clears || (section.empties && operation == Operation::erase);
     section.blind = section.clears && (clears || !section.empties);
-    if (!clears || records.done()) section.objects.add(object.serial);
+    if (!clears || rest.done()) section.objects.add(object.serial);
     if (operation == Operation::put || record.extends())
       section.growth += Page::footprint(object.bytes.size());
     section.needs_image |=
@@ -73,6 +74,8 @@ PageRedo next_section(Decoder& redo) {
   }
   return section;
 }
+
+namespace {
 
 // A page's objects while redo is applied. Bytes are copied only when they are patched.
 class Draft {
@@ -161,7 +164,8 @@ Redo Redo::parse(Buffer bytes) {
   pages.reserve(std::min<std::size_t>(bytes.size() / 1024, 16));
   Redo redo;
   for (Decoder decoder(bytes.bytes()); !decoder.done();) {
-    PageRedo section = next_section(decoder);
+    const auto page = decoder.get<PageId>();
+    PageRedo section = PageRedo::parse(page, decoder.take(decoder.get<std::uint32_t>()));
     if (!pages.empty() && section.page <= pages.back().page) {
       throw Malformed("redo pages are out of order");
     }

@@ -20,6 +20,7 @@ struct PageRedo {
   bool needs_image = false;
 
   [[nodiscard]] bool writes_tree() const { return needs_image && !patches; }
+  [[nodiscard]] static PageRedo parse(PageId page, Bytes records);  // Throws Malformed.
   [[nodiscard]] ObjectSet changed() const { return clears ? ObjectSet::all() : objects; }
 };
 

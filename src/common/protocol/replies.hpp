@@ -122,6 +122,7 @@ struct Change {
   PageId page = 0;
   CommitNumber commit = 0;
   ObjectSet objects;
+  Buffer redo;  // All of that commit's records for the page, or none (N16).
 };
 
 // A transaction has lost its locks. If it was overruled, it can carry on at `snapshot`.

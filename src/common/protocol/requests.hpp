@@ -108,6 +108,9 @@ struct Fetch {
   bool chunks = false;      // Of the stubs that `pages` name.
   std::vector<Lead> leads;  // By descending depth.
   std::vector<Seek> seeks;
+
+  // The first pages of neighbourhoods. Their notices are to carry their redo, in this reply.
+  std::vector<PageId> with_redo;
 };
 
 // The pages of a file, which an update transaction thereby locks. Answered by PageList.

@@ -4,6 +4,7 @@
 
 #include "base/probe.hpp"
 #include "core/parts.hpp"
+#include "serving/attach_redo.hpp"
 #include "serving/gather.hpp"
 
 namespace strake::serving {
@@ -147,7 +148,9 @@ void Session::finish_errand(const Errand& errand, protocol::Reply reply) {
   auto message = holder_->mailbox.compose(1);
   if (!message) return;
   if (auto* pages = std::get_if<protocol::Pages>(&reply)) {
-    track(std::get<Gathering>(errand.work), *pages);
+    const auto& gathering = std::get<Gathering>(errand.work);
+    track(gathering, *pages);
+    attach_redo(around_.store, gathering, message->notices.changes);
   }
   message->answers.push_back({errand.request, std::move(reply)});
   send(std::move(*message));

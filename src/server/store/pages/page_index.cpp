@@ -151,6 +151,15 @@ std::optional<ObjectSet> PageIndex::changed_between(PageId id, CommitNumber afte
   return chain != nullptr ? chain->changed_between(after, through) : std::nullopt;
 }
 
+void PageIndex::find_redo(PageId id, std::span<const CommitNumber> commits, std::span<Buffer> records) {
+  Shard& shard = shard_of(id);
+  const std::lock_guard lock(shard.mutex);
+  Chain* chain = find_in(shard.chains, id);
+  for (std::size_t i = 0; chain != nullptr && i < commits.size(); ++i) {
+    if (const Version* version = chain->exactly(commits[i])) records[i] = version->change.redo;
+  }
+}
+
 CommitNumber PageIndex::base_commit(PageId id) {
   if (const auto known = head(id); !known.dirty) return known.newest;
   return Access(*this, id).chain().base().commit;

@@ -40,6 +40,8 @@ class PageIndex {
   // As in Chain.
   [[nodiscard]] std::optional<ObjectSet> changed_between(PageId id, CommitNumber after,
                                                          CommitNumber through);
+  // As in Store.
+  void find_redo(PageId id, std::span<const CommitNumber> commits, std::span<Buffer> records);
   [[nodiscard]] CommitNumber base_commit(PageId id);
   [[nodiscard]] ImageAddress base_address(PageId id);
   // The newest image's size, if no redo has come since that was last built.
