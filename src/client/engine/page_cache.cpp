@@ -135,6 +135,15 @@ void PageCache::release(PageId page, Copy& copy, CommitNumber horizon) {
   unconfirmed_.push_back(page);
 }
 
+void PageCache::release_all(CommitNumber horizon) {
+  for (auto& [page, copy] : copies_) {
+    if (copy.standing != Standing::retained) continue;
+    probe<"all retained locks given up">();
+    release(page, copy, horizon);
+  }
+  std::ranges::sort(unconfirmed_);  // The server tracks neighbours together.
+}
+
 void PageCache::trim() {
   while (bytes_ > capacity_) {
     const PageId page = clock_.front();

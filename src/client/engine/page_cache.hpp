@@ -72,6 +72,7 @@ class PageCache {
   void untrack(PageId page, Copy& copy, CommitNumber current_through);
   // Gives up a retained lock, by untracking the copy until the next fetch confirms it.
   void release(PageId page, Copy& copy, CommitNumber horizon);
+  void release_all(CommitNumber horizon);
   // Evicts down to the limit.
   void trim();
 

@@ -12,7 +12,14 @@ class RetentionAccount {
     balance_ = std::min(balance_ + (spared_an_exchange ? for_an_exchange : 1), most);
     if (spared_an_exchange && !has_settled()) ++spared_;
   }
-  void on_callback() { balance_ = std::max(balance_ - for_a_callback, -most); }
+  // Says whether callbacks have so outweighed the gains that all that is retained should be given
+  // up, before the rest is called back too. That writes most of the debt off.
+  bool on_callback() {
+    balance_ -= for_a_callback;
+    if (balance_ > -most) return false;
+    balance_ = -most / 2;
+    return true;
+  }
 
   [[nodiscard]] bool in_debt() const { return balance_ < 0; }
   [[nodiscard]] bool thrives() const { return balance_ > most / 2; }

@@ -417,7 +417,7 @@ void Session::take_recalls(const Notices& notices, Time now) {
     cache_.recall(page);
     upkeep_.on_recall(page, now);
   }
-  if (notices.answer) upkeep_.account().on_callback();
+  if (notices.answer) upkeep_.on_callback();
   if (!notices.recalled.empty()) {  // Those pages are about to change.
     for (Footprint* footprint : open_) footprint->first_exchange = sent_ + 1;
   }

@@ -175,6 +175,7 @@ void Upkeep::untrack_idle(CommitNumber horizon) {
     refreshes_.cancel(page);
   }
   to_untrack_.clear();
+  if (std::exchange(to_release_all_, false)) cache_.release_all(horizon);
   for (const PageId first : std::exchange(to_release_, {})) {
     for (PageId page = first; page - first < neighbours; ++page) {
       Copy* copy = cache_.find(page);

@@ -27,6 +27,7 @@ class Upkeep {
   // The reply to this request has come, so its objects needed no redo.
   static void on_fetched(const protocol::PageRequest& request, Copy& copy);
   void on_recall(PageId page, Time now);
+  void on_callback() { to_release_all_ |= account_.on_callback(); }
   // Before the copy is outdated, or takes the change's redo.
   void on_change(const protocol::Change& change, Copy& copy, Time now);
   static void on_merge(Copy& copy, Time now);
@@ -58,6 +59,7 @@ class Upkeep {
   std::vector<PageId> to_retain_;
   std::vector<PageId> to_untrack_;
   std::vector<PageId> to_release_;  // The first pages of neighbourhoods.
+  bool to_release_all_ = false;
 };
 
 }  // namespace strake::client
