@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/codec.hpp"
 #include "base/probe.hpp"
 
 namespace strake::client {

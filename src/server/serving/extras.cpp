@@ -62,6 +62,7 @@ void Extras::keep(PageId page, const Page& image) {
 }
 
 void Extras::load(std::span<const PageId> pages) {
+  source_.warm(pages, std::identity());
   std::vector<PageId> on_disk;
   std::ranges::copy_if(pages, std::back_inserter(on_disk),
                        [&](PageId page) { return load_from_memory(page); });

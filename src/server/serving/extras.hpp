@@ -20,6 +20,7 @@ class Extras {
   [[nodiscard]] const protocol::Fetch& fetch() const { return fetch_; }
   [[nodiscard]] const protocol::Pages& reply() const { return reply_; }
 
+  void warm(std::span<const ObjectId> ids) const { source_.warm(ids, page_of); }
   // Reads together those that are on disk, so that image() need not read them one by one.
   void load(std::span<const PageId> pages);
   // Null if the page is not to be had, or so many have been read that the reply must go.

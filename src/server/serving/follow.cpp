@@ -72,6 +72,7 @@ class Follower {
   bool take_whole_level() {
     begin_level();
     if (!could_fit(level_)) return false;
+    extras_.warm(level_);
     for (const ObjectId id : level_) {
       const Page* image = extras_.image(page_of(id));
       const auto object = image != nullptr ? image->find(serial_of(id)) : std::nullopt;

@@ -104,6 +104,7 @@ bool find_images(PageSource& source, bool bulk, Items& items) {
   SmallVector<Item*, 8> waiting;
   std::vector<PageId> on_disk;
   std::size_t upkeep_image_bytes = 0;
+  source.warm(items, [](const Item& item) { return item.request.page; });
   for (Item& item : items) {
     assess(source, bulk, item);
     if (item.to_send.empty() || !room.is_left_for(item)) continue;

@@ -2,6 +2,7 @@
 #include <forward_list>
 
 #include "serving/disk_access.hpp"
+#include "base/containers.hpp"
 #include "store/store.hpp"
 
 namespace strake::serving {
@@ -17,6 +18,17 @@ class PageSource {
   // Only if it may wait: whether there is time and room to do so for what the fetch does not name.
   [[nodiscard]] bool affords_extras() { return disk_->affords_extras(kept_bytes_); }
 
+  // Call before find() for several pages, so that their memory misses overlap.
+  template <class Items, class PageOf>
+  void warm(const Items& items, PageOf page_of_item) const {
+    constexpr std::size_t most = 128;
+    SmallVector<PageId, most> pages;
+    for (auto item = items.begin(); item != items.end() && pages.size() < most; ++item) {
+      const PageId page = page_of_item(*item);
+      if (pages.empty() || pages.back() != page) pages.push_back(page);
+    }
+    if (pages.size() > 1) store_.warm({pages.data(), pages.size()});
+  }
   // Null if it is only on the disk. What is in memory is never a remnant.
   [[nodiscard]] const Page* find(PageId page);
   // Only if it may wait. Throws an Error if one cannot be read.

@@ -187,6 +187,8 @@ class Store {
   // is not known, as when the changes have been folded into the page. Never waits for the disk.
   [[nodiscard]] std::optional<ObjectSet> changed_since(PageId page, CommitNumber since,
                                                        const Snapshot& state) const;
+  // Starts bringing the pages into the processor's cache, so that their memory misses overlap.
+  void warm(std::span<const PageId> pages) const;
   // Sets each of `records` to what one of `commits` logged for the page, if that is still in memory.
   void find_redo(PageId page, std::span<const CommitNumber> commits, std::span<Buffer> records) const;
   // The size of the page's image at its head: zero if it has no objects, and a little too high if

@@ -7,6 +7,7 @@
 
 #include "model/page.hpp"
 #include "store/frame.hpp"
+#include "store/pages/newest_images.hpp"
 
 namespace strake::storage {
 
@@ -35,13 +36,20 @@ class ImageCache {
     }
     Entry(const Entry&) = delete;
     Entry& operator=(const Entry&) = delete;
-    ~Entry() { unlink(); }
+    ~Entry() {
+      if (listed_in_ != nullptr) listed_in_->unlist(id_, commit_);
+      unlink();
+    }
 
     [[nodiscard]] PageId id() const { return id_; }
     [[nodiscard]] CommitNumber commit() const { return commit_; }
     [[nodiscard]] const Page& page() const { return page_; }
     [[nodiscard]] Tier tier() const { return tier_; }
     void touch() { touched_ = true; }
+    void list_in(NewestImages& newest) {
+      newest.list(id_, commit_, page_);
+      listed_in_ = &newest;
+    }
     void move_to(Tier tier) {
       unlink();
       tier_ = tier;
@@ -53,6 +61,10 @@ class ImageCache {
     // Also stands for the page's entry in the index.
     static constexpr std::size_t overhead = 320;
 
+    [[nodiscard]] bool take_touch() {
+      const bool there = listed_in_ != nullptr && listed_in_->take_touch(id_, commit_);
+      return std::exchange(touched_, false) || there;
+    }
     void link() {
       cache_.queue(tier_).entries.push_back(*this);
       cache_.queue(tier_).bytes += overhead + allocated_size(page_.size());
@@ -63,6 +75,7 @@ class ImageCache {
     }
 
     ImageCache& cache_;
+    NewestImages* listed_in_ = nullptr;
     Page page_;
     CommitNumber commit_;
     PageId id_;
@@ -100,7 +113,8 @@ class ImageCache {
 
   static Entry& coldest(Queue& queue) {
     auto& entries = queue.entries;
-    while (std::exchange(entries.front().touched_, false)) {
+    // Readers go on touching meanwhile, so it goes round once at most.
+    for (std::size_t left = entries.size(); left > 0 && entries.front().take_touch(); --left) {
       entries.splice(entries.end(), entries, entries.begin());
     }
     return entries.front();

@@ -54,7 +54,13 @@ std::vector<Page> PageBuilder::read(std::span<const PageId> ids, const Snapshot&
 }
 
 std::optional<Page> PageBuilder::try_read(PageId id, const Snapshot& state, bool bulk) {
-  Recipe recipe = recipe_in(state, id, bulk ? Use::no : Use::if_in_memory);
+  const Use use = bulk ? Use::no : Use::if_in_memory;
+  if (state.expired()) report_expiry();
+  if (auto page = index_.find_newest(id, state.commit(), use)) {
+    probe<"newest image found with no mutex">();
+    return page;
+  }
+  Recipe recipe = recipe_in(state, id, use);
   return recipe.in_memory() ? std::optional(serve(std::move(recipe))) : std::nullopt;
 }
 

@@ -110,7 +110,7 @@ class PageIndex::Access {
 };
 
 PageIndex::PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& slabs, KeptLog& log)
-    : budget_(memory_bytes), snapshots_(snapshots), slabs_(slabs), log_(log) {}
+    : budget_(memory_bytes), snapshots_(snapshots), slabs_(slabs), log_(log), newest_(memory_bytes) {}
 
 void PageIndex::warm(std::span<const PageId> ids) {
   constexpr std::size_t most_at_once = 16;
@@ -175,11 +175,28 @@ std::optional<std::uint64_t> PageIndex::measured_size(PageId id) {
   return access.chain().measured() ? std::optional(access.chain().size_bound()) : std::nullopt;
 }
 
+std::optional<Page> PageIndex::find_newest(PageId id, CommitNumber as_of, Use use) {
+  newest_.warm_place(id);
+  const CommitNumber newest = head(id).newest;
+  return newest <= as_of ? newest_.find(id, newest, use != Use::no) : std::nullopt;
+}
+
+void PageIndex::warm_newest(std::span<const PageId> ids) const {
+  for (const PageId id : ids) {
+    newest_.warm_place(id);
+    table_.warm_head(id);
+  }
+  for (const PageId id : ids) newest_.warm_image(id);
+}
+
 std::optional<Recipe> PageIndex::recipe(PageId id, CommitNumber as_of, Use use) {
   Shard& shard = shard_of(id);
   std::unique_lock lock(shard.mutex);
   const auto from = [&](Chain& chain) {
     const Version* version = chain.as_of(as_of);
+    if (use != Use::no && version == &chain.newest() && version->cached) {
+      version->cached->list_in(newest_);
+    }
     return version ? std::optional(chain.recipe(id, *version, use)) : std::nullopt;
   };
   if (as_of < head(id).newest && shard.shelves.has(id)) {

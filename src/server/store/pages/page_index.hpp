@@ -46,6 +46,11 @@ class PageIndex {
   [[nodiscard]] ImageAddress base_address(PageId id);
   // The newest image's size, if no redo has come since that was last built.
   [[nodiscard]] std::optional<std::uint64_t> measured_size(PageId id);
+  // The page's newest version, if that is no later than `as_of`, is cached, and has had a recipe
+  // made for a use. It takes no mutex.
+  [[nodiscard]] std::optional<Page> find_newest(PageId id, CommitNumber as_of, Use use);
+  // Starts the memory misses of that for several pages.
+  void warm_newest(std::span<const PageId> ids) const;
   // Nothing if no version that old is kept.
   [[nodiscard]] std::optional<Recipe> recipe(PageId id, CommitNumber as_of, Use use);
   // As in Chain.
@@ -123,6 +128,7 @@ class PageIndex {
   Damage damage_{slabs_};
   Aside aside_{slabs_, [this](PageId id) { return keep_newest(id); }};
   PageTable table_;
+  NewestImages newest_;  // Outlives the shards.
   std::array<Shard, shard_count> shards_;
   std::atomic<std::uint64_t> backlog_room_ = 0;
   std::atomic<std::uint64_t> old_memory_ = 0;

@@ -6,6 +6,7 @@
 #include <deque>
 #include <vector>
 
+#include "base/buffer.hpp"
 #include "model/address.hpp"
 #include "store/pages/location.hpp"
 
@@ -33,6 +34,10 @@ class PageTable {
   [[nodiscard]] Head head(PageId page) const {
     const Rows* rows = find(page);
     return rows ? rows->heads[page % pages_per_rows].load(std::memory_order_acquire) : Head{};
+  }
+
+  void warm_head(PageId page) const {
+    if (const Rows* rows = find(page)) warm_one(rows->heads[page % pages_per_rows]);
   }
 
   void set_head(PageId page, Head head) {
