@@ -83,6 +83,11 @@ void PageCache::recall(PageId page) {
   advance_generation();
 }
 
+void PageCache::outdate(Copy& copy, const ObjectSet& objects) {
+  copy.known = copy.known.without(objects);
+  advance_generation();
+}
+
 void PageCache::take_changes(Changes& changes) {
   if (changes.empty()) return;
   advance_generation();
@@ -107,7 +112,7 @@ bool PageCache::take_change(Copy& copy, const protocol::Change& change) {
   if (!copy.known.overlap(change.objects)) return false;
   // N16: the redo must not undo a later commit of this session, which the copy has taken in.
   if (change.redo.size() == 0 || change.commit <= copy.version) {
-    copy.known = copy.known.without(change.objects);
+    outdate(copy, change.objects);
     return false;
   }
   const auto redo = PageRedo::parse(change.page, change.redo.bytes());

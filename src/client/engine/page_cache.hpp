@@ -66,6 +66,7 @@ class PageCache {
   // The page as this session's own commit has left it.
   void rewrite(Copy& copy, Page image, const PageRedo& redo, CommitNumber commit);
   void recall(PageId page);
+  void outdate(Copy& copy, const ObjectSet& objects);
   // One message's notices of tracked copies, which lie in commit order. Each page is built once.
   using Changes = SmallVector<std::pair<PageId, const protocol::Change*>, 64>;
   void take_changes(Changes& changes);

@@ -207,7 +207,8 @@ void Reader::note_fetched_use(const protocol::PageRequest& request, bool late) {
   PageCache::Copy* copy = client_.cache_.find(request.page);
   if (copy == nullptr) return;
   Upkeep::on_fetched(request, *copy);
-  if (!footprint_.has_used(request.page)) upkeep().on_use(request.page, *copy, footprint_.began, late);
+  if (!footprint_.has_used(request.page))
+    upkeep().on_use(request.page, *copy, footprint_.began, late);
 }
 
 void Reader::note_want(std::span<const ObjectId> run) {

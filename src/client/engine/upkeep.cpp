@@ -38,14 +38,16 @@ std::uint64_t bit_of(Serial serial) { return std::uint64_t{1} << serial % 64; }
 std::uint64_t bits_of(const ObjectSet& objects) {
   std::uint64_t bits = 0;
   for (const auto [first, last] : objects.ranges()) {
-    bits |= std::rotl(~std::uint64_t{0} >> (63 - std::min<Serial>(last - first, 63)), static_cast<int>(first % 64));
+    bits |= std::rotl(~std::uint64_t{0} >> (63 - std::min<Serial>(last - first, 63)),
+                      static_cast<int>(first % 64));
   }
   return bits;
 }
 
 // Roughly, judging by those that the copy has.
 std::size_t bytes_of(std::size_t objects, const Part& copy) {
-  return std::min<std::size_t>(objects * copy.image.size() / std::max<std::size_t>(copy.image.count(), 1), copy.page_size);
+  return std::min<std::size_t>(
+      objects * copy.image.size() / std::max<std::size_t>(copy.image.count(), 1), copy.page_size);
 }
 
 // Whether they lie side by side, as objects do that were made to be used together.
@@ -69,7 +71,8 @@ Keep wish_for(Usage& usage, Time now) {
 
 void Upkeep::on_use(PageId page, Copy& copy, Time now, bool late) {
   Usage& usage = copy.usage;
-  usage.paid_notices = std::min(usage.paid_notices + (late ? notices_for_a_trip : notices_for_a_page), most_paid_notices);
+  usage.paid_notices = std::min(
+      usage.paid_notices + (late ? notices_for_a_trip : notices_for_a_page), most_paid_notices);
   copy.referenced = usage.credit > 0;  // One use may be a glance.
   usage.unheeded = 0;
   if (usage.asked_to_retain < now - refusal_lasts) usage.refusals = 0;
@@ -139,7 +142,9 @@ void Upkeep::on_change(const protocol::Change& change, Copy& copy, Time now) {
   if (busy) usage.busy_until = now + busy_for;
 
   const bool has_redo = change.redo.size() > 0;
-  redo_accounts_.on_change(change.page, bytes_for_a_redo + (has_redo ? change.redo.size() : bytes_of(count_of(change.objects), copy)));
+  redo_accounts_.on_change(
+      change.page, bytes_for_a_redo +
+                       (has_redo ? change.redo.size() : bytes_of(count_of(change.objects), copy)));
   if (hit) usage.changed |= bits_of(change.objects);
   const bool loses = hit && !has_redo;
 

@@ -16,7 +16,7 @@ struct Usage {
   Time asked_to_retain = Time::min();
   // A bit for each serial, modulo 64, that the copy knew and that has changed since it was wanted.
   std::uint64_t changed = 0;
-  std::uint8_t paid_notices = 0;  // What its uses have saved would pay for this many more.
+  std::uint8_t paid_notices = 0;    // What its uses have saved would pay for this many more.
   std::uint8_t recent_changes = 0;  // Since `counting_since`.
   std::uint8_t unheeded = 0;        // Changes since its last use.
   std::uint8_t quiet_uses = 0;      // Since its last change, or the last request to retain it.

@@ -1,8 +1,8 @@
 #pragma once
 #include <forward_list>
 
-#include "serving/disk_access.hpp"
 #include "base/containers.hpp"
+#include "serving/disk_access.hpp"
 #include "store/store.hpp"
 
 namespace strake::serving {

@@ -9,7 +9,7 @@ namespace {
 void check_limits(const protocol::Fetch& fetch) {
   coherence::require(fetch.pages.size() <= limits::pages_per_fetch &&
                          fetch.upkeep.size() <= limits::upkeep_per_fetch &&
- fetch.with_redo.size() <= limits::neighbourhoods_per_fetch,
+                         fetch.with_redo.size() <= limits::neighbourhoods_per_fetch,
                      "a fetch names too many pages");
   coherence::require(std::max(fetch.follow_bytes, fetch.reach_bytes) <= limits::follow_bytes &&
                          fetch.leads.size() + fetch.siblings.size() <= limits::leads_per_fetch &&

@@ -597,7 +597,8 @@ std::optional<ObjectSet> Store::changed_since(PageId page, CommitNumber since,
 
 void Store::warm(std::span<const PageId> pages) const { state_->contents.index.warm_newest(pages); }
 
-void Store::find_redo(PageId page, std::span<const CommitNumber> commits, std::span<Buffer> records) const {
+void Store::find_redo(PageId page, std::span<const CommitNumber> commits,
+                      std::span<Buffer> records) const {
   state_->contents.index.find_redo(page, commits, records);
 }
 

@@ -68,7 +68,8 @@ std::optional<ObjectSet> Chain::changed_between(CommitNumber after, CommitNumber
   const auto first = std::ranges::upper_bound(versions, after, {}, &Version::commit);
   const auto end = std::ranges::upper_bound(first, versions.end(), through, {}, &Version::commit);
   if (std::cmp_greater(end - first, most_records_compared)) return std::nullopt;
-  for (const Version& version : std::span(first, end)) strake::warm(version.change.redo.bytes(), 2 * limits::kib);
+  for (const Version& version : std::span(first, end))
+    strake::warm(version.change.redo.bytes(), 2 * limits::kib);
   ObjectSet changed;
   std::size_t budget = most_records_compared;
   for (const Version& version : std::span(first, end)) {

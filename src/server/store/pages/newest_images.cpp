@@ -22,7 +22,8 @@ void NewestImages::Place::lock() {
 }
 
 NewestImages::NewestImages(std::uint64_t memory_bytes)
-    : blocks_(std::bit_floor(std::clamp<std::uint64_t>(memory_bytes / limits::page / block_places, 1, 1 << 20))) {}
+    : blocks_(std::bit_floor(
+          std::clamp<std::uint64_t>(memory_bytes / limits::page / block_places, 1, 1 << 20))) {}
 
 NewestImages::~NewestImages() {
   for (const auto& block : blocks_) delete block.load();
@@ -37,7 +38,8 @@ void NewestImages::list(PageId id, CommitNumber commit, const Page& page) {
   if (place_of(id) == nullptr) {
     auto made = std::make_unique<Block>();
     Block* none = nullptr;
-    if (blocks_[block_of(id)].compare_exchange_strong(none, made.get())) std::ignore = made.release();
+    if (blocks_[block_of(id)].compare_exchange_strong(none, made.get()))
+      std::ignore = made.release();
   }
   Place& place = *place_of(id);
   const std::unique_lock lock(place, std::try_to_lock);

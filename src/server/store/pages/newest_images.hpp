@@ -50,7 +50,9 @@ class NewestImages {
   static constexpr std::size_t block_places = 64;
   using Block = std::array<Place, block_places>;
 
-  [[nodiscard]] std::size_t block_of(PageId id) const { return id / block_places & (blocks_.size() - 1); }
+  [[nodiscard]] std::size_t block_of(PageId id) const {
+    return id / block_places & (blocks_.size() - 1);
+  }
   // Null if its block has not been made.
   [[nodiscard]] Place* place_of(PageId id) const;
 

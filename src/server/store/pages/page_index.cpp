@@ -110,7 +110,11 @@ class PageIndex::Access {
 };
 
 PageIndex::PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& slabs, KeptLog& log)
-    : budget_(memory_bytes), snapshots_(snapshots), slabs_(slabs), log_(log), newest_(memory_bytes) {}
+    : budget_(memory_bytes),
+      snapshots_(snapshots),
+      slabs_(slabs),
+      log_(log),
+      newest_(memory_bytes) {}
 
 void PageIndex::warm(std::span<const PageId> ids) {
   constexpr std::size_t most_at_once = 16;
@@ -151,7 +155,8 @@ std::optional<ObjectSet> PageIndex::changed_between(PageId id, CommitNumber afte
   return chain != nullptr ? chain->changed_between(after, through) : std::nullopt;
 }
 
-void PageIndex::find_redo(PageId id, std::span<const CommitNumber> commits, std::span<Buffer> records) {
+void PageIndex::find_redo(PageId id, std::span<const CommitNumber> commits,
+                          std::span<Buffer> records) {
   Shard& shard = shard_of(id);
   const std::lock_guard lock(shard.mutex);
   Chain* chain = find_in(shard.chains, id);
