@@ -61,6 +61,21 @@ TEST_F(CacheUpkeep, AsksLessAndLessOftenWhileItIsRefused) {
   EXPECT_EQ(asked, 5U);
 }
 
+TEST_F(CacheUpkeep, GivesUpAllThatItRetainsAfterManyCallbacks) {
+  copy.standing = Standing::retained;
+  const auto call_back = [&](int times) {
+    for (int i = 0; i < times; ++i) upkeep.on_callback();
+    upkeep.untrack_idle(commit);
+  };
+  call_back(6);
+  EXPECT_EQ(copy.standing, Standing::retained);
+  call_back(6);
+  EXPECT_THAT(cache.take_evicted(1), testing::ElementsAre(page));
+  const auto requests = take_requests();
+  ASSERT_EQ(requests.size(), 1U);
+  EXPECT_EQ(requests[0].keep, Keep::tracked);
+}
+
 TEST_F(CacheUpkeep, RetainsNothingAmidChangesUntilTheyStop) {
   use(8);
   change(1);

@@ -118,7 +118,6 @@ bool PageCache::take_change(Copy& copy, const protocol::Change& change) {
   const auto redo = PageRedo::parse(change.page, change.redo.bytes());
   if (redo.changed() != change.objects) throw Malformed("a notice has another change's redo");
   probe<"notice's redo applied">();
-  if (redo.patches) probe<"notice's patch applied">();
   if (!copy.known.contains(change.objects)) copy.known.add(replaced_by(redo));
   copy.version = change.commit;
   return true;
