@@ -104,6 +104,41 @@ TEST_F(DeepIndex, AnUpdateReadsKeysFromLeavesThatOthersAreChangingWithoutAskingF
   EXPECT_THROW(txn.commit(), Conflict);
 }
 
+// Its one leaf is too thin to be read unlocked, and others keep changing it.
+class SmallSharedIndex : public TrafficStage {
+ protected:
+  SmallSharedIndex() {
+    for (int round = 0; round < 3; ++round) {
+      cold.db.view([&](View& view) { view.lookup(index, "0"); });
+      b.db.update([&](Transaction& txn) { txn.rebind(index, "theirs", q); });
+    }
+  }
+
+  const IndexId index = a.db.update([&](Transaction& txn) {
+    const IndexId made = txn.create_index("small");
+    for (int i = 0; i < 40; ++i) txn.bind(made, std::to_string(i), p);
+    return made;
+  });
+};
+
+TEST_F(SmallSharedIndex, AnUpdateAsksOnceForAllOfItsKeys) {
+  Transaction txn = cold.db.begin();
+  const Cost cost = cost_of(cold.db, [&] {
+    for (int i = 0; i < 40; ++i) EXPECT_EQ(txn.lookup(index, std::to_string(i)), p);
+  });
+  EXPECT_EQ(cost.round_trips, 1);
+}
+
+TEST_F(SmallSharedIndex, OnlyTheFirstFewBindsAskTheServer) {
+  Transaction txn = cold.db.begin();
+  const Cost cost = cost_of(cold.db, [&] {
+    for (int i = 100; i < 200; ++i) txn.bind(index, std::to_string(i), p);
+  });
+  EXPECT_LE(cost.round_trips, 8);
+  b.db.update([&](Transaction& rival) { rival.bind(index, "199", q); });
+  EXPECT_THROW(txn.commit(), Conflict);
+}
+
 TEST_F(DeepIndex, ManyLookupsInAnUpdateAreLocked) {
   Transaction txn = cold.db.begin();
   const std::vector keys{key(10), key(2001)};

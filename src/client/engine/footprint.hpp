@@ -4,7 +4,7 @@
 
 #include "base/containers.hpp"
 #include "engine/absences.hpp"
-#include "engine/part.hpp"
+#include "engine/leaf_reads.hpp"
 #include "protocol/replies.hpp"
 
 namespace strake::client {
@@ -22,9 +22,9 @@ struct Footprint {
     protocol::MessageNumber disclosed_in = 0;
     protocol::MessageNumber header_disclosed_in = 0;  // If the page is a leaf.
     bool covered = false;  // A lock on another object keeps it from changing, so it takes none.
-    // The cache's generation when `part` was taken from it. While that lasts, all of it may be
-    // read.
+    // The cache's generation when `part` was taken from it. While that lasts, `readable` holds.
     std::uint64_t cached_in = 0;
+    Unlocked readable = Unlocked::anything;
 
     [[nodiscard]] bool may_read(Serial serial) const {
       return part && locked.contains(serial) && part->has(serial);

@@ -105,7 +105,8 @@ const Part* Reader::hold_object(ObjectId id) {
   const Serial serial = serial_of(id);
   Footprint::Hold& hold = footprint_.holds[page];
   if (hold.may_read(serial)) return &*hold.part;
-  if (hold_cached(page, hold, client_.now()) && hold.part->has(serial)) {
+  if (hold_cached(page, hold, client_.now()) &&
+      may_read_unlocked(hold.readable, *hold.part, serial)) {
     note_read(page, hold, {serial, serial});
     return &*hold.part;
   }
@@ -126,6 +127,11 @@ const Part* Reader::view_part_with(ObjectId id) {
 void Reader::fetch_object(Lock& lock, ObjectId id, bool for_update) {
   const PageId page_limit = client_.current_->session.page_limit();
   auto [pages, follow_bytes, miss, glance, gaps] = plan_.for_read(id, page_limit);
+  // With its header locked, the leaf's other keys can be read from the cache.
+  if (footprint_.locking && !for_update && wishes_.seeker != nullptr &&
+      serial_of(id) >= tree::first_bucket_serial) {
+    pages.front().objects.add(tree::header_serial);
+  }
   const bool large = last_page_bytes_ > 2 * limits::page;
   FetchOptions options{.page_bytes = large ? limits::stored_object : limits::page,
                        .for_update = for_update,
@@ -176,21 +182,17 @@ const Part* Reader::view_cached(PageId page, Time now) {
   return &view(page, static_cast<const Part&>(*copy));
 }
 
-PageCache::Copy* Reader::copy_for(PageId page, const Footprint::Hold& hold, Time now) {
-  Session& session = client_.current_->session;
-  return hold.covered ? session.tracked(page) : session.for_update(footprint_, page, now);
-}
-
 bool Reader::hold_cached(PageId page, Footprint::Hold& hold, Time now) {
   Session& session = client_.current_->session;
   if (hold.cached_in == client_.cache_.generation() && session.use_lease(now)) return true;
-  PageCache::Copy* copy = copy_for(page, hold, now);
+  const auto [copy, readable] = session.for_update(footprint_, page, now);
   if (copy == nullptr) return false;
   hold.cached_in = 0;
   note_use(page, *copy, !hold.part);
   replace(page, hold.part, static_cast<const Part&>(*copy), hold.locked);
-  const ObjectSet barred = session.to_lock_first(page, *copy, now);
+  const ObjectSet barred = session.contested().in(page, now);
   if (!barred.empty()) hold.part->known = hold.part->known.without(barred.without(hold.locked));
+  hold.readable = readable;
   hold.cached_in = client_.cache_.generation();
   return true;
 }
@@ -411,18 +413,27 @@ void Reader::add_lacking_of_hold(std::span<const ObjectId> run, Time now,
   const PageId page = page_of(run.front());
   Footprint::Hold& hold = footprint_.holds[page];
   const Part* cached = nullptr;
+  Unlocked readable = Unlocked::nothing;
   ObjectSet barred;
+  Session& session = client_.current_->session;
   // An image that has been lent is kept for good, so only a read may replace it.
-  if (!hold.part || !hold.part->lent) {
-    if (hold_cached(page, hold, now)) cached = &*hold.part;
-  } else if (const PageCache::Copy* copy = copy_for(page, hold, now)) {
+  if (hold.part && hold.part->lent) {
+    const auto [copy, what] = session.for_update(footprint_, page, now);
     cached = copy;
-    barred = client_.current_->session.to_lock_first(page, *copy, now);
+    readable = what;
+    barred = session.contested().in(page, now);
+  } else if (hold_cached(page, hold, now)) {
+    cached = &*hold.part;
+    readable = hold.readable;
   }
-  if (cached != nullptr && cached->known.is_all() && barred.empty()) return;
+  if (cached != nullptr && cached->known.is_all() && readable == Unlocked::anything &&
+      barred.empty())
+    return;
   std::ranges::copy_if(run, std::back_inserter(lacking), [&](ObjectId id) {
     const Serial serial = serial_of(id);
-    if (cached != nullptr && cached->has(serial) && !barred.contains(serial)) return false;
+    if (cached != nullptr && may_read_unlocked(readable, *cached, serial) &&
+        !barred.contains(serial))
+      return false;
     return !hold.may_read(serial) || !hold.part->has_sound(serial);
   });
 }

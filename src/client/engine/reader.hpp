@@ -98,8 +98,6 @@ class Reader {
   void view_glanced(PageId page);
   // Adds to what the view has seen.
   const Part& view(PageId page, Part part);
-  // The copy that an update may read from, if any.
-  [[nodiscard]] PageCache::Copy* copy_for(PageId page, const Footprint::Hold& hold, Time now);
   // Says whether the hold's part is the cache's, which it makes it if it may.
   [[nodiscard]] bool hold_cached(PageId page, Footprint::Hold& hold, Time now);
   void note_read(PageId page, Footprint::Hold& hold, ObjectSet::Range range);

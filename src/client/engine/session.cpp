@@ -8,7 +8,6 @@
 #include "base/codec.hpp"
 #include "base/probe.hpp"
 #include "model/branch.hpp"
-#include "model/stub.hpp"
 
 namespace strake::client {
 
@@ -25,21 +24,6 @@ constexpr std::size_t least_usual_pages = 24;
 constexpr std::size_t most_usual_pages = 200;
 // Of serials, in all the bases of one fetch. With these they take a sixteenth of a frame.
 constexpr std::size_t most_base_ranges = limits::client_frame / 16 / sizeof(ObjectSet::Range);
-
-// A tree's nodes are locked before they are read, since a split gives way only to a lock.
-bool may_be_tree_node(const Part& part) {
-  const Page& image = part.image;
-  if (image.count() == 0) return !part.known.is_all();
-  return image[0].kind == Kind::internal && !holds_chunk(image);
-}
-
-// No split or merge is due to move its items, so those need no lock beforehand.
-bool is_settled_leaf(const Part& part) {
-  const Page& image = part.image;
-  return may_be_tree_node(part) && image.count() > 0 && part.page_size <= limits::page &&
-         part.page_size > tree::thin_node &&
-         image.serial(image.count() - 1) >= tree::first_bucket_serial;
-}
 
 // Whether both ends know of the lock, and no request that is under way will take it again.
 bool has_settled_lock_on_header(const Footprint& update, PageId leaf, MessageNumber seen) {
@@ -196,23 +180,16 @@ PageCache::Copy* Session::for_view(const Footprint& view, PageId page, Time now)
   return copy != nullptr && copy->valid_at(*view.snapshot) ? copy : nullptr;
 }
 
-PageCache::Copy* Session::for_update(const Footprint& update, PageId page, Time now) {
-  if (PageCache::Copy* copy = retained(page, now)) return copy;
+Session::Readable Session::for_update(const Footprint& update, PageId page, Time now) {
+  const Footprint::Hold& hold = update.holds.at(page);
+  if (hold.covered) return {tracked(page)};
+  if (PageCache::Copy* copy = retained(page, now)) return {copy};
   PageCache::Copy* copy = is_fresh_for(update, now) ? tracked_for(update, page) : nullptr;
-  return copy != nullptr && (!may_be_tree_node(*copy) || is_settled_leaf(*copy)) ? copy : nullptr;
-}
-
-ObjectSet Session::to_lock_first(PageId page, const PageCache::Copy& copy, Time now) {
-  ObjectSet serials = contested().in(page, now);
-  if (retained(page, now) != nullptr || !is_settled_leaf(copy)) return serials;
-  // Upkeep may yet write its header, or move keys into it.
-  ObjectSet items;
-  for (std::size_t i = copy.image.lower_bound(tree::first_bucket_serial); i < copy.image.count();
-       ++i) {
-    items.add(copy.image.serial(i));
-  }
-  serials.add(ObjectSet::all().without(items));
-  return serials;
+  if (copy == nullptr) return {};
+  const bool has_header =
+      hold.locked.contains(tree::header_serial) && !hold.undisclosed.contains(tree::header_serial);
+  const Unlocked what = unlocked_reads(*copy, has_header, update.absences.count());
+  return {what == Unlocked::nothing ? nullptr : copy, what};
 }
 
 bool Session::is_fresh_for(const Footprint& update, Time now) const {

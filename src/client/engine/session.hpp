@@ -76,9 +76,12 @@ class Session {
   [[nodiscard]] PageCache::Copy* retained(PageId page, Time now);
   // The copy, if the transaction may read what it knows (C4, N11).
   [[nodiscard]] PageCache::Copy* for_view(const Footprint& view, PageId page, Time now);
-  [[nodiscard]] PageCache::Copy* for_update(const Footprint& update, PageId page, Time now);
-  // What an update must not read of that copy without asking the server.
-  [[nodiscard]] ObjectSet to_lock_first(PageId page, const PageCache::Copy& copy, Time now);
+  struct Readable {
+    PageCache::Copy* copy = nullptr;
+    Unlocked what = Unlocked::anything;
+  };
+  // The update must have a hold for the page.
+  [[nodiscard]] Readable for_update(const Footprint& update, PageId page, Time now);
   // The copy, if it is current at the horizon, and no commit of this session may be changing it.
   [[nodiscard]] PageCache::Copy* tracked(PageId page);
   // Whether any exchange at all is very likely to let the transaction read these from the cache.
