@@ -1,6 +1,7 @@
 #include "engine/reader.hpp"
 
 #include <algorithm>
+#include <bit>
 
 #include <strake/errors.hpp>
 
@@ -44,6 +45,13 @@ void add_in_pieces(std::vector<protocol::PageRequest>& wanted, protocol::PageReq
     if (wanted.back().objects.ranges().size() == most_ranges) wanted.push_back(request);
     wanted.back().objects.add(range);
   }
+}
+
+// An update that keeps coming back to lock single keys had better read them from the cache. The
+// server may refuse to track the leaf, so it asks again only when their number has doubled.
+bool is_time_for_whole_leaf(const Footprint::Hold& hold) {
+  const std::size_t locks = hold.locked.ranges().size();
+  return locks >= 2 && std::has_single_bit(locks);
 }
 
 // Whether the cache has, in some state, a large object that the request names.
@@ -303,7 +311,11 @@ void Reader::prefetch_pages(Lock& lock, std::vector<protocol::PageObjects> pages
   std::vector<protocol::PageRequest> wanted;
   wanted.reserve(pages.size());
   for (protocol::PageObjects& some : pages) {
-    add_in_pieces(wanted, plan_.for_prefetch(std::move(some)));
+    protocol::PageRequest request = plan_.for_prefetch(std::move(some));
+    if (footprint_.locking && wishes_.seeker != nullptr) {
+      request.part = !is_time_for_whole_leaf(footprint_.holds[request.page]);
+    }
+    add_in_pieces(wanted, std::move(request));
   }
   fetch_and_keep(lock, wanted,
                  {.page_bytes = page_bytes,
