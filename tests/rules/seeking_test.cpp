@@ -129,16 +129,6 @@ TEST_F(SmallSharedIndex, AnUpdateAsksOnceForAllOfItsKeys) {
   EXPECT_EQ(cost.round_trips, 1);
 }
 
-TEST_F(SmallSharedIndex, OnlyTheFirstFewBindsAskTheServer) {
-  Transaction txn = cold.db.begin();
-  const Cost cost = cost_of(cold.db, [&] {
-    for (int i = 100; i < 200; ++i) txn.bind(index, std::to_string(i), p);
-  });
-  EXPECT_LE(cost.round_trips, 8);
-  b.db.update([&](Transaction& rival) { rival.bind(index, "199", q); });
-  EXPECT_THROW(txn.commit(), Conflict);
-}
-
 TEST_F(DeepIndex, ManyLookupsInAnUpdateAreLocked) {
   Transaction txn = cold.db.begin();
   const std::vector keys{key(10), key(2001)};

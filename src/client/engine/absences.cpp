@@ -6,7 +6,6 @@ HeaderLock Absences::note(PageId leaf, PageId root, std::optional<tree::KeyPrint
   if (!allowed_) return HeaderLock::pinned;
   Leaf& noted = leaves_[leaf];
   if (noted.header == HeaderLock::traded) return std::exchange(noted.header, HeaderLock::tradable);
-  ++noted_;
   if (!key || keys_ >= most_keys) noted.header = HeaderLock::pinned;
   if (key && noted.header == HeaderLock::tradable) {
     noted.root = root;

@@ -23,7 +23,6 @@ class Absences {
   void allow_trades() { allowed_ = true; }
   // With no key, it pins the header.
   [[nodiscard]] HeaderLock note(PageId leaf, PageId root, std::optional<tree::KeyPrint> key);
-  [[nodiscard]] std::size_t count() const { return noted_; }
   // Nothing if the header is pinned, or there are more keys than `most`.
   [[nodiscard]] std::optional<protocol::Trade> trade(PageId leaf, std::size_t most);
 
@@ -35,8 +34,7 @@ class Absences {
   };
 
   HashMap<PageId, Leaf> leaves_;
-  std::size_t noted_ = 0;
-  std::size_t keys_ = 0;  // That have been kept for trading.
+  std::size_t keys_ = 0;
   bool allowed_ = false;
 };
 

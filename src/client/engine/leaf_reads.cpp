@@ -4,13 +4,6 @@
 #include "model/stub.hpp"
 
 namespace strake::client {
-namespace {
-
-// The first few are asked of the server, so that binding a key that has just been taken gives
-// AlreadyExists, and not a Conflict later.
-constexpr std::size_t absences_asked_for = 8;
-
-}  // namespace
 
 bool may_be_tree_node(const Part& part) {
   const Page& image = part.image;
@@ -18,10 +11,10 @@ bool may_be_tree_node(const Part& part) {
   return image[0].kind == Kind::internal && !holds_chunk(image);
 }
 
-Unlocked unlocked_reads(const Part& part, bool has_header, std::size_t absences) {
+Unlocked unlocked_reads(const Part& part, bool has_header) {
   if (!may_be_tree_node(part)) return Unlocked::anything;
   // Whoever reshapes the leaf must first ask for that lock, and the answer discloses every read.
-  if (has_header) return absences < absences_asked_for ? Unlocked::keys : Unlocked::anything;
+  if (has_header) return Unlocked::keys;
   const Page& image = part.image;
   const bool no_upkeep_is_due = part.page_size > tree::thin_node && part.page_size <= limits::page;
   const bool has_keys = image.lower_bound(tree::first_bucket_serial) < image.count();

@@ -13,8 +13,8 @@ enum class Unlocked : std::uint8_t {
 };
 
 [[nodiscard]] bool may_be_tree_node(const Part& part);
-// For an update that may have locked the node's header, and has found so many keys absent.
-[[nodiscard]] Unlocked unlocked_reads(const Part& part, bool has_header, std::size_t absences);
+// For an update that may have locked the node's header.
+[[nodiscard]] Unlocked unlocked_reads(const Part& part, bool has_header);
 [[nodiscard]] bool is_key_at_home(const Page& leaf, Serial serial);
 
 [[nodiscard]] inline bool may_read_unlocked(Unlocked what, const Part& part, Serial serial) {

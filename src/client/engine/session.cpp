@@ -188,7 +188,7 @@ Session::Readable Session::for_update(const Footprint& update, PageId page, Time
   if (copy == nullptr) return {};
   const bool has_header =
       hold.locked.contains(tree::header_serial) && !hold.undisclosed.contains(tree::header_serial);
-  const Unlocked what = unlocked_reads(*copy, has_header, update.absences.count());
+  const Unlocked what = unlocked_reads(*copy, has_header);
   return {what == Unlocked::nothing ? nullptr : copy, what};
 }
 
