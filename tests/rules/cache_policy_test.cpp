@@ -127,12 +127,21 @@ TEST_F(CacheUpkeep, StopsTrackingAPageThatChangesMoreOftenThanItIsUsed) {
   EXPECT_THAT(cache.take_evicted(1), testing::ElementsAre(page));
 }
 
-TEST_F(CacheUpkeep, LeavesABusyPageUntrackedForAWhileHoweverOftenItIsUsed) {
-  for (Serial serial = 0; serial < 8; ++serial) {
-    ASSERT_TRUE(copy.tracked());
+TEST_F(CacheUpkeep, KeepsABusyPageTrackedWhileItsUsesPayForTheNotices) {
+  for (Serial serial = 0; serial < 100; ++serial) {
     use(8);
     change(serial, 10ms);
   }
+  EXPECT_TRUE(copy.tracked());
+}
+
+TEST_F(CacheUpkeep, LeavesABusyPageUntrackedForAWhileOnceTheyDoNot) {
+  use(2);
+  for (int notices = 0; notices <= 2 * 8; ++notices) {
+    ASSERT_TRUE(copy.tracked());
+    change(1, 10ms);
+  }
+  use(8);
   EXPECT_FALSE(copy.tracked());
   EXPECT_EQ(wish(), Keep::no);
   now += 11s;

@@ -149,14 +149,16 @@ void Upkeep::on_change(const protocol::Change& change, Copy& copy, Time now) {
   const bool loses = hit && !has_redo;
 
   // The pages of large objects are fetched only when they are wanted.
-  const bool refresh = usage.credit >= credit_to_refresh && copy.page_size <= 4 * limits::page;
+  const bool is_read = hit && redo_accounts_.is_in_credit(change.page);
+  const bool refresh =
+      (is_read || usage.credit >= credit_to_refresh) && copy.page_size <= 4 * limits::page;
   if (busy || (!paid && usage.unheeded == long_streak) || (loses && !refresh)) {
     if (!std::exchange(usage.to_untrack, true)) to_untrack_.push_back(change.page);
     if (hit) neighbourhoods_.on_loss(change.page, now);
     return;
   }
-  if (loses && refreshes_.on_change(change, copy.known, redo_accounts_.is_in_credit(change.page))) {
-    --usage.credit;
+  if (loses && refreshes_.on_change(change, copy.known, is_read)) {
+    if (!is_read) --usage.credit;
     neighbourhoods_.on_loss(change.page, now);
   } else if (hit && has_redo) {
     neighbourhoods_.on_loss(change.page, now);  // So a first fetch goes on naming, and locking, it.
