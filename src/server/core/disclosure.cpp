@@ -67,6 +67,7 @@ std::vector<PageObjects> take_in_disclosure(const Exchange& exchange,
             "its reads are out of order");
     Transaction* transaction = exchange.running(progress.key);
     if (transaction == nullptr) continue;  // C6: one that has lost takes no more locks.
+    transaction->warm();
     if (!core.transactions.verify_reads(*transaction, progress.read)) continue;
     if (!core.adoptions.adopt(*transaction, progress.adopted, now)) continue;
     if (commit != nullptr && commit->key == progress.key && transaction->parts.empty()) {

@@ -37,6 +37,7 @@ class Dispatcher : private Exchange {
     Transaction* transaction = running_or_reply(fetch.key);
     if (transaction == nullptr) return;
     Transaction::Step step{.request = asker.request};
+    step.wanted.reserve(fetch.pages.size());
     for (PageRequest& request : fetch.pages) {
       if (request.objects.empty()) continue;
       Lock lock = Lock::reading(request.objects);

@@ -140,7 +140,7 @@ bool LockTable::may_be_in_cycle(const Locker& locker) {
       return closes(*wait.entry, wait.lock, wait.ticket);
     };
     const auto behind_hold = [&](const auto& item) {
-      return closes(*item.second->entry, item.second->lock, 0);
+      return item.second->entry != nullptr && closes(*item.second->entry, item.second->lock, 0);
     };
     if (std::ranges::any_of(member.waits_, behind_wait) ||
         std::ranges::any_of(member.holds_, behind_hold))

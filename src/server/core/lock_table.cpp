@@ -18,12 +18,20 @@ constexpr Duration same_time = std::chrono::milliseconds(1);
 
 }  // namespace
 
+void Locker::warm() const {
+  constexpr std::size_t most = 256;  // More would not stay in the nearest cache.
+  if (holds_.size() > most) return;
+  for (const auto& [granule, hold] : holds_) warm_one(*hold);
+}
+
 bool LockTable::acquire(Locker& locker, Granule granule, const Lock& lock, Time now) {
   const bool queued = locker.awaits(granule);
-  const Lock* held = locker.lock_on(granule);
-  if (!queued && held != nullptr && held->covers(lock)) return true;
+  Hold* const held = locker.hold_on(granule);
+  if (!queued && held != nullptr && held->lock.covers(lock)) return true;
   check(queued || !locker.waiting(), "a locker waits for one lock at a time");
-  Entry& entry = entry_for(granule);
+  Entry* const shared = grant_if_alone(locker, held, granule, lock, now);
+  if (shared == nullptr) return true;
+  Entry& entry = *shared;
   const std::uint64_t ticket = queued ? locker.waits_.front().ticket : 0;
   if (must_wait(locker, entry, lock, ticket)) {
     if (!queued) {
@@ -32,16 +40,19 @@ bool LockTable::acquire(Locker& locker, Granule granule, const Lock& lock, Time 
     }
     return false;
   }
-  grant(locker, entry, queued ? locker.waits_.front().lock : lock, now);
+  grant(locker, held, entry, queued ? locker.waits_.front().lock : lock, now);
   stop_waiting(locker);
   return true;
 }
 
 std::optional<ObjectId> LockTable::overwritten(const Locker& reader, PageId page,
                                                const ObjectSet& read) const {
-  const auto* entry = find_in(entries_, Granule::of(page));
-  if (entry == nullptr) return std::nullopt;
-  for (const Hold* hold : (*entry)->writers) {
+  const Slot* slot = find_in(slots_, Granule::of(page));
+  if (slot == nullptr) return std::nullopt;
+  using Holds = std::span<Hold* const>;
+  const Entry* entry = slot->entry.get();
+  for (const Hold* hold : entry != nullptr ? Holds(entry->writers.data(), entry->writers.size())
+                                           : Holds(&slot->sole, 1)) {
     if (hold->locker == &reader || !hold->lock.certified || hold->locker->released_) continue;
     if (const auto serial = read.overlap(hold->lock.write.objects)) return object_id(page, *serial);
   }
@@ -49,9 +60,14 @@ std::optional<ObjectId> LockTable::overwritten(const Locker& reader, PageId page
 }
 
 std::optional<ObjectId> LockTable::being_certified(PageId page, const ObjectSet& read) const {
-  const auto* entry = find_in(entries_, Granule::of(page));
-  if (entry == nullptr) return std::nullopt;
-  for (const Wait* wait : (*entry)->barring) {
+  const Slot* slot = find_in(slots_, Granule::of(page));
+  if (slot == nullptr) return std::nullopt;
+  if (const Hold* sole = slot->sole) {
+    const auto serial = read.overlap(sole->lock.write.objects);
+    if (serial && sole->to_certify && sole->locker->certifying_) return object_id(page, *serial);
+    return std::nullopt;
+  }
+  for (const Wait* wait : slot->entry->barring) {
     if (!wait->lock.certified) continue;
     if (const auto serial = read.overlap(wait->lock.write.objects)) return object_id(page, *serial);
   }
@@ -59,8 +75,10 @@ std::optional<ObjectId> LockTable::being_certified(PageId page, const ObjectSet&
 }
 
 void LockTable::impose(Locker& locker, Granule granule, const Lock& lock, Time now) {
-  if (const Lock* held = locker.lock_on(granule); held != nullptr && held->covers(lock)) return;
-  grant(locker, entry_for(granule), lock, now);
+  Hold* const held = locker.hold_on(granule);
+  if (held != nullptr && held->lock.covers(lock)) return;
+  if (Entry* shared = grant_if_alone(locker, held, granule, lock, now))
+    grant(locker, held, *shared, lock, now);
 }
 
 std::span<LockTable::Hold* const> LockTable::next_holds(Locker& locker, std::size_t most) {
@@ -74,22 +92,27 @@ std::span<LockTable::Hold* const> LockTable::next_holds(Locker& locker, std::siz
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): it changes the table's entries.
 bool LockTable::await_certification(Locker& locker, std::size_t most) {
-  if (locker.pass_.empty()) {
+  if (!locker.certifying_) {
     check(!locker.waiting(), "a locker certifies only once it has all its locks");
-    locker.waits_.reserve(locker.holds_.size());
+    locker.waits_.reserve(locker.holds_.size());  // The queues point at them.
+    locker.certifying_ = true;
   }
-  for (const Hold* hold : next_holds(locker, most)) {
-    if (hold->lock.write.empty() || hold->entry->granule.level == Level::neighbourhood) continue;
+  for (Hold* hold : next_holds(locker, most)) {
+    if (hold->lock.write.empty() || hold->granule.level == Level::neighbourhood) continue;
+    hold->to_certify = true;
+    if (hold->entry == nullptr) continue;
     if (!hold->lock.bars_readers) begin_relay(*hold);
-    Wait& wait = locker.waits_.emplace_back();
-    wait.locker = &locker;
-    wait.entry = hold->entry;
-    wait.lock.write = hold->lock.write;
-    wait.lock.certified = true;
-    enqueue(wait);
+    Wait& wait = queue_to_certify(*hold);
     if (must_wait(locker, *wait.entry, wait.lock, wait.ticket)) unsettle(wait);
   }
   return locker.passed_ == locker.pass_.size();
+}
+
+LockTable::Wait& LockTable::queue_to_certify(const Hold& hold) {
+  Wait& wait = hold.locker->waits_.emplace_back(
+      Wait{hold.locker, hold.entry, {.write = hold.lock.write, .certified = true}});
+  enqueue(wait);
+  return wait;
 }
 
 // The last writer in the queue is left out, so nobody is overruled for barring readers who would
@@ -122,7 +145,7 @@ void LockTable::release_reads(Locker& locker) {
       drop(hold);
       return true;
     }
-    const bool was_explicit = !hold.lock.only_intends();
+    const bool was_explicit = hold.entry != nullptr && !hold.lock.only_intends();
     hold.lock.read = {};
     if (was_explicit && hold.lock.only_intends()) --hold.entry->explicit_holds;
     return false;
@@ -150,7 +173,8 @@ bool LockTable::demote(Locker& locker, ObjectId object) {
   locker.weight_ += hold.lock.weight();
   if (written.empty()) {
     hold.lock.bars_readers = false;
-    hold.entry->writers.erase(std::ranges::find(hold.entry->writers, &hold));
+    if (hold.entry != nullptr)
+      hold.entry->writers.erase(std::ranges::find(hold.entry->writers, &hold));
   }
   wake_watchers(locker);
   return true;
@@ -195,53 +219,83 @@ bool LockTable::release(Locker& locker, std::size_t most) {
   }
   const auto holds = next_holds(locker, most);
   for (const Hold* hold : holds) warm_one(*hold);
-  for (const Hold* hold : holds) warm_one(*hold->entry);
   for (Hold* hold : holds) {
     ++steps_taken;
-    const Granule granule = hold->entry->granule;
+    const Granule granule = hold->granule;
     drop(*hold);
     locker.holds_.erase(granule);
   }
-  shrink_if_sparse(entries_);
+  shrink_if_sparse(slots_);
   if (!locker.holds_.empty()) return false;
   end_pass();
   locker.released_ = false;
   return true;
 }
 
-LockTable::Entry& LockTable::entry_for(Granule granule) {
-  auto& entry = entries_[granule];
-  if (!entry) {
-    entry = std::make_unique<Entry>();
-    entry->granule = granule;
+LockTable::Entry* LockTable::grant_if_alone(Locker& locker, Hold* held, Granule granule,
+                                            const Lock& lock, Time now) {
+  if (held == nullptr) {
+    Slot& slot = slots_[granule];
+    if (slot.entry) return slot.entry.get();
+    if (slot.sole != nullptr) return &make_entry(slot);
+    held = slot.sole = &add_hold(locker, granule, now);
   }
-  return *entry;
+  if (held->entry == nullptr) widen(*held, lock, now);
+  return held->entry;
 }
 
-void LockTable::grant(Locker& locker, Entry& entry, const Lock& lock, Time now) {
-  auto& hold = locker.holds_[entry.granule];
-  if (!hold) {
-    hold = std::make_unique<Hold>(&locker, &entry, entry.holds.size(), now);
-    entry.holds.push_back(hold.get());
-  } else {
-    if (locker.dated_ && entry.granule.level == Level::page) date_grant(*hold, lock, now);
-    locker.runs_ -= hold->lock.runs();
-    locker.weight_ -= hold->lock.weight();
+LockTable::Entry& LockTable::make_entry(Slot& slot) {
+  Hold& first = *std::exchange(slot.sole, nullptr);
+  slot.entry = std::make_unique<Entry>();
+  Entry& entry = *slot.entry;
+  entry.granule = first.granule;
+  list(first, entry);
+  if (!first.lock.only_intends()) ++entry.explicit_holds;
+  if (!first.lock.write.objects.empty()) entry.writers.push_back(&first);
+  if (first.to_certify && first.locker->certifying_) {
+    probe<"second locker came to a certifier">();
+    queue_to_certify(first);
   }
-  if (hold->lock.only_intends() && !lock.only_intends()) {
-    ++entry.explicit_holds;
-    hold->since = now;
-  }
-  if (hold->lock.write.objects.empty() && !lock.write.objects.empty())
-    entry.writers.push_back(hold.get());
-  hold->lock.add(lock);
-  locker.runs_ += hold->lock.runs();
-  locker.weight_ += hold->lock.weight();
-  ++grants_;
+  return entry;
+}
+
+LockTable::Hold& LockTable::add_hold(Locker& locker, Granule granule, Time now) {
+  return *(locker.holds_[granule] = std::make_unique<Hold>(&locker, granule, now));
+}
+
+void LockTable::list(Hold& hold, Entry& entry) {
+  hold.entry = &entry;
+  hold.position = static_cast<std::uint32_t>(entry.holds.size());
+  entry.holds.push_back(&hold);
+}
+
+void LockTable::grant(Locker& locker, Hold* held, Entry& entry, const Lock& lock, Time now) {
+  Hold& hold = held != nullptr ? *held : add_hold(locker, entry.granule, now);
+  if (held == nullptr) list(hold, entry);
+  if (hold.lock.only_intends() && !lock.only_intends()) ++entry.explicit_holds;
+  if (hold.lock.write.objects.empty() && !lock.write.objects.empty())
+    entry.writers.push_back(&hold);
+  widen(hold, lock, now);
   if (entry.explicit_waits == 0 && lock.only_intends()) return;
   for (Wait* wait : entry.barring) {
-    if (!wait->listed && conflict(wait->lock, hold->lock)) unsettle(*wait);
+    if (!wait->listed && conflict(wait->lock, hold.lock)) unsettle(*wait);
   }
+}
+
+void LockTable::widen(Hold& hold, const Lock& lock, Time now) {
+  Locker& locker = *hold.locker;
+  const bool is_page = hold.granule.level == Level::page;
+  if (!hold.lock.read.empty() || !hold.lock.write.empty()) {
+    if (locker.dated_ && is_page) date_grant(hold, lock, now);
+    locker.runs_ -= hold.lock.runs();
+    locker.weight_ -= hold.lock.weight();
+  }
+  if (hold.lock.only_intends() && !lock.only_intends()) hold.since = now;
+  hold.lock.add(lock);
+  locker.runs_ += hold.lock.runs();
+  locker.weight_ += hold.lock.weight();
+  locker.reads_widely_ |= !is_page && lock.read.objects.is_all();
+  ++grants_;
 }
 
 void LockTable::date_grant(Hold& hold, const Lock& lock, Time now) const {
@@ -250,20 +304,21 @@ void LockTable::date_grant(Hold& hold, const Lock& lock, Time now) const {
   const auto append = [&](Time when, const Lock& granted) {
     weight += grants.emplace_back(Grant{when, granted}).lock.weight();
   };
-  const auto widen = [&](Grant& grant, const Lock& more) {
+  const auto join = [&](Grant& grant, const Lock& more) {
     weight -= grant.lock.weight();
     grant.lock.add(more);
     weight += grant.lock.weight();
   };
   if (grants.empty()) {
     if (now - hold.since < same_time) return;
+    grants.reserve(2);
     append(hold.since, hold.lock);
   }
-  if (now - grants.back().when < same_time) return widen(grants.back(), lock);
+  if (now - grants.back().when < same_time) return join(grants.back(), lock);
   append(now, lock);
   auto recent = grants.begin() + 1;
   for (; now - recent->when > memory_; ++recent) {
-    widen(grants.front(), recent->lock);
+    join(grants.front(), recent->lock);
     weight -= recent->lock.weight();
   }
   grants.erase(grants.begin() + 1, recent);
@@ -275,6 +330,10 @@ void LockTable::unsettle(Wait& wait) {
 }
 
 void LockTable::drop(Hold& hold) {
+  if (hold.entry == nullptr) {
+    slots_.erase(hold.granule);
+    return;
+  }
   Entry& entry = *hold.entry;
   if (!hold.lock.only_intends()) --entry.explicit_holds;
   if (!hold.lock.write.objects.empty())
@@ -308,6 +367,7 @@ void LockTable::stop_waiting(Locker& locker) {
     if (!wait.lock.only_intends()) --wait.entry->explicit_waits;
     erase_if_unused(*wait.entry);
   }
+  locker.certifying_ = false;
   locker.waits_.clear();
   locker.unsettled_.clear();
   wake_watchers(locker);
@@ -319,7 +379,7 @@ void LockTable::wake_watchers(Locker& locker) {
 }
 
 void LockTable::erase_if_unused(const Entry& entry) {
-  if (entry.holds.empty() && entry.queue.empty()) entries_.erase(Granule{entry.granule});
+  if (entry.holds.empty() && entry.queue.empty()) slots_.erase(Granule{entry.granule});
 }
 
 }  // namespace strake::core

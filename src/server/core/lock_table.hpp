@@ -60,6 +60,8 @@ struct Blocker {
 //    would outwait a new crowd of readers, and a long queue would hardly shrink.
 // 7. A certifier looks again only at the granules where it was blocked, or where a reader has come.
 // 8. Once a release has begun, the locker's holds count for nothing, though they go in slices.
+// 9. Most granules only ever have one holder. So an entry, with its queues, is made only when a
+//    second locker comes. Until then the holder changes its hold without a look at the table.
 class LockTable {
  public:
   static constexpr std::size_t unlimited = std::numeric_limits<std::size_t>::max();
@@ -104,7 +106,7 @@ class LockTable {
   // The ids of waiters that may have become unblocked.
   [[nodiscard]] std::vector<std::uint64_t> take_woken() { return std::exchange(woken_, {}); }
 
-  [[nodiscard]] std::size_t size() const { return entries_.size(); }
+  [[nodiscard]] std::size_t size() const { return slots_.size(); }
   [[nodiscard]] std::uint64_t grants() const { return grants_; }
 
  private:
@@ -118,12 +120,13 @@ class LockTable {
   };
 
   struct Hold {
-    Hold(Locker* by, Entry* on, std::size_t at, Time now)
-        : locker(by), entry(on), position(at), since(now) {}
+    Hold(Locker* by, Granule on, Time now) : locker(by), granule(on), since(now) {}
 
     Locker* locker;
-    Entry* entry;
-    std::size_t position;  // In entry->holds.
+    Granule granule;
+    Entry* entry = nullptr;      // Null until another locker comes.
+    std::uint32_t position = 0;  // In entry->holds.
+    bool to_certify = false;     // If it gets an entry while its locker certifies, it queues there.
     Time since;
     Lock lock;
     std::vector<Grant> grants;  // Oldest first. Empty if they all came at `since`.
@@ -158,10 +161,23 @@ class LockTable {
     std::size_t explicit_waits = 0;
   };
 
+  // One of these is set.
+  struct Slot {
+    Hold* sole = nullptr;
+    std::unique_ptr<Entry> entry;
+  };
+
   // The next `most` holds of a pass over those that the locker had when the pass began.
   [[nodiscard]] static std::span<Hold* const> next_holds(Locker& locker, std::size_t most);
-  Entry& entry_for(Granule granule);
-  void grant(Locker& locker, Entry& entry, const Lock& lock, Time now);
+  // Grants the lock if no other locker has come to the granule. Otherwise gives its entry.
+  [[nodiscard]] Entry* grant_if_alone(Locker& locker, Hold* held, Granule granule, const Lock& lock,
+                                      Time now);
+  [[nodiscard]] static Entry& make_entry(Slot& slot);
+  [[nodiscard]] static Hold& add_hold(Locker& locker, Granule granule, Time now);
+  static void list(Hold& hold, Entry& entry);
+  void grant(Locker& locker, Hold* held, Entry& entry, const Lock& lock, Time now);
+  void widen(Hold& hold, const Lock& lock, Time now);
+  static Wait& queue_to_certify(const Hold& hold);
   void date_grant(Hold& hold, const Lock& lock, Time now) const;
   static void unsettle(Wait& wait);
   void drop(Hold& hold);
@@ -189,7 +205,7 @@ class LockTable {
   static bool any_unsettled(const Locker& locker, Visit visit);
 
   Duration memory_;
-  HashMap<Granule, std::unique_ptr<Entry>> entries_;
+  HashMap<Granule, Slot> slots_;
   std::vector<std::uint64_t> woken_;
   std::uint64_t grants_ = 0;
 };
@@ -206,19 +222,28 @@ class Locker {
   [[nodiscard]] std::size_t weight() const { return weight_; }
   // Nobody will ask when it took its later locks.
   void stop_dating_grants() { dated_ = false; }
-  [[nodiscard]] bool waiting() const { return !waits_.empty(); }
+  [[nodiscard]] bool waiting() const { return certifying_ || !waits_.empty(); }
   // Whether it waits for a lock there. A certifier's waits are for locks that it already holds.
   [[nodiscard]] bool awaits(Granule granule) const {
-    return waiting() && !waits_[0].lock.certified && waits_[0].entry->granule == granule;
+    return !waits_.empty() && !waits_[0].lock.certified && waits_[0].entry->granule == granule;
   }
   [[nodiscard]] const Lock* lock_on(Granule granule) const {
-    const auto* hold = find_in(holds_, granule);
-    return hold != nullptr ? &(*hold)->lock : nullptr;
+    const auto* hold = hold_on(granule);
+    return hold != nullptr ? &hold->lock : nullptr;
   }
+  // Whether it has locked all of a file, or of the database, for reading.
+  [[nodiscard]] bool reads_widely() const { return reads_widely_; }
+  // Starts loading its holds, which another processor may have used last.
+  void warm() const;
 
  private:
   friend class LockTable;
   static constexpr std::size_t usual_holds = 24;
+
+  [[nodiscard]] LockTable::Hold* hold_on(Granule granule) const {
+    const auto* hold = find_in(holds_, granule);
+    return hold != nullptr ? hold->get() : nullptr;
+  }
 
   std::uint64_t id_;
   HashMap<Granule, std::unique_ptr<LockTable::Hold>> holds_;
@@ -227,7 +252,9 @@ class Locker {
   std::vector<std::uint64_t> watchers_;
   SmallVector<LockTable::Hold*, usual_holds> pass_;
   std::size_t passed_ = 0;
+  bool certifying_ = false;
   bool released_ = false;
+  bool reads_widely_ = false;
   std::size_t runs_ = 0;
   std::size_t weight_ = 0;
   bool dated_ = true;

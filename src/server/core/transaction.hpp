@@ -63,6 +63,13 @@ struct Transaction : Locker {
   };
   Load pending;  // What its steps have yet to take.
   Load counted;  // In its session's totals.
+  // The intention that it last locked a page under, which the next page is likely to share.
+  struct Intention {
+    Granule parent;
+    bool reads = false;
+    bool writes = false;
+    bool operator==(const Intention&) const = default;
+  } intended;
   HashSet<Granule> escalated;
   bool wrote = false;               // An X lock alone does not say so.
   std::size_t late_tree_pages = 0;  // Since it has had enough locks to take whole files.

@@ -53,6 +53,20 @@ Transaction* Transactions::find(std::uint64_t id) const {
   return found != nullptr ? found->get() : nullptr;
 }
 
+template <class Take>
+bool Transactions::intend(Transaction& transaction, Granule granule, const Lock& lock,
+                          Take take) const {
+  const auto parents = above(granule);
+  if (parents.empty()) return true;
+  const Transaction::Intention intention{parents.back(), !lock.read.empty(), !lock.write.empty()};
+  if (intention == transaction.intended) return true;
+  const Lock needed = lock.intention();
+  if (!std::ranges::all_of(parents, [&](Granule parent) { return take(parent, needed); }))
+    return false;
+  transaction.intended = intention;
+  return true;
+}
+
 bool Transactions::verify_reads(Transaction& transaction,
                                 std::span<const protocol::PageObjects> reads) {
   std::optional<ObjectId> lost = sessions_.find(transaction.session)->mailbox().overwritten(reads);
@@ -84,11 +98,13 @@ void Transactions::lock_reads(Transaction& transaction, std::span<protocol::Page
         !locks_.being_certified(read.page, ObjectSet::all())) {
       lock = Lock::of(Mode::s);
     }
-    const bool first = transaction.lock_on(page) == nullptr;
-    for (const Granule parent : above(page))
-      locks_.impose(transaction, parent, lock.intention(), now);
+    intend(transaction, page, lock, [&](Granule parent, const Lock& intention) {
+      locks_.impose(transaction, parent, intention, now);
+      return true;
+    });
+    const std::size_t before = transaction.lock_count();
     locks_.impose(transaction, page, lock, now);
-    escalate(transaction, page, first);
+    escalate(transaction, page, transaction.lock_count() > before);
   }
   if (transaction.waiting() && !reads.empty()) {  // C14: others may now wait for a waiter.
     transaction.search_for_deadlock = true;
@@ -199,12 +215,9 @@ bool Transactions::acquire_one(Transaction& transaction, const Transaction::Want
     }
     return false;
   };
-  if (!transaction.awaits(wanted.granule)) {
-    for (const Granule parent : above(wanted.granule)) {
-      if (!take(parent, wanted.lock.intention())) return false;
-    }
-  }
-  return take(wanted.granule, wanted.lock);
+  return (transaction.awaits(wanted.granule) ||
+          intend(transaction, wanted.granule, wanted.lock, take)) &&
+         take(wanted.granule, wanted.lock);
 }
 
 bool Transactions::outwait(Transaction& transaction, Time now) {
@@ -221,10 +234,11 @@ SmallVector<Granule, 2> Transactions::above(Granule granule) const {
 
 bool Transactions::covered_from_above(const Transaction& transaction, Granule granule,
                                       const Lock& lock) const {
-  return lock.write.empty() && std::ranges::any_of(above(granule), [&](Granule parent) {
-           const Lock* held = transaction.lock_on(parent);
-           return held != nullptr && held->read.objects.is_all();
-         });
+  if (!transaction.reads_widely() || !lock.write.empty()) return false;
+  return std::ranges::any_of(above(granule), [&](Granule parent) {
+    const Lock* held = transaction.lock_on(parent);
+    return held != nullptr && held->read.objects.is_all();
+  });
 }
 
 void Transactions::escalate(Transaction& transaction, Granule page, bool first_lock) {

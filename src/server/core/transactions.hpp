@@ -87,6 +87,9 @@ class Transactions {
   [[nodiscard]] Lesson& lesson_of(Granule granule, Time now);
 
   [[nodiscard]] SmallVector<Granule, 2> above(Granule granule) const;
+  // Calls `take(Granule, Lock)` for the intention locks that `lock` needs, until one fails.
+  template <class Take>
+  bool intend(Transaction& transaction, Granule granule, const Lock& lock, Take take) const;
   [[nodiscard]] bool covered_from_above(const Transaction& transaction, Granule granule,
                                         const Lock& lock) const;
   [[nodiscard]] bool acquire_one(Transaction& transaction, const Transaction::Wanted& wanted,
