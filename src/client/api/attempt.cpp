@@ -128,6 +128,7 @@ CommitNumber Attempt::commit(client::CommitStart& start) {
 void Attempt::end() noexcept {
   if (!open_) return;
   lost_write_ = open_->work.lost_write();
+  if (managed_) reservation_ = open_->work.next_reservation();
   timed_out_ = open_->work.timed_out();
   if (const auto chores = open_->editor.chores_if_aborted();
       !chores.empty() && !may_have_committed_) {

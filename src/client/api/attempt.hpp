@@ -98,6 +98,8 @@ class Attempt {
   void end() noexcept;
   // After the end: what it wrote and lost to another transaction.
   [[nodiscard]] std::optional<ObjectId> lost_write() const { return lost_write_; }
+  // After the end, and only once: what a rerun should reserve.
+  [[nodiscard]] client::Reservation take_reservation() { return std::move(reservation_); }
   // After the end: whether one of its waits for the server took the whole timeout.
   [[nodiscard]] bool timed_out() const { return timed_out_; }
 
@@ -123,6 +125,7 @@ class Attempt {
   std::optional<TransactionId> id_;
   std::map<std::uint64_t, Mark> savepoints_;
   std::optional<ObjectId> lost_write_;
+  client::Reservation reservation_;
   bool timed_out_ = false;
   bool managed_ = false;
   bool spoiled_ = false;

@@ -23,7 +23,9 @@ class Reruns {
       throw;
     } catch (const Conflict&) {
       if (is_late_since(client_.now())) throw;
-      note_loss(attempt != nullptr ? attempt->lost_write() : std::nullopt);
+      // One loss may be bad luck. After two, an update that wrote the object that it lost queues
+      // with others that lose thereabouts.
+      lineage_.queues = ++losses_ >= 2;
     } catch (const SnapshotExpired&) {
       if (one_state_ || is_late_since(client_.now())) throw;
     } catch (const Unavailable&) {
@@ -38,22 +40,22 @@ class Reruns {
         throw;
     }
     lineage_.born = lineage_.born.value_or(began);
-    client_.back_off(lineage_.retries++);
+    // A reservation waits at the server, for just as long as it must.
+    if (lineage_.reservation.empty()) client_.back_off(lineage_.retries);
+    ++lineage_.retries;
   }
 
-  // The next attempt will queue for the object before reading it. That is only for objects that it
-  // writes: mere readers in the writers' queue would make it longer than it can serve.
-  void contest(ObjectId object) {
-    if (std::ranges::count(lineage_.contested, object) == 0) lineage_.contested.push_back(object);
+  // The next attempt will queue for a lost object before reading it. That is only for objects that
+  // it writes: mere readers in the writers' queue would make it longer than it can serve.
+  void learn_from(Attempt& ended) {
+    lineage_.reservation = ended.take_reservation();
+    const ObjectId lost = lineage_.last_loss = ended.lost_write().value_or(ObjectId{});
+    if (lost != ObjectId{} && std::ranges::count(lineage_.contested, lost) == 0) {
+      lineage_.contested.push_back(lost);
+    }
   }
 
  private:
-  // One loss may be bad luck. After two, an update that wrote the object that it lost queues with
-  // others that lose thereabouts.
-  void note_loss(std::optional<ObjectId> written) {
-    if (++losses_ >= 2) lineage_.last_loss = written.value_or(ObjectId{});
-  }
-
   bool is_late_since(Time start) {
     deadline_ = std::min(deadline_, start + client_.timeout());
     return client_.over(deadline_);
@@ -138,7 +140,7 @@ void run(Client& client, Reruns reruns, const Body& body, Begin begin, Finish fi
             in_body && !(attempt->is_open() && attempt->open().work.participant().failure_raised());
         attempt->end();
         if (foreign) pass_on(*attempt);
-        if (const auto object = attempt->lost_write()) reruns.contest(*object);
+        reruns.learn_from(*attempt);
       }
       reruns.pause_or_throw(began, attempt.get());
     }
@@ -170,7 +172,8 @@ std::optional<CommitNumber> run_update(const std::shared_ptr<Client>& client, co
   client::CommitStart start(*client);
   std::optional<CommitNumber> commit;
   run(
-      *client, {*client, {.id = options.id, .label = std::move(options.label)}}, body,
+      *client, {*client, {.id = options.id, .label = std::move(options.label), .reruns = true}},
+      body,
       [&](const client::Lineage& lineage) {
         return std::make_shared<Attempt>(client, lineage, true);
       },

@@ -38,6 +38,7 @@ struct Footprint {
   bool known = false;  // To the server, as an anchored view or a begun update.
   bool wrote = false;
   bool fetched = false;
+  bool has_enclosed = false;         // Another update has run within it.
   const void* thread = nullptr;      // Whose other updates it encloses, if any.
   const WriteSet* writes = nullptr;  // An update's, for that thread to look into.
   std::optional<protocol::Failure> failure;

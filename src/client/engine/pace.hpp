@@ -16,6 +16,8 @@ class Pace {
     return strained_ || sluggish_ ? bytes_ : most;
   }
 
+  [[nodiscard]] Duration round_trip() const { return round_trip_; }
+
   void note_handshake(Duration took) { round_trip_ = took; }
 
   // Of one round: the bytes that it allowed for, and those that came meanwhile.

@@ -32,6 +32,7 @@ Participant::Participant(Client& client, std::optional<protocol::Begin> begin)
   footprint_.began = client.now();
   footprint_.locking = !is_view_;
   if (begin) footprint_.begin = std::move(*begin);
+  footprint_.begin.round_trip = client.pace_.round_trip();
   session.attach(footprint_);
   attached_ = true;
   client.contain([&] { client.plan_ticks(); });
@@ -93,8 +94,9 @@ void Participant::enclose(bool encloses_others) {
   if (footprint_.failure || !footprint_.locking) return;
   const void* const thread = client_.link_->thread();
   std::vector<protocol::Key> outer;
-  for (const Footprint* update : client_.current_->session.updates_run_by(thread)) {
+  for (Footprint* update : client_.current_->session.updates_run_by(thread)) {
     outer.push_back(update->key);
+    update->has_enclosed = true;
   }
   if (encloses_others) footprint_.thread = thread;
   if (outer.empty() || std::exchange(outer_, outer) == outer) return;

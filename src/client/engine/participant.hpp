@@ -23,6 +23,7 @@ class Participant {
   [[nodiscard]] std::uint64_t history() const { return history_; }
   // Whether one of its waits took the whole timeout.
   [[nodiscard]] bool timed_out() const { return timed_out_; }
+  [[nodiscard]] const Waits& waits() const { return waits_.so_far(); }
   // Throws if the transaction has failed.
   void verify();
   // For an update that notes every absence that it relies on.

@@ -310,6 +310,18 @@ void Reader::prefetch_pages(Lock& lock, std::vector<protocol::PageObjects> pages
                   .miss = Miss::prefetch});
 }
 
+void Reader::refresh(Lock& lock, const Reservation& reservation) {
+  std::vector<protocol::PageRequest> wanted;
+  for (const auto& [page, read, written] : reservation) {
+    add_in_pieces(wanted, {.page = page, .objects = read, .part = !read.is_all()});
+  }
+  try {
+    fetch_and_keep(lock, wanted, {.prefetch = true});
+  } catch (const Corrupt&) {
+    participant_.raise_failure();  // Otherwise the program may not come to the damage this time.
+  }
+}
+
 void Reader::follow(std::span<const ObjectId> ids, std::uint32_t depth, std::size_t bytes) {
   Lock lock = participant_.lock();
   Walk walk;

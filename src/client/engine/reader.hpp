@@ -6,6 +6,7 @@
 #include "engine/holdings.hpp"
 #include "engine/outgrown_parts.hpp"
 #include "engine/participant.hpp"
+#include "engine/reservation.hpp"
 #include "engine/serial_orders.hpp"
 #include "engine/siblings.hpp"
 
@@ -30,6 +31,8 @@ class Reader {
   [[nodiscard]] std::optional<Object> peek(ObjectId id, bool anew = false);
   // Says whether any of the objects may be a stub. Their pages are likely to hold `page_bytes`.
   bool prefetch(std::span<const ObjectId> ids, std::size_t page_bytes);
+  // Locks what it names, and brings that up to date.
+  void refresh(Client::Lock& lock, const Reservation& reservation);
   // Fetches the objects and what they refer to, without locks.
   void follow(std::span<const ObjectId> ids, std::uint32_t depth, std::size_t bytes);
   [[nodiscard]] Wishes& wishes() { return wishes_; }

@@ -144,8 +144,8 @@ void Session::detach(Footprint& footprint, bool ended) {
   if (footprint.known && ended) announce_end(footprint.key);
 }
 
-std::vector<const Footprint*> Session::updates_run_by(const void* thread) const {
-  std::vector<const Footprint*> updates;
+std::vector<Footprint*> Session::updates_run_by(const void* thread) const {
+  std::vector<Footprint*> updates;
   std::ranges::copy_if(std::views::reverse(open_), std::back_inserter(updates),
                        [&](const Footprint* open) { return open->thread == thread; });
   return updates;

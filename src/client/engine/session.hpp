@@ -64,7 +64,7 @@ class Session {
   }
 
   // The updates whose functions `thread` is running, innermost first.
-  [[nodiscard]] std::vector<const Footprint*> updates_run_by(const void* thread) const;
+  [[nodiscard]] std::vector<Footprint*> updates_run_by(const void* thread) const;
   [[nodiscard]] Calls commits_under_way() const;
 
   // Says whether the read lease is running, and has it renewed.

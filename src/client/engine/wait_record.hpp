@@ -20,6 +20,7 @@ class WaitRecord {
   void add_reading(Duration wait) { waits_.reading += wait; }
   void add_committing(Duration wait) { waits_.committing += wait; }
   void add(protocol::CommitWaits at_server) noexcept;
+  [[nodiscard]] const Waits& so_far() const { return waits_; }
   // Makes it what last_waits() gives on this thread.
   void publish(std::uint32_t reruns) const;
 

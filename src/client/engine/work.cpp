@@ -24,7 +24,9 @@ protocol::Begin introduce(const Lineage& lineage, Time now) {
           .retries = lineage.retries,
           .yields = lineage.yields,
           .label = lineage.label,
-          .last_loss = lineage.last_loss};
+          .last_loss = lineage.last_loss,
+          .queues = lineage.queues,
+          .reruns = lineage.reruns};
 }
 
 }  // namespace
@@ -35,7 +37,9 @@ Work::Work(Client& client, Lineage lineage)
     : client_(client),
       participant_(client, introduce(lineage, client.now())),
       id_given_(lineage.id.has_value()),
-      contested_(std::move(lineage.contested)) {
+      contested_(std::move(lineage.contested)),
+      reservation_(std::move(lineage.reservation)),
+      to_reserve_(!reservation_.empty()) {
   Lock lock = participant_.lock();
   participant_.raise_failure();
   // Adoptions can be forgotten only along with every id that they might concern.
@@ -62,16 +66,19 @@ Work::~Work() {
 }
 
 std::optional<Object> Work::find_in_update(ObjectId id) {
+  if (to_reserve_) take_reservation();
   if (const auto* write = writes_.find(id)) return lend(*write);
   return std::erase(contested_, id) > 0 ? reader_.find_for_update(id) : reader_.find(id);
 }
 
 std::optional<Object> Work::find_for_update(ObjectId id) {
+  if (to_reserve_) take_reservation();
   if (const auto* write = writes_.find(id)) return lend(*write);
   return reader_.find_for_update(id);
 }
 
 std::optional<Object> Work::peek(ObjectId id) {
+  if (to_reserve_) take_reservation();
   if (const auto* write = writes_.find(id)) return lend(*write);
   return reader_.peek(id);
 }
@@ -90,6 +97,7 @@ std::optional<Object> Work::lend(const WriteSet::Write& write) {
 }
 
 bool Work::prefetch(std::span<const ObjectId> ids, std::size_t page_bytes) {
+  if (to_reserve_) take_reservation();
   // Sharing a contested object first would bring back the deadlock that made it so.
   for (const ObjectId id : std::vector(contested_)) {
     if (std::ranges::find(ids, id) != ids.end()) std::ignore = find(id);
@@ -173,6 +181,7 @@ void Work::write(PageId page, WriteSet::Write write) {
   const bool first = writes_.set(page, std::move(write), committed);
   participant_.footprint().wrote = true;
   if (!first || !committed) return;
+  rewritten_.push_back(id);
   participant_.footprint().undisclosed_writes.push_back(id);
   participant_.note_news();
 }
@@ -348,14 +357,6 @@ FileId Work::new_file() {
 Serial Work::id_origin() {
   const Lock lock = participant_.lock();
   return writable().id_origin();
-}
-
-std::optional<ObjectId> Work::lost_write() {
-  if (writes_.empty()) return std::nullopt;
-  const Lock lock = participant_.lock();
-  const auto& failure = participant_.footprint().failure;
-  return failure && writes_.find(failure->object) != nullptr ? std::optional(failure->object)
-                                                             : std::nullopt;
 }
 
 }  // namespace strake::client

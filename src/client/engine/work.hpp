@@ -15,9 +15,13 @@ struct Lineage {
   std::string label;
   std::optional<Time> born;
   std::uint32_t retries = 0;
-  ObjectId last_loss{};             // The write over which it last lost, once it has lost twice.
-  std::vector<ObjectId> contested;  // It locks these for update as it reads them.
-  bool yields = false;              // Housekeeping: it never makes another transaction lose.
+  ObjectId last_loss{};  // The write over which the last attempt lost.
+  bool queues = false;   // Behind others that have lost twice near that.
+  bool reruns = false;   // Its caller runs it again if it loses.
+  Reservation reservation;
+  std::vector<ObjectId>
+      contested;        // Unless reserved, these are locked for update as they are read.
+  bool yields = false;  // Housekeeping: it never makes another transaction lose.
 };
 
 // One attempt at a transaction, on objects as pages store them. Used by one thread at a time.
@@ -34,7 +38,8 @@ class Work {
   [[nodiscard]] Client& client() const { return client_; }
   [[nodiscard]] bool is_view() const { return participant_.is_view(); }
   [[nodiscard]] std::optional<Object> find(ObjectId id) {
-    return writes_.empty() && contested_.empty() ? reader_.find(id) : find_in_update(id);
+    return writes_.empty() && contested_.empty() && !to_reserve_ ? reader_.find(id)
+                                                                 : find_in_update(id);
   }
   [[nodiscard]] std::optional<Object> find_for_update(ObjectId id);
   // For hints: in an update it takes no lock, and may give an old version.
@@ -135,6 +140,8 @@ class Work {
   void check_writable();
   // The object that it failed over, if it had written that.
   [[nodiscard]] std::optional<ObjectId> lost_write();
+  // Empty unless it has lost a conflict, and was brief.
+  [[nodiscard]] Reservation next_reservation() noexcept;
   [[nodiscard]] Participant& participant() { return participant_; }
   [[nodiscard]] SoughtKeys& sought_keys() { return sought_keys_; }
   [[nodiscard]] Finger& finger() { return finger_; }
@@ -149,6 +156,7 @@ class Work {
   friend class PageScan;
   using Lock = Client::Lock;
 
+  void take_reservation();
   [[nodiscard]] std::optional<Object> find_in_update(ObjectId id);
   [[nodiscard]] std::optional<Object> lend(const WriteSet::Write& write);
   void write(PageId page, WriteSet::Write write);
@@ -179,6 +187,11 @@ class Work {
   TransactionId id_;
   bool id_given_ = false;
   std::vector<ObjectId> contested_;
+  Reservation reservation_;
+  bool to_reserve_ = false;
+  bool ran_to_end_ = false;
+  std::optional<Time> reserved_at_;
+  std::vector<ObjectId> rewritten_;  // The committed objects that it has changed, in order.
   WriteSet writes_;
   std::vector<Buffer> lent_;  // Bytes of its own writes, which must outlive a rewrite.
   std::uint32_t releases_ = 0;

@@ -107,6 +107,7 @@ bool Work::send_commit(Lock& lock, protocol::Commit request,
 }
 
 CommitNumber Work::commit(std::optional<ClaimedObjects::Moment> began) {
+  ran_to_end_ = true;
   std::vector<Redo> parts = writes_.redo();
   Lock lock = participant_.lock();
   participant_.raise_failure();

@@ -32,6 +32,8 @@ inline constexpr std::size_t upkeep_per_fetch = 1024;
 inline constexpr std::size_t follow_bytes = 4 * mib;
 inline constexpr std::size_t leads_per_fetch = 65536;
 inline constexpr std::size_t seeks_per_fetch = 1024;
+inline constexpr std::size_t reserved_ranges =
+    16384;  // Of serials, that one rerun locks in advance.
 inline constexpr std::size_t enclosing_updates = 128;
 inline constexpr std::size_t open_transactions = 1024;  // Per session.
 // Per session: those, and the commits that its client has stopped waiting for.

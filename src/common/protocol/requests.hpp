@@ -20,6 +20,13 @@ struct PageObjects {
   ObjectSet objects;
 };
 
+// What a rerun expects to use of a page, since an earlier attempt did.
+struct Reserved {
+  PageId page = 0;
+  ObjectSet read;
+  ObjectSet written;  // Some of those.
+};
+
 // Makes an update transaction known to the server.
 struct Begin {
   Key key = 0;
@@ -27,7 +34,11 @@ struct Begin {
   std::uint32_t retries = 0;
   bool yields = false;  // It loses every deadlock, and aborts rather than overrule anyone.
   std::string label;
-  ObjectId last_loss{};  // The write over which it last lost, once it has lost twice.
+  ObjectId last_loss{};            // The write over which its last attempt lost.
+  bool queues = false;             // Behind others that have lost twice in that neighbourhood.
+  std::vector<Reserved> reserved;  // To lock in this order, before any request is answered.
+  bool reruns = false;             // The library runs it again if it loses.
+  Duration round_trip = Duration::max();  // The shortest that its client has seen.
 };
 
 // An update gives up its lock on a leaf's header. In its place the server keeps absent the keys

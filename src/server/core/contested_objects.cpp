@@ -31,10 +31,7 @@ void ContestedObjects::Record::add_writer(SessionId session) {
   writers.insert(session);
 }
 
-void ContestedObjects::note_loss(SessionId session, PageId page, const ObjectSet& objects,
-                                 Time now) {
-  if (objects.empty()) return;
-  const ObjectId id = object_id(page, objects.ranges().front().first);  // A rerun names just one.
+void ContestedObjects::note_loss(SessionId session, ObjectId id, Time now) {
   if (objects_.size() >= capacity_ && !objects_.contains(id)) return;
   Record& record = objects_[id];
   if (record.until <= now) record = {};

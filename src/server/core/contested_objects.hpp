@@ -22,8 +22,8 @@ class ContestedObjects {
 
   explicit ContestedObjects(std::size_t capacity) : capacity_(capacity) {}
 
-  // An update is running again because it lost its write to these.
-  void note_loss(SessionId session, PageId page, const ObjectSet& objects, Time now);
+  // An update is running again because it lost its write to the object.
+  void note_loss(SessionId session, ObjectId id, Time now);
   // Those of `objects` that have lately been lost.
   [[nodiscard]] ObjectSet among(PageId page, const ObjectSet& objects) const;
   // Those of `objects` that the session should lock for writing as it reads them.

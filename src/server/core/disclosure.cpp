@@ -50,11 +50,13 @@ std::vector<PageObjects> take_in_disclosure(const Exchange& exchange,
   for (protocol::Begin& begin : disclosure.begun) {
     exchange.require_new(begin.key);
     require(begin.label.size() <= limits::label, "a label is too long");
+    Transaction& transaction = core.transactions.begin(session, begin, now);
+    if (!exchange.may_write()) continue;
+    if (begin.last_loss != ObjectId{}) core.contested.note_loss(session.id, begin.last_loss, now);
     // An update within another must not come to wait for it.
-    const bool may_queue =
-        exchange.may_write() && (enclose == nullptr || enclose->key != begin.key);
-    const ObjectId last_loss = may_queue ? begin.last_loss : ObjectId{};
-    queue_rerun(core, core.transactions.begin(session, std::move(begin), now), last_loss);
+    if (enclose != nullptr && enclose->key == begin.key) continue;
+    if (begin.queues) queue_rerun(core, transaction, begin.last_loss);
+    reserve(exchange, transaction, std::move(begin.reserved));
   }
   const auto* commit = std::get_if<protocol::Commit>(&message.request);
   std::vector<PageObjects> last_reads;

@@ -36,6 +36,10 @@ class Dispatcher : private Exchange {
     }
     Transaction* transaction = running_or_reply(fetch.key);
     if (transaction == nullptr) return;
+    if (transaction->lock_count() > 0) {
+      const Duration travel = std::min(session.round_trip, core.settings.longest_patience);
+      transaction->delays.add(now - travel, travel, core.settings.longest_patience);
+    }
     Transaction::Step step{.request = asker.request};
     step.wanted.reserve(fetch.pages.size());
     for (PageRequest& request : fetch.pages) {
@@ -45,11 +49,12 @@ class Dispatcher : private Exchange {
         ObjectSet writes = to_lock_for_writing(*this, *transaction, request, fetch.for_update);
         // An X lock that could never be used must not overrule a claim's holder.
         if (!writes.empty() && !core.claims.obstacle(session.id, request.page, writes)) {
-          // The next in the queue would spend a round trip of its turn on the callback.
-          if (!core.contested.among(request.page, writes).empty()) {
-            request.keep = std::min(request.keep, Keep::tracked);
-          }
           lock.write.objects = std::move(writes);
+        }
+        // The next in the queue would spend a round trip of its turn on the callback.
+        const ObjectSet& turns = transaction->reserved ? request.objects : lock.write.objects;
+        if (!turns.empty() && !core.contested.among(request.page, turns).empty()) {
+          request.keep = std::min(request.keep, Keep::tracked);
         }
       }
       step.wanted.push_back({Granule::of(request.page), std::move(lock)});

@@ -71,6 +71,7 @@ struct Session {
   std::weak_ptr<Responder> responder;
   std::optional<std::uint64_t> identity;  // Its client's secret.
   bool open = true;
+  Duration round_trip = Duration::max();  // The shortest that either end has seen.
 
   // When it was asked the last question whose answer the core has taken in.
   Time answered = Time::min();

@@ -3,6 +3,7 @@
 #include <variant>
 #include <vector>
 
+#include "core/delays.hpp"
 #include "core/lock_table.hpp"
 #include "core/session.hpp"
 #include "core/timeline.hpp"
@@ -23,6 +24,7 @@ struct Transaction : Locker {
   struct Wanted {
     Granule granule;
     Lock lock;
+    bool first = false;  // Once it is granted: it was the transaction's first lock there.
   };
 
   // Locks to take in order, and then a request to carry out.
@@ -31,6 +33,9 @@ struct Transaction : Locker {
     std::size_t granted = 0;
     MessageNumber request = 0;
     std::variant<std::monostate, protocol::Fetch, protocol::ListPages> then;
+    // Its client has yet to hear of these locks. So while it waits for the rest, it can give them
+    // up to another and begin again, so many more times.
+    unsigned restarts = 8;
   };
 
   using Locker::Locker;
@@ -41,6 +46,7 @@ struct Transaction : Locker {
   Time born;  // Retries keep it, so the same transaction does not lose for ever.
   std::uint32_t retries = 0;
   bool yields = false;
+  bool reserved = false;   // It has locks that are only guesses from its last attempt.
   std::vector<Key> outer;  // Its session's updates that cannot go on until it has ended.
 
   std::vector<ObjectId> contested;  // What it has fetched of the objects that others have lost.
@@ -81,6 +87,7 @@ struct Transaction : Locker {
   Time granted_at;
   Time overruled_at = never;  // Unless whoever waits for it goes away.
   bool stood_aside = false;
+  Delays delays;
   std::shared_ptr<bool> aborted;  // For its adoptions, which outlive it.
 
   std::vector<Redo> parts;
@@ -100,6 +107,12 @@ struct Transaction : Locker {
 
   [[nodiscard]] bool queues_to_rerun() const {
     return awaited.level == Level::neighbourhood && awaits(awaited);
+  }
+
+  // For a waiter: whether it wants a write lock, and has yet to do its work under it.
+  [[nodiscard]] bool queues_for_turn() const {
+    return phase == Phase::running && !yields &&
+           !steps.front().wanted[steps.front().granted].lock.write.empty();
   }
 
   template <class Each>

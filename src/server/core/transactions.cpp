@@ -35,15 +35,17 @@ std::string describe(ObjectId object) {
   return object == ObjectId{} ? "a whole file" : fmt::format("object {}", fmt::underlying(object));
 }
 
-Transaction& Transactions::begin(Session& session, protocol::Begin begin, Time now) {
+Transaction& Transactions::begin(Session& session, const protocol::Begin& begin, Time now) {
   auto& transaction = transactions_[++last_id_];
   transaction = std::make_unique<Transaction>(last_id_);
   transaction->session = session.id;
   transaction->key = begin.key;
-  transaction->label = std::move(begin.label);
+  transaction->label = begin.label;
   transaction->born = now - std::clamp<Duration>(begin.age, 0s, 24h);
   transaction->retries = begin.retries;
   transaction->yields = begin.yields;
+  session.round_trip = std::min({session.round_trip, std::max(begin.round_trip, Duration{}),
+                                 session.mailbox().summary().round_trip});
   session.transactions[begin.key] = transaction.get();
   return *transaction;
 }
@@ -106,6 +108,9 @@ void Transactions::lock_reads(Transaction& transaction, std::span<protocol::Page
     locks_.impose(transaction, page, lock, now);
     escalate(transaction, page, transaction.lock_count() > before);
   }
+  // The locks that its step has taken may now stand for these reads.
+  if (!reads.empty() && !transaction.steps.empty() && transaction.steps.front().granted > 0)
+    transaction.steps.front().restarts = 0;
   if (transaction.waiting() && !reads.empty()) {  // C14: others may now wait for a waiter.
     transaction.search_for_deadlock = true;
     wake(transaction.id());
@@ -130,7 +135,7 @@ bool Transactions::fits(const Transaction& transaction, const Transaction::Step&
   for (const Transaction::Wanted& wanted : step.wanted) after += wanted.lock.runs();
   if (after <= settings_.locked_ranges) return true;
   after = before;  // They may join runs that it holds.
-  for (auto [granule, lock] : step.wanted) {
+  for (auto [granule, lock, first] : step.wanted) {
     if (covered_from_above(transaction, granule, lock)) continue;
     const Lock* held = transaction.lock_on(granule);
     if (held != nullptr) lock.add(*held);
@@ -175,10 +180,10 @@ bool Transactions::acquire(Transaction& transaction, Time now) {
       return false;
     }
     ++steps_taken;
-    const Transaction::Wanted& wanted = step.wanted[step.granted];
+    Transaction::Wanted& wanted = step.wanted[step.granted];
     const bool covered =
         !transaction.waiting() && covered_from_above(transaction, wanted.granule, wanted.lock);
-    const bool first = transaction.lock_on(wanted.granule) == nullptr;
+    wanted.first = transaction.lock_on(wanted.granule) == nullptr;
     if (!covered && !acquire_one(transaction, wanted, now)) {
       recount(transaction);
       review(transaction, now);
@@ -186,10 +191,36 @@ bool Transactions::acquire(Transaction& transaction, Time now) {
     }
     transaction.pending.runs -= wanted.lock.runs();
     transaction.pending.weight -= wanted.lock.weight();
-    if (!covered && wanted.lock.write.empty()) escalate(transaction, wanted.granule, first);
+    if (!covered && wanted.lock.write.empty()) escalate(transaction, wanted.granule, wanted.first);
   }
   transaction.pending.weight -= weight_of(step);
   recount(transaction);
+  return true;
+}
+
+bool Transactions::restart_step(Transaction& holder, ObjectId object) {
+  if (holder.phase != Phase::running || !holder.waiting()) return false;
+  Transaction::Step& step = holder.steps.front();
+  const auto taken = std::span(step.wanted).first(step.granted);
+  const auto frees = [&](const Transaction::Wanted& wanted) {
+    return wanted.first && wanted.granule == Granule::of(page_of(object));
+  };
+  if (step.restarts == 0 || object == ObjectId{} || taken.size() > settings_.steps_per_turn ||
+      std::ranges::none_of(taken, frees)) {
+    return false;
+  }
+  probe<"unanswered request gave up its locks">();
+  --step.restarts;
+  step.granted = 0;
+  locks_.stop_waiting(holder);
+  for (const auto& [granule, lock, first] : taken) {
+    ++steps_taken;
+    holder.pending.runs += lock.runs();
+    holder.pending.weight += lock.weight();
+    if (first && granule.level == Level::page && holder.lock_on(granule) != nullptr)
+      locks_.revoke(holder, granule);
+  }
+  recount(holder);
   return true;
 }
 

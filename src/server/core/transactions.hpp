@@ -27,7 +27,7 @@ class Transactions {
                Callbacks& callbacks)
       : settings_(settings), sessions_(sessions), space_(space), callbacks_(callbacks) {}
 
-  Transaction& begin(Session& session, protocol::Begin begin, Time now);
+  Transaction& begin(Session& session, const protocol::Begin& begin, Time now);
   [[nodiscard]] Transaction* find(std::uint64_t id) const;
   [[nodiscard]] const auto& all() const { return transactions_; }
 
@@ -96,6 +96,9 @@ class Transactions {
                                  Time now);
   [[nodiscard]] bool fits(const Transaction& transaction, const Transaction::Step& step) const;
   void queue_step(Transaction& transaction, Transaction::Step step);
+  // Has a waiter give up what its first step has taken and begin that again, if it may and that
+  // frees `object`. Says whether it did.
+  [[nodiscard]] bool restart_step(Transaction& holder, ObjectId object);
   // Brings its session's totals up to date.
   void recount(Transaction& transaction);
   // Frees a turn's worth of what an ended transaction held, and says whether that was all.
@@ -104,7 +107,9 @@ class Transactions {
 
   // These are in transactions_waits.cpp.
   void review(Transaction& waiter, Time now);
-  void break_deadlock(Transaction& waiter, const std::vector<Blocker>& cycle, Time now);
+  void break_deadlock(Transaction& waiter, std::vector<Blocker> cycle, Time now);
+  // Says whether the blocker has got out of the way, at no cost but its place in the queues.
+  [[nodiscard]] bool make_way(const Transaction& waiter, const Blocker& blocker);
   void overrule(Transaction& holder, const Transaction& waiter, ObjectId object, Time now);
   void make_view(Transaction& holder, const Failure& failure, Time now);
   // For a lock that it took at `since`.

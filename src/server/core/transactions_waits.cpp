@@ -47,14 +47,22 @@ void Transactions::review(Transaction& waiter, Time now) {
         recount(holder);
         return wake(waiter.id());
       }
+      if (holder.reserved) {  // Its next run will lock only what it uses.
+        wake(waiter.id());
+        return abort(holder, {Cause::conflict, "it gave way to an update within it; run it again"});
+      }
       return abort(waiter, {Cause::misuse,
                             fmt::format("this update needs {}, which an update that encloses it "
                                         "holds; do the work in that one's transaction, or after it",
                                         describe(blocker.object)),
                             blocker.object});
     }
+    // One that is ready to commit does not wait for one that is waiting to begin.
+    if (waiter.phase != Phase::running && make_way(waiter, blocker)) return;
     if (const Time safe = safe_until(holder, *blocker.held_since, waiter, now); now < safe) {
       next = std::min(next, safe);
+    } else if (make_way(waiter, blocker)) {
+      return;
     } else if (waiter.yields) {
       return abort(waiter, {Cause::conflict, "it gave way to another transaction", blocker.object});
     } else {
@@ -67,9 +75,16 @@ void Transactions::review(Transaction& waiter, Time now) {
   if (!overruled.empty()) return wake(waiter.id());
   if (next != never) wake_at(waiter.id(), next);
   if (!waiter.search_for_deadlock) return;
-  const std::vector<Blocker> cycle = LockTable::find_deadlock(waiter);
+  std::vector<Blocker> cycle = LockTable::find_deadlock(waiter);
   waiter.search_for_deadlock = !cycle.empty();  // It may be in another.
-  if (!cycle.empty()) break_deadlock(waiter, cycle, now);
+  if (!cycle.empty()) break_deadlock(waiter, std::move(cycle), now);
+}
+
+bool Transactions::make_way(const Transaction& waiter, const Blocker& blocker) {
+  if (!restart_step(owner(blocker), blocker.object)) return false;
+  wake(waiter.id());  // First, or it would find the same locks taken again.
+  wake(blocker.locker->id());
+  return true;
 }
 
 Time Transactions::patience_spent(const Transaction& holder, Time since) const {
@@ -78,14 +93,27 @@ Time Transactions::patience_spent(const Transaction& holder, Time since) const {
 }
 
 // Patience is time for the holder's own work. So once it is spent, the holder's client is asked for
-// an answer, and whatever it sent before that is in time.
+// an answer, and whatever it sent before that is in time. A waiter that is only queuing for its
+// turn would do no better in the holder's place, so it also allows for the holder's own queuing and
+// travel.
 Time Transactions::safe_until(Transaction& holder, Time since, const Transaction& waiter,
                               Time now) {
   const Time limit = since + settings_.longest_patience;
-  const Time spent = patience_spent(holder, since);
+  const bool in_turn = waiter.queues_for_turn();
+  Duration excused{};
+  if (in_turn) {
+    excused = holder.delays.since(since);
+    if (holder.waiting()) excused += now - std::max(since, holder.waiting_since);
+  }
+  Time spent = std::min(patience_spent(holder, since) + excused, limit);
+  // Its clock stands still, so there is no need to look as often as what is left on it.
+  if (in_turn && holder.waiting() && now < spent)
+    spent = std::min(std::max(spent, now + settings_.first_patience), limit);
   Session& session = *sessions_.find(holder.session);
   const Time answered_by = std::min(spent + round_trip_allowance(holder), limit);
-  if (!waiter.yields) holder.overruled_at = std::min(holder.overruled_at, answered_by);
+  if (!waiter.yields)
+    holder.overruled_at =
+        std::min(holder.overruled_at, in_turn && now < spent ? limit : answered_by);
   if (now < spent || session.answered >= spent) return spent;
   if (now < answered_by) {
     ask_for_answer(session, now);
@@ -139,15 +167,17 @@ void Transactions::on_answer(Session& session, Time now) {
 }
 
 // A client states its own age, so one that may not write is not let make a writer lose by it.
-void Transactions::break_deadlock(Transaction& waiter, const std::vector<Blocker>& cycle,
-                                  Time now) {
+void Transactions::break_deadlock(Transaction& waiter, std::vector<Blocker> cycle, Time now) {
   const auto only_reads = [&](const Transaction& member) {
     return sessions_.find(member.session)->peer.role == Role::read_only;
   };
-  const Blocker& youngest = *std::ranges::max_element(cycle, {}, [&](const Blocker& blocker) {
+  std::ranges::sort(cycle, std::greater(), [&](const Blocker& blocker) {
     const Transaction& member = owner(blocker);
     return std::tuple(only_reads(member), member.yields, member.born, member.id());
   });
+  if (std::ranges::any_of(cycle, [&](const Blocker& member) { return make_way(waiter, member); }))
+    return;
+  const Blocker& youngest = cycle.front();
   ++deadlocks_;
   probe<"deadlock">();
   wake(waiter.id());

@@ -7,12 +7,7 @@ namespace strake::core {
 ObjectSet to_lock_for_writing(const Exchange& exchange, Transaction& transaction,
                               const protocol::PageRequest& request, bool for_update) {
   const auto& [core, session, asker, now] = exchange;
-  if (for_update) {
-    // A rerun locks for update what it wrote and lost.
-    if (transaction.retries > 0)
-      core.contested.note_loss(session.id, request.page, request.objects, now);
-    return request.objects;
-  }
+  if (for_update) return request.objects;
   // An update within another must not come to wait for it, and housekeeping locks what it needs.
   if (core.contested.empty() || request.objects.is_all() || transaction.yields ||
       !transaction.outer.empty()) {
@@ -32,6 +27,24 @@ void queue_rerun(Parts& core, Transaction& transaction, ObjectId last_loss) {
   // If its session has too many locks, it runs without queueing.
   std::ignore = core.transactions.add_step(
       transaction, {.wanted = {{Granule::near(last_loss), Lock::of(Mode::x)}}});
+}
+
+void reserve(const Exchange& exchange, Transaction& transaction,
+             std::vector<protocol::Reserved> reserved) {
+  if (reserved.empty() || transaction.yields) return;
+  require(reserved.size() <= limits::reserved_ranges, "it reserves too many pages");
+  require_distinct(reserved, &protocol::Reserved::page);
+  Transaction::Step step;
+  step.wanted.reserve(reserved.size());
+  for (auto& [page, read, written] : reserved) {
+    require(!read.empty() && read.contains(written), "it reserves what it does not read");
+    Lock lock = Lock::reading(std::move(read));
+    // An X lock that could never be used must not overrule a claim's holder.
+    if (!exchange.core.claims.obstacle(transaction.session, page, written))
+      lock.write.objects = std::move(written);
+    step.wanted.push_back({Granule::of(page), std::move(lock)});
+  }
+  transaction.reserved = exchange.core.transactions.add_step(transaction, std::move(step));
 }
 
 void learn_from_end(Parts& core, const Transaction& transaction, Time now) {

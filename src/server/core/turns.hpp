@@ -13,6 +13,10 @@ namespace strake::core {
 // it grew.
 void queue_rerun(Parts& core, Transaction& transaction, ObjectId last_loss);
 
+// Has a rerun lock all that its last attempt used, before any of its requests is answered.
+void reserve(const Exchange& exchange, Transaction& transaction,
+             std::vector<protocol::Reserved> reserved);
+
 // The transaction's client has asked to commit it, or has given it up.
 void learn_from_end(Parts& core, const Transaction& transaction, Time now);
 
