@@ -96,7 +96,8 @@ void Callbacks::settle_oldest(Session& session, Time now) {
     session.slow_callback = {page, delay, now};
   }
   // S6: a holder that is slow to answer would hold up each write.
-  if (delay >= settings_.slow_answer)
+  session.round_trip = std::min(session.round_trip, session.mailbox().summary().round_trip);
+  if (delay >= settings_.slow_answer || std::min(delay, session.round_trip) >= settings_.far)
     session.holder->distrust(page, now + Session::SlowCallback::memory);
   session.callbacks.pop_front();
   Contested& contested = pages_.at(page);

@@ -183,6 +183,7 @@ void Committer::certify(Transaction& transaction, Time now) {
     transaction.phase = Phase::certifying;
     transaction.waiting_since = now;
     transaction.search_for_deadlock = true;
+    transactions_.locks().set_lenient(transaction, false);
   }
   if (!transactions_.locks().await_certification(transaction, settings_.steps_per_turn)) {
     probe<"certification paused">();
@@ -229,6 +230,7 @@ bool Committer::ready(Transaction& transaction, Time now) {
   } else if (const auto page = std::exchange(transaction.unsettled, std::nullopt)) {
     timeline.blame({callbacks_.last_to_answer(*page)});
   }
+  transactions_.set_bar(transaction, settled, now);
   // Every answer may wake it, and it would gain nothing by overruling readers before the last.
   if ((settled || transaction.search_for_deadlock) && !transactions_.outwait(transaction, now))
     return false;

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/probe.hpp"
 #include "base/steps.hpp"
 #include "core/lock_table.hpp"
 
@@ -16,6 +17,18 @@ constexpr std::size_t most_locks_searched = 1024;
 
 }  // namespace
 
+bool LockTable::passes(const Locker& locker, const Entry& entry, const Lock& lock,
+                       const Lock& other) {
+  if (!locker.quick_ || !lock.write.empty() || entry.granule.level != Level::page) return false;
+  ObjectSet barred = lock.read.objects.within(other.write.objects);
+  for (const Hold* hold : entry.writers) {
+    if (hold->locker->lenient_ && !hold->locker->released_)
+      barred = barred.without(hold->lock.write.objects);
+  }
+  if (barred.empty()) probe<"reader passed a lenient writer">();
+  return barred.empty();
+}
+
 template <class Visit>
 bool LockTable::any_holder(const Locker& locker, const Entry& entry, const Lock& lock,
                            Visit visit) {
@@ -26,6 +39,7 @@ bool LockTable::any_holder(const Locker& locker, const Entry& entry, const Lock&
   return std::ranges::any_of(writers_only ? entry.writers : entry.holds, [&](const Hold* hold) {
     const auto serial = hold->locker != &locker ? conflict(lock, hold->lock) : std::nullopt;
     return serial && !hold->locker->released_ &&
+           (hold->lock.certified || !passes(locker, entry, lock, hold->lock)) &&
            visit(Blocker{hold->locker, object_in(entry.granule, *serial), hold->since});
   });
 }
@@ -44,7 +58,8 @@ bool LockTable::any_waiter(const Locker& locker, const Entry& entry, const Lock&
     if (scan != nullptr && ahead.ticket < scan->from_ticket) break;
     const auto serial = conflict(lock, ahead.lock);
     if (!serial) continue;
-    if (held != nullptr && conflict(ahead.lock, *held)) {
+    if ((held != nullptr && conflict(ahead.lock, *held)) ||
+        passes(locker, entry, lock, ahead.lock)) {
       if (scan != nullptr) scan->passed_over = true;
     } else if (visit(Blocker{ahead.locker, object_in(entry.granule, *serial)})) {
       return true;
@@ -105,19 +120,22 @@ std::vector<Blocker> LockTable::holders_blocking(const Locker& locker) {
   return holders;
 }
 
+void LockTable::follow(const Locker& locker, Locker& blocker) {
+  auto& watchers = blocker.watchers_;
+  if (watchers.empty() || watchers.back() != locker.id()) watchers.push_back(locker.id());
+}
+
 std::vector<Blocker> LockTable::watch(Locker& locker) {
-  const auto follow = [&](const Blocker& blocker) {
-    auto& watchers = blocker.locker->watchers_;
-    if (watchers.empty() || watchers.back() != locker.id()) watchers.push_back(locker.id());
-    return true;
-  };
   const auto follow_waiter = [&](const Wait& wait) {
-    return any_waiter(locker, *wait.entry, wait.lock, wait.ticket, follow);
+    return any_waiter(locker, *wait.entry, wait.lock, wait.ticket, [&](const Blocker& blocker) {
+      follow(locker, *blocker.locker);
+      return true;
+    });
   };
   if (any_unsettled(locker, follow_waiter)) return {};
   std::vector<Blocker> holders = holders_blocking(locker);
   // The latest to arrive is likely to be the last to leave.
-  follow(*std::ranges::max_element(holders, {}, &Blocker::held_since));
+  follow(locker, *std::ranges::max_element(holders, {}, &Blocker::held_since)->locker);
   return holders;
 }
 
@@ -169,7 +187,9 @@ std::vector<Blocker> LockTable::find_deadlock(Locker& locker) {
   HashMap<const Entry*, SmallVector<const Wait*, 1>> searched;
   const auto search = [&](const Wait& wait) {
     auto& earlier = searched[wait.entry];
-    const auto like = std::ranges::find(earlier, wait.lock, &Wait::lock);
+    const auto like = std::ranges::find_if(earlier, [&](const Wait* other) {
+      return other->lock == wait.lock && other->locker->quick_ == wait.locker->quick_;
+    });
     const bool is_new = like == earlier.end();
     Scan scan{is_new ? 0 : (*like)->ticket};
     if ((is_new && any_holder(*wait.locker, *wait.entry, wait.lock, reach)) ||

@@ -41,6 +41,7 @@ bool LockTable::acquire(Locker& locker, Granule granule, const Lock& lock, Time 
     return false;
   }
   grant(locker, held, entry, queued ? locker.waits_.front().lock : lock, now);
+  if (queued && locker.lenient_) wake_quick_readers(entry);
   stop_waiting(locker);
   return true;
 }
@@ -59,16 +60,20 @@ std::optional<ObjectId> LockTable::overwritten(const Locker& reader, PageId page
   return std::nullopt;
 }
 
-std::optional<ObjectId> LockTable::being_certified(PageId page, const ObjectSet& read) const {
+std::optional<ObjectId> LockTable::being_certified(const Locker& reader, PageId page,
+                                                   const ObjectSet& read) const {
+  const auto bars = [&](const Locker& writer) {
+    return writer.certifying_ && !(writer.lenient_ && reader.quick_);
+  };
   const Slot* slot = find_in(slots_, Granule::of(page));
   if (slot == nullptr) return std::nullopt;
   if (const Hold* sole = slot->sole) {
     const auto serial = read.overlap(sole->lock.write.objects);
-    if (serial && sole->to_certify && sole->locker->certifying_) return object_id(page, *serial);
+    if (serial && sole->to_certify && bars(*sole->locker)) return object_id(page, *serial);
     return std::nullopt;
   }
   for (const Wait* wait : slot->entry->barring) {
-    if (!wait->lock.certified) continue;
+    if (!bars(*wait->locker)) continue;
     if (const auto serial = read.overlap(wait->lock.write.objects)) return object_id(page, *serial);
   }
   return std::nullopt;
@@ -135,7 +140,19 @@ void LockTable::begin_relay(const Hold& hold) {
 void LockTable::certify(Locker& locker) {
   check(!blocked(locker), "a certified lock has no other readers");
   for (const auto& [granule, hold] : locker.holds_) hold->lock.certified = true;
+  locker.lenient_ = false;
   stop_waiting(locker);
+}
+
+void LockTable::set_lenient(Locker& locker, bool lenient) {
+  if (std::exchange(locker.lenient_, lenient) || !lenient) return;
+  for (const Wait& wait : locker.waits_) wake_quick_readers(*wait.entry);
+}
+
+void LockTable::wake_quick_readers(const Entry& entry) {
+  for (const Wait* reader : entry.readers) {
+    if (reader->locker->quick_) woken_.push_back(reader->locker->id());
+  }
 }
 
 void LockTable::release_reads(Locker& locker) {

@@ -62,6 +62,7 @@ struct Blocker {
 // 8. Once a release has begun, the locker's holds count for nothing, though they go in slices.
 // 9. Most granules only ever have one holder. So an entry, with its queues, is made only when a
 //    second locker comes. Until then the holder changes its hold without a look at the table.
+// 10. While an object's writer is lenient, neither it nor its relay holds back a quick reader.
 class LockTable {
  public:
   static constexpr std::size_t unlimited = std::numeric_limits<std::size_t>::max();
@@ -76,8 +77,9 @@ class LockTable {
   // An object in `read` that a certified writer has overwritten.
   [[nodiscard]] std::optional<ObjectId> overwritten(const Locker& reader, PageId page,
                                                     const ObjectSet& read) const;
-  // An object in `read` that a writer is waiting to certify.
-  [[nodiscard]] std::optional<ObjectId> being_certified(PageId page, const ObjectSet& read) const;
+  // An object in `read` that a writer is waiting to certify, and would hold the reader back from.
+  [[nodiscard]] std::optional<ObjectId> being_certified(const Locker& reader, PageId page,
+                                                        const ObjectSet& read) const;
   // Records a read that has already happened and is not overwritten, ahead of the queue.
   void impose(Locker& locker, Granule granule, const Lock& lock, Time now);
 
@@ -86,6 +88,8 @@ class LockTable {
   bool await_certification(Locker& locker, std::size_t most = unlimited);
   // Does so, once nothing blocks the locker.
   void certify(Locker& locker);
+  // Ending it may close a cycle of waits through the locker.
+  void set_lenient(Locker& locker, bool lenient);
   void release_reads(Locker& locker);
   // Takes one lock from a locker that has not begun to certify.
   void revoke(Locker& locker, Granule granule);
@@ -101,6 +105,8 @@ class LockTable {
   // Has take_woken() name a blocked locker once the nearest of its blockers moves on. If no waiter
   // is in its way, gives the holders that are: it falls to this locker to outwait them.
   [[nodiscard]] static std::vector<Blocker> watch(Locker& locker);
+  // Likewise once `blocker` does.
+  static void follow(const Locker& locker, Locker& blocker);
   // The members of a cycle of waits through `locker`, or nothing.
   [[nodiscard]] static std::vector<Blocker> find_deadlock(Locker& locker);
   // The ids of waiters that may have become unblocked.
@@ -185,11 +191,15 @@ class LockTable {
   static void insert(Queue& queue, Wait& wait);
   static void begin_relay(const Hold& hold);
   void wake_watchers(Locker& locker);
+  void wake_quick_readers(const Entry& entry);
   void erase_if_unused(const Entry& entry);
 
   // The rest are in lock_search.cpp.
   [[nodiscard]] static bool must_wait(const Locker& locker, const Entry& entry, const Lock& lock,
                                       std::uint64_t ticket);
+  // Whether rule 10 lets `lock` pass `other`, with which it conflicts.
+  [[nodiscard]] static bool passes(const Locker& locker, const Entry& entry, const Lock& lock,
+                                   const Lock& other);
   [[nodiscard]] static bool may_be_in_cycle(const Locker& locker);
   [[nodiscard]] static Blocker dated(Blocker holder, const Wait& wait);
 
@@ -231,6 +241,9 @@ class Locker {
     const auto* hold = hold_on(granule);
     return hold != nullptr ? &hold->lock : nullptr;
   }
+  // Its read locks are likely to be brief.
+  void set_quick() { quick_ = true; }
+  [[nodiscard]] bool lenient() const { return lenient_; }
   // Whether it has locked all of a file, or of the database, for reading.
   [[nodiscard]] bool reads_widely() const { return reads_widely_; }
   // Starts loading its holds, which another processor may have used last.
@@ -252,6 +265,8 @@ class Locker {
   std::vector<std::uint64_t> watchers_;
   SmallVector<LockTable::Hold*, usual_holds> pass_;
   std::size_t passed_ = 0;
+  bool quick_ = false;
+  bool lenient_ = false;
   bool certifying_ = false;
   bool released_ = false;
   bool reads_widely_ = false;

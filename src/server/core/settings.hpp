@@ -20,6 +20,12 @@ struct Settings {
   Duration first_patience = 30ms;
   Duration longest_patience = 900ms;
 
+  // A client whose round trip is this long is far. Near ones are spared waiting for it.
+  Duration far = 10ms;
+  // A certifier that has waited this long lets new readers pass, until those that it awaits are
+  // done.
+  Duration longest_bar = 4ms;
+
   // How long another session's write counts against retaining its page's neighbours.
   Duration neighbourhood_unrest = 10s;
   // For a session that has taken this long to answer a callback, any such write counts for a

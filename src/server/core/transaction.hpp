@@ -46,6 +46,9 @@ struct Transaction : Locker {
   Time born;  // Retries keep it, so the same transaction does not lose for ever.
   std::uint32_t retries = 0;
   bool yields = false;
+  bool far = false;
+  // A near writer does not wait for its reads. It may cost a far client a rerun, but only one.
+  bool optimistic = false;
   bool reserved = false;   // It has locks that are only guesses from its last attempt.
   std::vector<Key> outer;  // Its session's updates that cannot go on until it has ended.
 
@@ -88,6 +91,7 @@ struct Transaction : Locker {
   Time overruled_at = never;  // Unless whoever waits for it goes away.
   bool stood_aside = false;
   Delays delays;
+  std::optional<Time> relented;   // When it began to let readers pass, as a certifier.
   std::shared_ptr<bool> aborted;  // For its adoptions, which outlive it.
 
   std::vector<Redo> parts;

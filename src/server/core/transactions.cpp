@@ -46,6 +46,10 @@ Transaction& Transactions::begin(Session& session, const protocol::Begin& begin,
   transaction->yields = begin.yields;
   session.round_trip = std::min({session.round_trip, std::max(begin.round_trip, Duration{}),
                                  session.mailbox().summary().round_trip});
+  transaction->far = session.round_trip >= settings_.far;
+  transaction->optimistic = transaction->far && begin.reruns && begin.retries == 0;
+  if (!transaction->far && begin.retries <= quick_retries) transaction->set_quick();
+  locks_.set_lenient(*transaction, transaction->far);
   session.transactions[begin.key] = transaction.get();
   return *transaction;
 }
@@ -75,7 +79,8 @@ bool Transactions::verify_reads(Transaction& transaction,
   for (const auto& [page, objects] : reads) {
     if (!lost) lost = locks_.overwritten(transaction, page, objects);
     // Its client has no lock there that the writer must still wait for.
-    if (!lost && callbacks_.all_answered(page)) lost = locks_.being_certified(page, objects);
+    if (!lost && callbacks_.all_answered(page))
+      lost = locks_.being_certified(transaction, page, objects);
   }
   if (!lost) return true;
   probe<"cached read overwritten">();
@@ -97,7 +102,7 @@ void Transactions::lock_reads(Transaction& transaction, std::span<protocol::Page
     // It is too late to refuse these reads, but the whole page is only one run.
     if (others + transaction.runs() + lock.runs() > settings_.locked_ranges &&
         !locks_.overwritten(transaction, read.page, ObjectSet::all()) &&
-        !locks_.being_certified(read.page, ObjectSet::all())) {
+        !locks_.being_certified(transaction, read.page, ObjectSet::all())) {
       lock = Lock::of(Mode::s);
     }
     intend(transaction, page, lock, [&](Granule parent, const Lock& intention) {
@@ -361,7 +366,8 @@ void Transactions::wake(std::uint64_t id) {
 }
 
 void Transactions::wake_at(std::uint64_t id, Time when) {
-  reviews_[id] = when;
+  Time& due = reviews_.try_emplace(id, when).first->second;
+  due = std::min(due, when);
   next_review_ = std::min(next_review_, when);
 }
 

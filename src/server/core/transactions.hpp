@@ -40,6 +40,8 @@ class Transactions {
   [[nodiscard]] bool add_step(Transaction& transaction, Transaction::Step step);
   // Takes the first step's locks, and says whether it has them all.
   [[nodiscard]] bool acquire(Transaction& transaction, Time now);
+  // Decides whether a certifier holds back new readers. It is `settled` once its callbacks are.
+  void set_bar(Transaction& certifier, bool settled, Time now);
   // Says whether nothing blocks a certifier.
   [[nodiscard]] bool outwait(Transaction& transaction, Time now);
 
@@ -76,6 +78,9 @@ class Transactions {
   [[nodiscard]] std::uint64_t overrulings() const { return overrulings_; }
 
  private:
+  // After more, a reader's patience is too long for it to be let past a certifier.
+  static constexpr std::uint32_t quick_retries = 2;
+
   // What the wasted turns of a granule's queue have lately shown.
   struct Lesson {
     Granule granule;

@@ -80,6 +80,35 @@ void Transactions::review(Transaction& waiter, Time now) {
   if (!cycle.empty()) break_deadlock(waiter, std::move(cycle), now);
 }
 
+// Readers gain a certifier nothing by waiting while it awaits someone slow. So it lets them pass
+// until all that it then awaited are done, and only outwaits the few that are left. It does so
+// once, and stops in time for those to have their patience within the longest.
+void Transactions::set_bar(Transaction& certifier, bool settled, Time now) {
+  if (certifier.relented && !certifier.lenient()) return;
+  const Time last = certifier.waiting_since + settings_.longest_patience -
+                    settings_.first_patience * (2 << quick_retries);
+  const std::vector<Blocker> holders =
+      settled ? LockTable::holders_blocking(certifier) : std::vector<Blocker>();
+  if (!certifier.relented) {
+    if (now >= last || (settled && holders.empty())) return;
+    const Time due = certifier.waiting_since + settings_.longest_bar;
+    const auto is_slow = [](const Blocker& holder) { return owner(holder).far; };
+    if (now < due && std::ranges::none_of(holders, is_slow)) return wake_at(certifier.id(), due);
+    certifier.relented = now;
+    locks_.set_lenient(certifier, true);
+  }
+  const auto slow = std::ranges::find_if(holders, [&](const Blocker& holder) {
+    return holder.held_since <= certifier.relented || owner(holder).far;
+  });
+  if (now < last && (!settled || slow != holders.end())) {
+    if (settled) LockTable::follow(certifier, *slow->locker);
+    return wake_at(certifier.id(), last);
+  }
+  probe<"certifier barred readers again">();
+  locks_.set_lenient(certifier, false);
+  certifier.search_for_deadlock = true;
+}
+
 bool Transactions::make_way(const Transaction& waiter, const Blocker& blocker) {
   if (!restart_step(owner(blocker), blocker.object)) return false;
   wake(waiter.id());  // First, or it would find the same locks taken again.
@@ -98,6 +127,10 @@ Time Transactions::patience_spent(const Transaction& holder, Time since) const {
 // travel.
 Time Transactions::safe_until(Transaction& holder, Time since, const Transaction& waiter,
                               Time now) {
+  if (holder.optimistic && !waiter.far && !waiter.yields && waiter.phase == Phase::certifying) {
+    probe<"far reader not waited for">();
+    return since;
+  }
   const Time limit = since + settings_.longest_patience;
   const bool in_turn = waiter.queues_for_turn();
   Duration excused{};
