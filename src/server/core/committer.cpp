@@ -8,6 +8,7 @@
 #include "base/check.hpp"
 #include "base/probe.hpp"
 #include "base/steps.hpp"
+#include "store/handover.hpp"
 
 namespace strake::core {
 namespace {
@@ -307,12 +308,26 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
     transactions_.abort(transaction, *failure);
     return true;
   }
+  plan_handover(transaction, now);
   transactions_.locks().certify(transaction);
   transaction.phase = Phase::logged;
   transaction.timeline.enter(Timeline::Stage::log, now);
   session.logged.add(sequence);
   append(transaction, 0);
   return true;
+}
+
+void Committer::plan_handover(const Transaction& transaction, Time now) {
+  Handover& handover = store_.handover();
+  if (transaction.id() == successor_) handover.cancel();
+  const Locker* next = transaction.parts.size() == 1 ? LockTable::successor(transaction) : nullptr;
+  if (next == nullptr || handover.is_pending(now)) return;
+  probe<"log told to expect the next writer">();
+  successor_ = next->id();
+  const Transaction& successor = *transactions_.find(successor_);
+  const bool must_travel = successor.phase == Phase::running;
+  handover.expect(last_commit_ + 1,
+                  must_travel ? sessions_.find(successor.session)->round_trip : Duration{});
 }
 
 void Committer::admit_throttled(Time now) {

@@ -96,6 +96,8 @@ class Committer {
   [[nodiscard]] Admission admit(Transaction& transaction);
   // Says whether the transaction has stopped waiting for room in the store.
   bool enter_log(Transaction& transaction, Time now);
+  // For a certifier that is about to enter the log.
+  void plan_handover(const Transaction& transaction, Time now);
   void admit_throttled(Time now);
   void admit_small_records(Time now);
   void admit_from(Queue& queue, Time now);
@@ -128,6 +130,7 @@ class Committer {
   Time large_logged_;  // When a part of a large commit was last forced.
   Time next_admission_;
   Time next_large_admission_;
+  std::uint64_t successor_ = 0;  // The transaction that the log was last told to expect.
   std::uint64_t commits_ = 0;
   CommitTimes times_{sessions_};
 };

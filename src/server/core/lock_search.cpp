@@ -120,6 +120,20 @@ std::vector<Blocker> LockTable::holders_blocking(const Locker& locker) {
   return holders;
 }
 
+const Locker* LockTable::successor(const Locker& locker) {
+  for (const Wait& own : locker.waits_) {
+    if (own.lock.only_intends()) continue;
+    const Locker* first = nullptr;
+    for (const Wait* wait : own.entry->queue) {
+      if (wait->lock.certified || !wait->lock.write.objects.overlap(own.lock.write.objects))
+        continue;
+      if (first != nullptr) return first;
+      first = wait->locker;
+    }
+  }
+  return nullptr;
+}
+
 void LockTable::follow(const Locker& locker, Locker& blocker) {
   auto& watchers = blocker.watchers_;
   if (watchers.empty() || watchers.back() != locker.id()) watchers.push_back(locker.id());

@@ -107,6 +107,8 @@ class LockTable {
   [[nodiscard]] static std::vector<Blocker> watch(Locker& locker);
   // Likewise once `blocker` does.
   static void follow(const Locker& locker, Locker& blocker);
+  // For a certifier: the first of several that queue to write what it writes, or null.
+  [[nodiscard]] static const Locker* successor(const Locker& locker);
   // The members of a cycle of waits through `locker`, or nothing.
   [[nodiscard]] static std::vector<Blocker> find_deadlock(Locker& locker);
   // The ids of waiters that may have become unblocked.

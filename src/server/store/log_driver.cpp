@@ -1,10 +1,14 @@
 #include "store/log_driver.hpp"
 
+#include "store/handover.hpp"
+
 namespace strake {
 
 Time LogDriver::write() {
   if (store_.has_unforced()) {
-    if (host_.now() < pace_.next_force()) return pace_.next_force();
+    const Time now = host_.now();
+    const Time due = std::max(pace_.next_force(), store_.handover().next_group(now));
+    if (now < due) return due;
     force();
     // The disk should not stand idle for the indexing, nor a lone commit wait for a wake-up.
     if (store_.has_unforced()) {
@@ -27,6 +31,8 @@ void LogDriver::force() {
     pace_.note(began, ended);
     store_.note_disk(pace_.disk_state());
     host_.await_followers(forced);
+    const Time durable = host_.now();
+    store_.handover().note_group(forced, durable - began, durable);
   });
   cap_at_ = host_.now() + cap_after;
 }

@@ -6,6 +6,7 @@
 
 #include "base/check.hpp"
 #include "base/probe.hpp"
+#include "store/handover.hpp"
 #include "store/id_draw.hpp"
 #include "store/log/reader.hpp"
 #include "store/maintenance.hpp"
@@ -283,6 +284,7 @@ struct Store::State {
   std::atomic<std::uint64_t> flushes = 0;
   std::atomic<bool> failed = false;
   std::string failure;
+  Handover handover;
 };
 
 void Store::create(Disk& disk, std::uint64_t history, const StoreOptions& options,
@@ -581,6 +583,8 @@ bool Store::maintain() {
 bool Store::clean() {
   return state_->unless_failed([&] { return state_->maintenance.step(); });
 }
+
+Handover& Store::handover() { return state_->handover; }
 
 void Store::note_disk(DiskState state) { state_->maintenance.note_disk(state); }
 

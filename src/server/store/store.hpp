@@ -16,6 +16,8 @@
 
 namespace strake {
 
+class Handover;
+
 class Disk;
 
 // One committed state, readable for as long as any copy of this handle lives. Cheap to copy, and
@@ -177,6 +179,8 @@ class Store {
   bool maintain();
   // Maintenance suits the size and pace of its writes to this.
   void note_disk(DiskState state);
+  // Between whoever appends and whoever forces.
+  [[nodiscard]] Handover& handover();
 
   // The last commit in `state` that changed the page, or zero. Never waits for the disk.
   // If `state` has expired and the version is gone, it is later than any commit.
