@@ -13,7 +13,8 @@ namespace {
 using Flow = net::Channel::Flow;
 
 constexpr std::size_t messages_per_turn = 4;
-constexpr std::size_t most_pages_in_front = 32;
+constexpr std::size_t most_pages_in_front = 64;
+constexpr std::ptrdiff_t most_cold_pages_in_front = 16;
 constexpr std::size_t large_message = 32 * limits::kib;
 
 // A reply that follows pages waits for these to cross the link, and for the rest of their frame.
@@ -24,7 +25,18 @@ constexpr std::size_t most_waiting_bytes = 2 * limits::mib;
 
 bool gives_way(const protocol::ClientMessage& message) {
   const auto* fetch = std::get_if<protocol::Fetch>(&message.request);
-  return fetch != nullptr && (fetch->bulk || fetch->pages.size() > most_pages_in_front);
+  const auto is_cold = [](const protocol::PageRequest& page) { return !page.part && !page.base; };
+  return fetch != nullptr &&
+         (fetch->bulk || fetch->pages.size() > most_pages_in_front ||
+          std::ranges::count_if(fetch->pages, is_cold) > most_cold_pages_in_front);
+}
+
+// In a crowd these give way too. So the backlog holds no locks, and what has begun takes no longer
+// than at other times.
+bool begins_work(const protocol::ClientMessage& message) {
+  const protocol::Disclosure& news = message.disclosure;
+  return std::holds_alternative<protocol::Fetch>(message.request) &&
+         (news.begun.empty() ? !news.anchored.empty() : news.begun.front().retries == 0);
 }
 
 }  // namespace
@@ -175,16 +187,18 @@ void Connection::read(Reasons reasons) {
   hung_up_ = hung_up_ || (reasons & reason::hung_up) != 0;
   unread_ = unread_ || (reasons & reason::readable) != 0;
   const bool behind = (reasons & reason::spare) != 0;
-  if (postponed_ && !behind) return;
+  // A writer may be waiting for its answer to a callback, which would come after that message.
+  const bool called = (reasons & reason::woken) != 0 && next_ && begins_work(*next_);
+  if (postponed_ && !behind && !called) return;
   postponed_ = false;
-  serve_messages(behind);
+  serve_messages(behind, !called && worker_is_crowded());
   exchange_heartbeats();
 }
 
-void Connection::serve_messages(bool behind) {
+void Connection::serve_messages(bool behind, bool crowded) {
   for (std::size_t served = 0; !ending_ && host_.may_serve() && has_next(); ++served) {
     if (!host_.service_.is_ready_for(*session_)) return;
-    const bool long_one = gives_way(*next_);
+    const bool long_one = gives_way(*next_) || (crowded && begins_work(*next_));
     if (served == messages_per_turn || (long_one && (!behind || served > 0))) {
       return postpone_reading();
     }

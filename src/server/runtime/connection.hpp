@@ -47,7 +47,7 @@ class Connection final : public Task, public serving::Outlet {
   // Says whether the service should hear that it may build pages again.
   [[nodiscard]] bool write(Reasons reasons);
   void read(Reasons reasons);
-  void serve_messages(bool behind);
+  void serve_messages(bool behind, bool crowded);
   [[nodiscard]] bool has_next();
   // Whether few enough replies are waiting to be built or sent.
   [[nodiscard]] bool may_take_in();

@@ -27,6 +27,9 @@ constexpr std::size_t most_events = 4;
 // For each unit of time that tasks behind get, those in front get up to this many.
 constexpr int front_weight = 4;
 
+// With this many tasks waiting behind, or news left over twice running, a worker is crowded.
+constexpr std::size_t crowd = 8;
+
 // A task's state is its pending reasons, and these.
 constexpr std::uint8_t running = 32;
 constexpr std::uint8_t waits_behind = 64;
@@ -107,6 +110,8 @@ class Worker {
     if (was_asleep) ring();
   }
 
+  [[nodiscard]] static bool is_crowded() { return on_this_thread->crowded_; }
+
   // The thread's life.
   void serve() {
     on_this_thread = this;
@@ -165,6 +170,8 @@ class Worker {
     const Time came = sleeps ? now : now - (now - last_look_) / 2;
     last_look_ = now;
     note(news, came);
+    const bool was_full = std::exchange(full_, news.size() == most_events);
+    crowded_ = (was_full && full_) || behind_.size() >= crowd;
     return stopping_ ? std::nullopt : std::optional(front_.size());
   }
 
@@ -224,7 +231,9 @@ class Worker {
   const Descriptor hang_ups_ =
       own_descriptor(epoll_create1(EPOLL_CLOEXEC), "cannot start a worker");
   const Descriptor doorbell_ = own_descriptor(eventfd(0, EFD_CLOEXEC), "cannot start a worker");
-  Time last_look_ = LeaseClock::now();  // Belongs to its thread.
+  Time last_look_ = LeaseClock::now();  // Belongs to its thread, as do the next two.
+  bool full_ = false;                   // That look may have left some news.
+  bool crowded_ = false;
 
   alignas(64) Latch latch_;
   std::atomic<bool> asleep_ = false;  // Changes under the latch.
@@ -245,6 +254,8 @@ void Task::continue_later() {
   if ((state_ & absent) != 0 || (state_.fetch_or(waits_behind) & waits_behind) != 0) return;
   Worker::line_up(*this, Worker::Place::behind);
 }
+
+bool Task::worker_is_crowded() { return Worker::is_crowded(); }
 
 void Task::watch(int descriptor) {
   descriptor_ = descriptor;

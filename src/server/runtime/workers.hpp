@@ -36,6 +36,8 @@ class Task : public std::enable_shared_from_this<Task> {
   void wake();
   // Asks for a turn behind the tasks that have been woken or have news of their socket.
   void continue_later();
+  // During a turn: whether work is arriving faster than this worker can do it.
+  [[nodiscard]] static bool worker_is_crowded();
   // Has the workers give it turns for its one descriptor too. It must have been added, and must not
   // leave meanwhile. Throws std::system_error.
   void watch(int descriptor);
