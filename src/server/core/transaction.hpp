@@ -47,7 +47,7 @@ struct Transaction : Locker {
   std::uint32_t retries = 0;
   bool yields = false;
   bool far = false;
-  // A near writer does not wait for its reads. It may cost a far client a rerun, but only one.
+  // A first attempt that its library will rerun. It gives way where that spares others more.
   bool optimistic = false;
   bool reserved = false;   // It has locks that are only guesses from its last attempt.
   std::vector<Key> outer;  // Its session's updates that cannot go on until it has ended.

@@ -47,7 +47,7 @@ Transaction& Transactions::begin(Session& session, const protocol::Begin& begin,
   session.round_trip = std::min({session.round_trip, std::max(begin.round_trip, Duration{}),
                                  session.mailbox().summary().round_trip});
   transaction->far = session.round_trip >= settings_.far;
-  transaction->optimistic = transaction->far && begin.reruns && begin.retries == 0;
+  transaction->optimistic = begin.reruns && begin.retries == 0;
   if (!transaction->far && begin.retries <= quick_retries) transaction->set_quick();
   locks_.set_lenient(*transaction, transaction->far);
   session.transactions[begin.key] = transaction.get();
@@ -203,7 +203,7 @@ bool Transactions::acquire(Transaction& transaction, Time now) {
   return true;
 }
 
-bool Transactions::restart_step(Transaction& holder, ObjectId object) {
+bool Transactions::restart_step(Transaction& holder, ObjectId object, Time now) {
   if (holder.phase != Phase::running || !holder.waiting()) return false;
   Transaction::Step& step = holder.steps.front();
   const auto taken = std::span(step.wanted).first(step.granted);
@@ -217,6 +217,7 @@ bool Transactions::restart_step(Transaction& holder, ObjectId object) {
   probe<"unanswered request gave up its locks">();
   --step.restarts;
   step.granted = 0;
+  note_wait(holder, now);
   locks_.stop_waiting(holder);
   for (const auto& [granule, lock, first] : taken) {
     ++steps_taken;
@@ -229,11 +230,16 @@ bool Transactions::restart_step(Transaction& holder, ObjectId object) {
   return true;
 }
 
+void Transactions::note_wait(Transaction& waiter, Time now) const {
+  waiter.delays.add(waiter.waiting_since, now - waiter.waiting_since, settings_.longest_patience);
+}
+
 bool Transactions::acquire_one(Transaction& transaction, const Transaction::Wanted& wanted,
                                Time now) {
   const auto take = [&](Granule granule, const Lock& lock) {
     if (transaction.awaits(granule) && is_doomed(transaction, granule, now)) {
       transaction.stood_aside = true;
+      note_wait(transaction, now);
       locks_.stop_waiting(transaction);
     }
     const bool was_waiting = transaction.waiting();
@@ -241,6 +247,7 @@ bool Transactions::acquire_one(Transaction& transaction, const Transaction::Want
       if (was_waiting) {
         transaction.granted_in = sessions_.find(transaction.session)->mailbox().summary().sent + 1;
         transaction.granted_at = now;
+        note_wait(transaction, now);
       }
       return true;
     }

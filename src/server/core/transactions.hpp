@@ -103,7 +103,9 @@ class Transactions {
   void queue_step(Transaction& transaction, Transaction::Step step);
   // Has a waiter give up what its first step has taken and begin that again, if it may and that
   // frees `object`. Says whether it did.
-  [[nodiscard]] bool restart_step(Transaction& holder, ObjectId object);
+  [[nodiscard]] bool restart_step(Transaction& holder, ObjectId object, Time now);
+  // As it leaves a queue.
+  void note_wait(Transaction& waiter, Time now) const;
   // Brings its session's totals up to date.
   void recount(Transaction& transaction);
   // Frees a turn's worth of what an ended transaction held, and says whether that was all.
@@ -114,7 +116,7 @@ class Transactions {
   void review(Transaction& waiter, Time now);
   void break_deadlock(Transaction& waiter, std::vector<Blocker> cycle, Time now);
   // Says whether the blocker has got out of the way, at no cost but its place in the queues.
-  [[nodiscard]] bool make_way(const Transaction& waiter, const Blocker& blocker);
+  [[nodiscard]] bool make_way(const Transaction& waiter, const Blocker& blocker, Time now);
   void overrule(Transaction& holder, const Transaction& waiter, ObjectId object, Time now);
   void make_view(Transaction& holder, const Failure& failure, Time now);
   // For a lock that it took at `since`.

@@ -58,10 +58,10 @@ void Transactions::review(Transaction& waiter, Time now) {
                             blocker.object});
     }
     // One that is ready to commit does not wait for one that is waiting to begin.
-    if (waiter.phase != Phase::running && make_way(waiter, blocker)) return;
+    if (waiter.phase != Phase::running && make_way(waiter, blocker, now)) return;
     if (const Time safe = safe_until(holder, *blocker.held_since, waiter, now); now < safe) {
       next = std::min(next, safe);
-    } else if (make_way(waiter, blocker)) {
+    } else if (make_way(waiter, blocker, now)) {
       return;
     } else if (waiter.yields) {
       return abort(waiter, {Cause::conflict, "it gave way to another transaction", blocker.object});
@@ -109,8 +109,8 @@ void Transactions::set_bar(Transaction& certifier, bool settled, Time now) {
   certifier.search_for_deadlock = true;
 }
 
-bool Transactions::make_way(const Transaction& waiter, const Blocker& blocker) {
-  if (!restart_step(owner(blocker), blocker.object)) return false;
+bool Transactions::make_way(const Transaction& waiter, const Blocker& blocker, Time now) {
+  if (!restart_step(owner(blocker), blocker.object, now)) return false;
   wake(waiter.id());  // First, or it would find the same locks taken again.
   wake(blocker.locker->id());
   return true;
@@ -127,7 +127,8 @@ Time Transactions::patience_spent(const Transaction& holder, Time since) const {
 // travel.
 Time Transactions::safe_until(Transaction& holder, Time since, const Transaction& waiter,
                               Time now) {
-  if (holder.optimistic && !waiter.far && !waiter.yields && waiter.phase == Phase::certifying) {
+  if (holder.optimistic && holder.far && !waiter.far && !waiter.yields &&
+      waiter.phase == Phase::certifying) {
     probe<"far reader not waited for">();
     return since;
   }
@@ -204,11 +205,15 @@ void Transactions::break_deadlock(Transaction& waiter, std::vector<Blocker> cycl
   const auto only_reads = [&](const Transaction& member) {
     return sessions_.find(member.session)->peer.role == Role::read_only;
   };
+  const bool has_rerun =
+      std::ranges::any_of(cycle, [](const Blocker& member) { return owner(member).reserved; });
   std::ranges::sort(cycle, std::greater(), [&](const Blocker& blocker) {
     const Transaction& member = owner(blocker);
-    return std::tuple(only_reads(member), member.yields, member.born, member.id());
+    return std::tuple(only_reads(member), member.yields, has_rerun && member.optimistic,
+                      member.born, member.id());
   });
-  if (std::ranges::any_of(cycle, [&](const Blocker& member) { return make_way(waiter, member); }))
+  if (std::ranges::any_of(cycle,
+                          [&](const Blocker& member) { return make_way(waiter, member, now); }))
     return;
   const Blocker& youngest = cycle.front();
   ++deadlocks_;

@@ -147,6 +147,10 @@ Plan draw_plan(Dice& dice, std::uint64_t seed) {
     plan.ending = spare.percent(70) ? Ending::adopted_disk : Ending::old_then_real;
   }
   if (seed >= first_seed_with_long_keys && seed % 4 == 3) strain_index(dice, plan);
+  // The shortest round trips are a fraction of the longest, so this makes some clients far.
+  Dice spare = dice;
+  vary(spare, plan.server.core.longest_bar, 10us, 4ms);
+  vary(spare, plan.server.core.far, 50us, plan.slowest_route, 60);
   return plan;
 }
 
