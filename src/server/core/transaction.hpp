@@ -34,8 +34,9 @@ struct Transaction : Locker {
     MessageNumber request = 0;
     std::variant<std::monostate, protocol::Fetch, protocol::ListPages> then;
     // Its client has yet to hear of these locks. So while it waits for the rest, it can give them
-    // up to another and begin again, so many more times.
-    unsigned restarts = 8;
+    // up to another and begin again.
+    bool may_restart = true;
+    unsigned restarts = 0;
   };
 
   using Locker::Locker;

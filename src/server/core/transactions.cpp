@@ -115,7 +115,7 @@ void Transactions::lock_reads(Transaction& transaction, std::span<protocol::Page
   }
   // The locks that its step has taken may now stand for these reads.
   if (!reads.empty() && !transaction.steps.empty() && transaction.steps.front().granted > 0)
-    transaction.steps.front().restarts = 0;
+    transaction.steps.front().may_restart = false;
   if (transaction.waiting() && !reads.empty()) {  // C14: others may now wait for a waiter.
     transaction.search_for_deadlock = true;
     wake(transaction.id());
@@ -203,19 +203,21 @@ bool Transactions::acquire(Transaction& transaction, Time now) {
   return true;
 }
 
-bool Transactions::restart_step(Transaction& holder, ObjectId object, Time now) {
+bool Transactions::restart_step(Transaction& holder, std::optional<ObjectId> held, unsigned most,
+                                Time now) {
   if (holder.phase != Phase::running || !holder.waiting()) return false;
   Transaction::Step& step = holder.steps.front();
   const auto taken = std::span(step.wanted).first(step.granted);
   const auto frees = [&](const Transaction::Wanted& wanted) {
-    return wanted.first && wanted.granule == Granule::of(page_of(object));
+    return wanted.first && *held != ObjectId{} && wanted.granule == Granule::of(page_of(*held));
   };
-  if (step.restarts == 0 || object == ObjectId{} || taken.size() > settings_.steps_per_turn ||
-      std::ranges::none_of(taken, frees)) {
+  if (!step.may_restart || step.restarts >= most ||
+      taken.size() * (step.restarts + 1) > settings_.steps_per_turn ||
+      (held && std::ranges::none_of(taken, frees))) {
     return false;
   }
   probe<"unanswered request gave up its locks">();
-  --step.restarts;
+  ++step.restarts;
   step.granted = 0;
   note_wait(holder, now);
   locks_.stop_waiting(holder);

@@ -101,9 +101,10 @@ class Transactions {
                                  Time now);
   [[nodiscard]] bool fits(const Transaction& transaction, const Transaction::Step& step) const;
   void queue_step(Transaction& transaction, Transaction::Step step);
-  // Has a waiter give up what its first step has taken and begin that again, if it may and that
-  // frees `object`. Says whether it did.
-  [[nodiscard]] bool restart_step(Transaction& holder, ObjectId object, Time now);
+  // Has a waiter give up its place and what its first step has taken, and begin that again. Says
+  // whether it did: not after `most` times, nor if it would keep what is `held`.
+  [[nodiscard]] bool restart_step(Transaction& holder, std::optional<ObjectId> held, unsigned most,
+                                  Time now);
   // As it leaves a queue.
   void note_wait(Transaction& waiter, Time now) const;
   // Brings its session's totals up to date.
@@ -116,7 +117,8 @@ class Transactions {
   void review(Transaction& waiter, Time now);
   void break_deadlock(Transaction& waiter, std::vector<Blocker> cycle, Time now);
   // Says whether the blocker has got out of the way, at no cost but its place in the queues.
-  [[nodiscard]] bool make_way(const Transaction& waiter, const Blocker& blocker, Time now);
+  [[nodiscard]] bool make_way(const Transaction& waiter, const Blocker& blocker,
+                              unsigned most_restarts, Time now);
   void overrule(Transaction& holder, const Transaction& waiter, ObjectId object, Time now);
   void make_view(Transaction& holder, const Failure& failure, Time now);
   // For a lock that it took at `since`.

@@ -12,6 +12,9 @@ namespace {
 using Phase = Transaction::Phase;
 
 constexpr Duration lessons_last = 10s;
+// How often a request begins again to spare another, and to spare its own transaction a loss.
+constexpr unsigned restarts_for_others = 8;
+constexpr unsigned restarts_for_itself = 256;
 
 Transaction& owner(const Blocker& blocker) { return static_cast<Transaction&>(*blocker.locker); }
 
@@ -58,10 +61,11 @@ void Transactions::review(Transaction& waiter, Time now) {
                             blocker.object});
     }
     // One that is ready to commit does not wait for one that is waiting to begin.
-    if (waiter.phase != Phase::running && make_way(waiter, blocker, now)) return;
+    if (waiter.phase != Phase::running && make_way(waiter, blocker, restarts_for_others, now))
+      return;
     if (const Time safe = safe_until(holder, *blocker.held_since, waiter, now); now < safe) {
       next = std::min(next, safe);
-    } else if (make_way(waiter, blocker, now)) {
+    } else if (make_way(waiter, blocker, restarts_for_itself, now)) {
       return;
     } else if (waiter.yields) {
       return abort(waiter, {Cause::conflict, "it gave way to another transaction", blocker.object});
@@ -109,8 +113,10 @@ void Transactions::set_bar(Transaction& certifier, bool settled, Time now) {
   certifier.search_for_deadlock = true;
 }
 
-bool Transactions::make_way(const Transaction& waiter, const Blocker& blocker, Time now) {
-  if (!restart_step(owner(blocker), blocker.object, now)) return false;
+bool Transactions::make_way(const Transaction& waiter, const Blocker& blocker,
+                            unsigned most_restarts, Time now) {
+  const auto held = blocker.held_since ? std::optional(blocker.object) : std::nullopt;
+  if (!restart_step(owner(blocker), held, most_restarts, now)) return false;
   wake(waiter.id());  // First, or it would find the same locks taken again.
   wake(blocker.locker->id());
   return true;
@@ -212,10 +218,11 @@ void Transactions::break_deadlock(Transaction& waiter, std::vector<Blocker> cycl
     return std::tuple(only_reads(member), member.yields, has_rerun && member.optimistic,
                       member.born, member.id());
   });
-  if (std::ranges::any_of(cycle,
-                          [&](const Blocker& member) { return make_way(waiter, member, now); }))
-    return;
   const Blocker& youngest = cycle.front();
+  if (make_way(waiter, youngest, restarts_for_itself, now)) return;
+  for (const Blocker& member : cycle) {
+    if (member.held_since && make_way(waiter, member, restarts_for_others, now)) return;
+  }
   ++deadlocks_;
   probe<"deadlock">();
   wake(waiter.id());

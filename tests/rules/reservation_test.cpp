@@ -1,0 +1,157 @@
+// A rerun locks and refreshes what its last attempt used, before it reads.
+#include <deque>
+
+#include "rules/stage.hpp"
+
+namespace strake::sim {
+namespace {
+
+class Reservations : public Stage {
+ protected:
+  static void raise_all(Transaction& txn, std::span<const ObjectId> ids) {
+    txn.prefetch(ids);
+    for (const ObjectId id : ids) set(txn, id, std::to_string(std::stoi(get(txn, id)) + 1));
+  }
+
+  Reservations() {
+    c.db.update([&](Transaction& txn) {
+      for (const ObjectId id : objects.many) set(txn, id, "0");
+    });
+  }
+
+  // Its first attempt raises `ids`, thinks, and loses them all to c. The rest do `then`.
+  Pending<void> start_losing(Actor& actor, std::vector<ObjectId> ids,
+                             std::function<void(Transaction&)> then, Duration thought = {}) {
+    return actor.start([=, this, &actor] {
+      Transaction older = c.db.begin();
+      bool lost = false;
+      actor.db.update([&](Transaction& txn) {
+        ++runs;
+        if (std::exchange(lost, true)) return then(txn);
+        raise_all(txn, ids);
+        pass(thought);
+        raise_all(older, ids);
+        winner.emplace(c.start_commit(older));
+      });
+    });
+  }
+
+  void await_rerun() {
+    ASSERT_TRUE(scheduler.wait_until([&] { return runs >= 2; }, 1s));
+    pass(moment);
+  }
+
+  int runs = 0;
+  std::optional<Pending<CommitNumber>> winner;
+};
+
+TEST_F(Reservations, RefreshAllThatWasLostInOneRoundTrip) {
+  std::uint64_t trips = 0;
+  start_losing(a, objects.many, [&](Transaction& txn) {
+    const std::uint64_t before = a.db.counters().round_trips;
+    for (const ObjectId id : objects.many) raise_all(txn, {&id, 1});
+    trips = a.db.counters().round_trips - before;
+  }).get();
+  EXPECT_EQ(runs, 2);
+  EXPECT_EQ(trips, 1U);
+  for (const ObjectId id : objects.many) EXPECT_EQ(truth(id), "2");
+}
+
+TEST_F(Reservations, WinEveryObjectEvenFromAnOlderFirstAttempt) {
+  int rival_runs = 0;
+  auto rival = b.start([&] {
+    b.db.update([&](Transaction& txn) {
+      if (++rival_runs == 1) await_rerun();
+      raise_all(txn, std::span(objects.many).subspan(3, 4));
+    });
+  });
+  start_losing(a, objects.many, [&](Transaction& txn) {
+    txn.prefetch(objects.many);
+    pass(4 * moment);
+    raise_all(txn, objects.many);
+  }).get();
+  rival.get();
+  EXPECT_EQ(runs, 2);
+  EXPECT_EQ(rival_runs, 2);
+  EXPECT_EQ(truth(objects.many[4]), "3");
+}
+
+TEST_F(Reservations, KeepNoMereReaderWaiting) {
+  auto rerun = start_losing(a, {p, q}, [&](Transaction& txn) {
+    raise_all(txn, std::array{p, q});
+    pass(10 * moment);
+  });
+  await_rerun();
+  EXPECT_LT(timed([&] { b.db.update([&](Transaction& txn) { set(txn, r, get(txn, q)); }); }),
+            moment);
+  rerun.get();
+  EXPECT_EQ(runs, 2);
+}
+
+TEST_F(Reservations, ThatStillWaitKeepNoCommitWaiting) {
+  auto rerun = start_losing(a, {p, q}, [&](Transaction& txn) {
+    pass(3 * moment);
+    raise_all(txn, std::array{p, q});
+  });
+  await_rerun();
+  Transaction holder = c.db.begin();
+  holder.read_for_update(q);
+  pass(3 * moment);  // The rerun has p, and waits for q.
+  EXPECT_LT(timed([&] { b.increment(p); }), moment);
+  holder.abort();
+  rerun.get();
+  EXPECT_EQ(runs, 2);
+  EXPECT_EQ(truth(p), "3");
+}
+
+TEST_F(Reservations, AreNotMadeForWorkThatTakesLong) {
+  auto rerun = start_losing(
+      a, {p, q},
+      [&](Transaction& txn) {
+        txn.read(r);
+        pass(2s);
+        raise_all(txn, std::array{p, q});
+      },
+      100ms);
+  await_rerun();
+  EXPECT_LT(timed([&] { b.write({p, q}, "5"); }), moment);
+  rerun.get();
+  EXPECT_EQ(runs, 2);
+  EXPECT_EQ(truth(q), "6");
+}
+
+TEST_F(Reservations, NeverMakeANestedUpdateAMisuse) {
+  start_losing(a, {p, q}, [&](Transaction& txn) {
+    set(txn, r, get(txn, r) + "1");
+    a.write({q}, "inner");
+  }).get();
+  EXPECT_EQ(truth(q), "inner");
+  EXPECT_EQ(truth(r), "01");
+}
+
+TEST_F(Reservations, OfACrowdInDifferentOrdersAllWin) {
+  constexpr int size = 24;
+  std::deque<Actor> crowd;
+  std::vector<Pending<void>> updates;
+  for (int i = 0; i < size; ++i) crowd.emplace_back(world, std::to_string(i));
+  const Duration together = now() + size * moment;
+  std::vector<ObjectId> order = objects.many;
+  for (Actor& actor : crowd) {
+    std::ranges::rotate(order, order.begin() + 5);
+    updates.push_back(actor.start([&, order] {
+      pass(together - now());
+      actor.db.update([&](Transaction& txn) {
+        ++runs;
+        raise_all(txn, order);
+        pass(moment);
+      });
+    }));
+  }
+  for (auto& update : updates) update.get();
+  EXPECT_GT(runs, size);
+  EXPECT_LE(runs, 2 * size);
+  for (const ObjectId id : objects.many) EXPECT_EQ(truth(id), std::to_string(size));
+}
+
+}  // namespace
+}  // namespace strake::sim
