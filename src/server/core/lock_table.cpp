@@ -50,10 +50,7 @@ std::optional<ObjectId> LockTable::overwritten(const Locker& reader, PageId page
                                                const ObjectSet& read) const {
   const Slot* slot = find_in(slots_, Granule::of(page));
   if (slot == nullptr) return std::nullopt;
-  using Holds = std::span<Hold* const>;
-  const Entry* entry = slot->entry.get();
-  for (const Hold* hold : entry != nullptr ? Holds(entry->writers.data(), entry->writers.size())
-                                           : Holds(&slot->sole, 1)) {
+  for (const Hold* hold : slot->writers()) {
     if (hold->locker == &reader || !hold->lock.certified || hold->locker->released_) continue;
     if (const auto serial = read.overlap(hold->lock.write.objects)) return object_id(page, *serial);
   }
@@ -202,7 +199,7 @@ Locker* LockTable::release_read(Locker& locker, ObjectId object) {
   const Serial serial = serial_of(object);
   Hold& hold = *locker.holds_.at(page);
   Locker* writer = nullptr;
-  for (const Hold* other : hold.entry->writers) {
+  for (const Hold* other : slots_.at(page).writers()) {
     if (other->lock.write.objects.contains(serial) && !other->locker->released_)
       writer = other->locker;
   }

@@ -173,6 +173,12 @@ class LockTable {
   struct Slot {
     Hold* sole = nullptr;
     std::unique_ptr<Entry> entry;
+
+    // The holds that may write its objects.
+    [[nodiscard]] std::span<Hold* const> writers() const {
+      if (entry) return {entry->writers.data(), entry->writers.size()};
+      return {&sole, 1};
+    }
   };
 
   // The next `most` holds of a pass over those that the locker had when the pass began.

@@ -47,6 +47,8 @@ Transaction& Transactions::begin(Session& session, const protocol::Begin& begin,
   session.round_trip = std::min({session.round_trip, std::max(begin.round_trip, Duration{}),
                                  session.mailbox().summary().round_trip});
   transaction->far = session.round_trip >= settings_.far;
+  if (transaction->far && !session.slow_callback.recent(now))  // Its first would be slow too.
+    session.holder->distrust(0, now + settings_.longest_patience);
   transaction->optimistic = begin.reruns && begin.retries == 0;
   if (!transaction->far && begin.retries <= quick_retries) transaction->set_quick();
   locks_.set_lenient(*transaction, transaction->far);
