@@ -141,8 +141,10 @@ class Session {
   void add_bases(protocol::Fetch& fetch, const Footprint& reader, Call& call);
   // Throws Malformed unless the answer is of a kind that an unanswered request may get.
   [[nodiscard]] Call& call_for(const protocol::Answer& answer) const;
+  void note_held_back(protocol::MessageNumber first);
   void note_reply(const Call& answered, protocol::MessageNumber seen);
   void take_commit(CommitNumber commit, const Call& call);
+  void take_recalls(const protocol::Notices& notices, Time now);
   void take_changes(const protocol::Notices& notices, protocol::MessageNumber seen, Time now);
   void take_snapshots(const protocol::Notices& notices);
   // K1: has each update that can give up its lock on these leaves' headers do so.
@@ -173,6 +175,7 @@ class Session {
   protocol::MessageNumber sent_ = 0;
   protocol::MessageNumber received_ = 0;
   protocol::MessageNumber answered_ = 0;  // The newest request that has been.
+  protocol::MessageNumber seen_ = 0;      // By the server, as of its last message.
   Time fresh_until_;                      // After which that answer is too old to read by.
   HashMap<protocol::MessageNumber, std::shared_ptr<Call>> calls_;
   std::size_t commits_ = 0;  // Among those.
