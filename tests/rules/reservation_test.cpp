@@ -57,20 +57,19 @@ TEST_F(Reservations, RefreshAllThatWasLostInOneRoundTrip) {
   for (const ObjectId id : objects.many) EXPECT_EQ(truth(id), "2");
 }
 
-TEST_F(Reservations, WinEveryObjectEvenFromAnOlderFirstAttempt) {
-  int rival_runs = 0;
-  auto rival = b.start([&] {
-    b.db.update([&](Transaction& txn) {
-      if (++rival_runs == 1) await_rerun();
-      raise_all(txn, std::span(objects.many).subspan(3, 4));
-    });
-  });
-  start_losing(a, objects.many, [&](Transaction& txn) {
-    txn.prefetch(objects.many);
-    pass(4 * moment);
+TEST_F(Reservations, WinEveryObjectFromAQuickerRival) {
+  auto rerun = start_losing(a, objects.many, [&](Transaction& txn) {
+    txn.read(objects.many.front());
+    pass(6 * moment);
     raise_all(txn, objects.many);
-  }).get();
-  rival.get();
+  });
+  await_rerun();
+  int rival_runs = 0;
+  b.db.update([&](Transaction& txn) {
+    ++rival_runs;
+    raise_all(txn, std::span(objects.many).subspan(3, 4));
+  });
+  rerun.get();
   EXPECT_EQ(runs, 2);
   EXPECT_EQ(rival_runs, 2);
   EXPECT_EQ(truth(objects.many[4]), "3");

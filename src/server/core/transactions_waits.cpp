@@ -137,11 +137,6 @@ Time Transactions::patience_spent(const Transaction& holder, Time since) const {
 // travel.
 Time Transactions::safe_until(Transaction& holder, Time since, const Transaction& waiter,
                               Time now) {
-  if (holder.optimistic && holder.far && !waiter.far && !waiter.yields &&
-      waiter.phase == Phase::certifying) {
-    probe<"far reader not waited for">();
-    return since;
-  }
   const Time limit = since + settings_.longest_patience;
   const bool in_turn = waiter.queues_for_turn();
   Duration excused{};
@@ -215,12 +210,9 @@ void Transactions::break_deadlock(Transaction& waiter, std::vector<Blocker> cycl
   const auto only_reads = [&](const Transaction& member) {
     return sessions_.find(member.session)->peer.role == Role::read_only;
   };
-  const bool has_rerun =
-      std::ranges::any_of(cycle, [](const Blocker& member) { return owner(member).reserved; });
   std::ranges::sort(cycle, std::greater(), [&](const Blocker& blocker) {
     const Transaction& member = owner(blocker);
-    return std::tuple(only_reads(member), member.yields, has_rerun && member.optimistic,
-                      member.born, member.id());
+    return std::tuple(only_reads(member), member.yields, member.born, member.id());
   });
   const Blocker& youngest = cycle.front();
   if (make_way(waiter, youngest, restarts_for_itself, now)) return;
