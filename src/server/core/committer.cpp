@@ -8,6 +8,7 @@
 #include "base/check.hpp"
 #include "base/probe.hpp"
 #include "base/steps.hpp"
+#include "store/handover.hpp"
 
 namespace strake::core {
 namespace {
@@ -183,6 +184,7 @@ void Committer::certify(Transaction& transaction, Time now) {
     transaction.phase = Phase::certifying;
     transaction.waiting_since = now;
     transaction.search_for_deadlock = true;
+    transactions_.locks().set_lenient(transaction, false);
   }
   if (!transactions_.locks().await_certification(transaction, settings_.steps_per_turn)) {
     probe<"certification paused">();
@@ -229,6 +231,7 @@ bool Committer::ready(Transaction& transaction, Time now) {
   } else if (const auto page = std::exchange(transaction.unsettled, std::nullopt)) {
     timeline.blame({callbacks_.last_to_answer(*page)});
   }
+  transactions_.set_bar(transaction, settled, now);
   // Every answer may wake it, and it would gain nothing by overruling readers before the last.
   if ((settled || transaction.search_for_deadlock) && !transactions_.outwait(transaction, now))
     return false;
@@ -305,12 +308,26 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
     transactions_.abort(transaction, *failure);
     return true;
   }
+  plan_handover(transaction, now);
   transactions_.locks().certify(transaction);
   transaction.phase = Phase::logged;
   transaction.timeline.enter(Timeline::Stage::log, now);
   session.logged.add(sequence);
   append(transaction, 0);
   return true;
+}
+
+void Committer::plan_handover(const Transaction& transaction, Time now) {
+  Handover& handover = store_.handover();
+  if (transaction.id() == successor_) handover.cancel();
+  const Locker* next = transaction.parts.size() == 1 ? LockTable::successor(transaction) : nullptr;
+  if (next == nullptr || handover.is_pending(now)) return;
+  probe<"log told to expect the next writer">();
+  successor_ = next->id();
+  const Transaction& successor = *transactions_.find(successor_);
+  const bool must_travel = successor.phase == Phase::running;
+  handover.expect(last_commit_ + 1,
+                  must_travel ? sessions_.find(successor.session)->round_trip : Duration{});
 }
 
 void Committer::admit_throttled(Time now) {

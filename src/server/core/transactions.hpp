@@ -27,7 +27,7 @@ class Transactions {
                Callbacks& callbacks)
       : settings_(settings), sessions_(sessions), space_(space), callbacks_(callbacks) {}
 
-  Transaction& begin(Session& session, protocol::Begin begin, Time now);
+  Transaction& begin(Session& session, const protocol::Begin& begin, Time now);
   [[nodiscard]] Transaction* find(std::uint64_t id) const;
   [[nodiscard]] const auto& all() const { return transactions_; }
 
@@ -40,6 +40,8 @@ class Transactions {
   [[nodiscard]] bool add_step(Transaction& transaction, Transaction::Step step);
   // Takes the first step's locks, and says whether it has them all.
   [[nodiscard]] bool acquire(Transaction& transaction, Time now);
+  // Decides whether a certifier holds back new readers. It is `settled` once its callbacks are.
+  void set_bar(Transaction& certifier, bool settled, Time now);
   // Says whether nothing blocks a certifier.
   [[nodiscard]] bool outwait(Transaction& transaction, Time now);
 
@@ -76,6 +78,9 @@ class Transactions {
   [[nodiscard]] std::uint64_t overrulings() const { return overrulings_; }
 
  private:
+  // After more, a reader's patience is too long for it to be let past a certifier.
+  static constexpr std::uint32_t quick_retries = 2;
+
   // What the wasted turns of a granule's queue have lately shown.
   struct Lesson {
     Granule granule;
@@ -87,12 +92,21 @@ class Transactions {
   [[nodiscard]] Lesson& lesson_of(Granule granule, Time now);
 
   [[nodiscard]] SmallVector<Granule, 2> above(Granule granule) const;
+  // Calls `take(Granule, Lock)` for the intention locks that `lock` needs, until one fails.
+  template <class Take>
+  bool intend(Transaction& transaction, Granule granule, const Lock& lock, Take take) const;
   [[nodiscard]] bool covered_from_above(const Transaction& transaction, Granule granule,
                                         const Lock& lock) const;
   [[nodiscard]] bool acquire_one(Transaction& transaction, const Transaction::Wanted& wanted,
                                  Time now);
   [[nodiscard]] bool fits(const Transaction& transaction, const Transaction::Step& step) const;
   void queue_step(Transaction& transaction, Transaction::Step step);
+  // Has a waiter give up its place and what its first step has taken, and begin that again. Says
+  // whether it did: not after `most` times, nor if it would keep what is `held`.
+  [[nodiscard]] bool restart_step(Transaction& holder, std::optional<ObjectId> held, unsigned most,
+                                  Time now);
+  // As it leaves a queue.
+  void note_wait(Transaction& waiter, Time now) const;
   // Brings its session's totals up to date.
   void recount(Transaction& transaction);
   // Frees a turn's worth of what an ended transaction held, and says whether that was all.
@@ -101,7 +115,10 @@ class Transactions {
 
   // These are in transactions_waits.cpp.
   void review(Transaction& waiter, Time now);
-  void break_deadlock(Transaction& waiter, const std::vector<Blocker>& cycle, Time now);
+  void break_deadlock(Transaction& waiter, std::vector<Blocker> cycle, Time now);
+  // Says whether the blocker has got out of the way, at no cost but its place in the queues.
+  [[nodiscard]] bool make_way(const Transaction& waiter, const Blocker& blocker,
+                              unsigned most_restarts, Time now);
   void overrule(Transaction& holder, const Transaction& waiter, ObjectId object, Time now);
   void make_view(Transaction& holder, const Failure& failure, Time now);
   // For a lock that it took at `since`.
