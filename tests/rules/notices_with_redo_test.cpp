@@ -9,14 +9,7 @@ namespace {
 class NoticesWithRedo : public TrafficStage {
  protected:
   // The tiny store folds redo at once, and then has none to send.
-  NoticesWithRedo() {
-    StoreOptions& store = server.options.store;
-    store.min_tail_bytes = store.max_tail_bytes = 16 * limits::mib;
-    store.quiet_steps = StoreOptions().quiet_steps;
-    restart_server();
-    cold.exchange();
-    b.exchange();
-  }
+  NoticesWithRedo() : TrafficStage(StoreOptions{.erase_log_bytes = 16 * limits::kib}) {}
 
   Cost read_after_an_exchange(const std::string& expected) {
     b.write({q}, noise(4));

@@ -8,7 +8,7 @@ namespace strake::sim {
 // For tests that count what a client with an empty cache waits for, and is sent.
 class TrafficStage : public PatientStage {
  protected:
-  TrafficStage() : PatientStage(roomy()) {}
+  explicit TrafficStage(StoreOptions store = ServerOptions().store) : PatientStage(roomy(store)) {}
 
   struct Cost {
     std::uint64_t round_trips = 0;
@@ -68,8 +68,9 @@ class TrafficStage : public PatientStage {
 
  private:
   // Guesses are made only of what is in memory.
-  static ServerOptions roomy() {
+  static ServerOptions roomy(const StoreOptions& store) {
     ServerOptions options;
+    options.store = store;
     options.store.memory_bytes = 64 * limits::mib;
     return options;
   }
