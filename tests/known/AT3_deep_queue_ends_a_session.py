@@ -1,11 +1,8 @@
 """A reader keeps its session, and so any claims, behind a slow router with a long queue."""
 
-import ctypes
-import shutil
+from harness import ending, make_objects, require
+from relay import server_on_a_bridge, shell
 
-from harness import Server, ending, make_objects, prepare_machine, require, skip_without
-
-NEW_NETWORK = 0x40000000
 READERS, BYTES_A_SECOND, QUEUED_SECONDS = 48, 16_000, 6
 READER = """
 print()
@@ -14,27 +11,6 @@ db = strake.connect(url)
 claims = [db.claim(int(each)) for each in sys.argv[2:]]
 db.begin_view().read(int(sys.argv[1]))
 """
-
-
-def shell(*commands):
-    prepare_machine("sh", "-ec", "; ".join(commands))
-
-
-def server_on_a_bridge():
-    skip_without(shutil.which("tc"), "tc")
-    skip_without(ctypes.CDLL(None).unshare(NEW_NETWORK) == 0, "a network of its own")
-    shell(
-        "ip link set lo up",
-        "ip link add name br0 type bridge",
-        "ip addr add 10.9.0.1/24 dev br0",
-        "ip link set br0 address 02:00:00:00:00:01 up",
-    )
-    server = Server()
-    server.stop()
-    server.address = server.address.replace("127.0.0.1", "10.9.0.1")
-    server.url = server.url.replace("127.0.0.1", "10.9.0.1")
-    server.start()
-    return server
 
 
 def reader_behind_a_router(server, number, part, claimed):

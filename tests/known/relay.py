@@ -1,12 +1,16 @@
 """A faulty network between clients and one server."""
 
 import contextlib
+import ctypes
 import math
 import queue
+import shutil
 import socket
 import time
 
-from harness import background
+from harness import Server, background, prepare_machine, skip_without
+
+NEW_NETWORK = 0x40000000
 
 
 class Relay:
@@ -68,3 +72,24 @@ class Relay:
                     sink.sendall(data)
             if way not in self.cut:
                 sink.shutdown(socket.SHUT_RDWR)
+
+
+def shell(*commands):
+    prepare_machine("sh", "-ec", "; ".join(commands))
+
+
+def server_on_a_bridge():
+    skip_without(shutil.which("tc"), "tc")
+    skip_without(ctypes.CDLL(None).unshare(NEW_NETWORK) == 0, "a network of its own")
+    shell(
+        "ip link set lo up",
+        "ip link add name br0 type bridge",
+        "ip addr add 10.9.0.1/24 dev br0",
+        "ip link set br0 address 02:00:00:00:00:01 up",
+    )
+    server = Server()
+    server.stop()
+    server.address = server.address.replace("127.0.0.1", "10.9.0.1")
+    server.url = server.url.replace("127.0.0.1", "10.9.0.1")
+    server.start()
+    return server

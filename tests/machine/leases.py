@@ -140,6 +140,35 @@ def test_k5_save_outlives_a_collapse_of_its_link():
     assert (read(other, count), read(other, drawing)) == (b"+", data)
 
 
+@unless_the_machine_stalls()
+def test_a_save_of_a_mebibyte_arrives_with_no_word_from_the_server():
+    server = Server()
+    for count, size in (100, 200), (5000, 200), (1, 1 << 20):
+        parts = make_objects(server.connect(), count, bytes(size), f"{count} parts")
+        relay = Relay(server)
+        db = strake.connect(relay.url, timeout=HANG_TIME)
+        for pause in 0, 1.5:
+            time.sleep(pause)
+            save_unanswered(db, relay, server, parts, os.urandom(size))
+        assert db.counters().sessions == 1
+
+
+def save_unanswered(db, relay, server, parts, data):
+    """From the end of the function until the server has the commit, the saver receives nothing."""
+
+    def save(tx):
+        for part in parts:
+            tx.write(part, data)
+        relay.hold_after = 0
+
+    before = server.status()["counters"]["commits"]
+    saver = background(db.update, save)
+    assert within(HANG_TIME, lambda: server.status()["counters"]["commits"] > before)
+    relay.hold_after = math.inf
+    saver.join()
+    assert read(server.connect(), parts[-1]) == data
+
+
 def test_e27_one_way_cut_that_spreads():
     server = Server()
     relay = Relay(server)
