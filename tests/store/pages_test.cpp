@@ -692,7 +692,7 @@ TEST(StorePages, TheFirstWaveOfFoldingIsHardlyLargerThanWhatFollows) {
   constexpr PageId pages = 1000;
   constexpr int commits_per_spell = 200;
   for (const bool slow : {false, true}) {
-    Rig rig(1, with_backlog_of(12 << 20));
+    Rig rig(1, with_backlog_of(18 << 20));  // The cleaner's target is 12 MiB.
     for (PageId page = 0; page < pages; ++page) {
       rig.commit(Rig::put(object_id(page, 0), std::string(11'500, 'x')));
     }

@@ -457,7 +457,7 @@ TEST(StoreFullDisk, BR4ASaveAfterAnIdleSpellIsAnswered) {
         ASSERT_EQ(erase(), Admission::granted);
         rig.store->cap_log();
         scene.rest();
-        ASSERT_EQ(scene.save(250), Admission::disk_full);
+        ASSERT_EQ(scene.save(260), Admission::disk_full);
       }
     }
   }

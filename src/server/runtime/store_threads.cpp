@@ -16,7 +16,12 @@ constexpr int maintainer_niceness = 8;
 // Twice as many as the store lets one commit keep.
 constexpr int readers = 8;
 constexpr auto maintainer_rest = std::chrono::milliseconds(10);
+constexpr auto room_maker_rest = std::chrono::milliseconds(25);
 constexpr std::uint64_t steps_per_report = 64;
+
+void give_way() {
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + maintainer_niceness);
+}
 
 }  // namespace
 
@@ -35,6 +40,7 @@ StoreThreads::StoreThreads(Store& store, Signal& flush_wanted, std::function<voi
   };
   start("strake-log", &StoreThreads::write);
   start("strake-index", &StoreThreads::index);
+  start("strake-room", &StoreThreads::make_room);
   for (int i = 0; i < maintainers; ++i) start("strake-clean", &StoreThreads::maintain);
   for (int i = 0; i < readers; ++i) start("strake-fetch", &StoreThreads::read_for_commits);
 }
@@ -54,8 +60,15 @@ void StoreThreads::index() {
   while (index_wanted_.wait()) driver_.index();
 }
 
+void StoreThreads::make_room() {
+  give_way();
+  while (!stopping_ && !alarm_.sounded()) {
+    if (!store_.make_room()) std::this_thread::sleep_for(room_maker_rest);
+  }
+}
+
 void StoreThreads::maintain() {
-  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + maintainer_niceness);
+  give_way();
   for (std::uint64_t steps = 0; !stopping_ && !alarm_.sounded(); ++steps) {
     if (!store_.clean()) std::this_thread::sleep_for(maintainer_rest);
     if (steps % steps_per_report == 0) log_damage();
@@ -63,7 +76,7 @@ void StoreThreads::maintain() {
 }
 
 void StoreThreads::read_for_commits() {
-  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + maintainer_niceness);
+  give_way();
   while (!stopping_ && !alarm_.sounded()) {
     if (store_.read_for_commits()) continue;
     const std::scoped_lock lock(resting_);

@@ -30,6 +30,7 @@ class StoreThreads final : private LogDriver::Host {
 
   void write();
   void index();
+  void make_room();
   void maintain();
   void read_for_commits();
   void log_damage();

@@ -12,7 +12,7 @@ constexpr unsigned most_patience = 64;
 constexpr unsigned windows_to_recover = 4;
 constexpr Duration shortest_stall = 5ms;
 constexpr Duration shortest_gap = 300us;
-constexpr Duration longest_gap = 10ms;
+constexpr Duration longest_gap = 16ms;
 constexpr Duration slow_force = 2ms;
 
 }  // namespace

@@ -32,16 +32,17 @@ Maintenance::Maintenance(Disk& disk, const StoreOptions& options, Contents& cont
 
 void Maintenance::share_memory() {
   const std::uint64_t backlog = contents_.backlog.weight();
-  const std::uint64_t spare = tail_memory_.trim(excess(backlog_limit_, backlog));
-  contents_.index.balance_memory(backlog + spare, backlog_limit_,
+  const std::uint64_t spare = tail_memory_.trim(excess(backlog_target_, backlog));
+  contents_.index.balance_memory(backlog + spare, backlog_target_,
                                  options_.measure_heap ? options_.measure_heap() : std::nullopt);
 
   // A longer backlog saves page writes until it is about as large as the pages themselves. It also
   // takes memory, disk and time to replay.
   const std::uint64_t useful = 2 * contents_.file.slabs().usage().live;
-  const std::uint64_t affordable = contents_.index.budget().for_backlog();
-  backlog_limit_ =
-      std::min(std::clamp(useful, options_.min_tail_bytes, options_.max_tail_bytes), affordable);
+  const MemoryBudget& budget = contents_.index.budget();
+  backlog_limit_ = std::min(std::clamp(useful, options_.min_tail_bytes, options_.max_tail_bytes),
+                            budget.for_backlog_at_most());
+  backlog_target_ = std::min(backlog_limit_ / 3 * 2, budget.for_backlog());
 }
 
 // What the jobs of one step came to.
@@ -67,13 +68,27 @@ bool Maintenance::step() {
   return progressed;
 }
 
-bool Maintenance::do_jobs(bool eager) {
+bool Maintenance::step_without_pages() {
+  if (space_.wants_room() || disk_.overwrites_lack_room()) return false;
+  ++stepping_;
+  survey();
+  Tally tally;
+  tally.note(changing_segments_.take([&] { return extend_log(); }));
+  tally.note(checkpointing_.take([&] { return reserve_state(); }));
+  --stepping_;
+  return tally.progressed;
+}
+
+void Maintenance::survey() {
   const std::uint64_t old = contents_.snapshots->can_release() ? contents_.old_version_bytes() : 0;
   space_.survey(excess(old, options_.old_version_bytes_when_short()),
                 [&] { return stepping_ == 1; });
   space_.note_follower(tail_.held_bytes() > log_.forced() % segments_.size());
   share_memory();
+}
 
+bool Maintenance::do_jobs(bool eager) {
+  survey();
   Tally tally;
   checkpointing_.take([&] { return record_log_end(); });
   disk_.restore_room_for_overwrites();
@@ -143,7 +158,7 @@ bool Maintenance::shrink_pages() {
 bool Maintenance::write_pages(bool eager, Tally& tally) {
   const std::uint64_t write = pacer_.write_size();
   const bool due =
-      pacer_.allows(backlog_limit_, {cleaner_.bytes_folded(), contents_.file.bytes_written()});
+      pacer_.allows(backlog_target_, {cleaner_.bytes_folded(), contents_.file.bytes_written()});
   const bool overgrown = !eager && contents_.file.slabs().overgrown();
   if (overgrown && checkpointing_.taken()) return false;
   const bool compacted = tally.note(compacting_.take([&] {

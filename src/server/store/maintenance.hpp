@@ -19,6 +19,8 @@ class Maintenance {
 
   // Says whether it got anything done.
   bool step();
+  // The part of a step that commits need and that never waits for the pages' disk.
+  bool step_without_pages();
   // Notes in the root how far the log is forced, unless a checkpoint is under way.
   [[nodiscard]] bool try_record_log_end();
   // Grows the page file towards the room that it should keep.
@@ -26,6 +28,8 @@ class Maintenance {
   void note_disk(DiskState state) { pacer_.note_disk(state); }
   // Commits wait while the backlog weighs more than this.
   [[nodiscard]] std::uint64_t backlog_limit() const { return backlog_limit_; }
+  // The cleaner keeps the backlog below this if it can. The rest of the limit is slack.
+  [[nodiscard]] std::uint64_t backlog_target() const { return backlog_target_; }
 
  private:
   // Lets one thread at a time do a job, and sends the others on.
@@ -47,6 +51,7 @@ class Maintenance {
   struct Tally;
 
   bool do_jobs(bool eager);
+  void survey();
   void share_memory();
   void resize_files(bool eager, Tally& tally);
   // Says whether it folded.
@@ -94,6 +99,7 @@ class Maintenance {
   std::atomic<std::uint64_t> steps_ = 0;
   std::atomic<std::uint64_t> stuck_steps_ = 0;
   std::atomic<std::uint64_t> backlog_limit_ = 0;
+  std::atomic<std::uint64_t> backlog_target_ = 0;
   Turn changing_segments_;
   Turn checkpointing_;
   Turn resizing_pages_;

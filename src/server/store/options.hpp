@@ -33,6 +33,8 @@ struct StoreOptions {
   // and of memory within these bounds.
   std::uint64_t min_tail_bytes = 32 << 20;
   std::uint64_t max_tail_bytes = std::uint64_t{3} << 30;
+  // How much they are slowed before that: see Brake. Zero is for tests whose clock stands still.
+  std::chrono::nanoseconds braking_time = std::chrono::seconds(4);
   // The most log that is kept ready for erasing on a full disk: enough for the largest drop_file.
   std::uint64_t erase_log_bytes = 72 << 20;
   // What checkpoints may grow by, at least, once their disk is full.
@@ -65,6 +67,7 @@ struct StoreOptions {
             .slab_bytes = 32 << 10,
             .min_tail_bytes = 32 << 10,
             .max_tail_bytes = 96 << 10,
+            .braking_time = {},
             .erase_log_bytes = 16 << 10,
             .state_room_bytes = 24 << 10,
             .checkpoint_bytes = 16 << 10,

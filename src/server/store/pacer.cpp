@@ -5,7 +5,7 @@
 namespace strake::storage {
 namespace {
 
-// Folding speeds up when the backlog is this full, and runs flat out from the last mark.
+// Folding speeds up at this share of the target, and runs flat out from the last mark.
 constexpr double fold_faster = 0.7;
 constexpr double fold_faster_when_saturated = 0.85;
 constexpr double fold_flat_out = 0.95;
@@ -16,9 +16,9 @@ constexpr double early_bytes_per_log_byte = 1.2;
 
 }  // namespace
 
-bool Pacer::allows(std::uint64_t backlog_limit, Written written) {
+bool Pacer::allows(std::uint64_t backlog_target, Written written) {
   const bool saturated = disk_ == DiskState::saturated;
-  const double fullness = static_cast<double>(backlog_.weight()) / backlog_limit;
+  const double fullness = static_cast<double>(backlog_.weight()) / backlog_target;
   const double faster = saturated ? fold_faster_when_saturated : fold_faster;
   const double urgency = (fullness - faster) / (fold_flat_out - faster);
   const double rate =

@@ -7,7 +7,7 @@ namespace strake::storage {
 // Decides how much redo to fold, and when. No I/O or clock. Thread-safe.
 //
 // The longer redo waits, the more changes share one write of a page. So folding earns its bytes
-// from the incoming log, at a rate that rises as the backlog nears its limit. The backlog settles
+// from the incoming log, at a rate that rises as the backlog nears its target. The backlog settles
 // wherever that balances, and the writes come evenly, with no bursts for the log to queue behind.
 //
 // After a quiet spell, nearly every change is the first to its page, and costs a whole image. A
@@ -26,7 +26,7 @@ class Pacer {
     std::uint64_t in_all = 0;
   };
   // Whether it is time for a fold of write_size().
-  [[nodiscard]] bool allows(std::uint64_t backlog_limit, Written written);
+  [[nodiscard]] bool allows(std::uint64_t backlog_target, Written written);
 
   void note_disk(DiskState state) { disk_ = state; }
   [[nodiscard]] bool disk_is_quick() const { return disk_ == DiskState::quick; }

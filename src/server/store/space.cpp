@@ -325,13 +325,18 @@ std::uint64_t Space::state_needed(Effect effect) const {
 
 std::uint64_t Space::wanted_state_room() const {
   const std::uint64_t needed = state_needed(Effect::grows) + state_refused_.largest();
-  const bool ample = checkpoints_.room() >= needed + needed / 16 + state_reserve_ / 4;
+  const bool ample = checkpoints_.room() >= needed + state_in_hand(needed) / 2;
   return ample ? checkpoints_.room() : ample_state_room();
 }
 
 std::uint64_t Space::ample_state_room() const {
   const std::uint64_t needed = state_needed(Effect::grows) + state_refused_.largest();
-  return round_up(needed + needed / 8 + state_reserve_ / 2);
+  return round_up(needed + state_in_hand(needed));
+}
+
+// The files cannot grow while a checkpoint waits for the pages' disk, so a busy store keeps more.
+std::uint64_t Space::state_in_hand(std::uint64_t needed) const {
+  return needed / 8 + std::max(state_reserve_ / 2, contents_.backlog.weight() / 64);
 }
 
 bool Space::state_short() const {

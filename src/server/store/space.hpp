@@ -167,6 +167,7 @@ class Space {
   // For all that is promised, and `growth` more.
   [[nodiscard]] std::uint64_t page_room_needed(std::uint64_t growth) const;
   [[nodiscard]] std::uint64_t state_needed(Effect effect) const;
+  [[nodiscard]] std::uint64_t state_in_hand(std::uint64_t needed) const;
 
   Disk& disk_;
   const Contents& contents_;

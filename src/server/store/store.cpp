@@ -6,6 +6,7 @@
 
 #include "base/check.hpp"
 #include "base/probe.hpp"
+#include "store/brake.hpp"
 #include "store/id_draw.hpp"
 #include "store/log/reader.hpp"
 #include "store/maintenance.hpp"
@@ -207,17 +208,21 @@ struct Store::State {
 
   // Holds commits back while the log's disk or the cleaner is behind. A large transaction takes
   // a while to log and to fold, so it counts against another, but hardly against a small one.
-  [[nodiscard]] Admission throttle(bool large, Effect effect) {
+  [[nodiscard]] Admission throttle(bool large, std::uint64_t bytes, Effect effect) {
     const std::uint64_t limit = maintenance.backlog_limit();
     const std::uint64_t coming = log.reserved() + contents.unfinished_bytes();
     const std::uint64_t backlog = contents.backlog.weight();
     const std::uint64_t with_small = backlog + contents.small_leading_bytes;
-    const bool fits = large ? backlog + coming < limit
-                            : with_small < limit ||
-                                  excess(with_small, contents.backlog.large_weight()) < limit / 8;
+    const std::uint64_t only_small = excess(with_small, contents.backlog.large_weight());
+    const bool fits =
+        large ? backlog + coming < limit : with_small < limit || only_small < limit / 8;
     if (fits) erasing_from.reset();
+    if (fits && !large && !space.stuck && !brake.allows(only_small, limit, disk.steady_now())) {
+      return Admission::later;
+    }
     if ((fits || (space.stuck && may_erase_beyond(backlog + coming, effect))) &&
         log.queued_bytes() < most_groups_queued * options.group_bytes) {
+      if (!large && !space.stuck) brake.charge(bytes);
       return Admission::granted;
     }
     probe<"commit waits for the store">();
@@ -274,6 +279,7 @@ struct Store::State {
   CommitNumber appended_commit = 0;
   CommitNumber forced_commit = 0;
   std::optional<std::uint64_t> erasing_from;  // Guarded by `space.admitting`.
+  Brake brake{options.braking_time};          // Likewise.
   LogPosition forced = 0;
   LogPosition capped = 0;
   LogPosition indexed = 0;
@@ -415,7 +421,8 @@ Admission Store::admit(std::span<const Redo> parts, bool provisional) {
   const std::lock_guard lock(state.space.admitting);
   if (admission == Admission::granted) admission = state.space.check(demand);
   if (admission == Admission::granted) {
-    admission = state.throttle(is_large(leading), demand.effect());
+    admission =
+        state.throttle(is_large(leading), leading + parts.back().size_for_log(), demand.effect());
   }
   if (admission != Admission::granted) return admission;
 
@@ -582,6 +589,10 @@ bool Store::clean() {
   return state_->unless_failed([&] { return state_->maintenance.step(); });
 }
 
+bool Store::make_room() {
+  return state_->unless_failed([&] { return state_->maintenance.step_without_pages(); });
+}
+
 void Store::note_disk(DiskState state) { state_->maintenance.note_disk(state); }
 
 CommitNumber Store::version(PageId page, const Snapshot& state) const {
@@ -619,8 +630,8 @@ AsidePages Store::read_aside(std::optional<PageId> page) {
 
 bool Store::cleaner_behind() const {
   const State& state = *state_;
-  const std::uint64_t limit = state.maintenance.backlog_limit();
-  return !state.space.stuck && state.contents.backlog.weight() >= limit - limit / 16 &&
+  const std::uint64_t target = state.maintenance.backlog_target();
+  return !state.space.stuck && state.contents.backlog.weight() >= target - target / 16 &&
          state.contents.file.read_delay() >= queueing_read;
 }
 

@@ -170,6 +170,9 @@ class Store {
   // Does one bounded step of cleaning, compaction or checkpointing, and says whether it found
   // any. After it throws, stop the server.
   bool clean();
+  // Likewise, makes room for commits in the log, the journal and memory. clean() does that too, but
+  // every thread that calls it may be waiting for the pages' disk.
+  bool make_room();
   // Likewise, makes some of the reads that commits wait for. These may be slow, so they are best
   // kept off the threads that clean, which every commit needs.
   bool read_for_commits();

@@ -40,6 +40,10 @@ class MemoryBudget {
     const std::uint64_t wanted = std::max(excess(beside_pages(), old_), excess(pages_, shared));
     return std::max(std::clamp(wanted, shared / 8, most_for_backlog()), total_ / 10);
   }
+  // What it may take from the cache while the cleaner cannot keep up.
+  [[nodiscard]] std::uint64_t for_backlog_at_most() const {
+    return std::max(most_for_backlog(), total_ / 10);
+  }
   // Only what the backlog has no use for, since the log can serve the rest.
   [[nodiscard]] std::uint64_t for_old_redo() const {
     return std::clamp(excess(beside_pages(), most_for_backlog()), total_ / 128, total_ / 4);
