@@ -2,6 +2,7 @@
 #include "backup/archive_reader.hpp"
 #include "folder/archive_writer.hpp"
 #include "model/limits.hpp"
+#include "operations/excerpts.hpp"
 #include "operations/fixture.hpp"
 
 namespace strake::test {
@@ -20,7 +21,7 @@ class ArchiveWithATail : public testing::Test {
     writer.reset();
     source.epochs.push_back({100 + source.epochs.size(), recovered});
     writer.emplace(directory, source, /*file_bytes=*/1 << 30);
-    writer->append({through = recovered}, {});
+    writer->append({through = recovered});
     writer->use_tail();
   }
 
@@ -31,7 +32,7 @@ class ArchiveWithATail : public testing::Test {
       redo.put(object_id(page, 0), Kind::plain, bytes_of(some));
       size -= some.size();
     }
-    writer->append({through, {}, {{through + 1, {}, {redo.finish()}}}}, {}, await_log);
+    writer->append(excerpt_after(through, redo.finish()), await_log);
     ++through;
   }
 

@@ -6,6 +6,7 @@
 #include "folder/archive_survey.hpp"
 #include "folder/archive_writer.hpp"
 #include "operations/archive_fixture.hpp"
+#include "operations/excerpts.hpp"
 
 namespace strake::test {
 namespace {
@@ -131,7 +132,7 @@ class ArchiveFiles : public testing::Test {
   // As a server would that has just started.
   void append(CommitNumber after, CommitNumber through) const {
     ArchiveWriter writer(directory(), source, /*file_bytes=*/5 * block_size);
-    for (; after < through; ++after) writer.append({after, {}, {{after + 1, {}, {Redo()}}}}, {});
+    for (; after < through; ++after) writer.append(excerpt_after(after));
   }
   [[nodiscard]] Ran verify() const { return run_strake({"verify", folder.path()}); }
   [[nodiscard]] Directory directory() const {
@@ -166,9 +167,7 @@ TEST_F(ArchiveFiles, CarryOnFromWhereverACrashCutTheLastOne) {
 
 TEST_F(ArchiveFiles, O5OneThatIsCutBetweenTwoWritesIsNoticed) {
   ArchiveWriter writer(directory(), source, /*file_bytes=*/100 * block_size);
-  const auto add = [&](CommitNumber after) {
-    writer.append({after, {}, {{after + 1, {}, {Redo()}}}}, {});
-  };
+  const auto add = [&](CommitNumber after) { writer.append(excerpt_after(after)); };
   add(0);
   const std::string earlier = read_file(files().back());
   add(1);

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "store/log_tail.hpp"
 #include "store/rig.hpp"
 #include "store/state/journal.hpp"
 #include "store/stored_accounts.hpp"
@@ -175,7 +176,7 @@ TEST(StoredAccounts, OfASnapshotAreThoseBeforeTheNextCommit) {
 
 // It starts again from what each run gives it, so that must be exact.
 void follow(Register& site, std::optional<Accounts>& copy) {
-  const LogExcerpt excerpt = site.rig.store->read_log();
+  const auto excerpt = site.rig.store->tail().read();
   if (excerpt.accounts) copy = excerpt.accounts;
   for (const AccountRecord& record : excerpt.account_records) {
     if (!copy) copy.emplace();

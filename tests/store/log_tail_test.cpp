@@ -1,29 +1,46 @@
 #include <gtest/gtest.h>
 
+#include "store/log/reassembler.hpp"
+#include "store/log_tail.hpp"
 #include "store/rig.hpp"
 #include "store/shared_disks.hpp"
 
 namespace strake::test {
 namespace {
 
-// A copy of the database that knows only what read_log() gives it.
-struct Follower {
+// A copy of the database that knows only what the tail gives it.
+struct Follower : storage::LogTail::Listener {
   // Says whether there is more.
   bool follow(Store& store) {
-    const LogExcerpt excerpt = store.read_log();
+    const storage::LogExcerpt excerpt = store.tail().read();
     if (excerpt.after > through) ++gaps;
-    for (const WholeCommit& commit : excerpt.commits) {
-      if (commit.number <= through) continue;
-      through = commit.number;
-      for (const Redo& part : commit.parts) {
-        for (const PageRedo& redo : part.pages()) {
-          pages[redo.page] = apply_redo(pages[redo.page], {&redo.records, 1});
-        }
-      }
+    through = std::max(through, excerpt.after);
+    for (const auto& entry : excerpt.groups) {
+      storage::Group group = entry.group.decoded();
+      if (!entry.parts_from) reassembler = {};
+      EXPECT_EQ(reassembler.resume(group.begin).address,
+                entry.parts_from.value_or(group.begin).address);
+      reassembler.read(group, [this](const auto& item) { this->take(item); });
     }
     return excerpt.more;
   }
 
+  void take(const auto& /*other*/) {}
+  void take(const storage::Reassembled& commit) {
+    if (commit.number <= through) return;
+    through = commit.number;
+    for (const auto& part : commit.parts) {
+      for (const PageRedo& redo : part.redo.pages()) {
+        pages[redo.page] = apply_redo(pages[redo.page], {&redo.records, 1});
+      }
+    }
+  }
+
+  void on_news() override { ++wakings; }
+  void on_force_ended() override {}
+
+  storage::Reassembler reassembler;
+  int wakings = 0;
   CommitNumber through = 0;
   int gaps = 0;
   std::map<PageId, Page> pages;
@@ -62,13 +79,12 @@ class FedFollower : public testing::Test {
 
   FedFollower() {
     follower.follow(*rig.store);
-    rig.store->feed_follower([this] { ++wakings; });
+    rig.store->tail().feed(&follower);
     EXPECT_EQ(rig.append(Rig::put(object_id(1, 0), "x")), Admission::granted);
   }
 
   Rig rig{1, keeping(1 << 30)};
   Follower follower;
-  int wakings = 0;
 };
 
 TEST_F(FedFollower, GetsACommitBeforeItIsForcedAndCostsTheDiskNothing) {
@@ -76,11 +92,11 @@ TEST_F(FedFollower, GetsACommitBeforeItIsForcedAndCostsTheDiskNothing) {
   rig.disk.before = [&](const SimDisk::Operation& operation) {
     operations.push_back(operation.kind);
     if (operation.kind == Kind::write) {
-      EXPECT_EQ(wakings, 1);
+      EXPECT_EQ(follower.wakings, 1);
       follower.follow(*rig.store);
       EXPECT_EQ(follower.through, 1);
     }
-    EXPECT_EQ(rig.store->await_excerpt({}), operations.size() > 2);
+    EXPECT_EQ(rig.store->tail().is_confirmed(), operations.size() > 2);
     return false;
   };
   const std::uint64_t before = rig.store->status().log_bytes_written;
@@ -96,7 +112,7 @@ TEST_F(FedFollower, IsToldIfTheLogWillNeverHaveWhatItGot) {
   };
   EXPECT_THROW(rig.store->force(), DiskError);
   EXPECT_EQ(follower.through, 1);
-  EXPECT_THROW(std::ignore = rig.store->await_excerpt(std::chrono::hours(1)), DiskError);
+  EXPECT_THROW(std::ignore = rig.store->tail().is_confirmed(), DiskError);
 }
 
 TEST_F(FedFollower, IsAwaitedBeforeACommitCanBecomeVisible) {
@@ -111,8 +127,8 @@ TEST_F(FedFollower, IsAwaitedBeforeACommitCanBecomeVisible) {
 
 TEST(LogTail, AFollowerThatTrailsGoesFromTheDiskToMemoryWithNoGap) {
   Rig rig(1, keeping(1 << 30));
-  rig.store->feed_follower([] {});
   Follower follower;
+  rig.store->tail().feed(&follower);
   for (const int commits : {1, 300, 2, 1, 300}) {
     rig.churn(commits);
     rig.flush_all();
@@ -246,7 +262,7 @@ TEST(LogTail, OnlyACommitThatThenFitsCostsAStalledFollowerItsLog) {
         step();
       }
       for (int i = 0; i < 300 && admission != Admission::granted; ++i) step();
-      const bool gap = rig.store->read_log().skipped;
+      const bool gap = rig.store->tail().read().skipped;
       EXPECT_TRUE(admission == Admission::granted || !gap);
       refused += admission == Admission::disk_full ? 1 : 0;
       fitted_in_its_place += gap ? 1 : 0;
@@ -271,7 +287,7 @@ TEST(LogTail, SlowFollowerOnAFullDiskHoldsNoCommitForASecond) {
     rig.store->maintain();
     rig.disk.set_now(rig.disk.now() + 10ms);
     rig.disk.step_clock(-10ms);
-    if (step % 300 == 0) skipped |= rig.store->read_log().skipped;
+    if (step % 300 == 0) skipped |= rig.store->tail().read().skipped;
   }
   EXPECT_TRUE(skipped);
 }

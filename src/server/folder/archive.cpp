@@ -68,6 +68,33 @@ bool merge_grant(std::vector<Extent>& extents, const ExtentRecord& record) {
   return std::exchange(extent, merged) != merged || fresh;
 }
 
+std::deque<ArchiveRecord> GroupUnpacker::unpack(const GroupBytes& bytes) {
+  storage::Group group = bytes.decoded();
+  if (group.begin.address <= std::exchange(address_, group.begin.address) || !keeps_parts_) {
+    reassembler_ = {};
+  }
+  std::deque<ArchiveRecord> records;
+  reassembler_.read(group, [&]<class Item>(const Item& item) {
+    if constexpr (std::is_same_v<Item, storage::Reassembled>) {
+      WholeCommit commit{item.number, group.time};
+      for (const auto& part : item.parts) commit.parts.push_back(part.redo);
+      records.emplace_back(std::move(commit));
+    } else if constexpr (std::is_same_v<Item, ExtentRecord>) {
+      records.emplace_back(item);
+    }
+  });
+  for (const storage::LogRecord& logged : group.records) {
+    const auto* change = std::get_if<storage::SharedAccountRecord>(&logged);
+    if (change == nullptr) continue;
+    const auto follows = [&](const ArchiveRecord& record) {
+      const auto* commit = std::get_if<WholeCommit>(&record);
+      return commit != nullptr && commit->number > (**change).after;
+    };
+    records.emplace(std::ranges::find_if(records, follows), **change);
+  }
+  return records;
+}
+
 ArchiveFileReader::ArchiveFileReader(const Directory& folder, std::uint64_t history,
                                      CommitNumber after, SpareFrames tail)
     : records_(folder, archive_file_name(after), archive_kind, /*unsealed=*/true),
@@ -87,7 +114,7 @@ ArchiveFileReader::ArchiveFileReader(const Directory& folder, std::uint64_t hist
 }
 
 std::optional<ArchiveRecord> ArchiveFileReader::next() {
-  while (auto record = next_stored()) {
+  while (auto record = next_unpacked()) {
     if (std::holds_alternative<Padding>(*record)) continue;
     if (const auto* mark = std::get_if<EpochMark>(&*record)) {
       epoch_ = mark->epoch;
@@ -103,6 +130,26 @@ std::optional<ArchiveRecord> ArchiveFileReader::next() {
     return record;
   }
   return std::nullopt;
+}
+
+std::optional<ArchiveRecord> ArchiveFileReader::next_unpacked() {
+  for (;;) {
+    while (!unpacked_.empty()) {
+      ArchiveRecord record = std::move(unpacked_.front());
+      unpacked_.pop_front();
+      const auto* commit = std::get_if<WholeCommit>(&record);
+      const auto* change = std::get_if<AccountRecord>(&record);
+      if (commit != nullptr && commit->number <= through_.number) continue;
+      if (change == nullptr || change->revision > accounts_.revision) return record;
+    }
+    auto record = next_stored();
+    if (!record || !std::holds_alternative<GroupBytes>(*record)) return record;
+    try {
+      unpacked_ = unpacker_.unpack(std::get<GroupBytes>(*record));
+    } catch (const Malformed& error) {
+      records_.report_damage(error.what());
+    }
+  }
 }
 
 std::optional<ArchiveRecord> ArchiveFileReader::next_stored() {

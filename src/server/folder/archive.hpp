@@ -1,15 +1,26 @@
 #pragma once
+#include <deque>
 #include <variant>
 
 #include "folder/record_file.hpp"
 #include "protocol/replies.hpp"
+#include "store/log/reassembler.hpp"
 #include "store/log_excerpt.hpp"
 
-// An archive holds a folder for each history, and in it record files of consecutive commits, each
-// named after its first, or after a later commit if another folder may have that name. Files may
-// overlap, as when two folders have been put together. A file is known by `after`, which is one
-// less than the number in its name.
+// An archive holds a folder for each history, and in it record files of the log's groups. Each has
+// consecutive commits, with all their parts, and is named after its first, or after a later commit
+// if another folder may have that name. Files may overlap, as when two folders have been put
+// together. A file is known by `after`, which is one less than the number in its name.
 namespace strake {
+
+using storage::GroupBytes;
+using storage::LogExcerpt;
+
+struct WholeCommit {
+  CommitNumber number = 0;
+  std::chrono::system_clock::time_point time;  // When it was written to the log.
+  std::vector<Redo> parts;
+};
 
 // Names one state among all the copies of a history, since no two runs of a server share an epoch.
 struct CommitId {
@@ -76,11 +87,12 @@ struct Padding {
 // Keeps a type's number free. A file that has one is damaged.
 struct UnusedType {};
 
-// Format 1 has only the first two, and only format 3 has credentials. All the extents and all the
-// accounts come before a file's first commit, so that it needs no file before it.
+// Format 1 has only the first two, for which format 4 has groups. Only format 3 has credentials.
+// All the extents and all the accounts come before a file's first commit, so that it needs no file
+// before it.
 using ArchiveRecord =
     std::variant<ExtentRecord, WholeCommit, ArchiveHeader, EpochMark, std::vector<Extent>,
-                 protocol::Credentials, Padding, UnusedType, AccountRecord>;
+                 protocol::Credentials, Padding, UnusedType, AccountRecord, GroupBytes>;
 
 // What a file stores. Each record says whose it is, so no file can pass for another history's.
 struct StoredRecord {
@@ -131,6 +143,21 @@ inline constexpr const char* archive_end_name = "00000000000000000000.end";
 // Takes a grant into `extents` and says whether it was news. No id that they cover comes back.
 bool merge_grant(std::vector<Extent>& extents, const ExtentRecord& record);
 
+// Turns groups into grants, whole commits and changes to the accounts.
+class GroupUnpacker {
+ public:
+  // A group may lie before the last. The groups then repeat from the first part of each transaction
+  // that is still to commit. Throws Malformed.
+  [[nodiscard]] std::deque<ArchiveRecord> unpack(const GroupBytes& bytes);
+  // Saves their memory, for a reader that wants no redo.
+  void drop_leading_parts() { keeps_parts_ = false; }
+
+ private:
+  storage::Reassembler reassembler_;
+  std::uint64_t address_ = 0;  // Of the last.
+  bool keeps_parts_ = true;
+};
+
 // Reads one file, which need not be sealed. Throws Corrupt or DiskError.
 class ArchiveFileReader {
  public:
@@ -138,7 +165,8 @@ class ArchiveFileReader {
                     SpareFrames tail = {});
 
   [[nodiscard]] const std::optional<ArchiveHeader>& header() const { return header_; }
-  // Gives no header, mark or padding.
+  void drop_leading_parts() { unpacker_.drop_leading_parts(); }
+  // Gives no header, mark or padding, and of a group whatever is news.
   [[nodiscard]] std::optional<ArchiveRecord> next();
   // The last commit that it has given, or else the one before the file.
   [[nodiscard]] CommitId through() const { return through_; }
@@ -148,8 +176,11 @@ class ArchiveFileReader {
 
  private:
   [[nodiscard]] std::optional<ArchiveRecord> next_stored();
+  [[nodiscard]] std::optional<ArchiveRecord> next_unpacked();
 
   RecordReader records_;
+  GroupUnpacker unpacker_;
+  std::deque<ArchiveRecord> unpacked_;
   std::uint64_t history_;
   std::optional<ArchiveHeader> header_;
   CommitId through_;

@@ -99,6 +99,7 @@ bool ArchiveSurvey::joins(CommitNumber earlier, CommitNumber later, std::uint64_
   if (joints_.contains(key)) return joints_[key];
   const bool joined = read_sparingly(earlier, [this, earlier, next] {
     ArchiveFileReader reader(folder_, history_, earlier);
+    reader.drop_leading_parts();
     try {
       while (reader.through().number < next.after.number && reader.next()) {
       }

@@ -28,6 +28,7 @@ bool began_after(const Directory& folder, std::uint64_t history, const std::stri
   bool later = false;
   for (const CommitNumber file : archived_files(folder)) {
     ArchiveFileReader reader(folder, history, file);
+    reader.drop_leading_parts();
     while (const auto record = reader.next()) {
       const auto* change = std::get_if<AccountRecord>(&*record);
       const auto* commit = std::get_if<WholeCommit>(&*record);
@@ -56,6 +57,7 @@ Readable last_readable(const Directory& folder, std::uint64_t history,
     found.file = file;
     try {
       ArchiveFileReader reader(folder, history, file);
+      reader.drop_leading_parts();
       if (reader.header()) found.last = reader.through();
       while (const auto record = reader.next()) {
         if (std::holds_alternative<WholeCommit>(*record)) found.last = reader.through();

@@ -14,6 +14,10 @@ std::uint64_t checksum_of(const WholeCommit& commit) {
   return storage::checksum(encode(commit).bytes(), 0);
 }
 
+const LogExcerpt::Entry& entry_of(CommitNumber commit, const LogExcerpt& excerpt) {
+  return *std::ranges::lower_bound(excerpt.groups, commit, {}, &LogExcerpt::Entry::through);
+}
+
 // From `begin` up to `end` of one file, to the offset `at` of another.
 void copy_range(const PrivateFile& from, std::uint64_t begin, std::uint64_t end,
                 const PrivateFile& to, std::uint64_t at) {
@@ -89,6 +93,7 @@ bool ArchiveWriter::resume(CommitNumber after) {
   std::optional<Damage> damage;
   try {
     ArchiveFileReader reader(folder_, source_.history, after);
+    reader.drop_leading_parts();
     headed = reader.header().has_value();
     of_this_format = reader.records().format() == record_format;
     through = reader.through();
@@ -197,16 +202,27 @@ CommitId ArchiveWriter::id_of(CommitNumber commit) const {
 }
 
 std::optional<CommitNumber> ArchiveWriter::join(const LogExcerpt& excerpt) {
-  for (const WholeCommit& commit : excerpt.commits) {
-    if (through_checksum_ && commit.number == through_ &&
-        checksum_of(commit) != *through_checksum_) {
-      throw ForeignArchive(folder_, commit.number);
-    }
-  }
+  if (through_checksum_) require_same_last_commit(excerpt);
   const CommitNumber start = std::max(through_.value_or(0), excerpt.after);
-  if (excerpt.after + excerpt.commits.size() < start) return std::nullopt;
+  if (excerpt.through() < start) return std::nullopt;
   through_checksum_.reset();
   return reaches_accounts(excerpt) ? std::optional(start) : std::nullopt;
+}
+
+void ArchiveWriter::require_same_last_commit(const LogExcerpt& excerpt) const {
+  if (*through_ <= excerpt.after || *through_ > excerpt.through()) return;
+  const LogExcerpt::Entry& entry = entry_of(*through_, excerpt);
+  GroupUnpacker unpacker;
+  if (entry.parts_from) {
+    source_.read_before(entry, [&](const auto& group) { std::ignore = unpacker.unpack(group); });
+  }
+  for (const ArchiveRecord& record : unpacker.unpack(entry.group)) {
+    const auto* commit = std::get_if<WholeCommit>(&record);
+    if (commit != nullptr && commit->number == through_ &&
+        checksum_of(*commit) != through_checksum_) {
+      throw ForeignArchive(folder_, commit->number);
+    }
+  }
 }
 
 // Whether the log has come to the last change that the archive has.
@@ -222,9 +238,9 @@ bool ArchiveWriter::reaches_accounts(const LogExcerpt& excerpt) const {
   return reached >= accounts_.revision;
 }
 
-void ArchiveWriter::append(const LogExcerpt& excerpt, std::chrono::system_clock::time_point read_at,
-                           const std::function<void()>& await_log) {
+void ArchiveWriter::append(const LogExcerpt& excerpt, const std::function<void()>& await_log) {
   const auto start = join(excerpt);
+  following_ &= !excerpt.skipped;
   const bool continues = start && appendable_ && start == through_;
   const bool by_tail = continues && fits_in_tail(excerpt);
   if (!by_tail) await_log();
@@ -245,27 +261,29 @@ void ArchiveWriter::append(const LogExcerpt& excerpt, std::chrono::system_clock:
     force_file();
   }
 
-  if (!excerpt.commits.empty()) {
-    end_.time = excerpt.commits.back().time;
+  if (excerpt.through() > excerpt.after) {
+    end_.time = entry_of(excerpt.through(), excerpt).group.header().time;
   } else if (!excerpt.more) {
-    end_.time = read_at;
+    end_.time = excerpt.read_at;
   }
   note_end();
   if (added) end_file_.force();
-  if (file_->end().offset >= file_bytes_ && *through_ > file_start_) begin_file(*through_, excerpt);
+  // The next file would have to repeat what is unfinished, and commits would wait for that.
+  const bool full = file_->end().offset >= file_bytes_ + 8 * excerpt.unfinished_bytes;
+  if (full && *through_ > file_start_) begin_file(*through_, excerpt);
   require_in_place();
 }
 
 bool ArchiveWriter::fits_in_tail(const LogExcerpt& excerpt) const {
   // Those that repeat the extents or the accounts are rare, as are those that catch up.
   if (!tail_ || excerpt.skipped || excerpt.more || excerpt.accounts) return false;
-  // Each record also has a frame and a history, and a commit may have the mark of its epoch.
+  // Each group also has a frame and a history, and may have the mark of its epoch.
   constexpr std::uint64_t most_overhead = 64;
-  const std::uint64_t records =
-      excerpt.commits.size() + excerpt.extents.size() + excerpt.account_records.size();
-  const std::uint64_t most = encoded_size(excerpt.commits) + encoded_size(excerpt.extents) +
-                             encoded_size(excerpt.account_records) + records * most_overhead +
-                             2 * block_size;
+  std::uint64_t most = 2 * block_size;
+  for (const LogExcerpt::Entry& entry : excerpt.groups) {
+    if (entry.parts_from && !following_) return false;
+    most += entry.group.bytes.size() + most_overhead;
+  }
   return unforced_bytes() + most <= ArchiveTail::capacity;
 }
 
@@ -298,7 +316,7 @@ void ArchiveWriter::close() {
   folder_.remove(archive_tail_name);
 }
 
-// Adds the records that follow commit `start`.
+// Adds the groups that follow commit `start`.
 void ArchiveWriter::add_news(const LogExcerpt& excerpt, CommitNumber start) {
   if (!current_ || excerpt.skipped) add_extents();
   // They stand in for any changes that were skipped.
@@ -306,21 +324,23 @@ void ArchiveWriter::add_news(const LogExcerpt& excerpt, CommitNumber start) {
     add_accounts(as_record(*source_.accounts));
   }
   current_ = true;
-  for (const ExtentRecord& extent : excerpt.extents) add(extent);
-  auto change = excerpt.account_records.begin();
-  const auto add_changes = [&] {
-    for (; change != excerpt.account_records.end() && change->after <= *through_; ++change) {
-      if (change->revision > accounts_.revision) add_accounts(*change);
+  CommitNumber reached = excerpt.after;
+  for (const LogExcerpt::Entry& entry : excerpt.groups) {
+    const bool repeats = std::exchange(reached, entry.through) < start && reached <= start &&
+                         entry.revision <= accounts_.revision;
+    if (repeats) continue;
+    if (!std::exchange(following_, true) && entry.parts_from) {
+      source_.read_before(entry, [this](const GroupBytes& group) { add(group); });
     }
-  };
-  add_changes();
-  for (const WholeCommit& commit : std::span(excerpt.commits).subspan(start - excerpt.after)) {
-    check(commit.number == *through_ + 1, "an archive's file has consecutive commits");
-    const std::uint64_t epoch = id_of(commit.number).epoch;
-    if (std::exchange(epoch_, epoch) != epoch) add(EpochMark{epoch});
-    add(commit);
-    through_ = commit.number;
-    add_changes();
+    if (reached > *through_) {
+      const std::uint64_t epoch = id_of(reached).epoch;
+      if (std::exchange(epoch_, epoch) != epoch) add(EpochMark{epoch});
+      through_ = reached;
+    }
+    add(entry.group);
+  }
+  for (const AccountRecord& change : excerpt.account_records) {
+    if (change.revision > accounts_.revision) accounts_ = mark_of(change);
   }
 }
 
@@ -362,6 +382,7 @@ void ArchiveWriter::begin_file(CommitNumber start, const LogExcerpt& excerpt) {
   note_end();
   end_file_.force();
   appendable_ = current_ = true;
+  following_ = false;
 }
 
 void ArchiveWriter::add(ArchiveRecord record) {

@@ -16,6 +16,9 @@ struct ArchiveSource {
   // The last that was begun, in whichever folder. New names come after it, so that files which are
   // put back neither replace new ones nor lie among them.
   std::optional<CommitNumber> newest_file;
+  // As LogTail::read_before().
+  std::function<void(const LogExcerpt::Entry&, const std::function<void(const GroupBytes&)>&)>
+      read_before;
 };
 
 // Carries `accounts` through the excerpt, as far as the last change before the commit that follows
@@ -35,11 +38,8 @@ class ArchiveWriter {
                 bool for_backup = false);
 
   // Durably adds what it lacks. If commits are missing before the excerpt, it leaves a gap.
-  // `read_at` is the time of day just before the excerpt was read.
   // `await_log` returns once the log has forced the excerpt. Only the tail is written before that.
-  void append(
-      const LogExcerpt& excerpt, std::chrono::system_clock::time_point read_at,
-      const std::function<void()>& await_log = [] {});
+  void append(const LogExcerpt& excerpt, const std::function<void()>& await_log = [] {});
   // Begins a file, so that `next` and all that follows can be read without any earlier one. Says
   // whether it could, which is once the log has reached what the archive had.
   [[nodiscard]] bool begin_afresh(const LogExcerpt& next);
@@ -71,6 +71,7 @@ class ArchiveWriter {
   [[nodiscard]] CommitId id_of(CommitNumber commit) const;
   // The commit after which the excerpt has news. Nothing while the log repeats, after a restart.
   [[nodiscard]] std::optional<CommitNumber> join(const LogExcerpt& excerpt);
+  void require_same_last_commit(const LogExcerpt& excerpt) const;
   [[nodiscard]] bool reaches_accounts(const LogExcerpt& excerpt) const;
   void begin_file(CommitNumber start, const LogExcerpt& excerpt);
   [[nodiscard]] bool fits_in_tail(const LogExcerpt& excerpt) const;
@@ -106,6 +107,7 @@ class ArchiveWriter {
   std::uint64_t unread_size_ = 0;  // What the next header says of a file that was passed unread.
   bool appendable_ = false;
   bool current_ = false;
+  bool following_ = false;  // The file has the log's last group, and all parts that are unfinished.
   std::optional<std::uint64_t> epoch_;  // Both are the last that the file was given.
   AccountsMark accounts_;
 };

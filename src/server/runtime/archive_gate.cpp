@@ -51,6 +51,13 @@ void ArchiveGate::on_news() {
   changed_.notify_all();
 }
 
+void ArchiveGate::on_force_ended() {
+  {
+    const std::scoped_lock lock(mutex_);
+  }  // Or the archiver could miss it on its way to sleep.
+  changed_.notify_all();
+}
+
 void ArchiveGate::let_through(CommitNumber commit) {
   std::unique_lock lock(mutex_);
   if (!open_ || commit <= let_through_) return;
@@ -185,9 +192,11 @@ void ArchiveGate::on_archived(CommitNumber through, std::uint64_t revision, bool
   changed_.notify_all();
 }
 
-void ArchiveGate::on_awaiting_log() {
-  const std::scoped_lock lock(mutex_);
-  if (!stuck_) heard_ = LeaseClock::now();
+void ArchiveGate::await_log(const std::function<bool()>& done) {
+  std::unique_lock lock(mutex_);
+  while (!changed_.wait_for(lock, longest_silence / 100, done)) {
+    if (!stuck_) heard_ = LeaseClock::now();
+  }
 }
 
 void ArchiveGate::on_failure(const std::string& reason) {

@@ -3,19 +3,20 @@
 #include <mutex>
 
 #include "core/premises.hpp"
+#include "store/log_tail.hpp"
 
 namespace strake::server {
 
 // Where the archiver meets the rest of the server. It keeps one rule: at every moment either the
 // archive has every commit and every change to the accounts that was let through, or a problem is
 // reported. Thread-safe.
-class ArchiveGate {
+class ArchiveGate final : public storage::LogTail::Listener {
  public:
   // The most that a commit waits, its wait behind the commit before it included.
   static constexpr std::chrono::milliseconds longest_wait{800};
 
-  // The log is forcing a commit or a change, which the archiver can take at once.
-  void on_news();
+  void on_news() override;
+  void on_force_ended() override;
   // Returns once the archive has `commit`, or is reported to be behind. With no archive, at once.
   void let_through(CommitNumber commit);
   // Likewise for the change to the accounts that has this revision. Says why the archive lacks it.
@@ -47,8 +48,8 @@ class ArchiveGate {
   // The archive has all the log up to `through` and `revision`. `quick` says that it could keep
   // pace with commits.
   void on_archived(CommitNumber through, std::uint64_t revision, bool quick);
-  // It is waiting for the log's disk, and not for its own.
-  void on_awaiting_log();
+  // Waits for forces of the log until `done`. That is no silence of the archive's disk.
+  void await_log(const std::function<bool()>& done);
   void on_failure(const std::string& reason);
   // Why a restore would not reach the present, if it would not.
   void on_survey(std::optional<std::string> problem);

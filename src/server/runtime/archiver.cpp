@@ -34,7 +34,10 @@ Archiver::Archiver(const fs::path& archive, const Folder& folder, Store& store, 
       gate_(gate),
       alarm_(alarm),
       use_(use),
-      source_{store.history(), store.epochs(), store.recovered_extents()},
+      source_{.history = store.history(),
+              .epochs = store.epochs(),
+              .extents = store.recovered_extents(),
+              .read_before = std::bind_front(&storage::LogTail::read_before, &store.tail())},
       newest_accounts_(mark_of(store.accounts())) {
   const std::uint64_t recovered_revision = newest_accounts_.revision;
   thread_ = net::start_thread("strake-archive", [this] {
@@ -45,11 +48,11 @@ Archiver::Archiver(const fs::path& archive, const Folder& folder, Store& store, 
     }
   });
   gate_.open(store.epochs().back().after, recovered_revision);
-  store_.feed_follower([&gate] { gate.on_news(); });
+  store_.tail().feed(&gate);
 }
 
 Archiver::~Archiver() {
-  store_.feed_follower(nullptr);
+  store_.tail().feed(nullptr);
   gate_.close();
 }
 
@@ -75,7 +78,7 @@ bool Archiver::try_to_catch_up(bool last) {
       const bool stale = unwritten_.has_value();
       if (!stale) unwritten_ = read_log();
       write(*unwritten_);
-      more = stale || unwritten_->excerpt.more;
+      more = stale || unwritten_->more;
       unwritten_.reset();
       if (!writer_->current_file()) {
         if (more) continue;
@@ -95,6 +98,7 @@ bool Archiver::try_to_catch_up(bool last) {
   } catch (const ForeignArchive&) {
     throw;
   } catch (const std::exception& error) {
+    if (dynamic_cast<const storage::LeftBehind*>(&error) != nullptr) unwritten_.reset();
     writer_.reset();
     gate_.on_failure(error.what());
     return false;
@@ -199,45 +203,45 @@ void Archiver::look_for_a_later_history() {
   std::ignore = try_to_save();
 }
 
-Archiver::Reading Archiver::read_log() {
-  Reading reading{std::chrono::system_clock::now(), store_.read_log()};
-  if (reading.excerpt.skipped) {
+LogExcerpt Archiver::read_log() {
+  LogExcerpt excerpt = store_.tail().read();
+  if (excerpt.skipped) {
     for (ExtentIndex index = 0; const Extent& extent : store_.recovered_extents()) {
       merge_grant(source_.extents, {index++, extent});
     }
   }
-  for (const ExtentRecord& grant : reading.excerpt.extents) merge_grant(source_.extents, grant);
-  if (reading.excerpt.accounts) source_.accounts = std::move(reading.excerpt.accounts);
-  const auto& changes = reading.excerpt.account_records;
+  for (const ExtentRecord& grant : excerpt.extents) merge_grant(source_.extents, grant);
+  if (excerpt.accounts) source_.accounts = std::move(excerpt.accounts);
+  const auto& changes = excerpt.account_records;
   const AccountsMark last = changes.empty() ? mark_of(source_.accounts) : mark_of(changes.back());
   if (last.revision > newest_accounts_.revision) newest_accounts_ = last;
-  return reading;
+  return excerpt;
 }
 
 void Archiver::await_log() {
-  while (!store_.await_excerpt(interval)) gate_.on_awaiting_log();
+  gate_.await_log([this] { return store_.tail().is_confirmed(); });
 }
 
-void Archiver::write(const Reading& reading) {
-  if (const auto had = writer_->through(); had && *had < reading.excerpt.after) {
-    gate_.on_gap(reading.excerpt.after);
+void Archiver::write(const LogExcerpt& excerpt) {
+  if (const auto had = writer_->through(); had && *had < excerpt.after) {
+    gate_.on_gap(excerpt.after);
   }
   // The excerpt was read before any later backup chose its state, however slow this write is.
   const std::uint64_t announced = gate_.announced();
   if (announced > afresh_for_) await_log();
-  if (announced > afresh_for_ && writer_->begin_afresh(reading.excerpt)) {
+  if (announced > afresh_for_ && writer_->begin_afresh(excerpt)) {
     afresh_for_ = announced;
     gate_.on_prepared(announced);
   }
-  writer_->append(reading.excerpt, reading.time, [this] { await_log(); });
+  writer_->append(excerpt, [this] { await_log(); });
   source_.accounts = accounts_after(std::numeric_limits<CommitNumber>::max(),
-                                    std::move(source_.accounts), reading.excerpt);
+                                    std::move(source_.accounts), excerpt);
   const auto file = writer_->current_file();
   if (file && !noted_file_) passed_.renew();
   if (std::exchange(noted_file_, file) == file) return;
   state_->place = ArchiveState::place_of(archive_);
   state_->newest_file = file;
-  if (!state_->needed_from) state_->needed_from = reading.excerpt.after;
+  if (!state_->needed_from) state_->needed_from = excerpt.after;
   survey_due_ = {};
 }
 

@@ -27,11 +27,6 @@ class Archiver {
   ~Archiver();
 
  private:
-  struct Reading {
-    std::chrono::system_clock::time_point time;
-    LogExcerpt excerpt;
-  };
-
   void run();
   [[nodiscard]] bool try_to_catch_up(bool last);
   void halt(const ForeignArchive& proof);
@@ -40,9 +35,9 @@ class Archiver {
   [[nodiscard]] bool try_to_load_state();
   void open();
   void look_for_a_later_history();
-  [[nodiscard]] Reading read_log();
+  [[nodiscard]] LogExcerpt read_log();
   void await_log();
-  void write(const Reading& reading);
+  void write(const LogExcerpt& excerpt);
   void survey();
   [[nodiscard]] std::optional<std::string> try_to_save();
 
@@ -65,7 +60,7 @@ class Archiver {
   std::optional<ArchiveSurvey> survey_;
   PassedFileWatch passed_;
   std::optional<CommitNumber> noted_file_;  // The writer's, as `state_` has it.
-  std::optional<Reading> unwritten_;
+  std::optional<LogExcerpt> unwritten_;
   std::uint64_t afresh_for_ = 0;  // How many backups had been announced when it began a file.
   Time survey_due_;
   std::jthread thread_;

@@ -3,34 +3,48 @@
 #include <optional>
 #include <vector>
 
-#include "model/redo.hpp"
-#include "store/accounts.hpp"
+#include "store/log/records.hpp"
 
-namespace strake {
+namespace strake::storage {
 
-struct ExtentRecord {
-  ExtentIndex index = 0;
-  Extent extent;
-};
+// A group's header and records as they lie in the log, without its padding and parity.
+struct GroupBytes {
+  [[nodiscard]] static GroupBytes of(const Group& group);
+  // Both throw Malformed. The second does not say where the group ends.
+  [[nodiscard]] GroupHeader header() const;
+  [[nodiscard]] Group decoded() const;
 
-struct WholeCommit {
-  CommitNumber number = 0;
-  std::chrono::system_clock::time_point time;  // When it was written to the log.
-  std::vector<Redo> parts;
+  Buffer bytes;
 };
 
 // A stretch of the log, with all that it takes to carry a copy of the database forward.
 struct LogExcerpt {
-  CommitNumber after = 0;  // The commits are those that follow this one.
+  struct Entry {
+    GroupBytes group;
+    CommitNumber through = 0;    // The newest commit at its end.
+    std::uint64_t revision = 0;  // Of its last record of the accounts, if it has any.
+    // If transactions are unfinished where it begins, the first group with a part of one.
+    std::optional<LogPoint> parts_from;
+  };
+
+  [[nodiscard]] CommitNumber through() const {
+    return groups.empty() ? after : groups.back().through;
+  }
+
+  // Its commits are those that follow this one. At first the groups may have earlier ones too.
+  CommitNumber after = 0;
+  std::vector<Entry> groups;  // All that have any record.
+  // Those of the groups, in order, so that a follower need not decode them.
   std::vector<ExtentRecord> extents;
-  std::vector<WholeCommit> commits;
-  bool more = false;     // The log goes on.
-  bool skipped = false;  // Some log lies between the last excerpt and this, if only grants of ids.
+  std::vector<AccountRecord> account_records;
   // The accounts where it begins, in a run's first excerpt and after a skip. The log of an older
   // format has none.
   std::optional<Accounts> accounts;
-  // In order. At first some may precede the commit `after`.
-  std::vector<AccountRecord> account_records;
+  // How far its end lies past the first part of a transaction that is unfinished there.
+  std::uint64_t unfinished_bytes = 0;
+  std::chrono::system_clock::time_point read_at;  // No later commit had been confirmed, unless...
+  bool more = false;                              // ...the log goes on.
+  bool skipped = false;  // Some log lies between the last excerpt and this, if only grants of ids.
 };
 
-}  // namespace strake
+}  // namespace strake::storage

@@ -1,5 +1,7 @@
 #include "store/log_tail.hpp"
 
+#include <ranges>
+
 #include "store/log/reader.hpp"
 
 namespace strake::storage {
@@ -13,7 +15,14 @@ constexpr auto longest_stall = std::chrono::milliseconds(300);
 
 bool is_awaited(const LogRecord& record) {
   return std::holds_alternative<CommitRecord>(record) ||
+         std::holds_alternative<PartRecord>(record) ||
          std::holds_alternative<SharedAccountRecord>(record);
+}
+
+LogRecord without_redo(const LogRecord& record) {
+  if (const auto* part = std::get_if<PartRecord>(&record)) return PartRecord{part->id};
+  const auto* last = std::get_if<CommitRecord>(&record);
+  return last != nullptr ? CommitRecord{last->id, last->commit} : record;
 }
 
 }  // namespace
@@ -31,57 +40,70 @@ LogTail::LogTail(const Disk& disk, const Segments& segments, const LogWriter& lo
       commit_(root.replay.commit),
       held_(root.replay) {}
 
-void LogTail::feed(std::function<void()> wake) {
+void LogTail::feed(Listener* listener) {
   const std::lock_guard lock(mutex_);
-  wake_ = std::move(wake);
+  listener_ = listener;
   fed_.clear();
 }
 
 void LogTail::on_sealed(const Group& group) {
   const std::lock_guard lock(mutex_);
-  if (!wake_) return;
-  fed_.push_back({group.begin, group.end, {}, group.time, group.bytes});
+  if (listener_ == nullptr) return;
+  std::vector<LogRecord> records;
+  records.reserve(group.records.size());
+  std::ranges::transform(group.records, std::back_inserter(records), without_redo);
+  fed_.push_back({group.begin, group.end, std::move(records), group.time, group.bytes});
   while (group.begin.address - fed_.front().begin.address > most_fed_bytes) fed_.pop_front();
-  if (std::ranges::any_of(group.records, is_awaited)) wake_();
+  if (std::ranges::any_of(group.records, is_awaited)) listener_->on_news();
 }
 
 void LogTail::on_force_ended(bool failed) {
-  {
-    const std::lock_guard lock(mutex_);
-    force_failed_ |= failed;
-  }
-  force_ended_.notify_one();
+  if (failed) force_failed_ = true;
+  const std::lock_guard lock(mutex_);
+  if (listener_ != nullptr) listener_->on_force_ended();
 }
 
-bool LogTail::await_forced(Duration patience) {
-  const auto forced = [this] { return log_.forced() >= next_.address; };
-  std::unique_lock lock(mutex_);
-  force_ended_.wait_for(lock, patience, [&] { return forced() || force_failed_; });
-  if (force_failed_ && !forced()) throw DiskError("the database's log could not be written");
-  return forced();
+bool LogTail::is_confirmed() const {
+  const bool failed = force_failed_;
+  if (log_.forced() >= next_.address) return true;
+  if (failed) throw DiskError("the database's log could not be written");
+  return false;
 }
 
 LogExcerpt LogTail::read() {
-  const bool skipped = release_or_skip();
-  LogExcerpt excerpt{.after = commit_, .skipped = skipped};
-  if (skipped) knows_accounts_ = false;
+  skipped_ |= release_or_skip();
+  LogExcerpt excerpt{.after = commit_, .read_at = disk_.now()};
   const std::uint64_t forced = log_.forced();
   const std::uint64_t from = next_.address;
-  std::deque<Group> fed = fed_from(from);
-  std::vector<Group> groups = read_from_disk(fed.empty() ? forced : fed.front().begin.address);
-  if (!std::exchange(knows_accounts_, true)) excerpt.accounts = accounts_.before(from);
-  for (Group& group : groups) take(std::move(group), excerpt);
-  for (Group& group : fed) {
+  const std::deque<Group> fed = fed_from(from);
+  const std::uint64_t on_disk = fed.empty() ? forced : fed.front().begin.address;
+  std::vector<Group> groups;  // Nothing is taken until all is read, since that may fail.
+  read_from_disk(next_, std::min(on_disk, from + excerpt_bytes),
+                 [&](Group group) { groups.push_back(std::move(group)); });
+  excerpt.skipped = std::exchange(skipped_, false);
+  if (!std::exchange(knows_accounts_, true) || excerpt.skipped) {
+    excerpt.accounts = accounts_.before(from);
+  }
+  for (const Group& group : groups) take(group, excerpt);
+  for (const Group& group : fed) {
     if (group.begin.address != next_.address) break;
     // What has been forced must not wait for what has not, since the log's disk may be failing.
-    const bool has_news = !excerpt.commits.empty() || !excerpt.account_records.empty();
+    const bool has_news = commit_ > excerpt.after || !excerpt.account_records.empty() ||
+                          next_.address - from > most_fed_bytes;
     if (has_news && group.end.address > log_.forced()) break;
-    const Buffer body = group.bytes.part(group_header, group.bytes.size() - group_header);
-    group.records = Decoder(body, 0).get<std::vector<LogRecord>>();
-    take(std::move(group), excerpt);
+    take(group, excerpt);
   }
+  excerpt.unfinished_bytes = next_.address - first_unfinished().value_or(next_).address;
   excerpt.more = next_.address < forced;
   return excerpt;
+}
+
+void LogTail::read_before(const LogExcerpt::Entry& entry,
+                          const std::function<void(const GroupBytes&)>& each) const {
+  const auto give = [&](const Group& group) { each(GroupBytes::of(group)); };
+  if (!read_from_disk(entry.parts_from.value(), entry.group.header().begin.address, give)) {
+    throw LeftBehind("the log that it needs has been let go");
+  }
 }
 
 std::deque<Group> LogTail::fed_from(std::uint64_t address) {
@@ -90,40 +112,49 @@ std::deque<Group> LogTail::fed_from(std::uint64_t address) {
   return fed_;
 }
 
-std::vector<Group> LogTail::read_from_disk(std::uint64_t forced) const {
-  std::vector<Group> groups;
-  if (next_.address >= forced) return groups;
-  const std::uint64_t enough = std::min(forced, next_.address + excerpt_bytes);
+bool LogTail::read_from_disk(LogPoint from, std::uint64_t until,
+                             const std::function<void(Group)>& each) const {
+  if (from.address >= until) return true;
   try {
-    LogReader reader(segments_, identity_, next_, forced);
-    for (std::uint64_t address = next_.address; address < enough;) {
+    LogReader reader(segments_, identity_, from, log_.forced());
+    for (std::uint64_t address = from.address; address < until;) {
       auto group = reader.next();
       if (!group) segments_.report_damage(address, "a forced group is unreadable");
-      address = groups.emplace_back(std::move(*group)).end.address;
+      address = group->end.address;
+      each(*std::move(group));
     }
+    return true;
   } catch (const Corrupt&) {
     if (!left_behind()) throw;  // Otherwise its files have been reused.
+    return false;
   }
-  return groups;
 }
 
-void LogTail::take(Group group, LogExcerpt& excerpt) {
-  reassembler_.read(group, [&]<class Item>(const Item& item) {
-    if constexpr (std::is_same_v<Item, Reassembled>) {
-      if (item.number <= commit_) return;
-      commit_ = item.number;
-      WholeCommit& commit = excerpt.commits.emplace_back(WholeCommit{item.number, group.time});
-      for (const Reassembled::Part& part : item.parts) commit.parts.push_back(part.redo);
-    } else if constexpr (std::is_same_v<Item, ExtentRecord>) {
-      excerpt.extents.push_back(item);
-    }
-  });
-  for (const LogRecord& any : group.records) {
-    if (const auto* record = std::get_if<SharedAccountRecord>(&any)) {
-      excerpt.account_records.push_back(**record);
+void LogTail::take(const Group& group, LogExcerpt& excerpt) {
+  next_ = group.end;
+  if (group.records.empty()) return;
+  LogExcerpt::Entry entry{.group = GroupBytes::of(group), .parts_from = first_unfinished()};
+  for (const LogRecord& record : group.records) {
+    if (const auto* last = std::get_if<CommitRecord>(&record)) {
+      unfinished_.erase(last->id);
+      commit_ = std::max(commit_, last->commit);
+    } else if (const auto* part = std::get_if<PartRecord>(&record)) {
+      unfinished_.try_emplace(part->id, group.begin);
+    } else if (const auto* extent = std::get_if<ExtentRecord>(&record)) {
+      excerpt.extents.push_back(*extent);
+    } else if (const auto* change = std::get_if<SharedAccountRecord>(&record)) {
+      entry.revision = excerpt.account_records.emplace_back(**change).revision;
+    } else if (std::holds_alternative<EpochRecord>(record)) {
+      unfinished_.clear();
     }
   }
-  next_ = group.end;
+  entry.through = commit_;
+  excerpt.groups.push_back(std::move(entry));
+}
+
+std::optional<LogPoint> LogTail::first_unfinished() const {
+  if (unfinished_.empty()) return std::nullopt;
+  return std::ranges::min(std::views::values(unfinished_), {}, &LogPoint::address);
 }
 
 bool LogTail::release_or_skip() {
@@ -132,9 +163,9 @@ bool LogTail::release_or_skip() {
   if (skip) {
     next_ = held_.resume;
     commit_ = held_.commit;
-    reassembler_ = {};
+    unfinished_.clear();
   }
-  held_ = {commit_, reassembler_.resume(next_)};
+  held_ = {commit_, first_unfinished().value_or(next_)};
   return skip;
 }
 

@@ -1,11 +1,17 @@
 #pragma once
-#include <condition_variable>
+#include <map>
 
-#include "store/log/reassembler.hpp"
 #include "store/log/writer.hpp"
+#include "store/log_excerpt.hpp"
 #include "store/state/root.hpp"
 
 namespace strake::storage {
+
+// The log that a follower wants has been let go. Its next excerpt skips.
+class LeftBehind : public Error {
+ public:
+  using Error::Error;
+};
 
 // Lets one follower read the log, and keeps for it what it has yet to make safe. One that keeps up
 // can have each group from memory, while the log's disk is still forcing it.
@@ -15,21 +21,35 @@ namespace strake::storage {
 // or trails the cleaner for more than a moment while the log's disk is short of space.
 class LogTail {
  public:
+  // Is told of each group by the log's writer, and must not call the store.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // One is being forced that somebody will wait for, and can be read at once.
+    virtual void on_news() = 0;
+    virtual void on_force_ended() = 0;
+  };
+
   LogTail(const Disk& disk, const Segments& segments, const LogWriter& log, const Root& root,
           const AccountHistory& accounts, std::uint64_t limit);
 
-  // From now on the follower is fed, and woken for each commit and change to the accounts. Null
-  // ends that.
-  void feed(std::function<void()> wake);
+  // From now on an excerpt may end with the group that is being forced, so that the follower can
+  // force it too. Null ends that.
+  void feed(Listener* listener);
   // For the log's writer, before and after it forces a group.
   void on_sealed(const Group& group);
   void on_force_ended(bool failed);
 
-  // For the follower, which thereby says that it has made the last excerpt safe. Throws Corrupt.
+  // The next stretch of the log. The follower thereby says that it has made the last one safe.
+  // After a restart it may repeat, and past its limit it skips. Throws Corrupt.
   [[nodiscard]] LogExcerpt read();
-  // Whether the log has forced all that was read, within `patience`. Throws DiskError if it never
-  // will.
-  [[nodiscard]] bool await_forced(Duration patience);
+  // Whether the log has forced all that was read. Until then the follower may not let the excerpt
+  // count, nor read another. Throws DiskError if it never will. It takes no lock.
+  [[nodiscard]] bool is_confirmed() const;
+  // Gives the groups that lie between `parts_from` and an entry of the last excerpt. Throws
+  // LeftBehind or Corrupt.
+  void read_before(const LogExcerpt::Entry& entry,
+                   const std::function<void(const GroupBytes&)>& each) const;
   // For maintenance: how much of what is `cleaned` a checkpoint may let go.
   [[nodiscard]] ReplayPoint releasable(const ReplayPoint& cleaned, bool scarce);
   [[nodiscard]] std::uint64_t held_bytes() const;
@@ -48,8 +68,11 @@ class LogTail {
   bool release_or_skip();
   [[nodiscard]] bool left_behind() const;
   [[nodiscard]] std::deque<Group> fed_from(std::uint64_t address);
-  [[nodiscard]] std::vector<Group> read_from_disk(std::uint64_t forced) const;
-  void take(Group group, LogExcerpt& excerpt);
+  // Gives the groups that begin before `until`, and says whether their files were still there.
+  bool read_from_disk(LogPoint from, std::uint64_t until,
+                      const std::function<void(Group)>& each) const;
+  void take(const Group& group, LogExcerpt& excerpt);
+  [[nodiscard]] std::optional<LogPoint> first_unfinished() const;
 
   const Disk& disk_;
   const Segments& segments_;
@@ -61,18 +84,18 @@ class LogTail {
 
   // The follower's.
   bool knows_accounts_ = false;
+  bool skipped_ = false;  // And no excerpt has said so yet.
   LogPoint next_;
   CommitNumber commit_;
-  Reassembler reassembler_;
+  std::map<TransactionId, LogPoint> unfinished_;  // The group of the first part of each.
 
   mutable std::mutex mutex_;
   ReplayPoint held_;
   bool left_behind_ = false;
   std::optional<Pressure> pressure_;
-  std::function<void()> wake_;
-  std::deque<Group> fed_;  // The newest, with their bytes but not their records.
-  std::condition_variable force_ended_;
-  bool force_failed_ = false;
+  Listener* listener_ = nullptr;
+  std::deque<Group> fed_;  // The newest. Only their bytes have the redo.
+  std::atomic<bool> force_failed_ = false;
 };
 
 }  // namespace strake::storage

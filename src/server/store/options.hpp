@@ -17,7 +17,7 @@ struct StoreOptions {
   std::size_t memory_bytes = std::size_t{8} << 30;
   // Measures the whole heap as it is just now. It is asked often, and may decline.
   std::optional<HeapUse> (*measure_heap)() = nullptr;
-  // The most cleaned log that is kept for Store::read_log(). Zero if nobody calls that.
+  // The most cleaned log that is kept for Store::tail(). Zero if nobody reads that.
   std::uint64_t kept_log_bytes = 0;
   // Past this much kept for snapshots, in memory and on disk, the oldest snapshot expires.
   std::uint64_t old_version_bytes = std::uint64_t{64} << 30;

@@ -646,11 +646,7 @@ Verdict Store::outcome(const TransactionId& id) {
   return state_->contents.ledger.verdict(id);
 }
 
-LogExcerpt Store::read_log() { return state_->tail.read(); }
-
-void Store::feed_follower(std::function<void()> wake) { state_->tail.feed(std::move(wake)); }
-
-bool Store::await_excerpt(Duration patience) { return state_->tail.await_forced(patience); }
+LogTail& Store::tail() { return state_->tail; }
 
 StoreStatus Store::status() const {
   const State& state = *state_;

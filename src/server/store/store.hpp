@@ -9,14 +9,22 @@
 #include "base/time.hpp"
 #include "model/aside.hpp"
 #include "model/redo.hpp"
+#include "store/accounts.hpp"
 #include "store/disk_state.hpp"
-#include "store/log_excerpt.hpp"
 #include "store/options.hpp"
 #include "store/vouchers.hpp"
 
 namespace strake {
 
 class Disk;
+namespace storage {
+class LogTail;
+}  // namespace storage
+
+struct ExtentRecord {
+  ExtentIndex index = 0;
+  Extent extent;
+};
 
 // One committed state, readable for as long as any copy of this handle lives. Cheap to copy, and
 // safe to drop on any thread.
@@ -85,7 +93,7 @@ struct StoreStatus {
   std::uint64_t old_version_bytes = 0;
   std::uint64_t backlog_bytes = 0;   // What the cleaner has yet to fold into pages.
   std::uint64_t backlog_limit = 0;   // Commits wait at this much.
-  std::uint64_t kept_log_bytes = 0;  // For read_log().
+  std::uint64_t kept_log_bytes = 0;  // For the follower.
   bool disk_full = false;
   std::string damage;  // Says which pages have been found damaged, if any.
 };
@@ -215,16 +223,8 @@ class Store {
   [[nodiscard]] bool full_of_large_commits() const;
   // Whether `id` is among the forced commits. From any thread; may wait for the disk.
   [[nodiscard]] Verdict outcome(const TransactionId& id);
-  // The next stretch of the forced log, for one follower, which thereby says that it has made the
-  // last one safe. After a restart it may repeat, and past `kept_log_bytes` it skips.
-  [[nodiscard]] LogExcerpt read_log();
-  // From now on an excerpt may end with the group that is being forced, so that the follower can
-  // force it too. `wake` tells of a group that somebody will wait for, and must not call the store.
-  // Null ends this.
-  void feed_follower(std::function<void()> wake);
-  // Whether the log has forced the last excerpt, within `patience`. Until then the follower may not
-  // let it count, nor read another. Throws DiskError if it never will.
-  [[nodiscard]] bool await_excerpt(Duration patience);
+  // For one follower of the log.
+  [[nodiscard]] storage::LogTail& tail();
   [[nodiscard]] StoreStatus status() const;
 
  private:

@@ -22,6 +22,22 @@ bool is_whole_set(const ArchiveRecord& record) {
                            : std::holds_alternative<protocol::Credentials>(record);
 }
 
+// Gives what the record has of the accounts, unless a group only repeats `revision` or an earlier
+// one. Says whether to go on.
+bool visit_accounts(const ArchiveRecord& stored, std::uint64_t& revision,
+                    const ArchiveReader::Visit& visit) {
+  const auto* group = std::get_if<GroupBytes>(&stored);
+  const auto give = [&](const ArchiveRecord& record) {
+    const auto* change = std::get_if<AccountRecord>(&record);
+    if (change == nullptr) return !is_whole_set(record) || visit(record);
+    if (group != nullptr && change->revision <= revision) return true;
+    revision = change->revision;
+    return visit(record);
+  };
+  return group != nullptr ? std::ranges::all_of(GroupUnpacker().unpack(*group), give)
+                          : give(stored);
+}
+
 void require_one_timeline(CommitId found, CommitId reached, const std::filesystem::path& where) {
   if (!found.contradicts(reached)) return;
   throw Corrupt(
@@ -185,6 +201,7 @@ std::vector<ArchiveRecord> ArchiveReader::last_accounts(std::vector<std::string>
 void ArchiveReader::salvage_accounts(CommitNumber file, const Visit& visit,
                                      std::vector<std::string>& doubts) const {
   std::optional<RecordReader> records;
+  std::uint64_t revision = 0;
   for (bool more = true, damaged = false; more;) {
     try {
       if (!records) {
@@ -195,9 +212,7 @@ void ArchiveReader::salvage_accounts(CommitNumber file, const Visit& visit,
       const auto stored = records->next<StoredRecord>();
       if (!stored) return;
       if (stored->history != history_) records->report_damage("it belongs to another history");
-      const ArchiveRecord& record = stored->record;
-      if (is_whole_set(record) || std::holds_alternative<AccountRecord>(record))
-        more = visit(record);
+      more = visit_accounts(stored->record, revision, visit);
     } catch (const Damage& damage) {
       if (is_torn_write(file, damage.frame().offset)) return;
       if (!std::exchange(damaged, true)) doubts.emplace_back(damage.what());
