@@ -129,7 +129,7 @@ TEST_F(ArchiveWithATail, ProvesADiskOldAfterAPowerCutThoughItsEndIsDamaged) {
 }
 
 TEST_F(ArchiveWithATail, KeepsAllThatItsFileMayLoseAsTheRingGoesRound) {
-  for (bool tidies = false; fs::file_size(file) < 5 * ArchiveTail::capacity / 2;) {
+  for (bool tidies = false; fs::file_size(file) < 5 * ArchiveTail::usual_bytes / 2;) {
     commit(250'000);
     tidies |= through > 40;  // Until then the ring fills.
     if (tidies) writer->tidy();

@@ -61,7 +61,9 @@ void Server::clear_up() {
     check(scheduler_.wait_until([&] { return !process_->has_threads(); }, 1h), "threads end");
     std::exchange(process_, nullptr)->bury();
   }
-  if (std::exchange(power_lost_, false)) disk_->crash();
+  const Crash how = std::exchange(power_lost_, false) ? Crash::power_loss : Crash::kill;
+  if (how == Crash::power_loss) disk_->crash();
+  if (after_stop) after_stop(how);
 }
 
 void Server::accept(Connection& connection, const Packet& packet) {

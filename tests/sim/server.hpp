@@ -38,16 +38,19 @@ class Server {
   void create_database();
   void replace_disk(std::unique_ptr<SimDisk> disk);
   void accept(Connection& connection, const Packet& packet);
+  // Takes the time of one, and says whether it fails. Throws Killed.
+  bool on_disk_operation(const SimDisk::Operation& operation);
 
   ServerOptions options;  // For the next start.
   Duration slowest_disk_operation = 50us;
   // Runs before each disk operation, on its thread. It may wait or crash; true fails the operation.
   std::function<bool(const SimDisk::Operation&)> before_disk;
+  // Runs once a process has gone, and the disk is as the next start would find it.
+  std::function<void(Crash)> after_stop;
   // Why processes ended, other than by crash().
   std::vector<std::pair<ServerProcess::Exit, std::string>> exits;
 
  private:
-  bool on_disk_operation(const SimDisk::Operation& operation);
   void clear_up();
 
   Scheduler& scheduler_;

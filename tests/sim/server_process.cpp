@@ -22,6 +22,7 @@ void ServerProcess::end(Exit exit, const std::string& reason) {
   scheduler_.trace("server ends: {}", reason);
   flush_signal_.notify();
   index_signal_.notify();
+  if (follower_) follower_->on_end();
   on_exit_(exit, reason);
 }
 
@@ -31,6 +32,7 @@ void ServerProcess::bury() {
   forced_.clear();
   service_.reset();
   driver_.reset();
+  follower_.reset();
   store_.reset();
 }
 
@@ -72,6 +74,7 @@ void ServerProcess::recover(Disk& disk) {
   scheduler_.trace("server starts");
   store_.emplace(disk, options_.store, scheduler_.dice().next());
   scheduler_.trace("server has recovered commit {}", store_->newest().commit());
+  if (options_.follower) (follower_ = options_.follower(*this))->start();
   driver_.emplace(*store_, static_cast<LogDriver::Host&>(*this));
   service_.emplace(options_.core, *store_, static_cast<serving::Host&>(*this), nullptr);
   set_timer(now());

@@ -5,6 +5,19 @@
 
 namespace strake::sim {
 
+class ServerProcess;
+
+// Follows the log in one run of the server, as an archive does.
+class Follower {
+ public:
+  virtual ~Follower() = default;
+  // Both may wait. The first comes before anybody is served, and the second after each force.
+  virtual void start() = 0;
+  virtual void await(CommitNumber forced) = 0;
+  // Wakes its threads.
+  virtual void on_end() = 0;
+};
+
 struct ServerOptions {
   core::Settings core{.signing_key = "simulated"};
   StoreOptions store = StoreOptions::tiny();
@@ -15,6 +28,7 @@ struct ServerOptions {
   Duration longest_indexing = 10us;  // From a force to its indexing, and from that to the core.
   // How often, in percent, a connection has no room for more pages, and the core is busy.
   unsigned congestion = 0;
+  std::function<std::unique_ptr<Follower>(ServerProcess&)> follower;
 };
 
 // Unwinds the threads of a process that has ended.
@@ -52,6 +66,9 @@ class ServerProcess final : private serving::Host,
   void accept(Connection& connection);
   // Calls `visit` on each open connection.
   void each_connection(const std::function<void(Connection&)>& visit) const;
+  void thread(Action body);
+  // For such a thread. Throws Killed.
+  void rest(Duration span);
 
  private:
   void flush() override;
@@ -64,13 +81,14 @@ class ServerProcess final : private serving::Host,
   Time now() override { return machine_.now(); }
   void wake_indexer() override;
   void publish(Forced forced) override;
+  void await_followers(CommitNumber forced) override {
+    if (follower_) follower_->await(forced);
+  }
   serving::Service& service() override { return *service_; }
   void hand_over(Action body) override { later(latency(), std::move(body)); }
 
-  void thread(Action body);
   void later(Duration delay, Action action);
   void turn(const Action& of_service) override;
-  void rest(Duration span);
   [[nodiscard]] Duration latency() { return scheduler_.dice().scale(1us, options_.thread_latency); }
   [[nodiscard]] Duration indexing_latency();
 
@@ -86,6 +104,7 @@ class ServerProcess final : private serving::Host,
   ServerOptions options_;
   OnExit on_exit_;
   std::optional<Store> store_;
+  std::unique_ptr<Follower> follower_;
   std::optional<LogDriver> driver_;
   std::optional<serving::Service> service_;
   std::vector<std::shared_ptr<ClientSocket>> sockets_;  // Closed ones too.

@@ -29,7 +29,7 @@ void PassedFileWatch::look(const Directory& folder, std::uint64_t history,
                            std::span<const Epoch> epochs, AccountsMark own, Duration patience) {
   if (!reading_.valid() && wanted_ && LeaseClock::now() >= due_) {
     wanted_ = false;
-    reading_ = std::async(std::launch::async, [folder, history] {
+    reading_ = std::async(policy_, [folder, history] {
       const Time began = LeaseClock::now();
       Reading reading;
       try {

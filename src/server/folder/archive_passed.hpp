@@ -26,6 +26,8 @@ struct PassedFiles {
 // no commit waits for a bad sector.
 class PassedFileWatch {
  public:
+  explicit PassedFileWatch(std::launch policy) : policy_(policy) {}
+
   // Call it now and then. Throws ForeignArchive if they prove the database old, whose last change
   // to the accounts is `own`. It waits for a reading for no longer than `patience`.
   void look(const Directory& folder, std::uint64_t history, std::span<const Epoch> epochs,
@@ -39,6 +41,7 @@ class PassedFileWatch {
     Time retry;
   };
 
+  std::launch policy_;
   bool wanted_ = true;
   Time due_;
   std::future<Reading> reading_;

@@ -5,46 +5,51 @@
 namespace strake {
 namespace {
 
-constexpr std::uint64_t capacity = ArchiveTail::capacity;
-
 // How many of `size` bytes at `offset` lie before the ring's end.
-std::size_t before_wrap(std::uint64_t offset, std::size_t size) {
+std::size_t before_wrap(std::uint64_t offset, std::size_t size, std::uint64_t capacity) {
   return std::min(size, capacity - offset % capacity);
 }
 
 }  // namespace
 
-ArchiveTail::ArchiveTail(const Directory& folder)
-    : file_(folder, archive_tail_name, O_WRONLY | O_CREAT) {
+ArchiveTail::ArchiveTail(const Directory& folder, std::uint64_t bytes)
+    : file_(folder, archive_tail_name, O_WRONLY | O_CREAT),
+      capacity_(std::max(bytes, file_.size())) {
   const std::string zeros(16 * block_size, '\0');
-  for (std::uint64_t at = storage::round_down(file_.size()); at < capacity; at += zeros.size()) {
-    file_.write(std::string_view(zeros).substr(0, capacity - at), at);
+  for (std::uint64_t at = storage::round_down(file_.size()); at < capacity_; at += zeros.size()) {
+    file_.write(std::string_view(zeros).substr(0, capacity_ - at), at);
   }
   file_.force();
   folder.force();
 }
 
 void ArchiveTail::write(Bytes bytes, std::uint64_t offset) const {
-  const std::size_t first = before_wrap(offset, bytes.size());
-  file_.write(text_of(bytes.first(first)), offset % capacity);
+  const std::size_t first = before_wrap(offset, bytes.size(), capacity_);
+  file_.write(text_of(bytes.first(first)), offset % capacity_);
   file_.write(text_of(bytes.subspan(first)), 0);
   file_.force_data();
 }
 
 SpareFrames read_tail(const Directory& folder, const ArchiveEnd& end) {
-  if (!end.forced) return {};
+  if (!end.forced || end.forced->offset == end.file_size) return {};
   const std::uint64_t from = end.forced->offset;
-  const std::uint64_t size = std::min(end.file_size - from, capacity);
-  if (size == 0) return {};
-  std::vector<std::byte> bytes(size);
+  std::vector<std::byte> bytes;
+  std::optional<SpareFrames::Unread> unread;
   try {
     const PrivateFile tail(folder, archive_tail_name, O_RDONLY);
-    const std::size_t first = before_wrap(from, size);
-    std::ignore = tail.read(std::span(bytes).first(first), from % capacity);
-    std::ignore = tail.read(std::span(bytes).subspan(first), 0);
-  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the file may well have the rest.
+    const std::uint64_t capacity = tail.size();
+    bytes.resize(std::min(end.file_size - from, capacity));
+    if (bytes.empty()) return {};
+    const std::size_t first = before_wrap(from, bytes.size(), capacity);
+    tail.read_exactly(std::span(bytes).first(first), from % capacity);
+    tail.read_exactly(std::span(bytes).subspan(first), 0);
+  } catch (const DiskError& error) {
+    // A server that stops removes it, once the file has all.
+    if (folder.contains(archive_tail_name)) unread = {error.what(), end.file_size};
   }
-  return SpareFrames::in(std::move(bytes), *end.forced);
+  SpareFrames frames = SpareFrames::in(std::move(bytes), *end.forced);
+  frames.unread = std::move(unread);
+  return frames;
 }
 
 }  // namespace strake

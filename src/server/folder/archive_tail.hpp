@@ -16,21 +16,23 @@ inline constexpr const char* archive_tail_name = "00000000000000000000.tail";
 // Calls throw DiskError.
 class ArchiveTail {
  public:
-  static constexpr std::uint64_t capacity = 8 << 20;
+  static constexpr std::uint64_t usual_bytes = 8 << 20;
 
   // Makes the file, if need be. It is filled with zeros, so that no force need record its layout.
-  explicit ArchiveTail(const Directory& folder);
+  ArchiveTail(const Directory& folder, std::uint64_t bytes);
 
   // Durably takes whole blocks, which belong at `offset` of the newest file.
   void write(Bytes bytes, std::uint64_t offset) const;
   [[nodiscard]] const PrivateFile& file() const { return file_; }
+  [[nodiscard]] std::uint64_t capacity() const { return capacity_; }
 
  private:
   PrivateFile file_;
+  std::uint64_t capacity_;
 };
 
 // The sound frames that the tail has for the file which `end` names, from where that was forced.
-// None if the tail is missing or unreadable.
+// A read that fails ends them, and its error goes with them.
 // They stop where `end` does, since the log may never have had the rest.
 [[nodiscard]] SpareFrames read_tail(const Directory& folder, const ArchiveEnd& end);
 

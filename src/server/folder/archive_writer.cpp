@@ -83,7 +83,8 @@ ArchiveWriter::ArchiveWriter(Directory folder, const ArchiveSource& source,
 
 // Says whether the file holds anything to carry on from.
 bool ArchiveWriter::resume(CommitNumber after) {
-  mend_from_tail(after);
+  SpareFrames tail = after == end_.file_after ? read_tail(folder_, end_) : SpareFrames{};
+  mend_from(tail);
   RecordPoint whole;
   CommitId through{after};
   CommitNumber start = after;
@@ -92,7 +93,8 @@ bool ArchiveWriter::resume(CommitNumber after) {
   bool of_this_format = false;
   std::optional<Damage> damage;
   try {
-    ArchiveFileReader reader(folder_, source_.history, after);
+    ArchiveFileReader reader(folder_, source_.history, after,
+                             {.offset = tail.offset, .unread = std::move(tail.unread)});
     reader.drop_leading_parts();
     headed = reader.header().has_value();
     of_this_format = reader.records().format() == record_format;
@@ -149,11 +151,9 @@ bool ArchiveWriter::resume(CommitNumber after) {
 }
 
 // Gives the file what a power cut or a failed write may have kept from it. It reads none of it.
-void ArchiveWriter::mend_from_tail(CommitNumber after) const {
-  if (after != end_.file_after) return;
-  const SpareFrames tail = read_tail(folder_, end_);
+void ArchiveWriter::mend_from(const SpareFrames& tail) const {
   if (tail.bytes.empty()) return;
-  const PrivateFile file(folder_, archive_file_name(after), O_WRONLY);
+  const PrivateFile file(folder_, archive_file_name(end_.file_after), O_WRONLY);
   if (file.size() < tail.offset) return;  // It has lost more than that.
   file.write(text_of(std::span(tail.bytes)), tail.offset);
   file.force();
@@ -253,7 +253,7 @@ void ArchiveWriter::append(const LogExcerpt& excerpt, const std::function<void()
   const bool added = file_->end() != before;
   if (by_tail) {
     pad();
-    check(unforced_bytes() <= ArchiveTail::capacity, "the tail keeps all that the file may lose");
+    check(unforced_bytes() <= tail_->capacity(), "the tail keeps all that the file may lose");
     if (added) tail_->write(file_->held(), before.offset);
     await_log();
     file_->write();
@@ -284,13 +284,13 @@ bool ArchiveWriter::fits_in_tail(const LogExcerpt& excerpt) const {
     if (entry.parts_from && !following_) return false;
     most += entry.group.bytes.size() + most_overhead;
   }
-  return unforced_bytes() + most <= ArchiveTail::capacity;
+  return unforced_bytes() + most <= tail_->capacity();
 }
 
-void ArchiveWriter::use_tail() {
+void ArchiveWriter::use_tail(std::uint64_t bytes) {
   if (std::exchange(tried_tail_, true)) return;
   try {
-    tail_.emplace(folder_);
+    tail_.emplace(folder_, bytes);
   } catch (const DiskError& error) {
     spdlog::warn("commits will wait longer for the archive, since {}", error.what());
     folder_.remove(archive_tail_name);
@@ -298,8 +298,8 @@ void ArchiveWriter::use_tail() {
 }
 
 void ArchiveWriter::tidy() {
-  if (unforced_bytes() >= ArchiveTail::capacity / 2) return settle();
-  if (unforced_bytes() > 0) file_->write_behind();
+  if (unforced_bytes() == 0) return;
+  unforced_bytes() >= tail_->capacity() / 2 ? settle() : file_->write_behind();
 }
 
 void ArchiveWriter::settle() {

@@ -45,7 +45,7 @@ class ArchiveWriter {
   [[nodiscard]] bool begin_afresh(const LogExcerpt& next);
   // Makes short appends quick from now on, if the disk has room for a tail. This and the next three
   // are for a writer that has a current file.
-  void use_tail();
+  void use_tail(std::uint64_t bytes = ArchiveTail::usual_bytes);
   // Keeps room in the tail. It may take a while, so it is best called when no commit waits.
   void tidy();
   // Forces the file, so that it needs no tail, and the time of the last append().
@@ -65,7 +65,7 @@ class ArchiveWriter {
 
  private:
   [[nodiscard]] bool resume(CommitNumber after);
-  void mend_from_tail(CommitNumber after) const;
+  void mend_from(const SpareFrames& tail) const;
   void resume_unread(CommitNumber after);
   void save_damaged(CommitNumber after, std::uint64_t from, const Damage& damage) const;
   [[nodiscard]] CommitId id_of(CommitNumber commit) const;

@@ -151,12 +151,21 @@ RecordReader::RecordReader(const Directory& folder, const std::string& name, Fil
 std::optional<Bytes> RecordReader::next_frame() {
   try {
     const auto payload = next_own_frame();
-    return payload || sealed_ ? payload : take_frame(spare_, end_);
+    return payload || sealed_ ? payload : next_spare_frame();
   } catch (const Damage&) {
-    const auto payload = take_frame(spare_, end_);
+    const auto payload = next_spare_frame();
     if (!payload) throw;
     return payload;
   }
+}
+
+std::optional<Bytes> RecordReader::next_spare_frame() {
+  const auto payload = take_frame(spare_, end_);
+  if (!payload && spare_.unread && end_.offset >= spare_.offset &&
+      end_.offset < spare_.unread->end) {
+    throw DiskError(spare_.unread->error);
+  }
+  return payload;
 }
 
 std::optional<Bytes> RecordReader::next_own_frame() {

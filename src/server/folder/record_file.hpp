@@ -34,11 +34,18 @@ struct RecordPoint {
 
 // A second copy of some of a file's frames.
 struct SpareFrames {
+  // The disk would not give all of them.
+  struct Unread {
+    std::string error;
+    std::uint64_t end;  // Where they should have ended.
+  };
+
   // As many as are sound at the front of `bytes`, which belong at `begin`.
   [[nodiscard]] static SpareFrames in(std::vector<std::byte> bytes, RecordPoint begin);
 
   std::uint64_t offset = 0;
   std::vector<std::byte> bytes;
+  std::optional<Unread> unread;
 };
 
 // A file was read, and its bytes are wrong.
@@ -141,6 +148,7 @@ class RecordReader {
  private:
   [[nodiscard]] std::optional<Bytes> next_frame();
   [[nodiscard]] std::optional<Bytes> next_own_frame();
+  [[nodiscard]] std::optional<Bytes> next_spare_frame();
   [[nodiscard]] std::optional<Bytes> bytes_at(std::uint64_t offset, std::size_t size);
 
   PrivateFile file_;

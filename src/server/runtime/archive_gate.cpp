@@ -31,7 +31,7 @@ void end_problem(std::optional<std::string>& problem, const char* news) {
 void ArchiveGate::open(CommitNumber recovered, std::uint64_t revision) {
   std::unique_lock lock(mutex_);
   open_ = true;
-  const Time now = LeaseClock::now();
+  const Time now = clock_.now();
   if (!stuck_) heard_ = now;
   wait(lock, recovered, now + longest_start);
   std::ignore = wait_for_change(lock, revision, now + longest_start);
@@ -40,7 +40,7 @@ void ArchiveGate::open(CommitNumber recovered, std::uint64_t revision) {
 void ArchiveGate::close() {
   const std::scoped_lock lock(mutex_);
   closed_ = true;
-  changed_.notify_all();
+  clock_.wake_all();
 }
 
 void ArchiveGate::on_news() {
@@ -48,31 +48,30 @@ void ArchiveGate::on_news() {
     const std::scoped_lock lock(mutex_);
     news_ = true;
   }
-  changed_.notify_all();
+  clock_.wake_all();
 }
 
 void ArchiveGate::on_force_ended() {
   {
     const std::scoped_lock lock(mutex_);
   }  // Or the archiver could miss it on its way to sleep.
-  changed_.notify_all();
+  clock_.wake_all();
 }
 
 void ArchiveGate::let_through(CommitNumber commit) {
   std::unique_lock lock(mutex_);
   if (!open_ || commit <= let_through_) return;
-  const Time now = LeaseClock::now();
+  const Time now = clock_.now();
   const Time since = now - wait_ended_ < straight_after ? wait_began_ : now;
   wait(lock, commit, since + longest_wait);
   wait_began_ = now;
-  wait_ended_ = LeaseClock::now();
+  wait_ended_ = clock_.now();
 }
 
 void ArchiveGate::wait(std::unique_lock<std::mutex>& lock, CommitNumber commit, Time deadline) {
   wanted_ = commit;
-  changed_.notify_all();
-  changed_.wait_for(lock, deadline - LeaseClock::now(),
-                    [&] { return !holding_ || archived_ >= commit; });
+  clock_.wake_all();
+  sleep_until(lock, deadline, [&] { return !holding_ || archived_ >= commit; });
   let_through_ = commit;
   if (archived_ >= commit || closed_) return;
   holding_ = false;
@@ -81,7 +80,7 @@ void ArchiveGate::wait(std::unique_lock<std::mutex>& lock, CommitNumber commit, 
 
 std::optional<std::string> ArchiveGate::let_change_through(std::uint64_t revision) {
   std::unique_lock lock(mutex_);
-  if (!open_ || wait_for_change(lock, revision, LeaseClock::now() + longest_change_wait)) {
+  if (!open_ || wait_for_change(lock, revision, now() + longest_change_wait)) {
     return std::nullopt;
   }
   note_silence();
@@ -92,9 +91,8 @@ std::optional<std::string> ArchiveGate::let_change_through(std::uint64_t revisio
 bool ArchiveGate::wait_for_change(std::unique_lock<std::mutex>& lock, std::uint64_t revision,
                                   Time deadline) {
   wanted_revision_ = std::max(wanted_revision_, revision);
-  changed_.notify_all();
-  changed_.wait_for(lock, deadline - LeaseClock::now(),
-                    [&] { return stuck_ || archived_revision_ >= revision; });
+  clock_.wake_all();
+  sleep_until(lock, deadline, [&] { return stuck_ || archived_revision_ >= revision; });
   let_through_revision_ = std::max(let_through_revision_, revision);
   if (archived_revision_ >= revision) return true;
   if (!closed_) set_problem(behind_, behind);
@@ -112,7 +110,7 @@ bool ArchiveGate::is_stuck() {
 }
 
 void ArchiveGate::note_silence() {
-  if (heard_ < LeaseClock::now() - longest_silence) {
+  if (heard_ < now() - longest_silence) {
     set_problem(stuck_, "the archive is stuck: its disk has stopped answering");
   }
 }
@@ -121,16 +119,16 @@ void ArchiveGate::before_backup() {
   std::unique_lock lock(mutex_);
   if (!open_) return;
   const std::uint64_t mine = ++announced_;
-  changed_.notify_all();
-  changed_.wait_for(lock, longest_backup_wait, [&] { return prepared_ >= mine; });
+  clock_.wake_all();
+  sleep_until(lock, now() + longest_backup_wait, [&] { return prepared_ >= mine; });
 }
 
 void ArchiveGate::on_backup(CommitNumber commit) {
   std::unique_lock lock(mutex_);
   if (!open_) return;
   backup_ = std::max(backup_.value_or(0), commit);
-  changed_.notify_all();
-  changed_.wait_for(lock, longest_backup_wait, [this] { return !backup_; });
+  clock_.wake_all();
+  sleep_until(lock, now() + longest_backup_wait, [this] { return !backup_; });
 }
 
 void ArchiveGate::add_to(core::HostReport& report) {
@@ -145,7 +143,7 @@ void ArchiveGate::add_to(core::HostReport& report) {
 
 bool ArchiveGate::wait_for_work(Duration rest, bool eager) {
   std::unique_lock lock(mutex_);
-  changed_.wait_for(lock, rest, [&] {
+  sleep_until(lock, now() + rest, [&] {
     const bool wanted = news_ || archived_ < wanted_ || archived_revision_ < wanted_revision_;
     return closed_ || backup_ || prepared_ < announced_ || (eager && wanted);
   });
@@ -161,7 +159,7 @@ std::uint64_t ArchiveGate::announced() {
 void ArchiveGate::on_prepared(std::uint64_t backups) {
   const std::scoped_lock lock(mutex_);
   prepared_ = std::max(prepared_, backups);
-  changed_.notify_all();
+  clock_.wake_all();
 }
 
 std::optional<CommitNumber> ArchiveGate::backup() {
@@ -172,14 +170,14 @@ std::optional<CommitNumber> ArchiveGate::backup() {
 void ArchiveGate::on_backup_noted(CommitNumber commit) {
   const std::scoped_lock lock(mutex_);
   if (backup_ == commit) backup_.reset();
-  changed_.notify_all();
+  clock_.wake_all();
 }
 
 void ArchiveGate::on_archived(CommitNumber through, std::uint64_t revision, bool quick) {
   const std::scoped_lock lock(mutex_);
   archived_ = status_.through = through;
   archived_revision_ = revision;
-  heard_ = LeaseClock::now();
+  heard_ = now();
   end_problem(stuck_, "the archive is being written again");
   // Under load it can draw level only if commits wait for it again.
   holding_ |= quick;
@@ -189,13 +187,14 @@ void ArchiveGate::on_archived(CommitNumber through, std::uint64_t revision, bool
   } else {
     set_problem(behind_, behind);
   }
-  changed_.notify_all();
+  clock_.wake_all();
 }
 
 void ArchiveGate::await_log(const std::function<bool()>& done) {
   std::unique_lock lock(mutex_);
-  while (!changed_.wait_for(lock, longest_silence / 100, done)) {
-    if (!stuck_) heard_ = LeaseClock::now();
+  while (!done()) {
+    clock_.sleep(lock, now() + longest_silence / 100);
+    if (!stuck_) heard_ = now();
   }
 }
 
@@ -206,7 +205,7 @@ void ArchiveGate::on_failure(const std::string& reason) {
   archived_revision_ = 0;
   heard_ = never;
   holding_ = false;
-  changed_.notify_all();
+  clock_.wake_all();
 }
 
 void ArchiveGate::on_gap(CommitNumber end) {

@@ -12,8 +12,26 @@ namespace strake::server {
 // reported. Thread-safe.
 class ArchiveGate final : public storage::LogTail::Listener {
  public:
+  // How its callers tell the time and wait, so that a simulator can run them.
+  class Clock {
+   public:
+    virtual ~Clock() = default;
+    [[nodiscard]] virtual Time now() { return LeaseClock::now(); }
+    // It may return early.
+    virtual void sleep(std::unique_lock<std::mutex>& lock, Time deadline) {
+      changed_.wait_for(lock, deadline - now());
+    }
+    virtual void wake_all() { changed_.notify_all(); }
+
+   private:
+    std::condition_variable changed_;
+  };
+
   // The most that a commit waits, its wait behind the commit before it included.
   static constexpr std::chrono::milliseconds longest_wait{800};
+
+  explicit ArchiveGate(Clock* clock = nullptr) : clock_(clock != nullptr ? *clock : real_clock_) {}
+  [[nodiscard]] Time now() { return clock_.now(); }
 
   void on_news() override;
   void on_force_ended() override;
@@ -57,13 +75,18 @@ class ArchiveGate final : public storage::LogTail::Listener {
   void on_gap(CommitNumber end);
 
  private:
+  template <class Done>
+  void sleep_until(std::unique_lock<std::mutex>& lock, Time deadline, Done done) {
+    while (!done() && now() < deadline) clock_.sleep(lock, deadline);
+  }
   void wait(std::unique_lock<std::mutex>& lock, CommitNumber commit, Time deadline);
   [[nodiscard]] bool wait_for_change(std::unique_lock<std::mutex>& lock, std::uint64_t revision,
                                      Time deadline);
   void note_silence();
 
+  Clock real_clock_;
+  Clock& clock_;
   std::mutex mutex_;  // Guards all of the rest.
-  std::condition_variable changed_;
   bool open_ = false;
   bool closed_ = false;
   bool news_ = false;

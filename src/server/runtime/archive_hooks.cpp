@@ -38,7 +38,8 @@ void catch_up_archive(const Folder& folder, Store& store, const OnUnarchived& on
   spdlog::set_level(spdlog::level::off);  // Its problems are for a server to report.
   ArchiveGate gate;
   Alarm alarm([] {});
-  const Archiver archiver(archive, folder, store, gate, alarm, Archiver::Use::catching_up);
+  const ArchiverThread archiver(archive, folder, store, gate, alarm,
+                                ArchiverThread::Use::catching_up);
   const std::uint64_t revision = mark_of(store.accounts()).revision;
   while (const auto why = gate.let_change_through(revision)) {
     if (!gate.is_stuck()) continue;

@@ -15,7 +15,6 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
-constexpr std::uint64_t file_bytes = 256 << 20;
 constexpr Duration interval = 100ms;
 constexpr Duration retry_interval = 1s;
 constexpr Duration survey_interval = 1s;
@@ -26,37 +25,36 @@ constexpr Duration quick_write = ArchiveGate::longest_wait / 4;
 
 }  // namespace
 
-Archiver::Archiver(const fs::path& archive, const Folder& folder, Store& store, ArchiveGate& gate,
-                   Alarm& alarm, Use use)
-    : archive_(fs::absolute(archive)),
-      folder_(folder),
+Archiver::Archiver(Setup setup, Store& store, ArchiveGate& gate, Alarm& alarm)
+    : setup_(std::move(setup)),
       store_(store),
       gate_(gate),
       alarm_(alarm),
-      use_(use),
       source_{.history = store.history(),
               .epochs = store.epochs(),
               .extents = store.recovered_extents(),
               .read_before = std::bind_front(&storage::LogTail::read_before, &store.tail())},
-      newest_accounts_(mark_of(store.accounts())) {
-  const std::uint64_t recovered_revision = newest_accounts_.revision;
-  thread_ = net::start_thread("strake-archive", [this] {
-    try {
-      run();
-    } catch (const ForeignArchive& proof) {
-      halt(proof);
-    }
-  });
-  gate_.open(store.epochs().back().after, recovered_revision);
-  store_.tail().feed(&gate);
+      newest_accounts_(mark_of(store.accounts())) {}
+
+void Archiver::open_gate() {
+  gate_.open(store_.epochs().back().after, recovered_revision_);
+  store_.tail().feed(&gate_);
 }
 
-Archiver::~Archiver() {
+void Archiver::close_gate() {
   store_.tail().feed(nullptr);
   gate_.close();
 }
 
 void Archiver::run() {
+  try {
+    keep_copying();
+  } catch (const ForeignArchive& proof) {
+    halt(proof);
+  }
+}
+
+void Archiver::keep_copying() {
   for (bool last = false, worked_before = false;;) {
     const auto backup = gate_.backup();
     if (backup) note_backup(*backup);
@@ -74,7 +72,7 @@ bool Archiver::try_to_catch_up(bool last) {
   try {
     if (!writer_) open();  // This reads the newest file, and so finds any damage there.
     for (bool more = true; more;) {
-      const Time began = LeaseClock::now();
+      const Time began = gate_.now();
       const bool stale = unwritten_.has_value();
       if (!stale) unwritten_ = read_log();
       write(*unwritten_);
@@ -84,11 +82,11 @@ bool Archiver::try_to_catch_up(bool last) {
         if (more) continue;
         throw ForeignArchive(writer_->folder(), writer_->through().value());
       }
-      if (use_ == Use::serving && !more) writer_->use_tail();
+      if (setup_.tail_bytes > 0 && !more) writer_->use_tail(setup_.tail_bytes);
       const bool surveying = began >= survey_due_;
       if (surveying) survey();
       gate_.on_archived(*writer_->through(), writer_->revision(),
-                        !more && LeaseClock::now() - began < quick_write);
+                        !more && gate_.now() - began < quick_write);
       surveying ? writer_->settle() : writer_->tidy();
       // A backup is noted between passes, and under load the log may never end.
       if (gate_.backup() && !surveying && !last) break;
@@ -111,7 +109,7 @@ void Archiver::halt(const ForeignArchive& proof) {
         "{0}, so {1} is an old disk. Serve the current one, or restore into a new folder with "
         "`strake restore BACKUP DIR --archive {2}`. To give that up instead, run "
         "`strake adopt {1} --new-history`",
-        proof.what(), folder_.path().string(), archive_.string()));
+        proof.what(), setup_.database.path().string(), setup_.archive.string()));
   });
   writer_.reset();
   gate_.close();
@@ -132,16 +130,16 @@ void Archiver::note_backup(CommitNumber commit) {
 void Archiver::load_state() {
   const CommitNumber recovered = source_.epochs.back().after;
   const bool unrecorded =
-      recovered > 0 && !ArchiveState::is_in(folder_.directory()) && folder_.is_inherited();
+      recovered > 0 && !ArchiveState::is_in(setup_.database) && setup_.is_inherited();
   try {
-    saved_ = state_ = ArchiveState::read(folder_.directory(), source_.history);
+    saved_ = state_ = ArchiveState::read(setup_.database, source_.history);
   } catch (const Corrupt&) {
     if (gate_.announced() == 0 && !gate_.backup()) throw;
     state_ = ArchiveState::blank(source_.history);  // The backup makes up for what it knew.
   }
   if (!unrecorded) return;
   // A server of 0.1 may have given this folder files, up to any commit.
-  state_->place = ArchiveState::place_of(archive_);
+  state_->place = ArchiveState::place_of(setup_.archive);
   state_->newest_file = recovered;
   state_->lacks_backup = false;  // Nor did it record its backups.
   std::ignore = try_to_save();
@@ -158,7 +156,7 @@ bool Archiver::try_to_load_state() {
 void Archiver::open() {
   const bool loaded = try_to_load_state();  // Its failure must not hide an old disk.
   const std::string name = history_folder_name(source_.history);
-  const auto found = Directory::find(archive_ / name);
+  const auto found = Directory::find(setup_.archive / name);
   if (found) {
     require_confirmed_commits(*found, source_.history, source_.epochs);
     require_confirmed_accounts(*found, newest_accounts_);
@@ -169,18 +167,19 @@ void Archiver::open() {
   if (found && !survey_) look_for_a_later_history();
   noted_file_.reset();
   source_.newest_file = state_->newest_file;
-  found_empty_ = state_->place == ArchiveState::place_of(archive_) &&
+  found_empty_ = state_->place == ArchiveState::place_of(setup_.archive) &&
                  (!found || archived_files(*found).empty());
   if (found_empty_) {
     throw Error(fmt::format(
         "{} no longer has its files: is its disk mounted? Put them back, or take a new backup to "
         "begin it afresh",
-        archive_.string()));
+        setup_.archive.string()));
   }
   // Not the folders above, whose absence may mean that a disk is not mounted.
-  if (fs::create_directory(archive_)) Directory(archive_ / "..").force();
-  const Directory folder = Directory(archive_).make_child(name);
-  writer_.emplace(folder, source_, file_bytes, /*for_backup=*/gate_.announced() > afresh_for_);
+  if (fs::create_directory(setup_.archive)) Directory(setup_.archive / "..").force();
+  const Directory folder = Directory(setup_.archive).make_child(name);
+  writer_.emplace(folder, source_, setup_.file_bytes,
+                  /*for_backup=*/gate_.announced() > afresh_for_);
   survey_.emplace(folder, source_.history);
   if (const auto files = archived_files(folder); !state_->needed_from && !files.empty()) {
     state_->needed_from =
@@ -196,8 +195,8 @@ void Archiver::open() {
 void Archiver::look_for_a_later_history() {
   const auto accounts = store_.accounts();
   if (!accounts) return;
-  const auto later =
-      later_history(Directory(archive_), source_.history, accounts->server.origin, source_.epochs);
+  const auto later = later_history(Directory(setup_.archive), source_.history,
+                                   accounts->server.origin, source_.epochs);
   if (!later) return;
   state_->later_history = later;
   std::ignore = try_to_save();
@@ -239,7 +238,7 @@ void Archiver::write(const LogExcerpt& excerpt) {
   const auto file = writer_->current_file();
   if (file && !noted_file_) passed_.renew();
   if (std::exchange(noted_file_, file) == file) return;
-  state_->place = ArchiveState::place_of(archive_);
+  state_->place = ArchiveState::place_of(setup_.archive);
   state_->newest_file = file;
   if (!state_->needed_from) state_->needed_from = excerpt.after;
   survey_due_ = {};
@@ -275,23 +274,34 @@ void Archiver::survey() {
         history_folder_name(*state_->later_history), problem ? ". Also, " + *problem : "");
   }
   gate_.on_survey(std::move(problem));
-  survey_due_ = LeaseClock::now() + survey_interval;  // From its end, however long it took.
+  survey_due_ = gate_.now() + survey_interval;  // From its end, however long it took.
 }
 
 // Returns the problem, if there is one. It must not stop the archive, as the database's disk may
 // be the one that is failing.
 std::optional<std::string> Archiver::try_to_save() {
   try {
-    if (state_ != saved_) state_->write(folder_.directory());
+    if (state_ != saved_) state_->write(setup_.database);
     saved_ = state_;
     if (!linked_ && writer_ && writer_->current_file()) {  // It has accepted this database.
-      link_archive(folder_.directory(), archive_ / history_folder_name(source_.history));
+      link_archive(setup_.database, setup_.archive / history_folder_name(source_.history));
       linked_ = true;
     }
     return std::nullopt;
   } catch (const Error& error) {
     return fmt::format("the archive's state cannot be recorded: {}", error.what());
   }
+}
+
+ArchiverThread::ArchiverThread(const fs::path& archive, const Folder& folder, Store& store,
+                               ArchiveGate& gate, Alarm& alarm, Use use)
+    : archiver_({.archive = fs::absolute(archive),
+                 .database = folder.directory(),
+                 .is_inherited = [&folder] { return folder.is_inherited(); },
+                 .tail_bytes = use == Use::serving ? ArchiveTail::usual_bytes : 0},
+                store, gate, alarm),
+      thread_(net::start_thread("strake-archive", [this] { archiver_.run(); })) {
+  archiver_.open_gate();
 }
 
 }  // namespace strake::server

@@ -11,23 +11,32 @@
 
 namespace strake::server {
 
-// Copies the log to an archive as it is forced, on a thread of its own, and watches that the
+// Copies the log to an archive as it is forced, and watches that the
 // archive still carries the newest backup to the present. No failure of it stops the server: it
 // tells the gate, and keeps trying. But if the archive proves the database an old copy, it sounds
-// the alarm with Halted: before the constructor returns, unless the archive cannot be read by then.
+// the alarm with Halted: before open_gate() returns, unless the archive cannot be read by then.
 class Archiver {
  public:
-  enum class Use : std::uint8_t { serving, catching_up };
+  struct Setup {
+    std::filesystem::path archive;  // Absolute.
+    Directory database;
+    // Whether release 0.1 has served it.
+    std::function<bool()> is_inherited = [] { return false; };
+    std::uint64_t file_bytes = 256 << 20;
+    std::uint64_t tail_bytes = ArchiveTail::usual_bytes;  // Zero for none.
+    std::launch slow_reads = std::launch::async;          // Those of files that were unreadable.
+  };
 
-  Archiver(const std::filesystem::path& archive, const Folder& folder, Store& store,
-           ArchiveGate& gate, Alarm& alarm, Use use = Use::serving);
-  Archiver(const Archiver&) = delete;
-  Archiver& operator=(const Archiver&) = delete;
-  // Makes one last attempt to copy all that has been forced.
-  ~Archiver();
+  Archiver(Setup setup, Store& store, ArchiveGate& gate, Alarm& alarm);
+
+  // For a thread of its own. Once the gate is closed, it makes one last attempt to copy all that
+  // has been forced.
+  void run();
+  void open_gate();
+  void close_gate();
 
  private:
-  void run();
+  void keep_copying();
   [[nodiscard]] bool try_to_catch_up(bool last);
   void halt(const ForeignArchive& proof);
   void note_backup(CommitNumber commit);
@@ -41,15 +50,14 @@ class Archiver {
   void survey();
   [[nodiscard]] std::optional<std::string> try_to_save();
 
-  const std::filesystem::path archive_;
-  const Folder& folder_;
+  const Setup setup_;
   Store& store_;
   ArchiveGate& gate_;
   Alarm& alarm_;
-  const Use use_;
 
   ArchiveSource source_;
   AccountsMark newest_accounts_;  // The last that were recovered, or read from the log since.
+  const std::uint64_t recovered_revision_ = newest_accounts_.revision;
   std::optional<ArchiveState> state_;
   std::optional<ArchiveState> saved_;
   bool starting_ = true;
@@ -58,11 +66,26 @@ class Archiver {
 
   std::optional<ArchiveWriter> writer_;
   std::optional<ArchiveSurvey> survey_;
-  PassedFileWatch passed_;
+  PassedFileWatch passed_{setup_.slow_reads};
   std::optional<CommitNumber> noted_file_;  // The writer's, as `state_` has it.
   std::optional<LogExcerpt> unwritten_;
   std::uint64_t afresh_for_ = 0;  // How many backups had been announced when it began a file.
   Time survey_due_;
+};
+
+// Runs an archiver on a thread, and opens its gate.
+class ArchiverThread {
+ public:
+  enum class Use : std::uint8_t { serving, catching_up };
+
+  ArchiverThread(const std::filesystem::path& archive, const Folder& folder, Store& store,
+                 ArchiveGate& gate, Alarm& alarm, Use use = Use::serving);
+  ArchiverThread(const ArchiverThread&) = delete;
+  ArchiverThread& operator=(const ArchiverThread&) = delete;
+  ~ArchiverThread() { archiver_.close_gate(); }
+
+ private:
+  Archiver archiver_;
   std::jthread thread_;
 };
 

@@ -167,7 +167,7 @@ void serve(const ServeOptions& options) {
   Alarm alarm(stop);
   {
     Vitals vitals(folder, disk);
-    std::optional<Archiver> archiver;
+    std::optional<ArchiverThread> archiver;
     if (options.archive) archiver.emplace(*options.archive, folder, store, vitals.archive(), alarm);
     mark_if_behind(folder, alarm);  // The archive may have shown it, and then nobody is served.
     alarm.rethrow_if_sounded();

@@ -122,6 +122,7 @@ std::pair<CommitNumber, CommitNumber> ArchiveReader::verify(const OnProgress& pr
   const CommitNumber begin = files_.empty() ? 0 : start_of(files_.front(), header(files_.front()));
   CommitId reached{begin};
   walk(files_, reached, Tolerate::nothing, [](const ArchiveRecord&) { return true; }, progress);
+  if (tail_.unread) throw DiskError(tail_.unread->error);
   const bool superseded = end_ && end_->accounts.revision > 0;
   if (!superseded && !released_accounts() && end_ && end_->has_released_accounts) {
     throw Corrupt(fmt::format("{} is missing. Use a whole copy", released_accounts_path()));

@@ -3,6 +3,7 @@
 #include "history/succession.hpp"
 #include "sim/leftovers.hpp"
 #include "sim/seeds/saboteur.hpp"
+#include "sim/seeds/vault.hpp"
 
 namespace strake::sim {
 namespace {
@@ -13,9 +14,10 @@ const client::Settings auditor_settings{.cache_bytes = limits::mib, .timeout = 3
 
 class Run {
  public:
-  Run(Dice& dice, Tracer tracer)
+  Run(Dice& dice, Tracer tracer, bool archiving)
       : plan_(draw_plan(dice)), world_(dice.next(), plan_.server, drift_ppm) {
     world_.scheduler().tracer = std::move(tracer);
+    if (archiving) vault_.emplace(world_, std::bind_front(&Run::complain, this));
   }
   Run(const Run&) = delete;
   Run& operator=(const Run&) = delete;
@@ -83,6 +85,11 @@ class Run {
     }
     worker.edit();
     worker.audit(history::ids_in(crew_.history()));
+    if (vault_) {
+      vault_->audit();
+      vault_.reset();
+      server_.start();
+    }
     if (plan_.ending == Ending::old_disk) start_on_old_disk(worker);
     if (plan_.ending == Ending::new_history) start_on_new_history(worker);
     if (plan_.ending == Ending::adopted_disk) start_on_adopted_disk(database);
@@ -163,13 +170,14 @@ class Run {
   Saboteur saboteur_{world_, crew_, plan_};
   std::unique_ptr<SimDisk> old_disk_;
   history::History before_old_disk_;
+  std::optional<Vault> vault_;
 };
 
 }  // namespace
 
-history::Report run_seed(std::uint64_t seed, Tracer tracer) {
+history::Report run_seed(std::uint64_t seed, Tracer tracer, bool archiving) {
   Dice dice(seed);
-  return Run(dice, std::move(tracer)).play();
+  return Run(dice, std::move(tracer), archiving).play();
 }
 
 }  // namespace strake::sim

@@ -6,6 +6,7 @@ namespace strake::sim {
 
 // Runs a random workload under random faults, mends them, demands progress, audits the database
 // and checks the history. The same seed always does the same, whether or not it is traced.
-[[nodiscard]] history::Report run_seed(std::uint64_t seed, Tracer tracer = {});
+[[nodiscard]] history::Report run_seed(std::uint64_t seed, Tracer tracer = {},
+                                       bool archiving = false);
 
 }  // namespace strake::sim

@@ -18,18 +18,28 @@ TEST_P(FixedSeeds, KeepEveryPromise) {
     EXPECT_GT(report.commits, 1U);
   }
 }
+
+TEST_P(FixedSeeds, KeepEveryPromiseWithAnArchive) {
+  for (std::uint64_t i = 0; i < seeds_per_batch / 4; ++i) {
+    const std::uint64_t seed = GetParam() * seeds_per_batch + i;
+    EXPECT_THAT(run_seed(seed, {}, /*archiving=*/true).breaches, testing::IsEmpty())
+        << "replay: strake-sim --trace --archive " << seed;
+  }
+}
 INSTANTIATE_TEST_SUITE_P(Batch, FixedSeeds, testing::Range<std::uint64_t>(0, 8));
 
 TEST(Seeds, ReplayExactly) {
-  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+  for (std::uint64_t seed = 0; seed < 15; ++seed) {
+    const bool archiving = seed >= 10;
     std::array<std::vector<std::string>, 2> traces;
     std::size_t traced_reads = 0;
     for (auto& trace : traces) {
-      traced_reads = run_seed(seed, [&](const std::string& line) { trace.push_back(line); }).reads;
+      traced_reads =
+          run_seed(seed, [&](const std::string& line) { trace.push_back(line); }, archiving).reads;
     }
     const auto [one, other] = std::ranges::mismatch(traces[0], traces[1]);
     ASSERT_TRUE(one == traces[0].end()) << "seed " << seed << " diverges at " << *one;
-    EXPECT_EQ(run_seed(seed).reads, traced_reads);
+    EXPECT_EQ(run_seed(seed, {}, archiving).reads, traced_reads);
   }
 }
 

@@ -1,0 +1,246 @@
+#include "sim/seeds/vault.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "backup/archive_reader.hpp"
+
+namespace strake::sim {
+
+// The archive's part of one run of the server.
+class Vault::Run final : public Follower, private server::ArchiveGate::Clock {
+ public:
+  Run(Vault& vault, ServerProcess& process)
+      : vault_(vault),
+        process_(process),
+        changed_(vault.scheduler_),
+        archiver_(vault.setup_, process.store(), gate_, alarm_) {
+    vault_.run_ = this;
+  }
+  Run(const Run&) = delete;
+  Run& operator=(const Run&) = delete;
+  ~Run() override {
+    std::ignore = problems();
+    vault_.run_ = nullptr;
+  }
+
+  void start() override {
+    process_.thread([this] {
+      archiver_.run();
+      alarm_.rethrow_if_sounded();
+    });
+    archiver_.open_gate();
+    note_promise(process_.store().newest().commit());
+    process_.thread([this] { keep_backing_up(); });
+  }
+
+  void await(CommitNumber forced) override {
+    gate_.let_through(forced);
+    note_promise(forced);
+  }
+
+  void on_end() override { wake_all(); }
+
+  [[nodiscard]] std::vector<std::string> problems() {
+    core::HostReport report;
+    gate_.add_to(report);
+    vault_.has_gap_ |= report.archive && report.archive->gaps > 0;
+    return report.problems;
+  }
+
+  void back_up() {
+    gate_.before_backup();
+    Copy backup = copy_of(process_.store());
+    const CommitNumber commit = backup.commit.number;
+    vault_.scheduler_.trace("a backup has commit {}", commit);
+    vault_.backups_.push_back(std::move(backup));
+    gate_.on_backup(commit);
+  }
+
+ private:
+  Time now() override { return vault_.server_.machine().now(); }
+  void wake_all() override { changed_.notify(vault_.server_.options.thread_latency); }
+
+  void sleep(std::unique_lock<std::mutex>& lock, Time deadline) override {
+    lock.unlock();
+    if (!process_.ended()) changed_.wait(vault_.server_.machine().until(deadline));
+    lock.lock();
+    if (process_.ended()) throw Killed{};
+  }
+
+  void note_promise(CommitNumber commit) {
+    if (!problems().empty() || process_.ended()) return;
+    vault_.promised_ = commit;
+    vault_.promised_from_ = vault_.backups_.size() - 1;
+  }
+
+  void keep_backing_up() {
+    for (Dice& dice = vault_.scheduler_.dice(); !vault_.auditing_;) {
+      try {
+        if (vault_.backups_.size() == 1 || dice.percent(30)) back_up();
+      } catch (const Error& error) {
+        vault_.scheduler_.trace("a backup fails: {}", error.what());
+      }
+      vault_.try_newest_backup();
+      const Time due = now() + dice.scale(vault_.backup_interval_ / 4, vault_.backup_interval_);
+      while (now() < due) process_.rest(std::min<Duration>(20ms, due - now()));
+    }
+  }
+
+  Vault& vault_;
+  ServerProcess& process_;
+  Signal changed_;
+  Alarm alarm_{[] {}};
+  server::ArchiveGate gate_{this};
+  server::Archiver archiver_;
+};
+
+Vault::Vault(World& world, Complain complain)
+    : scheduler_(world.scheduler()),
+      server_(world.server()),
+      complain_(std::move(complain)),
+      folder_(scheduler_.dice()),
+      setup_{.archive = folder_.path() / "archive",
+             .database = Directory(folder_.path()).make_child("database"),
+             .file_bytes = scheduler_.dice().scale(8, 512) * block_size,
+             .tail_bytes = scheduler_.dice().scale(4, 256) * block_size,
+             .slow_reads = std::launch::deferred},
+      stall_odds_(scheduler_.dice().scale(100, 100'000)),
+      backup_interval_(scheduler_.dice().scale(300ms, 20s)),
+      backups_(1) {
+  Dice& dice = scheduler_.dice();
+  spdlog::set_level(spdlog::level::off);
+  server_.options.store.kept_log_bytes = dice.percent(70) ? 1 << 30 : dice.scale(1 << 12, 1 << 20);
+  server_.options.follower = [this](ServerProcess& process) {
+    return std::make_unique<Run>(*this, process);
+  };
+  server_.after_stop = [this](Crash how) {
+    if (how == Crash::power_loss) folder_.cut_power();
+    try_newest_backup();
+  };
+  folder_.before = [this, &dice](const SimDisk::Operation& operation) {
+    if (!auditing_ && dice.below(stall_odds_) == 0) {
+      scheduler_.trace("the archive's disk stalls");
+      scheduler_.sleep(dice.scale(10ms, 3s));
+    }
+    return server_.on_disk_operation(operation);
+  };
+}
+
+Vault::~Vault() {
+  server_.after_stop = nullptr;
+  server_.stop(Crash::kill);
+  server_.options.follower = nullptr;
+  server_.options.store.kept_log_bytes = 0;
+}
+
+Vault::Copy Vault::copy_of(Store& store) {
+  const Snapshot state = store.newest().for_backup();
+  Copy copy{{state.commit(), epoch_of(state.commit(), store.epochs())}, store.recovered_extents()};
+  for (PageId first = 0; const Extent& extent : copy.extents) {
+    for (PageId id = first; id < first + extent.pages; ++id) {
+      Page page = store.read(id, state, /*bulk=*/true);
+      if (page.count() > 0) copy.pages[id] = std::move(page);
+    }
+    first += extent_pages;
+  }
+  return copy;
+}
+
+void Vault::restore(Copy& backup) {
+  const auto histories = Directory::find(setup_.archive)
+                             ? archived_histories(Directory(setup_.archive))
+                             : std::vector<std::uint64_t>();
+  const auto archive =
+      histories.empty() ? std::nullopt : backup::ArchiveReader::open(setup_.archive, histories[0]);
+  if (!archive) return;
+  const auto apply = [&](const WholeCommit& commit) {
+    const std::uint64_t print = storage::checksum(encode(commit).bytes(), 0);
+    if (restored_.emplace(commit.number, print).first->second != print) {
+      complain_(fmt::format("two restores differ in commit {}", commit.number));
+    }
+    for (const Redo& part : commit.parts) {
+      for (const PageRedo& redo : part.pages()) {
+        if (!issued(backup.extents, object_id(redo.page, redo.objects.ranges().back().last))) {
+          throw Corrupt("the archive lacks a grant of ids");
+        }
+        backup.pages[redo.page] = apply_redo(backup.pages[redo.page], {&redo.records, 1});
+      }
+    }
+    backup.commit = {commit.number};
+  };
+  const auto visit = [&](const ArchiveRecord& record) {
+    if (const auto* commit = std::get_if<WholeCommit>(&record)) apply(*commit);
+    if (const auto* grant = std::get_if<ExtentRecord>(&record)) merge_grant(backup.extents, *grant);
+    if (const auto* all = std::get_if<std::vector<Extent>>(&record)) {
+      for (ExtentIndex i = 0; i < all->size(); ++i) merge_grant(backup.extents, {i, (*all)[i]});
+    }
+    return true;
+  };
+  if (!has_gap_) std::ignore = archive->verify([](auto, auto) {});
+  const CommitNumber from = backup.commit.number;
+  archive->read(backup.commit, visit, [](auto, auto) {});
+  const Directory folder(setup_.archive / history_folder_name(histories[0]));
+  const auto in_files = last_readable(folder, histories[0], archived_files(folder)).last;
+  if (in_files) archived_.emplace(in_files->number, in_files->epoch);
+  if (const auto& end = archive->end()) archived_.emplace(end->through.number, end->through.epoch);
+  if (backup.commit.number > std::max(from, archived_.empty() ? 0 : archived_.rbegin()->first)) {
+    complain_("a restore went past both the files and the end");
+  }
+  std::erase_if(backup.pages, [](const auto& entry) { return entry.second.count() == 0; });
+}
+
+void Vault::try_newest_backup() {
+  if (run_ != nullptr) std::ignore = run_->problems();
+  Copy copy = backups_.at(promised_from_);
+  try {
+    restore(copy);
+  } catch (const Error& error) {
+    if (!has_gap_ || !std::string_view(error.what()).starts_with("the archive lacks commits")) {
+      complain_(fmt::format("a restore fails: {}", error.what()));
+    }
+  }
+  const CommitNumber reached = copy.commit.number;
+  scheduler_.trace("a restore reaches commit {}", reached);
+  if (reached < promised_) {
+    complain_(fmt::format("a restore ends at commit {}, and {} was confirmed with no problem",
+                          reached, promised_));
+  }
+}
+
+void Vault::audit() {
+  auditing_ = true;
+  const auto finish = [this](Action job) {
+    const auto task = scheduler_.spawn(server_.machine(), std::move(job));
+    scheduler_.wait_until([&] { return task->done(); }, 1h);
+  };
+  scheduler_.sleep(10s);
+  const auto asks_for_a_backup = [&](const std::string& problem) {
+    return (has_gap_ && problem.find("has a gap") != std::string::npos) ||
+           problem.find("has no backup") != std::string::npos;
+  };
+  if (std::ranges::any_of(run_->problems(), asks_for_a_backup)) finish([&] { run_->back_up(); });
+  scheduler_.wait_until([&] { return run_->problems().empty(); }, 1min);
+  for (const std::string& problem : run_->problems()) complain_("with no fault, " + problem);
+
+  Copy truth;
+  finish([&] { truth = copy_of(server_.store()); });
+  const auto same = [](const auto& one, const auto& other) {
+    return one.first == other.first &&
+           std::ranges::equal(one.second.encoded().bytes(), other.second.encoded().bytes());
+  };
+  for (const Copy& backup : {backups_.back(), has_gap_ ? backups_.back() : backups_.front()}) {
+    Copy copy = backup;
+    restore(copy);
+    if (copy.commit.number != truth.commit.number ||
+        !std::ranges::equal(copy.pages, truth.pages, same)) {
+      complain_(fmt::format("the backup of commit {} restores wrongly", backup.commit.number));
+    }
+  }
+  for (const auto& [number, epoch] : archived_) {
+    if (number > truth.commit.number || epoch != epoch_of(number, server_.store().epochs())) {
+      complain_(fmt::format("a restore had a commit {} that the database aborted", number));
+    }
+  }
+}
+
+}  // namespace strake::sim

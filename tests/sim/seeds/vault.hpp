@@ -1,0 +1,58 @@
+#pragma once
+#include "runtime/archiver.hpp"
+#include "sim/seeds/frail_folder.hpp"
+#include "sim/world.hpp"
+
+namespace strake::sim {
+
+// Gives a server the real archiver and its gate, takes backups now and then, and restores them:
+// while the server runs, after each crash, and at the end.
+class Vault {
+ public:
+  using Complain = std::function<void(std::string)>;
+
+  // Before the server's first start.
+  Vault(World& world, Complain complain);
+  Vault(const Vault&) = delete;
+  Vault& operator=(const Vault&) = delete;
+  // Stops the server, which has no archive from then on.
+  ~Vault();
+
+  // Once the faults are over and all commits have ended. The archive must become healthy, and every
+  // restore so far must have given only commits that the database has.
+  void audit();
+
+ private:
+  class Run;
+
+  struct Copy {
+    CommitId commit;
+    std::vector<Extent> extents;
+    std::map<PageId, Page> pages;  // None is empty.
+  };
+
+  [[nodiscard]] static Copy copy_of(Store& store);
+  // Carries it as far as the archive goes, or as it can before it throws Error.
+  void restore(Copy& backup);
+  void try_newest_backup();
+
+  Scheduler& scheduler_;
+  Server& server_;
+  Complain complain_;
+  FrailFolder folder_;
+  server::Archiver::Setup setup_;
+  std::uint64_t stall_odds_;
+  Duration backup_interval_;
+
+  Run* run_ = nullptr;
+  bool auditing_ = false;
+  std::vector<Copy> backups_;
+  // What was last let through while no problem was reported, and the newest backup then.
+  CommitNumber promised_ = 0;
+  std::size_t promised_from_ = 0;
+  bool has_gap_ = false;
+  std::map<CommitNumber, std::uint64_t> restored_;  // A checksum of each that a restore has given.
+  std::set<std::pair<CommitNumber, std::uint64_t>> archived_;  // Where they ended, with the epoch.
+};
+
+}  // namespace strake::sim
