@@ -2,10 +2,22 @@
 
 import os
 import zlib
+from pathlib import Path
 
-from AS5_archive_doubles_a_commit import archive_one_save
 from E48_memory_never_returned import growth_over_dropped_files
-from harness import BIN, MIB, Server, attempt, expect_good_end, make_objects, read, write
+from harness import (
+    BIN,
+    HANG_TIME,
+    MIB,
+    Server,
+    attempt,
+    expect_good_end,
+    make_objects,
+    read,
+    require,
+    within,
+    write,
+)
 
 LARGE_COMMIT = """
 db = strake.connect(url, timeout=100)
@@ -24,6 +36,23 @@ def test_large_commits():
     for client in [server.python(LARGE_COMMIT, name) for name in range(6)]:
         expect_good_end(client)
     expect_within(server, 160)
+
+
+def archive_one_save(mebibytes):
+    server = Server("--archive", Path("archive").resolve(), memory="256MiB")
+    make_objects(server.connect(timeout=HANG_TIME), mebibytes, bytes(MIB))
+    commit = server.status()["commit"]
+    archived = within(HANG_TIME, lambda: server.status()["archive"]["commit"] >= commit)
+    require(archived, "the archive to catch up")
+    return server
+
+
+def test_archived_commit_of_nearly_half():
+    server = archive_one_save(110)
+    expect_within(server, 290)
+    server.kill()
+    server.start()
+    expect_within(server, 290)
 
 
 def test_archived_commit():

@@ -1,7 +1,6 @@
 // What a power cut or damage does to an archive whose newest records are forced only in its tail.
 #include "backup/archive_reader.hpp"
 #include "folder/archive_writer.hpp"
-#include "model/limits.hpp"
 #include "operations/excerpts.hpp"
 #include "operations/fixture.hpp"
 
@@ -13,6 +12,7 @@ using testing::ThrowsMessage;
 class ArchiveWithATail : public testing::Test {
  protected:
   static constexpr std::uint64_t history = 7;
+  static constexpr std::uint64_t tail_bytes = 8 << 20;
 
   ArchiveWithATail() { start(0); }
 
@@ -22,17 +22,11 @@ class ArchiveWithATail : public testing::Test {
     source.epochs.push_back({100 + source.epochs.size(), recovered});
     writer.emplace(directory, source, /*file_bytes=*/1 << 30);
     writer->append({through = recovered});
-    writer->use_tail();
+    writer->use_tail(tail_bytes);
   }
 
   void commit(std::size_t size, const std::function<void()>& await_log = [] {}) {
-    RedoBuilder redo;
-    for (PageId page = 1; size > 0; ++page) {
-      const std::string some(std::min(size, limits::stored_object), 'x');
-      redo.put(object_id(page, 0), Kind::plain, bytes_of(some));
-      size -= some.size();
-    }
-    writer->append(excerpt_after(through, redo.finish()), await_log);
+    writer->append(excerpt_after(through, size), await_log);
     ++through;
   }
 
@@ -129,7 +123,7 @@ TEST_F(ArchiveWithATail, ProvesADiskOldAfterAPowerCutThoughItsEndIsDamaged) {
 }
 
 TEST_F(ArchiveWithATail, KeepsAllThatItsFileMayLoseAsTheRingGoesRound) {
-  for (bool tidies = false; fs::file_size(file) < 5 * ArchiveTail::usual_bytes / 2;) {
+  for (bool tidies = false; fs::file_size(file) < 5 * tail_bytes / 2;) {
     commit(250'000);
     tidies |= through > 40;  // Until then the ring fills.
     if (tidies) writer->tidy();
@@ -138,6 +132,35 @@ TEST_F(ArchiveWithATail, KeepsAllThatItsFileMayLoseAsTheRingGoesRound) {
     ASSERT_EQ(restorable(), through);
     write_file(file, whole);
   }
+}
+
+TEST_F(ArchiveWithATail, OneThatCannotBeReadIsReportedAndCostsNothingOnceItCan) {
+  const std::size_t forced = fs::file_size(file);
+  commit(10);
+  commit(10);
+  writer.reset();
+  const std::string whole = read_file(file);
+  const auto is_named = ThrowsMessage<DiskError>(HasSubstr(tail.string()));
+  fs::rename(tail, folder.path() / "sound");
+  fs::create_directories(tail / "unreadable");
+  for (const std::string& rest : {std::string(), std::string(whole.size() - forced, '\0')}) {
+    write_file(file, whole.substr(0, forced) + rest);
+    EXPECT_THAT([&] { std::ignore = restorable(); }, is_named);
+    EXPECT_THAT([&] { start(2); }, is_named);
+  }
+  fs::remove_all(tail);
+  fs::rename(folder.path() / "sound", tail);
+  start(2);
+  EXPECT_EQ(restorable(), 2);
+}
+
+TEST_F(ArchiveWithATail, OneThatCannotBeReadStopsNoServerWhoseFileIsWhole) {
+  commit(10);
+  writer.reset();
+  fs::remove(tail);
+  fs::create_directories(tail / "unreadable");
+  EXPECT_THROW(std::ignore = restorable(), DiskError) << "verify reads everything";
+  EXPECT_EQ(ArchiveWriter(directory, source, 1 << 30).through(), 1);
 }
 
 TEST_F(ArchiveWithATail, NeedsNoneOnceItIsClosed) {

@@ -1,16 +1,25 @@
 #pragma once
+#include <strake/text.hpp>
+
 #include "folder/archive.hpp"
+#include "model/limits.hpp"
 
 namespace strake::test {
 
-// One group, with the commit that follows `after`.
-inline LogExcerpt excerpt_after(CommitNumber after, Redo redo = {}) {
-  using namespace storage;
-  const std::vector<LogRecord> records{CommitRecord{{}, after + 1, std::move(redo)}};
-  const GroupHeader header{.begin = {after * block_size}, .size = encoded_size(records)};
-  std::vector<std::byte> bytes(group_header + header.size);
-  encode_into(bytes.data() + frame_header, header);
-  encode_into(bytes.data() + group_header, records);
+// One group, with the commit that follows `after`. That writes `size` bytes.
+inline LogExcerpt excerpt_after(CommitNumber after, std::size_t size = 0) {
+  RedoBuilder redo;
+  for (PageId page = 1; size > 0; ++page) {
+    const std::string some(std::min(size, limits::stored_object), 'x');
+    redo.put(object_id(page, 0), Kind::plain, bytes_of(some));
+    size -= some.size();
+  }
+  const std::vector<storage::LogRecord> records{
+      storage::CommitRecord{{}, after + 1, redo.finish()}};
+  const storage::GroupHeader header{.begin = {after * block_size}, .size = encoded_size(records)};
+  std::vector<std::byte> bytes(storage::group_header + header.size);
+  encode_into(bytes.data() + storage::frame_header, header);
+  encode_into(bytes.data() + storage::group_header, records);
   return {after, {{{Buffer::copy(bytes)}, after + 1}}};
 }
 

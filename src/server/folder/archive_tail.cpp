@@ -14,13 +14,14 @@ std::size_t before_wrap(std::uint64_t offset, std::size_t size, std::uint64_t ca
 
 ArchiveTail::ArchiveTail(const Directory& folder, std::uint64_t bytes)
     : file_(folder, archive_tail_name, O_WRONLY | O_CREAT),
-      capacity_(std::max(bytes, file_.size())) {
+      capacity_(std::max(bytes, storage::round_up(file_.size()))) {
   const std::string zeros(16 * block_size, '\0');
   for (std::uint64_t at = storage::round_down(file_.size()); at < capacity_; at += zeros.size()) {
     file_.write(std::string_view(zeros).substr(0, capacity_ - at), at);
   }
   file_.force();
   folder.force();
+  file_.bypass_cache();
 }
 
 void ArchiveTail::write(Bytes bytes, std::uint64_t offset) const {

@@ -16,12 +16,12 @@ inline constexpr const char* archive_tail_name = "00000000000000000000.tail";
 // Calls throw DiskError.
 class ArchiveTail {
  public:
-  static constexpr std::uint64_t usual_bytes = 8 << 20;
+  static constexpr std::uint64_t usual_bytes = 16 << 20;
 
   // Makes the file, if need be. It is filled with zeros, so that no force need record its layout.
   ArchiveTail(const Directory& folder, std::uint64_t bytes);
 
-  // Durably takes whole blocks, which belong at `offset` of the newest file.
+  // Durably takes whole blocks of aligned memory, which belong at `offset` of the newest file.
   void write(Bytes bytes, std::uint64_t offset) const;
   [[nodiscard]] const PrivateFile& file() const { return file_; }
   [[nodiscard]] std::uint64_t capacity() const { return capacity_; }

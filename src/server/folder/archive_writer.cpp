@@ -242,13 +242,13 @@ void ArchiveWriter::append(const LogExcerpt& excerpt, const std::function<void()
   const auto start = join(excerpt);
   following_ &= !excerpt.skipped;
   const bool continues = start && appendable_ && start == through_;
-  const bool by_tail = continues && fits_in_tail(excerpt);
+  const auto by_tail = continues ? room_in_tail(excerpt) : std::nullopt;
   if (!by_tail) await_log();
   if (!start) return;
   if (!continues) begin_file(*start, excerpt);
 
   const RecordPoint before = file_->end();
-  if (by_tail) file_->hold();
+  if (by_tail) file_->hold(*by_tail);
   add_news(excerpt, *start);
   const bool added = file_->end() != before;
   if (by_tail) {
@@ -256,7 +256,6 @@ void ArchiveWriter::append(const LogExcerpt& excerpt, const std::function<void()
     check(unforced_bytes() <= tail_->capacity(), "the tail keeps all that the file may lose");
     if (added) tail_->write(file_->held(), before.offset);
     await_log();
-    file_->write();
   } else if (added) {
     force_file();
   }
@@ -267,28 +266,31 @@ void ArchiveWriter::append(const LogExcerpt& excerpt, const std::function<void()
     end_.time = excerpt.read_at;
   }
   note_end();
-  if (added) end_file_.force();
+  if (added) end_file_.file().start_writing();  // The disk works on that while the file is written.
+  file_->write();
+  if (added) force_end();
   // The next file would have to repeat what is unfinished, and commits would wait for that.
   const bool full = file_->end().offset >= file_bytes_ + 8 * excerpt.unfinished_bytes;
   if (full && *through_ > file_start_) begin_file(*through_, excerpt);
   require_in_place();
 }
 
-bool ArchiveWriter::fits_in_tail(const LogExcerpt& excerpt) const {
+std::optional<std::uint64_t> ArchiveWriter::room_in_tail(const LogExcerpt& excerpt) const {
   // Those that repeat the extents or the accounts are rare, as are those that catch up.
-  if (!tail_ || excerpt.skipped || excerpt.more || excerpt.accounts) return false;
+  if (!tail_ || excerpt.skipped || excerpt.more || excerpt.accounts) return std::nullopt;
   // Each group also has a frame and a history, and may have the mark of its epoch.
   constexpr std::uint64_t most_overhead = 64;
   std::uint64_t most = 2 * block_size;
   for (const LogExcerpt::Entry& entry : excerpt.groups) {
-    if (entry.parts_from && !following_) return false;
+    if (entry.parts_from && !following_) return std::nullopt;
     most += entry.group.bytes.size() + most_overhead;
   }
-  return unforced_bytes() + most <= tail_->capacity();
+  return unforced_bytes() + most <= tail_->capacity() ? std::optional(most) : std::nullopt;
 }
 
 void ArchiveWriter::use_tail(std::uint64_t bytes) {
   if (std::exchange(tried_tail_, true)) return;
+  force_end();  // It may still speak of the last run's tail.
   try {
     tail_.emplace(folder_, bytes);
   } catch (const DiskError& error) {
@@ -297,9 +299,15 @@ void ArchiveWriter::use_tail(std::uint64_t bytes) {
   }
 }
 
-void ArchiveWriter::tidy() {
-  if (unforced_bytes() == 0) return;
-  unforced_bytes() >= tail_->capacity() / 2 ? settle() : file_->write_behind();
+void ArchiveWriter::tidy(bool all, std::launch policy) {
+  if (all) force_end();
+  if (!tail_) return;
+  // The rest is room for the largest group, and for those that an excerpt may have before it.
+  if (unforced_bytes() > tail_->capacity() / 8 * 5) return settle();
+  file_->poll_force();
+  if (all || file_->end().offset - file_->forced().offset >= tail_->capacity() / 4) {
+    file_->begin_force(policy);
+  }
 }
 
 void ArchiveWriter::settle() {
@@ -307,7 +315,7 @@ void ArchiveWriter::settle() {
     force_file();
     note_end();
   }
-  end_file_.force();
+  force_end();
 }
 
 void ArchiveWriter::close() {
@@ -380,7 +388,7 @@ void ArchiveWriter::begin_file(CommitNumber start, const LogExcerpt& excerpt) {
   if (accounts) add_accounts(as_record(*accounts));
   force_file();
   note_end();
-  end_file_.force();
+  force_end();
   appendable_ = current_ = true;
   following_ = false;
 }
@@ -431,6 +439,11 @@ void ArchiveWriter::note_end() {
   if (*through_ >= end_.through.number) end_.through = id_of(*through_);
   if (accounts_.revision > end_.accounts.revision) end_.accounts = accounts_;
   end_file_.write(encode(end_), /*with_twin=*/true);
+}
+
+void ArchiveWriter::force_end() {
+  end_file_.force();
+  known_forced_ = end_.forced.value().offset;
 }
 
 }  // namespace strake

@@ -46,11 +46,10 @@ class ArchiveWriter {
   // Makes short appends quick from now on, if the disk has room for a tail. This and the next three
   // are for a writer that has a current file.
   void use_tail(std::uint64_t bytes = ArchiveTail::usual_bytes);
-  // Keeps room in the tail. It may take a while, so it is best called when no commit waits.
-  void tidy();
-  // Forces the file, so that it needs no tail, and the time of the last append().
-  void settle();
-  // Settles, and removes the tail.
+  // Keeps room in the tail, by forcing the file on another thread. It waits only if that lags.
+  // `all` has it begin that however little is unforced, and force the time of the last append().
+  void tidy(bool all = false, std::launch policy = std::launch::async);
+  // Forces the file, and removes the tail.
   void close();
 
   [[nodiscard]] const Directory& folder() const { return folder_; }
@@ -74,10 +73,10 @@ class ArchiveWriter {
   void require_same_last_commit(const LogExcerpt& excerpt) const;
   [[nodiscard]] bool reaches_accounts(const LogExcerpt& excerpt) const;
   void begin_file(CommitNumber start, const LogExcerpt& excerpt);
-  [[nodiscard]] bool fits_in_tail(const LogExcerpt& excerpt) const;
-  [[nodiscard]] std::uint64_t unforced_bytes() const {
-    return file_->end().offset - file_->forced().offset;
-  }
+  // The most that the excerpt takes there, if it can go by the tail.
+  [[nodiscard]] std::optional<std::uint64_t> room_in_tail(const LogExcerpt& excerpt) const;
+  // What a reader may have to take from the tail after a power cut.
+  [[nodiscard]] std::uint64_t unforced_bytes() const { return file_->end().offset - known_forced_; }
   void add_news(const LogExcerpt& excerpt, CommitNumber start);
   void add(ArchiveRecord record);
   void add_extents();
@@ -86,12 +85,15 @@ class ArchiveWriter {
   void force_file();
   void require_in_place() const;
   void note_end();
+  void force_end();
+  void settle();
 
   Directory folder_;
   const ArchiveSource& source_;
   std::uint64_t file_bytes_;
   SlotFile end_file_;
   ArchiveEnd end_;
+  std::uint64_t known_forced_ = 0;  // How far the file is forced, as the end has durably said.
 
   std::optional<CommitNumber> through_;
   // In format 1, whose commits name no epoch: the checksum of the last.

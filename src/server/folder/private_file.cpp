@@ -68,12 +68,28 @@ void PrivateFile::write(std::string_view text, std::uint64_t offset) const {
 void PrivateFile::write_behind(std::uint64_t offset) const {
   constexpr off_t in_flight = 2 << 20;
   const off_t settled = static_cast<off_t>(offset) - in_flight;
-  require(sync_file_range(descriptor_.get(), 0, 0, SYNC_FILE_RANGE_WRITE) == 0, "write");
+  start_writing();
   if (settled <= 0) return;
   require(sync_file_range(descriptor_.get(), 0, settled, SYNC_FILE_RANGE_WAIT_BEFORE) == 0,
           "write");
   posix_fadvise(descriptor_.get(), 0, settled, POSIX_FADV_DONTNEED);
 }
+
+void PrivateFile::start_writing() const {
+  require(sync_file_range(descriptor_.get(), 0, 0, SYNC_FILE_RANGE_WRITE) == 0, "write");
+}
+
+void PrivateFile::write_out(std::uint64_t begin, std::uint64_t end, std::size_t piece) const {
+  for (std::uint64_t at = begin; at < end; at += piece) {
+    const auto size = static_cast<off_t>(std::min(piece, end - at));
+    require(sync_file_range(descriptor_.get(), static_cast<off_t>(at), size,
+                            SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) == 0,
+            "write");
+  }
+  posix_fadvise(descriptor_.get(), 0, static_cast<off_t>(begin + 1), POSIX_FADV_DONTNEED);
+}
+
+void PrivateFile::bypass_cache() const { fcntl(descriptor_.get(), F_SETFL, O_DIRECT); }
 
 void PrivateFile::truncate(std::uint64_t size) const {
   require(ftruncate(descriptor_.get(), static_cast<off_t>(size)) == 0, "shorten");

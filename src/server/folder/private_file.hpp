@@ -29,6 +29,12 @@ class PrivateFile {
   // For a long file: starts to write it out, and waits for and forgets what lies well before
   // `offset`, so that it never crowds the disk's queue or the operating system's cache.
   void write_behind(std::uint64_t offset) const;
+  // Starts to write out what has changed, and does not wait.
+  void start_writing() const;
+  // Writes a range out in pieces of this size, one after another, and forgets what is before it.
+  void write_out(std::uint64_t begin, std::uint64_t end, std::size_t piece) const;
+  // Where the file system can. Writes must then be of whole blocks, from aligned memory.
+  void bypass_cache() const;
   void truncate(std::uint64_t size) const;
   void force() const;
   // Likewise, but not the file's times, which spares the file system's journal after an overwrite.

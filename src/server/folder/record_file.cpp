@@ -4,11 +4,10 @@
 #include <strake/errors.hpp>
 #include <strake/text.hpp>
 
+#include "base/check.hpp"
+
 namespace strake {
 namespace {
-
-// Small enough that a log on the same disk never queues behind much.
-constexpr std::size_t write_bytes = 512 << 10;
 
 struct FrameHeader {
   std::uint64_t checksum = 0;
@@ -62,7 +61,7 @@ SpareFrames SpareFrames::in(std::vector<std::byte> bytes, RecordPoint begin) {
 bool ends_unwritten(const PrivateFile& file, std::uint64_t offset) {
   // The stamp is forced before anything follows it.
   if (offset == 0 && file.size() > record_header + encoded_size(Stamp{})) return false;
-  std::vector<std::byte> bytes(write_bytes);
+  std::vector<std::byte> bytes(128 * block_size);
   for (std::uint64_t at = offset;;) {
     const auto piece = std::span(bytes).first(file.read(bytes, at));
     if (piece.empty()) return true;
@@ -97,32 +96,54 @@ void RecordWriter::add_frame(std::size_t size, const storage::Pieces& payload) {
 
 void RecordWriter::append(Bytes bytes) {
   while (!bytes.empty()) {
-    if (!holding_ && buffer_.size() == write_bytes) {
+    if (buffered_ == buffer_.size()) {
+      check(!holding_, "no more is held than was announced");
       write();
-      write_behind();
+      file_.write_behind(end_.offset - write_bytes);
     }
-    const Bytes some =
-        holding_ ? bytes : bytes.first(std::min(bytes.size(), write_bytes - buffer_.size()));
-    buffer_.insert(buffer_.end(), some.begin(), some.end());
+    const Bytes some = bytes.first(std::min(bytes.size(), buffer_.size() - buffered_));
+    copy_bytes(some, buffer_.data() + buffered_);
+    buffered_ += some.size();
     end_.offset += some.size();
     bytes = bytes.subspan(some.size());
   }
 }
 
+void RecordWriter::hold(std::size_t most) {
+  write();
+  buffer_ = memory_.get(most);
+  holding_ = true;
+}
+
 void RecordWriter::write() {
-  file_.write(text_of(std::span(buffer_)), end_.offset - buffer_.size());
-  buffer_.clear();
+  file_.write(text_of(held()), end_.offset - buffered_);
+  buffered_ = 0;
+  buffer_ = memory_.get(write_bytes);
   holding_ = false;
 }
 
-void RecordWriter::write_behind() {
-  if (end_.offset < written_behind_ + write_bytes) return;
-  file_.write_behind(end_.offset - write_bytes);
-  written_behind_ = end_.offset;
+void RecordWriter::begin_force(std::launch policy) {
+  if (forcing_.valid() || forced_ == end_) return;
+  forcing_ = std::async(policy, [this, from = forced_, to = end_] {
+    file_.write_out(from.offset, to.offset, write_bytes);
+    file_.force();
+    return to;
+  });
+}
+
+void RecordWriter::poll_force() {
+  if (!forcing_.valid() || forcing_.wait_for(Duration::zero()) == std::future_status::timeout)
+    return;
+  await_force();
+}
+
+void RecordWriter::await_force() {
+  if (forcing_.valid()) forced_ = forcing_.get();
 }
 
 void RecordWriter::force() {
   write();
+  await_force();  // Of two forces at once, only one would hear of a failure.
   file_.force();
   forced_ = end_;
   if (!std::exchange(named_, true)) folder_.force();

@@ -1,5 +1,6 @@
 #pragma once
 #include <array>
+#include <future>
 #include <optional>
 #include <vector>
 
@@ -81,34 +82,44 @@ class RecordWriter {
   [[nodiscard]] std::uint64_t size_with(const T& record) const {
     return end_.offset + record_header + encoded_size(record);
   }
-  // Keeps what is added from the file, until the next write() or force().
-  void hold() { holding_ = true; }
-  [[nodiscard]] Bytes held() const { return buffer_; }
+  // Keeps what is added from the file, until the next write() or force(). That may be `most` bytes.
+  void hold(std::size_t most);
+  // In aligned memory.
+  [[nodiscard]] Bytes held() const { return buffer_.first(buffered_); }
   // Lets readers see all that has been added, though a crash may undo it.
   void write();
-  // Starts to write the file out, once enough of it waits for that.
-  void write_behind();
+  // Begins to force what has been written, gently, unless it is at that already.
+  void begin_force(std::launch policy);
+  // Takes note if that has ended, and throws if it failed.
+  void poll_force();
   // Makes the file and its name durable.
   void force();
   void seal();
 
   [[nodiscard]] const PrivateFile& file() const { return file_; }
   [[nodiscard]] RecordPoint end() const { return end_; }
-  // Where it ended at the last force().
+  // How far it is known to be forced.
   [[nodiscard]] RecordPoint forced() const { return forced_; }
 
  private:
+  // Small enough that a log on the same disk never queues behind much.
+  static constexpr std::size_t write_bytes = 512 << 10;
+
   void add_frame(std::size_t size, const storage::Pieces& payload);
   void append(Bytes bytes);
+  void await_force();
 
   Directory folder_;
   PrivateFile file_;
   RecordPoint end_;
   RecordPoint forced_;
-  std::uint64_t written_behind_ = 0;
-  std::vector<std::byte> buffer_;
+  storage::Blocks memory_;
+  std::span<std::byte> buffer_ = memory_.get(write_bytes);
+  std::size_t buffered_ = 0;
   bool holding_ = false;
   bool named_ = false;
+  std::future<RecordPoint>
+      forcing_;  // Last, as it uses the file. The writer must not move meanwhile.
 };
 
 // Throws Corrupt, naming the file and the place, or DiskError.

@@ -87,7 +87,7 @@ bool Archiver::try_to_catch_up(bool last) {
       if (surveying) survey();
       gate_.on_archived(*writer_->through(), writer_->revision(),
                         !more && gate_.now() - began < quick_write);
-      surveying ? writer_->settle() : writer_->tidy();
+      writer_->tidy(/*all=*/surveying, setup_.slow_work);
       // A backup is noted between passes, and under load the log may never end.
       if (gate_.backup() && !surveying && !last) break;
     }

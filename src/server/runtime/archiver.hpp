@@ -24,7 +24,7 @@ class Archiver {
     std::function<bool()> is_inherited = [] { return false; };
     std::uint64_t file_bytes = 256 << 20;
     std::uint64_t tail_bytes = ArchiveTail::usual_bytes;  // Zero for none.
-    std::launch slow_reads = std::launch::async;          // Those of files that were unreadable.
+    std::launch slow_work = std::launch::async;           // Forcing files, and reading bad ones.
   };
 
   Archiver(Setup setup, Store& store, ArchiveGate& gate, Alarm& alarm);
@@ -66,7 +66,7 @@ class Archiver {
 
   std::optional<ArchiveWriter> writer_;
   std::optional<ArchiveSurvey> survey_;
-  PassedFileWatch passed_{setup_.slow_reads};
+  PassedFileWatch passed_{setup_.slow_work};
   std::optional<CommitNumber> noted_file_;  // The writer's, as `state_` has it.
   std::optional<LogExcerpt> unwritten_;
   std::uint64_t afresh_for_ = 0;  // How many backups had been announced when it began a file.

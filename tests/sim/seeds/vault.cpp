@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "backup/archive_reader.hpp"
-
 namespace strake::sim {
 
 // The archive's part of one run of the server.
@@ -103,7 +101,7 @@ Vault::Vault(World& world, Complain complain)
              .database = Directory(folder_.path()).make_child("database"),
              .file_bytes = scheduler_.dice().scale(8, 512) * block_size,
              .tail_bytes = scheduler_.dice().scale(4, 256) * block_size,
-             .slow_reads = std::launch::deferred},
+             .slow_work = std::launch::deferred},
       stall_odds_(scheduler_.dice().scale(100, 100'000)),
       backup_interval_(scheduler_.dice().scale(300ms, 20s)),
       backups_(1) {
@@ -179,14 +177,26 @@ void Vault::restore(Copy& backup) {
   if (!has_gap_) std::ignore = archive->verify([](auto, auto) {});
   const CommitNumber from = backup.commit.number;
   archive->read(backup.commit, visit, [](auto, auto) {});
-  const Directory folder(setup_.archive / history_folder_name(histories[0]));
-  const auto in_files = last_readable(folder, histories[0], archived_files(folder)).last;
-  if (in_files) archived_.emplace(in_files->number, in_files->epoch);
-  if (const auto& end = archive->end()) archived_.emplace(end->through.number, end->through.epoch);
+  note_ends(*archive);
   if (backup.commit.number > std::max(from, archived_.empty() ? 0 : archived_.rbegin()->first)) {
     complain_("a restore went past both the files and the end");
   }
   std::erase_if(backup.pages, [](const auto& entry) { return entry.second.count() == 0; });
+}
+
+void Vault::note_ends(const backup::ArchiveReader& archive) {
+  const Directory folder(setup_.archive / history_folder_name(archive.history()));
+  const ArchiveEnd end = archive.end().value_or(ArchiveEnd{});
+  archived_.emplace(end.through.number, end.through.epoch);
+  for (const CommitNumber file : archived_files(folder)) {
+    if (file < end.file_after) continue;
+    try {
+      ArchiveFileReader reader(folder, archive.history(), file,
+                               file == end.file_after ? read_tail(folder, end) : SpareFrames{});
+      while (reader.next()) archived_.emplace(reader.through().number, reader.through().epoch);
+    } catch (const Damage&) {  // NOLINT(bugprone-empty-catch): the restore has judged it.
+    }
+  }
 }
 
 void Vault::try_newest_backup() {

@@ -1,4 +1,5 @@
 #pragma once
+#include "backup/archive_reader.hpp"
 #include "runtime/archiver.hpp"
 #include "sim/seeds/frail_folder.hpp"
 #include "sim/world.hpp"
@@ -34,6 +35,7 @@ class Vault {
   [[nodiscard]] static Copy copy_of(Store& store);
   // Carries it as far as the archive goes, or as it can before it throws Error.
   void restore(Copy& backup);
+  void note_ends(const backup::ArchiveReader& archive);
   void try_newest_backup();
 
   Scheduler& scheduler_;
