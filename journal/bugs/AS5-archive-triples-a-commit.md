@@ -1,6 +1,6 @@
 # AS5: with an archive, one large save passes `--memory`
 
-**Found by** an independent test of the core, by a model. **Partly open.**
+**Found by** an independent test of the core, by a model.
 
 **How it showed.** Under `--memory 256MiB`, a save of 90 MiB took an idle server to 350 MiB, and one of 120 to 443. Without
 an archive they took 146 and 180.
@@ -23,11 +23,14 @@ verified, also with the program before the fix, and restored the last save.
 
 **Cost.** A write may end within a frame, so a killed server leaves a cut frame more often. Readers already allowed for that.
 
-**Open** (`Known.AS5_archive_doubles_a_commit`).
+**What that left.**
 
-- `LogTail` still holds a second copy. Two ways were weighed and not built. Reading the parts from the log as they are written
+- `LogTail` still held a second copy. Two ways were weighed and not built. Reading the parts from the log as they are written
   means that the log may be reused halfway through a frame, or before a failed write is tried again. Sharing the store's copy
   touches every commit's way into the store, and does nothing for an archive that trails.
 - From reading: at a start, `ArchiveWriter::resume` reads the newest file, and holds each record both as bytes and decoded.
   Measured after a kill that followed saves of 110 MiB, a start took 270 MiB with or without the fix, and once 410. With no archive it took 180.
   The known test does not show this.
+
+**Fix, of the rest.** The archive now takes [the log's groups](../53-the-archive-takes-groups.md) as they come, so neither `LogTail` nor a start puts a commit together.
+`Machine.memory.archived_commit_of_nearly_half` is the known test, with a restart added.
