@@ -29,6 +29,7 @@ struct ServerOptions {
   // How often, in percent, a connection has no room for more pages, and the core is busy.
   unsigned congestion = 0;
   std::function<std::unique_ptr<Follower>(ServerProcess&)> follower;
+  serving::Job::Turn turn_at_disk = serving::Job::at_once;
 };
 
 // Unwinds the threads of a process that has ended.

@@ -156,6 +156,12 @@ void Session::note_receiving(Time when) {
   for (const auto& [number, call] : calls_) call->headway.note_receiving(when);
 }
 
+void Session::note_held_back(MessageNumber first) {
+  for (const auto& [number, call] : calls_) {
+    if (number >= first) call->headway.note_held_back();
+  }
+}
+
 void Session::note_reply(const Call& answered, MessageNumber seen) {
   note_sending(seen + 1, answered.answered);  // Those had not reached the server when it was sent.
   for (const auto& [number, call] : calls_) call->headway.note_passed(answered.sent);
@@ -368,11 +374,13 @@ bool Session::receive(ServerMessage message, Time now) {
     const auto* committed = std::get_if<Committed>(&answer.reply);
     if (committed != nullptr) take_commit(committed->commit, call_for(answer));
   }
+  take_recalls(message.notices, now);
   take_changes(message.notices, message.seen, now);
   take_snapshots(message.notices);
   contested_.note(message.notices.contested, now);
   seen_ = message.seen;
   cache_.note_seen(message.seen);
+  if (message.held_back != 0) note_held_back(message.held_back);
   for (Answer& answer : message.answers) finish(std::move(answer), message.seen, now);
   horizon_ = message.visible;
   upkeep_.untrack_idle(horizon_);
@@ -390,7 +398,7 @@ Call& Session::call_for(const Answer& answer) const {
   return **call;
 }
 
-void Session::take_changes(const Notices& notices, MessageNumber seen, Time now) {
+void Session::take_recalls(const Notices& notices, Time now) {
   for (const PageId page : notices.recalled) {
     cache_.recall(page);
     upkeep_.on_recall(page, now);
@@ -399,6 +407,9 @@ void Session::take_changes(const Notices& notices, MessageNumber seen, Time now)
   if (!notices.recalled.empty()) {  // Those pages are about to change.
     for (Footprint* footprint : open_) footprint->first_exchange = sent_ + 1;
   }
+}
+
+void Session::take_changes(const Notices& notices, MessageNumber seen, Time now) {
   cache_.warm(notices.changes, &protocol::Change::page);
   for (const protocol::Change& change : notices.changes) {
     for (Footprint* footprint : open_) {

@@ -83,8 +83,7 @@ ArchiveWriter::ArchiveWriter(Directory folder, const ArchiveSource& source,
 
 // Says whether the file holds anything to carry on from.
 bool ArchiveWriter::resume(CommitNumber after) {
-  SpareFrames tail = after == end_.file_after ? read_tail(folder_, end_) : SpareFrames{};
-  mend_from(tail);
+  SpareFrames unread = mend_from_tail(after);
   RecordPoint whole;
   CommitId through{after};
   CommitNumber start = after;
@@ -93,8 +92,7 @@ bool ArchiveWriter::resume(CommitNumber after) {
   bool of_this_format = false;
   std::optional<Damage> damage;
   try {
-    ArchiveFileReader reader(folder_, source_.history, after,
-                             {.offset = tail.offset, .unread = std::move(tail.unread)});
+    ArchiveFileReader reader(folder_, source_.history, after, std::move(unread));
     reader.drop_leading_parts();
     headed = reader.header().has_value();
     of_this_format = reader.records().format() == record_format;
@@ -151,12 +149,18 @@ bool ArchiveWriter::resume(CommitNumber after) {
 }
 
 // Gives the file what a power cut or a failed write may have kept from it. It reads none of it.
-void ArchiveWriter::mend_from(const SpareFrames& tail) const {
-  if (tail.bytes.empty()) return;
-  const PrivateFile file(folder_, archive_file_name(end_.file_after), O_WRONLY);
-  if (file.size() < tail.offset) return;  // It has lost more than that.
-  file.write(text_of(std::span(tail.bytes)), tail.offset);
-  file.force();
+// Returns what a reader must know of frames that the tail would not give.
+SpareFrames ArchiveWriter::mend_from_tail(CommitNumber after) const {
+  if (after != end_.file_after) return {};
+  const SpareFrames tail = read_tail(folder_, end_);
+  if (!tail.bytes.empty()) {
+    const PrivateFile file(folder_, archive_file_name(after), O_WRONLY);
+    if (file.size() >= tail.offset) {  // Or it has lost more than that.
+      file.write(text_of(std::span(tail.bytes)), tail.offset);
+      file.force();
+    }
+  }
+  return {.offset = tail.offset, .unread = tail.unread};
 }
 
 // Leaves the newest file as it is, and goes on where the end says that it stops. If the end does

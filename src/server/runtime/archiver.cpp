@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 #include <strake/errors.hpp>
 
+#include "base/priority.hpp"
 #include "folder/archive_link.hpp"
 #include "folder/errors.hpp"
 #include "net/threads.hpp"
@@ -300,7 +301,10 @@ ArchiverThread::ArchiverThread(const fs::path& archive, const Folder& folder, St
                  .is_inherited = [&folder] { return folder.is_inherited(); },
                  .tail_bytes = use == Use::serving ? ArchiveTail::usual_bytes : 0},
                 store, gate, alarm),
-      thread_(net::start_thread("strake-archive", [this] { archiver_.run(); })) {
+      thread_(net::start_thread("strake-archive", [this] {
+        set_priority(Priority::urgent);  // Commits wait for it, as for the log's thread.
+        archiver_.run();
+      })) {
   archiver_.open_gate();
 }
 

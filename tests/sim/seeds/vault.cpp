@@ -115,6 +115,15 @@ Vault::Vault(World& world, Complain complain)
     if (how == Crash::power_loss) folder_.cut_power();
     try_newest_backup();
   };
+  // The archive gets well ahead of the log, and while faults last the server may die just then.
+  server_.disk().before = [this, &dice](const SimDisk::Operation& operation) {
+    if (operation.kind == SimDisk::Operation::Kind::write && operation.name.starts_with("log/") &&
+        server_.serving() && !auditing_ && dice.percent(3)) {
+      scheduler_.sleep(dice.scale(1ms, 200ms));
+      if (server_.before_disk && dice.percent(20)) server_.crash(Crash::kill);
+    }
+    return server_.on_disk_operation(operation);
+  };
   folder_.before = [this, &dice](const SimDisk::Operation& operation) {
     if (!auditing_ && dice.below(stall_odds_) == 0) {
       scheduler_.trace("the archive's disk stalls");
@@ -127,6 +136,7 @@ Vault::Vault(World& world, Complain complain)
 Vault::~Vault() {
   server_.after_stop = nullptr;
   server_.stop(Crash::kill);
+  server_.disk().before = std::bind_front(&Server::on_disk_operation, &server_);
   server_.options.follower = nullptr;
   server_.options.store.kept_log_bytes = 0;
 }
@@ -144,6 +154,22 @@ Vault::Copy Vault::copy_of(Store& store) {
   return copy;
 }
 
+void Vault::apply(const WholeCommit& commit, Copy& backup) {
+  const std::uint64_t print = storage::checksum(encode(commit).bytes(), 0);
+  if (restored_.emplace(commit.number, print).first->second != print) {
+    complain_(fmt::format("two restores differ in commit {}", commit.number));
+  }
+  for (const Redo& part : commit.parts) {
+    for (const PageRedo& redo : part.pages()) {
+      if (!issued(backup.extents, object_id(redo.page, redo.objects.ranges().back().last))) {
+        throw Corrupt("the archive lacks a grant of ids");
+      }
+      backup.pages[redo.page] = apply_redo(backup.pages[redo.page], {&redo.records, 1});
+    }
+  }
+  backup.commit = {commit.number};
+}
+
 void Vault::restore(Copy& backup) {
   const auto histories = Directory::find(setup_.archive)
                              ? archived_histories(Directory(setup_.archive))
@@ -151,23 +177,8 @@ void Vault::restore(Copy& backup) {
   const auto archive =
       histories.empty() ? std::nullopt : backup::ArchiveReader::open(setup_.archive, histories[0]);
   if (!archive) return;
-  const auto apply = [&](const WholeCommit& commit) {
-    const std::uint64_t print = storage::checksum(encode(commit).bytes(), 0);
-    if (restored_.emplace(commit.number, print).first->second != print) {
-      complain_(fmt::format("two restores differ in commit {}", commit.number));
-    }
-    for (const Redo& part : commit.parts) {
-      for (const PageRedo& redo : part.pages()) {
-        if (!issued(backup.extents, object_id(redo.page, redo.objects.ranges().back().last))) {
-          throw Corrupt("the archive lacks a grant of ids");
-        }
-        backup.pages[redo.page] = apply_redo(backup.pages[redo.page], {&redo.records, 1});
-      }
-    }
-    backup.commit = {commit.number};
-  };
   const auto visit = [&](const ArchiveRecord& record) {
-    if (const auto* commit = std::get_if<WholeCommit>(&record)) apply(*commit);
+    if (const auto* commit = std::get_if<WholeCommit>(&record)) apply(*commit, backup);
     if (const auto* grant = std::get_if<ExtentRecord>(&record)) merge_grant(backup.extents, *grant);
     if (const auto* all = std::get_if<std::vector<Extent>>(&record)) {
       for (ExtentIndex i = 0; i < all->size(); ++i) merge_grant(backup.extents, {i, (*all)[i]});

@@ -35,6 +35,7 @@ class Vault {
   [[nodiscard]] static Copy copy_of(Store& store);
   // Carries it as far as the archive goes, or as it can before it throws Error.
   void restore(Copy& backup);
+  void apply(const WholeCommit& commit, Copy& backup);
   void note_ends(const backup::ArchiveReader& archive);
   void try_newest_backup();
 
