@@ -7,6 +7,8 @@ written three times, so the simulator did not run the server's.
 **Method.** `yardstick --objects 2000000 --seconds 5 --warmup 2 yard` at peak, on 32 cores of a virtual machine with ext4 and no journal. The builds took
 turns, three times each. Figures are an edit's p50 in ms. Runs this short are noisy, so only large differences count.
 
+Entries [53](53-the-archive-takes-groups.md) and [54](54-where-the-archives-time-went.md) carry this on, and have later figures.
+
 ## One driver
 
 `LogDriver` forces, paces, indexes and caps, for the server, a restore and the simulator. A group is *forced* when the log has it, *durable* once the mark and

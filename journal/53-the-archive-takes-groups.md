@@ -27,3 +27,10 @@ sends `pwrite`, `fsync` and `fdatasync` to `FrailFolder`, which keeps what is du
 
 Seeds without `--archive` run as before. Of the first 1,800 with it, 5 failed, all in the check itself: it read a file without its tail, and so took a hole for the end.
 The seeds do not fail reads, lose a new folder, change accounts, or force the file on a second thread. They replay onto pages in memory, and not through `strake restore`.
+
+| Taken out, to test the seeds | Of 100, these failed |
+|---|---|
+| Repeating unfinished parts | 1 |
+| The force of `.end` | 11 |
+| The force of the ring | 39 |
+| Waiting for the log before `.end` | None at first, since both disks stalled together. 30, once the log could stall alone |
