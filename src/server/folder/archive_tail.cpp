@@ -2,6 +2,7 @@
 
 #include <strake/text.hpp>
 
+#include "store/trial.hpp"
 namespace strake {
 namespace {
 
@@ -22,9 +23,12 @@ ArchiveTail::ArchiveTail(const Directory& folder)
   }
   file_.force();
   folder.force();
+  if (trial::on("direct")) file_.direct();
 }
 
 void ArchiveTail::write(Bytes bytes, std::uint64_t offset) const {
+  static storage::Blocks memory;
+  if (trial::on("direct")) { auto to = memory.get(bytes.size()); copy_bytes(bytes, to.data()); bytes = to; }
   const std::size_t first = before_wrap(offset, bytes.size());
   file_.write(text_of(bytes.first(first)), offset % capacity);
   file_.write(text_of(bytes.subspan(first)), 0);

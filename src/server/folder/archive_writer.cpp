@@ -7,6 +7,7 @@
 
 #include "base/check.hpp"
 
+#include "store/trial.hpp"
 namespace strake {
 namespace {
 
@@ -233,14 +234,14 @@ void ArchiveWriter::append(const LogExcerpt& excerpt, std::chrono::system_clock:
 
   const RecordPoint before = file_->end();
   if (by_tail) file_->hold();
-  add_news(excerpt, *start);
+  { trial::Timer t{4}; add_news(excerpt, *start); }
   const bool added = file_->end() != before;
   if (by_tail) {
     pad();
     check(unforced_bytes() <= ArchiveTail::capacity, "the tail keeps all that the file may lose");
-    if (added) tail_->write(file_->held(), before.offset);
+    if (added) { trial::Timer t{5}; tail_->write(file_->held(), before.offset); }
     await_log();
-    file_->write();
+    trial::Timer t{6}; file_->write();
   } else if (added) {
     force_file();
   }
@@ -250,10 +251,10 @@ void ArchiveWriter::append(const LogExcerpt& excerpt, std::chrono::system_clock:
   } else if (!excerpt.more) {
     end_.time = read_at;
   }
-  note_end();
-  if (added) end_file_.force();
+  { trial::Timer t{7}; if (added || !trial::on("direct")) note_end();
+  if (added) end_file_.force(); }
   if (file_->end().offset >= file_bytes_ && *through_ > file_start_) begin_file(*through_, excerpt);
-  require_in_place();
+  trial::Timer t{9}; if (!trial::on("nostat")) require_in_place();
 }
 
 bool ArchiveWriter::fits_in_tail(const LogExcerpt& excerpt) const {

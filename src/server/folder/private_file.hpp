@@ -45,6 +45,7 @@ class PrivateFile {
   // Takes the owner, group and mode of the folder's file `name`, if there is one.
   void copy_access(const Directory& folder, const std::string& name) const;
 
+  void direct() const { fcntl(descriptor_.get(), F_SETFL, O_DIRECT); }
  private:
   void require(bool succeeded, std::string_view action) const;
 

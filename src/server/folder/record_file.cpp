@@ -4,6 +4,7 @@
 #include <strake/errors.hpp>
 #include <strake/text.hpp>
 
+#include "store/trial.hpp"
 namespace strake {
 namespace {
 
@@ -110,7 +111,7 @@ void RecordWriter::append(Bytes bytes) {
 }
 
 void RecordWriter::write() {
-  file_.write(text_of(std::span(buffer_)), end_.offset - buffer_.size());
+  if (!trial::on("nofile") || !holding_) file_.write(text_of(std::span(buffer_)), end_.offset - buffer_.size());
   buffer_.clear();
   holding_ = false;
 }

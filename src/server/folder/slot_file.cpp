@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <strake/text.hpp>
 
+#include "store/trial.hpp"
 namespace strake {
 namespace {
 
@@ -51,6 +52,12 @@ void SlotFile::write(const Buffer& value, bool with_twin) {
   const Slot slot{forced_ + 1, value};
   const std::string block = block_of(slot);
   const std::uint64_t offset = slot.sequence % 2 * block_size;
+  if (with_twin && trial::on("direct")) {
+    static storage::Blocks memory;
+    auto to = memory.get(2 * block_size);
+    copy_bytes(bytes_of(block), to.data()); copy_bytes(bytes_of(block), to.data() + block_size);
+    file_.direct(); file_.write(text_of(to), 2 * offset); written_ = true; return;
+  }
   file_.write(block, offset);
   if (with_twin) file_.write(block, twins_at + offset);
   written_ = true;

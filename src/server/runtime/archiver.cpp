@@ -9,6 +9,7 @@
 #include "folder/errors.hpp"
 #include "net/threads.hpp"
 
+#include "store/trial.hpp"
 namespace strake::server {
 namespace {
 
@@ -53,7 +54,7 @@ Archiver::~Archiver() {
   gate_.close();
 }
 
-void Archiver::run() {
+void Archiver::run() { trial::short_slice();
   for (bool last = false, worked_before = false;;) {
     const auto backup = gate_.backup();
     if (backup) note_backup(*backup);
@@ -86,6 +87,7 @@ bool Archiver::try_to_catch_up(bool last) {
       if (surveying) survey();
       gate_.on_archived(*writer_->through(), writer_->revision(),
                         !more && LeaseClock::now() - began < quick_write);
+      trial::Timer t{8};
       surveying ? writer_->settle() : writer_->tidy();
       // A backup is noted between passes, and under load the log may never end.
       if (gate_.backup() && !surveying && !last) break;
@@ -199,7 +201,7 @@ void Archiver::look_for_a_later_history() {
   std::ignore = try_to_save();
 }
 
-Archiver::Reading Archiver::read_log() {
+Archiver::Reading Archiver::read_log() { trial::Timer t{4};
   Reading reading{std::chrono::system_clock::now(), store_.read_log()};
   if (reading.excerpt.skipped) {
     for (ExtentIndex index = 0; const Extent& extent : store_.recovered_extents()) {

@@ -6,6 +6,7 @@
 
 #include "net/threads.hpp"
 
+#include "store/trial.hpp"
 namespace strake::server {
 namespace {
 
@@ -45,12 +46,12 @@ StoreThreads::~StoreThreads() {
   index_wanted_.close();  // The log's thread indexes its last group, and all before it.
 }
 
-void StoreThreads::write() {
+void StoreThreads::write() { trial::short_slice();
   for (Time due = never; flush_wanted_.wait_until(due) && !alarm_.sounded();) due = driver_.write();
   if (!alarm_.sounded()) driver_.finish();
 }
 
-void StoreThreads::index() {
+void StoreThreads::index() { trial::short_slice();
   while (index_wanted_.wait()) driver_.index();
 }
 

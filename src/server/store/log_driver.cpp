@@ -1,5 +1,6 @@
 #include "store/log_driver.hpp"
 
+#include "store/trial.hpp"
 namespace strake {
 
 Time LogDriver::write() {
@@ -10,7 +11,7 @@ Time LogDriver::write() {
     if (store_.has_unforced()) {
       host_.wake_indexer();
     } else {
-      index();
+      trial::Timer t{10}; index();
     }
   } else if (host_.now() >= cap_at_) {
     store_.cap_log();
