@@ -2,6 +2,7 @@
 
 #include <strake/text.hpp>
 
+#include "store/trial.hpp"
 namespace strake {
 namespace {
 
@@ -21,7 +22,7 @@ ArchiveTail::ArchiveTail(const Directory& folder, std::uint64_t bytes)
   }
   file_.force();
   folder.force();
-  file_.bypass_cache();
+  if (!trial::on("cached")) file_.bypass_cache();
 }
 
 void ArchiveTail::write(Bytes bytes, std::uint64_t offset) const {

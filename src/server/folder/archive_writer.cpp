@@ -7,6 +7,7 @@
 
 #include "base/check.hpp"
 
+#include "store/trial.hpp"
 namespace strake {
 namespace {
 
@@ -249,12 +250,12 @@ void ArchiveWriter::append(const LogExcerpt& excerpt, const std::function<void()
 
   const RecordPoint before = file_->end();
   if (by_tail) file_->hold(*by_tail);
-  add_news(excerpt, *start);
+  { trial::Timer t{4}; add_news(excerpt, *start); }
   const bool added = file_->end() != before;
   if (by_tail) {
     pad();
     check(unforced_bytes() <= tail_->capacity(), "the tail keeps all that the file may lose");
-    if (added) tail_->write(file_->held(), before.offset);
+    if (added) { trial::Timer t{5}; tail_->write(file_->held(), before.offset); }
     await_log();
   } else if (added) {
     force_file();
@@ -267,8 +268,8 @@ void ArchiveWriter::append(const LogExcerpt& excerpt, const std::function<void()
   }
   note_end();
   if (added) end_file_.file().start_writing();  // The disk works on that while the file is written.
-  file_->write();
-  if (added) force_end();
+  { trial::Timer t{6}; file_->write(); }
+  if (added) { trial::Timer t{7}; force_end(); }
   // The next file would have to repeat what is unfinished, and commits would wait for that.
   const bool full = file_->end().offset >= file_bytes_ + 8 * excerpt.unfinished_bytes;
   if (full && *through_ > file_start_) begin_file(*through_, excerpt);

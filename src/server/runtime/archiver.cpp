@@ -9,6 +9,7 @@
 #include "folder/errors.hpp"
 #include "net/threads.hpp"
 
+#include "store/trial.hpp"
 namespace strake::server {
 namespace {
 
@@ -87,7 +88,8 @@ bool Archiver::try_to_catch_up(bool last) {
       if (surveying) survey();
       gate_.on_archived(*writer_->through(), writer_->revision(),
                         !more && gate_.now() - began < quick_write);
-      writer_->tidy(/*all=*/surveying, setup_.slow_work);
+      trial::Timer t{8};
+      writer_->tidy(surveying, trial::on("inline") ? std::launch::deferred : std::launch::async);
       // A backup is noted between passes, and under load the log may never end.
       if (gate_.backup() && !surveying && !last) break;
     }
@@ -202,7 +204,7 @@ void Archiver::look_for_a_later_history() {
   std::ignore = try_to_save();
 }
 
-LogExcerpt Archiver::read_log() {
+LogExcerpt Archiver::read_log() { trial::Timer t{4};
   LogExcerpt excerpt = store_.tail().read();
   if (excerpt.skipped) {
     for (ExtentIndex index = 0; const Extent& extent : store_.recovered_extents()) {

@@ -12,6 +12,7 @@
 #include "store/maintenance.hpp"
 #include "store/ownership.hpp"
 
+#include "store/trial.hpp"
 namespace strake {
 
 using namespace storage;
@@ -143,13 +144,14 @@ struct Store::State {
     Group group = log.seal_group(std::move(records), disk.now());
     tail.on_sealed(group);
     try {
-      log.force(group);
+      ++trial::sums()[0]; trial::sums()[15] += group.bytes.size(); trial::Timer t{1}; log.force(group);
     } catch (...) {
       tail.on_force_ended(/*failed=*/true);
       throw;
     }
     tail.on_force_ended(/*failed=*/false);
-    while (!group.records.empty() && !end_mark.advance(group.end.address) &&
+    trial::Timer t{2};
+    while (!trial::on("nomark") && !group.records.empty() && !end_mark.advance(group.end.address) &&
            !unless_failed([&] { return maintenance.try_record_log_end(); })) {
       std::this_thread::yield();
     }
@@ -185,7 +187,7 @@ struct Store::State {
              const std::function<void(CommitNumber)>& await_followers) {
     Group group = write_group(std::move(records));
     forced_commit = last_commit_in(group, forced_commit);
-    await_followers(forced_commit);
+    { trial::Timer t{3}; await_followers(forced_commit); }
     const std::lock_guard lock(mutex);
     unindexed.push_back(std::move(group));
   }
