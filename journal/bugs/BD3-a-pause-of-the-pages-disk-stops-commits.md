@@ -17,3 +17,4 @@ than the backlog's limit leaves, or than a quarter of the disk's spare room. The
 
 **Open** (`Known.BD3*`). A pause that outlasts the room in hand still stops commits early, and soonest in a small database. Room for the whole
 limit would end that, but would keep every file of under 1.6 GB at three times its live bytes, even at rest. That was not tried.
+Under load the log ran out too, which [entry 56](../56-slack-for-the-cleaner.md) mends.

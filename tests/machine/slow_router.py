@@ -2,8 +2,9 @@
 
 import itertools
 
-from harness import ending, make_objects, require
 from leases import unless_the_machine_stalls
+
+from harness import ending, make_objects, require
 from relay import server_on_a_bridge, shell
 
 SAVER = """
