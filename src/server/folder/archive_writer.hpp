@@ -16,6 +16,9 @@ struct ArchiveSource {
   // The last that was begun, in whichever folder. New names come after it, so that files which are
   // put back neither replace new ones nor lie among them.
   std::optional<CommitNumber> newest_file;
+  // As LogTail::read_before().
+  std::function<void(const LogExcerpt::Entry&, const std::function<void(const GroupBytes&)>&)>
+      read_before;
 };
 
 // Carries `accounts` through the excerpt, as far as the last change before the commit that follows
@@ -35,22 +38,18 @@ class ArchiveWriter {
                 bool for_backup = false);
 
   // Durably adds what it lacks. If commits are missing before the excerpt, it leaves a gap.
-  // `read_at` is the time of day just before the excerpt was read.
   // `await_log` returns once the log has forced the excerpt. Only the tail is written before that.
-  void append(
-      const LogExcerpt& excerpt, std::chrono::system_clock::time_point read_at,
-      const std::function<void()>& await_log = [] {});
+  void append(const LogExcerpt& excerpt, const std::function<void()>& await_log = [] {});
   // Begins a file, so that `next` and all that follows can be read without any earlier one. Says
   // whether it could, which is once the log has reached what the archive had.
   [[nodiscard]] bool begin_afresh(const LogExcerpt& next);
   // Makes short appends quick from now on, if the disk has room for a tail. This and the next three
   // are for a writer that has a current file.
-  void use_tail();
-  // Keeps room in the tail. It may take a while, so it is best called when no commit waits.
-  void tidy();
-  // Forces the file, so that it needs no tail, and the time of the last append().
-  void settle();
-  // Settles, and removes the tail.
+  void use_tail(std::uint64_t bytes = ArchiveTail::usual_bytes);
+  // Keeps room in the tail, by forcing the file on another thread. It waits only if that lags.
+  // `all` has it begin that however little is unforced, and force the time of the last append().
+  void tidy(bool all = false, std::launch policy = std::launch::async);
+  // Forces the file, and removes the tail.
   void close();
 
   [[nodiscard]] const Directory& folder() const { return folder_; }
@@ -65,18 +64,19 @@ class ArchiveWriter {
 
  private:
   [[nodiscard]] bool resume(CommitNumber after);
-  void mend_from_tail(CommitNumber after) const;
+  [[nodiscard]] SpareFrames mend_from_tail(CommitNumber after) const;
   void resume_unread(CommitNumber after);
   void save_damaged(CommitNumber after, std::uint64_t from, const Damage& damage) const;
   [[nodiscard]] CommitId id_of(CommitNumber commit) const;
   // The commit after which the excerpt has news. Nothing while the log repeats, after a restart.
   [[nodiscard]] std::optional<CommitNumber> join(const LogExcerpt& excerpt);
+  void require_same_last_commit(const LogExcerpt& excerpt) const;
   [[nodiscard]] bool reaches_accounts(const LogExcerpt& excerpt) const;
   void begin_file(CommitNumber start, const LogExcerpt& excerpt);
-  [[nodiscard]] bool fits_in_tail(const LogExcerpt& excerpt) const;
-  [[nodiscard]] std::uint64_t unforced_bytes() const {
-    return file_->end().offset - file_->forced().offset;
-  }
+  // The most that the excerpt takes there, if it can go by the tail.
+  [[nodiscard]] std::optional<std::uint64_t> room_in_tail(const LogExcerpt& excerpt) const;
+  // What a reader may have to take from the tail after a power cut.
+  [[nodiscard]] std::uint64_t unforced_bytes() const { return file_->end().offset - known_forced_; }
   void add_news(const LogExcerpt& excerpt, CommitNumber start);
   void add(ArchiveRecord record);
   void add_extents();
@@ -85,12 +85,15 @@ class ArchiveWriter {
   void force_file();
   void require_in_place() const;
   void note_end();
+  void force_end();
+  void settle();
 
   Directory folder_;
   const ArchiveSource& source_;
   std::uint64_t file_bytes_;
   SlotFile end_file_;
   ArchiveEnd end_;
+  std::uint64_t known_forced_ = 0;  // How far the file is forced, as the end has durably said.
 
   std::optional<CommitNumber> through_;
   // In format 1, whose commits name no epoch: the checksum of the last.
@@ -106,6 +109,7 @@ class ArchiveWriter {
   std::uint64_t unread_size_ = 0;  // What the next header says of a file that was passed unread.
   bool appendable_ = false;
   bool current_ = false;
+  bool following_ = false;  // The file has the log's last group, and all parts that are unfinished.
   std::optional<std::uint64_t> epoch_;  // Both are the last that the file was given.
   AccountsMark accounts_;
 };
