@@ -221,8 +221,8 @@ void Reader::note_fetched_use(const protocol::PageRequest& request, bool late) {
     upkeep().on_use(request.page, *copy, footprint_.began, late);
 }
 
-void Reader::note_want(std::span<const ObjectId> run) {
-  if (footprint_.fetched) upkeep().on_want(run, footprint_.key);
+bool Reader::note_want(std::span<const ObjectId> run, bool alone) {
+  return footprint_.fetched && upkeep().on_want(run, alone);
 }
 
 void Reader::credit_guess() {
@@ -473,8 +473,9 @@ void Reader::add_lacking_of_hold(std::span<const ObjectId> run, Time now,
 std::vector<ObjectId> Reader::lacking(std::span<const ObjectId> ids) {
   std::vector<ObjectId> lacking;
   const Time now = client_.now();
+  bool any_changed = false;
   for_each_run(ids, [&](PageId page, auto run) {
-    note_want(run);
+    any_changed |= note_want(run, /*alone=*/!any_changed);
     if (footprint_.locking) return add_lacking_of_hold(run, now, lacking);
     const Part* part = part_of(page);
     const auto has = [&](ObjectId id) { return part != nullptr && part->has_sound(serial_of(id)); };

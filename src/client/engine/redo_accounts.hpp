@@ -2,7 +2,7 @@
 #include <vector>
 
 #include "base/containers.hpp"
-#include "protocol/requests.hpp"
+#include "model/address.hpp"
 
 namespace strake::client {
 
@@ -14,22 +14,17 @@ class RedoAccounts {
  public:
   void on_change(PageId page, std::size_t bytes);
   // After its first exchange, a transaction wants this many bytes that have changed since they were
-  // last wanted.
-  void on_want(PageId page, std::size_t bytes, protocol::Key transaction);
+  // last wanted. They would take a round trip `alone`, or else share one that has been credited.
+  void on_want(PageId page, std::size_t bytes, bool alone);
   // The first pages of the neighbourhoods that are in credit.
   [[nodiscard]] const std::vector<PageId>& in_credit() const { return in_credit_; }
   [[nodiscard]] bool is_in_credit(PageId page) const;
 
  private:
-  struct Account {
-    std::ptrdiff_t balance = 0;
-    protocol::Key wanted_by = 0;
-  };
+  void adjust(PageId first, std::ptrdiff_t& balance, std::ptrdiff_t bytes);
 
-  void adjust(PageId first, Account& account, std::ptrdiff_t bytes);
-
-  HashMap<PageId, Account> accounts_;  // One is opened by its first credit.
-  std::vector<PageId> in_credit_;      // Oldest first.
+  HashMap<PageId, std::ptrdiff_t> balances_;  // One is opened by its first credit.
+  std::vector<PageId> in_credit_;             // Oldest first.
 };
 
 }  // namespace strake::client

@@ -63,6 +63,21 @@ Keep ask_to_retain(Usage& usage, Time now) {
   return Keep::retained;
 }
 
+// Says whether there have now been more than the copy is worth.
+bool count_notice(Usage& usage, Time now) {
+  if (usage.counting_since < now - 1s) {
+    usage.counting_since = now;
+    usage.recent_changes = 0;
+  }
+  count_up(usage.recent_changes, busy_changes_a_second);
+  count_up(usage.unheeded, long_streak);
+  const bool paid = usage.paid_notices > 0;
+  if (paid) --usage.paid_notices;
+  const bool busy = !paid && usage.recent_changes == busy_changes_a_second;
+  if (busy) usage.busy_until = now + busy_for;
+  return busy || (!paid && usage.unheeded == long_streak);
+}
+
 Keep wish_for(Usage& usage, Time now) {
   return usage.to_retain ? ask_to_retain(usage, now) : Keep::tracked;
 }
@@ -83,15 +98,16 @@ void Upkeep::on_use(PageId page, Copy& copy, Time now, bool late) {
   if (!usage.to_retain) consider_retaining(page, usage, usage.quiet_uses, now);
 }
 
-void Upkeep::on_want(std::span<const ObjectId> ids, protocol::Key transaction) {
+bool Upkeep::on_want(std::span<const ObjectId> ids, bool alone) {
   const PageId page = page_of(ids.front());
   Copy* copy = cache_.find(page);
-  if (copy == nullptr || copy->usage.changed == 0) return;
+  if (copy == nullptr || copy->usage.changed == 0) return false;
   std::uint64_t wanted = 0;
   for (const ObjectId id : ids) wanted |= bit_of(serial_of(id)) & copy->usage.changed;
-  if (wanted == 0) return;
+  if (wanted == 0) return false;
   copy->usage.changed &= ~wanted;
-  redo_accounts_.on_want(page, bytes_of(std::popcount(wanted), *copy), transaction);
+  redo_accounts_.on_want(page, bytes_of(std::popcount(wanted), *copy), alone);
+  return true;
 }
 
 void Upkeep::on_fetched(const protocol::PageRequest& request, Copy& copy) {
@@ -130,16 +146,7 @@ void Upkeep::on_change(const protocol::Change& change, Copy& copy, Time now) {
   const unsigned quiet_uses = std::exchange(usage.quiet_uses, 0);
   const bool was_retained = std::exchange(usage.recalled, false);
   usage.to_retain = false;
-  if (usage.counting_since < now - 1s) {
-    usage.counting_since = now;
-    usage.recent_changes = 0;
-  }
-  count_up(usage.recent_changes, busy_changes_a_second);
-  count_up(usage.unheeded, long_streak);
-  const bool paid = usage.paid_notices > 0;
-  if (paid) --usage.paid_notices;
-  const bool busy = !paid && usage.recent_changes == busy_changes_a_second;
-  if (busy) usage.busy_until = now + busy_for;
+  const bool too_many = count_notice(usage, now);
 
   const bool has_redo = change.redo.size() > 0;
   redo_accounts_.on_change(
@@ -152,7 +159,7 @@ void Upkeep::on_change(const protocol::Change& change, Copy& copy, Time now) {
   const bool is_read = hit && redo_accounts_.is_in_credit(change.page);
   const bool refresh =
       (is_read || usage.credit >= credit_to_refresh) && copy.page_size <= 4 * limits::page;
-  if (busy || (!paid && usage.unheeded == long_streak) || (loses && !refresh)) {
+  if (too_many || (loses && !refresh)) {
     if (!std::exchange(usage.to_untrack, true)) to_untrack_.push_back(change.page);
     if (hit) neighbourhoods_.on_loss(change.page, now);
     return;

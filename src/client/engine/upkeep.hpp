@@ -22,8 +22,9 @@ class Upkeep {
 
   // Once for each transaction. It is `late` if that had made an exchange before it needed the page.
   void on_use(PageId page, Copy& copy, Time now, bool late);
-  // A transaction that has made an exchange wants these objects, which are on one page.
-  void on_want(std::span<const ObjectId> ids, protocol::Key transaction);
+  // A transaction that has made an exchange wants these objects, which are on one page. Says
+  // whether any has changed. They are `alone` if no other that the same call wants had.
+  bool on_want(std::span<const ObjectId> ids, bool alone);
   // The reply to this request has come, so its objects needed no redo.
   static void on_fetched(const protocol::PageRequest& request, Copy& copy);
   void on_recall(PageId page, Time now);
