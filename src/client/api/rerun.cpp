@@ -172,8 +172,7 @@ std::optional<CommitNumber> run_update(const std::shared_ptr<Client>& client, co
   client::CommitStart start(*client);
   std::optional<CommitNumber> commit;
   run(
-      *client, {*client, {.id = options.id, .label = std::move(options.label), .reruns = true}},
-      body,
+      *client, {*client, {.id = options.id, .label = std::move(options.label)}}, body,
       [&](const client::Lineage& lineage) {
         return std::make_shared<Attempt>(client, lineage, true);
       },

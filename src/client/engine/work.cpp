@@ -25,8 +25,7 @@ protocol::Begin introduce(const Lineage& lineage, Time now) {
           .yields = lineage.yields,
           .label = lineage.label,
           .last_loss = lineage.last_loss,
-          .queues = lineage.queues,
-          .reruns = lineage.reruns};
+          .queues = lineage.queues};
 }
 
 }  // namespace

@@ -17,7 +17,6 @@ struct Lineage {
   std::uint32_t retries = 0;
   ObjectId last_loss{};  // The write over which the last attempt lost.
   bool queues = false;   // Behind others that have lost twice near that.
-  bool reruns = false;   // Its caller runs it again if it loses.
   Reservation reservation;
   std::vector<ObjectId>
       contested;        // Unless reserved, these are locked for update as they are read.

@@ -37,7 +37,6 @@ struct Begin {
   ObjectId last_loss{};            // The write over which its last attempt lost.
   bool queues = false;             // Behind others that have lost twice in that neighbourhood.
   std::vector<Reserved> reserved;  // To lock in this order, before any request is answered.
-  bool reruns = false;             // The library runs it again if it loses.
   Duration round_trip = Duration::max();  // The shortest that its client has seen.
 };
 

@@ -48,8 +48,6 @@ struct Transaction : Locker {
   std::uint32_t retries = 0;
   bool yields = false;
   bool far = false;
-  // A first attempt that its library will rerun. It gives way where that spares others more.
-  bool optimistic = false;
   bool reserved = false;   // It has locks that are only guesses from its last attempt.
   std::vector<Key> outer;  // Its session's updates that cannot go on until it has ended.
 

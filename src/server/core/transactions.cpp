@@ -47,9 +47,9 @@ Transaction& Transactions::begin(Session& session, const protocol::Begin& begin,
   session.round_trip = std::min({session.round_trip, std::max(begin.round_trip, Duration{}),
                                  session.mailbox().summary().round_trip});
   transaction->far = session.round_trip >= settings_.far;
-  if (transaction->far && !session.slow_callback.recent(now))  // Its first would be slow too.
+  // A far client would be slow to answer a callback, so there is no need to wait for one.
+  if (transaction->far && !session.slow_callback.recent(now))
     session.holder->distrust(0, now + settings_.longest_patience);
-  transaction->optimistic = begin.reruns && begin.retries == 0;
   if (!transaction->far && begin.retries <= quick_retries) transaction->set_quick();
   locks_.set_lenient(*transaction, transaction->far);
   session.transactions[begin.key] = transaction.get();

@@ -95,8 +95,10 @@ void Transactions::set_bar(Transaction& certifier, bool settled, Time now) {
   if (certifier.relented && !certifier.lenient()) return;
   const Time last = certifier.waiting_since + settings_.longest_patience -
                     settings_.first_patience * (2 << quick_retries);
-  const std::vector<Blocker> holders =
-      settled ? LockTable::holders_blocking(certifier) : std::vector<Blocker>();
+  // Every answer to a callback may wake it, so it does not look at the readers each time.
+  const std::vector<Blocker> holders = settled || certifier.search_for_deadlock
+                                           ? LockTable::holders_blocking(certifier)
+                                           : std::vector<Blocker>();
   if (!certifier.relented) {
     if (now >= last || (settled && holders.empty())) return;
     const Time due = certifier.waiting_since + settings_.longest_bar;
