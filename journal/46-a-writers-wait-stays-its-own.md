@@ -23,4 +23,6 @@ That commit also took out a rule that an older first attempt loses a deadlock to
 The last row was run on two shared cores. Two more runs there began with a second or two of p99 from 250 to 570 ms, and then had mostly 3 to 5. A third never settled in its 4 s.
 We took the start for each far client's first callback, and so a far update now retains nothing there from the outset. That was not timed alone, and the third run's cause was not found.
 
+**Its cost.** A reader that passes and then writes the same object loses. An overloaded `tangle` had 560 deadlocks with passing and 211 without, and 0.036 reruns an edit against 0.033.
+
 `stall` at half of peak had an edit p99 of 3.9 ms, against `yard`'s 4.2. No hot edit waited over 41 ms, and all 195 thinkers saved.

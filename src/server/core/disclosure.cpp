@@ -7,6 +7,19 @@ namespace {
 
 using protocol::PageObjects;
 
+void start(const Exchange& exchange, protocol::Begin& begin, bool enclosed) {
+  const auto& [core, session, asker, now] = exchange;
+  exchange.require_new(begin.key);
+  require(begin.label.size() <= limits::label, "a label is too long");
+  Transaction& transaction = core.transactions.begin(session, begin, now);
+  if (!exchange.may_write()) return;
+  if (begin.last_loss != ObjectId{}) core.contested.note_loss(session.id, begin.last_loss, now);
+  // An update within another must not come to wait for it.
+  if (enclosed) return;
+  if (begin.queues) queue_rerun(core, transaction, begin.last_loss);
+  reserve(exchange, transaction, std::move(begin.reserved));
+}
+
 void end(const Exchange& exchange, Key key, MessageNumber seen) {
   const auto& [core, session, asker, now] = exchange;
   session.mailbox().close_view(key);  // It may just have been overruled.
@@ -48,15 +61,7 @@ std::vector<PageObjects> take_in_disclosure(const Exchange& exchange,
   for (const Key key : disclosure.ended) end(exchange, key, message.seen);
   const auto* enclose = std::get_if<protocol::Enclose>(&message.request);
   for (protocol::Begin& begin : disclosure.begun) {
-    exchange.require_new(begin.key);
-    require(begin.label.size() <= limits::label, "a label is too long");
-    Transaction& transaction = core.transactions.begin(session, begin, now);
-    if (!exchange.may_write()) continue;
-    if (begin.last_loss != ObjectId{}) core.contested.note_loss(session.id, begin.last_loss, now);
-    // An update within another must not come to wait for it.
-    if (enclose != nullptr && enclose->key == begin.key) continue;
-    if (begin.queues) queue_rerun(core, transaction, begin.last_loss);
-    reserve(exchange, transaction, std::move(begin.reserved));
+    start(exchange, begin, enclose != nullptr && enclose->key == begin.key);
   }
   const auto* commit = std::get_if<protocol::Commit>(&message.request);
   std::vector<PageObjects> last_reads;

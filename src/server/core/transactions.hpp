@@ -115,11 +115,14 @@ class Transactions {
 
   // These are in transactions_waits.cpp.
   void review(Transaction& waiter, Time now);
+  // For a waiter that runs within the holder.
+  void end_wait_within(Transaction& holder, Transaction& waiter, ObjectId object);
+  void look_for_deadlock(Transaction& waiter, Time now);
   void break_deadlock(Transaction& waiter, std::vector<Blocker> cycle, Time now);
   // Says whether the blocker has got out of the way, at no cost but its place in the queues.
   [[nodiscard]] bool make_way(const Transaction& waiter, const Blocker& blocker,
                               unsigned most_restarts, Time now);
-  void overrule(Transaction& holder, const Transaction& waiter, ObjectId object, Time now);
+  void overrule(std::uint64_t id, const Transaction& waiter, ObjectId object, Time now);
   void make_view(Transaction& holder, const Failure& failure, Time now);
   // For a lock that it took at `since`.
   [[nodiscard]] Time patience_spent(const Transaction& holder, Time since) const;

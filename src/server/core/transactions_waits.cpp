@@ -24,6 +24,23 @@ bool encloses(const Transaction& outer, const Transaction& inner) {
 
 }  // namespace
 
+void Transactions::end_wait_within(Transaction& holder, Transaction& waiter, ObjectId object) {
+  // A turn's write lock was only a guess. If it does write, its commit asks for that again.
+  if (std::ranges::count(holder.contested, object) > 0 && locks_.demote(holder, object)) {
+    recount(holder);
+    return wake(waiter.id());
+  }
+  if (holder.reserved) {  // Its next run will lock only what it uses.
+    wake(waiter.id());
+    return abort(holder, {Cause::conflict, "it gave way to an update within it; run it again"});
+  }
+  return abort(waiter, {Cause::misuse,
+                        fmt::format("this update needs {}, which an update that encloses it "
+                                    "holds; do the work in that one's transaction, or after it",
+                                    describe(object)),
+                        object});
+}
+
 void Transactions::review(Transaction& waiter, Time now) {
   waiter.timeline.enter(Timeline::Stage::locks, now);
   Time next = never;
@@ -47,23 +64,7 @@ void Transactions::review(Transaction& waiter, Time now) {
       next = std::min(next, *again);
       continue;
     }
-    if (encloses(holder, waiter)) {
-      // A turn's write lock was only a guess. If it does write, its commit asks for that again.
-      if (std::ranges::count(holder.contested, blocker.object) > 0 &&
-          locks_.demote(holder, blocker.object)) {
-        recount(holder);
-        return wake(waiter.id());
-      }
-      if (holder.reserved) {  // Its next run will lock only what it uses.
-        wake(waiter.id());
-        return abort(holder, {Cause::conflict, "it gave way to an update within it; run it again"});
-      }
-      return abort(waiter, {Cause::misuse,
-                            fmt::format("this update needs {}, which an update that encloses it "
-                                        "holds; do the work in that one's transaction, or after it",
-                                        describe(blocker.object)),
-                            blocker.object});
-    }
+    if (encloses(holder, waiter)) return end_wait_within(holder, waiter, blocker.object);
     // One that is ready to commit does not wait for one that is waiting to begin.
     if (waiter.phase != Phase::running && make_way(waiter, blocker, restarts_for_others, now))
       return;
@@ -77,12 +78,13 @@ void Transactions::review(Transaction& waiter, Time now) {
       overruled.emplace_back(holder.id(), blocker.object);
     }
   }
-  for (const auto& [id, object] : overruled) {
-    if (Transaction* holder = find(id)) overrule(*holder, waiter, object, now);
-  }
+  for (const auto& [id, object] : overruled) overrule(id, waiter, object, now);
   if (!overruled.empty()) return wake(waiter.id());
   if (next != never) wake_at(waiter.id(), next);
-  if (!waiter.search_for_deadlock) return;
+  if (waiter.search_for_deadlock) look_for_deadlock(waiter, now);
+}
+
+void Transactions::look_for_deadlock(Transaction& waiter, Time now) {
   std::vector<Blocker> cycle = LockTable::find_deadlock(waiter);
   waiter.search_for_deadlock = !cycle.empty();  // It may be in another.
   if (!cycle.empty()) break_deadlock(waiter, std::move(cycle), now);
@@ -238,8 +240,10 @@ void Transactions::break_deadlock(Transaction& waiter, std::vector<Blocker> cycl
   abort(loser, failure);
 }
 
-void Transactions::overrule(Transaction& holder, const Transaction& waiter, ObjectId object,
+void Transactions::overrule(std::uint64_t id, const Transaction& waiter, ObjectId object,
                             Time now) {
+  if (find(id) == nullptr) return;  // It was in the way more than once.
+  Transaction& holder = *find(id);
   ++overrulings_;
   const Failure failure{
       Cause::conflict,
