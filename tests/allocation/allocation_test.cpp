@@ -165,28 +165,35 @@ TEST_P(ShortOfMemory, ReadsThatFailLeaveOnlyRightAnswers) {
     return std::string(text_of(std::as_bytes(std::span(words))));
   };
   std::size_t spared = 0;
-  do {
-    SCOPED_TRACE(spared);
+  const auto change_and_read = [&](Actor& client, std::size_t version) {
     b.db.update([&](Transaction& txn) {
-      for (std::size_t i = 0; i < chain.size(); ++i) set(txn, chain[i], link(i, spared));
+      for (std::size_t i = 0; i < chain.size(); ++i) set(txn, chain[i], link(i, version));
     });
-    View view = a.db.begin_view();
+    View view = client.db.begin_view();
     run_short(spared, [&] {
       view.prefetch({&chain[4], 1}, {.depth = 1});
       for (const ObjectId id : chain) std::ignore = view.read(id);
     });
     const auto expect_chain = [&](View& reader) {
       for (std::size_t i = 0; i < chain.size(); ++i)
-        EXPECT_EQ(get(reader, chain[i]), link(i, spared));
+        EXPECT_EQ(get(reader, chain[i]), link(i, version));
     };
     try {
       expect_chain(view);
     } catch (const Unavailable&) {
       EXPECT_TRUE(struck());  // The session has ended.
     }
-    a.db.view(expect_chain);
-    ++spared;
-  } while (struck() && !HasFailure());
+    client.db.view(expect_chain);
+    return struck();
+  };
+  // `a` is soon sent each change with its notice, while a newcomer must fetch it.
+  for (bool failed = true; failed && !HasFailure(); ++spared) {
+    SCOPED_TRACE(spared);
+    failed = change_and_read(a, 2 * spared);
+    Actor newcomer(world, "newcomer");
+    for (const ObjectId id : chain) newcomer.read(id);
+    failed |= change_and_read(newcomer, (2 * spared) + 1);
+  }
   EXPECT_GT(spared, 20U);
 }
 
