@@ -46,6 +46,7 @@ std::string Cursor::first_key(Key from, const std::optional<std::string>& before
 
 const Item* Cursor::next() {
   for (;;) {
+    if (rest_.empty()) rest_ = contents_.take(order_);
     while (rest_.empty() && more_leaves_) began_.as_it_was([this] { load(); });
     if (rest_.empty()) break;
     const bool ascending = order_ == Order::ascending;
@@ -62,6 +63,7 @@ const Item* Cursor::next() {
     return &item_;
   }
   rest_ = {};
+  contents_ = {};
   more_leaves_ = false;
   began_.stop();
   return nullptr;
@@ -89,9 +91,10 @@ void Cursor::load() {
   auto& [low, high] = wanted.bounds;
   low = std::max<Key>(low, from_);
   high = high.empty() ? before_ : std::min<Key>(high, before_);
-  contents_ = Contents(tree_.work(), wanted, std::move(page));
+  contents_ = Contents(tree_.work(), wanted, page);
   // To Bounds, an empty `high` would be no bound at all.
-  rest_ = low < high ? contents_.items() : std::span<const Item>();
+  if (low >= high) contents_ = {};
+  rest_ = contents_.take(order_);
   if (gaps != nullptr && rest_.empty() && low < high) gaps->add(tree_.root(), low, high);
   pass(leaf.bounds);
 }

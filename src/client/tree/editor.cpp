@@ -143,6 +143,7 @@ void Editor::make_room(const Tree& tree, std::span<const Item> items) {
     chores.push_back({.root = tree.root(),
                       .key = std::string(coming.front().key),
                       .is_new = true,
+                      .crowded = leaf.value_or(0),
                       .coming = coming});
     for (std::size_t passed = 0; const Item& item : coming) {  // A key in each new leaf.
       passed += item.footprint();
@@ -163,16 +164,17 @@ void Editor::put(const Tree& tree, const Tree::Spot& spot, Item item) {
   if (size > spilled_leaf || (full && unshared_.contains(page))) {
     split_now(tree, item.key);
   } else if ((full || spot.draining) && volunteers(serial_of(spot.bucket.id()), item, size)) {
-    chores_[page] = {
-        .root = tree.root(), .key = std::string(item.key), .urgent = size > urgent_leaf};
+    chores_[page] = {.root = tree.root(),
+                     .key = std::string(item.key),
+                     .crowded = size > urgent_leaf ? page : 0};
   }
 }
 
 void Editor::split_now(const Tree& tree, Key key) {
   reshaped_.insert(tree.root());
   auto [leaf, page] = tree.whole_leaf(key);
-  const Contents contents(tree.work(), leaf, page);
-  const std::vector<Item>& items = contents.items();
+  Contents contents(tree.work(), leaf, page);
+  const std::span items = contents.sorted();
   if (leaf.donor != 0) drain(tree, leaf, items);
   leaf.donor = 0;
 

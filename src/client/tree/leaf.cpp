@@ -91,7 +91,19 @@ Contents::Contents(client::Work& work, const Leaf& leaf, Page page) : own_(std::
   items_.reserve(own_.count());
   collect(own_, leaf.bounds, items_);
   collect(donor_, leaf.bounds, items_);
-  std::ranges::sort(items_, {}, &Item::key);
+}
+
+std::span<const Item> Contents::take(Order order, std::size_t least) {
+  const bool ascending = order == Order::ascending;
+  const std::span rest = std::span(items_).subspan(ascending ? taken_ : 0, items_.size() - taken_);
+  const std::size_t count = std::min(rest.size(), std::max(least, 8 * taken_));
+  const std::span some = ascending ? rest.first(count) : rest.last(count);
+  if (count < rest.size()) {
+    std::ranges::nth_element(rest, ascending ? some.end() : some.begin(), {}, &Item::key);
+  }
+  std::ranges::sort(some, {}, &Item::key);
+  taken_ += count;
+  return some;
 }
 
 }  // namespace strake::tree

@@ -1,6 +1,8 @@
 #pragma once
 #include <optional>
 
+#include <strake/index.hpp>
+
 #include "engine/work.hpp"
 #include "model/bucket.hpp"
 
@@ -55,19 +57,23 @@ class Bucket {
   Bytes bytes_;
 };
 
-// A leaf's items in order, and the pages that they point into.
+// A leaf's items, and the pages that they point into.
 class Contents {
  public:
   Contents() = default;
   // `page` is the leaf's. Reads its donor's too.
   Contents(client::Work& work, const Leaf& leaf, Page page);
 
-  [[nodiscard]] const std::vector<Item>& items() const { return items_; }
+  [[nodiscard]] bool empty() const { return items_.empty(); }
+  [[nodiscard]] std::span<const Item> sorted() { return take(Order::ascending, items_.size()); }
+  // The next few from that end, sorted. Most scans want few, and sorting is most of their cost.
+  [[nodiscard]] std::span<const Item> take(Order order, std::size_t least = 32);
 
  private:
   Page own_;
   Page donor_;
   std::vector<Item> items_;
+  std::size_t taken_ = 0;
 };
 
 // Adds the page's items within `bounds`, in no order.

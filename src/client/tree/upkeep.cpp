@@ -27,6 +27,15 @@ class Round {
   explicit Round(client::Client& client)
       : view_(client), update_(client, {.label = "index upkeep", .yields = true}) {}
 
+  // When upkeep is behind, many come to the same leaf, and each would read and sort it only to lose
+  // to the first. So they take turns, by a lock that nothing else needs, before their views begin.
+  void await_turn(const Chore& chore) {
+    if (chore.crowded == 0) return;
+    // A root's page has no buckets, so those serials are free.
+    std::ignore =
+        update_.find_for_update(object_id(chore.root, first_bucket_serial + chore.crowded));
+  }
+
   // Many leaves that have just been split off take two round trips in all, rather than each.
   void prepare(std::span<const Chore> chores) {
     if (std::ranges::count_if(chores, &Chore::is_new) < many_chores) return;
@@ -43,8 +52,8 @@ class Round {
 
   void perform(Chore chore) {
     const auto [leaf, page] = Tree(view_, chore.root).whole_leaf(chore.key);
-    const Contents contents(view_, leaf, page);
-    const std::vector<Key> cuts = cuts_for(chore, leaf, contents.items());
+    Contents contents(view_, leaf, page);
+    const std::vector<Key> cuts = cuts_for(chore, leaf, contents.sorted());
     if (leaf.donor == 0) find_heirs(chore.root, leaf, page);
     const bool may_merge = cuts.empty() && !chore.is_new;
     if (leaf.donor == 0 && cuts.empty()) {
@@ -149,6 +158,7 @@ bool is_wide(client::Client& client, PageId id) {
 std::optional<std::vector<Chore>> perform(client::Client& client, std::span<const Chore> chores) {
   try {
     Round round(client);
+    round.await_turn(chores.front());
     round.prepare(chores);
     for (const Chore& chore : chores) round.perform(chore);
     return round.commit();
@@ -167,6 +177,9 @@ std::vector<Chore> keep_up(client::Client& client, std::vector<Chore> chores) no
       const std::size_t kept = chores.size() - std::min(chores.size(), chores_per_commit);
       const std::span round = std::span(chores).subspan(kept);
       auto next = perform(client, round);
+      if (next) {
+        for (Chore& chore : *next) chore.crowded = round.front().crowded;
+      }
       if (!next) std::ranges::move(round, std::back_inserter(lost));
       chores.resize(kept);
       if (next) std::ranges::move(*next, std::back_inserter(chores));

@@ -10,7 +10,8 @@ struct Chore {
   PageId root = 0;
   std::string key;
   bool is_new = false;  // It has just been split off, and so is not to be merged again.
-  bool urgent = false;  // It has grown so far that whoever adds to it must wait for its split.
+  // If not zero, a leaf that has grown so far that whoever adds to it must wait for this chore.
+  PageId crowded = 0;
   std::span<const Item> coming{};  // Sorted keys, from `key` on, that it is to make room for.
 };
 
