@@ -23,6 +23,7 @@ class Absences {
   void allow_trades() { allowed_ = true; }
   // With no key, it pins the header.
   [[nodiscard]] HeaderLock note(PageId leaf, PageId root, std::optional<tree::KeyPrint> key);
+  [[nodiscard]] bool has_any_in(PageId leaf) const { return leaves_.contains(leaf); }
   // Nothing if the header is pinned, or there are more keys than `most`.
   [[nodiscard]] std::optional<protocol::Trade> trade(PageId leaf, std::size_t most);
 

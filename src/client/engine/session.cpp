@@ -25,6 +25,15 @@ constexpr std::size_t most_usual_pages = 200;
 // Of serials, in all the bases of one fetch. With these they take a sixteenth of a frame.
 constexpr std::size_t most_base_ranges = limits::client_frame / 16 / sizeof(ObjectSet::Range);
 
+// Whether the update has locked so many keys of the leaf that retaining it will pay within this
+// transaction, whatever callbacks have cost the connection so far.
+bool is_loading_keys(const Footprint& update, const PageRequest& request) {
+  constexpr std::size_t many_keys = 16;
+  if (!update.locking || request.part || !update.absences.has_any_in(request.page)) return false;
+  const Footprint::Hold* hold = find_in(update.holds, request.page);
+  return hold != nullptr && hold->locked.ranges().size() >= many_keys;
+}
+
 // Whether both ends know of the lock, and no request that is under way will take it again.
 bool has_settled_lock_on_header(const Footprint& update, PageId leaf, MessageNumber seen) {
   const auto has_header = [](const ObjectSet& set) { return set.contains(tree::header_serial); };
@@ -329,6 +338,7 @@ void Session::prepare(Fetch& fetch, Footprint& reader, Call& call, Time now) {
     for (PageRequest& request : fetch.pages) {
       request.keep =
           upkeep_.keep_for(request, cache_.find(request.page), now, reader.has_used(request.page));
+      if (is_loading_keys(reader, request)) request.keep = Keep::retained;
     }
     call.gaps = fetch.upkeep.size();
     // An old snapshot's pages would not be cached.
