@@ -47,6 +47,7 @@ not yet disclosed, and the third row then lost 12 runs and 5 of 40 in two tries.
 
 The old seeds hardly split a leaf under an open update: no hint went out of date in 30 of them. From seed 800 on, one in four now has keys of 1 KB that come and go in runs around six contested ones.
 2,000 seeds made 1,952 trades, 916 locks from traded keys and 78 splits ahead of an import, and none failed.
+With the search of commits for traded keys taken out, 13 of them fail, as do three of `K2.*`. Another 500 seeds did not notice that.
 
 ## Left
 
