@@ -1,4 +1,6 @@
-# A commit waits for no receipt
+# A commit that waits for no receipt: built, and undone
+
+The code is `01189ae`, which "now" means below. [The last sections](#why-it-was-undone) say why it does not ship, and what bounds a commit's round trips.
 
 **Problem.** [E26](bugs/E26-slow-link.md)'s window began at 16 KiB, and fell to 32 KiB after a quiet second, which is how people save.
 
@@ -57,3 +59,47 @@ The same, but the link carried 3 MB at full speed, and slowed down during a paus
 BBR still takes the link for fast, and sends a large window at once. To send less would be the round trips again ([K5](bugs/K5-slow-relay.md) has the argument).
 Each of those lost one session, never two, since the next inherits a small window, and every save finished. Keeping the side connection open, and dialling it sooner, might
 serve queues of 2 s. It was not tried.
+
+## Why it was undone
+
+An independent test, by a model, reproduced that cost and found [four more](bugs/open-window-ended-sessions.md). Three need no change in the link at all.
+These are sessions lost, in one run each:
+
+| Case | Release | `01189ae` |
+|---|---|---|
+| Behind a router, a fall to 64 or 200 kbit/s in a pause of 2 s | 0 of 8 | 5 of 8 |
+| A fall to 256 or 400 kbit/s between two saves, with no pause | 0 of 8 | 5 of 8 |
+| A first save of 600 KB through a steady tunnel of 400 kbit/s, whose connections share a queue | 0 of 1 | 1 of 1, with its claim |
+| The same through a plain relay, by a process that can open no more files | 0 of 1 | It had not saved after 60 s |
+| 250 clients save 1 MiB each at 1.4 Mbit/s, to a server of 1 GiB | 0 of 250 | 20 of 250, with only the single part kept |
+
+| A way to keep some of it | Verdict |
+|---|---|
+| Start slowly after a pause, by TCP's acknowledgements and not by receipts | Not built. Behind a router both come after the same round trip. It gains only behind a relay, and the tunnel is one |
+| Keep the second connection open | Not built. It mends only the lack of files, since it waits in a shared queue too |
+| The old window, with a single part of up to 1,088 KiB | Built, and measured below. A message of over 512 KiB draws on the pool that connections share, and when that runs out sessions end |
+| The old window, and send the last part without awaiting the others' answers | Not built, and the next thing to try. It should gain the same. The server must then refuse a `Commit` that lacks any leading part |
+
+Round trips through a relay of 100 ms, which hides TCP's slow start, for objects of 2,000 bytes; one run each:
+
+| Save | TCP's slow start, from 10 packets | Release: first, after a pause, at once | With the single part |
+|---|---|---|---|
+| 20 KB | 2 | 2.1, 1.1, 1.0 | 2.1, 1.1, 1.0 |
+| 100 KB | 3 | 3.1, 3.1, 1.0 | 3.1, 2.1, 1.1 |
+| 400 KB | 5 | 5.2, 5.2, 2.1 | 5.1, 4.1, 1.1 |
+| 1,040 KB | 7 | 7.3, 6.3, 2.3 | 6.2, 5.2, 1.2 |
+
+## What bounds it
+
+Until something comes back from the server, a client cannot tell a fast link from one that has fallen to `r`. So it sends the same `W` on both, and where all bytes
+share a queue the session lasts only if `W / r` is under about 6 s ([K5](bugs/K5-slow-relay.md)). At 64 kbit/s that is 48 KB, and 1 MiB needs 1.4 Mbit/s. So no design has both
+one round trip for 1 MiB and sessions that last on such links. Sessions come first.
+
+The window starts above TCP's 10 packets and doubles as fast. So a first save takes the round trips that slow start would anyway, as the table shows, and so does one after a pause
+if TCP starts slowly again. That column is computed: only BBR was available to measure.
+
+**The target of no round trip beyond TCP's own is missed** in three cases:
+
+- After a pause under BBR, which does not start again, or through a tunnel that is already up to speed: up to five more for 1 MiB.
+- On a connection that is up to speed, a commit of over 256 KiB takes one more, for its leading parts.
+- Where the round trip is under 32 ms the window stays below 1 MiB, which holds a link back if it is faster than 256 Mbit/s.

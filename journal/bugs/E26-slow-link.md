@@ -17,7 +17,6 @@ showed it now hold. The simulator's links have delay but no rate, so it missed t
 
 **Cost.** A message of over 16 KiB in a new session, or 32 KiB after a quiet second, takes further round trips
 while the window opens. A connection has at most 1 MiB of messages on the way. Neither was timed.
-[Entry 55](../55-no-round-trips-for-the-window.md) has since removed those round trips, and changed the figures below.
 
 **What cannot be had.** If a link collapses with more on its way than it then carries in 6 s, the server sees
 exactly what it sees when a relay delivers a dead client's bytes. The 10 s promise comes first, so that session ends.

@@ -6,6 +6,7 @@ import math
 import queue
 import shutil
 import socket
+import threading
 import time
 
 from harness import Server, background, prepare_machine, skip_without
@@ -19,10 +20,10 @@ class Relay:
     The ways are "up", towards the server, and "down". Each may have a `rate` in bytes a second, and
     those in `cut` discard what comes, and the close too. After `hold_after` bytes have gone down,
     the rest waits until that is raised. With `backlog`, it stops reading while that many reads of
-    up to 8 KiB wait.
+    up to 8 KiB wait. In a `tunnel`, as in one of ssh, all connections go up through one queue.
     """
 
-    def __init__(self, server, url=None, delay=0, backlog=0):
+    def __init__(self, server, url=None, delay=0, backlog=0, tunnel=False):
         self.rate, self.cut = {}, set()
         self.hold_after, self._gone_down = math.inf, 0
         self._delay, self._target = delay, ("127.0.0.1", server.port)
@@ -30,6 +31,7 @@ class Relay:
         address = f"127.0.0.1:{self._listener.getsockname()[1]}"
         self.url = (url or server.url).replace(server.address, address)
         self._sockets, self._backlog = [], backlog
+        self._tunnel, self._tunnel_clear, self._entering = tunnel, 0, threading.Lock()
         background(self._accept)
 
     def reset(self):
@@ -50,14 +52,22 @@ class Relay:
                 for way, source, sink in ("up", near, far), ("down", far, near):
                     sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                     on_the_way = queue.Queue(self._backlog)
-                    background(self._take, source, on_the_way)
+                    background(self._take, way, source, on_the_way)
                     background(self._deliver, way, on_the_way, sink)
 
-    def _take(self, source, on_the_way):
+    def _take(self, way, source, on_the_way):
         with contextlib.suppress(OSError):
             while data := source.recv(1 << 13):
-                on_the_way.put((time.monotonic() + self._delay, data))
+                on_the_way.put((self._time_to_leave(way, data) + self._delay, data))
         on_the_way.put(None)
+
+    def _time_to_leave(self, way, data):
+        if not self._tunnel or way != "up":
+            return time.monotonic()
+        with self._entering:
+            start = max(self._tunnel_clear, time.monotonic())
+            self._tunnel_clear = start + len(data) / self.rate.get(way, math.inf)
+            return self._tunnel_clear
 
     def _deliver(self, way, on_the_way, sink):
         with contextlib.suppress(OSError):

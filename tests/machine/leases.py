@@ -12,6 +12,7 @@ from harness import (
     Server,
     Stopwatch,
     background,
+    expect_good_end,
     make_objects,
     read,
     skip_without,
@@ -141,32 +142,35 @@ def test_k5_save_outlives_a_collapse_of_its_link():
 
 
 @unless_the_machine_stalls()
-def test_a_save_of_a_mebibyte_arrives_with_no_word_from_the_server():
+def test_first_save_through_a_tunnel_of_400_kbit():
     server = Server()
-    for count, size in (100, 200), (5000, 200), (1, 1 << 20):
-        parts = make_objects(server.connect(), count, bytes(size), f"{count} parts")
-        relay = Relay(server)
-        db = strake.connect(relay.url, timeout=HANG_TIME)
-        for pause in 0, 1.5:
-            time.sleep(pause)
-            save_unanswered(db, relay, server, parts, os.urandom(size))
-        assert db.counters().sessions == 1
+    [drawing] = make_objects(server.connect())
+    relay = Relay(server, tunnel=True)
+    relay.rate["up"] = 50_000
+    db = strake.connect(relay.url, timeout=HANG_TIME)
+    claim, data = db.claim(drawing), os.urandom(600_000)
+    write(db, drawing, data)
+    assert read(server.connect(), drawing) == data
+    assert claim.held()
+    assert db.counters().sessions == 1
 
 
-def save_unanswered(db, relay, server, parts, data):
-    """From the end of the function until the server has the commit, the saver receives nothing."""
+SAVER_WITHOUT_FILES = """
+import resource
+db = strake.connect(sys.argv[1], timeout=100)
+resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))
+db.update(lambda tx: tx.write(int(sys.argv[2]), os.urandom(600_000)))
+assert db.counters().sessions == 1
+"""
 
-    def save(tx):
-        for part in parts:
-            tx.write(part, data)
-        relay.hold_after = 0
 
-    before = server.status()["counters"]["commits"]
-    saver = background(db.update, save)
-    assert within(HANG_TIME, lambda: server.status()["counters"]["commits"] > before)
-    relay.hold_after = math.inf
-    saver.join()
-    assert read(server.connect(), parts[-1]) == data
+@unless_the_machine_stalls()
+def test_slow_save_needs_no_further_open_file():
+    server = Server()
+    [drawing] = make_objects(server.connect())
+    relay = Relay(server)
+    relay.rate["up"] = 50_000
+    expect_good_end(server.python(SAVER_WITHOUT_FILES, relay.url, drawing))
 
 
 def test_e27_one_way_cut_that_spreads():

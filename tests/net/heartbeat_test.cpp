@@ -16,7 +16,6 @@ using namespace std::chrono_literals;
 using protocol::Frame;
 
 constexpr Duration lease = 8s;
-constexpr protocol::Ticket ticket{.connection = 1, .secret = 42};
 
 class Heartbeats : public testing::Test {
  protected:
@@ -38,15 +37,7 @@ class Heartbeats : public testing::Test {
     std::deque<std::pair<Time, Frame>> frames;
   };
 
-  Heartbeats() { connect(protocol::largest_window); }
-
-  void connect(std::size_t window) {
-    uplink = Uplink(window);
-    intake = Intake(ticket);
-    up = {.bytes_per_second = up.bytes_per_second};
-    down = {};
-    renewed = now;
-    longest_silence = {};
+  Heartbeats() {
     uplink.add({});
     std::ignore = uplink.next(client_clock());  // The door takes the Hello.
     run(1s);
@@ -65,13 +56,6 @@ class Heartbeats : public testing::Test {
       }
       while (auto frame = alive ? uplink.next(client_clock()) : std::nullopt) up.add(*frame, now);
       while (const auto frame = up.take(now)) intake.add(*frame, now);
-      if (const auto beat = alive ? uplink.take_side_heartbeat() : std::nullopt) {
-        side.add({encode(*beat)}, now + 40ms);  // After two handshakes.
-        ++side_heartbeats;
-      }
-      while (const auto frame = side.take(now)) {
-        intake.take(decode<protocol::SideHeartbeat>(frame->bytes.bytes()));
-      }
       while (const auto message = ready ? intake.next() : std::nullopt) {
         received.push_back(message->size());
       }
@@ -86,8 +70,6 @@ class Heartbeats : public testing::Test {
   Intake intake;
   Pipe up;
   Pipe down;
-  Pipe side;
-  int side_heartbeats = 0;
   bool alive = true;
   std::optional<Time> fast_since;  // The client's clock, by 1%.
   bool ready = true;
@@ -115,53 +97,6 @@ TEST_F(Heartbeats, KeepTheLeaseWhenALinkSlowsDownInMidMessage) {
   EXPECT_LT(longest_silence, lease);
 }
 
-TEST_F(Heartbeats, AMebibyteNeedsNoReceiptAtFirstOrAfterAPause) {
-  for (std::size_t saves = 1; saves <= 3; ++saves) {
-    send(limits::mib);
-    while (auto frame = uplink.next(client_clock())) up.add(*frame, now);
-    EXPECT_EQ(uplink.first_waiting(), std::nullopt);
-    run(60s);
-    EXPECT_EQ(received.size(), saves);
-  }
-  EXPECT_EQ(side_heartbeats, 0);
-}
-
-TEST_F(Heartbeats, ASessionThatItsOwnQueueEndedIsFollowedByOneThatLasts) {
-  side.cut = true;
-  up.bytes_per_second = 4000;
-  for (const std::size_t size : {32'000, 400'000}) {
-    connect(protocol::largest_window);
-    send(size);
-    while (longest_silence < lease) run(5ms);
-    connect(uplink.window_to_inherit(client_clock()));
-    send(size);
-    run(110s);
-    EXPECT_THAT(std::exchange(received, {}), testing::ElementsAre(size));
-    EXPECT_LT(longest_silence, lease);
-  }
-}
-
-TEST_F(Heartbeats, TheWindowOpensAgainOnceTheLinkIsFast) {
-  up.bytes_per_second = 4000;
-  send(100'000);
-  run(30s);
-  EXPECT_LT(uplink.window_to_inherit(client_clock()), 4000);
-  up.bytes_per_second = 100'000'000;
-  send(2 * limits::mib);
-  run(1s);
-  EXPECT_EQ(uplink.window_to_inherit(client_clock()), protocol::largest_window);
-}
-
-TEST_F(Heartbeats, FromTheSideRenewOnlyWithTheSecretAndUpToTheLastArrival) {
-  up.cut = true;
-  run(3s);
-  intake.note_arriving(now);
-  intake.take({.ticket = {ticket.connection, ticket.secret + 1}, .heard = now});
-  EXPECT_EQ(intake.take_heard(), std::nullopt);
-  intake.take({.ticket = ticket, .heard = now + 5s});
-  EXPECT_EQ(intake.take_heard(), now);
-}
-
 TEST_F(Heartbeats, PassMessagesThatTheServerIsNotReadyFor) {
   send(limits::client_frame);
   run(1s);
@@ -181,7 +116,7 @@ TEST_F(Heartbeats, T2ShowHeadwayOnlyForWhatHasYetToArrive) {
   send(12'000);
   run(1s);
   EXPECT_FALSE(uplink.take_headway());
-  intake.note_arriving(now);
+  intake.note_arriving();
   run(100ms);
   EXPECT_THAT(uplink.take_headway(),
               testing::Optional(testing::Field(&Uplink::Headway::message, 2)));
@@ -190,7 +125,6 @@ TEST_F(Heartbeats, T2ShowHeadwayOnlyForWhatHasYetToArrive) {
 }
 
 TEST_F(Heartbeats, AP3TellWhichMessagesHaveYetToLeave) {
-  connect(16 * limits::kib);
   up.bytes_per_second = 4000;
   send(100);
   send(100'000);
@@ -207,7 +141,7 @@ TEST_F(Heartbeats, T2ShowNoHeadwayWhileTheServerIsNotReady) {
   ready = false;
   send(100);
   run(1s);
-  intake.note_arriving(now);
+  intake.note_arriving();
   run(20s);
   EXPECT_FALSE(uplink.take_headway());
 }

@@ -224,14 +224,13 @@ std::vector<Redo> WriteSet::redo() const {
   std::vector<Redo> parts;
   RedoBuilder builder;
   std::size_t left = redo_bytes_;
-  const std::size_t part = left <= limits::lone_part ? limits::lone_part : limits::redo_part;
   for (const PageId page : pages()) {
     const PageWrites& changes = pages_.at(page);
-    if (builder.size() >= part) {
+    if (builder.size() >= limits::redo_part) {
       left -= builder.size();
       parts.push_back(builder.finish());
     }
-    if (builder.size() == 0) builder.reserve(std::min(left, part + limits::page));
+    if (builder.size() == 0) builder.reserve(std::min(left, limits::redo_part + limits::page));
     if (changes.cleared || changes.emptied) builder.clear(page);
     for (const Write& write : changes.writes) {
       const ObjectId id = object_id(page, write.serial);

@@ -15,12 +15,4 @@ struct Arrivals {
 
 [[nodiscard]] Arrivals arrivals_at(int socket);
 
-// Likewise, of the other direction. Both are in bytes.
-struct Departures {
-  std::size_t congestion_window = 0;
-  std::size_t unsent = 0;
-};
-
-[[nodiscard]] Departures departures_at(int socket);
-
 }  // namespace strake::net

@@ -3,8 +3,6 @@
 #include <poll.h>
 #include <sys/socket.h>
 
-#include <bit>
-
 #include <boost/asio/post.hpp>
 
 #include "base/codec.hpp"
@@ -22,46 +20,11 @@ using boost::system::error_code;
 
 // Dating bytes takes a system call, so those that follow others this closely go undated.
 constexpr Duration dating_step = 20ms;
-// No heartbeat can pass what the socket has taken. So that gets only what TCP can send at once, and
-// then at most two batches, each an eighth of that.
-constexpr std::size_t least_batch = 2 * limits::kib;
-constexpr std::size_t largest_batch = 32 * limits::kib;
-// A thread that has written this many times lets others have a turn.
-constexpr int writes_per_turn = 8;
 
 }  // namespace
 
 struct Line::Call {
   explicit Call(client::Link::Attempt number) : attempt(number) {}
-
-  // Passes frames from the uplink to the socket, only as fast as that takes them.
-  Channel::Flow feed() try {
-    Channel::Flow flow = channel->flush();
-    const Time now = LeaseClock::now();
-    for (int writes = 0; flow == Channel::Flow::idle; ++writes) {
-      if (writes == writes_per_turn) return Channel::Flow::more;
-      if (uplink.has_much_to_send() && !socket_has_room()) return Channel::Flow::blocked;
-      while (channel->backlog() < batch) {
-        auto frame = uplink.next(now, batch);
-        if (!frame) return channel->flush();
-        channel->queue(std::move(*frame));
-      }
-      flow = channel->flush();
-    }
-    return flow;
-  } catch (const std::exception&) {
-    channel->close();  // Nothing may follow a piece that is missing.
-    throw;
-  }
-
-  // If not, it becomes writable once it has.
-  bool socket_has_room() {
-    const Departures leaving = departures_at(descriptor);
-    const auto fitting =
-        std::clamp(std::bit_floor(leaving.congestion_window / 8), least_batch, largest_batch);
-    if (std::exchange(batch, fitting) != fitting) channel->limit_unsent(static_cast<int>(batch));
-    return leaving.unsent < batch;
-  }
 
   // Packets that wait behind a lost one show the link at work as others do. The kernel does not
   // date them, so they count from the look before this.
@@ -74,10 +37,9 @@ struct Line::Call {
   }
 
   const client::Link::Attempt attempt;
-  std::shared_ptr<Dialer> dialer;  // Until it has given the channel, or one for a side heartbeat.
+  std::shared_ptr<Dialer> dialer;  // Until it has given the channel.
   std::unique_ptr<Channel> channel;
   Uplink uplink;
-  std::size_t batch = largest_batch;
   // When a slow link last delivered part of a frame, if the listener has yet to hear of it.
   std::optional<Time> trickled;
   Time looked;
@@ -132,17 +94,9 @@ void Line::stop() noexcept {
   {
     const std::scoped_lock lock(listening_, mutex_);
     listener_ = nullptr;
-  }
-  const CallPointer call = current();
-  contain(call, [&] {
-    const std::scoped_lock lock(mutex_);
-    if (!call || call != call_ || !call->open) return;
-    call->channel->limit_unsent(std::numeric_limits<int>::max());
-    while (auto frame = call->uplink.next(LeaseClock::now()))
-      call->channel->queue(std::move(*frame));
-    while (call->channel->flush() == Channel::Flow::more) {
+    while (call_ && call_->open && call_->channel->flush() == Channel::Flow::more) {
     }
-  });
+  }
   disconnect();
   rest_until(Time::min());
 }
@@ -161,9 +115,17 @@ void Line::send(Buffer frame) {
 }
 
 void Line::send_due(const CallPointer& call) {
-  if (call->writing || call->feed() == Channel::Flow::idle) return;
-  asio::post(reactor_.context, during(call, &Line::write));
-  call->writing = true;
+  try {
+    for (const Time now = LeaseClock::now(); auto frame = call->uplink.next(now);) {
+      call->channel->queue(std::move(*frame));
+    }
+    if (call->writing || call->channel->flush() == Channel::Flow::idle) return;
+    call->writing = true;
+    asio::post(reactor_.context, during(call, &Line::write));
+  } catch (const std::exception&) {
+    call->channel->close();  // Nothing may follow a piece that is missing.
+    throw;
+  }
 }
 
 void Line::disconnect() { replace_call(nullptr); }
@@ -172,13 +134,8 @@ void Line::replace_call(CallPointer call) noexcept {
   {
     const std::scoped_lock lock(mutex_);
     call_.swap(call);
-    if (call) keep_window(*call);
   }
   if (call) hang_up(call);
-}
-
-void Line::keep_window(const Call& call) {
-  if (call.open) window_ = call.uplink.window_to_inherit(LeaseClock::now());
 }
 
 // This also ends the wait of a thread in attend().
@@ -221,36 +178,10 @@ bool Line::tick() noexcept {
     listened = true;
   });
   contain(call, [&] {
-    std::unique_lock again(mutex_);
-    if (!call || call != call_) return;
-    send_due(call);
-    const auto beat = call->dialer ? std::nullopt : call->uplink.take_side_heartbeat();
-    again.unlock();
-    if (beat) send_aside(call, *beat);
+    const std::scoped_lock again(mutex_);
+    if (call && call == call_) send_due(call);
   });
   return listened;
-}
-
-// If that fails, the server asks again.
-void Line::send_aside(const CallPointer& call, const protocol::SideHeartbeat& beat) {
-  tcp::endpoint server;
-  auto size = static_cast<socklen_t>(server.capacity());
-  if (getpeername(call->descriptor, server.data(), &size) != 0) return;
-  const auto connected = [beat](Line& line, const CallPointer& main,
-                                std::unique_ptr<Channel> side) {
-    main->dialer.reset();
-    std::unique_lock lock(line.mutex_);
-    const auto freshest = main->uplink.take_side_heartbeat().value_or(beat);
-    lock.unlock();
-    side->send(freshest);
-    side->close();
-  };
-  const auto failed = [](Line& /*line*/, const CallPointer& main,
-                         const protocol::Failure& /*why*/) { main->dialer.reset(); };
-  const auto dialer = call->dialer =
-      std::make_shared<Dialer>(reactor_, address_, server_key_,
-                               Dialer::Outcomes{during(call, connected), during(call, failed)});
-  dialer->start({server});
 }
 
 void Line::look_up(const CallPointer& call) {
@@ -284,12 +215,10 @@ void Line::dial(const CallPointer& call, const Lookups::Endpoints& endpoints) {
 void Line::open(const CallPointer& call, std::unique_ptr<Channel> channel) {
   call->dialer.reset();
   call->channel = std::move(channel);
-  call->channel->limit_unsent(largest_batch);
   call->descriptor = call->channel->withdraw();
   reactor_.sentry.add(call->descriptor, during(call, &Line::serve));
   {
     const std::scoped_lock lock(mutex_);
-    call->uplink = Uplink(window_);
     call->open = call->reading = true;
   }
   tell([&](Listener& listener) { listener.on_connected(call->attempt); });
@@ -373,7 +302,7 @@ std::optional<Buffer> Line::receive(const CallPointer& call) {
 
 void Line::write(const CallPointer& call) {
   const std::scoped_lock lock(mutex_);
-  const Channel::Flow flow = call->feed();
+  const Channel::Flow flow = call->channel->flush();
   call->writing = flow != Channel::Flow::idle;
   call->blocked = flow == Channel::Flow::blocked;
   if (flow == Channel::Flow::more) asio::post(reactor_.context, during(call, &Line::write));
@@ -389,7 +318,6 @@ void Line::fail(const CallPointer& call, const protocol::Failure& why) noexcept 
     const std::scoped_lock lock(mutex_);
     if (call_ != call) return;
     call_ = nullptr;
-    keep_window(*call);
   }
   hang_up(call);
   tell([&](Listener& listener) { listener.on_closed(call->attempt, why); });

@@ -33,8 +33,6 @@ class Line : public std::enable_shared_from_this<Line> {
   using CallPointer = std::shared_ptr<Call>;
 
   void replace_call(CallPointer call) noexcept;
-  // For a call that is ending. Needs `mutex_`.
-  void keep_window(const Call& call);
   void hang_up(const CallPointer& call) noexcept;
   bool tick() noexcept;
   void look_up(const CallPointer& call);
@@ -52,7 +50,6 @@ class Line : public std::enable_shared_from_this<Line> {
   // Sends what the uplink has ready. Needs `mutex_`.
   void send_due(const CallPointer& call);
   void write(const CallPointer& call);
-  void send_aside(const CallPointer& call, const protocol::SideHeartbeat& beat);
   // Tells the sentry what the reactor is to do next. Needs `mutex_`.
   void post_sentry(const Call& call);
   void fail(const CallPointer& call, const protocol::Failure& why) noexcept;
@@ -80,7 +77,6 @@ class Line : public std::enable_shared_from_this<Line> {
 
   std::mutex mutex_;  // Guards `call_` and the use of its channel. Never held around the listener.
   CallPointer call_;
-  std::size_t window_ = protocol::largest_window;  // For the next call's uplink.
 };
 
 }  // namespace strake::net

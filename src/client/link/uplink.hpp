@@ -8,32 +8,15 @@ namespace strake::net {
 
 // Decides what a client sends next on one connection. It has no I/O or clock of its own.
 //
-// A heartbeat that is late renews nothing, since its client may have died meanwhile. Three things
-// keep heartbeats from waiting behind messages on a slow link:
-//
-// 1. Messages wait here until the socket can take them, and heartbeats go between their pieces.
-// 2. Once receipts show a queue, a window keeps only a moment's worth on the way. Until then it is
-//    wide open, so that a commit never waits for a receipt.
-// 3. A relay may have swallowed that whole window. Side heartbeats then pass it.
+// A heartbeat that is late renews nothing, since its client may have died meanwhile. So messages
+// wait here, not in the network: a window keeps only a moment's worth on the way, and heartbeats
+// go between their pieces.
 class Uplink {
  public:
-  // A link of 32 kbit/s carries this in half a lease.
-  static constexpr std::size_t largest_piece = 16 * limits::kib;
-
-  explicit Uplink(std::size_t window = protocol::largest_window) : window_(window) {}
-  // What the next connection should start with, if this one ended now. Side heartbeats may wait
-  // in the same queue as the rest, and then only a small window lets a session last.
-  [[nodiscard]] std::size_t window_to_inherit(Time now) const;
-
   // The first is the Hello, which goes whole.
   void add(Buffer message) { messages_.push_back(std::move(message)); }
-  // Call it until it gives nothing or the socket is full: after each of the other calls, and about
-  // once a second. A `piece` below the largest says that TCP has yet to find the link fast.
-  [[nodiscard]] std::optional<protocol::Frame> next(Time now, std::size_t piece = largest_piece);
-  // Whether the next message, with those on the way, could hold up a heartbeat.
-  [[nodiscard]] bool has_much_to_send() const;
-  // One to send on a new connection, if the latest receipt called for it.
-  [[nodiscard]] std::optional<protocol::SideHeartbeat> take_side_heartbeat();
+  // Call it until it gives nothing: after each of the other calls, and about once a second.
+  [[nodiscard]] std::optional<protocol::Frame> next(Time now);
 
   // Some bytes came from the server at that time.
   void hear(Time when) { heard_ = std::max(heard_, when); }
@@ -60,14 +43,14 @@ class Uplink {
   // The window's use at a moment, whose receipt will show how long the link took.
   struct Mark {
     std::uint64_t sent = 0;
-    std::size_t on_the_way = 0;
     Time time;
   };
 
   [[nodiscard]] protocol::Frame heartbeat(Time now, bool answer);
-  [[nodiscard]] protocol::Frame cut_piece(Time now, std::size_t piece);
-  void mark(Time now);
-  void resize_window(std::size_t taken, std::size_t carried, Duration delay);
+  [[nodiscard]] protocol::Frame cut_piece(Time now);
+  void resize_window(std::size_t taken, Duration delay);
+
+  static constexpr std::size_t first_window = 16 * limits::kib;
 
   std::deque<Buffer> messages_;
   bool greeted_ = false;
@@ -80,14 +63,13 @@ class Uplink {
   Time reported_;                        // `heard_`, as of that heartbeat.
   std::optional<Duration> clock_ahead_;  // The server's is at least this far ahead of ours.
   Time last_receipt_;
-  std::optional<protocol::Ticket> overdue_;
 
-  std::size_t window_;
+  std::size_t window_ = first_window;
   std::uint64_t sent_ = 0;  // These three count as Receipt::taken does.
   std::uint64_t taken_ = 0;
   std::uint64_t answer_due_ = 0;  // A receipt for this much will come unasked.
   std::deque<Mark> marks_;
-  Time last_clear_;  // When something last left with at most a piece ahead of it.
+  Time last_measured_;
   Duration least_delay_ = Duration::max();
 };
 

@@ -18,8 +18,6 @@ inline constexpr std::size_t chunks_per_object = 64 * kib;
 inline constexpr std::size_t redo_part = 256 * kib;
 // A commit whose leading parts take no more than this need not wait behind a larger one.
 inline constexpr std::size_t small_commit = mib;
-// Leading parts cost a round trip, so 1 MiB of objects go in one part, with their records' headers.
-inline constexpr std::size_t lone_part = small_commit + small_commit / 16;
 inline constexpr std::size_t transaction_redo = 128 * mib;
 // Beside that, the ends of uploads that a transaction carries itself. Any that would fit in a
 // transaction as plain writes must fit here: sending one ahead costs a commit, and can fail.

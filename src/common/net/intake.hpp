@@ -12,14 +12,10 @@ namespace strake::net {
 // behind them can still be read. The client's window bounds them.
 class Intake {
  public:
-  explicit Intake(protocol::Ticket ticket = {}) : ticket_(ticket) {}
-
   // Throws Malformed.
   void add(protocol::Frame frame, Time now);
   // A slow link has delivered more of a frame.
-  void note_arriving(Time now);
-  // Ignores one that has the wrong secret.
-  void take(const protocol::SideHeartbeat& beat);
+  void note_arriving();
   // Takes in what is waiting, up to the end of a message. Throws Malformed.
   [[nodiscard]] std::optional<Buffer> next();
 
@@ -37,16 +33,12 @@ class Intake {
 
  private:
   void take(const protocol::Heartbeat& beat, Time now);
-  void renew(Time heard);
 
-  protocol::Ticket ticket_;
   std::list<protocol::Frame> waiting_;
   std::size_t waiting_cost_ = 0;
   std::vector<std::byte> pieces_;  // Of the message that is arriving.
 
   bool beating_ = false;
-  Time last_arrival_;  // Of anything, on the connection itself.
-  Time last_beat_;     // `last_arrival_`, as of the last heartbeat of either kind.
   Time heard_;
   std::optional<Time> news_;
 

@@ -31,30 +31,13 @@ struct Heartbeat {
   bool answer = false;  // Send a Receipt at once.
 };
 
-// Proves to the server which connection a SideHeartbeat is for.
-struct Ticket {
-  std::uint64_t connection = 0;
-  std::uint64_t secret = 0;
-};
-
 struct Receipt {
   std::uint64_t taken = 0;  // The cost of the frames taken in since the first heartbeat.
   Time sent;
-  bool arriving = false;          // More of the next frame has just come over a slow link.
-  std::optional<Ticket> overdue;  // Bytes keep coming, but no heartbeat. Send a SideHeartbeat.
+  bool arriving = false;  // More of the next frame has just come over a slow link.
 };
 
-// The only frame of a connection of its own, by which it passes the bytes that hold heartbeats up.
-struct SideHeartbeat {
-  static constexpr std::uint32_t mark = 0x8001'0000;
-
-  std::uint32_t in_place_of_version = mark;
-  Ticket ticket;
-  Time heard;  // As in a Heartbeat.
-};
-
-// The most that a client's window lets it send ahead of the receipts: a commit of 1 MiB, with its
-// framing.
-inline constexpr std::size_t largest_window = limits::mib + limits::mib / 8;
+// The most that a client's window lets it send ahead of the receipts.
+inline constexpr std::size_t largest_window = 1 * limits::mib;
 
 }  // namespace strake::protocol

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "model/limits.hpp"
-#include "net/crypto.hpp"
 #include "runtime/complaints.hpp"
 #include "runtime/link_figures.hpp"
 #include "runtime/service_host.hpp"
@@ -35,7 +34,6 @@ Connection::Connection(std::uint64_t id, Guest guest, ServiceHost& host)
       peer_(guest.peer),
       host_(host),
       guest_(std::move(guest)),
-      intake_({id, net::random_number()}),
       memory_(host.pool_, id, peer_, [this] {
         ousted_ = true;
         Task::wake();
@@ -69,12 +67,6 @@ void Connection::respond() {
 void Connection::dismiss(const protocol::Failure& last_words) {
   const Latched hold(latch_);
   if (!ending_) last_words_ = last_words;
-  Task::wake();
-}
-
-void Connection::take(const protocol::SideHeartbeat& beat) {
-  const Latched hold(latch_);
-  intake_.take(beat);
   Task::wake();
 }
 
@@ -265,7 +257,7 @@ bool Connection::read_frame() {
     disconnected_ = true;
     return false;
   }
-  if (const Time now = LeaseClock::now(); channel.trickled(now)) intake_.note_arriving(now);
+  if (channel.trickled(LeaseClock::now())) intake_.note_arriving();
   unread_ = hung_up_ || !channel.drained();
   if (unread_) postpone_reading();
   return false;
@@ -294,7 +286,7 @@ void Connection::finish() {
     }
     channel.close();
     guest_.reset();
-    intake_ = net::Intake();
+    intake_ = {};
     memory_.let_go();
     session.swap(session_);
   }

@@ -33,7 +33,6 @@ class Connection final : public Task, public serving::Outlet {
   void respond();
   // It ends in its next turn.
   void dismiss(const protocol::Failure& last_words);
-  void take(const protocol::SideHeartbeat& beat);
   // Adds its traffic and its round trip, as TCP has measured them.
   void describe(core::HostReport& report);
 

@@ -125,13 +125,10 @@ void Door::listen_to(std::uint64_t number) {
       guest.channel->when_readable([this, number] { listen_to(number); });
       return;
     }
-    const auto version = Decoder(frame->bytes()).get<std::uint32_t>();
-    if (version == CommandHello::current) return take_command(number, frame->bytes());
-    if (version == protocol::SideHeartbeat::mark) {
-      host_.take(decode<protocol::SideHeartbeat>(frame->bytes()));
-    } else {
-      admit(guest, frame->bytes());
+    if (Decoder(frame->bytes()).get<std::uint32_t>() == CommandHello::current) {
+      return take_command(number, frame->bytes());
     }
+    admit(guest, frame->bytes());
   } catch (const net::Disconnected& error) {
     complain(guest.peer.address, fmt::format("its connection ended early: {}", error.what()));
   } catch (const Malformed& error) {

@@ -62,15 +62,6 @@ void ServiceHost::admit(Guest guest, const protocol::Hello& hello, std::size_t s
   connection->open(hello, seats);
 }
 
-void ServiceHost::take(const protocol::SideHeartbeat& beat) {
-  std::unique_lock lock(mutex_);
-  const auto found = connections_.find(beat.ticket.connection);
-  if (found == connections_.end()) return;
-  const auto connection = found->second;
-  lock.unlock();
-  connection->take(beat);
-}
-
 ServiceHost::Connections ServiceHost::connections() {
   const std::scoped_lock lock(mutex_);
   return connections_;

@@ -36,8 +36,6 @@ class ServiceHost final : private serving::Host {
 
   // For a guest whose account the door has checked. There are `seats` for sessions in all.
   void admit(Guest guest, const protocol::Hello& hello, std::size_t seats);
-  // Passes it to the connection that it names, if that is still there.
-  void take(const protocol::SideHeartbeat& beat);
   // See Core::change_accounts().
   void change_accounts(AccountRecord record, std::function<void(Admission)> done);
   void on_forced(Forced forced);
