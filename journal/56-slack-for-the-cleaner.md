@@ -52,3 +52,12 @@ One run of 10 minutes, with the journal counted as a device would, on 20 million
 **It did not carry the peak:** 3,681 edits a second in all, with 8% unfinished and no wrong answer. The log stayed level. In the bad part the disk was below both caps and the backlog below the brake, and a
 disk-heavy test of our own began about then. So we suspect the shared machine, but have not shown it. It needs a run on a quiet one. Even the good part used 196 of the 200 MB a second.
 A higher target on a slow disk would give some of that back, and was not tried.
+
+## Two tests changed with it
+
+An independent test, by a model, took each one's fix out again, and both then failed.
+
+| Test | Change | Finding |
+|---|---|---|
+| `StorePages.TheFirstWave*` | A limit of 18 MiB, not 12, so that the target is 12 | Its first wave is the same to the byte as with a target and limit of 12. With a limit of 12 and so a target of 8, it writes 14-16% more: that is the price of slack where the limit cannot rise |
+| `StoreFullDisk.BR4*` | A save of 260 pages, not 250 | After 14 erases, one of 250 is now granted. The test runs both sizes, and takes either answer for the smaller |

@@ -444,7 +444,7 @@ TEST(StoreFullDisk, BL3ALoadIsNotRefusedTheRoomThatTheLogGivesBack) {
 // One of the caps is what fills a file of the log.
 TEST(StoreFullDisk, BR4ASaveAfterAnIdleSpellIsAnswered) {
   for (const auto& layout : {SharedDisks::one, SharedDisks::log_apart}) {
-    for (const std::uint64_t odd : {0, 1}) {
+    for (const auto& [odd, pages] : {std::pair(0, 250), {1, 250}, {0, 260}, {1, 260}}) {
       LargeSave scene(layout);
       Rig& rig = scene.rig;
       scene.fill_disks();
@@ -457,7 +457,10 @@ TEST(StoreFullDisk, BR4ASaveAfterAnIdleSpellIsAnswered) {
         ASSERT_EQ(erase(), Admission::granted);
         rig.store->cap_log();
         scene.rest();
-        ASSERT_EQ(scene.save(260), Admission::disk_full);
+        const Admission answer = scene.save(pages);
+        // The erases can free just enough for the smaller save.
+        ASSERT_TRUE(answer == Admission::disk_full ||
+                    (pages == 250 && answer == Admission::granted));
       }
     }
   }
