@@ -5,9 +5,10 @@ import contextlib
 import os
 import socket
 
+from leases import unless_the_machine_stalls
+
 import strake
 from harness import HANG_TIME, MIB, Server, background, read, write
-from leases import unless_the_machine_stalls
 
 CROWD = 250
 
