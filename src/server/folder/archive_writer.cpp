@@ -58,7 +58,7 @@ ArchiveWriter::ArchiveWriter(Directory folder, const ArchiveSource& source,
     try {
       if (resume(after)) break;
     } catch (const DiskError&) {
-      if (!for_backup) throw;
+      if (!for_backup || can_be_mended(after)) throw;
       resume_unread(after);
       break;
     }
@@ -152,6 +152,23 @@ void ArchiveWriter::mend_from_tail(CommitNumber after) const {
   if (file.size() < tail.offset) return;  // It has lost more than that.
   file.write(text_of(std::span(tail.bytes)), tail.offset);
   file.force();
+}
+
+// Whether the file depends on the tail, and the two can be read. To pass it then, because a write
+// or a force has failed, would give up confirmed commits: the next file takes the tail over.
+bool ArchiveWriter::can_be_mended(CommitNumber after) const {
+  if (after != end_.file_after || !end_.forced || end_.forced->offset == end_.file_size) {
+    return false;
+  }
+  try {
+    RecordReader records(folder_, archive_file_name(after), archive_kind, /*unsealed=*/true);
+    records.fall_back_on(read_tail(folder_, end_));
+    while (records.next<StoredRecord>()) {
+    }
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
 }
 
 // Leaves the newest file as it is, and goes on where the end says that it stops. If the end does

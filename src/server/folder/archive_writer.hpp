@@ -67,6 +67,7 @@ class ArchiveWriter {
   [[nodiscard]] bool resume(CommitNumber after);
   void mend_from_tail(CommitNumber after) const;
   void resume_unread(CommitNumber after);
+  [[nodiscard]] bool can_be_mended(CommitNumber after) const;
   void save_damaged(CommitNumber after, std::uint64_t from, const Damage& damage) const;
   [[nodiscard]] CommitId id_of(CommitNumber commit) const;
   // The commit after which the excerpt has news. Nothing while the log repeats, after a restart.
