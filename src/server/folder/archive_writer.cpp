@@ -180,23 +180,6 @@ bool ArchiveWriter::can_be_mended(CommitNumber after) const {
   }
 }
 
-// Whether the file depends on the tail, and the two can be read. To pass it then, because a write
-// or a force has failed, would give up confirmed commits: the next file takes the tail over.
-bool ArchiveWriter::can_be_mended(CommitNumber after) const {
-  if (after != end_.file_after || !end_.forced || end_.forced->offset == end_.file_size) {
-    return false;
-  }
-  try {
-    RecordReader records(folder_, archive_file_name(after), archive_kind, /*unsealed=*/true);
-    records.fall_back_on(read_tail(folder_, end_));
-    while (records.next<StoredRecord>()) {
-    }
-    return true;
-  } catch (const Error&) {
-    return false;
-  }
-}
-
 // Leaves the newest file as it is, and goes on where the end says that it stops. If the end does
 // not name it, it may hold any commit of an earlier run. The next file then begins after all of
 // those, so a restore of an earlier backup must read this one or fail. If the database is old, this
