@@ -82,6 +82,12 @@ Keep wish_for(Usage& usage, Time now) {
   return usage.to_retain ? ask_to_retain(usage, now) : Keep::tracked;
 }
 
+// What the change's redo took to send, or would have.
+std::size_t cost_of_redo(const protocol::Change& change, const PageCache::Copy& copy) {
+  const std::size_t sent = change.redo.size();
+  return bytes_for_a_redo + (sent > 0 ? sent : bytes_of(count_of(change.objects), copy));
+}
+
 }  // namespace
 
 void Upkeep::on_use(PageId page, Copy& copy, Time now, bool late) {
@@ -149,9 +155,7 @@ void Upkeep::on_change(const protocol::Change& change, Copy& copy, Time now) {
   const bool too_many = count_notice(usage, now);
 
   const bool has_redo = change.redo.size() > 0;
-  redo_accounts_.on_change(
-      change.page, bytes_for_a_redo +
-                       (has_redo ? change.redo.size() : bytes_of(count_of(change.objects), copy)));
+  redo_accounts_.on_change(change.page, cost_of_redo(change, copy));
   if (hit) usage.changed |= bits_of(change.objects);
   const bool loses = hit && !has_redo;
 
