@@ -79,6 +79,23 @@ TEST_F(K1, AScanKeepsItsLeafWhole) {
   EXPECT_THROW(scanner.commit(), Conflict);
 }
 
+TEST_F(K1, AnUpdateThatHasSentItsCommitTradesNothing) {
+  Transaction txn = relying_on_absence_of(61);
+  b.db.update([&](Transaction& other) { other.bind(index, key(63), q); });  // Recalls the leaf.
+  a.hold(to_server);
+  auto committing = a.start_commit(txn);
+  auto splitting = b.start([&] { split(); });
+  pass(settings.first_patience / 4);
+  stall_disk();  // The server still has the update when the answers behind its commit arrive.
+  a.rejoin();
+  pass(moment);
+  resume_disk();
+  EXPECT_NO_THROW(committing.get());
+  splitting.get();
+  a.exchange();
+  EXPECT_EQ(a.db.counters().sessions, 1);
+}
+
 TEST_F(K2, AKeyStaysLockedInItsNewLeaf) {
   Transaction txn = relying_on_absence_of(61);
   split();

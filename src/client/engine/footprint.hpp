@@ -35,7 +35,8 @@ struct Footprint {
   Time began;
   // Whether it reads under locks. A view does not, nor an update that has been overruled.
   bool locking = false;
-  bool known = false;  // To the server, as an anchored view or a begun update.
+  bool known = false;        // To the server, as an anchored view or a begun update.
+  bool commit_sent = false;  // Under this key, so it has nothing more to disclose.
   bool wrote = false;
   bool fetched = false;
   bool has_enclosed = false;         // Another update has run within it.
@@ -64,7 +65,7 @@ struct Footprint {
   }
 
   [[nodiscard]] bool has_news() const {
-    if (failure) return false;
+    if (failure || commit_sent) return false;
     return locking ? !undisclosed_pages.empty() || !undisclosed_writes.empty() ||
                          !undisclosed_adoptions.empty() || !undisclosed_trades.empty()
                    : !known && !seen.empty();

@@ -61,6 +61,7 @@ void Participant::start_afresh() {
   client_.announce_end(std::exchange(footprint_.key, ++client_.last_key_));
   footprint_.locking = true;
   footprint_.known = false;
+  footprint_.commit_sent = false;
   footprint_.overruled.reset();
   footprint_.undisclosed_pages.clear();
 }

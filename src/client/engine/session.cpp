@@ -255,6 +255,7 @@ ClientMessage Session::ask(Request request, std::shared_ptr<Call> call, Footprin
   call->sent = asked_ = now;
   call->expected = std::visit(ExpectedReply{}, request).index();
   ClientMessage message = compose(std::move(request), asker, now);
+  if (std::holds_alternative<Commit>(message.request)) asker->commit_sent = true;
   calls_[sent_] = std::move(call);
   // Only a client at work renews its read lease, so an idle one gets no callbacks.
   if (asker != nullptr || used_lease_) {
@@ -453,7 +454,7 @@ void Session::trade_headers(std::span<const PageId> leaves, MessageNumber seen) 
   std::size_t room = most_news;
   for (const PageId leaf : leaves) {
     for (Footprint* update : open_) {
-      if (!has_settled_lock_on_header(*update, leaf, seen)) continue;
+      if (update->commit_sent || !has_settled_lock_on_header(*update, leaf, seen)) continue;
       auto trade = update->absences.trade(leaf, room);
       if (!trade) continue;
       room -= trade->absent.size();
