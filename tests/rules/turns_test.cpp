@@ -141,23 +141,35 @@ TEST_F(Turns, DoNotMakeAnUpdateWaitForTheOneThatEnclosesIt) {
   EXPECT_EQ(truth(q), std::to_string(raised));
 }
 
-TEST_F(Turns, NeverMakeANestedReadAMisuse) {
-  contest();
-  // c's turn comes in a relay, which holds readers back.
-  auto first = start_raising(a);
-  pass(moment);
-  auto nested = c.start([&] {
-    c.db.update([&](Transaction& outer) {
-      outer.read(p);
-      c.db.update([&](Transaction& inner) { set(inner, q, get(inner, p)); });
+class NestedTurns : public Turns {
+ protected:
+  void expect_inner_read_passes(const std::function<void(Transaction&)>& take_turn) {
+    contest();
+    // c's turn comes in a relay, which holds readers back.
+    auto first = start_raising(a);
+    pass(moment);
+    auto nested = c.start([&] {
+      c.db.update([&](Transaction& outer) {
+        take_turn(outer);
+        c.db.update([&](Transaction& inner) { set(inner, q, get(inner, p)); });
+      });
     });
-  });
-  pass(moment);
-  auto last = start_raising(b);
-  first.get();
-  nested.get();
-  last.get();
-  EXPECT_EQ(truth(p), std::to_string(raised + 2));
+    pass(moment);
+    auto last = start_raising(b);
+    first.get();
+    nested.get();
+    last.get();
+    EXPECT_EQ(truth(p), std::to_string(raised + 2));
+  }
+};
+
+TEST_F(NestedTurns, NeverMakeAReadAMisuse) {
+  expect_inner_read_passes([&](Transaction& outer) { outer.read(p); });
+}
+
+// A rerun asks so by itself, for an object that it has lost.
+TEST_F(NestedTurns, NorIfTheTurnWasAskedFor) {
+  expect_inner_read_passes([&](Transaction& outer) { outer.read_for_update(p); });
 }
 
 // A turn takes a round trip, which here is longer than a holder's patience.

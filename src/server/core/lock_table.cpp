@@ -176,6 +176,13 @@ void LockTable::revoke(Locker& locker, Granule granule) {
   wake_watchers(locker);
 }
 
+bool LockTable::admit_readers(Locker& locker, PageId page) {
+  const auto* hold = find_in(locker.holds_, Granule::of(page));
+  if (hold == nullptr || !std::exchange((*hold)->lock.bars_readers, false)) return false;
+  wake_watchers(locker);
+  return true;
+}
+
 bool LockTable::demote(Locker& locker, ObjectId object) {
   Hold& hold = *locker.holds_.at(Granule::of(page_of(object)));
   ObjectSet& written = hold.lock.write.objects;

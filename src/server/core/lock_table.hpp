@@ -95,6 +95,8 @@ class LockTable {
   void revoke(Locker& locker, Granule granule);
   // Likewise leaves it only its read lock on the object. Says whether it had the write lock too.
   bool demote(Locker& locker, ObjectId object);
+  // Has its lock on the page hold no readers back. Says whether that did.
+  bool admit_readers(Locker& locker, PageId page);
   // Takes away its read lock on the object. Gives whoever has the write lock, if anyone has.
   Locker* release_read(Locker& locker, ObjectId object);
   // Releases all of its locks, and frees `most` of them. Call it again until it says that was all.

@@ -25,6 +25,8 @@ bool encloses(const Transaction& outer, const Transaction& inner) {
 }  // namespace
 
 void Transactions::end_wait_within(Transaction& holder, Transaction& waiter, ObjectId object) {
+  // A relay holds readers back only to spare its writers, so that is no conflict.
+  if (locks_.admit_readers(holder, page_of(object))) return wake(waiter.id());
   // A turn's write lock was only a guess. If it does write, its commit asks for that again.
   if (std::ranges::count(holder.contested, object) > 0 && locks_.demote(holder, object)) {
     recount(holder);
