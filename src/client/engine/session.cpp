@@ -255,7 +255,9 @@ ClientMessage Session::ask(Request request, std::shared_ptr<Call> call, Footprin
   call->sent = asked_ = now;
   call->expected = std::visit(ExpectedReply{}, request).index();
   ClientMessage message = compose(std::move(request), asker, now);
-  if (std::holds_alternative<Commit>(message.request)) asker->commit_sent = true;
+  if (asker != nullptr && std::holds_alternative<Commit>(message.request)) {
+    asker->commit_sent = true;
+  }
   calls_[sent_] = std::move(call);
   // Only a client at work renews its read lease, so an idle one gets no callbacks.
   if (asker != nullptr || used_lease_) {
