@@ -69,5 +69,23 @@ TEST_F(WideLeaf, E40OrThoughASplitWasLeftHalfDone) {
   }
 }
 
+// Upkeep locks a header for update, and leaves it alone if the leaf has changed meanwhile.
+using UnusedWriteLock = PatientStage;
+
+TEST_F(UnusedWriteLock, FailsNoReaderOfARetainedCopyWhileItsCommitIsForced) {
+  a.retain({p});
+  Transaction writer = b.db.begin();
+  std::ignore = writer.read_for_update(p);
+  set(writer, q, "and not p");
+  stall_disk();
+  auto written = b.start_commit(writer);
+  Transaction reader = a.db.begin();
+  set(reader, r, get(reader, p));
+  auto read = a.start_commit(reader);
+  resume_disk();
+  EXPECT_FALSE(written.conflicts());
+  EXPECT_NO_THROW(read.get());
+}
+
 }  // namespace
 }  // namespace strake::sim

@@ -47,20 +47,21 @@ bool LockTable::acquire(Locker& locker, Granule granule, const Lock& lock, Time 
 }
 
 std::optional<ObjectId> LockTable::overwritten(const Locker& reader, PageId page,
-                                               const ObjectSet& read) const {
+                                               const ObjectSet& read, Changes changes) const {
   const Slot* slot = find_in(slots_, Granule::of(page));
   if (slot == nullptr) return std::nullopt;
   for (const Hold* hold : slot->writers()) {
     if (hold->locker == &reader || !hold->lock.certified || hold->locker->released_) continue;
-    if (const auto serial = read.overlap(hold->lock.write.objects)) return object_id(page, *serial);
+    const auto serial = read.overlap(hold->lock.write.objects);
+    if (serial && changes(*hold->locker, page)) return object_id(page, *serial);
   }
   return std::nullopt;
 }
 
 std::optional<ObjectId> LockTable::being_certified(const Locker& reader, PageId page,
-                                                   const ObjectSet& read) const {
+                                                   const ObjectSet& read, Changes changes) const {
   const auto bars = [&](const Locker& writer) {
-    return writer.certifying_ && !(writer.lenient_ && reader.quick_);
+    return writer.certifying_ && !(writer.lenient_ && reader.quick_) && changes(writer, page);
   };
   const Slot* slot = find_in(slots_, Granule::of(page));
   if (slot == nullptr) return std::nullopt;

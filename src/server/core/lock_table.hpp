@@ -74,12 +74,17 @@ class LockTable {
   [[nodiscard]] bool acquire(Locker& locker, Granule granule, const Lock& lock, Time now);
   // Leaves the queues.
   void stop_waiting(Locker& locker);
+  // Whether a committer changes a page, which it may have locked for update and then left alone.
+  using Changes = bool (*)(const Locker& committer, PageId page);
+  static bool all_locked(const Locker& /*committer*/, PageId /*page*/) { return true; }
   // An object in `read` that a certified writer has overwritten.
   [[nodiscard]] std::optional<ObjectId> overwritten(const Locker& reader, PageId page,
-                                                    const ObjectSet& read) const;
+                                                    const ObjectSet& read,
+                                                    Changes changes = all_locked) const;
   // An object in `read` that a writer is waiting to certify, and would hold the reader back from.
   [[nodiscard]] std::optional<ObjectId> being_certified(const Locker& reader, PageId page,
-                                                        const ObjectSet& read) const;
+                                                        const ObjectSet& read,
+                                                        Changes changes = all_locked) const;
   // Records a read that has already happened and is not overwritten, ahead of the queue.
   void impose(Locker& locker, Granule granule, const Lock& lock, Time now);
 

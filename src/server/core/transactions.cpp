@@ -77,12 +77,17 @@ bool Transactions::intend(Transaction& transaction, Granule granule, const Lock&
 
 bool Transactions::verify_reads(Transaction& transaction,
                                 std::span<const protocol::PageObjects> reads) {
+  // Copies of a page that is only locked are not recalled, and reading them is right.
+  const auto changes = [](const Locker& committer, PageId page) {
+    const auto& pages = static_cast<const Transaction&>(committer).pages;
+    return std::ranges::find(pages, page) != pages.end();
+  };
   std::optional<ObjectId> lost = sessions_.find(transaction.session)->mailbox().overwritten(reads);
   for (const auto& [page, objects] : reads) {
-    if (!lost) lost = locks_.overwritten(transaction, page, objects);
+    if (!lost) lost = locks_.overwritten(transaction, page, objects, changes);
     // Its client has no lock there that the writer must still wait for.
     if (!lost && callbacks_.all_answered(page))
-      lost = locks_.being_certified(transaction, page, objects);
+      lost = locks_.being_certified(transaction, page, objects, changes);
   }
   if (!lost) return true;
   probe<"cached read overwritten">();
