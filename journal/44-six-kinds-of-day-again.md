@@ -1,6 +1,6 @@
 # The six kinds of day, with the read path and the work on contention
 
-`bench/scripts/yardstick --seconds 10` at peak, on a quiet 32-core AMD EPYC virtual machine with the server on 8 cores. The builds took turns, three times.
+`bench/scripts/yardstick --seconds 10` at peak, on a quiet 32-core AMD EPYC virtual machine with the server on 8 cores. The builds took turns, three times, in two sittings.
 *Before* is 7ebf47e. *Read* is c8fb65f, with the read path and the one log. *All* is d61c8ad, which adds entries 41, 42 and 45 to 51. No answer was wrong.
 
 | | Code | Done, % | Edit p99, ms | Trips | Rerun, % | Server µs | Client µs |
@@ -12,8 +12,13 @@
 | | All | 68, 51, 68 | Over 10,000 | 2.0-2.2 | 28-49 | 219, 263, 222 | 366, 436, 385 |
 | `tangle` | Read | 69, 71, 67 | Over 10,000 | 1.84 | 18-19 | 287, 274, 297 | 395, 392, 422 |
 | | All | 84, 72, 82 | Over 10,000 | 1.46 | 4.6-5.2 | 243, 276, 244 | 368, 396, 355 |
+| `share` | Before | 16, 23, 25 | Over 10,000 | 5.0 | 0-7 | 967, 776, 698 | 1,522, 1,166, 1,083 |
+| | All | 106, 100, 100 | **1,174**, 6.29, 6.82 | 1.27 | 0.02-0.5 | 159, 146, 149 | 407, 353, 362 |
+| `roam` | Before | 23, 22, 22 | Over 10,000 | 6.2-6.6 | 0-1.4 | 703, 690, 736 | 985, 927, 960 |
+| | All | 52, 41, 49 | Over 10,000 | 1.6 | 1.8-2.6 | 299, 304, 275 | 378, 388, 374 |
+| `keys` | All | 21, 26, 31 | Over 10,000 | 5.4-6.6 | 16-63 | 860, 730, 634 | 1,648, 1,379, 1,186 |
 
-[Entry 43](43-share-spatial-and-roam-at-peak.md) has `share` and `roam`.
+In the first turn of the last three profiles, the host withheld about 300 s of CPU from each build, and in the others 16 s at most.
 
 At half of peak, in one run on a shared machine, `share` took 1.28 round trips and `roam` 1.62. Both completed everything, but `roam`'s bursts took its edit p99 to 336 ms.
 

@@ -20,3 +20,6 @@ All three failures that were traced were of a header under a certified lock. The
 
 **Left.** Upkeep can still fail an update if it really moves a key whose read from a tracked leaf is yet to
 be disclosed. That is known from reading the code, and was not seen.
+
+The same test also got "the commit was not answered" twice in 64 runs, on builds that lacked 568acac, whose bug ended sessions in just that way.
+With both fixes it passed 120 runs of 120 under load.
