@@ -2,6 +2,7 @@
 set(include_root ${CMAKE_CURRENT_SOURCE_DIR})
 add_subdirectory(heap)
 add_subdirectory(store)
+add_subdirectory(cluster)
 add_subdirectory(coherence)
 add_subdirectory(core)
 add_subdirectory(serving)

@@ -2,15 +2,10 @@
 #include <variant>
 
 #include "base/codec.hpp"
+#include "store/log_position.hpp"
 #include "store/store.hpp"
 
 namespace strake::storage {
-
-// A boundary between groups. Addresses count the log's bytes since the database was created.
-struct LogPoint {
-  std::uint64_t address = 0;
-  std::uint64_t chain = 0;  // The checksum of the group that ends here.
-};
 
 // Counts only if the commit record of its transaction follows in the same epoch.
 struct PartRecord {
