@@ -9,7 +9,7 @@ void Link::start(Listener& listener) {
 
 void Link::stop() {
   *listener_ = nullptr;
-  disconnect();
+  disconnect(attempt_);
 }
 
 void Link::tick_later() {
@@ -23,8 +23,8 @@ void Link::tick_later() {
 }
 
 // The old connection's receiver stays, since a real link may deliver late events too.
-void Link::connect(Attempt attempt) {
-  disconnect();
+void Link::connect(Attempt attempt, const std::string& /*address*/) {
+  disconnect(attempt_);
   if (station_.dead) return;
   attempt_ = attempt;
   connection_ = &station_.route.connect([listener = listener_, attempt](auto&, const Packet& got) {
@@ -38,12 +38,12 @@ void Link::connect(Attempt attempt) {
   });
 }
 
-void Link::send(Buffer frame) {
+void Link::send(Attempt /*attempt*/, Buffer frame) {
   if (connection_ == nullptr || station_.dead) return;
   connection_->send(to_server, {Packet::Kind::frame, std::move(frame)});
 }
 
-void Link::disconnect() {
+void Link::disconnect(Attempt /*attempt*/) {
   if (connection_ == nullptr || station_.dead) return;
   std::exchange(connection_, nullptr)->send(to_server, {Packet::Kind::close});
 }

@@ -33,9 +33,9 @@ class Link final : public client::Link {
 
   void start(Listener& listener) override;
   void stop() override;
-  void connect(Attempt attempt) override;
-  void send(Buffer frame) override;
-  void disconnect() override;
+  void connect(Attempt attempt, const std::string& address) override;
+  void send(Attempt attempt, Buffer frame) override;
+  void disconnect(Attempt attempt) override;
   void rest_until(Time time) override { resting_until_ = time; }
 
   [[nodiscard]] Time now() override { return station_.machine.now(); }
