@@ -9,6 +9,7 @@
 #include "base/time.hpp"
 #include "model/aside.hpp"
 #include "model/redo.hpp"
+#include "store/as_member.hpp"
 #include "store/disk_state.hpp"
 #include "store/log_excerpt.hpp"
 #include "store/options.hpp"
@@ -17,6 +18,7 @@
 namespace strake {
 
 class Disk;
+class Replica;
 
 // One committed state, readable for as long as any copy of this handle lives. Cheap to copy, and
 // safe to drop on any thread.
@@ -106,6 +108,11 @@ class Store {
   // Recovers, forces what it found and durably begins `epoch`. Throws Corrupt, naming the place,
   // or CopiedFolder.
   Store(Disk& disk, const StoreOptions& options, std::uint64_t epoch);
+  // Recovers what is known to be durable, and begins no epoch. Throws Corrupt, NotFound,
+  // UnfinishedCopy, DoubtfulDisk, or CopiedFolder if it shares a part with another folder.
+  Store(Disk& disk, const StoreOptions& options, AsMember member);
+  // Only of such a store. It takes appends once it leads, and its opening record is visible.
+  [[nodiscard]] Replica& replica();
   ~Store();
   // Lets a copy that is not open be served: as it is, or as the start of another history. Throws
   // CopiedFolder if it shares a part with another folder.
