@@ -18,8 +18,8 @@ class Member {
   using Refusal = std::optional<std::string>;
 
   // It calls nobody yet. Its first on_timer() is due at once. Only deferred jobs touch the disk.
-  Member(Settings settings, Membership membership, Disk& disk, Host& host, Register& the_register,
-         Time now);
+  Member(const Settings& settings, Membership membership, Disk& disk, Host& host,
+         Register& the_register, Time now);
   ~Member();
 
   // Whether a client's Hello or message, which has arrived by `now`, may be acted on. If not, hold

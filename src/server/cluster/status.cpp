@@ -29,6 +29,8 @@ std::string_view describe(Trouble trouble) {
     case Trouble::other_history: return "it holds another database. Empty its folder to rejoin";
     case Trouble::diverged: return "it has commits that the primary lacks";
     case Trouble::not_a_member: return "it has been removed from the cluster";
+    case Trouble::slow: return "it is far slower than the other standby";
+    case Trouble::unsteady: return "it keeps falling out of sync";
     case Trouble::log_damaged: return "its log is damaged";
     case Trouble::no_voter: return "its etcd has not joined";
     case Trouble::unreachable: return "clients cannot reach it";

@@ -31,6 +31,8 @@ enum class Trouble : std::uint8_t {
   other_history,
   diverged,
   not_a_member,
+  slow,
+  unsteady,
   log_damaged,
   no_voter,
   unreachable,  // By clients. It stays in sync.

@@ -104,7 +104,7 @@ std::size_t LiveCopy::plan_slabs() {
   const auto in_use = slabs.last_writes();
   const std::uint64_t file_size = in_use.empty() ? 0 : (in_use.rbegin()->first + 1) * size;
   stretches_ = {{PageFile::name, file_size}};
-  for (const auto [slab, last_write] : in_use) {
+  for (const auto& [slab, last_write] : in_use) {
     const auto copied = copied_.find(slab);
     if (copied != copied_.end() && copied->second == last_write) continue;
     stretches_.push_back({PageFile::name, file_size, slab * size, (slab + 1) * size, last_write});
