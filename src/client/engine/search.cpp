@@ -74,8 +74,9 @@ void Search::on_greeted(Attempt attempt, Time now) { server_of(attempt).greeted 
 
 void Search::on_members(Attempt attempt, const protocol::Members& members, Time now) {
   server_of(attempt).members_listed = members.addresses.size();
+  // Only the primary's list is sure not to be old.
   std::erase_if(servers_, [&](const Server& server) {
-    return !server.in_url && server.attempt == 0 &&
+    return attempt == session_ && !server.in_url && server.attempt == 0 &&
            std::ranges::count(members.addresses, server.address) == 0;
   });
   for (const std::string& address : members.addresses) learn(address, now + head_start);

@@ -14,7 +14,7 @@ namespace strake::client {
 // 2. Attempts at different addresses run side by side, since a dead machine does not say so, and a
 //    member that may soon lead keeps the Hello waiting.
 // 3. The session's attempt ends only when the client says so, whatever becomes of the others.
-// 4. The URL's addresses are kept for good. Others last until a member lists the cluster without
+// 4. The URL's addresses are kept for good. Others last until the primary lists the cluster without
 //    them.
 class Search {
  public:

@@ -26,16 +26,16 @@ constexpr Duration quick_write = ArchiveGate::longest_wait / 4;
 
 }  // namespace
 
-Archiver::Archiver(const fs::path& archive, const Folder& folder, Store& store, ArchiveGate& gate,
-                   Alarm& alarm, Use use)
+Archiver::Archiver(const fs::path& archive, const Folder& folder, Loan<Store> store,
+                   ArchiveGate& gate, Alarm& alarm, Use use)
     : archive_(fs::absolute(archive)),
       folder_(folder),
-      store_(store),
+      store_(std::move(store)),
       gate_(gate),
       alarm_(alarm),
       use_(use),
-      source_{store.history(), store.epochs(), store.recovered_extents()},
-      newest_accounts_(mark_of(store.accounts())) {
+      source_{store_->history(), store_->epochs(), store_->recovered_extents()},
+      newest_accounts_(mark_of(store_->accounts())) {
   const std::uint64_t recovered_revision = newest_accounts_.revision;
   thread_ = net::start_thread("strake-archive", [this] {
     try {
@@ -44,12 +44,15 @@ Archiver::Archiver(const fs::path& archive, const Folder& folder, Store& store, 
       halt(proof);
     }
   });
-  gate_.open(store.epochs().back().after, recovered_revision);
-  store_.feed_follower([&gate] { gate.on_news(); });
+  gate_.open(store_->epochs().back().after, recovered_revision, use == Use::succeeding);
+  store_->feed_follower([&gate] { gate.on_news(); });
 }
 
-Archiver::~Archiver() {
-  store_.feed_follower(nullptr);
+Archiver::~Archiver() { finish(); }
+
+void Archiver::finish() {
+  if (std::exchange(finishing_, true)) return;
+  store_->feed_follower(nullptr);
   gate_.close();
 }
 
@@ -81,7 +84,7 @@ bool Archiver::try_to_catch_up(bool last) {
         if (more) continue;
         throw ForeignArchive(writer_->folder(), writer_->through().value());
       }
-      if (use_ == Use::serving && !more) writer_->use_tail();
+      if (use_ != Use::catching_up && !more) writer_->use_tail();
       const bool surveying = began >= survey_due_;
       if (surveying) survey();
       gate_.on_archived(*writer_->through(), writer_->revision(),
@@ -190,7 +193,7 @@ void Archiver::open() {
 
 // It must be recorded before this run writes to the archive, which then no longer shows it.
 void Archiver::look_for_a_later_history() {
-  const auto accounts = store_.accounts();
+  const auto accounts = store_->accounts();
   if (!accounts) return;
   const auto later =
       later_history(Directory(archive_), source_.history, accounts->server.origin, source_.epochs);
@@ -200,9 +203,9 @@ void Archiver::look_for_a_later_history() {
 }
 
 Archiver::Reading Archiver::read_log() {
-  Reading reading{std::chrono::system_clock::now(), store_.read_log()};
+  Reading reading{std::chrono::system_clock::now(), store_->read_log()};
   if (reading.excerpt.skipped) {
-    for (ExtentIndex index = 0; const Extent& extent : store_.recovered_extents()) {
+    for (ExtentIndex index = 0; const Extent& extent : store_->recovered_extents()) {
       merge_grant(source_.extents, {index++, extent});
     }
   }
@@ -215,7 +218,7 @@ Archiver::Reading Archiver::read_log() {
 }
 
 void Archiver::await_log() {
-  while (!store_.await_excerpt(interval)) gate_.on_awaiting_log();
+  while (!store_->await_excerpt(interval)) gate_.on_awaiting_log();
 }
 
 void Archiver::write(const Reading& reading) {

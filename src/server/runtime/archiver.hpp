@@ -8,6 +8,7 @@
 #include "folder/archive_writer.hpp"
 #include "folder/folder.hpp"
 #include "runtime/archive_gate.hpp"
+#include "runtime/loan.hpp"
 
 namespace strake::server {
 
@@ -17,14 +18,17 @@ namespace strake::server {
 // the alarm with Halted: before the constructor returns, unless the archive cannot be read by then.
 class Archiver {
  public:
-  enum class Use : std::uint8_t { serving, catching_up };
+  // A cluster's new primary is `succeeding` another.
+  enum class Use : std::uint8_t { serving, succeeding, catching_up };
 
-  Archiver(const std::filesystem::path& archive, const Folder& folder, Store& store,
+  Archiver(const std::filesystem::path& archive, const Folder& folder, Loan<Store> store,
            ArchiveGate& gate, Alarm& alarm, Use use = Use::serving);
   Archiver(const Archiver&) = delete;
   Archiver& operator=(const Archiver&) = delete;
   // Makes one last attempt to copy all that has been forced.
   ~Archiver();
+  // Begins that attempt, and does not wait for it.
+  void finish();
 
  private:
   struct Reading {
@@ -48,7 +52,7 @@ class Archiver {
 
   const std::filesystem::path archive_;
   const Folder& folder_;
-  Store& store_;
+  const Loan<Store> store_;
   ArchiveGate& gate_;
   Alarm& alarm_;
   const Use use_;
@@ -57,6 +61,7 @@ class Archiver {
   AccountsMark newest_accounts_;  // The last that were recovered, or read from the log since.
   std::optional<ArchiveState> state_;
   std::optional<ArchiveState> saved_;
+  bool finishing_ = false;
   bool starting_ = true;
   bool linked_ = false;
   bool found_empty_ = false;  // Where it had files.

@@ -177,12 +177,12 @@ void Connection::read(Reasons reasons) {
   const bool behind = (reasons & reason::spare) != 0;
   if (postponed_ && !behind) return;
   postponed_ = false;
-  serve_messages(behind);
+  host_.recalling_ ? await_goodbye() : serve_messages(behind);
   exchange_heartbeats();
 }
 
 void Connection::serve_messages(bool behind) {
-  for (std::size_t served = 0; !ending_ && host_.may_serve() && has_next(); ++served) {
+  for (std::size_t served = 0; !ending_ && has_next() && host_.may_serve(); ++served) {
     if (!host_.service_.is_ready_for(*session_)) return;
     const bool long_one = gives_way(*next_);
     if (served == messages_per_turn || (long_one && (!behind || served > 0))) {
@@ -191,6 +191,15 @@ void Connection::serve_messages(bool behind) {
     host_.use_service([this] { host_.service_.on_message(*session_, std::move(*next_)); });
     next_.reset();
   }
+}
+
+void Connection::await_goodbye() {
+  if (!std::exchange(recalled_, true)) send(host_.recall_notice_);
+  do {
+    next_.reset();
+    take_in();
+  } while (next_);
+  if (said_goodbye_) close();
 }
 
 bool Connection::has_next() {
@@ -220,6 +229,7 @@ void Connection::take_in() {
   while (!message && read_frame()) message = intake_.next();
   if (!message) return;
   next_ = decode<protocol::ClientMessage>(Decoder(*message, message->size() / 4 * 3));
+  said_goodbye_ = std::holds_alternative<protocol::Goodbye>(next_->request);
   if (message->size() > large_message) untaken_ = message->size();
 }
 
@@ -293,7 +303,7 @@ void Connection::finish() {
   next_.reset();
   if (session) host_.use_service([&] { host_.service_.on_close(*session); });
   session.reset();
-  host_.forget(id_);
+  host_.forget(id_, said_goodbye_);
 }
 
 }  // namespace strake::server
