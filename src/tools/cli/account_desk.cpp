@@ -13,7 +13,8 @@
 namespace strake::cli {
 namespace {
 
-constexpr std::chrono::seconds patience{30};
+constexpr std::chrono::seconds servers_patience{30};  // It may be recovering.
+constexpr std::chrono::seconds clusters_patience{10};
 constexpr std::chrono::seconds members_patience{5};  // Another may have taken over by then.
 // A shorter one might run out of time, and hide why the others failed.
 constexpr std::chrono::seconds shortest_try{1};
@@ -91,8 +92,9 @@ net::Address AccountDesk::member_to_ask(const std::optional<net::Address>& own) 
 }
 
 AccountAnswer AccountDesk::ask(const AccountRequest& request) {
-  const Time deadline = LeaseClock::now() + patience;
   const bool is_member = MemberFile::is_in(folder_.directory());
+  const auto patience = is_member ? clusters_patience : servers_patience;
+  const Time deadline = LeaseClock::now() + patience;
   for (;; std::this_thread::sleep_for(retry_interval)) {
     std::optional<net::Address> address;
     try {

@@ -94,6 +94,10 @@ void MemberHost::hand_over() {
     if (*refused && now.heir.empty() && now.role != cluster::Role::leaving) return;
     // Until the successor serves, it may need this member's vote in etcd.
     if (serving_primary(now).value_or(self_) != self_) return;
+    const auto is_gone = [&](const cluster::MemberStatus& member) {
+      return member.address == self_ || member.role == cluster::Role::unknown;
+    };
+    if (std::ranges::all_of(now.members, is_gone)) return;
   }
 }
 
