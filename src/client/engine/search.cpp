@@ -115,6 +115,8 @@ void Search::on_failure(Attempt attempt, const Failure& why, Time now) {
   pause(failed, now);
   if (why.cause == Cause::not_primary) {
     failed.due = std::min(failed.due, now + longest_pause_after_redirect);
+  } else if (successor != nullptr) {
+    failed.due = now + successors_head_start;
   }
 
   // One that is named still keeps its pause, or two that name each other would get no rest.

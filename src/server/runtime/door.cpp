@@ -35,17 +35,19 @@ struct Refusal : std::runtime_error {
   Cause cause;
 };
 
+[[noreturn]] void refuse_version(std::uint32_t version) {
+  throw Refusal(Cause::denied,
+                fmt::format("the client speaks version {} of the protocol and the server version "
+                            "{}; {}",
+                            version, protocol::version,
+                            version < protocol::version
+                                ? "upgrade the client library, and rebuild the program with it"
+                                : "upgrade the server"));
+}
+
 protocol::Hello decode_hello(Bytes frame) {
   const auto version = Decoder(frame).get<std::uint32_t>();
-  if (version != protocol::version) {
-    throw Refusal(Cause::denied,
-                  fmt::format("the client speaks version {} of the protocol and the server version "
-                              "{}; {}",
-                              version, protocol::version,
-                              version < protocol::version
-                                  ? "upgrade the client library, and rebuild the program with it"
-                                  : "upgrade the server"));
-  }
+  if (version != protocol::version) refuse_version(version);
   return decode<protocol::Hello>(frame);
 }
 
@@ -127,7 +129,9 @@ void Door::attend(std::uint64_t number, Step step) {
   try {
     if (step(found->second)) return;
   } catch (const net::Disconnected& error) {
-    complain(guest.peer.address, fmt::format("its connection ended early: {}", error.what()));
+    // A cluster's clients dial several members, and hang up on all but one.
+    if (!helpers_)
+      complain(guest.peer.address, fmt::format("its connection ended early: {}", error.what()));
   } catch (const Malformed& error) {
     refuse(guest, Cause::misuse,
            fmt::format("the server cannot accept the first message: {}", error.what()));
@@ -179,11 +183,12 @@ bool Door::receive(std::uint64_t number, Stranger& stranger, const Buffer& first
     channel.send(probe_hello);
     return false;
   }
+  if (kind < protocol::version) refuse_version(kind);  // It could not be sent on.
   return reception_.visit([&](const Reception::State& desk) {
     const Time now = LeaseClock::now();
     const bool serves = desk.host != nullptr && desk.host->may_serve();
     const bool stays = !serves && desk.excuse.holder.empty() && now < stranger.held_until;
-    if (desk.members && !is_command && !(stays && stranger.held)) {
+    if (desk.members && kind == protocol::version && !(stays && stranger.held)) {
       channel.send(protocol::ServerFrame(*desk.members));
     }
     stranger.held = stays ? std::optional(first_frame) : std::nullopt;
