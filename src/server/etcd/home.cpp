@@ -90,7 +90,6 @@ Program Home::prepare(const Start& start) const {
   const std::string own = written("certificate.pem", certificates.own);
   const std::string key = written("key.pem", certificates.key);
 
-  // Versions 3.4 to 3.6 all document these.
   std::vector<std::string> command = {
       "etcd",
       "--name=" + member_.name,

@@ -172,8 +172,16 @@ void MemberHost::save(const cluster::Membership& membership) {
   file_ = std::move(next);
 }
 
+void MemberHost::open_store(AsMember how) {
+  lost_commit_.reset();
+  store_.open(how);
+}
+
 void MemberHost::on_lost_commit(const std::string& reason) {
-  post([this, reason](Time now) { member_->on_lost_commit(reason, now); });
+  post([this, reason](Time now) {
+    lost_commit_ = reason;
+    look_round(now);
+  });
 }
 
 void MemberHost::on_post(const cluster::Name& from, Post post) {
@@ -225,6 +233,11 @@ void MemberHost::set_timer() {
 }
 
 void MemberHost::look_round(Time now) {
+  // Without a lease it may have been deposed, and then the commit is a successor's.
+  if (lost_commit_ && member_->may_serve(now)) {
+    member_->on_lost_commit(*lost_commit_, now);
+    lost_commit_.reset();
+  }
   cluster::Status status = member_->status(now);
   use_first_start(status, now);
   direct_clients(status, now);

@@ -43,7 +43,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void post(Event event) override;
   void defer(std::function<void()> job, Event done) override;
   void save(const cluster::Membership& membership) override;
-  void open_store(AsMember how) override { store_.open(how); }
+  void open_store(AsMember how) override;
   void close_store() override { store_.close(); }
   void wake_writer() override { store_.wake_writer(); }
   void wake_indexer() override { store_.wake_indexer(); }
@@ -101,6 +101,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   bool dissolved_ = false;
   std::optional<CommitNumber> first_start_;
   std::map<cluster::Name, Heard> heard_;
+  std::optional<std::string> lost_commit_;  // Found since the store was opened.
   bool unreachable_ = false;
   std::string excuse_;
   std::string logged_obstacle_;

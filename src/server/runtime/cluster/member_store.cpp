@@ -24,13 +24,12 @@ struct MemberStore::Archiving {
         archiver(grounds.options.archive.value(), folder, store, vitals->archive(), alarm,
                  Archiver::Use::succeeding) {}
 
-  // A primary that has been deposed may rightly find a successor's commits.
   void report_loss() noexcept {
     try {
       try {
         alarm.rethrow_if_sounded();
       } catch (const Error& proof) {
-        if (mandate->holds()) mandate->on_lost_commit(proof.what());
+        mandate->on_lost_commit(proof.what());
       }
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the reign is over.
     }
