@@ -1,11 +1,14 @@
 """One archive that all members share."""
 
+import contextlib
 import ctypes
 import os
 from pathlib import Path
 
-from harness import Server, cli, skip_without, succeed
 from machines import Cluster
+
+import strake
+from harness import HANG_TIME, Server, cli, make_objects, skip_without, succeed, within, write
 
 
 def restored(name):
@@ -17,9 +20,9 @@ def restored(name):
     return succeed(cli("get", name, "--url", succeed(cli("url", "restored"))))
 
 
-def archived_cluster():
+def archived_cluster(**options):
     Path("share").mkdir()
-    cluster = Cluster().form("--archive", Path("share/archive").resolve())
+    cluster = Cluster(**options).form("--archive", Path("share/archive").resolve())
     cluster.put("part", "first")
     succeed(cluster.cli("backup", "backup"))
     cluster.await_status(is_healthy)
@@ -45,6 +48,42 @@ def test_each_primary_carries_the_archive_on():
     for machine in cluster.others(lost):
         machine.kill()
     assert restored("part") == "last"
+
+
+def test_a_commit_that_no_standby_got_is_not_archived():
+    cluster = archived_cluster(wired=True)
+    primary, db = cluster.primary(), cluster.connect()
+    with db.begin() as tx:
+        tx.write(tx.lookup("part"), b"void")
+        cluster.cut_off(primary)
+        with contextlib.suppress(strake.OutcomeUnknown):
+            tx.commit()
+    assert cluster.get("part") == "first"
+    cluster.heal()
+    cluster.put("other", "later")
+    cluster.await_status(is_healthy)
+    assert restored("part") == "first"
+
+
+def test_the_archive_has_each_commit_by_the_time_that_it_is_confirmed():
+    cluster = archived_cluster()
+    db = cluster.connect()
+    [part] = make_objects(db)
+    for number in range(200):
+        value = b"revision %03d" % number
+        write(db, part, value)
+        files = Path("share/archive").glob("*/*.log")
+        assert any(value in file.read_bytes() for file in files) or cluster.status()["problems"]
+
+
+def test_standbys_keep_only_the_log_that_the_archive_lacks():
+    cluster = archived_cluster()
+    make_objects(cluster.connect(), 1000, os.urandom(7000))
+
+    def kept_bytes(machine):
+        return int(machine.fetch("/metrics").split("\nstrake_archive_lag_bytes ")[1].split()[0])
+
+    assert within(HANG_TIME, lambda: max(map(kept_bytes, cluster.machines)) < 1 << 20)
 
 
 def test_an_archive_that_hangs_stops_no_member():

@@ -6,8 +6,9 @@ import shutil
 import signal
 from pathlib import Path
 
-from harness import HANG_TIME, Server, attempt, cli, succeed, within
 from machines import PORT, Cluster, Counting, runtime_directory, take_own_network
+
+from harness import HANG_TIME, Server, cli, succeed, within
 
 
 def test_a_database_becomes_a_cluster_on_one_machine():
@@ -58,15 +59,10 @@ def test_mistakes_are_refused_and_change_nothing():
 def test_a_standby_reports_the_cluster_in_its_metrics_and_health():
     cluster = Cluster().form()
     _, standby, other = cluster.roles()
-    address = standby.log().split("metrics on ")[1].split("/metrics")[0]
-
-    def fetch(path):
-        return succeed(attempt("curl", "--silent", "--noproxy", "*", address + path))
-
-    assert "\nstrake_cluster_members 3\n" in fetch("/metrics")
+    assert "\nstrake_cluster_members 3\n" in standby.fetch("/metrics")
     other.kill()
     cluster.await_problem(other.name)
-    assert within(HANG_TIME, lambda: f"{other.name} is out of sync" in fetch("/health"))
+    assert within(HANG_TIME, lambda: f"{other.name} is out of sync" in standby.fetch("/health"))
 
 
 def test_a_cluster_goes_back_to_one_server_under_its_clients():

@@ -5,9 +5,10 @@ import signal
 import subprocess
 from pathlib import Path
 
+from machines import Cluster, Counting
+
 import strake
 from harness import BIN, HANG_TIME, cli, make_objects, read, succeed, within, write
-from machines import Cluster, Counting
 
 
 def test_no_commit_is_lost_or_repeated_however_the_primary_goes():
@@ -81,7 +82,9 @@ def test_a_backup_carries_on():
     cluster = Cluster().form()
     make_objects(cluster.connect(), 6000, os.urandom(7000))
     primary = cluster.primary()
-    backup = subprocess.Popen([BIN / "strake", "backup", "backup", "--url", cluster.url, "--timeout", "60"])
+    backup = subprocess.Popen(
+        [BIN / "strake", "backup", "backup", "--url", cluster.url, "--timeout", "60"]
+    )
     while sum(file.stat().st_size for file in Path("backup").glob("pages*")) < 1 << 20:
         assert backup.poll() is None
     primary.kill()

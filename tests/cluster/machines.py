@@ -67,11 +67,26 @@ class Machine:
                 return int(children.read_text())
         return None
 
+    def fetch(self, path):
+        """From its port for metrics."""
+        address = self.log().split("metrics on ")[-1].split("/metrics")[0]
+        return succeed(attempt("curl", "--silent", "--noproxy", "*", address + path))
+
     def leads_etcd(self):
         files = {"cacert": "authority", "cert": "certificate", "key": "key"}
         flags = [word for flag, name in files.items() for word in (f"--{flag}", f"{name}.pem")]
         url = f"https://{self.host}:{PORT + 2}/v3/maintenance/status"
-        asked = attempt("curl", "--silent", "--noproxy", "*", *flags, "--data", "{}", url, cwd=self.folder / "etcd")
+        asked = attempt(
+            "curl",
+            "--silent",
+            "--noproxy",
+            "*",
+            *flags,
+            "--data",
+            "{}",
+            url,
+            cwd=self.folder / "etcd",
+        )
         status = json.loads(succeed(asked))
         return status.get("leader") == status["header"]["member_id"]
 
@@ -91,11 +106,15 @@ class Machine:
     def plug_in(self):
         """Gives it a network of its own, on the test's bridge."""
         self._holder = subprocess.Popen(
-            ["unshare", "--net", "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+            ["unshare", "--net", "sh", "-c", "echo; exec cat"],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
         )
         self._holder.stdout.readline()
         self.launcher = ["nsenter", "--net", f"--target={self._holder.pid}"]
-        shell(f"ip link add {self.name} up master br0 type veth peer name eth0 netns {self._holder.pid}")
+        shell(
+            f"ip link add {self.name} up master br0 type veth peer name eth0 netns {self._holder.pid}"
+        )
         shell(f"ip link set lo up; ip addr add {self.host}/24 dev eth0; ip link set eth0 up", self)
 
     def deaf_to(self, *others):
@@ -120,13 +139,19 @@ class Cluster:
         harness.ON_FAILURE.append(self._show_logs)
         if wired:
             skip_without(take_own_network() and shutil.which("nft"), "networks of its own, and nft")
-            harness.prepare_machine("ip", "link", "add", "br0", "up", "address", "02:00:00:00:00:64", "type", "bridge")
+            harness.prepare_machine(
+                "ip", "link", "add", "br0", "up", "address", "02:00:00:00:00:64", "type", "bridge"
+            )
             shell(f"ip addr add {subnet}.100/24 dev br0")
             for machine in self.machines:
                 machine.plug_in()
 
     def _show_logs(self):
-        lines = [f"{line[11:23]} {m.name}{line[24:]}" for m in self.machines for line in m.log().splitlines()]
+        lines = [
+            f"{line[11:23]} {m.name}{line[24:]}"
+            for m in self.machines
+            for line in m.log().splitlines()
+        ]
         print("\n".join(sorted(lines)))
 
     def begin(self):
@@ -163,11 +188,15 @@ class Cluster:
 
     def await_status(self, is_wanted):
         seen = []
-        assert within(HANG_TIME, lambda: seen.append(self.status()) or is_wanted(seen[-1])), seen[-1]
+        assert within(HANG_TIME, lambda: seen.append(self.status()) or is_wanted(seen[-1])), seen[
+            -1
+        ]
         return seen[-1]
 
     def await_whole(self):
-        return self.await_status(lambda status: status.get("can_lose_one") and len(status["in_sync"]) == 3)
+        return self.await_status(
+            lambda status: status.get("can_lose_one") and len(status["in_sync"]) == 3
+        )
 
     def await_problem(self, words):
         return self.await_status(lambda status: any(words in one for one in status["problems"]))
@@ -223,7 +252,9 @@ def take_own_network():
 @functools.cache
 def runtime_directory():
     """Memory that goes with the test, if it may have that."""
-    return harness.mount("run", "-t", "tmpfs", "run") if "PRIVATE_MOUNTS" in os.environ else Path.cwd()
+    return (
+        harness.mount("run", "-t", "tmpfs", "run") if "PRIVATE_MOUNTS" in os.environ else Path.cwd()
+    )
 
 
 class Counting:

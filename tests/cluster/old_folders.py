@@ -1,7 +1,8 @@
 """Members that return on old folders or empty ones."""
 
-from harness import cli, succeed
 from machines import Cluster
+
+from harness import cli, succeed
 
 
 def test_an_old_folder_and_a_member_that_was_off_wait_for_the_third():

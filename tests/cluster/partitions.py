@@ -1,8 +1,9 @@
 """Members that cannot hear each other, while clients reach them all."""
 
+from machines import Cluster, Counting, Machine
+
 import strake
 from harness import HANG_TIME, UNAVAILABLE, cli, make_objects, read, succeed, within, write
-from machines import Cluster, Counting, Machine
 
 
 def test_a_primary_that_is_cut_off_serves_nothing_stale():
@@ -14,7 +15,11 @@ def test_a_primary_that_is_cut_off_serves_nothing_stale():
         read(reader, part)
     cluster.cut_off(primary)
     cluster.await_status(lambda status: status["primary"] not in (None, primary.name))
-    write(strake.connect(succeed(cli("url", standby.folder, "--address", standby.address))), part, b"new")
+    write(
+        strake.connect(succeed(cli("url", standby.folder, "--address", standby.address))),
+        part,
+        b"new",
+    )
     assert read(reader, part) == b"new"
     cluster.heal()
     cluster.await_whole()

@@ -47,6 +47,9 @@ void Follower::on_append(Append append, Time now) {
     }
   }
   take_inbox(now);
+  if (append.beat && append.beat->archived) {
+    log_.archives_tail().release_through(*append.beat->archived);
+  }
   // The end of the force will bring an answer anyway.
   if (append.groups.empty() || !log_.has_work()) acknowledge();
 }

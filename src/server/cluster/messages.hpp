@@ -70,8 +70,9 @@ struct Report {
 struct Append {
   // What comes only with a heartbeat.
   struct Beat {
-    std::vector<storage::Space::Demand> wanted;  // Commits that wait for a standby to have room.
-    std::optional<Duration> queueing;            // As for CatchUpPace.
+    std::vector<storage::Space::Demand> wanted;    // Commits that wait for a standby to have room.
+    std::optional<Duration> queueing;              // As for CatchUpPace.
+    std::optional<storage::ReplayPoint> archived;  // A successor would archive from here on.
   };
 
   Term term;

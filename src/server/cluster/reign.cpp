@@ -151,7 +151,7 @@ void Reign::on_register(const Configuration& before, Time now) {
 }
 
 void Reign::heartbeat(Time now) {
-  Append::Beat beat{log_.take_wanted()};
+  Append::Beat beat{.wanted = log_.take_wanted(), .archived = log_.archives_tail().safe_point()};
   for (auto& [name, feed] : feeds_) {
     const Duration own = feed.take_queueing(now);
     if (parts_.in_sync(name) && feed.keeps_up(true, parts_.settings.longest_stall, now)) {

@@ -54,7 +54,7 @@ void LogTail::on_force_ended(bool failed) {
 }
 
 bool LogTail::await_forced(Duration patience) {
-  const auto forced = [this] { return log_.forced() >= next_.address; };
+  const auto forced = [this] { return log_.durable() >= next_.address; };
   std::unique_lock lock(mutex_);
   force_ended_.wait_for(lock, patience, [&] { return forced() || force_failed_; });
   if (force_failed_ && !forced()) throw DiskError("the database's log could not be written");
@@ -65,7 +65,7 @@ LogExcerpt LogTail::read() {
   const bool skipped = release_or_skip();
   LogExcerpt excerpt{.after = commit_, .skipped = skipped};
   if (skipped) knows_accounts_ = false;
-  const std::uint64_t forced = log_.forced();
+  const std::uint64_t forced = log_.durable();
   const std::uint64_t from = next_.address;
   std::deque<Group> fed = fed_from(from);
   std::vector<Group> groups = read_from_disk(fed.empty() ? forced : fed.front().begin.address);
@@ -75,7 +75,7 @@ LogExcerpt LogTail::read() {
     if (group.begin.address != next_.address) break;
     // What has been forced must not wait for what has not, since the log's disk may be failing.
     const bool has_news = !excerpt.commits.empty() || !excerpt.account_records.empty();
-    if (has_news && group.end.address > log_.forced()) break;
+    if (has_news && group.end.address > log_.durable()) break;
     const Buffer body = group.bytes.part(group_header, group.bytes.size() - group_header);
     group.records = Decoder(body, 0).get<std::vector<LogRecord>>();
     take(std::move(group), excerpt);
@@ -138,6 +138,19 @@ bool LogTail::release_or_skip() {
   return skip;
 }
 
+std::optional<ReplayPoint> LogTail::safe_point() const {
+  const std::lock_guard lock(mutex_);
+  return limit_ == 0 ? std::nullopt : std::optional(held_);
+}
+
+void LogTail::release_through(const ReplayPoint& safe) {
+  const std::lock_guard lock(mutex_);
+  if (safe.resume.address < held_.resume.address || safe.resume.address > log_.durable()) return;
+  held_ = safe;
+  next_ = safe.resume;
+  commit_ = safe.commit;
+}
+
 bool LogTail::left_behind() const {
   const std::lock_guard lock(mutex_);
   return left_behind_;
@@ -169,7 +182,7 @@ std::uint64_t LogTail::followed() const {
 
 std::uint64_t LogTail::held_bytes() const {
   const std::lock_guard lock(mutex_);
-  return limit_ == 0 ? 0 : excess(log_.forced(), held_.resume.address);
+  return limit_ == 0 ? 0 : excess(log_.durable(), held_.resume.address);
 }
 
 }  // namespace strake::storage

@@ -13,6 +13,8 @@ namespace strake::storage {
 // The log is kept by holding the checkpoint's replay point back, so it is kept across restarts too.
 // A follower is left behind rather than allowed to stop commits: once it holds more than its limit,
 // or trails the cleaner for more than a moment while the log's disk is short of space.
+//
+// In a cluster a group counts as forced only once it is durable, since until then it may be cut.
 class LogTail {
  public:
   LogTail(const Disk& disk, const Segments& segments, const LogWriter& log, const Root& root,
@@ -21,7 +23,8 @@ class LogTail {
   // From now on the follower is fed, and woken for each commit and change to the accounts. Null
   // ends that.
   void feed(std::function<void()> wake);
-  // For the log's writer, before and after it forces a group.
+  // For the log's writer, before and after it forces a group. The second is also for when more
+  // becomes durable.
   void on_sealed(const Group& group);
   void on_force_ended(bool failed);
 
@@ -30,6 +33,10 @@ class LogTail {
   // Whether the log has forced all that was read, within `patience`. Throws DiskError if it never
   // will.
   [[nodiscard]] bool await_forced(Duration patience);
+  // In a cluster only the primary has a follower, and each standby keeps the log from where that
+  // has got to. The first gives nothing if no log is kept.
+  [[nodiscard]] std::optional<ReplayPoint> safe_point() const;
+  void release_through(const ReplayPoint& safe);
   // For maintenance: how much of what is `cleaned` a checkpoint may let go.
   [[nodiscard]] ReplayPoint releasable(const ReplayPoint& cleaned, bool scarce);
   [[nodiscard]] std::uint64_t held_bytes() const;

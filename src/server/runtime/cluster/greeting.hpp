@@ -21,7 +21,7 @@ struct Reach {
   bool reached = false;
 };
 
-// A Failure refuses the link. The primary sends its ArchiveState, which a successor will need.
+// A Failure refuses the link. Each sends its ArchiveState, which a successor will need.
 using Post = std::variant<protocol::Failure, cluster::Message, Reach, ArchiveState>;
 
 // The rest are from commands. Each gets one MembersReply.

@@ -29,6 +29,10 @@ std::optional<CommitNumber> newest_commit_of(const cluster::Address& member,
   return found != status.members.end() ? std::optional(found->commit) : std::nullopt;
 }
 
+std::optional<CommitNumber> newest_backup_in(const ArchiveState& state) {
+  return state.lacks_backup ? std::nullopt : state.needed_from;
+}
+
 }  // namespace
 
 MemberHost::MemberHost(const Grounds& grounds, MemberFile file, Reception& reception, Door& door,
@@ -194,14 +198,23 @@ void MemberHost::on_post(const cluster::Name& from, Post post) {
     });
   } else if (const auto* reach = std::get_if<Reach>(&post)) {
     heard_[from].reaches_door = reach->reached;
-  } else if (const auto primary = serving_primary(status()); primary && primary->name == from) {
-    chores_.post([this, state = std::get<ArchiveState>(post)] {
-      const Directory& folder = grounds_.folder.directory();
-      try {
-        if (ArchiveState::read(folder, state.history) != state) state.write(folder);
-      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): its archiver would report this.
-      }
-    });
+  } else {
+    chores_.post(
+        std::bind_front(&MemberHost::take_archive_state, this, from, std::get<ArchiveState>(post)));
+  }
+}
+
+// A former primary may have been told of a backup that its successor has not heard of.
+void MemberHost::take_archive_state(const cluster::Name& from, const ArchiveState& state) {
+  const Directory& folder = grounds_.folder.directory();
+  const cluster::Name primary = serving_primary(status()).value_or(cluster::Address()).name;
+  try {
+    const ArchiveState own = ArchiveState::read(folder, state.history);
+    const auto theirs = newest_backup_in(state);
+    const auto ours = newest_backup_in(own);
+    if (primary == from && own != state && theirs >= ours) state.write(folder);
+    if (primary == self_.name && theirs && theirs > ours) store_.note_backup(*theirs);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the archiver reports this.
   }
 }
 
@@ -243,7 +256,7 @@ void MemberHost::look_round(Time now) {
   direct_clients(status, now);
   judge_reach(now);
   log_obstacle(status, now);
-  if (grounds_.options.archive && status.role == cluster::Role::primary && now >= share_at_) {
+  if (grounds_.options.archive && now >= share_at_) {
     share_at_ = now + sharing_interval;
     share_archive_state();
   }

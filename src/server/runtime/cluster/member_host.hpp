@@ -70,6 +70,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void judge_reach(Time now);
   void log_obstacle(const cluster::Status& status, Time now);
   void share_archive_state();
+  void take_archive_state(const cluster::Name& from, const ArchiveState& state);
 
   // These are in commands.cpp.
   void on_command(const Greeting& greeting, const MemberPort::Reply& reply);

@@ -48,6 +48,7 @@ MemberStore::MemberStore(const Grounds& grounds, AsMember how, Vitals::Addition 
       store_(grounds.disk, fitted(grounds.options.store), how),
       vitals_(std::make_shared<Vitals>(grounds.folder, grounds.disk, std::move(addition))) {
   const auto publish = [this](Forced forced) {
+    vitals_->archive().let_through(forced.state.commit());
     if (ServiceHost* const served = served_by_) served->on_forced(std::move(forced));
   };
   threads_ =

@@ -27,7 +27,7 @@ class MemberStore {
   ~MemberStore() { stop(); }
 
   [[nodiscard]] Store& store() { return store_; }
-  [[nodiscard]] Vitals& vitals() { return *vitals_; }
+  [[nodiscard]] const std::shared_ptr<Vitals>& vitals() const { return vitals_; }
   void wake_writer() { flush_wanted_.raise(); }
   void wake_indexer() { threads_->wake_indexer(); }
 

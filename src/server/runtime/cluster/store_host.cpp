@@ -147,8 +147,15 @@ std::vector<std::string> StoreHost::problems() {
   const std::scoped_lock lock(mutex_);
   if (!open_) return {};
   const std::string status =
-      core::Report().to_json(open_->store().status(), open_->vitals().what_was_told());
+      core::Report().to_json(open_->store().status(), open_->vitals()->what_was_told());
   return nlohmann::json::parse(status).at("problems");
+}
+
+void StoreHost::note_backup(CommitNumber commit) {
+  std::unique_lock lock(mutex_);
+  const auto vitals = open_ ? open_->vitals() : nullptr;
+  lock.unlock();
+  if (vitals) vitals->on_backup(commit);
 }
 
 std::optional<std::string> StoreHost::status_json() {
@@ -158,7 +165,10 @@ std::optional<std::string> StoreHost::status_json() {
   if (open_) {
     const Store& store = open_->store();
     report.state = {.history = store.history(), .commit = store.newest().commit()};
-    return report.to_json(store.status(), open_->vitals().report());
+    core::HostReport host = open_->vitals()->report();
+    if (grounds_.options.archive)
+      host.archive = core::HostReport::Archive();  // For the log that it keeps.
+    return report.to_json(store.status(), host);
   }
   core::HostReport host;
   owner_.add_to(host);

@@ -36,6 +36,7 @@ class StoreHost {
   // These are for any thread that may wait. The accounts are the newest that it has had.
   [[nodiscard]] std::optional<Accounts> accounts();
   [[nodiscard]] std::vector<std::string> problems();
+  void note_backup(CommitNumber commit);
   // As `strake status --json`. Nothing if the core does not answer.
   [[nodiscard]] std::optional<std::string> status_json();
 

@@ -222,6 +222,7 @@ bool ReplicatedLog::advance_durable() {
   if (address <= durable_.address || address < opening_end_) return false;
   durable_ = at(address).end;
   parts_.writer.limit_durable(durable_.address);
+  parts_.tail.on_force_ended(/*failed=*/false);
   return true;
 }
 
@@ -359,9 +360,9 @@ bool ReplicatedLog::force(const std::function<void(CommitNumber)>& await_followe
     lock.lock();
   }
   writing_ = false;
-  const CommitNumber commit = at(forced_.address).commit;
   lock.unlock();
-  if (sealed || own) await_followers(own ? commit : 0);
+  // The archive takes a commit only once it is durable, so whoever publishes it does the waiting.
+  if (sealed || own) await_followers(0);
   return sealed || own;
 }
 

@@ -89,6 +89,7 @@ class ReplicatedLog {
   [[nodiscard]] std::vector<Space::Demand> take_wanted();
   // For a standby: has room made for those, and gives the ones that will not fit.
   [[nodiscard]] std::vector<Space::Demand> prepare_for(std::vector<Space::Demand> wanted);
+  [[nodiscard]] LogTail& archives_tail() { return parts_.tail; }
   [[nodiscard]] Room room() const { return parts_.space.room(); }
 
   [[nodiscard]] LogProgress progress() const;
