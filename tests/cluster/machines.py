@@ -113,7 +113,8 @@ class Machine:
         self._holder.stdout.readline()
         self.launcher = ["nsenter", "--net", f"--target={self._holder.pid}"]
         shell(
-            f"ip link add {self.name} up master br0 type veth peer name eth0 netns {self._holder.pid}"
+            f"ip link add {self.name} up master br0 type veth"
+            f" peer name eth0 netns {self._holder.pid}"
         )
         shell(f"ip link set lo up; ip addr add {self.host}/24 dev eth0; ip link set eth0 up", self)
 

@@ -15,6 +15,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
              std::function<void()> leave);
   MemberHost(const MemberHost&) = delete;
   MemberHost& operator=(const MemberHost&) = delete;
+  // NOLINTNEXTLINE(bugprone-exception-escape): failing here is a crash, which recovery handles.
   ~MemberHost() override { stop(); }
 
   void start(std::string metrics_address);
