@@ -1,4 +1,6 @@
 #pragma once
+#include <map>
+
 #include "engine/link.hpp"
 #include "sim/network.hpp"
 
@@ -15,6 +17,7 @@ struct Workstation {
   history::Process process;
   Machine machine;
   Route route;
+  std::map<std::string, Route*> routes;  // To a cluster's members, by address.
   Duration wake_latency{};  // The most that a woken thread takes to run.
   // A dead process's threads are left to time out, unheard and unrecorded, so that they unwind.
   bool dead = false;
@@ -54,8 +57,8 @@ class Link final : public client::Link {
   Time resting_until_ = Time::min();
   // Shared with events that may outlive the link. Null once it has stopped.
   std::shared_ptr<Listener*> listener_ = std::make_shared<Listener*>();
-  Attempt attempt_ = 0;
-  Connection* connection_ = nullptr;
+  std::map<Attempt, Connection*> connections_;
+  Attempt attempt_ = 0;  // The newest.
 };
 
 }  // namespace strake::sim

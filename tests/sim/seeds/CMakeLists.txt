@@ -1,4 +1,4 @@
-strake_library(strake_sim_seeds strake_sim)
+strake_library(strake_sim_seeds strake_sim_cluster)
 
 add_executable(strake-sim cli/main.cpp)
 target_link_libraries(strake-sim PRIVATE strake_sim_seeds)

@@ -29,10 +29,12 @@ int main(int argc, char** argv) try {
   std::uint64_t count = 1;
   bool trace = false;
   bool probes = false;
+  bool cluster = false;
   app.add_option("seed", first, "The first seed")->required();
   app.add_option("count", count, "How many seeds");
   app.add_flag("--trace", trace, "Print every message, fault and transaction");
   app.add_flag("--probes", probes, "Print how often each rare path ran");
+  app.add_flag("--cluster", cluster, "Run a cluster of three, in place of one server");
   CLI11_PARSE(app, argc, argv);
   for (const int fatal : {SIGABRT, SIGSEGV}) std::ignore = std::signal(fatal, on_fatal_signal);
 
@@ -41,7 +43,8 @@ int main(int argc, char** argv) try {
   std::uint64_t commits = 0;
   for (std::uint64_t seed = first; seed - first < count; ++seed) {
     epitaph = fmt::format("seed {} FAILED: it crashed\n", seed);
-    const auto report = strake::sim::run_seed(seed, trace ? print_line : strake::sim::Tracer{});
+    const auto run = cluster ? strake::sim::run_cluster_seed : strake::sim::run_seed;
+    const auto report = run(seed, trace ? print_line : strake::sim::Tracer{});
     for (const auto& breach : report.breaches) {
       print_line(fmt::format("seed {} FAILED: {}", seed, breach.explanation));
     }
