@@ -37,7 +37,8 @@ void Foundings::advance(const Report& self, Time now) {
   if (!parts_.is_member(parts_.name())) return withdraw("it has been removed", now);
   // The operator's word is for one founding, and for none once service has resumed without.
   const bool founded = parts_.has_read_register() && std::exchange(proposal_, {});
-  if (founded || self.serving || (self.trusted && !parts_.others(now, &Report::serving).empty())) {
+  if (founded || self.needs_no_operator() ||
+      (self.trusted && !parts_.others(now, &Report::needs_no_operator).empty())) {
     vouched_ = false;
   }
 
@@ -48,7 +49,8 @@ void Foundings::advance(const Report& self, Time now) {
     if (is_alive(*proposal_, wanted, now)) return carry_on(self, now);
     if (proposal_->founder == parts_.name()) return withdraw("its founding has failed", now);
   }
-  wanted ? propose(*wanted, self, now) : join_one_that_works(now);
+  if (wanted) return propose(*wanted, self, now);
+  join_one_that_works(now);
 }
 
 Foundings::Reports Foundings::reports_of(const Names& names, const Report& self) const {
@@ -70,7 +72,8 @@ bool Foundings::cannot_go_on(const Reports& all, Time now) {
     return (it->trusted && it->in_sync) || it->role == Role::candidate ||
            (it->proposal && it->proposal->founder == it->membership.name);
   };
-  const bool works = std::ranges::any_of(all, &Report::register_works);
+  const bool works = std::ranges::any_of(all, &Report::register_works) &&
+                     std::ranges::none_of(all, &Report::writes_fail);
   if (all.size() < full_cluster || (works && std::ranges::any_of(all, can_lead))) {
     stalled_since_.reset();
     return false;
@@ -84,7 +87,7 @@ bool Foundings::cannot_go_on(const Reports& all, Time now) {
     patience = settings.founding_patience;
   }
   if (std::ranges::any_of(all, &Report::serving)) patience = 2 * settings.founding_patience;
-  return now >= *stalled_since_ + patience && std::ranges::all_of(all, &Report::has_etcd);
+  return now >= *stalled_since_ + patience;
 }
 
 std::optional<Proposal> Foundings::called_for(const Report& self, Time now) {
@@ -151,6 +154,7 @@ void Foundings::enter(const Founding& founding, Proposal proposal, Time now) {
                                fmt::join(proposal.invited, ", "), proposal.founder));
   parts_.founding = founding;
   parts_.membership.founding = founding.number;
+  parts_.write_refused = Time::min();
   proposal_ = std::move(proposal);
   proposal_->step = Step::preparing;
   entered_ = now;
@@ -210,9 +214,11 @@ void Foundings::join_one_that_works(Time now) {
   };
   if (guides.empty()) return;
   const Founding founding = parts_.peers[guides.front()].report.founding;
+  if (stalled_since_ && founding == left_) return;
   if (founding.number <= parts_.founding.number && !parts_.others(now, same_works).empty()) return;
   withdraw("a later founding has taken its place", now);
   parts_.founding = founding;
+  parts_.write_refused = Time::min();
   parts_.the_register.join(founding);
 }
 
@@ -221,7 +227,7 @@ void Foundings::withdraw(const std::string& reason, Time now) {
   parts_.host.note(fmt::format("leaving founding {} of etcd: {}", parts_.founding.number, reason));
   forget_(reason, now);
   proposal_.reset();
-  parts_.founding = {};
+  left_ = std::exchange(parts_.founding, {});
   parts_.the_register.leave();
 }
 

@@ -51,6 +51,7 @@ class Foundings {
   bool vouched_ = false;
   std::optional<Time> stalled_since_;
   std::optional<Proposal> proposal_;  // Of `parts_.founding`, until its register has been read.
+  Founding left_;
   Time entered_;
   bool voter_started_ = false;
 };

@@ -125,7 +125,7 @@ Member::Refusal Member::vouch(Time now) {
   if (!self.membership.doubt.empty()) {
     return fmt::format("the disk of {} is in doubt: {}", parts.name(), self.membership.doubt);
   }
-  if (self.serving || !parts.others(now, &Report::serving).empty()) {
+  if (self.needs_no_operator() || !parts.others(now, &Report::needs_no_operator).empty()) {
     return "the cluster is serving, so nobody need be vouched for";
   }
   if (parts.membership.stage != Stage::alone && parts.others(now, &Report::hears_you).empty()) {

@@ -64,8 +64,8 @@ void Member::State::heartbeat(Time now) {
   const auto knows_more = [&](const Report& it) {
     return it.founding == parts.founding && it.revision > self.revision;
   };
-  const bool unsure = self.wants_primary || !self.register_works || read_at_ > register_heard_ ||
-                      !parts.others(now, knows_more).empty();
+  const bool unsure = self.wants_primary || !self.register_works ||
+                      read_at_ > parts.register_heard || !parts.others(now, knows_more).empty();
   if (self.seated &&
       now >= read_at_ + (unsure ? parts.settings.register_retry : parts.settings.register_poll)) {
     read_at_ = now;
@@ -76,6 +76,9 @@ void Member::State::heartbeat(Time now) {
 Report Member::State::report(Time now) const {
   const Duration recently = 3 * parts.settings.register_poll;
   const bool seated = parts.voter.seated && parts.voter.founding == parts.founding;
+  // One that has left its etcd for that reason goes on saying so, or the others would stay.
+  const bool writes_fail = parts.has_read_register() ? now < parts.write_refused + recently
+                                                     : parts.write_refused > Time::min();
   Report self{.membership = parts.saved,
               .incarnation = incarnation_,
               .founding = parts.founding,
@@ -84,10 +87,9 @@ Report Member::State::report(Time now) const {
               .proposal = foundings.proposal(),
               .vouched = foundings.vouched(),
               .seated = seated,
-              .has_etcd = parts.voter.installed,
               .register_works = seated && parts.voter.problem.empty() &&
-                                now < register_heard_ + recently &&
-                                now >= parts.swap_overdue + recently,
+                                now < parts.register_heard + recently && !writes_fail,
+              .writes_fail = writes_fail,
               .trusted = trusted,
               .in_sync = parts.in_sync(parts.name()),
               .serving = gate.serves(now),
@@ -145,9 +147,9 @@ void Member::State::set_members(const std::vector<Address>& members, ListVersion
 }
 
 void Member::State::on_register(const Registered& registered, Time now) {
-  register_heard_ = now;
+  parts.register_heard = now;
   if (registered.revision <= parts.registered.revision) return;
-  parts.swap_overdue = Time::min();
+  parts.write_refused = Time::min();
   const Configuration before = std::exchange(parts.registered, registered).configuration;
   const Configuration& current = parts.configuration();
   parts.membership.founding = std::max(parts.membership.founding, parts.founding.number);
@@ -168,7 +170,7 @@ void Member::State::forget_register(const std::string& reason, Time now) {
   election.end();
   trusted = false;
   parts.registered = {};
-  register_heard_ = Time::min();
+  parts.register_heard = Time::min();
 }
 
 void Member::State::learn_term(Term term, Time now) {

@@ -89,7 +89,6 @@ struct Member::State {
   std::uint64_t incarnation_ = 0;  // Zero until its first heartbeat.
   News announced_;
   Time read_at_ = Time::min();
-  Time register_heard_ = Time::min();
   Time next_mark_ = Time::min();
 };
 

@@ -44,8 +44,8 @@ struct Report {
   std::optional<Proposal> proposal;
   bool vouched = false;
   bool seated = false;
-  bool has_etcd = true;
   bool register_works = false;
+  bool writes_fail = false;  // Though reads work, so the others would not notice.
 
   Role role = Role::unknown;
   Trouble trouble = Trouble::none;
@@ -64,6 +64,8 @@ struct Report {
   Duration force_time{};             // What its disk takes at best, lately. Zero if unknown.
   std::uint64_t room = 0;            // Free bytes, or zero if its store is full.
   std::uint64_t copied_bytes = 0;
+
+  [[nodiscard]] bool needs_no_operator() const { return serving && register_works; }
 };
 
 // From the primary: the next groups of its log, or none.

@@ -50,9 +50,11 @@ struct Parts {
   Peers peers{settings};
   Founding founding;
   Voter voter;
-  Registered registered;            // The latest that it has seen in that founding.
-  Term term;                        // The highest that it knows of.
-  Time swap_overdue = Time::min();  // When a swap last had gone unanswered for too long.
+  Registered registered;  // The latest that it has seen in that founding.
+  Term term;              // The highest that it knows of.
+  Time register_heard = Time::min();
+  // When a swap last was long overdue, though reads were answered.
+  Time write_refused = Time::min();
 
   [[nodiscard]] const Name& name() const { return membership.name; }
   [[nodiscard]] const Configuration& configuration() const { return registered.configuration; }
@@ -91,7 +93,9 @@ class Swap {
   void send_if_due(Parts& parts, Time now) {
     if (now < due_) return;
     if (now >= due_ + parts.settings.register_patience) began_ = now;  // It had been left alone.
-    if (now >= began_ + parts.settings.register_patience) parts.swap_overdue = now;
+    if (parts.register_heard >= began_ + parts.settings.register_patience) {
+      parts.write_refused = parts.register_heard;
+    }
     due_ = now + parts.settings.register_retry;
     parts.the_register.compare_and_swap(expected_, next_);
   }

@@ -35,10 +35,9 @@ struct Founding {
 struct Voter {
   // Of the last found() or join(), once the voter before that call is known to be dead.
   Founding founding;
-  bool seated = false;    // It runs, and is no learner.
-  Names seats;            // Who has a vote in that etcd, as last seen. Only for the status.
-  std::string problem;    // Likewise: why it does not run, or cannot write.
-  bool installed = true;  // Otherwise no voter could be started, so none is given up unasked.
+  bool seated = false;  // It runs, and is no learner.
+  Names seats;          // Who has a vote in that etcd, as last seen. Only for the status.
+  std::string problem;  // Likewise: why it does not run, or cannot write.
 
   bool operator==(const Voter&) const = default;
 };

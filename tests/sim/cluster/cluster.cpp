@@ -95,11 +95,27 @@ bool Cluster::whole() {
   const auto is_sound = [&](const cluster::Name& name) {
     if (!node(name).running()) return false;
     const cluster::Report& report = node(name).process().report();
-    return report.trusted && report.register_works && report.term == current.term && report.in_sync &&
-           report.membership.stage == cluster::Stage::formed && report.membership.doubt.empty() &&
+    return report.trusted && report.register_works && report.term == current.term &&
+           report.in_sync && report.membership.stage == cluster::Stage::formed &&
+           report.membership.doubt.empty() &&
            (name == current.primary ? report.serving : report.role == cluster::Role::standby);
   };
   return std::cmp_equal(std::ranges::count_if(current.in_sync, is_sound), cluster::full_cluster);
+}
+
+std::string Cluster::describe() {
+  std::string text;
+  for (Node& each : nodes) {
+    if (!each.running()) continue;
+    const cluster::Status status = each.status();
+    text += fmt::format("\n  {}, {}trusted, waits for [{}]", each.name,
+                        each.process().report().trusted ? "" : "un", status.waiting_for);
+    for (const cluster::MemberStatus& it : status.members) {
+      text += fmt::format("; {} {} at {}: {}", it.address.name, cluster::describe(it.role),
+                          it.commit, cluster::describe(it.trouble));
+    }
+  }
+  return text;
 }
 
 bool Cluster::converges(Duration limit) {

@@ -6,8 +6,8 @@
 
 namespace strake::sim {
 
-// Three production servers named a, b and c, a spare named d, and their etcd, in place of a world's one server.
-// At first `a` has an empty database, the others have empty disks, and none runs.
+// Three production servers named a, b and c, a spare named d, and their etcd, in place of a world's
+// one server. At first `a` has an empty database, the others have empty disks, and none runs.
 class Cluster {
  public:
   // Two members' clocks differ in rate by up to `drift_ppm` millionths.
@@ -21,6 +21,8 @@ class Cluster {
   [[nodiscard]] Node* primary();
   // Whether one serves, and all are in sync with it.
   [[nodiscard]] bool whole();
+  // What each running member thinks, a line for each.
+  [[nodiscard]] std::string describe();
   // Whether they have the same pages, once they are at the same commit. All stores must be open.
   [[nodiscard]] bool converges(Duration limit);
 

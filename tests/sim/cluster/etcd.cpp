@@ -19,7 +19,8 @@ void Etcd::Client::end() {
 }
 
 void Etcd::Client::later(Action step) {
-  const Duration delay = etcd_.scheduler_.dice().scale(etcd_.slowest_voter / 4, etcd_.slowest_voter);
+  const Duration delay =
+      etcd_.scheduler_.dice().scale(etcd_.slowest_voter / 4, etcd_.slowest_voter);
   etcd_.scheduler_.post(delay, [alive = std::weak_ptr(alive_), step = std::move(step)] {
     if (!alive.expired()) step();
   });
@@ -60,7 +61,8 @@ void Etcd::Client::take_seat() {
   listener_.on_voter(voter_);
 }
 
-void Etcd::Client::compare_and_swap(cluster::Revision expected, const cluster::Configuration& next) {
+void Etcd::Client::compare_and_swap(cluster::Revision expected,
+                                    const cluster::Configuration& next) {
   ask([&etcd = etcd_, &instance = etcd_.instances_[voter_.founding.token], expected, next] {
     if (instance.value.revision != expected || instance.alarmed) return;
     instance.value = {expected + 1, next};
@@ -74,6 +76,10 @@ void Etcd::Client::compare_and_swap(cluster::Revision expected, const cluster::C
 void Etcd::Client::ask(Action change) {
   const Path path = etcd_.paths_[name_];
   if (!voter_.seated || path == Path::cut) return;
+  if (etcd_.instances_[voter_.founding.token].alarm_noticed && voter_.problem.empty()) {
+    voter_.problem = "it has raised an alarm";
+    listener_.on_voter(voter_);
+  }
   const bool held = change && path == Path::holds_swaps;
   Action arrive = [&etcd = etcd_, name = name_, founding = voter_.founding,
                    change = std::move(change), answer = listener_.on_register] {
@@ -102,8 +108,12 @@ void Etcd::release() {
   for (Action& arrive : std::exchange(held_, {})) scheduler_.post(delay(), std::move(arrive));
 }
 
-void Etcd::raise_alarm() {
-  for (auto& [token, instance] : instances_) instance.alarmed = true;
+void Etcd::raise_alarm(bool noticed) {
+  scheduler_.trace("etcd raises an alarm");
+  for (auto& [token, instance] : instances_) {
+    instance.alarmed = true;
+    instance.alarm_noticed |= noticed;
+  }
 }
 
 }  // namespace strake::sim

@@ -23,7 +23,8 @@ class Etcd {
     Client(Etcd& etcd, cluster::Name name, Listener listener)
         : etcd_(etcd), name_(std::move(name)), listener_(std::move(listener)) {}
 
-    void found(const cluster::Founding& founding, const std::vector<cluster::Address>& seats) override;
+    void found(const cluster::Founding& founding,
+               const std::vector<cluster::Address>& seats) override;
     void join(const cluster::Founding& founding) override;
     void leave() override { begin({}); }
     void read() override { ask(nullptr); }
@@ -59,8 +60,9 @@ class Etcd {
   void set_path(const cluster::Name& from, Path path);
   void release();
   [[nodiscard]] std::size_t held() const { return held_.size(); }
-  // Every etcd that has been founded so far refuses writes, as under an alarm.
-  void raise_alarm();
+  // Every etcd that has been founded so far refuses writes, as under an alarm. Voters say so
+  // only once it is `noticed`.
+  void raise_alarm(bool noticed);
 
   Duration most_delay = 1ms;       // Each way.
   Duration slowest_voter = 100ms;  // For each step of a voter's start.
@@ -71,6 +73,7 @@ class Etcd {
     std::set<cluster::Name> running;
     cluster::Registered value;
     bool alarmed = false;
+    bool alarm_noticed = false;
   };
 
   [[nodiscard]] bool has_quorum(const Instance& instance);

@@ -84,7 +84,7 @@ class ClusterRun {
 
   void await_whole() {
     if (!scheduler_.wait_until([&] { return cluster_.whole(); }, longest_recovery)) {
-      complain("with no fault in force, the cluster does not become whole");
+      complain("with no fault in force, the cluster does not become whole:" + cluster_.describe());
     }
   }
 

@@ -76,8 +76,9 @@ void ClusterSaboteur::inflict(ClusterFault fault) {
       if (node.running()) node.process().crash_voter();
       return;
     case ClusterFault::raise_alarm:
-      if (dice_.percent(20)) cluster_.etcd.raise_alarm();
-      return;
+      if (dice_.percent(80)) return;
+      cluster_.etcd.raise_alarm(false);
+      return after(4 * span, [this] { cluster_.etcd.raise_alarm(true); });
     case ClusterFault::vouch: return vouch();
     case ClusterFault::stall_disk:
       scheduler_.trace("{}'s disk stalls", node.name);

@@ -68,8 +68,10 @@ std::optional<LogReader::Header> LogReader::parse_header(Bytes block, std::uint6
     if (seed != group_seed(salt)) header.durable = header.begin.address;
     // A reused segment still holds groups from lower addresses.
     if (header.begin.address != address) return std::nullopt;
-    if (payload->size() == fields.size())
-      return Header{header, has_parity, load<std::uint64_t>(block.data())};
+    const Header whole{header, has_parity, load<std::uint64_t>(block.data())};
+    // A member may have given up files since it tore or cut this group.
+    if (loose_end_ && address + whole.group_size() > segments_.writable_end()) return std::nullopt;
+    if (payload->size() == fields.size()) return whole;
     if (address == point_.address && header.begin.chain == point_.chain) {
       segments_.report_unreleased_format(address);
     }
