@@ -33,6 +33,19 @@ bool may_found(const std::vector<const Report*>& reports, bool vouched) {
   return doubts == 0 && (reports.size() == 1 ? stage == Stage::alone : stage >= Stage::first);
 }
 
+bool could_lead(const std::vector<const Report*>& reports, const Settings& settings) {
+  const auto has_begun = [](const Report* it) {
+    const bool founds = it->proposal ? it->proposal->founder == it->membership.name
+                                     : it->role == Role::candidate && !it->trusted;
+    return founds || leads(it->role);
+  };
+  const auto may_stand = [](const Report* it) { return it->trusted && it->in_sync; };
+  const bool needs_seal = settings.any_two && std::ranges::all_of(reports, &Report::in_sync) &&
+                          reports.size() == full_cluster;
+  return std::ranges::any_of(reports, has_begun) ||
+         std::ranges::count_if(reports, may_stand) >= (needs_seal ? 2 : 1);
+}
+
 void Foundings::advance(const Report& self, Time now) {
   if (!parts_.is_member(parts_.name())) return withdraw("it has been removed", now);
   // The operator's word is for one founding, and for none once service has resumed without.
@@ -68,13 +81,9 @@ Names Foundings::with_self(Names others) const {
 
 // No quorum can write, or no member could take over.
 bool Foundings::cannot_go_on(const Reports& all, Time now) {
-  const auto can_lead = [](const Report* it) {
-    return (it->trusted && it->in_sync) || it->role == Role::candidate ||
-           (it->proposal && it->proposal->founder == it->membership.name);
-  };
   const bool works = std::ranges::any_of(all, &Report::register_works) &&
                      std::ranges::none_of(all, &Report::writes_fail);
-  if (all.size() < full_cluster || (works && std::ranges::any_of(all, can_lead))) {
+  if (all.size() < full_cluster || (works && could_lead(all, parts_.settings))) {
     stalled_since_.reset();
     return false;
   }

@@ -56,6 +56,8 @@ class Foundings {
   bool voter_started_ = false;
 };
 
+// Whether one of these members leads, or could take over if the register worked.
+[[nodiscard]] bool could_lead(const std::vector<const Report*>& reports, const Settings& settings);
 // Whether the disks of these members allow a founding among them.
 [[nodiscard]] bool may_found(const std::vector<const Report*>& reports, bool vouched);
 

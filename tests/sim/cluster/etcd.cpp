@@ -75,7 +75,7 @@ void Etcd::Client::compare_and_swap(cluster::Revision expected,
 // A swap that has left its voter may take effect after that has died.
 void Etcd::Client::ask(Action change) {
   const Path path = etcd_.paths_[name_];
-  if (!voter_.seated || path == Path::cut) return;
+  if (!voter_.seated || path == Path::cut || (change && path == Path::loses_swaps)) return;
   if (etcd_.instances_[voter_.founding.token].alarm_noticed && voter_.problem.empty()) {
     voter_.problem = "it has raised an alarm";
     listener_.on_voter(voter_);
@@ -99,7 +99,7 @@ bool Etcd::has_quorum(const Instance& instance) {
 }
 
 void Etcd::set_path(const cluster::Name& from, Path path) {
-  constexpr std::array words{"is open", "holds swaps", "is cut", "loses answers"};
+  constexpr std::array words{"is open", "holds swaps", "loses swaps", "is cut", "loses answers"};
   if (std::exchange(paths_[from], path) == path) return;
   scheduler_.trace("{}'s path to the register {}", from, words.at(static_cast<std::size_t>(path)));
 }

@@ -11,7 +11,7 @@ namespace strake::sim {
 // running voter that is not cut off. Requests and answers take time, and may be held up or lost.
 class Etcd {
  public:
-  enum class Path : std::uint8_t { open, holds_swaps, cut, loses_answers };
+  enum class Path : std::uint8_t { open, holds_swaps, loses_swaps, cut, loses_answers };
 
   // One process's voter, through which it reaches the register.
   class Client final : public cluster::Register {

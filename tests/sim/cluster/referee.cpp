@@ -18,8 +18,10 @@ void Referee::on_visible(const std::string& member, Store& store) {
 }
 
 void Referee::on_serving(const std::string& member, Term term, Store& store) {
-  if (const auto& states = visible_[store.history()]; !states.empty() && term > newest_served_) {
-    const Lineage newest = states.rbegin()->second;
+  if (const auto& states = visible_[store.history()]; !states.empty()) {
+    // A successor may have begun its epoch already, but cannot have committed in it.
+    const auto commit_of = [](const auto& entry) { return entry.second.commit; };
+    const Lineage newest = std::ranges::max_element(states, {}, commit_of)->second;
     if (!store.replica().has_had(newest)) {
       complain(fmt::format("{} serves without commit {}", member, newest.commit));
     }
@@ -29,19 +31,20 @@ void Referee::on_serving(const std::string& member, Term term, Store& store) {
   };
   for (const auto& [other, leases] : last_willing_) {
     if (other < term && std::ranges::any_of(leases, lasts)) {
-      complain(fmt::format("{} serves while a read lease of term {} may last", member, other.number));
+      complain(
+          fmt::format("{} serves while a read lease of term {} may last", member, other.number));
     }
   }
   if (term == newest_served_) complain(fmt::format("{} serves term {} again", member, term.number));
   newest_served_ = std::max(newest_served_, term);
 }
 
-void Referee::on_willing(const std::string& member, Term term, const void* client,
-                         Duration ago) {
+void Referee::on_willing(const std::string& member, Term term, const void* client, Duration ago) {
   Duration& last = last_willing_[term][client];
   last = std::max(last, scheduler_.now() - ago);
   if (term < newest_served_) {
-    complain(fmt::format("{} answers in term {}, after {} has", member, term.number, newest_served_.number));
+    complain(fmt::format("{} answers in term {}, after {} has", member, term.number,
+                         newest_served_.number));
   }
 }
 

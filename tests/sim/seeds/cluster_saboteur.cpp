@@ -159,7 +159,7 @@ void ClusterSaboteur::cut(const Node& one, const Node& other, std::uint64_t ways
 
 void ClusterSaboteur::upset_register(const Node& node, Duration span) {
   Etcd& etcd = cluster_.etcd;
-  etcd.set_path(node.name, static_cast<Etcd::Path>(dice_.between(1, 3)));
+  etcd.set_path(node.name, static_cast<Etcd::Path>(dice_.between(1, 4)));
   after(span, [&] { etcd.set_path(node.name, Etcd::Path::open); });
   after(dice_.percent(50) ? span : span + any_span(), [&] { etcd.release(); });
   after(span, [&, span] { after(span, [&] { etcd.release(); }); });
@@ -178,6 +178,8 @@ void ClusterSaboteur::rot(Node& node) {
       node.disk().list(dice_.pick(std::vector<std::string>{"log", "pages", "state"}));
   if (names.empty()) return;
   const std::string& name = dice_.pick(names);
+  // Such damage costs only the numbers of old commits, but the checker needs those.
+  if (name.find("receipts-") != std::string::npos) return;
   scheduler_.trace("{}'s {} rots", node.name, name);
   std::vector<std::byte>& bytes = node.disk().contents(name);
   for (auto left = bytes.empty() ? 0 : dice_.scale(1, 200); left > 0; --left) {
