@@ -12,6 +12,7 @@ Feed::Feed(Parts& parts, OpenStore& open, const Outflow& outflow, Name name)
 
 void Feed::on_ack(Ack ack, Time now) {
   heard_ = now;
+  link_lost_ = false;
   answered_ = std::max(answered_, std::min(ack.answered, now));
   if (ack.answered > Time::min()) {
     quickest_lately_ = std::min(quickest_lately_.value_or(Duration::max()), now - answered_);
@@ -22,7 +23,7 @@ void Feed::on_ack(Ack ack, Time now) {
                .lineage = ack.lineage,
                .whole = replica_.log().progress().appended.address,
                .sent = ack.start};
-    if (!parts_.in_sync(name_)) lateness_ = Lateness(parts_.settings);
+    if (!parts_.in_sync(name_)) lateness_ = {};
   }
   stream_.forced = ack.forced;
   stream_.marked = ack.marked;
@@ -34,6 +35,10 @@ void Feed::on_ack(Ack ack, Time now) {
 
 void Feed::on_own_force(Time now) {
   if (on_log()) lateness_.note(stream_.forced, replica_.log().progress().forced.address, now);
+}
+
+void Feed::compare_with(std::uint64_t address, Time now) {
+  if (on_log()) slowness_.note(stream_.forced, address, now);
 }
 
 Duration Feed::take_queueing(Time now) {
@@ -136,7 +141,9 @@ std::optional<std::uint64_t> Feed::wants_from(Time now) const {
   return stream_.sent.address;
 }
 
-bool Feed::silent(Time now) const { return now >= heard_ + parts_.settings.standby_silence; }
+bool Feed::silent(Time now) const {
+  return link_lost_ || now >= heard_ + parts_.settings.standby_silence;
+}
 
 bool Feed::keeps_up(bool in_sync, Duration allowed, Time now) const {
   if (silent(now) || parts_.peers[name_].report.role != Role::standby) return false;

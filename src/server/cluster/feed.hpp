@@ -23,6 +23,9 @@ class Feed {
   void pump(Time now);
   void heartbeat(const std::optional<Append::Beat>& beat, Time now);
   void on_own_force(Time now);
+  // Both other members have forced the log up to this address.
+  void compare_with(std::uint64_t address, Time now);
+  void on_link_lost() { link_lost_ = true; }
 
   // When the latest message that it has answered was sent.
   [[nodiscard]] Time answered() const { return answered_; }
@@ -39,7 +42,7 @@ class Feed {
   [[nodiscard]] Trouble trouble(bool in_sync, Time now) const;
   // Whether it is less than `allowed` behind, even if its disk is slow or full.
   [[nodiscard]] bool keeps_up(bool in_sync, Duration allowed, Time now) const;
-  [[nodiscard]] bool slow() const { return lateness_.slow(); }
+  [[nodiscard]] bool slow() const { return slowness_.slow(); }
 
  private:
   enum class Fit : std::uint8_t { unknown, on_log, out_of_reach, diverged };
@@ -75,7 +78,9 @@ class Feed {
   Time answered_ = Time::min();
   Duration quickest_ever_ = Duration::max();
   std::optional<Duration> quickest_lately_;
-  Lateness lateness_{parts_.settings};
+  Lateness lateness_;
+  Slowness slowness_{parts_.settings};
+  bool link_lost_ = false;  // Since it was last heard.
   Stream stream_;
 };
 

@@ -5,39 +5,43 @@
 namespace strake::cluster {
 namespace {
 
-constexpr int fewest_slow_waits = 4;
-constexpr int most_spells = 5;  // A tally goes on this long, while commits are too few to judge by.
+constexpr int fewest_long_waits = 4;
+constexpr Duration shortest_tally = 1s;
+constexpr Duration longest_tally = 5s;  // While commits are too few to judge by.
 
 }  // namespace
 
-void Lateness::note(std::uint64_t standby_forced, std::uint64_t own_forced, Time now) {
-  if (timed_ && standby_forced < timed_->end) return;
-  if (timed_) count(now - std::exchange(timed_, {})->since, now);
-  if (standby_forced < own_forced) {
-    timed_ = {own_forced, now};
-  } else if (!tally_) {
+std::optional<Duration> Lateness::note(std::uint64_t standby_forced, std::uint64_t others_forced,
+                                       Time now) {
+  if (timed_ && standby_forced < timed_->end) return std::nullopt;
+  const auto ended = timed_ ? last_ = waited(now) : std::nullopt;
+  timed_.reset();
+  if (standby_forced < others_forced) {
+    timed_ = {others_forced, now};
+  } else {
     last_ = Duration{};
   }
-
-  if (!tally_ || now < tally_->began + spell_) return;
-  const bool mostly_slow = 4 * tally_->slow_waits >= tally_->waits;
-  const bool often = tally_->slow_count >= fewest_slow_waits;
-  if (mostly_slow && !often && now < tally_->began + most_spells * spell_) return;
-  was_slow_ = mostly_slow && often;
-  tally_ = was_slow_ ? std::optional(Tally{now}) : std::nullopt;
-}
-
-void Lateness::count(Duration wait, Time now) {
-  last_ = wait;
-  if (!tally_) tally_ = Tally{now};
-  tally_->waits += wait;
-  if (wait < slow_) return;
-  tally_->slow_waits += wait;
-  ++tally_->slow_count;
+  return ended;
 }
 
 std::optional<Duration> Lateness::latest(Time now) const {
   return last_ ? std::optional(std::max(*last_, waited(now))) : std::nullopt;
+}
+
+void Slowness::note(std::uint64_t standby_forced, std::uint64_t both_others_forced, Time now) {
+  if (!tally_) tally_ = Tally{now};
+  if (const auto wait = lateness_.note(standby_forced, both_others_forced, now)) {
+    tally_->waits += *wait;
+    if (*wait >= settings_.slow_force) {
+      tally_->long_waits += *wait;
+      ++tally_->long_count;
+    }
+  }
+  const bool mostly_long = tally_->long_count > 0 && 4 * tally_->long_waits >= tally_->waits;
+  const bool often = tally_->long_count >= fewest_long_waits;
+  if (now < tally_->began + (mostly_long && !often ? longest_tally : shortest_tally)) return;
+  slow_ = mostly_long && often;
+  tally_.reset();
 }
 
 }  // namespace strake::cluster

@@ -5,45 +5,51 @@
 
 namespace strake::cluster {
 
-// How long one standby takes to force what the primary has forced. It times one stretch of the log
+// How long one standby takes to force what others have forced. It times one stretch of the log
 // after another.
 class Lateness {
  public:
-  explicit Lateness(const Settings& settings)
-      : slow_(settings.slow_force), spell_(settings.longest_stall) {}
-
-  // Both are addresses.
-  void note(std::uint64_t standby_forced, std::uint64_t own_forced, Time now);
+  // Both are addresses. Gives the wait for a stretch, if one has just ended.
+  std::optional<Duration> note(std::uint64_t standby_forced, std::uint64_t others_forced, Time now);
 
   // For the stretch that is being timed.
   [[nodiscard]] Duration waited(Time now) const {
     return timed_ ? now - timed_->since : Duration{};
   }
-  // That, or the last that was timed, whichever is longer. Nothing before the first.
+  // That, or the wait for the stretch just before, whichever is longer. Nothing before the first.
   [[nodiscard]] std::optional<Duration> latest(Time now) const;
-  // Whether it was often late in the last spell, and that was much of all the waiting.
-  [[nodiscard]] bool slow() const { return was_slow_; }
 
  private:
   struct Stretch {
     std::uint64_t end = 0;
     Time since;
   };
+
+  std::optional<Stretch> timed_;
+  std::optional<Duration> last_;
+};
+
+// Whether one standby by itself holds commits up: it is often late after both others have forced,
+// and those waits are much of all the waiting for it. A stall of the whole cluster does not count.
+class Slowness {
+ public:
+  explicit Slowness(const Settings& settings) : settings_(settings) {}
+
+  void note(std::uint64_t standby_forced, std::uint64_t both_others_forced, Time now);
+  [[nodiscard]] bool slow() const { return slow_; }
+
+ private:
   struct Tally {
     Time began;
     Duration waits{};
-    Duration slow_waits{};
-    int slow_count = 0;
+    Duration long_waits{};
+    int long_count = 0;
   };
 
-  void count(Duration wait, Time now);
-
-  Duration slow_;
-  Duration spell_;
-  std::optional<Stretch> timed_;
-  std::optional<Duration> last_;
+  const Settings& settings_;
+  Lateness lateness_;
   std::optional<Tally> tally_;
-  bool was_slow_ = false;
+  bool slow_ = false;  // By the last tally.
 };
 
 }  // namespace strake::cluster

@@ -32,6 +32,11 @@ void Member::on_message(const Name& from, Message message, Time now) {
       message);
 }
 
+void Member::on_link_lost(const Name& from, Time now) {
+  if (state_->reign) state_->reign->on_link_lost(from);
+  state_->advance(now);
+}
+
 void Member::on_register(const Founding& founding, const Registered& registered, Time now) {
   if (founding != state_->parts.founding || registered.revision == 0) return;
   state_->on_register(registered, now);

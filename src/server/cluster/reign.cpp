@@ -58,6 +58,20 @@ void Reign::on_sealed(const Buffer& group, Time now) {
 
 void Reign::on_forced(Time now) {
   for (auto& [name, feed] : feeds_) feed.on_own_force(now);
+  compare_standbys(now);
+}
+
+void Reign::compare_standbys(Time now) {
+  const std::uint64_t own = log_.progress().forced.address;
+  for (auto& [name, feed] : feeds_) {
+    for (const auto& [other_name, other] : feeds_) {
+      if (other_name != name) feed.compare_with(std::min(own, other.forced()), now);
+    }
+  }
+}
+
+void Reign::on_link_lost(const Name& name) {
+  if (Feed* feed = find_in(feeds_, name)) feed->on_link_lost();
 }
 
 void Reign::on_ack(const Name& from, Ack ack, Time now) {
@@ -66,6 +80,7 @@ void Reign::on_ack(const Name& from, Ack ack, Time now) {
   feed->on_ack(std::move(ack), now);
   tell_of_rooms();
   replicate(now);
+  compare_standbys(now);
 }
 
 void Reign::pump(Time now) {
@@ -160,6 +175,7 @@ void Reign::heartbeat(Time now) {
   }
   for (auto& [name, feed] : feeds_) feed.heartbeat(beat, now);
   parts_.pace.revise(beat.queueing, now);
+  compare_standbys(now);
 }
 
 void Reign::advance(Time now) {

@@ -23,6 +23,7 @@ class Reign {
   void on_sealed(const Buffer& group, Time now);
   void on_forced(Time now);
   void on_ack(const Name& from, Ack ack, Time now);
+  void on_link_lost(const Name& name);
   void on_register(const Configuration& before, Time now);
   void heartbeat(Time now);
   // Changes the in-sync set to suit the members' health.
@@ -69,6 +70,7 @@ class Reign {
   [[nodiscard]] bool two_suffice(const Names& set) const;
   void replicate(Time now);
   [[nodiscard]] bool has_straggler(Time now);
+  void compare_standbys(Time now);
   void tell_of_rooms();
   [[nodiscard]] Names wanted_set(Time now) const;
   void plan_change(Time now);

@@ -50,7 +50,7 @@ TEST_F(Failover, FromAPrimaryThatCanSendButNotReceive) {
 
 TEST_F(Failover, FromAPrimaryThatNeedsTheRegisterAndCannotReachIt) {
   cut_register(a);
-  c.stop(Crash::power_loss);
+  silence(c);
   ASSERT_TRUE(soon([&] { return serves(b); }));
   EXPECT_TRUE(commits_go_on(longest_failover));
 }

@@ -101,6 +101,7 @@ TEST_F(F15, AMemberRefusesAFounderWhoseLogIsWorse) {
   for (const Node* better : {&a, &b}) {
     intercept<cluster::Report>(*better, c, [this, better](cluster::Report report) {
       report.rank = {};
+      report.proposal.reset();
       c.process().post(
           [=](auto& member, Time now) { member.on_message(better->name, report, now); });
       return Fate::lose;

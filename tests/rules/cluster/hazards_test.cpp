@@ -122,6 +122,7 @@ TEST_P(H23, NobodyFollowsAPrimaryThatIsBackOnABadDiskBeforeItIsMissed) {
 TEST_P(H23, TheOnlyOtherMemberInSyncIsRefilledThoughAllHaveRestarted) {
   drop(c);
   commit_and_spoil(b, [&] { restart(a); });
+  c.start();
   EXPECT_EQ(truth(p), "1");
 }
 INSTANTIATE_TEST_SUITE_P(OldOrEmpty, H23, testing::Bool());
@@ -279,6 +280,7 @@ class SickDisk : public UnderLoad, public testing::WithParamInterface<cluster::T
   void sicken(Node& node) {
     if (GetParam() == Trouble::disk_frozen) return stall_disk(node);
     if (GetParam() == Trouble::disk_full) {  // Even once it has given up the log kept for others.
+      growing = true;
       return node.disk().set_capacity(node.disk().used_bytes() - held_log);
     }
     node.quickest_disk_operation = node.slowest_disk_operation = 25ms;

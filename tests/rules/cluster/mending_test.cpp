@@ -123,6 +123,7 @@ TEST_F(Copies, NoneIsNeededForDamageToLogThatTheCheckpointRestsOn) {
   const auto root = [&] { return storage::read_root(*c.image().disk); };
   while (root().log_end < root().replay.resume.address + 8 * block_size) pass(1ms);
   c.stop(Crash::kill);
+  stop_load();
   const std::uint64_t size = cluster.options.store.segment_bytes;
   const std::uint64_t address = root().replay.resume.address;
   auto& segment = c.disk().contents(fmt::format("log/segment-{:016x}", address / size));
@@ -185,6 +186,7 @@ TEST_F(P7, AMemberThatRestartsInTheMiddleOfACopyTakesAnother) {
       b, c, [&](const cluster::Copy& copy) { return copy.number < 2 ? Fate::pass : Fate::hold; });
   c.start();
   ASSERT_TRUE(soon([&] { return copies(c) == 1; }));
+  pass(100ms);
   restart(c);
   pass(500ms);
   expect_recovery();

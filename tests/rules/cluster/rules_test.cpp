@@ -35,7 +35,7 @@ class F2 : public ClusterStage {};
 TEST_F(F2, AStandbyAnswersNoEarlierTerm) {
   isolate(a);
   intercept<Append>(c, b, [](const Append&) { return Fate::lose; });
-  ASSERT_TRUE(soon([&] { return b.status().term == 2; }));
+  ASSERT_TRUE(soon([&] { return b.status().term.number == 2; }));
   int answers = 0;
   intercept<Ack>(b, a, [&](const Ack&) { return ++answers, Fate::lose; });
   intercept<Report>(b, a, [](const Report&) { return Fate::lose; });
@@ -147,6 +147,7 @@ TEST_F(F5, ATrustedMemberLeadsWithoutAskingAnyoneInSync) {
   write(p, "1");
   silence(a);
   c.start();
+  ASSERT_TRUE(soon([&] { return serves(b); }));
   EXPECT_EQ(truth(p), "1");
   EXPECT_EQ(in_sync(), (Names{"b", "c"}));
 }

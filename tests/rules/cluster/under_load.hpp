@@ -18,13 +18,17 @@ class UnderLoad : public ClusterStage {
   UnderLoad() : ClusterStage(options()) {
     writer_.db.update([&](Transaction& txn) {
       objects_.clear();
-      const FileId file = txn.create_file("load");
-      while (objects_.size() < 200) objects_.push_back(txn.create(file, bytes_of(text())));
+      file_ = txn.create_file("load");
+      while (objects_.size() < 200) objects_.push_back(txn.create(file_, bytes_of(text())));
     });
     load_.emplace(writer_.start([this] {
       for (Duration last = scheduler.now(); !stopping_; pass(5ms)) {
         try {
-          writer_.write({scheduler.dice().pick(objects_)}, text());
+          const ObjectId id = scheduler.dice().pick(objects_);
+          writer_.db.update([&](Transaction& txn) {
+            set(txn, id, text());
+            if (growing) txn.create(file_, bytes_of(text()));
+          });
         } catch (const StorageFull&) {
           ++refusals;
           continue;
@@ -47,6 +51,7 @@ class UnderLoad : public ClusterStage {
     return soon([&, before = commits] { return commits > before + 5; }, limit);
   }
 
+  bool growing = false;  // Each commit also adds an object.
   std::uint64_t commits = 0;
   std::uint64_t refusals = 0;  // For want of room. A test that fills a disk clears the count.
   Duration longest_gap{};
@@ -61,6 +66,7 @@ class UnderLoad : public ClusterStage {
   [[nodiscard]] std::string text() const { return fmt::format("{:1500}", commits); }
 
   Actor& writer_ = client();
+  FileId file_{};
   std::vector<ObjectId> objects_;
   std::optional<Pending<void>> load_;
   bool stopping_ = false;
