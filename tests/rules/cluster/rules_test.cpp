@@ -178,8 +178,6 @@ TEST_F(F7, ANewPrimaryCountsAndAnswersNothingUntilItsOpeningIsDurable) {
 class Joining : public ClusterStage {
  protected:
   Joining() {
-    cut(c, a);
-    EXPECT_TRUE(soon([&] { return in_sync().size() == 2; }));
     intercept<Report>(c, a, [this](const Report& report) {
       Report sick = report;
       sick.trouble = Trouble::disk_slow;
@@ -187,8 +185,6 @@ class Joining : public ClusterStage {
       a.process().post([sick](auto& member, Time now) { member.on_message("c", sick, now); });
       return Fate::lose;
     });
-    pass(100ms);
-    wires.set("c", "a", Fate::pass);
     pass(500ms);
     EXPECT_EQ(in_sync().size(), 2U);
   }

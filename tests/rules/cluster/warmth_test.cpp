@@ -12,6 +12,7 @@ class Warmth : public ClusterStage {
   [[nodiscard]] static ServerOptions options() {
     ServerOptions options;
     options.store.memory_bytes = limits::mib;
+    options.maintenance_interval = 5ms;
     return options;
   }
   [[nodiscard]] static bool caches(const Node& node, ObjectId id) {
