@@ -39,7 +39,8 @@ void Slowness::note(std::uint64_t standby_forced, std::uint64_t both_others_forc
   }
   const bool mostly_long = tally_->long_count > 0 && 4 * tally_->long_waits >= tally_->waits;
   const bool often = tally_->long_count >= fewest_long_waits;
-  if (now < tally_->began + (mostly_long && !often ? longest_tally : shortest_tally)) return;
+  if (now < tally_->began + (mostly_long && !often && !slow_ ? longest_tally : shortest_tally))
+    return;
   slow_ =
       slow_ ? mostly_long || lateness_.waited(now) >= settings_.slow_force : mostly_long && often;
   tally_.reset();
