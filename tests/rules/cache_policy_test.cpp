@@ -14,7 +14,7 @@ class CacheUpkeep : public testing::Test {
   static constexpr PageId page = 70;
 
   void use(unsigned times) {
-    for (unsigned i = 0; i < times; ++i) upkeep.on_use(page, copy, now);
+    for (unsigned i = 0; i < times; ++i) upkeep.on_use(page, copy, now, false);
   }
 
   // As a session takes in a notice, a while after the last.
@@ -59,6 +59,21 @@ TEST_F(CacheUpkeep, AsksLessAndLessOftenWhileItIsRefused) {
     asked += take_requests().size();
   }
   EXPECT_EQ(asked, 5U);
+}
+
+TEST_F(CacheUpkeep, GivesUpAllThatItRetainsAfterManyCallbacks) {
+  copy.standing = Standing::retained;
+  const auto call_back = [&](int times) {
+    for (int i = 0; i < times; ++i) upkeep.on_callback();
+    upkeep.untrack_idle(commit);
+  };
+  call_back(6);
+  EXPECT_EQ(copy.standing, Standing::retained);
+  call_back(6);
+  EXPECT_THAT(cache.take_evicted(1), testing::ElementsAre(page));
+  const auto requests = take_requests();
+  ASSERT_EQ(requests.size(), 1U);
+  EXPECT_EQ(requests[0].keep, Keep::tracked);
 }
 
 TEST_F(CacheUpkeep, RetainsNothingAmidChangesUntilTheyStop) {
@@ -112,12 +127,21 @@ TEST_F(CacheUpkeep, StopsTrackingAPageThatChangesMoreOftenThanItIsUsed) {
   EXPECT_THAT(cache.take_evicted(1), testing::ElementsAre(page));
 }
 
-TEST_F(CacheUpkeep, LeavesABusyPageUntrackedForAWhileHoweverOftenItIsUsed) {
-  for (Serial serial = 0; serial < 8; ++serial) {
-    ASSERT_TRUE(copy.tracked());
+TEST_F(CacheUpkeep, KeepsABusyPageTrackedWhileItsUsesPayForTheNotices) {
+  for (Serial serial = 0; serial < 100; ++serial) {
     use(8);
     change(serial, 10ms);
   }
+  EXPECT_TRUE(copy.tracked());
+}
+
+TEST_F(CacheUpkeep, LeavesABusyPageUntrackedForAWhileOnceTheyDoNot) {
+  use(2);
+  for (int notices = 0; notices <= 2 * 8; ++notices) {
+    ASSERT_TRUE(copy.tracked());
+    change(1, 10ms);
+  }
+  use(8);
   EXPECT_FALSE(copy.tracked());
   EXPECT_EQ(wish(), Keep::no);
   now += 11s;

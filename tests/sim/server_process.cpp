@@ -22,6 +22,7 @@ void ServerProcess::end(Exit exit, const std::string& reason) {
   scheduler_.trace("server ends: {}", reason);
   flush_signal_.notify();
   index_signal_.notify();
+  if (follower_) follower_->on_end();
   on_exit_(exit, reason);
 }
 
@@ -31,6 +32,7 @@ void ServerProcess::bury() {
   forced_.clear();
   service_.reset();
   driver_.reset();
+  follower_.reset();
   store_.reset();
 }
 
@@ -73,6 +75,7 @@ void ServerProcess::recover(Disk& disk) {
   run_id_ = scheduler_.dice().next();
   store_.emplace(disk, options_.store, run_id_);
   scheduler_.trace("server has recovered commit {}", store_->newest().commit());
+  if (options_.follower) (follower_ = options_.follower(*this))->start();
   serve();
   run_store();
 }
@@ -173,7 +176,7 @@ void ServerProcess::set_timer(Time due) {
 }
 
 void ServerProcess::defer(serving::Job job) {
-  hand_over([run = std::move(job.run)] { run([](const auto& read) { read(); }); });
+  hand_over([this, run = std::move(job.run)] { run(options_.turn_at_disk); });
 }
 
 void ServerProcess::change_accounts(AccountRecord record, std::function<void(Admission)> done) {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "engine/baseline.hpp"
+#include "engine/finger.hpp"
 #include "engine/page_stream.hpp"
 #include "engine/sought_keys.hpp"
 
@@ -14,9 +15,13 @@ struct Lineage {
   std::string label;
   std::optional<Time> born;
   std::uint32_t retries = 0;
-  ObjectId last_loss{};             // The write over which it last lost, once it has lost twice.
-  std::vector<ObjectId> contested;  // It locks these for update as it reads them.
-  bool yields = false;              // Housekeeping: it never makes another transaction lose.
+  ObjectId last_loss{};  // The write over which the last attempt lost.
+  bool queues = false;   // Behind others that have lost twice near that.
+  bool reruns = false;   // Its caller runs it again if it loses.
+  Reservation reservation;
+  std::vector<ObjectId>
+      contested;        // Unless reserved, these are locked for update as they are read.
+  bool yields = false;  // Housekeeping: it never makes another transaction lose.
 };
 
 // One attempt at a transaction, on objects as pages store them. Used by one thread at a time.
@@ -33,15 +38,21 @@ class Work {
   [[nodiscard]] Client& client() const { return client_; }
   [[nodiscard]] bool is_view() const { return participant_.is_view(); }
   [[nodiscard]] std::optional<Object> find(ObjectId id) {
-    return writes_.empty() && contested_.empty() ? reader_.find(id) : find_in_update(id);
+    return writes_.empty() && contested_.empty() && !to_reserve_ ? reader_.find(id)
+                                                                 : find_in_update(id);
   }
   [[nodiscard]] std::optional<Object> find_for_update(ObjectId id);
   // For hints: in an update it takes no lock, and may give an old version.
   [[nodiscard]] std::optional<Object> peek(ObjectId id);
+  // Likewise, but none that is older than anything that the update has read.
+  [[nodiscard]] std::optional<Object> peek_anew(ObjectId id);
   // Whether an update has read or written the object.
   [[nodiscard]] bool has_locked(ObjectId id) {
     return writes_.find(id) != nullptr || reader_.has_locked(id);
   }
+  // Call once a leaf's header and buckets have shown a key to be absent, as Absences::note() says.
+  [[nodiscard]] HeaderLock note_absence(PageId leaf, PageId root,
+                                        std::optional<tree::KeyPrint> key);
   // Says whether any of the objects may be a stub.
   bool prefetch(std::span<const ObjectId> ids, std::size_t page_bytes = limits::page);
   // These two are as in Reader.
@@ -88,6 +99,9 @@ class Work {
   [[nodiscard]] bool exempt(std::size_t bytes) { return writes_.exempt(bytes); }
   // As in WriteSet.
   void set_aside(std::size_t bytes) { writes_.set_aside(bytes); }
+  void give_back(std::size_t bytes) { writes_.give_back(bytes); }
+  // For a write that is put off: it counts as a writer from now on. Throws as a write would.
+  void intend_to_write();
   void use_what_is_set_aside() { writes_.use_what_is_set_aside(); }
   // About how large the page is with this transaction's changes. Locks nothing.
   [[nodiscard]] std::size_t page_size(PageId page);
@@ -126,8 +140,11 @@ class Work {
   void check_writable();
   // The object that it failed over, if it had written that.
   [[nodiscard]] std::optional<ObjectId> lost_write();
+  // Empty unless it has lost a conflict, and was brief.
+  [[nodiscard]] Reservation next_reservation() noexcept;
   [[nodiscard]] Participant& participant() { return participant_; }
   [[nodiscard]] SoughtKeys& sought_keys() { return sought_keys_; }
+  [[nodiscard]] Finger& finger() { return finger_; }
   [[nodiscard]] bool timed_out() const { return participant_.timed_out(); }
   // Throws if the transaction has failed.
   void verify() { participant_.verify(); }
@@ -139,6 +156,7 @@ class Work {
   friend class PageScan;
   using Lock = Client::Lock;
 
+  void take_reservation();
   [[nodiscard]] std::optional<Object> find_in_update(ObjectId id);
   [[nodiscard]] std::optional<Object> lend(const WriteSet::Write& write);
   void write(PageId page, WriteSet::Write write);
@@ -169,6 +187,11 @@ class Work {
   TransactionId id_;
   bool id_given_ = false;
   std::vector<ObjectId> contested_;
+  Reservation reservation_;
+  bool to_reserve_ = false;
+  bool ran_to_end_ = false;
+  std::optional<Time> reserved_at_;
+  std::vector<ObjectId> rewritten_;  // The committed objects that it has changed, in order.
   WriteSet writes_;
   std::vector<Buffer> lent_;  // Bytes of its own writes, which must outlive a rewrite.
   std::uint32_t releases_ = 0;
@@ -177,6 +200,7 @@ class Work {
   SmallVector<ObjectId, 8> taken_;  // For objects of its own making, in order.
   HashSet<ObjectId> adopted_;
   SoughtKeys sought_keys_;
+  Finger finger_;
 };
 
 }  // namespace strake::client

@@ -52,6 +52,7 @@ void graft(const Tree& tree, std::vector<Child> added) {
 }  // namespace
 
 void save_branch(const Tree& tree, PageId page, unsigned level, std::span<const Child> children) {
+  tree.work().finger().lift();
   tree.work().put(object_id(page, branch_serial), Kind::internal,
                   Branch::build(level, page == tree.root(), children).bytes());
 }
@@ -122,8 +123,8 @@ void move_items(const Tree& tree, PageId from, PageId to, std::span<const Item> 
   }
 }
 
-void drain(const Tree& tree, Leaf leaf, std::span<const Item> items, PageId next_donor) {
-  move_items(tree, std::exchange(leaf.donor, next_donor), leaf.page, items);
+void drain(const Tree& tree, Leaf leaf, std::span<const Item> items) {
+  move_items(tree, std::exchange(leaf.donor, 0), leaf.page, items);
   leaf.save(tree.work());
 }
 

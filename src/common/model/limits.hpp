@@ -1,5 +1,6 @@
 #pragma once
 #include <cstddef>
+#include <cstdint>
 
 // Limits that both ends enforce. docs/limits.md lists them for users.
 namespace strake::limits {
@@ -18,6 +19,8 @@ inline constexpr std::size_t chunks_per_object = 64 * kib;
 inline constexpr std::size_t redo_part = 256 * kib;
 // A commit whose leading parts take no more than this need not wait behind a larger one.
 inline constexpr std::size_t small_commit = mib;
+// Leading parts cost a round trip, so 1 MiB of objects go in one part, with their records' headers.
+inline constexpr std::size_t lone_part = small_commit + small_commit / 16;
 inline constexpr std::size_t transaction_redo = 128 * mib;
 // Beside that, the ends of uploads that a transaction carries itself. Any that would fit in a
 // transaction as plain writes must fit here: sending one ahead costs a commit, and can fail.
@@ -32,6 +35,10 @@ inline constexpr std::size_t upkeep_per_fetch = 1024;
 inline constexpr std::size_t follow_bytes = 4 * mib;
 inline constexpr std::size_t leads_per_fetch = 65536;
 inline constexpr std::size_t seeks_per_fetch = 1024;
+inline constexpr std::uint32_t neighbourhood_pages = 64;
+inline constexpr std::size_t neighbourhoods_per_fetch = 64;
+inline constexpr std::size_t reserved_ranges =
+    16384;  // Of serials, that one rerun locks in advance.
 inline constexpr std::size_t enclosing_updates = 128;
 inline constexpr std::size_t open_transactions = 1024;  // Per session.
 // Per session: those, and the commits that its client has stopped waiting for.

@@ -122,6 +122,7 @@ struct Change {
   PageId page = 0;
   CommitNumber commit = 0;
   ObjectSet objects;
+  Buffer redo;  // All of that commit's records for the page, or none (N16).
 };
 
 // A transaction has lost its locks. If it was overruled, it can carry on at `snapshot`.
@@ -161,7 +162,9 @@ struct Notices {
   std::vector<Key> lapsed;           // Watches that the server has given up.
   std::vector<PageObjects> adopted;  // In extents where the session has been granted ids (S7).
   std::vector<ObjectId>
-      contested;        // Updates take turns at these, so it should not read them unasked.
+      contested;  // Updates take turns at these, so it should not read them unasked.
+  std::vector<PageId>
+      reshaping;        // Leaves whose headers a commit waits to write. It asks for trades.
   bool answer = false;  // A certifier is waiting to hear that the client has seen this.
 };
 
@@ -172,6 +175,7 @@ struct ServerMessage {
   std::optional<Time> renewed;  // The newest `renew` that has taken effect.
   Notices notices;
   std::vector<Answer> answers;
+  MessageNumber held_back = 0;  // The first request whose reply waits for room on the link, if any.
 };
 
 // A Failure on its own refuses or ends the session, and is the last frame.

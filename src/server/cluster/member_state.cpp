@@ -220,6 +220,7 @@ void Member::State::on_opened(Store& store) {
                   watch.note_work(false, now);
                   on_forced(now);
                 }),
+                .on_room_wanted = relay([this](Time now) { reign->heartbeat(now); }),
                 .on_opened = relay([this](Time now) { advance(now); })});
   store.replica().pages().listen(relay([this](Time now) {
     if (trusted) keeper.open()->mender.ask(now);

@@ -96,6 +96,7 @@ class Mailbox {
   // Has the next message that arrives go to the core.
   void summon();
   void post_contested(ObjectId object);
+  void post_reshaping(PageId leaf);
   // Gives the number of the message that will carry it.
   MessageNumber post_adoption(protocol::PageObjects adopted);
   // A notice with up to this many ranges costs about as little as any.
@@ -121,6 +122,8 @@ class Mailbox {
   [[nodiscard]] bool has_unsent_recall() const;
   // The memory of the requests whose replies are yet to be begun.
   [[nodiscard]] std::size_t waiting_bytes() const;
+  // The first of those, or zero.
+  [[nodiscard]] MessageNumber first_waiting() const;
 
   void open_view(Key key, Snapshot snapshot, Time now);  // Throws Violation.
   // Says whether it was open.

@@ -50,11 +50,13 @@ std::vector<PageObjects> take_in_disclosure(const Exchange& exchange,
   for (protocol::Begin& begin : disclosure.begun) {
     exchange.require_new(begin.key);
     require(begin.label.size() <= limits::label, "a label is too long");
+    Transaction& transaction = core.transactions.begin(session, begin, now);
+    if (!exchange.may_write()) continue;
+    if (begin.last_loss != ObjectId{}) core.contested.note_loss(session.id, begin.last_loss, now);
     // An update within another must not come to wait for it.
-    const bool may_queue =
-        exchange.may_write() && (enclose == nullptr || enclose->key != begin.key);
-    const ObjectId last_loss = may_queue ? begin.last_loss : ObjectId{};
-    queue_rerun(core, core.transactions.begin(session, std::move(begin), now), last_loss);
+    if (enclose != nullptr && enclose->key == begin.key) continue;
+    if (begin.queues) queue_rerun(core, transaction, begin.last_loss);
+    reserve(exchange, transaction, std::move(begin.reserved));
   }
   const auto* commit = std::get_if<protocol::Commit>(&message.request);
   std::vector<PageObjects> last_reads;
@@ -67,12 +69,16 @@ std::vector<PageObjects> take_in_disclosure(const Exchange& exchange,
             "its reads are out of order");
     Transaction* transaction = exchange.running(progress.key);
     if (transaction == nullptr) continue;  // C6: one that has lost takes no more locks.
+    transaction->warm();
     if (!core.transactions.verify_reads(*transaction, progress.read)) continue;
     if (!core.adoptions.adopt(*transaction, progress.adopted, now)) continue;
     if (commit != nullptr && commit->key == progress.key && transaction->parts.empty()) {
       last_reads = std::move(progress.read);
     } else {
       core.transactions.lock_reads(*transaction, progress.read, now);
+      for (const protocol::Trade& trade : progress.trades) {
+        core.transactions.trade(*transaction, trade, now);
+      }
       lock_writes(exchange, *transaction, progress.written);
     }
   }

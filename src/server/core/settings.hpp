@@ -23,6 +23,12 @@ struct Settings {
   Duration first_patience = 30ms;
   Duration longest_patience = 900ms;
 
+  // A client whose round trip is this long is far. Near ones are spared waiting for it.
+  Duration far = 10ms;
+  // A certifier that has waited this long lets new readers pass, until those that it awaits are
+  // done.
+  Duration longest_bar = 4ms;
+
   // How long another session's write counts against retaining its page's neighbours.
   Duration neighbourhood_unrest = 10s;
   // For a session that has taken this long to answer a callback, any such write counts for a
@@ -56,6 +62,8 @@ struct Settings {
   std::size_t tracked_runs = std::size_t{16} << 20;  // Of 64 pages, in all caches together.
   std::size_t unseen_changes = 4096;  // For each session. Past that, its copies are dropped.
   std::size_t contested_objects = 1024;
+  // Replies that keep this much in all stop waiting for the disk for hints and guesses.
+  std::size_t waiting_image_bytes = 256 * limits::mib;
   std::size_t waiting_redo_bytes = 512 * limits::mib;
   // Past this much of that, large commits take turns to arrive.
   std::size_t upload_room = 256 * limits::mib;

@@ -3,9 +3,11 @@
 #include <variant>
 #include <vector>
 
+#include "core/delays.hpp"
 #include "core/lock_table.hpp"
 #include "core/session.hpp"
 #include "core/timeline.hpp"
+#include "model/bucket.hpp"
 #include "store/vouchers.hpp"
 
 namespace strake::core {
@@ -22,6 +24,7 @@ struct Transaction : Locker {
   struct Wanted {
     Granule granule;
     Lock lock;
+    bool first = false;  // Once it is granted: it was the transaction's first lock there.
   };
 
   // Locks to take in order, and then a request to carry out.
@@ -30,6 +33,10 @@ struct Transaction : Locker {
     std::size_t granted = 0;
     MessageNumber request = 0;
     std::variant<std::monostate, protocol::Fetch, protocol::ListPages> then;
+    // Its client has yet to hear of these locks. So while it waits for the rest, it can give them
+    // up to another and begin again.
+    bool may_restart = true;
+    unsigned restarts = 0;
   };
 
   using Locker::Locker;
@@ -40,9 +47,22 @@ struct Transaction : Locker {
   Time born;  // Retries keep it, so the same transaction does not lose for ever.
   std::uint32_t retries = 0;
   bool yields = false;
+  bool far = false;
+  // A first attempt that its library will rerun. It gives way where that spares others more.
+  bool optimistic = false;
+  bool reserved = false;   // It has locks that are only guesses from its last attempt.
   std::vector<Key> outer;  // Its session's updates that cannot go on until it has ended.
 
   std::vector<ObjectId> contested;  // What it has fetched of the objects that others have lost.
+
+  // When it was first asked to trade a leaf's header, and is next to be.
+  struct Asking {
+    Time first = Time::min();
+    Time next;
+  };
+  HashMap<PageId, Asking> askings;
+  std::vector<tree::KeyPrint> absences;  // What it has traded headers for.
+  std::size_t parts_searched = 0;        // Of its own, for keys that others need absent.
 
   Phase phase = Phase::running;
   Timeline timeline;
@@ -53,6 +73,13 @@ struct Transaction : Locker {
   };
   Load pending;  // What its steps have yet to take.
   Load counted;  // In its session's totals.
+  // The intention that it last locked a page under, which the next page is likely to share.
+  struct Intention {
+    Granule parent;
+    bool reads = false;
+    bool writes = false;
+    bool operator==(const Intention&) const = default;
+  } intended;
   HashSet<Granule> escalated;
   bool wrote = false;               // An X lock alone does not say so.
   std::size_t late_tree_pages = 0;  // Since it has had enough locks to take whole files.
@@ -64,6 +91,8 @@ struct Transaction : Locker {
   Time granted_at;
   Time overruled_at = never;  // Unless whoever waits for it goes away.
   bool stood_aside = false;
+  Delays delays;
+  std::optional<Time> relented;   // When it began to let readers pass, as a certifier.
   std::shared_ptr<bool> aborted;  // For its adoptions, which outlive it.
 
   std::vector<Redo> parts;
@@ -83,6 +112,12 @@ struct Transaction : Locker {
 
   [[nodiscard]] bool queues_to_rerun() const {
     return awaited.level == Level::neighbourhood && awaits(awaited);
+  }
+
+  // For a waiter: whether it wants a write lock, and has yet to do its work under it.
+  [[nodiscard]] bool queues_for_turn() const {
+    return phase == Phase::running && !yields &&
+           !steps.front().wanted[steps.front().granted].lock.write.empty();
   }
 
   template <class Each>

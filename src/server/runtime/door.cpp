@@ -183,6 +183,13 @@ bool Door::receive(std::uint64_t number, Stranger& stranger, const Buffer& first
     channel.send(probe_hello);
     return false;
   }
+  if (kind == protocol::SideHeartbeat::mark) {
+    const auto beat = decode<protocol::SideHeartbeat>(first_frame.bytes());
+    reception_.visit([&](const Reception::State& desk) {
+      if (desk.host != nullptr) desk.host->take(beat);
+    });
+    return false;
+  }
   if (kind < protocol::version) refuse_version(kind);  // It could not be sent on.
   return reception_.visit([&](const Reception::State& desk) {
     const Time now = LeaseClock::now();

@@ -77,7 +77,8 @@ core::Settings core_settings(const Keys& keys, const StoreOptions& options) {
   return core::with_room_for_commits(
       {.signing_key = keys.signing,
        .session_pool = pool_bytes(options),
-       .tracked_runs = std::min(core::Settings().tracked_runs, pool_bytes(options) / 64)},
+       .tracked_runs = std::min(core::Settings().tracked_runs, pool_bytes(options) / 64),
+       .waiting_image_bytes = options.memory_bytes / 16},
       options.memory_bytes);
 }
 
@@ -177,7 +178,7 @@ void serve(const ServeOptions& options) {
   Alarm alarm(stop);
   {
     Vitals vitals(folder, disk);
-    std::optional<Archiver> archiver;
+    std::optional<ArchiverThread> archiver;
     if (options.archive) archiver.emplace(*options.archive, folder, store, vitals.archive(), alarm);
     mark_if_behind(folder, alarm);  // The archive may have shown it, and then nobody is served.
     alarm.rethrow_if_sounded();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.hpp"
+#include "model/branch.hpp"
 #include "model/references.hpp"
 #include "model/stub.hpp"
 
@@ -46,7 +47,14 @@ class Follower {
   // The client has the object, but not what it refers to.
   void start_from(PageId page, const Object& object) {
     reached_.insert(object_id(page, object.serial));
-    if (object.kind == Kind::plain) add_references(object.bytes);
+    object.kind == Kind::plain ? add_references(object.bytes) : start_from_key(object);
+  }
+
+  // A bucket begins with what its first key is bound to.
+  void start_from_key(const Object& bucket) {
+    if (bucket.kind == Kind::internal && bucket.serial >= tree::first_bucket_serial) {
+      add_references(bucket.bytes.first(std::min(bucket.bytes.size(), sizeof(ObjectId))));
+    }
   }
 
   void add_to_next(ObjectId id) {
@@ -64,6 +72,7 @@ class Follower {
   bool take_whole_level() {
     begin_level();
     if (!could_fit(level_)) return false;
+    extras_.warm(level_);
     for (const ObjectId id : level_) {
       const Page* image = extras_.image(page_of(id));
       const auto object = image != nullptr ? image->find(serial_of(id)) : std::nullopt;

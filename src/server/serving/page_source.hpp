@@ -1,6 +1,8 @@
 #pragma once
 #include <forward_list>
 
+#include "base/containers.hpp"
+#include "serving/disk_access.hpp"
 #include "store/store.hpp"
 
 namespace strake::serving {
@@ -8,11 +10,25 @@ namespace strake::serving {
 // The pages of one state, for one reply. What it gives stays valid for as long as it lives.
 class PageSource {
  public:
-  PageSource(Store& store, const Snapshot& state, bool bulk, bool may_wait)
-      : store_(store), state_(state), bulk_(bulk), may_wait_(may_wait) {}
+  // With no `disk`, it may not wait.
+  PageSource(Store& store, const Snapshot& state, bool bulk, DiskAccess* disk)
+      : store_(store), state_(state), bulk_(bulk), disk_(disk) {}
 
-  [[nodiscard]] bool may_wait() const { return may_wait_; }
+  [[nodiscard]] bool may_wait() const { return disk_ != nullptr; }
+  // Only if it may wait: whether there is time and room to do so for what the fetch does not name.
+  [[nodiscard]] bool affords_extras() { return disk_->affords_extras(kept_bytes_); }
 
+  // Call before find() for several pages, so that their memory misses overlap.
+  template <class Items, class PageOf>
+  void warm(const Items& items, PageOf page_of_item) const {
+    constexpr std::size_t most = 128;
+    SmallVector<PageId, most> pages;
+    for (auto item = items.begin(); item != items.end() && pages.size() < most; ++item) {
+      const PageId page = page_of_item(*item);
+      if (pages.empty() || pages.back() != page) pages.push_back(page);
+    }
+    if (pages.size() > 1) store_.warm({pages.data(), pages.size()});
+  }
   // Null if it is only on the disk. What is in memory is never a remnant.
   [[nodiscard]] const Page* find(PageId page);
   // Only if it may wait. Throws an Error if one cannot be read.
@@ -25,11 +41,14 @@ class PageSource {
   void require_unexpired() const;
 
  private:
+  [[nodiscard]] const Page* keep(Page image);
+
   Store& store_;
   const Snapshot& state_;
   const bool bulk_;
-  const bool may_wait_;
+  DiskAccess* const disk_;
   std::forward_list<Page> kept_;
+  std::size_t kept_bytes_ = 0;
 };
 
 }  // namespace strake::serving

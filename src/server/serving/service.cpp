@@ -8,7 +8,8 @@ namespace {
 
 void check_limits(const protocol::Fetch& fetch) {
   coherence::require(fetch.pages.size() <= limits::pages_per_fetch &&
-                         fetch.upkeep.size() <= limits::upkeep_per_fetch,
+                         fetch.upkeep.size() <= limits::upkeep_per_fetch &&
+                         fetch.with_redo.size() <= limits::neighbourhoods_per_fetch,
                      "a fetch names too many pages");
   coherence::require(std::max(fetch.follow_bytes, fetch.reach_bytes) <= limits::follow_bytes &&
                          fetch.leads.size() + fetch.siblings.size() <= limits::leads_per_fetch &&
@@ -24,7 +25,8 @@ class Service::State {
       : copies_(store, settings.tracked_runs, settings.neighbourhood_unrest),
         core_(settings, store, visible_, copies_, host.now()),
         gate_(core_, host, premises),
-        around_{store, host, premises, copies_, core_.traffic(), core_.page_limit()} {}
+        images_{settings.waiting_image_bytes},
+        around_{store, host, premises, copies_, core_.traffic(), core_.page_limit(), images_} {}
 
   [[nodiscard]] const Surroundings& around() const { return around_; }
   [[nodiscard]] CoreGate& gate() { return gate_; }
@@ -60,6 +62,7 @@ class Service::State {
   coherence::CopyTable copies_;
   core::Core core_;
   CoreGate gate_;
+  ImageRoom images_;
   alignas(64) const Surroundings around_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/probe.hpp"
 #include "core/parts.hpp"
+#include "serving/attach_redo.hpp"
 #include "serving/gather.hpp"
 
 namespace strake::serving {
@@ -47,8 +48,8 @@ std::optional<Errand> Session::next_errand() {
   const Latched latched(latch_);
   if (!outlet_ || !holder_) return std::nullopt;
   coherence::Mailbox& mailbox = holder_->mailbox;
-  auto [closed, urgent, errand] =
-      mailbox.look(errands_ < most_errands && !outlet_->congested(errands_));
+  const bool congested = errands_ < most_errands && outlet_->congested(errands_);
+  auto [closed, urgent, errand] = mailbox.look(errands_ < most_errands && !congested);
   if (closed) {
     auto [last, farewell] = mailbox.take_parting();
     if (last) send(std::move(*last));
@@ -57,6 +58,7 @@ std::optional<Errand> Session::next_errand() {
   } else if (errand) {
     ++errands_;
   } else if (auto message = urgent ? mailbox.compose(0) : std::nullopt) {
+    if (congested) message->held_back = mailbox.first_waiting();
     send(std::move(*message));
   }
   return std::move(errand);
@@ -70,9 +72,7 @@ std::invoke_result_t<Make> Session::or_failure(Make make) const try {
 } catch (const Error& error) {
   // A read that failed may succeed next time. One that gave the wrong bytes will not.
   const bool corrupt = dynamic_cast<const Corrupt*>(&error) != nullptr;
-  if (core::Premises* premises = around_.premises) {
-    corrupt ? premises->on_damage(error.what()) : premises->on_read(error.what());
-  }
+  report_failed_read(around_.premises, error);
   return Failure{corrupt ? Cause::corrupt : Cause::unavailable, error.what()};
 }
 
@@ -125,14 +125,18 @@ void Session::finish_on_disk(const Errand& errand, const Job::Turn& turn, Time b
     return;
   }
   protocol::Reply reply;
-  turn([&] {
+  const auto make_reply = [&](const Job::Turn& each_wait) {
+    DiskAccess disk(around_.host, around_.premises, around_.images, each_wait);
     reply = or_failure([&]() -> protocol::Reply {
       around_.store.check_images(to_check);
-      protocol::Pages pages = gather(around_.store, gathering, around_.page_limit);
-      if (around_.premises != nullptr) around_.premises->on_read(std::nullopt);
-      return pages;
+      return gather(around_.store, gathering, around_.page_limit, disk);
     });
-  });
+  };
+  if (to_check.empty()) {
+    make_reply(turn);
+  } else {  // Each page is either checked or read, so one turn does for both.
+    turn([&] { make_reply(Job::at_once); }, to_check.size());
+  }
   core::Traffic& traffic = around_.traffic;
   (bulk ? traffic.fetch_scan : traffic.fetch_disk).add(around_.host.now() - began);
   finish_errand(errand, std::move(reply));
@@ -144,7 +148,9 @@ void Session::finish_errand(const Errand& errand, protocol::Reply reply) {
   auto message = holder_->mailbox.compose(1);
   if (!message) return;
   if (auto* pages = std::get_if<protocol::Pages>(&reply)) {
-    track(std::get<Gathering>(errand.work), *pages);
+    const auto& gathering = std::get<Gathering>(errand.work);
+    track(gathering, *pages);
+    attach_redo(around_.store, gathering, message->notices.changes);
   }
   message->answers.push_back({errand.request, std::move(reply)});
   send(std::move(*message));

@@ -17,7 +17,7 @@ struct StoreOptions {
   std::size_t memory_bytes = std::size_t{8} << 30;
   // Measures the whole heap as it is just now. It is asked often, and may decline.
   std::optional<HeapUse> (*measure_heap)() = nullptr;
-  // The most cleaned log that is kept for Store::read_log(). Zero if nobody calls that.
+  // The most cleaned log that is kept for Store::tail(). Zero if nobody reads that.
   std::uint64_t kept_log_bytes = 0;
   // The most cleaned log that a cluster's member keeps for another that lacks it.
   std::uint64_t held_log_bytes = std::uint64_t{16} << 30;
@@ -35,6 +35,8 @@ struct StoreOptions {
   // and of memory within these bounds.
   std::uint64_t min_tail_bytes = 32 << 20;
   std::uint64_t max_tail_bytes = std::uint64_t{3} << 30;
+  // How much they are slowed before that: see Brake. Zero is for tests whose clock stands still.
+  std::chrono::nanoseconds braking_time = std::chrono::seconds(4);
   // The most log that is kept ready for erasing on a full disk: enough for the largest drop_file.
   std::uint64_t erase_log_bytes = 72 << 20;
   // What checkpoints may grow by, at least, once their disk is full.
@@ -67,6 +69,7 @@ struct StoreOptions {
             .slab_bytes = 32 << 10,
             .min_tail_bytes = 32 << 10,
             .max_tail_bytes = 96 << 10,
+            .braking_time = {},
             .erase_log_bytes = 16 << 10,
             .state_room_bytes = 24 << 10,
             .checkpoint_bytes = 16 << 10,

@@ -6,6 +6,8 @@
 
 #include "base/check.hpp"
 #include "base/probe.hpp"
+#include "store/brake.hpp"
+#include "store/handover.hpp"
 #include "store/id_draw.hpp"
 #include "store/log/reader.hpp"
 #include "store/maintenance.hpp"
@@ -179,17 +181,21 @@ struct Store::State {
 
   // Holds commits back while the log's disk or the cleaner is behind. A large transaction takes
   // a while to log and to fold, so it counts against another, but hardly against a small one.
-  [[nodiscard]] Admission throttle(bool large, Effect effect) {
+  [[nodiscard]] Admission throttle(bool large, std::uint64_t bytes, Effect effect) {
     const std::uint64_t limit = maintenance.backlog_limit();
     const std::uint64_t coming = log.reserved() + contents.unfinished_bytes();
     const std::uint64_t backlog = contents.backlog.weight();
     const std::uint64_t with_small = backlog + contents.small_leading_bytes;
-    const bool fits = large ? backlog + coming < limit
-                            : with_small < limit ||
-                                  excess(with_small, contents.backlog.large_weight()) < limit / 8;
+    const std::uint64_t only_small = excess(with_small, contents.backlog.large_weight());
+    const bool fits =
+        large ? backlog + coming < limit : with_small < limit || only_small < limit / 8;
     if (fits) erasing_from.reset();
+    if (fits && !large && !space.stuck && !brake.allows(only_small, limit, disk.steady_now())) {
+      return Admission::later;
+    }
     if ((fits || (space.stuck && may_erase_beyond(backlog + coming, effect))) &&
         log.queued_bytes() < most_groups_queued * options.group_bytes) {
+      if (!large && !space.stuck) brake.charge(bytes);
       return Admission::granted;
     }
     probe<"commit waits for the store">();
@@ -246,6 +252,7 @@ struct Store::State {
   CommitNumber appended_commit = 0;
   CommitNumber forced_commit = 0;
   std::optional<std::uint64_t> erasing_from;  // Guarded by `space.admitting`.
+  Brake brake{options.braking_time};          // Likewise.
   LogPosition forced = 0;
   LogPosition capped = 0;
   LogPosition indexed = 0;
@@ -255,6 +262,7 @@ struct Store::State {
   std::atomic<std::uint64_t> flushes = 0;
   std::atomic<bool> failed = false;
   std::string failure;
+  Handover handover;
   std::optional<Replica> replica;
 };
 
@@ -399,7 +407,8 @@ Admission Store::admit(std::span<const Redo> parts, bool provisional) {
   const std::lock_guard lock(state.space.admitting);
   if (admission == Admission::granted) admission = state.space.check(demand);
   if (admission == Admission::granted) {
-    admission = state.throttle(is_large(leading), demand.effect());
+    admission =
+        state.throttle(is_large(leading), leading + parts.back().size_for_log(), demand.effect());
   }
   if (state.replica) admission = state.replica->log().admit(demand, admission);
   if (admission != Admission::granted) return admission;
@@ -574,6 +583,12 @@ bool Store::clean() {
   return state_->unless_failed([&] { return state_->maintenance.step(); });
 }
 
+bool Store::make_room() {
+  return state_->unless_failed([&] { return state_->maintenance.step_without_pages(); });
+}
+
+Handover& Store::handover() { return state_->handover; }
+
 void Store::note_disk(DiskState state) { state_->maintenance.note_disk(state); }
 
 CommitNumber Store::version(PageId page, const Snapshot& state) const {
@@ -585,6 +600,13 @@ CommitNumber Store::head(PageId page) const { return state_->contents.index.head
 std::optional<ObjectSet> Store::changed_since(PageId page, CommitNumber since,
                                               const Snapshot& state) const {
   return state_->contents.index.changed_between(page, since, state.commit());
+}
+
+void Store::warm(std::span<const PageId> pages) const { state_->contents.index.warm_newest(pages); }
+
+void Store::find_redo(PageId page, std::span<const CommitNumber> commits,
+                      std::span<Buffer> records) const {
+  state_->contents.index.find_redo(page, commits, records);
 }
 
 std::optional<std::size_t> Store::page_size(PageId page) const {
@@ -611,8 +633,8 @@ AsidePages Store::read_aside(std::optional<PageId> page) {
 
 bool Store::cleaner_behind() const {
   const State& state = *state_;
-  const std::uint64_t limit = state.maintenance.backlog_limit();
-  return !state.space.stuck && state.contents.backlog.weight() >= limit - limit / 16 &&
+  const std::uint64_t target = state.maintenance.backlog_target();
+  return !state.space.stuck && state.contents.backlog.weight() >= target - target / 16 &&
          state.contents.file.read_delay() >= queueing_read;
 }
 
@@ -627,11 +649,7 @@ Verdict Store::outcome(const TransactionId& id) {
   return state_->contents.ledger.verdict(id);
 }
 
-LogExcerpt Store::read_log() { return state_->tail.read(); }
-
-void Store::feed_follower(std::function<void()> wake) { state_->tail.feed(std::move(wake)); }
-
-bool Store::await_excerpt(Duration patience) { return state_->tail.await_forced(patience); }
+LogTail& Store::tail() { return state_->tail; }
 
 StoreStatus Store::status() const {
   const State& state = *state_;

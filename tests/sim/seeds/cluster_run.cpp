@@ -9,8 +9,8 @@ constexpr std::int64_t member_drift_ppm = 10'000;
 constexpr Duration longest_recovery = 60s;
 
 // A machine that is slower than a heartbeat all of the time is a fault that never ends.
-Plan draw_cluster_plan(Dice& dice) {
-  Plan plan = draw_plan(dice);
+Plan draw_cluster_plan(Dice& dice, std::uint64_t seed) {
+  Plan plan = draw_plan(dice, seed);
   plan.longest_preemption = std::min<Duration>(plan.longest_preemption, 1ms);
   plan.slowest_disk = std::min<Duration>(plan.slowest_disk, 5ms);
   plan.server.longest_indexing = std::min<Duration>(plan.server.longest_indexing, 50ms);
@@ -38,8 +38,8 @@ cluster::Settings draw_settings(Dice& dice) {
 
 class ClusterRun {
  public:
-  ClusterRun(Dice& dice, Tracer tracer)
-      : plan_(draw_cluster_plan(dice)),
+  ClusterRun(Dice& dice, std::uint64_t seed, Tracer tracer)
+      : plan_(draw_cluster_plan(dice, seed)),
         world_(dice.next(), plan_.server, member_drift_ppm),
         cluster_(world_, draw_settings(dice), member_drift_ppm) {
     scheduler_.tracer = std::move(tracer);
@@ -125,7 +125,7 @@ class ClusterRun {
 
 history::Report run_cluster_seed(std::uint64_t seed, Tracer tracer) {
   Dice dice(seed);
-  return ClusterRun(dice, std::move(tracer)).play();
+  return ClusterRun(dice, seed, std::move(tracer)).play();
 }
 
 }  // namespace strake::sim

@@ -87,6 +87,7 @@ void Links::on_frame(const cluster::Name& from, const Buffer& frame) {
 void Links::on_lost(const cluster::Name& name, const std::string& reason, Duration rest) {
   Link& link = links_.at(name);
   if (std::exchange(link.wire, nullptr) == nullptr) return;
+  events_.on_lost(name);
   link.redial_at = LeaseClock::now() + rest;
   link.failed_probes = 0;  // They say nothing of its port while the machine is out of reach.
   if (std::exchange(link.last_problem, reason) != reason) {

@@ -17,6 +17,7 @@ class Links {
     std::function<void(const cluster::Name& from, Post post)> on_post;
     // About once a second.
     std::function<void(const cluster::Name& member, bool reached)> on_probed;
+    std::function<void(const cluster::Name& from)> on_lost;
   };
 
   Links(net::asio::io_context& context, cluster::Address self, std::string key, std::string secret,

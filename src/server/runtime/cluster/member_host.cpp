@@ -46,10 +46,12 @@ MemberHost::MemberHost(const Grounds& grounds, MemberFile file, Reception& recep
       port_(context_, self_, grounds.folder.keys().tls, secret_,
             {std::bind_front(&Links::on_called_by, &links_),
              std::bind_front(&MemberHost::on_command, this)}),
-      links_(
-          context_, self_, net::public_key_of(grounds.folder.keys().tls), secret_,
-          {std::bind_front(&MemberHost::on_post, this),
-           [this](const cluster::Name& name, bool reached) { port_.send(name, Reach{reached}); }}),
+      links_(context_, self_, net::public_key_of(grounds.folder.keys().tls), secret_,
+             {std::bind_front(&MemberHost::on_post, this),
+              [this](const cluster::Name& name, bool reached) { port_.send(name, Reach{reached}); },
+              [this](const cluster::Name& from) {
+                post([this, from](Time now) { member_->on_link_lost(from, now); });
+              }}),
       keeper_(grounds.folder.directory(), self_, secret_,
               {[this](const cluster::Voter& voter) {
                  post([=, this](Time now) { member_->on_voter(voter, now); });

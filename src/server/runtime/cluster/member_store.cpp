@@ -22,7 +22,7 @@ struct MemberStore::Archiving {
         folder(grounds.folder),
         vitals(std::move(shared)),
         archiver(grounds.options.archive.value(), folder, store, vitals->archive(), alarm,
-                 Archiver::Use::succeeding) {}
+                 ArchiverThread::Use::succeeding) {}
 
   void report_loss() noexcept {
     try {
@@ -40,7 +40,7 @@ struct MemberStore::Archiving {
   const Folder folder;
   const std::shared_ptr<Vitals> vitals;
   Alarm alarm{[this] { report_loss(); }};
-  Archiver archiver;
+  ArchiverThread archiver;
 };
 
 MemberStore::MemberStore(const Grounds& grounds, AsMember how, Vitals::Addition addition)

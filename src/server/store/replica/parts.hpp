@@ -18,7 +18,7 @@ struct ReplicaParts {
   LogTail& tail;
   Maintenance& maintenance;
   // Whether the cleaner lets a small commit in. It needs `space.admitting`.
-  std::function<Admission(Effect)> throttle;
+  std::function<Admission(std::uint64_t redo_bytes, Effect)> throttle;
   // Forces a group of this store's own, and gives it to the archive.
   std::function<void(const Group&)> force_group;
   // The store's own epoch has become visible.

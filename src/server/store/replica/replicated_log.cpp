@@ -150,7 +150,9 @@ Admission ReplicatedLog::reserve_for(const Group& group, const Space::Demand& de
     Room room = space.room();
     if (!room.log_end.empty()) std::ranges::fill(room.log_end, room.log_end.back());
     if (!Space::fits(demand, room, group.begin.address, 0)) admission = space.check(demand);
-    if (admission == Admission::granted) admission = parts_.throttle(demand.effect());
+    if (admission == Admission::granted) {
+      admission = parts_.throttle(encoded_size(group.records), demand.effect());
+    }
     // The primary lets a large commit in only once its own cleaner has worked off the last.
     const bool has_parts = std::ranges::any_of(group.records, [](const LogRecord& record) {
       return std::holds_alternative<PartRecord>(record);
@@ -322,12 +324,14 @@ Admission ReplicatedLog::check_standbys(const Space::Demand& demand) {
   const auto same = [&](const Space::Demand& other) {
     return covered(other) && is_within(demand, other);
   };
+  const bool first = wanted_.empty();
   if (wanted_.size() < most_wanted_demands && std::ranges::none_of(wanted_, same)) {
     wanted_.push_back(demand);
   }
   const bool refused = std::ranges::all_of(*credits_, [&](const Credit& credit) {
     return std::ranges::any_of(credit.standby.refused, covered);
   });
+  if (first && !refused) listener_.on_room_wanted();
   return refused ? Admission::disk_full : Admission::later;
 }
 

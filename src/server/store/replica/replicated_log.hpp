@@ -54,12 +54,13 @@ namespace strake::storage {
 // The member makes its calls from one thread, and none of them waits for the disk.
 class ReplicatedLog {
  public:
-  // Called on the store's threads, with no lock held.
+  // Called on the store's threads.
   struct Listener {
     std::function<void(const Buffer& group)> on_sealed;  // Before it is forced.
     std::function<void()> on_forced;
     std::function<void()> on_marked;
-    std::function<void()> on_opened;  // The opening record is visible.
+    std::function<void()> on_room_wanted;  // For take_wanted(). It must not call the store.
+    std::function<void()> on_opened;       // The opening record is visible.
   };
 
   ReplicatedLog(const ReplicaParts& parts, Replayed replayed);
