@@ -28,7 +28,7 @@ void Follower::on_append(Append append, Time now) {
   if (append.durable.address > durable_.address) durable_ = append.durable;
   log_.mark_every_force(append.mark);
   if (append.beat) {
-    refused_ = log_.prepare_for(std::move(append.beat->wanted));
+    prepare_for(std::move(append.beat->wanted), now);
     parts_.pace.revise(append.beat->queueing, now);
   }
 
@@ -52,6 +52,15 @@ void Follower::on_append(Append append, Time now) {
   }
   // The end of the force will bring an answer anyway.
   if (append.groups.empty() || !log_.has_work()) acknowledge();
+}
+
+// Erasing goes round the log, of which a standby can free only what it knows to be durable. So it
+// is given a while before it refuses that.
+void Follower::prepare_for(std::vector<storage::Space::Demand> wanted, Time now) {
+  refused_ = log_.prepare_for(std::move(wanted));
+  const auto erases = [](const storage::Space::Demand& demand) { return demand.pages == 0; };
+  erases_refused_ = std::ranges::any_of(refused_, erases) ? std::min(erases_refused_, now) : never;
+  if (now - parts_.settings.longest_stall < erases_refused_) std::erase_if(refused_, erases);
 }
 
 // A log that has all that is durable may be one of only two that do, so it is never given up.

@@ -29,6 +29,7 @@ class Follower {
 
  private:
   void restart();
+  void prepare_for(std::vector<storage::Space::Demand> wanted, Time now);
   void on_out_of_reach();
   void note_durable(LogPoint point);
   void take_inbox(Time now);
@@ -45,6 +46,7 @@ class Follower {
   Trouble trouble_ = Trouble::none;
   Time retry_at_ = never;
   std::vector<storage::Space::Demand> refused_;
+  Time erases_refused_ = never;  // Since when, without a break.
 
   std::uint64_t stream_ = 0;
   LogPoint start_;
