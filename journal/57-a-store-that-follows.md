@@ -21,6 +21,8 @@ parity and accounts, by the design of [entry 34](34-the-cluster-meets-one-server
   durable, which it is, elsewhere. An ordinary power cut would have put that disk in doubt, and `vouch` would have refused it. The mark and the root remain.
 - **A standby's room is a credit that it can be asked to raise.** Files grow only when something is refused, so a credit alone would never admit a large commit. The primary
   passes on what waits, and the standby runs `Space::check` on it. At first that went only with the heartbeat, and a script showed gaps of 30 to 36 ms. It now goes at once.
+- **A credit is not quite a promise.** With 2 of 20 sizes of object, the last standby refused a group that it had offered room for, and every commit hung. It now takes whatever
+  fits in its log. It also waits a second before it refuses an erase, after a script saw one refused that would have fitted.
 - `StorageFull` does not name the standby. A full standby is readmitted as soon as it keeps up, and a doubling probation stands in for "a second's worth of log to spare".
 - If `state` has no room for the mark's new name, the group counts without it. A single server falls back on the root, which on a member may not pass the durable point.
 

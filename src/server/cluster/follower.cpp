@@ -107,7 +107,9 @@ void Follower::take_inbox(Time now) {
 
 Acceptance Follower::offer(const Buffer& group) {
   try {
-    return log_.accept(group.bytes());
+    const bool sole =
+        parts_.in_sync(parts_.name()) && parts_.configuration().in_sync.size() < full_cluster;
+    return log_.accept(group.bytes(), sole);
   } catch (const Malformed& error) {
     parts_.host.note(primary_ + " sent bad log: " + error.what());
     return {Acceptance::Result::gap};

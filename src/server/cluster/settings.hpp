@@ -11,8 +11,10 @@ struct Settings {
   Duration lease = 400ms;       // The primary's, from sending a heartbeat that all have answered.
   Duration read_lease = 500ms;  // The longest that it grants to a client.
 
-  // A record is durable, and the lease runs, on the primary and either standby. It is the same on
-  // all members too.
+  // A record is durable, and the lease runs, on the primary and either standby. That hides a
+  // standby's stalls. It is off since a takeover then needs two trusted members, and many commits
+  // take a second round. Turn it on, on all members, if separate machines show that standbys often
+  // stall. See journal/59-all-in-sync-or-any-two-again.md.
   bool any_two = false;
 
   Duration heartbeat = 40ms;

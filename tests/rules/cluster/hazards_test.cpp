@@ -336,7 +336,10 @@ TEST_F(H26, APrimaryThatCannotWriteItsPagesHandsOver) {
   EXPECT_TRUE(commits_go_on());
 }
 
-TEST_F(H26, WithBothStandbysFullThePrimaryRefusesGrowthAndTakesErases) {
+// The parameter is the size of each object.
+class FullStandbys : public UnderLoad, public testing::WithParamInterface<int> {};
+
+TEST_P(FullStandbys, MakeThePrimaryRefuseGrowthButNotErases) {
   stop_load();
   Actor& writer = client();
   std::vector<ObjectId> stored;
@@ -344,7 +347,7 @@ TEST_F(H26, WithBothStandbysFullThePrimaryRefusesGrowthAndTakesErases) {
     ObjectId id{};
     writer.db.update([&](Transaction& txn) {
       id = txn.create(txn.create_file(fmt::format("f{}", stored.size())),
-                      bytes_of(std::string(20'000, 'x')));
+                      bytes_of(std::string(GetParam(), 'x')));
     });
     stored.push_back(id);
   };
@@ -354,12 +357,13 @@ TEST_F(H26, WithBothStandbysFullThePrimaryRefusesGrowthAndTakesErases) {
   EXPECT_EQ(trouble(a, c), Trouble::disk_full);
 
   b.disk().set_capacity(b.disk().used_bytes());
-  EXPECT_THROW(while (stored.size() < 1000) store_some(), StorageFull);
+  EXPECT_THROW(while (stored.size() < 1000) store_some(), StorageFull) << cluster.describe();
   for (const ObjectId id : stored) writer.db.update([&](Transaction& txn) { txn.erase(id); });
   EXPECT_EQ(term(), 1U);
   expect_recovery();
   store_some();
 }
+INSTANTIATE_TEST_SUITE_P(H26, FullStandbys, testing::Range(2'000, 42'000, 2'000));
 
 TEST_F(H26, ACommitThatFitsOnNoMemberMovesNoPrimary) {
   stop_load();

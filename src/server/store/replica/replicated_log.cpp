@@ -101,7 +101,7 @@ LogProgress ReplicatedLog::progress() const {
 
 // Following
 
-Acceptance ReplicatedLog::accept(Bytes bytes) {
+Acceptance ReplicatedLog::accept(Bytes bytes, bool sole) {
   using Result = Acceptance::Result;
   if (bytes.size() % block_size != 0) throw Malformed("a group is not of whole blocks");
   if (!refused_ || !std::ranges::equal(refused_->bytes.bytes(), bytes)) {
@@ -115,7 +115,8 @@ Acceptance ReplicatedLog::accept(Bytes bytes) {
   const std::lock_guard lock(mutex_);
   check(!leads_, "a primary takes no other's log");
   if (const auto verdict = judge_place(*refused_)) return *verdict;
-  if (const Admission admission = reserve_for(*refused_, demand); admission != Admission::granted) {
+  if (const Admission admission = reserve_for(*refused_, demand, sole);
+      admission != Admission::granted) {
     return {admission == Admission::disk_full ? Result::disk_full : Result::later};
   }
   if (refused_->begin != last().end) cut(refused_->begin);
@@ -142,7 +143,7 @@ std::optional<Acceptance> ReplicatedLog::judge_place(const Group& group) const {
   return std::nullopt;
 }
 
-Admission ReplicatedLog::reserve_for(const Group& group, const Space::Demand& demand) {
+Admission ReplicatedLog::reserve_for(const Group& group, const Space::Demand& demand, bool sole) {
   Space& space = parts_.space;
   Admission admission = Admission::granted;
   if (std::ranges::any_of(group.records, redo_in)) {
@@ -163,6 +164,10 @@ Admission ReplicatedLog::reserve_for(const Group& group, const Space::Demand& de
     }
   } else if (group.end.address > parts_.segments.writable_end()) {
     admission = std::max(space.check(demand), Admission::later);
+  }
+  if (sole && admission == Admission::disk_full &&
+      group.end.address <= parts_.segments.writable_end()) {
+    admission = Admission::granted;
   }
   if (admission != Admission::granted) return unless_log_is_held(admission);
 

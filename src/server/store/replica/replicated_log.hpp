@@ -67,8 +67,9 @@ class ReplicatedLog {
 
   // For the member. This comes first. After any other, the writer may have work.
   void listen(Listener listener) { listener_ = std::move(listener); }
-  // Throws Malformed.
-  [[nodiscard]] Acceptance accept(Bytes bytes);
+  // The `sole` standby in sync cannot be dropped, so it takes all that fits in its log's files. The
+  // primary has admitted no more than it offered room for. Throws Malformed.
+  [[nodiscard]] Acceptance accept(Bytes bytes, bool sole);
   // A point that a primary knows to be durable. It is ignored unless this log has it. This and the
   // next say whether the indexer has work.
   bool note_durable(LogPoint point);
@@ -139,7 +140,7 @@ class ReplicatedLog {
   [[nodiscard]] bool wants_mark() const;
   [[nodiscard]] Admission check_standbys(const Space::Demand& demand);
 
-  [[nodiscard]] Admission reserve_for(const Group& group, const Space::Demand& demand);
+  [[nodiscard]] Admission reserve_for(const Group& group, const Space::Demand& demand, bool sole);
   [[nodiscard]] Admission unless_log_is_held(Admission admission);
   bool force_sealed();
   bool force_appends();
