@@ -18,7 +18,7 @@ struct Workstation {
   Machine machine;
   Route route;
   std::map<std::string, Route*> routes;  // To a cluster's members, by address.
-  Duration wake_latency{};  // The most that a woken thread takes to run.
+  Duration wake_latency{};               // The most that a woken thread takes to run.
   // A dead process's threads are left to time out, unheard and unrecorded, so that they unwind.
   bool dead = false;
   bool interrupted = false;  // Its threads are to give up their waits, as after Ctrl-C.

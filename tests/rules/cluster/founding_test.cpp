@@ -98,10 +98,15 @@ TEST_F(F15, AMemberRefusesAFounderWhoseLogIsWorse) {
   drop(c);
   write(p, "1");
   stop_all();
-  for (const Node* better : {&a, &b}) {
+  // All take `c` for the one to found, and only its proposal tells the truth.
+  for (Node* better : {&a, &b}) {
+    intercept<cluster::Report>(c, *better, [better](cluster::Report report) {
+      report.rank.length += limits::mib;
+      better->process().post([=](auto& member, Time now) { member.on_message("c", report, now); });
+      return Fate::lose;
+    });
     intercept<cluster::Report>(*better, c, [this, better](cluster::Report report) {
       report.rank = {};
-      report.proposal.reset();
       c.process().post(
           [=](auto& member, Time now) { member.on_message(better->name, report, now); });
       return Fate::lose;

@@ -48,7 +48,9 @@ class MemberProcess final : public cluster::Host,
  private:
   std::uint64_t random() override;
   void note(const std::string& event) override;
-  void set_members(const std::vector<cluster::Address>& members) override { etcd_->members = members; }
+  void set_members(const std::vector<cluster::Address>& members) override {
+    etcd_->members = members;
+  }
   void post(Event event) override;
   void save(const cluster::Membership& membership) override;
   void wake_writer() override { store_->flush(); }

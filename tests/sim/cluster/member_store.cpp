@@ -8,14 +8,16 @@ namespace strake::sim {
 using cluster::Member;
 
 void dismiss(Connection& connection, protocol::Cause cause, const std::string& address) {
-  const protocol::ServerFrame refusal = protocol::Failure{.cause = cause, .message = "not the primary", .holder = address};
+  const protocol::ServerFrame refusal =
+      protocol::Failure{.cause = cause, .message = "not the primary", .holder = address};
   connection.send(to_client, {Packet::Kind::frame, encode(refusal)});
 }
 
 MemberStore::MemberStore(Scheduler& scheduler, MemberProcess& owner, ServerOptions options,
                          AsMember how, OnExit on_exit)
     : ServerProcess(scheduler, owner.machine(), std::move(options), std::move(on_exit)),
-      owner_(owner), how_(how) {}
+      owner_(owner),
+      how_(how) {}
 
 void MemberStore::recover(Disk& disk) {
   std::exception_ptr error;

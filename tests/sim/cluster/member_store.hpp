@@ -11,7 +11,8 @@ void dismiss(Connection& connection, protocol::Cause cause, const std::string& a
 // One opening of a member's store, with its threads, and the service on it if it comes to lead.
 class MemberStore final : public ServerProcess {
  public:
-  MemberStore(Scheduler& scheduler, MemberProcess& owner, ServerOptions options, AsMember how, OnExit on_exit);
+  MemberStore(Scheduler& scheduler, MemberProcess& owner, ServerOptions options, AsMember how,
+              OnExit on_exit);
 
   using ServerProcess::flush;
   using ServerProcess::wake_indexer;

@@ -97,7 +97,8 @@ void Node::call(const MemberProcess::Call& event) {
     event(member, now);
     done = true;
   });
-  check(cluster.scheduler.wait_until([&] { return done || !running(); }, 1h), "a member takes its events");
+  check(cluster.scheduler.wait_until([&] { return done || !running(); }, 1h),
+        "a member takes its events");
 }
 
 cluster::Status Node::status() {

@@ -18,8 +18,7 @@ class Referee {
   void on_serving(const std::string& member, Term term, Store& store);
   // The primary of `term` is, or was `ago`, willing to answer and to grant a read lease.
   // `client` tells one session from another.
-  void on_willing(const std::string& member, Term term, const void* client,
-                  Duration ago = {});
+  void on_willing(const std::string& member, Term term, const void* client, Duration ago = {});
   void on_goodbye(Term term, const void* client) { last_willing_[term].erase(client); }
   void complain(const std::string& text);
 
@@ -30,7 +29,7 @@ class Referee {
   const Duration read_lease_;
   // The states that have been visible, by history and log address.
   std::map<std::uint64_t, std::map<std::uint64_t, Lineage>> visible_;
-  std::map<std::string, LogPoint> last_seen_;  // By member.
+  std::map<std::string, LogPoint> last_seen_;                     // By member.
   std::map<Term, std::map<const void*, Duration>> last_willing_;  // By term.
   Term newest_served_;
 };

@@ -65,12 +65,13 @@ class ClusterSaboteur {
   Cluster& cluster_;
   Scheduler& scheduler_ = cluster_.scheduler;
   Dice& dice_ = scheduler_.dice();
-  const std::ranges::take_view<std::ranges::ref_view<std::deque<Node>>> members_{cluster_.nodes, cluster::full_cluster};
+  const std::ranges::take_view<std::ranges::ref_view<std::deque<Node>>> members_{
+      cluster_.nodes, cluster::full_cluster};
   Crew& crew_;
   const Plan& plan_;
   std::vector<ClusterFault> faults_;
   std::map<cluster::Name, Ailments> ailments_;
-  bool promised_ = false;  // That any one machine may be lost.
+  bool promised_ = false;         // That any one machine may be lost.
   const Node* rotten_ = nullptr;  // Its pages may be damaged, though it has caught up.
   unsigned unmended_ = 0;
 };
