@@ -19,3 +19,6 @@ costs the numbers of old commits, as on one server, which the checker cannot do 
 
 02f84ef's scripts often cut a member off from the register so that another would win. With a voter in each member that ends etcd's quorum, so they now lose only that member's swaps.
 F6's two scripts went with the rule.
+
+After the last cure, 700 fresh seeds passed. Nineteen conditions were then taken out of the member, one at a time, and the scripts noticed 18. The script for a founder with a worse log
+passed without its rule, since the better member simply outbid it. It now fails. Those removals are not yet in `tests/rules/removals.toml`.

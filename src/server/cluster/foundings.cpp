@@ -104,7 +104,7 @@ std::optional<Proposal> Foundings::called_for(const Report& self, Time now) {
     const Reports reports = reports_of(proposal.invited, self);
     return may_found(reports, proposal.vouched) && std::ranges::all_of(reports, knows_its_log);
   };
-  const Proposal of_all{parts_.name(), with_self(parts_.others(now, &Report::hears_you))};
+  Proposal of_all{parts_.name(), with_self(parts_.others(now, &Report::hears_you))};
   if (cannot_go_on(reports_of(of_all.invited, self), now) && possible(of_all)) return of_all;
   if (!vouched_) return std::nullopt;
 

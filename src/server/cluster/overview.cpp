@@ -67,6 +67,25 @@ bool is_sound(const Report* report) {
          report->trusted && report->in_sync && report->register_works && report->halted.empty();
 }
 
+MemberStatus status_of(const Parts& parts, const Address& address, const Report& report, bool heard,
+                       const Reign* reign, Time now) {
+  const Name& name = address.name;
+  MemberStatus member{
+      .address = address,
+      .role = heard ? report.role : Role::unknown,
+      .in_sync = parts.has_read_register() ? parts.in_sync(name) : heard && report.in_sync,
+      .trouble = heard ? report.trouble : Trouble::silent,
+      .lag_bytes = end - std::min(end, report.rank.length),
+      .copied_bytes = report.copied_bytes,
+      .commit = report.commit,
+      .votes = heard && report.seated && report.founding.number >= parts.founding.number,
+      .doubt = report.membership.doubt};
+  if (reign != nullptr && name != parts.name()) member.trouble = reign->trouble(name, now);
+  if (parts.peers.is_foreign(name, now)) member.trouble = Trouble::other_history;
+  if (member.trouble == Trouble::none && !member.in_sync) member.trouble = Trouble::behind;
+  return member;
+}
+
 }  // namespace
 
 Status overview(const Parts& parts, const Report& self, const Reign* reign, Time now) {
@@ -89,21 +108,8 @@ Status overview(const Parts& parts, const Report& self, const Reign* reign, Time
     const Report& report = report_of(name);
     const bool heard = name == parts.name() || parts.peers.hears(name, now);
     if (heard) all_heard.push_back(&report);
-    MemberStatus member{
-        .address = address,
-        .role = heard ? report.role : Role::unknown,
-        .in_sync = parts.has_read_register() ? parts.in_sync(name) : heard && report.in_sync,
-        .trouble = heard ? report.trouble : Trouble::silent,
-        .lag_bytes = end - std::min(end, report.rank.length),
-        .copied_bytes = report.copied_bytes,
-        .commit = report.commit,
-        .votes = heard && report.seated && report.founding.number >= parts.founding.number,
-        .doubt = report.membership.doubt};
-    if (reign != nullptr && name != parts.name()) member.trouble = reign->trouble(name, now);
-    if (parts.peers.is_foreign(name, now)) member.trouble = Trouble::other_history;
-    if (member.trouble == Trouble::none && !member.in_sync) member.trouble = Trouble::behind;
     if (name == leader) status.primary = address;
-    status.members.push_back(std::move(member));
+    status.members.push_back(status_of(parts, address, report, heard, reign, now));
   }
   if (leader) status.heir = report_of(*leader).heir;
   status.can_lose_one =

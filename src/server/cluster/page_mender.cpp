@@ -39,6 +39,7 @@ void PageMender::ask(Time now) {
   const Names others = sources(now);
   if (others.empty()) {
     std::vector<PageCopy> none;
+    none.reserve(wanted.versions.size());
     for (const PageVersion& version : wanted.versions) none.push_back({version});
     return take(std::move(none));
   }

@@ -43,7 +43,7 @@ bool LiveCopy::check_some() {
   skip_ahead();
   const std::uint64_t enough = std::min(*check_until_, checked_.address + 16 * piece_bytes_);
   try {
-    LogReader reader(parts_.segments, parts_.identity, checked_, *check_until_);
+    LogReader reader(parts_.segments, parts_.identity, checked_, check_until_);
     for (; checked_.address < enough; checked_ = reader.point()) {
       if (!reader.next()) parts_.segments.report_damage(checked_.address, "a group is unreadable");
     }

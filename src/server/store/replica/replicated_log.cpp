@@ -200,8 +200,9 @@ void ReplicatedLog::cut(LogPoint point) {
 std::vector<Space::Demand> ReplicatedLog::prepare_for(std::vector<Space::Demand> wanted) {
   const std::lock_guard admitting(parts_.space.admitting);
   std::erase_if(wanted, [&](const Space::Demand& demand) {
-    return unless_log_is_held(parts_.space.check(demand)) != Admission::disk_full &&
-           !(parts_.space.stuck && demand.pages > 0);
+    const bool refused = unless_log_is_held(parts_.space.check(demand)) == Admission::disk_full ||
+                         (parts_.space.stuck && demand.pages > 0);
+    return !refused;
   });
   return wanted;
 }
