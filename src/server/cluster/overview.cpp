@@ -75,7 +75,6 @@ MemberStatus status_of(const Parts& parts, const Address& address, const Report&
       .role = heard ? report.role : Role::unknown,
       .in_sync = parts.has_read_register() ? parts.in_sync(name) : heard && report.in_sync,
       .trouble = heard ? report.trouble : Trouble::silent,
-      .lag_bytes = end - std::min(end, report.rank.length),
       .copied_bytes = report.copied_bytes,
       .commit = report.commit,
       .votes = heard && report.seated && report.founding.number >= parts.founding.number,
@@ -110,6 +109,7 @@ Status overview(const Parts& parts, const Report& self, const Reign* reign, Time
     if (heard) all_heard.push_back(&report);
     if (name == leader) status.primary = address;
     status.members.push_back(status_of(parts, address, report, heard, reign, now));
+    status.members.back().lag_bytes = end - std::min(end, report.rank.length);
   }
   if (leader) status.heir = report_of(*leader).heir;
   status.can_lose_one =
