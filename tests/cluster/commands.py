@@ -79,3 +79,13 @@ def test_a_cluster_goes_back_to_one_server_under_its_clients():
     counting.audit()
     cluster.put("part", "by the same URL")
     assert primary.etcd() is None
+
+
+def test_dissolving_names_the_standby_that_it_could_not_stop():
+    cluster = Cluster().form()
+    primary, standby, _ = cluster.roles()
+    with standby.frozen():
+        cluster.await_problem(standby.name)
+        done = cli("cluster", "dissolve", primary.folder)
+    assert done.returncode == 0, done.stderr
+    assert f"{standby.name} did not answer" in done.stderr

@@ -80,6 +80,17 @@ def test_clients_pass_over_a_folder_from_before_the_cluster():
     assert cluster.get("part") == "saved"
 
 
+def test_a_folder_that_lost_its_member_file_is_no_single_server():
+    cluster = Cluster().form()
+    _, standby, _ = cluster.roles()
+    standby.kill()
+    (standby.folder / "member").unlink()
+    assert cli("user", "revoke", standby.folder, "admin").returncode == 4
+    refusal = cli("serve", standby.folder, "--listen", standby.address)
+    assert refusal.returncode == 12
+    assert "cluster replace" in refusal.stderr
+
+
 def test_two_go_on_after_a_power_cut_once_they_are_vouched_for():
     cluster = Cluster().form()
     saved = cluster.put("part", "saved")

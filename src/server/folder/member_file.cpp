@@ -15,7 +15,14 @@ namespace {
 
 constexpr const char* dissolved_file = "dissolved";  // Empty.
 constexpr const char* retired_file = "retired";      // Likewise.
+// Empty too. Without it, a folder that lost its MemberFile would pass for a single server's.
+constexpr const char* clustered_file = "clustered";
 constexpr std::string_view member_prefix = "server-";
+
+Corrupt unusable(const Directory& folder, std::string_view how) {
+  return Corrupt(fmt::format("{} is {}; empty the folder, and run `strake cluster replace`",
+                             (folder.path() / MemberFile::name).string(), how));
+}
 
 }  // namespace
 
@@ -67,15 +74,17 @@ net::Address listening_for(const net::Address& address) {
   return is_a_name ? net::Address{"0.0.0.0", address.port} : address;
 }
 
-bool MemberFile::is_in(const Directory& folder) { return folder.contains(name); }
+bool MemberFile::is_in(const Directory& folder) {
+  return folder.contains(name) || folder.contains(clustered_file);
+}
 
 MemberFile MemberFile::read(const Directory& folder) {
   try {
     if (auto file = SlotFile::read<MemberFile>(folder, name)) return *std::move(file);
   } catch (const Corrupt&) {
-    throw Corrupt(fmt::format("{} is damaged; empty the folder, and run `strake cluster replace`",
-                              (folder.path() / name).string()));
+    throw unusable(folder, "damaged");
   }
+  if (folder.contains(clustered_file)) throw unusable(folder, "missing");
   throw WrongFolder(
       fmt::format("{} is no member of a cluster; `strake cluster --help` says how to make one",
                   folder.path().string()));
@@ -83,17 +92,20 @@ MemberFile MemberFile::read(const Directory& folder) {
 
 // Twice, so that damage to one block cannot bring an earlier value back.
 void MemberFile::write(const Directory& folder) const {
+  const bool is_new = !is_in(folder);
   const Buffer value = encode(*this);
   SlotFile file(folder, name, value);
   for (int block = 0; block < 2; ++block) {
     file.write(value);
     file.force();
   }
+  if (is_new) replace_file(folder, clustered_file, "");
 }
 
 void MemberFile::remove(const Directory& folder, bool dissolved) {
   if (dissolved) replace_file(folder, dissolved_file, "");
   if (folder.remove(retired_file)) folder.force();
+  if (folder.remove(clustered_file)) folder.force();
   if (folder.remove(name)) folder.force();
 }
 

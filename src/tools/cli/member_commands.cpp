@@ -261,11 +261,17 @@ std::string dissolve_cluster(const fs::path& folder) {
   }
   const Descriptor turn = require_stopped(database);
   MemberFile::remove(database.directory(), /*dissolved=*/true);
+  std::string unreached;
+  for (const cluster::Address& member : members_in(status)) {
+    if (std::ranges::count(stopping, member) > 0) continue;
+    unreached =
+        fmt::format(" {} did not answer: stop it yourself, and never force it.", member.name);
+  }
   return fmt::format(
       "The cluster has stopped for good. Start the single server with `strake serve {} --listen "
       "{}`, "
-      "and every URL still works. The other members' folders can be emptied.",
-      folder.string(), listening_for(port_of(self, Port::clients)).to_string());
+      "and every URL still works. The other members' folders can be emptied.{}",
+      folder.string(), listening_for(port_of(self, Port::clients)).to_string(), unreached);
 }
 
 }  // namespace strake::cli
