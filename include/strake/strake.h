@@ -251,6 +251,7 @@ strake_code strake_reserve(strake_txn* txn, strake_file_id file, size_t size, st
 strake_code strake_create_at(strake_txn* txn, strake_object_id id, strake_bytes bytes);
 strake_code strake_write(strake_txn* txn, strake_object_id id, strake_bytes bytes);
 strake_code strake_patch(strake_txn* txn, strake_object_id id, uint64_t offset, strake_bytes bytes);
+strake_code strake_add(strake_txn* txn, strake_object_id id, uint64_t offset, int64_t amount);
 strake_code strake_erase(strake_txn* txn, strake_object_id id);
 
 strake_code strake_savepoint(strake_txn* txn, uint64_t* savepoint);

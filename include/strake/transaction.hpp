@@ -53,6 +53,13 @@ class Transaction : public View {
   // Overwrites part of an object, and extends it if need be, without reading the rest. Throws
   // NotFound, or Misuse if `offset` is past the end.
   void patch(ObjectId id, std::uint64_t offset, Bytes bytes) &;
+  // Adds to the little-endian 64-bit integer at `offset`, without reading it. The sum wraps. Adders
+  // neither wait for each other nor conflict; to all others it is a write. They do take turns at a
+  // large object, and with one that also reads or writes the object.
+  //
+  // Throws NotFound, or Misuse if the integer runs past the end. If the object has been erased or
+  // shortened since this connection last looked, it is commit() that throws those.
+  void add(ObjectId id, std::uint64_t offset, std::int64_t amount) &;
   // Names that are bound to the object stay bound. Throws NotFound.
   void erase(ObjectId id) &;
 

@@ -171,6 +171,11 @@ void Transaction::patch(ObjectId id, std::uint64_t offset, Bytes bytes) & {
   });
 }
 
+void Transaction::add(ObjectId id, std::uint64_t offset, std::int64_t amount) & {
+  attempt().change(
+      [&](Open& open) { open.objects.add(id, offset, static_cast<std::uint64_t>(amount)); });
+}
+
 void Transaction::erase(ObjectId id) & {
   attempt().change([&](Open& open) {
     open.objects.erase(id, open.objects.get(id));

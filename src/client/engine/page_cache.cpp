@@ -67,6 +67,8 @@ void PageCache::rewrite(Copy& copy, Page image, const PageRedo& redo, CommitNumb
       std::max<std::ptrdiff_t>(static_cast<std::ptrdiff_t>(copy.page_size + growth), 0));
   copy.image = std::move(image);
   if (!copy.known.is_all()) copy.known.add(replaced_by(redo));
+  // The sum depends on others' adds too.
+  if (redo.adds) copy.known = copy.known.without(added_to_by(redo));
   copy.version = commit;
   advance_generation();
 }

@@ -62,17 +62,19 @@ Work::~Work() {
 }
 
 std::optional<Object> Work::find_in_update(ObjectId id) {
-  if (const auto* write = writes_.find(id)) return lend(*write);
+  if (const auto* write = writes_.find(id))
+    return write->adds ? find_sum(id, *write) : lend(*write);
   return std::erase(contested_, id) > 0 ? reader_.find_for_update(id) : reader_.find(id);
 }
 
 std::optional<Object> Work::find_for_update(ObjectId id) {
-  if (const auto* write = writes_.find(id)) return lend(*write);
+  if (const auto* write = writes_.find(id))
+    return write->adds ? find_sum(id, *write) : lend(*write);
   return reader_.find_for_update(id);
 }
 
 std::optional<Object> Work::peek(ObjectId id) {
-  if (const auto* write = writes_.find(id)) return lend(*write);
+  if (const auto* write = writes_.find(id); write != nullptr && !write->adds) return lend(*write);
   return reader_.peek(id);
 }
 

@@ -117,6 +117,7 @@ CommitNumber Work::commit(std::optional<ClaimedObjects::Moment> began) {
   footprint.undisclosed_writes.clear();  // The redo names them.
   upload(lock, std::span(parts).first(parts.size() - 1));
   check_taken_ids();
+  check_adds(parts);
 
   protocol::Commit request{footprint.key, id_.sequence, parts.back()};
   const auto call = std::make_shared<Call>(Call{.parts = std::move(parts)});
@@ -134,6 +135,7 @@ CommitNumber Work::commit(std::optional<ClaimedObjects::Moment> began) {
       lock.unlock();
       return commit();
     }
+    doubt_sizes(*failure);
     // A Loss, which comes first, says more than the reply to a commit that crossed it.
     footprint.fail(footprint.overruled.value_or(*failure));
     participant_.raise_failure();

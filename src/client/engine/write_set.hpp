@@ -22,12 +22,13 @@ class WriteSet {
     // Of a patch, whose bytes replace only part of the committed chunk, and may extend it.
     std::optional<std::uint32_t> offset{};
     bool extends = false;
+    bool adds = false;  // The bytes are Adds to the committed object.
     // If it is set, `bytes` are its beginning. The rest is for appends, so that they copy nothing.
     std::shared_ptr<Room> room{};
     // How many releases had come before the bytes were last lent to the user.
     mutable std::optional<std::uint32_t> lent_after{};
 
-    // Of a patch, only its own bytes.
+    // Of a patch or adds, only its own bytes.
     [[nodiscard]] std::optional<Object> object() const {
       return kind ? std::optional(Object{serial, *kind, bytes.bytes()}) : std::nullopt;
     }

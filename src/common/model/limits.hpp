@@ -22,6 +22,8 @@ inline constexpr std::size_t transaction_redo = 128 * mib;
 // Beside that, the ends of uploads that a transaction carries itself. Any that would fit in a
 // transaction as plain writes must fit here: sending one ahead costs a commit, and can fail.
 inline constexpr std::size_t upload_tails = transaction_redo;
+// The core looks at each page that a commit adds to. Past these, a client reads and writes instead.
+inline constexpr std::size_t pages_added_to = 1024;
 
 inline constexpr std::size_t client_frame = 8 * mib;
 inline constexpr std::size_t pages_per_fetch = 128;

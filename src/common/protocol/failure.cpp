@@ -30,4 +30,11 @@ Failure lost_to_adoption(ObjectId id) {
           id};
 }
 
+Failure lost_add(ObjectId id) {
+  return {Cause::conflict,
+          fmt::format("object {} could not be added to without reading it; run this again",
+                      fmt::underlying(id)),
+          id};
+}
+
 }  // namespace strake::protocol

@@ -8,6 +8,7 @@
 #include "base/check.hpp"
 #include "base/probe.hpp"
 #include "base/steps.hpp"
+#include "core/add_check.hpp"
 
 namespace strake::core {
 namespace {
@@ -170,7 +171,7 @@ bool Committer::commit(Transaction& transaction, MessageNumber request, protocol
   transaction.for_each_page([&](const PageRedo& redo) { transaction.pages.push_back(redo.page); });
   step.wanted.reserve(transaction.pages.size());
   transaction.for_each_page([&](const PageRedo& redo) {
-    step.wanted.push_back({Granule::of(redo.page), Lock::writing(redo.changed())});
+    step.wanted.push_back({Granule::of(redo.page), Lock::to_commit(redo)});
   });
   transaction.stop_dating_grants();
   if (transactions_.add_step(transaction, std::move(step))) return true;
@@ -263,14 +264,17 @@ bool Committer::is_batch_of_upload(const Transaction& transaction) const {
   });
 }
 
-Admission Committer::admit(Transaction& transaction) {
+Admission Committer::vouch_for(Transaction& transaction) {
   Admission admission = Admission::granted;
   for (const Redo& part : transaction.parts) {
     admission = std::max(admission, store_.vouch_for(part, transaction.vouchers));
   }
-  if (admission != Admission::granted) return admission;
+  return admission;
+}
+
+Admission Committer::admit(Transaction& transaction) {
   if (is_behind_a_measurement(transaction)) return Admission::page_awaited;
-  admission = store_.admit(transaction.parts, is_batch_of_upload(transaction));
+  const Admission admission = store_.admit(transaction.parts, is_batch_of_upload(transaction));
   if (admission != Admission::page_awaited) return admission;
   for (const Redo& part : transaction.parts) {
     for (const PageId page : store_.unmeasured(part)) measured_for_[page] = transaction.id();
@@ -291,7 +295,9 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
     if (!failure) failure = claims_.obstacle(session.id, redo.page, redo.changed());
   });
   if (!failure) {
-    const Admission admission = now < opens_at_ ? Admission::later : admit(transaction);
+    Admission admission = now < opens_at_ ? Admission::later : vouch_for(transaction);
+    if (admission == Admission::granted) failure = refusal_of_adds(transaction, store_);
+    if (admission == Admission::granted && !failure) admission = admit(transaction);
     if (admission == Admission::later) return false;
     if (admission == Admission::page_awaited) {
       probe<"commit waits for its page">();

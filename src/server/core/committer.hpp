@@ -93,6 +93,7 @@ class Committer {
   [[nodiscard]] Duration pause_for(const Transaction& transaction) const;
   [[nodiscard]] bool is_behind_a_measurement(const Transaction& transaction);
   [[nodiscard]] bool is_batch_of_upload(const Transaction& transaction) const;
+  [[nodiscard]] Admission vouch_for(Transaction& transaction);
   [[nodiscard]] Admission admit(Transaction& transaction);
   // Says whether the transaction has stopped waiting for room in the store.
   bool enter_log(Transaction& transaction, Time now);

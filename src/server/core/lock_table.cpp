@@ -85,6 +85,7 @@ bool LockTable::await_certification(Locker& locker, std::size_t most) {
     wait.locker = &locker;
     wait.entry = hold->entry;
     wait.lock.write = hold->lock.write;
+    wait.lock.only_adds = hold->lock.only_adds;
     wait.lock.certified = true;
     enqueue(wait);
     if (must_wait(locker, *wait.entry, wait.lock, wait.ticket)) unsettle(wait);

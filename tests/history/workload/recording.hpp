@@ -9,6 +9,8 @@ namespace strake::history {
 
 // How a history names an object's bytes.
 [[nodiscard]] Value value_of(std::optional<Bytes> bytes);
+// The bytes of an object whose value is `number`, and not their hash, so that adds can be checked.
+[[nodiscard]] std::vector<std::byte> total_of(Value number, std::size_t padding);
 
 // Makes one attempt's calls and notes their results. It checks what needs no other client's
 // history: that the attempt reads its own writes, and that bytes stay as they were read.
@@ -60,6 +62,8 @@ class Recording {
   void write(ObjectId id, const Upload& upload, Bytes bytes);
   // `old` is what the object holds.
   void patch(ObjectId id, Bytes old, std::size_t offset, Bytes bytes);
+  // To an object that total_of() made.
+  void add(ObjectId total, Value amount);
   void erase(ObjectId id, FileId file);
   bool bind(std::uint64_t name, ObjectId id);  // False if the name is taken.
   void rebind(std::uint64_t name, ObjectId id);
@@ -90,6 +94,7 @@ class Recording {
   Transaction* transaction_ = nullptr;
   Attempt attempt_;
   std::map<std::pair<Key::Space, std::uint64_t>, Value> own_;
+  std::map<std::pair<Key::Space, std::uint64_t>, Value> added_;  // To what is not in `own_`.
   std::map<FileId, Value> growth_;
   std::vector<std::pair<Bytes, Value>> held_;
 };

@@ -22,6 +22,7 @@ struct Shape {
   std::uint32_t uploads = 1;    // ... or uploads an object,
   std::uint32_t questions = 5;  // ... or asks about another's transaction;
   std::uint32_t thoughts = 3;   // ... a step is a pause,
+  std::uint32_t totals = 0;     // ... or uses a total,
   std::uint32_t scans = 4;      // ... or a scan,
   std::uint32_t indexed = 12;   // ... or uses the index,
   std::uint32_t named = 30;     // ... or goes through a name;
@@ -36,6 +37,8 @@ struct Layout {
   };
   std::vector<FileId> files;
   std::vector<Fixture> fixtures;
+  std::vector<Fixture> totals;  // Mostly added to. They lie among the fixtures.
+  Fixture fickle;               // A total that may also be erased or cut short.
 };
 
 // The random steps that transactions are made of.
@@ -53,6 +56,7 @@ class Steps {
   void rewrite(Recording& txn, const Layout::Fixture& fixture);
   [[nodiscard]] const Layout::Fixture& any_fixture();
   [[nodiscard]] const Layout::Fixture& first_fixture() const { return layout_.fixtures.front(); }
+  [[nodiscard]] const Layout& layout() const { return layout_; }
   void think();
   [[nodiscard]] std::vector<std::byte> fresh_bytes(FileId file);
   [[nodiscard]] std::vector<std::byte> fresh_bytes(FileId file, std::size_t size);
@@ -61,6 +65,7 @@ class Steps {
 
  private:
   void read_fixtures(Recording& txn);
+  void use_total(Recording& txn);
   void read_named(Recording& txn);
   void change_named(Recording& txn);
   void add_named(Recording& txn, std::uint64_t name, bool taken);

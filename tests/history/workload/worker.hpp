@@ -51,6 +51,7 @@ class Worker {
   bool widen(ObjectId object, ObjectId further, Claim& first, Claim& wider);
   bool is_unchanged(const std::string& draft, const std::string& found);
   void edit_and_undo();
+  void use_fickle_total();
   void upload();
   void note_authors(const News& news, Telling& telling);
   void watch();

@@ -129,6 +129,8 @@ Plan draw_plan(Dice& dice) {
   if (Dice spare = dice; plan.ending == Ending::none && spare.percent(20)) {
     plan.ending = spare.percent(70) ? Ending::adopted_disk : Ending::old_then_real;
   }
+  Dice calls(~Dice(dice).next());  // Seeds that do not use these calls run as they would without.
+  if (calls.percent(35)) plan.shape.totals = calls.scale(5, 80);
   return plan;
 }
 
