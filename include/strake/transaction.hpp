@@ -1,4 +1,5 @@
 #pragma once
+#include <strake/check_out.hpp>
 #include <strake/upload.hpp>
 #include <strake/view.hpp>
 
@@ -82,6 +83,10 @@ class Transaction : public View {
   void bind_many(IndexId index, std::span<const Binding<ObjectId>> bindings) &;
   void rebind(IndexId index, std::string_view key, ObjectId id) &;
   void unbind(IndexId index, std::string_view key) &;
+
+  // Makes commit() throw ClaimLost unless that check-out is this account's, and has been neither
+  // checked in nor broken. It sends nothing, and roll_back() does not undo it.
+  void require_check_out(CheckOutNumber number);
 
   // From the first savepoint on, the transaction keeps every version that it writes.
   [[nodiscard]] Savepoint savepoint();

@@ -29,6 +29,7 @@ class Attempt {
     std::optional<FileId> known_file{};  // The last one that was found to exist.
     std::vector<ObjectId> erased{};      // One at a time, not with their file.
     std::vector<ObjectId> published{};   // The records of uploads, which are still listed.
+    std::vector<FileId> dropped{};
     std::list<std::shared_ptr<void>> cursors{};
 
     explicit Open(std::shared_ptr<client::Client> owner)
@@ -103,10 +104,12 @@ class Attempt {
     client::WriteSet::Mark writes;
     std::size_t erased = 0;
     std::size_t published = 0;
+    std::size_t dropped = 0;
   };
 
   [[nodiscard]] Mark mark() const {
-    return {open_->work.mark(), open_->erased.size(), open_->published.size()};
+    return {open_->work.mark(), open_->erased.size(), open_->published.size(),
+            open_->dropped.size()};
   }
   void restore(Mark mark);
   // Throws the transaction's failure, which is `error` unless it has another.

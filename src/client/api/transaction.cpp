@@ -101,6 +101,7 @@ void Transaction::drop_file(std::string_view name) {
     api::remove_key(open, roots::file_ids, api::key_of(number), "file");
     open.known_file.reset();
     erase_objects(open, static_cast<FileId>(number));
+    open.dropped.push_back(static_cast<FileId>(number));
   });
 }
 

@@ -120,6 +120,10 @@ class Work {
   // Throws NotFound if no file has the page's extent.
   [[nodiscard]] FileId file_of(PageId page);
 
+  // They go with its commit.
+  [[nodiscard]] protocol::CheckOutTerms& check_out_terms() {
+    return check_out_terms_ ? *check_out_terms_ : check_out_terms_.emplace();
+  }
   [[nodiscard]] TransactionId id() const { return id_; }
   // Throws OutcomeUnknown if the commit may have been sent, and was not answered. After any other
   // exception, it has not committed.
@@ -193,6 +197,7 @@ class Work {
   std::uint64_t pool_generation_ = 0;  // Of the IdPool that its pages and serials came from.
   HashSet<PageId> pages_added_to_;
   HashMap<ObjectId, Sum> sums_;
+  std::optional<protocol::CheckOutTerms> check_out_terms_;
   HashMap<FileId, OpenPage> open_pages_;
   SmallVector<ObjectId, 8> taken_;  // For objects of its own making, in order.
   HashSet<ObjectId> adopted_;

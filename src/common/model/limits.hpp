@@ -45,4 +45,10 @@ inline constexpr std::size_t watched = 200'000;          // Objects and files, p
 inline constexpr std::size_t watch_backlog = 100'000;    // Changes that one watch keeps waiting.
 inline constexpr std::size_t label = 200;
 
+inline constexpr std::size_t checked_out = 200'000;       // Objects and files, in one check-out.
+inline constexpr std::size_t check_out_runs = 50'000;     // Likewise, but neighbours count once.
+inline constexpr std::size_t required_check_outs = 1024;  // By one transaction.
+// All check-outs, as stored. The rest of their page is room to rewrite the largest.
+inline constexpr std::size_t check_out_bytes = spilled_page - mib;
+
 }  // namespace strake::limits

@@ -9,6 +9,7 @@ void Failure::raise() const {
   switch (cause) {
     case Cause::conflict: throw Conflict(message, object);
     case Cause::claimed: throw Claimed(message, object, holder);
+    case Cause::claim_lost: throw ClaimLost(message, object);
     case Cause::settled:
     case Cause::unavailable: throw Unavailable(message);
     case Cause::snapshot_expired: throw SnapshotExpired(message);

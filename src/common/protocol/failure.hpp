@@ -22,6 +22,7 @@ struct Failure {
     history_discarded,
     misuse,
     settled,  // Unavailable, and the transaction id can never commit.
+    claim_lost,
   };
 
   Cause cause = Cause::misuse;

@@ -62,7 +62,8 @@ std::size_t leading_bytes(const Transaction& transaction, std::size_t bytes) {
 
 Committer::Committer(const Settings& settings, Store& store, Sessions& sessions,
                      Transactions& transactions, Callbacks& callbacks, Publisher& publisher,
-                     const ClaimTable& claims, const SpaceMap& space, Time now)
+                     const ClaimTable& claims, CheckOuts& check_outs, const SpaceMap& space,
+                     Time now)
     : settings_(settings),
       store_(store),
       sessions_(sessions),
@@ -70,6 +71,7 @@ Committer::Committer(const Settings& settings, Store& store, Sessions& sessions,
       callbacks_(callbacks),
       publisher_(publisher),
       claims_(claims),
+      check_outs_(check_outs),
       space_(space),
       opens_at_(store.epochs().size() > 1 ? now + settings.read_lease_with_margin() : now),
       last_commit_(publisher.witness().commit),
@@ -164,6 +166,10 @@ bool Committer::commit(Transaction& transaction, MessageNumber request, protocol
   transaction.commit_request = request;
   transaction.commit_id = {store_.history(), store_.epochs().back().id, transaction.session,
                            commit.sequence};
+  if (commit.check_outs) {
+    transaction.check_outs =
+        std::make_unique<Transaction::CheckOuts>(std::move(*commit.check_outs));
+  }
   if (!upload(transaction, std::move(commit.last_part), now)) return false;
   if (transaction.parts.empty()) transaction.parts.emplace_back();
 
@@ -264,17 +270,17 @@ bool Committer::is_batch_of_upload(const Transaction& transaction) const {
   });
 }
 
-Admission Committer::vouch_for(Transaction& transaction) {
+Ruling Committer::admit(Transaction& transaction) {
   Admission admission = Admission::granted;
   for (const Redo& part : transaction.parts) {
     admission = std::max(admission, store_.vouch_for(part, transaction.vouchers));
   }
-  return admission;
-}
-
-Admission Committer::admit(Transaction& transaction) {
+  if (admission != Admission::granted) return admission;
+  if (auto failure = refusal_of_adds(transaction, store_)) return std::move(*failure);
+  if (auto ruling = check_outs_.rule_on(transaction, deferred_.partly_logged()))
+    return std::move(*ruling);
   if (is_behind_a_measurement(transaction)) return Admission::page_awaited;
-  const Admission admission = store_.admit(transaction.parts, is_batch_of_upload(transaction));
+  admission = store_.admit(transaction.parts, is_batch_of_upload(transaction));
   if (admission != Admission::page_awaited) return admission;
   for (const Redo& part : transaction.parts) {
     for (const PageId page : store_.unmeasured(part)) measured_for_[page] = transaction.id();
@@ -294,17 +300,19 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
   transaction.for_each_page([&](const PageRedo& redo) {
     if (!failure) failure = claims_.obstacle(session.id, redo.page, redo.changed());
   });
-  if (!failure) {
-    Admission admission = now < opens_at_ ? Admission::later : vouch_for(transaction);
-    if (admission == Admission::granted) failure = refusal_of_adds(transaction, store_);
-    if (admission == Admission::granted && !failure) admission = admit(transaction);
-    if (admission == Admission::later) return false;
-    if (admission == Admission::page_awaited) {
+  const Ruling ruling = failure           ? Ruling(*failure)
+                        : now < opens_at_ ? Admission::later
+                                          : admit(transaction);
+  if (const auto* admission = std::get_if<Admission>(&ruling)) {
+    if (*admission == Admission::later) return false;
+    if (*admission == Admission::page_awaited) {
       probe<"commit waits for its page">();
       aside_.add(transaction, pause_for(transaction), now);
       return true;
     }
-    if (admission != Admission::granted) failure = failure_for(admission);
+    if (*admission != Admission::granted) failure = failure_for(*admission);
+  } else {
+    failure = std::get<Failure>(ruling);
   }
   if (failure) {
     transactions_.abort(transaction, *failure);
@@ -314,6 +322,7 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
   transaction.phase = Phase::logged;
   transaction.timeline.enter(Timeline::Stage::log, now);
   session.logged.add(sequence);
+  check_outs_.on_logged(transaction, last_commit_ + 1);
   append(transaction, 0);
   return true;
 }

@@ -383,6 +383,8 @@ CommitNumber Store::verify(Disk& disk, const OnProgress& progress) {
 std::uint64_t Store::history() const { return state_->history; }
 const std::vector<Epoch>& Store::epochs() const { return state_->epochs; }
 std::vector<Extent> Store::recovered_extents() const { return state_->contents.ledger.extents(); }
+std::chrono::system_clock::time_point Store::time_of_day() const { return state_->disk.now(); }
+
 Snapshot Store::newest() const { return state_->contents.newest(); }
 
 std::optional<Accounts> Store::accounts() const {

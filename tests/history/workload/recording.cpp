@@ -4,6 +4,8 @@
 
 #include <fmt/format.h>
 
+#include "base/buffer.hpp"
+
 namespace strake::history {
 
 namespace {

@@ -29,6 +29,7 @@ class Recording {
   [[nodiscard]] bool has_changed(ObjectId id) const;
   // The caller is about to commit.
   void offer() { attempt_.id = transaction_->id(); }
+  void require_check_out(CheckOutNumber number) { transaction_->require_check_out(number); }
 
   // Runs `steps` and rolls them back.
   void try_out(const std::function<void()>& steps);

@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 constexpr std::uint64_t layout_name = 1'000'000;
 constexpr std::uint64_t spare_file_names = 4;
+constexpr std::uint64_t shelf_name = 1000;
+constexpr std::size_t shelf_objects = 4;
 
 // Begins every object but a tiny fixture.
 struct Header {
@@ -32,6 +34,12 @@ void Steps::populate(Recording& txn) {
     if (shape_.totals == 0 || i % 30 >= 2) continue;
     layout_.totals.push_back({txn.create(file, total_of(dice_.next(), 0)), file});
     if (i == 0) layout_.fickle = {txn.create(file, total_of(dice_.next(), 0)), file};
+  }
+  if (shape_.shelf > 0) {
+    const FileId file = txn.create_file(shelf_name).value();
+    while (layout_.shelf.size() < shelf_objects) {
+      layout_.shelf.push_back({txn.create(file, fresh_bytes(file)), file});
+    }
   }
   txn.bind(layout_name, txn.create(own_file, encode(layout_).bytes()));
 }

@@ -17,6 +17,7 @@ struct Shape {
   std::uint32_t updates = 45;   // ... a transaction is an update,
   std::uint32_t claims = 3;     // ... a worker takes a claim,
   std::uint32_t undos = 0;      // ... or makes an edit and undoes it, if all share a Grapevine,
+  std::uint32_t shelf = 0;      // ... or uses check-outs, if each process has an account,
   std::uint32_t watches = 2;    // ... or watches for a while,
   std::uint32_t shares = 3;     // ... or shares a snapshot (it joins one twice as often),
   std::uint32_t uploads = 1;    // ... or uploads an object,
@@ -38,6 +39,7 @@ struct Layout {
   std::vector<FileId> files;
   std::vector<Fixture> fixtures;
   std::vector<Fixture> totals;  // Mostly added to. They lie among the fixtures.
+  std::vector<Fixture> shelf;   // To be checked out. They are in a file of their own.
   Fixture fickle;               // A total that may also be erased or cut short.
 };
 

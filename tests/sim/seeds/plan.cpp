@@ -131,6 +131,7 @@ Plan draw_plan(Dice& dice) {
   }
   Dice calls(~Dice(dice).next());  // Seeds that do not use these calls run as they would without.
   if (calls.percent(35)) plan.shape.totals = calls.scale(5, 80);
+  if (calls.percent(25)) plan.shape.shelf = calls.scale(10, 70);
   return plan;
 }
 
