@@ -58,8 +58,8 @@ class Transaction : public View {
   // neither wait for each other nor conflict; to all others it is a write. They do take turns at a
   // large object, and with one that also reads or writes the object.
   //
-  // Throws NotFound, or Misuse if the integer runs past the end. If the object has been erased or
-  // shortened since this connection last looked, it is commit() that throws those.
+  // Throws NotFound, or Misuse if the integer runs past the end. It is commit() that throws those
+  // if the object has changed since this connection last looked, or the adds span over four pages.
   void add(ObjectId id, std::uint64_t offset, std::int64_t amount) &;
   // Names that are bound to the object stay bound. Throws NotFound.
   void erase(ObjectId id) &;

@@ -185,6 +185,39 @@ TEST_F(Adds, LoseRatherThanMissAnObjectThatBecameLarge) {
   EXPECT_THROW(std::ignore = reader.read(total), Conflict);
 }
 
+TEST_F(Adds, AreNeverLeftOutOfTheirOwnScan) {
+  Transaction scanner = db.begin();
+  scanner.add(total, 0, 1);
+  set(other, total, totals({50}, 5000));
+  EXPECT_THROW(std::ignore = scanner.scan(file).next(), Conflict);
+}
+
+TEST_F(Adds, ToManyPagesTakeFewRoundTripsAndOneRerunIfSomeAreLarge) {
+  const auto make = [&](std::size_t last_sizes) {
+    return other.update([&](Transaction& tx) {
+      std::vector<ObjectId> made;
+      while (made.size() < 300) {
+        made.push_back(
+            tx.create(file, bytes_of(totals({0}, made.size() < 290 ? 2000 : last_sizes))));
+      }
+      return made;
+    });
+  };
+  int runs = 0;
+  const auto add_to_all = [&](const std::vector<ObjectId>& ids) {
+    db.update([&](Transaction& tx) {
+      ++runs;
+      for (const ObjectId id : ids) tx.add(id, 0, 7);
+    });
+    EXPECT_TRUE(text(other, ids.back()).starts_with(totals({7})));
+  };
+  const std::uint64_t before = db.counters().round_trips;
+  add_to_all(make(2000));
+  EXPECT_LE(db.counters().round_trips - before, 5);
+  add_to_all(make(5000));
+  EXPECT_EQ(runs, 3);
+}
+
 TEST_F(Adds, AreAppliedOnceThroughCrashes) {
   for (int round = 1; round <= 3; ++round) {
     for (int i = 0; i < 20; ++i) add(db, 1);

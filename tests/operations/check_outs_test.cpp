@@ -46,8 +46,8 @@ TEST_F(KeptCheckOuts, AnArchiveCarriesThemAndAppliesEachAddOnce) {
   const std::vector<CheckOut> at_commit = db.check_outs();
   const CommitNumber commit = add();
   ana.check_in(second);
-  db.break_check_out(first);
   add();
+  db.break_check_out(first);
   const std::vector<CheckOut> at_end = db.check_outs();
 
   const auto expect_restored = [&](const std::vector<CheckOut>& check_outs, const char* sum) {

@@ -45,6 +45,8 @@ TEST_F(CheckOutRules, NobodySavesWhileTheyCannotBeRead) {
   restart_with_damage();
   EXPECT_THROW(save(bo, p), Corrupt);
   EXPECT_THROW(std::ignore = bo.check_out(p), Corrupt);
+  EXPECT_THROW(std::ignore = bo.check_outs(), Unavailable);  // That starts another read.
+  pass(1s);
   EXPECT_THROW(std::ignore = bo.check_outs(), Corrupt);
   EXPECT_EQ(truth(p), "0");
   flip();

@@ -106,7 +106,7 @@ std::vector<Page> Work::read_pages(std::span<const PageId> pages, bool bulk,
   std::vector<Page> images;
   images.reserve(pages.size());
   for (auto next = committed.begin(); const PageId page : pages) {
-    images.push_back(writes_.overlay(page, writes_.covers(page) ? Page() : std::move(*next++)));
+    images.push_back(with_changes(page, writes_.covers(page) ? Page() : std::move(*next++)));
   }
   return images;
 }

@@ -178,6 +178,8 @@ class Work {
   [[nodiscard]] std::size_t size_for_adding(ObjectId id);
   // This locks the object against other adders.
   [[nodiscard]] std::optional<Object> find_sum(ObjectId id, const WriteSet::Write& write);
+  // Throws Conflict if an add no longer fits its object, and so would not show.
+  [[nodiscard]] Page with_changes(PageId page, Page committed);
   // These three need the mutex. The first throws Conflict, and so does the second if an object that
   // it adds to has since been claimed.
   void lose_add(ObjectId id);

@@ -218,6 +218,17 @@ Page WriteSet::overlay(PageId page, Page committed) const {
   return written.empty() ? committed : committed.replace(written, Page::build(objects));
 }
 
+std::optional<ObjectId> WriteSet::missed_add(PageId page, const Page& committed) const {
+  const PageWrites* found = find_in(pages_, page);
+  if (found == nullptr) return std::nullopt;
+  for (const Write& write : found->writes) {
+    if (write.adds && !Adds(write.bytes.bytes()).fit(committed.find(write.serial))) {
+      return object_id(page, write.serial);
+    }
+  }
+  return std::nullopt;
+}
+
 std::vector<PageId> WriteSet::pages() const {
   std::vector<PageId> order;
   order.reserve(pages_.size());

@@ -77,6 +77,8 @@ class WriteSet {
   // What the writes add to the page's size.
   [[nodiscard]] std::ptrdiff_t growth(PageId page) const;
   [[nodiscard]] Page overlay(PageId page, Page committed) const;
+  // An object of the page that its adds do not fit.
+  [[nodiscard]] std::optional<ObjectId> missed_add(PageId page, const Page& committed) const;
   // At least one part.
   [[nodiscard]] std::vector<Redo> redo() const;
 

@@ -162,10 +162,13 @@ Ruling CheckOuts::try_to_load(Vouchers& vouchers) {
 
 std::optional<Failure> CheckOuts::why_unknown() {
   if (!unreadable_) return std::nullopt;
-  Vouchers vouchers;
-  std::ignore = try_to_load(vouchers);
+  const Ruling ruling = try_to_load(listing_vouchers_);
   if (!unreadable_) return std::nullopt;
-  return Failure{Cause::corrupt, "the server cannot read its check-outs: " + *unreadable_};
+  const auto* admission = std::get_if<Admission>(&ruling);
+  if (admission == nullptr || *admission != Admission::page_awaited) listing_vouchers_ = {};
+  if (admission == nullptr) return std::get<Failure>(ruling);
+  return Failure{Cause::unavailable,
+                 "the server has yet to read its check-outs; try again shortly"};
 }
 
 // `strake lost --erase` does without. Each of its commits sets pages aside, or replaces this one.

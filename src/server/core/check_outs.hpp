@@ -55,6 +55,7 @@ class CheckOuts {
   const SpaceMap& space_;
   const ClaimTable& claims_;
   std::optional<std::string> unreadable_;  // Why the page is yet to be loaded.
+  Vouchers listing_vouchers_;
 };
 
 }  // namespace strake::core

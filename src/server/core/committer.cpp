@@ -167,6 +167,7 @@ bool Committer::commit(Transaction& transaction, MessageNumber request, protocol
   transaction.commit_id = {store_.history(), store_.epochs().back().id, transaction.session,
                            commit.sequence};
   if (commit.check_outs) {
+    if (commit.check_outs->change) transaction.pages.push_back(check_out_page);
     transaction.check_outs =
         std::make_unique<Transaction::CheckOuts>(std::move(*commit.check_outs));
   }

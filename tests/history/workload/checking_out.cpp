@@ -24,6 +24,9 @@ void Worker::work_at_shelf() try {
     return;  // Another thread's check-out has been broken.
   }
 } catch (const OutcomeUnknown& doubt) {
+  if (doubt.id() == offered_) throw;
+  // The library made this update itself, so no Recording has noted it.
+  world_.record(Attempt{world_.machine, world_.process, world_.now(), world_.now(), doubt.id()});
   grapevine_.transactions.tell(doubt.id());
 }
 
