@@ -27,16 +27,16 @@ class Attempt {
     tree::Editor editor;
     KeyErrors key_errors{};
     std::optional<FileId> known_file{};  // The last one that was found to exist.
-    std::vector<ObjectId> erased{};      // One at a time, not with their file.
-    std::vector<ObjectId> published{};   // The records of uploads, which are still listed.
+    std::optional<std::pair<IndexId, PageId>> known_index{};  // The last one used, and its root.
+    std::vector<ObjectId> erased{};                           // One at a time, not with their file.
+    std::vector<ObjectId> published{};  // The records of uploads, which are still listed.
     std::vector<FileId> dropped{};
     std::list<std::shared_ptr<void>> cursors{};
 
     explicit Open(std::shared_ptr<client::Client> owner)
         : client(std::move(owner)), work(*client) {}
-    // A load that has lost is rerun the quicker way, since it may have lost to another load.
     Open(std::shared_ptr<client::Client> owner, const client::Lineage& lineage)
-        : client(std::move(owner)), work(*client, lineage), editor(lineage.retries == 0) {}
+        : client(std::move(owner)), work(*client, lineage) {}
   };
 
   // A view, and an update. A `managed` one leaves its commit and its end to the loop that reruns
@@ -62,7 +62,10 @@ class Attempt {
   template <class Make>
   auto change(Make make) {
     Open& state = open();
-    if (savepoints_.empty()) state.work.forget_marks();
+    if (savepoints_.empty()) {
+      state.work.forget_marks();
+      state.editor.draft().forget_marks();
+    }
     const Mark before = mark();
     try {
       return make(state);
@@ -96,20 +99,23 @@ class Attempt {
   void end() noexcept;
   // After the end: what it wrote and lost to another transaction.
   [[nodiscard]] std::optional<ObjectId> lost_write() const { return lost_write_; }
+  // After the end, and only once: what a rerun should reserve.
+  [[nodiscard]] client::Reservation take_reservation() { return std::move(reservation_); }
   // After the end: whether one of its waits for the server took the whole timeout.
   [[nodiscard]] bool timed_out() const { return timed_out_; }
 
  private:
   struct Mark {
     client::WriteSet::Mark writes;
+    std::size_t draft = 0;
     std::size_t erased = 0;
     std::size_t published = 0;
     std::size_t dropped = 0;
   };
 
   [[nodiscard]] Mark mark() const {
-    return {open_->work.mark(), open_->erased.size(), open_->published.size(),
-            open_->dropped.size()};
+    return {open_->work.mark(), open_->editor.draft().mark(), open_->erased.size(),
+            open_->published.size(), open_->dropped.size()};
   }
   void restore(Mark mark);
   // Throws the transaction's failure, which is `error` unless it has another.
@@ -121,6 +127,7 @@ class Attempt {
   std::optional<TransactionId> id_;
   std::map<std::uint64_t, Mark> savepoints_;
   std::optional<ObjectId> lost_write_;
+  client::Reservation reservation_;
   bool timed_out_ = false;
   bool managed_ = false;
   bool spoiled_ = false;

@@ -3,13 +3,12 @@
 #include <strake/text.hpp>
 
 #include "api/catalogue.hpp"
-#include "tree/seeking.hpp"
 
 namespace strake::api {
 namespace {
 
 constexpr Serial note_serial = 4;
-static_assert(note_serial > tree::branch_serial && note_serial < tree::first_bucket_serial);
+static_assert(note_serial > tree::branch_serial && note_serial < tree::existence_serial);
 
 // The note is made with the root, so any copy of the page that has the root settles it.
 bool has_drawn_id(client::Work& work, PageId root) {
@@ -31,13 +30,15 @@ PageId root_of(client::Work& work, IndexId index) {
   return id;
 }
 
-PageId root_of(Attempt::Open& open, IndexId index, std::span<const tree::Key> keys) {
+PageId root_of(Attempt::Open& open, IndexId index, std::span<const tree::Key> keys, tree::Aim aim) {
+  if (open.known_index && open.known_index->first == index) return open.known_index->second;
   std::optional<tree::Seeking> seeking;
   if (const auto id = static_cast<std::uint32_t>(index); id < least_drawn_index) {
-    seeking.emplace(open.work, id, keys);
+    seeking.emplace(open.work, id, keys, aim);
   }
   const PageId root = root_of(open.work, index);
   if (root != static_cast<PageId>(index)) open.key_errors.note_root(index, root);
+  open.known_index = {index, root};
   return root;
 }
 
@@ -49,6 +50,7 @@ std::optional<std::uint64_t> noted_id(const Page& root) {
 void record_drawn_id(client::Work& work, tree::Editor& editor, std::uint32_t id, PageId root) {
   const std::string key = key_of(id);
   editor.assign({work, roots::index_ids}, key, root);
+  editor.place({work, roots::index_ids}, {});  // root_of() looks only in the tree.
   work.put(object_id(root, note_serial), Kind::internal, bytes_of(key));
 }
 
@@ -75,7 +77,8 @@ void make_index_at(Attempt::Open& open, IndexId index) {
 // A drawn id keeps its entry, which now leads to no tree, so that it is never drawn again.
 void destroy_index(Attempt::Open& open, IndexId index) {
   const PageId root = root_of(open, index, tree::Key());
-  tree::Tree(open.work, root).destroy();
+  open.known_index.reset();
+  open.editor.destroy({open.work, root});
   if (root != static_cast<PageId>(index)) open.work.erase(object_id(root, note_serial));
 }
 

@@ -3,7 +3,8 @@
 #include <vector>
 
 #include "base/containers.hpp"
-#include "engine/part.hpp"
+#include "engine/absences.hpp"
+#include "engine/leaf_reads.hpp"
 #include "protocol/replies.hpp"
 
 namespace strake::client {
@@ -19,10 +20,11 @@ struct Footprint {
     ObjectSet locked;          // By the server, or read from the cache.
     ObjectSet undisclosed;     // Those that the server is yet to hear of.
     protocol::MessageNumber disclosed_in = 0;
+    protocol::MessageNumber header_disclosed_in = 0;  // If the page is a leaf.
     bool covered = false;  // A lock on another object keeps it from changing, so it takes none.
-    // The cache's generation when `part` was taken from it. While that lasts, all of it may be
-    // read.
+    // The cache's generation when `part` was taken from it. While that lasts, `readable` holds.
     std::uint64_t cached_in = 0;
+    Unlocked readable = Unlocked::anything;
 
     [[nodiscard]] bool may_read(Serial serial) const {
       return part && locked.contains(serial) && part->has(serial);
@@ -36,6 +38,7 @@ struct Footprint {
   bool known = false;  // To the server, as an anchored view or a begun update.
   bool wrote = false;
   bool fetched = false;
+  bool has_enclosed = false;         // Another update has run within it.
   const void* thread = nullptr;      // Whose other updates it encloses, if any.
   const WriteSet* writes = nullptr;  // An update's, for that thread to look into.
   std::optional<protocol::Failure> failure;
@@ -51,6 +54,9 @@ struct Footprint {
   std::vector<PageId> undisclosed_pages;
   std::vector<ObjectId> undisclosed_writes;
   std::vector<ObjectId> undisclosed_adoptions;
+  Absences absences;
+  std::vector<protocol::Trade> undisclosed_trades;
+  std::span<const protocol::PageRequest> fetching;  // Locks that `holds` is yet to show.
 
   [[nodiscard]] bool has_used(PageId page) const {
     const Hold* hold = locking ? find_in(holds, page) : nullptr;
@@ -60,7 +66,7 @@ struct Footprint {
   [[nodiscard]] bool has_news() const {
     if (failure) return false;
     return locking ? !undisclosed_pages.empty() || !undisclosed_writes.empty() ||
-                         !undisclosed_adoptions.empty()
+                         !undisclosed_adoptions.empty() || !undisclosed_trades.empty()
                    : !known && !seen.empty();
   }
 

@@ -1,6 +1,7 @@
 #include "engine/reader.hpp"
 
 #include <algorithm>
+#include <bit>
 
 #include <strake/errors.hpp>
 
@@ -46,6 +47,13 @@ void add_in_pieces(std::vector<protocol::PageRequest>& wanted, protocol::PageReq
   }
 }
 
+// An update that keeps coming back to lock single keys had better read them from the cache. The
+// server may refuse to track the leaf, so it asks again only when their number has doubled.
+bool is_time_for_whole_leaf(const Footprint::Hold& hold) {
+  const std::size_t locks = hold.locked.ranges().size();
+  return locks >= 2 && std::has_single_bit(locks);
+}
+
 // Whether the cache has, in some state, a large object that the request names.
 bool has_chunks_for(PageCache& cache, const protocol::PageRequest& request) {
   const PageCache::Copy* copy = cache.find(request.page);
@@ -84,6 +92,7 @@ std::optional<Object> Reader::find_with_mutex(ObjectId id, bool for_update) {
   Lock lock = participant_.lock();
   for (bool fetched = false;; fetched = true, for_update = false) {
     participant_.raise_failure();
+    note_want({&id, 1});
     const Part* part = nullptr;
     if (!footprint_.locking) {
       part = view_part_with(id);
@@ -105,7 +114,8 @@ const Part* Reader::hold_object(ObjectId id) {
   const Serial serial = serial_of(id);
   Footprint::Hold& hold = footprint_.holds[page];
   if (hold.may_read(serial)) return &*hold.part;
-  if (hold_cached(page, hold, client_.now()) && hold.part->has(serial)) {
+  if (hold_cached(page, hold, client_.now()) &&
+      may_read_unlocked(hold.readable, *hold.part, serial)) {
     note_read(page, hold, {serial, serial});
     return &*hold.part;
   }
@@ -126,6 +136,11 @@ const Part* Reader::view_part_with(ObjectId id) {
 void Reader::fetch_object(Lock& lock, ObjectId id, bool for_update) {
   const PageId page_limit = client_.current_->session.page_limit();
   auto [pages, follow_bytes, miss, glance, gaps] = plan_.for_read(id, page_limit);
+  // With its header locked, the leaf's other keys can be read from the cache.
+  if (footprint_.locking && !for_update && wishes_.seeker != nullptr &&
+      serial_of(id) >= tree::first_bucket_serial) {
+    pages.front().objects.add(tree::header_serial);
+  }
   const bool large = last_page_bytes_ > 2 * limits::page;
   FetchOptions options{.page_bytes = large ? limits::stored_object : limits::page,
                        .for_update = for_update,
@@ -176,21 +191,17 @@ const Part* Reader::view_cached(PageId page, Time now) {
   return &view(page, static_cast<const Part&>(*copy));
 }
 
-PageCache::Copy* Reader::copy_for(PageId page, const Footprint::Hold& hold, Time now) {
-  Session& session = client_.current_->session;
-  return hold.covered ? session.tracked(page) : session.for_update(footprint_, page, now);
-}
-
 bool Reader::hold_cached(PageId page, Footprint::Hold& hold, Time now) {
   Session& session = client_.current_->session;
   if (hold.cached_in == client_.cache_.generation() && session.use_lease(now)) return true;
-  PageCache::Copy* copy = copy_for(page, hold, now);
+  const auto [copy, readable] = session.for_update(footprint_, page, now);
   if (copy == nullptr) return false;
   hold.cached_in = 0;
   note_use(page, *copy, !hold.part);
   replace(page, hold.part, static_cast<const Part&>(*copy), hold.locked);
-  const ObjectSet barred = session.to_lock_first(page, *copy, now);
+  const ObjectSet barred = session.contested().in(page, now);
   if (!barred.empty()) hold.part->known = hold.part->known.without(barred.without(hold.locked));
+  hold.readable = readable;
   hold.cached_in = client_.cache_.generation();
   return true;
 }
@@ -199,12 +210,19 @@ void Reader::note_use(PageId page, PageCache::Copy& copy, bool first) {
   if (const auto miss = std::exchange(copy.usage.guessed, std::nullopt)) guess_used_ = miss;
   if (!first) return;
   ++client_.counters_.page_hits;
-  client_.current_->session.note_use(page, copy, footprint_.began);
+  upkeep().on_use(page, copy, footprint_.began, footprint_.fetched);
 }
 
-void Reader::note_fetched_use(PageId page) {
-  PageCache::Copy* copy = footprint_.has_used(page) ? nullptr : client_.cache_.find(page);
-  if (copy != nullptr) client_.current_->session.note_use(page, *copy, footprint_.began);
+void Reader::note_fetched_use(const protocol::PageRequest& request, bool late) {
+  PageCache::Copy* copy = client_.cache_.find(request.page);
+  if (copy == nullptr) return;
+  Upkeep::on_fetched(request, *copy);
+  if (!footprint_.has_used(request.page))
+    upkeep().on_use(request.page, *copy, footprint_.began, late);
+}
+
+void Reader::note_want(std::span<const ObjectId> run) {
+  if (footprint_.fetched) upkeep().on_want(run, footprint_.key);
 }
 
 void Reader::credit_guess() {
@@ -235,7 +253,7 @@ void Reader::replace(PageId page, std::optional<Part>& part, Part newer, const O
   part = std::move(newer);
 }
 
-std::optional<Object> Reader::peek(ObjectId id) {
+std::optional<Object> Reader::peek(ObjectId id, bool anew) {
   const PageId page = page_of(id);
   if (is_view_) return find(id);
   Lock lock = participant_.lock();
@@ -243,6 +261,10 @@ std::optional<Object> Reader::peek(ObjectId id) {
   if (footprint_.locking) {
     Footprint::Hold& hold = footprint_.holds[page];
     const auto has = [&] { return hold.part && hold.part->has_sound(serial_of(id)); };
+    if (anew && has() && hold.part->image.whole() && !hold.locked.contains(serial_of(id))) {
+      hold.part->known.remove({serial_of(id), serial_of(id)});
+      hold.cached_in = 0;
+    }
     const PageCache::Copy* copy =
         has() || hold_cached(page, hold, client_.now()) ? nullptr : client_.cache_.find(page);
     if (copy != nullptr && copy->tracked()) {  // It will do for a hint, though not for a read.
@@ -297,13 +319,29 @@ void Reader::prefetch_pages(Lock& lock, std::vector<protocol::PageObjects> pages
   std::vector<protocol::PageRequest> wanted;
   wanted.reserve(pages.size());
   for (protocol::PageObjects& some : pages) {
-    add_in_pieces(wanted, plan_.for_prefetch(std::move(some)));
+    protocol::PageRequest request = plan_.for_prefetch(std::move(some));
+    if (footprint_.locking && wishes_.seeker != nullptr) {
+      request.part = !is_time_for_whole_leaf(footprint_.holds[request.page]);
+    }
+    add_in_pieces(wanted, std::move(request));
   }
   fetch_and_keep(lock, wanted,
                  {.page_bytes = page_bytes,
                   .prefetch = true,
                   .follow_bytes = plan_.follow_bytes_for(wanted),
                   .miss = Miss::prefetch});
+}
+
+void Reader::refresh(Lock& lock, const Reservation& reservation) {
+  std::vector<protocol::PageRequest> wanted;
+  for (const auto& [page, read, written] : reservation) {
+    add_in_pieces(wanted, {.page = page, .objects = read, .part = !read.is_all()});
+  }
+  try {
+    fetch_and_keep(lock, wanted, {.prefetch = true});
+  } catch (const Corrupt&) {
+    participant_.raise_failure();  // Otherwise the program may not come to the damage this time.
+  }
 }
 
 void Reader::follow(std::span<const ObjectId> ids, std::uint32_t depth, std::size_t bytes) {
@@ -407,18 +445,27 @@ void Reader::add_lacking_of_hold(std::span<const ObjectId> run, Time now,
   const PageId page = page_of(run.front());
   Footprint::Hold& hold = footprint_.holds[page];
   const Part* cached = nullptr;
+  Unlocked readable = Unlocked::nothing;
   ObjectSet barred;
+  Session& session = client_.current_->session;
   // An image that has been lent is kept for good, so only a read may replace it.
-  if (!hold.part || !hold.part->lent) {
-    if (hold_cached(page, hold, now)) cached = &*hold.part;
-  } else if (const PageCache::Copy* copy = copy_for(page, hold, now)) {
+  if (hold.part && hold.part->lent) {
+    const auto [copy, what] = session.for_update(footprint_, page, now);
     cached = copy;
-    barred = client_.current_->session.to_lock_first(page, *copy, now);
+    readable = what;
+    barred = session.contested().in(page, now);
+  } else if (hold_cached(page, hold, now)) {
+    cached = &*hold.part;
+    readable = hold.readable;
   }
-  if (cached != nullptr && cached->known.is_all() && barred.empty()) return;
+  if (cached != nullptr && cached->known.is_all() && readable == Unlocked::anything &&
+      barred.empty())
+    return;
   std::ranges::copy_if(run, std::back_inserter(lacking), [&](ObjectId id) {
     const Serial serial = serial_of(id);
-    if (cached != nullptr && cached->has(serial) && !barred.contains(serial)) return false;
+    if (cached != nullptr && may_read_unlocked(readable, *cached, serial) &&
+        !barred.contains(serial))
+      return false;
     return !hold.may_read(serial) || !hold.part->has_sound(serial);
   });
 }
@@ -427,6 +474,7 @@ std::vector<ObjectId> Reader::lacking(std::span<const ObjectId> ids) {
   std::vector<ObjectId> lacking;
   const Time now = client_.now();
   for_each_run(ids, [&](PageId page, auto run) {
+    note_want(run);
     if (footprint_.locking) return add_lacking_of_hold(run, now, lacking);
     const Part* part = part_of(page);
     const auto has = [&](ObjectId id) { return part != nullptr && part->has_sound(serial_of(id)); };
@@ -490,6 +538,7 @@ std::vector<Page> Reader::read_pages(std::span<const PageId> pages, bool bulk,
 
 std::optional<Page> Reader::whole_page(PageId page) {
   if (streamed_ && streamed_->first == page) return streamed_->second;
+  note_want(std::array{object_id(page, chunk_serial)});
   Session& session = client_.current_->session;
   const Part* had = part_of(page);
   Footprint::Hold* hold = footprint_.locking ? &footprint_.holds[page] : nullptr;
@@ -503,7 +552,7 @@ std::optional<Page> Reader::whole_page(PageId page) {
     copy = hold->covered ? session.tracked(page) : session.retained(page, client_.now());
   }
   if (copy == nullptr || !copy->known.is_all()) return std::nullopt;
-  session.note_use(page, *copy, footprint_.began);
+  upkeep().on_use(page, *copy, footprint_.began, footprint_.fetched);
   if (hold == nullptr) {
     viewed_ = nullptr;
     if (!footprint_.snapshot) footprint_.seen.try_emplace(page);
@@ -571,7 +620,13 @@ void Reader::hold_fetched(const protocol::PageRequest& request, const Part& part
 std::optional<Reader::Fetched> Reader::fetch(Lock& lock, Requests wanted,
                                              const FetchOptions& options) {
   const bool locking = footprint_.locking;
+  const bool late = footprint_.fetched;
   guess_used_.reset();
+  struct Fetching {
+    Footprint& footprint;
+    ~Fetching() { footprint.fetching = {}; }
+  } const fetching{footprint_};
+  footprint_.fetching = wanted;
   Calls calls;
   for (auto rest = wanted; !rest.empty();) {
     const Pace& pace = client_.pace_;
@@ -596,7 +651,7 @@ std::optional<Reader::Fetched> Reader::fetch(Lock& lock, Requests wanted,
       }
       last_page_bytes_ = part.page_size;
       fetched_bytes_ += part.image.size();
-      if (!options.bulk && !request.objects.empty()) note_fetched_use(page.page);
+      if (!options.bulk && !request.objects.empty()) note_fetched_use(request, late);
       if (locking) {
         hold_fetched(request, part, options.keep);
       } else if (options.keep) {
@@ -650,7 +705,7 @@ void Reader::fetch_and_keep_only(Lock& lock, Requests wanted, FetchOptions optio
   auto fetched = fetch(lock, wanted, options);
   if (!fetched) return;
   if (options.chunks) {
-    for (const protocol::PageReply& chunk : fetched->reached) note_fetched_use(chunk.page);
+    for (const protocol::PageReply& chunk : fetched->reached) note_fetched_use({chunk.page}, false);
   }
   take_reached(fetched->reached);
 }

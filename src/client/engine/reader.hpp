@@ -6,6 +6,7 @@
 #include "engine/holdings.hpp"
 #include "engine/outgrown_parts.hpp"
 #include "engine/participant.hpp"
+#include "engine/reservation.hpp"
 #include "engine/serial_orders.hpp"
 #include "engine/siblings.hpp"
 
@@ -25,10 +26,13 @@ class Reader {
     return find_in_page(viewed_->image, serial_of(id));
   }
   [[nodiscard]] std::optional<Object> find_for_update(ObjectId id) { return find_slowly(id, true); }
-  // In an update, takes no lock and may give an old version.
-  [[nodiscard]] std::optional<Object> peek(ObjectId id);
+  // In an update, takes no lock and may give an old version. With `anew`, that is no older than
+  // anything that the update has read.
+  [[nodiscard]] std::optional<Object> peek(ObjectId id, bool anew = false);
   // Says whether any of the objects may be a stub. Their pages are likely to hold `page_bytes`.
   bool prefetch(std::span<const ObjectId> ids, std::size_t page_bytes);
+  // Locks what it names, and brings that up to date.
+  void refresh(Client::Lock& lock, const Reservation& reservation);
   // Fetches the objects and what they refer to, without locks.
   void follow(std::span<const ObjectId> ids, std::uint32_t depth, std::size_t bytes);
   [[nodiscard]] Wishes& wishes() { return wishes_; }
@@ -97,14 +101,15 @@ class Reader {
   void view_glanced(PageId page);
   // Adds to what the view has seen.
   const Part& view(PageId page, Part part);
-  // The copy that an update may read from, if any.
-  [[nodiscard]] PageCache::Copy* copy_for(PageId page, const Footprint::Hold& hold, Time now);
   // Says whether the hold's part is the cache's, which it makes it if it may.
   [[nodiscard]] bool hold_cached(PageId page, Footprint::Hold& hold, Time now);
   void note_read(PageId page, Footprint::Hold& hold, ObjectSet::Range range);
   void note_use(PageId page, PageCache::Copy& copy, bool first);
   // Call before the transaction takes a page that it had to fetch.
-  void note_fetched_use(PageId page);
+  void note_fetched_use(const protocol::PageRequest& request, bool late);
+  // The program asks for these objects, which are on one page.
+  void note_want(std::span<const ObjectId> run);
+  [[nodiscard]] Upkeep& upkeep() { return client_.current_->session.upkeep(); }
   // Call when the cache has served a read or a prefetch.
   void credit_guess();
   // Replaces a part, but keeps what the new one lacks of `kept`, and the bytes that were lent.

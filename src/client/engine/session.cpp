@@ -8,7 +8,6 @@
 #include "base/codec.hpp"
 #include "base/probe.hpp"
 #include "model/branch.hpp"
-#include "model/stub.hpp"
 
 namespace strake::client {
 
@@ -26,19 +25,15 @@ constexpr std::size_t most_usual_pages = 200;
 // Of serials, in all the bases of one fetch. With these they take a sixteenth of a frame.
 constexpr std::size_t most_base_ranges = limits::client_frame / 16 / sizeof(ObjectSet::Range);
 
-// A tree's nodes are locked before they are read, since a split gives way only to a lock.
-bool may_be_tree_node(const Part& part) {
-  const Page& image = part.image;
-  if (image.count() == 0) return !part.known.is_all();
-  return image[0].kind == Kind::internal && !holds_chunk(image);
-}
-
-// No split or merge is due to move its items, so those need no lock beforehand.
-bool is_settled_leaf(const Part& part) {
-  const Page& image = part.image;
-  return may_be_tree_node(part) && image.count() > 0 && part.page_size <= limits::page &&
-         part.page_size > tree::thin_node &&
-         image.serial(image.count() - 1) >= tree::first_bucket_serial;
+// Whether both ends know of the lock, and no request that is under way will take it again.
+bool has_settled_lock_on_header(const Footprint& update, PageId leaf, MessageNumber seen) {
+  const auto has_header = [](const ObjectSet& set) { return set.contains(tree::header_serial); };
+  const auto* hold = update.locking && !update.failure ? find_in(update.holds, leaf) : nullptr;
+  return hold != nullptr && has_header(hold->locked) && !hold->locked.is_all() &&
+         !has_header(hold->undisclosed) && hold->header_disclosed_in <= seen &&
+         std::ranges::none_of(update.fetching, [&](const PageRequest& request) {
+           return request.page == leaf && has_header(request.objects);
+         });
 }
 
 // The snapshot that a message gives the transaction, if any.
@@ -134,8 +129,8 @@ void Session::detach(Footprint& footprint, bool ended) {
   if (footprint.known && ended) announce_end(footprint.key);
 }
 
-std::vector<const Footprint*> Session::updates_run_by(const void* thread) const {
-  std::vector<const Footprint*> updates;
+std::vector<Footprint*> Session::updates_run_by(const void* thread) const {
+  std::vector<Footprint*> updates;
   std::ranges::copy_if(std::views::reverse(open_), std::back_inserter(updates),
                        [&](const Footprint* open) { return open->thread == thread; });
   return updates;
@@ -192,23 +187,16 @@ PageCache::Copy* Session::for_view(const Footprint& view, PageId page, Time now)
   return copy != nullptr && copy->valid_at(*view.snapshot) ? copy : nullptr;
 }
 
-PageCache::Copy* Session::for_update(const Footprint& update, PageId page, Time now) {
-  if (PageCache::Copy* copy = retained(page, now)) return copy;
+Session::Readable Session::for_update(const Footprint& update, PageId page, Time now) {
+  const Footprint::Hold& hold = update.holds.at(page);
+  if (hold.covered) return {tracked(page)};
+  if (PageCache::Copy* copy = retained(page, now)) return {copy};
   PageCache::Copy* copy = is_fresh_for(update, now) ? tracked_for(update, page) : nullptr;
-  return copy != nullptr && (!may_be_tree_node(*copy) || is_settled_leaf(*copy)) ? copy : nullptr;
-}
-
-ObjectSet Session::to_lock_first(PageId page, const PageCache::Copy& copy, Time now) {
-  ObjectSet serials = contested().in(page, now);
-  if (retained(page, now) != nullptr || !is_settled_leaf(copy)) return serials;
-  // Upkeep may yet write its header, or move keys into it.
-  ObjectSet items;
-  for (std::size_t i = copy.image.lower_bound(tree::first_bucket_serial); i < copy.image.count();
-       ++i) {
-    items.add(copy.image.serial(i));
-  }
-  serials.add(ObjectSet::all().without(items));
-  return serials;
+  if (copy == nullptr) return {};
+  const bool has_header =
+      hold.locked.contains(tree::header_serial) && !hold.undisclosed.contains(tree::header_serial);
+  const Unlocked what = unlocked_reads(*copy, has_header);
+  return {what == Unlocked::nothing ? nullptr : copy, what};
 }
 
 bool Session::is_fresh_for(const Footprint& update, Time now) const {
@@ -324,11 +312,13 @@ void Session::disclose(Footprint& footprint, Disclosure& disclosure, Time now) c
   for (const PageId page : footprint.undisclosed_pages) {
     Footprint::Hold& hold = footprint.holds.at(page);
     if (hold.undisclosed.empty()) continue;
+    if (hold.undisclosed.contains(tree::header_serial)) hold.header_disclosed_in = sent_;
     progress.read.push_back({page, std::exchange(hold.undisclosed, {})});
     hold.disclosed_in = sent_;
   }
   footprint.undisclosed_pages.clear();
   progress.written = by_page(std::exchange(footprint.undisclosed_writes, {}));
+  progress.trades = std::exchange(footprint.undisclosed_trades, {});
   progress.adopted = by_page(std::exchange(footprint.undisclosed_adoptions, {}));
 }
 
@@ -378,6 +368,7 @@ bool Session::receive(ServerMessage message, Time now) {
   take_recalls(message.notices, now);
   take_changes(message.notices, message.seen, now);
   take_snapshots(message.notices);
+  trade_headers(message.notices.reshaping, message.seen);
   contested_.note(message.notices.contested, now);
   seen_ = message.seen;
   cache_.note_seen(message.seen);
@@ -404,7 +395,7 @@ void Session::take_recalls(const Notices& notices, Time now) {
     cache_.recall(page);
     upkeep_.on_recall(page, now);
   }
-  if (notices.answer) upkeep_.account().on_callback();
+  if (notices.answer) upkeep_.on_callback();
   if (!notices.recalled.empty()) {  // Those pages are about to change.
     for (Footprint* footprint : open_) footprint->first_exchange = sent_ + 1;
   }
@@ -412,6 +403,7 @@ void Session::take_recalls(const Notices& notices, Time now) {
 
 void Session::take_changes(const Notices& notices, MessageNumber seen, Time now) {
   cache_.warm(notices.changes, &protocol::Change::page);
+  PageCache::Changes changes;
   for (const protocol::Change& change : notices.changes) {
     for (Footprint* footprint : open_) {
       // The server ignores what is disclosed after a loss, which came since its last message.
@@ -426,13 +418,10 @@ void Session::take_changes(const Notices& notices, MessageNumber seen, Time now)
     }
     PageCache::Copy* copy = cache_.find(change.page);
     if (copy == nullptr || !copy->tracked()) continue;
-    if (change.objects.is_all()) {
-      cache_.untrack(change.page, *copy, change.commit - 1);
-      continue;
-    }
-    upkeep_.on_change(change, *copy, now);
-    cache_.outdate(*copy, change.objects);
+    if (!change.objects.is_all()) upkeep_.on_change(change, *copy, now);
+    changes.emplace_back(change.page, &change);
   }
+  cache_.take_changes(changes);
 }
 
 void Session::take_snapshots(const Notices& notices) {
@@ -447,6 +436,22 @@ void Session::take_snapshots(const Notices& notices) {
     loser->overruled = loss.failure;
     loser->snapshot = loss.snapshot;
     loser->locking = false;
+  }
+}
+
+void Session::trade_headers(std::span<const PageId> leaves, MessageNumber seen) {
+  static_assert(Absences::most_keys <= most_news);
+  std::size_t room = most_news;
+  for (const PageId leaf : leaves) {
+    for (Footprint* update : open_) {
+      if (!has_settled_lock_on_header(*update, leaf, seen)) continue;
+      auto trade = update->absences.trade(leaf, room);
+      if (!trade) continue;
+      room -= trade->absent.size();
+      update->holds.at(leaf).locked.remove({tree::header_serial, tree::header_serial});
+      update->undisclosed_trades.push_back(std::move(*trade));
+      cache_.advance_generation();
+    }
   }
 }
 

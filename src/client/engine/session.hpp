@@ -64,7 +64,7 @@ class Session {
   }
 
   // The updates whose functions `thread` is running, innermost first.
-  [[nodiscard]] std::vector<const Footprint*> updates_run_by(const void* thread) const;
+  [[nodiscard]] std::vector<Footprint*> updates_run_by(const void* thread) const;
   [[nodiscard]] Calls commits_under_way() const;
 
   // Says whether the read lease is running, and has it renewed.
@@ -76,16 +76,18 @@ class Session {
   [[nodiscard]] PageCache::Copy* retained(PageId page, Time now);
   // The copy, if the transaction may read what it knows (C4, N11).
   [[nodiscard]] PageCache::Copy* for_view(const Footprint& view, PageId page, Time now);
-  [[nodiscard]] PageCache::Copy* for_update(const Footprint& update, PageId page, Time now);
-  // What an update must not read of that copy without asking the server.
-  [[nodiscard]] ObjectSet to_lock_first(PageId page, const PageCache::Copy& copy, Time now);
+  struct Readable {
+    PageCache::Copy* copy = nullptr;
+    Unlocked what = Unlocked::anything;
+  };
+  // The update must have a hold for the page.
+  [[nodiscard]] Readable for_update(const Footprint& update, PageId page, Time now);
   // The copy, if it is current at the horizon, and no commit of this session may be changing it.
   [[nodiscard]] PageCache::Copy* tracked(PageId page);
   // Whether any exchange at all is very likely to let the transaction read these from the cache.
   [[nodiscard]] bool needs_only_an_exchange(const Footprint& reader,
                                             const protocol::PageObjects& wanted, Time now);
-  // Call once for each transaction that uses a copy.
-  void note_use(PageId page, PageCache::Copy& copy, Time now) { upkeep_.on_use(page, copy, now); }
+  [[nodiscard]] Upkeep& upkeep() { return upkeep_; }
 
   // Whether a request that nobody needs yet may be sent. It leaves room for those that are needed.
   [[nodiscard]] bool may_ask_ahead() const { return calls_.size() < limits::waiting_requests / 4; }
@@ -147,6 +149,8 @@ class Session {
   void take_recalls(const protocol::Notices& notices, Time now);
   void take_changes(const protocol::Notices& notices, protocol::MessageNumber seen, Time now);
   void take_snapshots(const protocol::Notices& notices);
+  // K1: has each update that can give up its lock on these leaves' headers do so.
+  void trade_headers(std::span<const PageId> leaves, protocol::MessageNumber seen);
   void take_pages(protocol::Pages& reply, Call& call, Time now);
   void take_extras(const protocol::Pages& reply, Miss miss, Time now);
   // Gives the copy that the reply went into, if any. Otherwise it leaves the reply in `base`.

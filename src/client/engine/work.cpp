@@ -24,7 +24,9 @@ protocol::Begin introduce(const Lineage& lineage, Time now) {
           .retries = lineage.retries,
           .yields = lineage.yields,
           .label = lineage.label,
-          .last_loss = lineage.last_loss};
+          .last_loss = lineage.last_loss,
+          .queues = lineage.queues,
+          .reruns = lineage.reruns};
 }
 
 }  // namespace
@@ -35,7 +37,9 @@ Work::Work(Client& client, Lineage lineage)
     : client_(client),
       participant_(client, introduce(lineage, client.now())),
       id_given_(lineage.id.has_value()),
-      contested_(std::move(lineage.contested)) {
+      contested_(std::move(lineage.contested)),
+      reservation_(std::move(lineage.reservation)),
+      to_reserve_(!reservation_.empty()) {
   Lock lock = participant_.lock();
   participant_.raise_failure();
   // Adoptions can be forgotten only along with every id that they might concern.
@@ -62,20 +66,28 @@ Work::~Work() {
 }
 
 std::optional<Object> Work::find_in_update(ObjectId id) {
+  if (to_reserve_) take_reservation();
   if (const auto* write = writes_.find(id))
     return write->adds ? find_sum(id, *write) : lend(*write);
   return std::erase(contested_, id) > 0 ? reader_.find_for_update(id) : reader_.find(id);
 }
 
 std::optional<Object> Work::find_for_update(ObjectId id) {
+  if (to_reserve_) take_reservation();
   if (const auto* write = writes_.find(id))
     return write->adds ? find_sum(id, *write) : lend(*write);
   return reader_.find_for_update(id);
 }
 
 std::optional<Object> Work::peek(ObjectId id) {
+  if (to_reserve_) take_reservation();
   if (const auto* write = writes_.find(id); write != nullptr && !write->adds) return lend(*write);
   return reader_.peek(id);
+}
+
+std::optional<Object> Work::peek_anew(ObjectId id) {
+  if (const auto* write = writes_.find(id)) return lend(*write);
+  return reader_.peek(id, /*anew=*/true);
 }
 
 std::optional<Object> Work::lend(const WriteSet::Write& write) {
@@ -87,6 +99,7 @@ std::optional<Object> Work::lend(const WriteSet::Write& write) {
 }
 
 bool Work::prefetch(std::span<const ObjectId> ids, std::size_t page_bytes) {
+  if (to_reserve_) take_reservation();
   // Sharing a contested object first would bring back the deadlock that made it so.
   for (const ObjectId id : std::vector(contested_)) {
     if (std::ranges::find(ids, id) != ids.end()) std::ignore = find(id);
@@ -170,6 +183,7 @@ void Work::write(PageId page, WriteSet::Write write) {
   const bool first = writes_.set(page, std::move(write), committed);
   participant_.footprint().wrote = true;
   if (!first || !committed) return;
+  rewritten_.push_back(id);
   participant_.footprint().undisclosed_writes.push_back(id);
   participant_.note_news();
 }
@@ -179,6 +193,21 @@ IdPool& Work::writable() {
   if (footprint.overruled) footprint.fail(*footprint.overruled);
   participant_.raise_failure();
   return client_.current_->ids;
+}
+
+void Work::intend_to_write() {
+  const Lock lock = participant_.lock();
+  std::ignore = writable();
+  participant_.footprint().wrote = true;
+}
+
+HeaderLock Work::note_absence(PageId leaf, PageId root, std::optional<tree::KeyPrint> key) {
+  if (is_view() || writes_.covers(leaf)) return HeaderLock::pinned;
+  const Lock lock = participant_.lock();
+  Footprint& footprint = participant_.footprint();
+  const Footprint::Hold* hold = find_in(footprint.holds, leaf);
+  return footprint.absences.note(leaf, root,
+                                 hold != nullptr && hold->locked.is_all() ? std::nullopt : key);
 }
 
 void Work::check_writable() {
@@ -223,6 +252,7 @@ std::optional<FileId> Work::take_reserved(ObjectId id) {
 }
 
 void Work::roll_back(WriteSet::Mark mark) {
+  finger_.lift();
   writes_.roll_back(mark);
   while (!taken_.empty() && writes_.find(taken_.back()) == nullptr) taken_.pop_back();
 }
@@ -329,14 +359,6 @@ FileId Work::new_file() {
 Serial Work::id_origin() {
   const Lock lock = participant_.lock();
   return writable().id_origin();
-}
-
-std::optional<ObjectId> Work::lost_write() {
-  if (writes_.empty()) return std::nullopt;
-  const Lock lock = participant_.lock();
-  const auto& failure = participant_.footprint().failure;
-  return failure && writes_.find(failure->object) != nullptr ? std::optional(failure->object)
-                                                             : std::nullopt;
 }
 
 }  // namespace strake::client

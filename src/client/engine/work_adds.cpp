@@ -45,7 +45,7 @@ std::size_t Work::size_for_adding(ObjectId id) {
   if (pages_added_to_.size() >= most_pages_looked_at && !client_.an_add_missed_)
     return limits::page;
   lock.unlock();
-  const std::optional<Object> object = reader_.peek(id);
+  const std::optional<Object> object = peek(id);
   if (!object || object->kind != Kind::plain) return 0;
   lock.lock();
   if (sizes.size() == most_sizes_remembered) sizes.clear();

@@ -5,12 +5,16 @@
 #include <fmt/core.h>
 #include <strake/errors.hpp>
 
+#include "base/probe.hpp"
 #include "tree/seeking.hpp"
 
 namespace strake::tree {
 namespace {
 
 using client::Work;
+
+// From far away, the end of a busy index may have moved on each time.
+constexpr unsigned most_fresh_hints = 2;
 
 bool is_child(const std::optional<Branch>& lower, const Branch& upper) {
   return lower && lower->level() + 1 == upper.level();
@@ -31,7 +35,11 @@ Tree Tree::create(Work& work, std::optional<PageId> at) {
   return {work, root};
 }
 
-void Tree::destroy() const { destroy(root_, root_branch(&Work::find_for_update)); }
+void Tree::destroy() const {
+  work_->finger().lift();
+  destroy(root_, root_branch(&Work::find_for_update));
+  work_->erase(object_id(root_, existence_serial));
+}
 
 void Tree::destroy(PageId page, const Branch& branch) const {
   for (const Branch::Child& child : branch.children()) {
@@ -63,25 +71,38 @@ Branch Tree::root_branch(Read read) const {
   return *found;
 }
 
-std::optional<Branch> Tree::lowest_branch(Key key, Read read) const {
+std::optional<Branch> Tree::lowest_branch(Key key, Read read, Bounds& bounds) const {
   auto node = branch(root_, read);
   if (!node || !node->root()) return std::nullopt;
-  while (node->level() > 1) {
-    const auto lower = branch(node->child_for(key), read);
+  for (;;) {
+    const std::size_t index = node->index_for(key);
+    if (index > 0) bounds.low = node->low(index);
+    if (index + 1 < node->count()) bounds.high = node->low(index + 1);
+    if (node->level() == 1) return node;
+    const auto lower = branch(node->page(index), read);
     if (!is_child(lower, *node)) return std::nullopt;
     node = lower.value();
   }
-  return node;
 }
 
 std::optional<PageId> Tree::descend(Key key, Read read) const {
-  const auto node = lowest_branch(key, read);
-  return node ? std::optional(node->child_for(key)) : std::nullopt;
+  client::Finger& finger = work_->finger();
+  if (read == &Work::peek && finger.covers(root_, key)) return finger.leaf;
+  finger.lift();
+  Bounds bounds;
+  const auto node = lowest_branch(key, read, bounds);
+  if (!node) return std::nullopt;
+  finger.low = bounds.low;
+  finger.high = bounds.high;
+  finger.leaf = node->child_for(key);
+  finger.root = root_;
+  return finger.leaf;
 }
 
 Tree::Pages Tree::read_leaves(Key start, Order order, const Bounds& bounds,
                               std::size_t most) const {
-  const auto node = lowest_branch(start, &Work::peek);
+  Bounds of_first;
+  const auto node = lowest_branch(start, &Work::peek, of_first);
   if (!node) return {};
   std::size_t index = node->index_for(start);
   const auto has_next = [&] {
@@ -108,13 +129,20 @@ Leaf Tree::leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const {
     return found && found->bounds.covers(key) ? found : std::nullopt;
   };
   if (const auto hinted = confirm(hint)) return *hinted;
+  // A lock on a branch would be in the way of every split below it, so that is the last resort.
+  for (unsigned tries = 0; hint && tries < most_fresh_hints; ++tries) {
+    probe<"hint of a leaf out of date">();
+    const auto newer = descend(key, &Work::peek_anew);
+    if (std::exchange(hint, newer) == newer) break;
+    if (const auto hinted = confirm(hint)) return *hinted;
+  }
   std::ignore = root_branch(&Work::find);
   if (const auto exact = confirm(descend(key, &Work::find))) return *exact;
   damaged();
 }
 
 std::optional<PageId> Tree::likely_leaf(Key key) const {
-  const Seeking seeking(*work_, root_, {&key, 1});
+  const Seeking seeking(*work_, root_, {&key, 1}, Aim::scan);
   return descend(key, &Work::peek);
 }
 
@@ -125,6 +153,10 @@ ObjectId Tree::noted_bucket(PageId page, Serial serial, Key key) const {
 }
 
 void Tree::prefetch(std::span<const Key> keys) const {
+  if (const auto moved = prefetch_as_hinted(keys); !moved.empty()) prefetch_as_hinted(moved);
+}
+
+std::vector<Key> Tree::prefetch_as_hinted(std::span<const Key> keys) const {
   std::vector<std::pair<ObjectId, Key>> buckets;
   std::vector<ObjectId> ids;
   for (Seeking seeking(*work_, root_, keys); const Key key : keys) {
@@ -137,37 +169,57 @@ void Tree::prefetch(std::span<const Key> keys) const {
   std::ranges::sort(ids);
   work_->prefetch(std::exchange(ids, {}));
 
-  // Only a leaf's header says whether its donor may have the key instead.
+  // Only a leaf's header says whether its donor, or another leaf, may have the key instead.
+  std::vector<Key> moved;
   for (const auto& [bucket, key] : buckets) {
     if (work_->find(bucket)) continue;
-    const PageId donor = donor_in(work_->find(object_id(page_of(bucket), header_serial)));
-    if (donor != 0) ids.push_back(noted_bucket(donor, serial_of(bucket), key));
+    const PageId page = page_of(bucket);
+    const auto leaf = Leaf::parse(page, work_->find(object_id(page, header_serial)));
+    if (!leaf || !leaf->bounds.covers(key)) {
+      if (descend(key, &Work::peek) == page) std::ignore = descend(key, &Work::peek_anew);
+      moved.push_back(key);
+    } else if (leaf->donor != 0) {
+      ids.push_back(noted_bucket(leaf->donor, serial_of(bucket), key));
+    }
   }
   if (!ids.empty()) work_->prefetch(ids);
+  return moved;
 }
 
-Tree::Spot Tree::locate(Key key, bool likely_absent) const {
-  const Seeking seeking(*work_, root_, {&key, 1});
+Tree::Spot Tree::locate(Key key, Intent intent) const {
+  const bool likely_absent = intent != Intent::lookup;
+  const Seeking seeking(*work_, root_, {&key, 1}, likely_absent ? Aim::lock : Aim::lookup);
   const Serial serial = Bucket::serial_for(root_, key);
   const auto look_in = [&](PageId page) {
     noted_bucket(page, serial, key);
     const Bucket bucket(*work_, page, serial);
     return Spot{bucket, bucket.find(key)};
   };
-  const auto hint = descend(key, &Work::peek);
-  if (hint) {
-    if (likely_absent)
-      work_->prefetch(
-          std::array{object_id(*hint, header_serial), noted_bucket(*hint, serial, key)});
-    if (const Spot spot = look_in(*hint); spot.value) return spot;
+  const auto lock_both = [&](PageId page) {
+    work_->prefetch(std::array{object_id(page, header_serial), noted_bucket(page, serial, key)});
+  };
+  for (;;) {
+    const auto hint = descend(key, &Work::peek);
+    if (hint) {
+      if (likely_absent) lock_both(*hint);
+      if (const Spot spot = look_in(*hint); spot.value) return spot;
+    }
+    const Leaf found = leaf(key, hint, [&](PageId page) {
+      if (page != hint) lock_both(page);
+      return work_->find(object_id(page, header_serial));
+    });
+    Spot spot = look_in(found.page);
+    if (spot.value) return spot;
+    if (found.donor != 0) {
+      if (const Spot left = look_in(found.donor); left.value) return left;
+      spot.draining = true;
+    }
+    const client::HeaderLock header = work_->note_absence(
+        found.page, root_,
+        intent == Intent::place ? std::nullopt : std::optional(print_of(serial, key)));
+    spot.pinned = header == client::HeaderLock::pinned;
+    if (header != client::HeaderLock::traded) return spot;
   }
-  const Leaf found =
-      leaf(key, hint, [&](PageId page) { return work_->find(object_id(page, header_serial)); });
-  Spot spot = look_in(found.page);
-  if (spot.value || found.donor == 0) return spot;
-  if (const Spot left = look_in(found.donor); left.value) return left;
-  spot.draining = true;
-  return spot;
 }
 
 Tree::WholeLeaf Tree::whole_leaf(Key key, std::optional<PageId> hint, Pages* read) const {

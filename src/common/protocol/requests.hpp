@@ -21,6 +21,13 @@ struct PageObjects {
   ObjectSet objects;
 };
 
+// What a rerun expects to use of a page, since an earlier attempt did.
+struct Reserved {
+  PageId page = 0;
+  ObjectSet read;
+  ObjectSet written;  // Some of those.
+};
+
 // Makes an update transaction known to the server.
 struct Begin {
   Key key = 0;
@@ -28,7 +35,19 @@ struct Begin {
   std::uint32_t retries = 0;
   bool yields = false;  // It loses every deadlock, and aborts rather than overrule anyone.
   std::string label;
-  ObjectId last_loss{};  // The write over which it last lost, once it has lost twice.
+  ObjectId last_loss{};            // The write over which its last attempt lost.
+  bool queues = false;             // Behind others that have lost twice in that neighbourhood.
+  std::vector<Reserved> reserved;  // To lock in this order, before any request is answered.
+  bool reruns = false;             // The library runs it again if it loses.
+  Duration round_trip = Duration::max();  // The shortest that its client has seen.
+};
+
+// An update gives up its lock on a leaf's header. In its place the server keeps absent the keys
+// that the header showed to be, in whichever leaves come to cover them (K1).
+struct Trade {
+  PageId leaf = 0;
+  PageId root = 0;                    // Unless there are no keys.
+  std::vector<std::uint64_t> absent;  // Each is a tree::KeyPrint.
 };
 
 // What an update transaction has done on its own since the client's last message.
@@ -37,6 +56,7 @@ struct Progress {
   std::vector<PageObjects> read;     // From the cache, by ascending page. These become S locks.
   std::vector<PageObjects> written;  // Asks for X locks.
   std::vector<PageObjects> adopted;  // Ids that it chose for new objects, instead of taking them.
+  std::vector<Trade> trades;
 };
 
 // Every message discloses all that the client has done since its last one.
@@ -80,7 +100,7 @@ struct Lead {
 struct Seek {
   PageId from = 0;
   std::string key;
-  Serial bucket = 0;  // The key's.
+  Serial bucket = 0;  // The key's, or zero for a scan, which gets all of the leaf and its donor.
   bool whole_leaf = false;
 };
 
@@ -100,6 +120,9 @@ struct Fetch {
   bool chunks = false;      // Of the stubs that `pages` name.
   std::vector<Lead> leads;  // By descending depth.
   std::vector<Seek> seeks;
+
+  // The first pages of neighbourhoods. Their notices are to carry their redo, in this reply.
+  std::vector<PageId> with_redo;
 };
 
 // The pages of a file, which an update transaction thereby locks. Answered by PageList.

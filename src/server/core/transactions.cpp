@@ -35,15 +35,23 @@ std::string describe(ObjectId object) {
   return object == ObjectId{} ? "a whole file" : fmt::format("object {}", fmt::underlying(object));
 }
 
-Transaction& Transactions::begin(Session& session, protocol::Begin begin, Time now) {
+Transaction& Transactions::begin(Session& session, const protocol::Begin& begin, Time now) {
   auto& transaction = transactions_[++last_id_];
   transaction = std::make_unique<Transaction>(last_id_);
   transaction->session = session.id;
   transaction->key = begin.key;
-  transaction->label = std::move(begin.label);
+  transaction->label = begin.label;
   transaction->born = now - std::clamp<Duration>(begin.age, 0s, 24h);
   transaction->retries = begin.retries;
   transaction->yields = begin.yields;
+  session.round_trip = std::min({session.round_trip, std::max(begin.round_trip, Duration{}),
+                                 session.mailbox().summary().round_trip});
+  transaction->far = session.round_trip >= settings_.far;
+  if (transaction->far && !session.slow_callback.recent(now))  // Its first would be slow too.
+    session.holder->distrust(0, now + settings_.longest_patience);
+  transaction->optimistic = begin.reruns && begin.retries == 0;
+  if (!transaction->far && begin.retries <= quick_retries) transaction->set_quick();
+  locks_.set_lenient(*transaction, transaction->far);
   session.transactions[begin.key] = transaction.get();
   return *transaction;
 }
@@ -53,13 +61,28 @@ Transaction* Transactions::find(std::uint64_t id) const {
   return found != nullptr ? found->get() : nullptr;
 }
 
+template <class Take>
+bool Transactions::intend(Transaction& transaction, Granule granule, const Lock& lock,
+                          Take take) const {
+  const auto parents = above(granule);
+  if (parents.empty()) return true;
+  const Transaction::Intention intention{parents.back(), !lock.read.empty(), !lock.write.empty()};
+  if (intention == transaction.intended) return true;
+  const Lock needed = lock.intention();
+  if (!std::ranges::all_of(parents, [&](Granule parent) { return take(parent, needed); }))
+    return false;
+  transaction.intended = intention;
+  return true;
+}
+
 bool Transactions::verify_reads(Transaction& transaction,
                                 std::span<const protocol::PageObjects> reads) {
   std::optional<ObjectId> lost = sessions_.find(transaction.session)->mailbox().overwritten(reads);
   for (const auto& [page, objects] : reads) {
     if (!lost) lost = locks_.overwritten(transaction, page, objects);
     // Its client has no lock there that the writer must still wait for.
-    if (!lost && callbacks_.all_answered(page)) lost = locks_.being_certified(page, objects);
+    if (!lost && callbacks_.all_answered(page))
+      lost = locks_.being_certified(transaction, page, objects);
   }
   if (!lost) return true;
   probe<"cached read overwritten">();
@@ -81,15 +104,20 @@ void Transactions::lock_reads(Transaction& transaction, std::span<protocol::Page
     // It is too late to refuse these reads, but the whole page is only one run.
     if (others + transaction.runs() + lock.runs() > settings_.locked_ranges &&
         !locks_.overwritten(transaction, read.page, ObjectSet::all()) &&
-        !locks_.being_certified(read.page, ObjectSet::all())) {
+        !locks_.being_certified(transaction, read.page, ObjectSet::all())) {
       lock = Lock::of(Mode::s);
     }
-    const bool first = transaction.lock_on(page) == nullptr;
-    for (const Granule parent : above(page))
-      locks_.impose(transaction, parent, lock.intention(), now);
+    intend(transaction, page, lock, [&](Granule parent, const Lock& intention) {
+      locks_.impose(transaction, parent, intention, now);
+      return true;
+    });
+    const std::size_t before = transaction.lock_count();
     locks_.impose(transaction, page, lock, now);
-    escalate(transaction, page, first);
+    escalate(transaction, page, transaction.lock_count() > before);
   }
+  // The locks that its step has taken may now stand for these reads.
+  if (!reads.empty() && !transaction.steps.empty() && transaction.steps.front().granted > 0)
+    transaction.steps.front().may_restart = false;
   if (transaction.waiting() && !reads.empty()) {  // C14: others may now wait for a waiter.
     transaction.search_for_deadlock = true;
     wake(transaction.id());
@@ -114,7 +142,7 @@ bool Transactions::fits(const Transaction& transaction, const Transaction::Step&
   for (const Transaction::Wanted& wanted : step.wanted) after += wanted.lock.runs();
   if (after <= settings_.locked_ranges) return true;
   after = before;  // They may join runs that it holds.
-  for (auto [granule, lock] : step.wanted) {
+  for (auto [granule, lock, first] : step.wanted) {
     if (covered_from_above(transaction, granule, lock)) continue;
     const Lock* held = transaction.lock_on(granule);
     if (held != nullptr) lock.add(*held);
@@ -159,10 +187,10 @@ bool Transactions::acquire(Transaction& transaction, Time now) {
       return false;
     }
     ++steps_taken;
-    const Transaction::Wanted& wanted = step.wanted[step.granted];
+    Transaction::Wanted& wanted = step.wanted[step.granted];
     const bool covered =
         !transaction.waiting() && covered_from_above(transaction, wanted.granule, wanted.lock);
-    const bool first = transaction.lock_on(wanted.granule) == nullptr;
+    wanted.first = transaction.lock_on(wanted.granule) == nullptr;
     if (!covered && !acquire_one(transaction, wanted, now)) {
       recount(transaction);
       review(transaction, now);
@@ -170,11 +198,44 @@ bool Transactions::acquire(Transaction& transaction, Time now) {
     }
     transaction.pending.runs -= wanted.lock.runs();
     transaction.pending.weight -= wanted.lock.weight();
-    if (!covered && wanted.lock.write.empty()) escalate(transaction, wanted.granule, first);
+    if (!covered && wanted.lock.write.empty()) escalate(transaction, wanted.granule, wanted.first);
   }
   transaction.pending.weight -= weight_of(step);
   recount(transaction);
   return true;
+}
+
+bool Transactions::restart_step(Transaction& holder, std::optional<ObjectId> held, unsigned most,
+                                Time now) {
+  if (holder.phase != Phase::running || !holder.waiting()) return false;
+  Transaction::Step& step = holder.steps.front();
+  const auto taken = std::span(step.wanted).first(step.granted);
+  const auto frees = [&](const Transaction::Wanted& wanted) {
+    return wanted.first && *held != ObjectId{} && wanted.granule == Granule::of(page_of(*held));
+  };
+  if (!step.may_restart || step.restarts >= most ||
+      taken.size() * (step.restarts + 1) > settings_.steps_per_turn ||
+      (held && std::ranges::none_of(taken, frees))) {
+    return false;
+  }
+  probe<"unanswered request gave up its locks">();
+  ++step.restarts;
+  step.granted = 0;
+  note_wait(holder, now);
+  locks_.stop_waiting(holder);
+  for (const auto& [granule, lock, first] : taken) {
+    ++steps_taken;
+    holder.pending.runs += lock.runs();
+    holder.pending.weight += lock.weight();
+    if (first && granule.level == Level::page && holder.lock_on(granule) != nullptr)
+      locks_.revoke(holder, granule);
+  }
+  recount(holder);
+  return true;
+}
+
+void Transactions::note_wait(Transaction& waiter, Time now) const {
+  waiter.delays.add(waiter.waiting_since, now - waiter.waiting_since, settings_.longest_patience);
 }
 
 bool Transactions::acquire_one(Transaction& transaction, const Transaction::Wanted& wanted,
@@ -182,6 +243,7 @@ bool Transactions::acquire_one(Transaction& transaction, const Transaction::Want
   const auto take = [&](Granule granule, const Lock& lock) {
     if (transaction.awaits(granule) && is_doomed(transaction, granule, now)) {
       transaction.stood_aside = true;
+      note_wait(transaction, now);
       locks_.stop_waiting(transaction);
     }
     const bool was_waiting = transaction.waiting();
@@ -189,6 +251,7 @@ bool Transactions::acquire_one(Transaction& transaction, const Transaction::Want
       if (was_waiting) {
         transaction.granted_in = sessions_.find(transaction.session)->mailbox().summary().sent + 1;
         transaction.granted_at = now;
+        note_wait(transaction, now);
       }
       return true;
     }
@@ -199,12 +262,9 @@ bool Transactions::acquire_one(Transaction& transaction, const Transaction::Want
     }
     return false;
   };
-  if (!transaction.awaits(wanted.granule)) {
-    for (const Granule parent : above(wanted.granule)) {
-      if (!take(parent, wanted.lock.intention())) return false;
-    }
-  }
-  return take(wanted.granule, wanted.lock);
+  return (transaction.awaits(wanted.granule) ||
+          intend(transaction, wanted.granule, wanted.lock, take)) &&
+         take(wanted.granule, wanted.lock);
 }
 
 bool Transactions::outwait(Transaction& transaction, Time now) {
@@ -221,10 +281,11 @@ SmallVector<Granule, 2> Transactions::above(Granule granule) const {
 
 bool Transactions::covered_from_above(const Transaction& transaction, Granule granule,
                                       const Lock& lock) const {
-  return lock.write.empty() && std::ranges::any_of(above(granule), [&](Granule parent) {
-           const Lock* held = transaction.lock_on(parent);
-           return held != nullptr && held->read.objects.is_all();
-         });
+  if (!transaction.reads_widely() || !lock.write.empty()) return false;
+  return std::ranges::any_of(above(granule), [&](Granule parent) {
+    const Lock* held = transaction.lock_on(parent);
+    return held != nullptr && held->read.objects.is_all();
+  });
 }
 
 void Transactions::escalate(Transaction& transaction, Granule page, bool first_lock) {
@@ -277,6 +338,7 @@ void Transactions::withdraw(Transaction& transaction, const Failure& failure) {
 }
 
 void Transactions::end(Transaction& transaction) {
+  forget_absences(transaction);
   const bool cleared = clear_away(transaction);
   redo_bytes_ -= transaction.redo_bytes;
   if (Session* session = sessions_.find(transaction.session)) {
@@ -315,7 +377,8 @@ void Transactions::wake(std::uint64_t id) {
 }
 
 void Transactions::wake_at(std::uint64_t id, Time when) {
-  reviews_[id] = when;
+  Time& due = reviews_.try_emplace(id, when).first->second;
+  due = std::min(due, when);
   next_review_ = std::min(next_review_, when);
 }
 

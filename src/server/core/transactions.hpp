@@ -27,7 +27,7 @@ class Transactions {
                Callbacks& callbacks)
       : settings_(settings), sessions_(sessions), space_(space), callbacks_(callbacks) {}
 
-  Transaction& begin(Session& session, protocol::Begin begin, Time now);
+  Transaction& begin(Session& session, const protocol::Begin& begin, Time now);
   [[nodiscard]] Transaction* find(std::uint64_t id) const;
   [[nodiscard]] const auto& all() const { return transactions_; }
 
@@ -40,8 +40,16 @@ class Transactions {
   [[nodiscard]] bool add_step(Transaction& transaction, Transaction::Step step);
   // Takes the first step's locks, and says whether it has them all.
   [[nodiscard]] bool acquire(Transaction& transaction, Time now);
+  // Decides whether a certifier holds back new readers. It is `settled` once its callbacks are.
+  void set_bar(Transaction& certifier, bool settled, Time now);
   // Says whether nothing blocks a certifier.
   [[nodiscard]] bool outwait(Transaction& transaction, Time now);
+
+  // These two are in transactions_absences.cpp.
+  void trade(Transaction& transaction, const protocol::Trade& trade, Time now);
+  // K2: gives whoever needs a key absent that the certifier adds a lock in its way. False if the
+  // search goes on in a later turn.
+  [[nodiscard]] bool guard_absences(Transaction& certifier, Time now);
 
   // Tells the client, and fails the transaction's requests.
   void abort(Transaction& transaction, const Failure& failure);
@@ -70,6 +78,9 @@ class Transactions {
   [[nodiscard]] std::uint64_t overrulings() const { return overrulings_; }
 
  private:
+  // After more, a reader's patience is too long for it to be let past a certifier.
+  static constexpr std::uint32_t quick_retries = 2;
+
   // What the wasted turns of a granule's queue have lately shown.
   struct Lesson {
     Granule granule;
@@ -81,12 +92,21 @@ class Transactions {
   [[nodiscard]] Lesson& lesson_of(Granule granule, Time now);
 
   [[nodiscard]] SmallVector<Granule, 2> above(Granule granule) const;
+  // Calls `take(Granule, Lock)` for the intention locks that `lock` needs, until one fails.
+  template <class Take>
+  bool intend(Transaction& transaction, Granule granule, const Lock& lock, Take take) const;
   [[nodiscard]] bool covered_from_above(const Transaction& transaction, Granule granule,
                                         const Lock& lock) const;
   [[nodiscard]] bool acquire_one(Transaction& transaction, const Transaction::Wanted& wanted,
                                  Time now);
   [[nodiscard]] bool fits(const Transaction& transaction, const Transaction::Step& step) const;
   void queue_step(Transaction& transaction, Transaction::Step step);
+  // Has a waiter give up its place and what its first step has taken, and begin that again. Says
+  // whether it did: not after `most` times, nor if it would keep what is `held`.
+  [[nodiscard]] bool restart_step(Transaction& holder, std::optional<ObjectId> held, unsigned most,
+                                  Time now);
+  // As it leaves a queue.
+  void note_wait(Transaction& waiter, Time now) const;
   // Brings its session's totals up to date.
   void recount(Transaction& transaction);
   // Frees a turn's worth of what an ended transaction held, and says whether that was all.
@@ -95,7 +115,10 @@ class Transactions {
 
   // These are in transactions_waits.cpp.
   void review(Transaction& waiter, Time now);
-  void break_deadlock(Transaction& waiter, const std::vector<Blocker>& cycle, Time now);
+  void break_deadlock(Transaction& waiter, std::vector<Blocker> cycle, Time now);
+  // Says whether the blocker has got out of the way, at no cost but its place in the queues.
+  [[nodiscard]] bool make_way(const Transaction& waiter, const Blocker& blocker,
+                              unsigned most_restarts, Time now);
   void overrule(Transaction& holder, const Transaction& waiter, ObjectId object, Time now);
   void make_view(Transaction& holder, const Failure& failure, Time now);
   // For a lock that it took at `since`.
@@ -106,6 +129,14 @@ class Transactions {
   [[nodiscard]] bool is_doomed(const Transaction& waiter, Granule granule, Time now) const;
   void ask_for_answer(Session& session, Time now);
 
+  // These are in transactions_absences.cpp.
+  // While the holder may yet trade the lock that is in the way, gives the time to look again.
+  [[nodiscard]] std::optional<Time> ask_to_trade(const Blocker& blocker, const Transaction& waiter,
+                                                 Time now);
+  void guard_absences(Transaction& certifier, const PageRedo& redo, Time now);
+  void forget_absences(const Transaction& transaction);
+  [[nodiscard]] bool is_of_a_tree(PageId page) const;
+
   const Settings& settings_;
   Sessions& sessions_;
   const SpaceMap& space_;
@@ -113,6 +144,7 @@ class Transactions {
   LockTable locks_{settings_.longest_patience};
   HashMap<std::uint64_t, std::unique_ptr<Transaction>> transactions_;
   std::vector<std::unique_ptr<Transaction>> ended_;  // And not yet cleared away.
+  HashMap<tree::KeyPrint, SmallVector<Transaction*, 1>> absences_;
   std::uint64_t last_id_ = 0;
   std::deque<std::uint64_t> runnable_;
   std::map<std::uint64_t, Time> reviews_;  // When a waiter can next overrule someone, or go on.

@@ -3,19 +3,38 @@
 #include <mutex>
 
 #include "core/premises.hpp"
+#include "store/log_tail.hpp"
 
 namespace strake::server {
 
 // Where the archiver meets the rest of the server. It keeps one rule: at every moment either the
 // archive has every commit and every change to the accounts that was let through, or a problem is
 // reported. Thread-safe.
-class ArchiveGate {
+class ArchiveGate final : public storage::LogTail::Listener {
  public:
+  // How its callers tell the time and wait, so that a simulator can run them.
+  class Clock {
+   public:
+    virtual ~Clock() = default;
+    [[nodiscard]] virtual Time now() { return LeaseClock::now(); }
+    // It may return early.
+    virtual void sleep(std::unique_lock<std::mutex>& lock, Time deadline) {
+      changed_.wait_for(lock, deadline - now());
+    }
+    virtual void wake_all() { changed_.notify_all(); }
+
+   private:
+    std::condition_variable changed_;
+  };
+
   // The most that a commit waits, its wait behind the commit before it included.
   static constexpr std::chrono::milliseconds longest_wait{800};
 
-  // The log is forcing a commit or a change, which the archiver can take at once.
-  void on_news();
+  explicit ArchiveGate(Clock* clock = nullptr) : clock_(clock != nullptr ? *clock : real_clock_) {}
+  [[nodiscard]] Time now() { return clock_.now(); }
+
+  void on_news() override;
+  void on_force_ended() override;
   // Returns once the archive has `commit`, or is reported to be behind. With no archive, at once.
   void let_through(CommitNumber commit);
   // Likewise for the change to the accounts that has this revision. Says why the archive lacks it.
@@ -47,8 +66,8 @@ class ArchiveGate {
   // The archive has all the log up to `through` and `revision`. `quick` says that it could keep
   // pace with commits.
   void on_archived(CommitNumber through, std::uint64_t revision, bool quick);
-  // It is waiting for the log's disk, and not for its own.
-  void on_awaiting_log();
+  // Waits for forces of the log until `done`. That is no silence of the archive's disk.
+  void await_log(const std::function<bool()>& done);
   void on_failure(const std::string& reason);
   // Why a restore would not reach the present, if it would not.
   void on_survey(std::optional<std::string> problem);
@@ -56,13 +75,18 @@ class ArchiveGate {
   void on_gap(CommitNumber end);
 
  private:
+  template <class Done>
+  void sleep_until(std::unique_lock<std::mutex>& lock, Time deadline, Done done) {
+    while (!done() && now() < deadline) clock_.sleep(lock, deadline);
+  }
   void wait(std::unique_lock<std::mutex>& lock, CommitNumber commit, Time deadline);
   [[nodiscard]] bool wait_for_change(std::unique_lock<std::mutex>& lock, std::uint64_t revision,
                                      Time deadline);
   void note_silence();
 
+  Clock real_clock_;
+  Clock& clock_;
   std::mutex mutex_;  // Guards all of the rest.
-  std::condition_variable changed_;
   bool open_ = false;
   bool closed_ = false;
   bool news_ = false;

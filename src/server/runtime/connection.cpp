@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "model/limits.hpp"
+#include "net/crypto.hpp"
 #include "runtime/complaints.hpp"
 #include "runtime/link_figures.hpp"
 #include "runtime/service_host.hpp"
@@ -13,7 +14,8 @@ namespace {
 using Flow = net::Channel::Flow;
 
 constexpr std::size_t messages_per_turn = 4;
-constexpr std::size_t most_pages_in_front = 32;
+constexpr std::size_t most_pages_in_front = 64;
+constexpr std::ptrdiff_t most_cold_pages_in_front = 16;
 constexpr std::size_t large_message = 32 * limits::kib;
 
 // A reply that follows pages waits for these to cross the link, and for the rest of their frame.
@@ -24,7 +26,18 @@ constexpr std::size_t most_waiting_bytes = 2 * limits::mib;
 
 bool gives_way(const protocol::ClientMessage& message) {
   const auto* fetch = std::get_if<protocol::Fetch>(&message.request);
-  return fetch != nullptr && (fetch->bulk || fetch->pages.size() > most_pages_in_front);
+  const auto is_cold = [](const protocol::PageRequest& page) { return !page.part && !page.base; };
+  return fetch != nullptr &&
+         (fetch->bulk || fetch->pages.size() > most_pages_in_front ||
+          std::ranges::count_if(fetch->pages, is_cold) > most_cold_pages_in_front);
+}
+
+// In a crowd these give way too. So the backlog holds no locks, and what has begun takes no longer
+// than at other times.
+bool begins_work(const protocol::ClientMessage& message) {
+  const protocol::Disclosure& news = message.disclosure;
+  return std::holds_alternative<protocol::Fetch>(message.request) &&
+         (news.begun.empty() ? !news.anchored.empty() : news.begun.front().retries == 0);
 }
 
 }  // namespace
@@ -34,6 +47,7 @@ Connection::Connection(std::uint64_t id, Guest guest, ServiceHost& host)
       peer_(guest.peer),
       host_(host),
       guest_(std::move(guest)),
+      intake_({id, net::random_number()}),
       memory_(host.pool_, id, peer_, [this] {
         ousted_ = true;
         Task::wake();
@@ -67,6 +81,12 @@ void Connection::respond() {
 void Connection::dismiss(const protocol::Failure& last_words) {
   const Latched hold(latch_);
   if (!ending_) last_words_ = last_words;
+  Task::wake();
+}
+
+void Connection::take(const protocol::SideHeartbeat& beat) {
+  const Latched hold(latch_);
+  intake_.take(beat);
   Task::wake();
 }
 
@@ -175,16 +195,18 @@ void Connection::read(Reasons reasons) {
   hung_up_ = hung_up_ || (reasons & reason::hung_up) != 0;
   unread_ = unread_ || (reasons & reason::readable) != 0;
   const bool behind = (reasons & reason::spare) != 0;
-  if (postponed_ && !behind) return;
+  // A writer may be waiting for its answer to a callback, which would come after that message.
+  const bool called = (reasons & reason::woken) != 0 && next_ && begins_work(*next_);
+  if (postponed_ && !behind && !called) return;
   postponed_ = false;
-  serve_messages(behind);
+  serve_messages(behind, !called && worker_is_crowded());
   exchange_heartbeats();
 }
 
-void Connection::serve_messages(bool behind) {
+void Connection::serve_messages(bool behind, bool crowded) {
   for (std::size_t served = 0; !ending_ && host_.may_serve() && has_next(); ++served) {
     if (!host_.service_.is_ready_for(*session_)) return;
-    const bool long_one = gives_way(*next_);
+    const bool long_one = gives_way(*next_) || (crowded && begins_work(*next_));
     if (served == messages_per_turn || (long_one && (!behind || served > 0))) {
       return postpone_reading();
     }
@@ -257,7 +279,7 @@ bool Connection::read_frame() {
     disconnected_ = true;
     return false;
   }
-  if (channel.trickled(LeaseClock::now())) intake_.note_arriving();
+  if (const Time now = LeaseClock::now(); channel.trickled(now)) intake_.note_arriving(now);
   unread_ = hung_up_ || !channel.drained();
   if (unread_) postpone_reading();
   return false;
@@ -286,7 +308,7 @@ void Connection::finish() {
     }
     channel.close();
     guest_.reset();
-    intake_ = {};
+    intake_ = net::Intake();
     memory_.let_go();
     session.swap(session_);
   }

@@ -33,6 +33,7 @@ class Connection final : public Task, public serving::Outlet {
   void respond();
   // It ends in its next turn.
   void dismiss(const protocol::Failure& last_words);
+  void take(const protocol::SideHeartbeat& beat);
   // Adds its traffic and its round trip, as TCP has measured them.
   void describe(core::HostReport& report);
 
@@ -47,7 +48,7 @@ class Connection final : public Task, public serving::Outlet {
   // Says whether the service should hear that it may build pages again.
   [[nodiscard]] bool write(Reasons reasons);
   void read(Reasons reasons);
-  void serve_messages(bool behind);
+  void serve_messages(bool behind, bool crowded);
   [[nodiscard]] bool has_next();
   // Whether few enough replies are waiting to be built or sent.
   [[nodiscard]] bool may_take_in();

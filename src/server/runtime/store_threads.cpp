@@ -13,6 +13,7 @@ constexpr int maintainers = 4;
 // Twice as many as the store lets one commit keep.
 constexpr int readers = 8;
 constexpr auto maintainer_rest = std::chrono::milliseconds(10);
+constexpr auto room_maker_rest = std::chrono::milliseconds(25);
 constexpr std::uint64_t steps_per_report = 64;
 
 }  // namespace
@@ -32,6 +33,7 @@ StoreThreads::StoreThreads(Store& store, Signal& flush_wanted, std::function<voi
   };
   start("strake-log", &StoreThreads::write);
   start("strake-index", &StoreThreads::index);
+  start("strake-room", &StoreThreads::make_room);
   for (int i = 0; i < maintainers; ++i) start("strake-clean", &StoreThreads::maintain);
   for (int i = 0; i < readers; ++i) start("strake-fetch", &StoreThreads::read_for_commits);
 }
@@ -53,6 +55,13 @@ void StoreThreads::write() {
 void StoreThreads::index() {
   set_priority(Priority::urgent);
   while (index_wanted_.wait()) driver_.index();
+}
+
+void StoreThreads::make_room() {
+  set_priority(Priority::background);
+  while (!stopping_ && !alarm_.sounded()) {
+    if (!store_.make_room()) std::this_thread::sleep_for(room_maker_rest);
+  }
 }
 
 void StoreThreads::maintain() {
