@@ -8,7 +8,7 @@
 
 namespace strake::history {
 
-void Worker::work_at_shelf() try {
+void Worker::work_at_shelf(Duration begin) try {
   const Layout::Fixture fixture = dice_.pick(steps_.layout().shelf);
   if (dice_.percent(10)) return break_a_check_out();
   if (!keeper_.empty()) clear_check_outs();
@@ -26,7 +26,7 @@ void Worker::work_at_shelf() try {
 } catch (const OutcomeUnknown& doubt) {
   if (doubt.id() == offered_) throw;
   // The library made this update itself, so no Recording has noted it.
-  world_.record(Attempt{world_.machine, world_.process, world_.now(), world_.now(), doubt.id()});
+  world_.record(Attempt{world_.machine, world_.process, begin, world_.now(), doubt.id()});
   grapevine_.transactions.tell(doubt.id());
 }
 

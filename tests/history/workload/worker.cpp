@@ -72,7 +72,7 @@ void Worker::act() {
     return work_under_claim(dice_.percent(60) ? steps_.first_fixture() : steps_.any_fixture());
   }
   if (shape_.totals > 0 && dice_.percent(shape_.totals / 2)) return use_fickle_total();
-  if (shape_.shelf > 0 && dice_.percent(shape_.shelf)) return work_at_shelf();
+  if (shape_.shelf > 0 && dice_.percent(shape_.shelf)) return work_at_shelf(world_.now());
   if (dice_.percent(shape_.uploads)) return upload();
   if (dice_.percent(shape_.watches)) return watch();
   if (dice_.percent(shape_.shares)) return share_snapshot();

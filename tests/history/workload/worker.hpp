@@ -52,7 +52,7 @@ class Worker {
   bool is_unchanged(const std::string& draft, const std::string& found);
   void edit_and_undo();
   void use_fickle_total();
-  void work_at_shelf();
+  void work_at_shelf(Duration begin);
   void work_under_check_out(const Layout::Fixture& fixture);
   void clear_check_outs();
   void break_a_check_out();
