@@ -70,6 +70,21 @@ TEST_F(CheckOutRules, AnAdministratorCanGiveUpThoseThatAreLost) {
   EXPECT_EQ(bo.check_outs().size(), 1);
 }
 
+TEST_F(CheckOutRules, AServerThatKnowsThemMendsTheirPageWithTheNextChange) {
+  checkpoint();
+  restart_server();
+  flip();
+  client::Client tool(std::make_unique<Link>(scheduler, world.add_workstation("operator")),
+                      {.account = "operator", .cache_bytes = limits::mib, .timeout = 60s});
+  client::Work backup(tool);  // A backup checks the stored images, and so finds the damage.
+  std::ignore = backup.inventory(/*credentials=*/true);
+  std::ignore = backup.read_pages(std::array{check_out_page}, /*bulk=*/true);
+  std::ignore = bo.check_out(q);
+  checkpoint();
+  restart_server();
+  EXPECT_EQ(bo.check_outs().size(), 2);
+}
+
 TEST_F(CheckOutRules, NoClientWritesTheirPage) {
   for (const char* name : {"editor", "administrator"}) {
     RawClient raw(world, name);

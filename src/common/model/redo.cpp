@@ -48,6 +48,14 @@ Record next_record(Decoder& records) {
   return {operation, offset, {serial, kind, records.take(size)}};
 }
 
+void note_adds(const Record& record, PageRedo& section) {
+  if (!record.adds()) return;
+  if (record.offset != 0 || section.clears || !Adds(record.object.bytes).is_well_formed()) {
+    throw Malformed("a redo record has bad adds");
+  }
+  section.adds = true;
+}
+
 }  // namespace
 
 PageRedo PageRedo::parse(PageId page, Bytes records) {
@@ -63,12 +71,7 @@ PageRedo PageRedo::parse(PageId page, Bytes records) {
       throw Malformed("redo records are out of order");
     }
     if (!clears) least_serial = std::uint64_t{object.serial} + 1;
-    if (record.adds()) {
-      if (offset != 0 || section.clears || !Adds(object.bytes).is_well_formed()) {
-        throw Malformed("a redo record has bad adds");
-      }
-      section.adds = true;
-    }
+    note_adds(record, section);
     section.clears |= clears;
     section.erases |= clears || operation == Operation::erase;
     section.patches |= !section.clears && operation == Operation::patch;
