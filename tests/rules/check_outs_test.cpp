@@ -72,13 +72,15 @@ TEST_F(CheckOutRules, AnAdministratorCanGiveUpThoseThatAreLost) {
 
 TEST_F(CheckOutRules, AServerThatKnowsThemMendsTheirPageWithTheNextChange) {
   checkpoint();
+  server.options.store.memory_bytes = 64 * limits::kib;
   restart_server();
+  for (int round = 0; round < 3; ++round) {  // This pushes their page out of the server's cache.
+    for (const ObjectId id : objects.many) std::ignore = truth(id);
+  }
   flip();
   client::Client tool(std::make_unique<Link>(scheduler, world.add_workstation("operator")),
                       {.account = "operator", .cache_bytes = limits::mib, .timeout = 60s});
-  client::Work backup(tool);  // A backup checks the stored images, and so finds the damage.
-  std::ignore = backup.inventory(/*credentials=*/true);
-  std::ignore = backup.read_pages(std::array{check_out_page}, /*bulk=*/true);
+  ASSERT_FALSE(client::Work(tool).read_page(check_out_page).whole());
   std::ignore = bo.check_out(q);
   checkpoint();
   restart_server();
