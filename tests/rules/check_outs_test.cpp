@@ -71,11 +71,16 @@ TEST_F(CheckOutRules, AnAdministratorCanGiveUpThoseThatAreLost) {
 }
 
 TEST_F(CheckOutRules, AServerThatKnowsThemMendsTheirPageWithTheNextChange) {
+  const auto filler = bo.update([&](Transaction& tx) {
+    std::vector<ObjectId> made(6000);
+    for (ObjectId& id : made) id = tx.create(file, bytes_of(std::string(2000, 'x')));
+    return made;
+  });
   checkpoint();
   server.options.store.memory_bytes = 64 * limits::kib;
   restart_server();
   for (int round = 0; round < 3; ++round) {  // This pushes their page out of the server's cache.
-    for (const ObjectId id : objects.many) std::ignore = truth(id);
+    connect("reader").view([&](View& view) { view.prefetch(filler); });
   }
   flip();
   client::Client tool(std::make_unique<Link>(scheduler, world.add_workstation("operator")),
