@@ -18,7 +18,8 @@ class CheckOutTest(ServerTest):
         self.db.break_check_out(number)
         (listed,) = self.db.check_outs()
         self.assertEqual(
-            listed, (number, "admin", "bilge", listed.since, [self.bolt], {file: "block 7"}, "admin")
+            listed,
+            (number, "admin", "bilge", listed.since, [self.bolt], {file: "block 7"}, "admin"),
         )
         with self.assertRaises(strake.ClaimLost):
             self.db.update(lambda tx: tx.require_check_out(number))
