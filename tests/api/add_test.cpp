@@ -218,6 +218,35 @@ TEST_F(Adds, ToManyPagesTakeFewRoundTripsAndOneRerunIfSomeAreLarge) {
   EXPECT_EQ(runs, 3);
 }
 
+TEST(AddsToASmallServer, NeedNoRerunOnMorePagesThanItCaches) {
+  ServerProcess server({.memory = "16MiB"});
+  Database db = Database::connect(server.url());
+  const FileId file = db.update([](Transaction& tx) { return tx.create_file("totals"); });
+  std::vector<ObjectId> ids;
+  for (int batch = 0; batch < 10; ++batch) {
+    Transaction tx = db.begin();
+    for (int i = 0; i < 1000; ++i) {
+      const ObjectId id = tx.create(file, bytes_of(totals({0}, 1000)));
+      if (i % 10 == 0) ids.push_back(id);
+    }
+    tx.commit();
+  }
+  const auto add_after_a_restart = [&] {
+    server.stop();
+    server.start();
+    Database adder = Database::connect(server.url());
+    Transaction tx = adder.begin();
+    for (const ObjectId id : ids) tx.add(id, 0, 7);
+    tx.commit();
+  };
+  add_after_a_restart();
+  db.update([&](Transaction& tx) { tx.write(ids[500], bytes_of("short")); });
+  EXPECT_THROW(add_after_a_restart(), Misuse);
+  db.update([&](Transaction& tx) { tx.erase(ids[500]); });
+  EXPECT_THROW(add_after_a_restart(), NotFound);
+  db.view([&](View& view) { EXPECT_EQ(text_of(view.read(ids.back())), totals({7}, 1000)); });
+}
+
 TEST_F(Adds, AreAppliedOnceThroughCrashes) {
   for (int round = 1; round <= 3; ++round) {
     for (int i = 0; i < 20; ++i) add(db, 1);

@@ -450,7 +450,7 @@ Admission Store::vouch_for(const Redo& part, Vouchers& vouchers) {
   Admission admission = Admission::granted;
   for (const PageRedo& redo : part.pages()) {
     if (!redo.needs_image) continue;
-    admission = std::max(admission, state_->contents.builder.vouch_for(redo.page, vouchers));
+    admission = std::max(admission, state_->contents.builder.vouch_for(redo, vouchers));
   }
   return admission;
 }
