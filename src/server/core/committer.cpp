@@ -155,8 +155,11 @@ bool Committer::upload(Transaction& transaction, Redo part, Time now) {
                           static_cast<std::int64_t>(limits::redo_part);
   transaction.next_part_due =
       std::min(std::max(transaction.next_part_due, now) + earned, now + settings_.upload_pace);
-  // So that any read is under way by its turn.
-  std::ignore = store_.vouch_for(part, transaction.vouchers);
+  // So that any read is under way by its turn. But adds are checked against what is read, so that
+  // must follow their X locks.
+  if (std::ranges::none_of(part.pages(), &PageRedo::adds)) {
+    std::ignore = store_.vouch_for(part, transaction.vouchers);
+  }
   if (part.size() > 0) transactions_.add_part(transaction, std::move(part));
   return true;
 }
