@@ -217,7 +217,7 @@ Keep Upkeep::keep_for(const protocol::PageRequest& request, Copy* copy, Time now
 }
 
 void Upkeep::add_requests(protocol::Fetch& fetch, Time now) {
-  fetch.with_redo = redo_accounts_.in_credit();
+  static const bool off=getenv("NOREDO"); if (!off) fetch.with_redo = redo_accounts_.in_credit();
   std::vector<protocol::PageRequest>& requests = fetch.upkeep;
   while (requests.size() < most_refreshes) {
     const auto due = refreshes_.take();

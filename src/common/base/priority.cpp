@@ -29,6 +29,7 @@ constexpr int most_niceness = 19;
 }  // namespace
 
 void set_priority(Priority priority) {
+  if (getenv("NOPRIO")) return;
   SchedulingAttributes own;
   if (priority == Priority::normal || syscall(SYS_sched_getattr, 0, &own, sizeof own, 0) != 0 ||
       own.policy != SCHED_OTHER) {

@@ -82,6 +82,7 @@ std::size_t cpu_share() {
 }
 
 void set_cpu_aside() {
+ if (getenv("NOASIDE")) return;
   CpuSet rest = usable_cpus();
   const int cpu = sched_getcpu();  // So two servers choose the same one only by chance.
   if (cpu < 0 || cpu_share() < std::max(count_cpus(rest), fewest_cpus_to_spare_one)) return;

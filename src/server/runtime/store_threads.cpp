@@ -47,12 +47,14 @@ StoreThreads::~StoreThreads() {
 void StoreThreads::write() {
   // It wakes several times in each force, and must not queue for a CPU (journal/39).
   net::move_to_cpu_set_aside();
+  if (getenv("IDX")) net::move_to_cpu_set_aside();
   set_priority(Priority::urgent);
   for (Time due = never; flush_wanted_.wait_until(due) && !alarm_.sounded();) due = driver_.write();
   if (!alarm_.sounded()) driver_.finish();
 }
 
 void StoreThreads::index() {
+  if (getenv("IDX")) net::move_to_cpu_set_aside();
   set_priority(Priority::urgent);
   while (index_wanted_.wait()) driver_.index();
 }

@@ -255,7 +255,7 @@ void Task::continue_later() {
   Worker::line_up(*this, Worker::Place::behind);
 }
 
-bool Task::worker_is_crowded() { return Worker::is_crowded(); }
+bool Task::worker_is_crowded() { static const bool off=getenv("NOCROWD"); return !off && Worker::is_crowded(); }
 
 void Task::watch(int descriptor) {
   descriptor_ = descriptor;
