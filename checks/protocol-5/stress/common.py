@@ -179,14 +179,14 @@ def many(items): items = list(items); return u32(len(items)) + b"".join(items)
 def maybe(b): return b"\0" if b is None else b"\1" + b
 def serials(ranges): return many(u32(a) + u32(b) for a, b in ranges)
 def on_page(page, ranges): return u32(page) + serials(ranges)
-def begin(key, age=0, retries=0, yields=0, label=""): return u64(key) + u64(age) + u32(retries) + u8(yields) + text(label) + u64(0)
-def progress(key, read=(), written=(), adopted=()): return u64(key) + many(read) + many(written) + many(adopted)
+def begin(key, age=0, retries=0, yields=0, label=""): return u64(key) + u64(age) + u32(retries) + u8(yields) + text(label) + u64(0) + u8(0) + many([]) + u64(2**63 - 1)
+def progress(key, read=(), written=(), adopted=()): return u64(key) + many(read) + many(written) + many(adopted) + many([])
 def want(page, ranges=(), current_at=None, keep=2):
     base = None if current_at is None else u64(current_at) + serials([(0, 2**32 - 1)])
     return u32(page) + serials(ranges) + u8(0) + u8(keep) + maybe(base)
 def fetch(key, pages, bulk=0, for_update=0, upkeep=()):
     return (b"\1" + u64(key) + u8(bulk) + u8(for_update) + u32(0) + many(pages) + many(upkeep) +
-            u8(1) + many([]) + u32(0) + u8(0) + many([]) + many([]))
+            u8(1) + many([]) + u32(0) + u8(0) + many([]) + many([]) + many([]))
 def commit(key, sequence, redo=b""): return b"\6" + u64(key) + u64(sequence) + text(redo)
 def ask_outcome(history, epoch, session, sequence): return b"\7" + u64(history) + u64(epoch) + u64(session) + u64(sequence)
 def take_watch(key, objects=(), files=()): return b"\x0c" + u64(key) + many(objects) + many(map(u32, files)) + maybe(None) + u64(2**63 - 1)
@@ -259,11 +259,12 @@ class Wire:
         for _ in range(take(4)):
             compact(), compact()
             for _ in range(2 * compact()): compact()
+            take(compact())
         for _ in range(take(4)): take(8), failure(), optional()
         for _ in range(take(4)): take(28), skip(1)
         skip(8)
         for _ in range(take(4)): take(4), skip(8)
-        skip(8), take(1)
+        skip(8), skip(4), take(1)
         answered, count = [], take(4)
         for _ in range(count):
             answered.append(take(8))
@@ -274,8 +275,8 @@ class Wire:
             elif kind == 7: skip(1)
             elif kind != 0:
                 assert len(answered) == count, f"cannot pass a reply of kind {kind}"
-                at = len(frame)
-        assert at == len(frame), "the message was misread"
+                at = len(frame) - 8
+        assert at + 8 == len(frame), "the message was misread"
         return answered
 
     def await_answers(self, count):
