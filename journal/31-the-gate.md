@@ -83,3 +83,8 @@ that was profiled it went mostly on page faults. These were looked at and left:
 - Two ctests that begin at once in a fresh build folder both write its lists of tests, which then hold some twice. The gate never runs two in one folder.
 - `tests/known/run.py` called every outcome but a pass "skipped" or "expected failure". In a suite that must pass, it also skipped a test if the
   runner itself or `mkfs` failed. It now has a verdict for each kind, and there only a machine's lack skips.
+
+## Probes under AddressSanitizer
+
+With the probes of contention, `Seeds.ReachEveryProbe` took 72 s in the release build and 1,029 s under AddressSanitizer, on a busy machine, where its limit is 1,500.
+It now runs only in the release build. It judges no history, and `FixedSeeds` still runs 900 seeds under that sanitizer. Any later seeds that it needed no longer run there.
