@@ -184,13 +184,13 @@ bool LockTable::admit_readers(Locker& locker, PageId page) {
   return true;
 }
 
-bool LockTable::demote(Locker& locker, ObjectId object) {
-  Hold& hold = *locker.holds_.at(Granule::of(page_of(object)));
+bool LockTable::demote(Locker& locker, PageId page, const ObjectSet& objects) {
+  Hold& hold = *locker.holds_.at(Granule::of(page));
   ObjectSet& written = hold.lock.write.objects;
-  if (!written.contains(serial_of(object))) return false;
+  if (!written.overlap(objects)) return false;
   locker.runs_ -= hold.lock.runs();
   locker.weight_ -= hold.lock.weight();
-  written = written.without(ObjectSet(serial_of(object)));
+  written = written.without(objects);
   locker.runs_ += hold.lock.runs();
   locker.weight_ += hold.lock.weight();
   if (written.empty()) {

@@ -98,8 +98,8 @@ class LockTable {
   void release_reads(Locker& locker);
   // Takes one lock from a locker that has not begun to certify.
   void revoke(Locker& locker, Granule granule);
-  // Likewise leaves it only its read lock on the object. Says whether it had the write lock too.
-  bool demote(Locker& locker, ObjectId object);
+  // Likewise leaves it only its read locks on the objects. Says whether it had a write lock too.
+  bool demote(Locker& locker, PageId page, const ObjectSet& objects);
   // Has its lock on the page hold no readers back. Says whether that did.
   bool admit_readers(Locker& locker, PageId page);
   // Takes away its read lock on the object. Gives whoever has the write lock, if anyone has.

@@ -52,6 +52,7 @@ struct Transaction : Locker {
   std::vector<Key> outer;  // Its session's updates that cannot go on until it has ended.
 
   std::vector<ObjectId> contested;  // What it has fetched of the objects that others have lost.
+  HashMap<PageId, ObjectSet> reserved_writes;
 
   // When it was first asked to trade a leaf's header, and is next to be.
   struct Asking {

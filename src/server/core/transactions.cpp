@@ -12,6 +12,9 @@ namespace {
 
 using Phase = Transaction::Phase;
 
+// After more, a request that begins again takes first the lock that it is waiting for.
+constexpr unsigned restarts_in_order = 8;
+
 std::size_t weight_of(const protocol::PageRequest& request) {
   const std::size_t known = request.base ? request.base->known.ranges().size() : 0;
   return sizeof request + (request.objects.ranges().size() + known) * sizeof(ObjectSet::Range);
@@ -224,16 +227,26 @@ bool Transactions::restart_step(Transaction& holder, std::optional<ObjectId> hel
     return false;
   }
   probe<"unanswered request gave up its locks">();
+  // If it always went to the back, it might never reach the head of a long queue.
+  const bool keeps_place = held && step.restarts >= restarts_in_order;
   ++step.restarts;
   step.granted = 0;
-  note_wait(holder, now);
-  locks_.stop_waiting(holder);
+  if (!keeps_place) {
+    note_wait(holder, now);
+    locks_.stop_waiting(holder);
+  }
   for (const auto& [granule, lock, first] : taken) {
     ++steps_taken;
     holder.pending.runs += lock.runs();
     holder.pending.weight += lock.weight();
     if (first && granule.level == Level::page && holder.lock_on(granule) != nullptr)
       locks_.revoke(holder, granule);
+  }
+  if (keeps_place) {
+    const auto awaited = step.wanted.begin() + std::ssize(taken);
+    std::rotate(step.wanted.begin(), awaited, awaited + 1);
+    holder.overruled_at = never;
+    holder.search_for_deadlock = true;
   }
   recount(holder);
   return true;

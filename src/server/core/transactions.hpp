@@ -101,7 +101,7 @@ class Transactions {
                                  Time now);
   [[nodiscard]] bool fits(const Transaction& transaction, const Transaction::Step& step) const;
   void queue_step(Transaction& transaction, Transaction::Step step);
-  // Has a waiter give up its place and what its first step has taken, and begin that again. Says
+  // Has a waiter give up what its first step has taken, and begin that again. Says
   // whether it did: not after `most` times, nor if it would keep what is `held`.
   [[nodiscard]] bool restart_step(Transaction& holder, std::optional<ObjectId> held, unsigned most,
                                   Time now);

@@ -28,7 +28,8 @@ void Transactions::end_wait_within(Transaction& holder, Transaction& waiter, Obj
   // A relay holds readers back only to spare its writers, so that is no conflict.
   if (locks_.admit_readers(holder, page_of(object))) return wake(waiter.id());
   // A turn's write lock was only a guess. If it does write, its commit asks for that again.
-  if (std::ranges::count(holder.contested, object) > 0 && locks_.demote(holder, object)) {
+  if (std::ranges::count(holder.contested, object) > 0 &&
+      locks_.demote(holder, page_of(object), ObjectSet(serial_of(object)))) {
     recount(holder);
     return wake(waiter.id());
   }
