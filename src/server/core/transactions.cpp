@@ -88,9 +88,10 @@ bool Transactions::verify_reads(Transaction& transaction,
   std::optional<ObjectId> lost = sessions_.find(transaction.session)->mailbox().overwritten(reads);
   for (const auto& [page, objects] : reads) {
     if (!lost) lost = locks_.overwritten(transaction, page, objects, changes);
-    // Its client has no lock there that the writer must still wait for.
-    if (!lost && callbacks_.all_answered(page))
-      lost = locks_.being_certified(transaction, page, objects, changes);
+    if (lost) break;
+    lost = locks_.being_certified(transaction, page, objects, changes);
+    // Its client may have a lock there that the writer must still wait for.
+    if (lost && !callbacks_.all_answered(page)) lost.reset();
   }
   if (!lost) return true;
   probe<"cached read overwritten">();
@@ -375,9 +376,9 @@ void Transactions::end(Transaction& transaction) {
 // Until then its pages are not retained, and that is all that anyone can notice.
 bool Transactions::clear_away(Transaction& transaction) {
   const std::size_t most = settings_.steps_per_turn;
-  for (std::size_t i = 0; i < most && transaction.called_back > 0; ++i) {
-    callbacks_.finish(transaction.pages[--transaction.called_back]);
-  }
+  const std::size_t pages = std::min(most, transaction.called_back);
+  transaction.called_back -= pages;
+  callbacks_.finish({transaction.pages.data() + transaction.called_back, pages});
   return locks_.release(transaction, most) && transaction.called_back == 0;
 }
 
