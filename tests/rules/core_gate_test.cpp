@@ -34,5 +34,94 @@ TEST(CoreGate, AFailureInsideKeepsNobodyOut) {
   EXPECT_NE(service.report(), nullptr);
 }
 
+// While it says that the core is busy, messages are parked until a test rings the timer.
+struct BusyHost final : serving::Host {
+  void flush() override {}
+  void halt(const std::string& /*reason*/) override {}
+  void set_timer(Time /*due*/) override {}
+  void defer(serving::Job job) override { job.run(serving::Job::at_once); }
+  Time now() override { return {}; }
+  bool keeps_core_busy() override { return busy; }
+
+  bool busy = false;
+};
+
+struct Replies final : serving::Outlet {
+  void send(const protocol::ServerFrame& frame) override {
+    if (const auto* message = std::get_if<protocol::ServerMessage>(&frame)) {
+      for (const protocol::Answer& answer : message->answers) all.push_back(answer.reply);
+    }
+  }
+  bool congested(unsigned /*under_way*/) override { return false; }
+  void wake() override {}
+  void resume() override {}
+  void close() override {}
+
+  std::vector<protocol::Reply> all;
+};
+
+class CrowdedGate : public testing::Test {
+ protected:
+  using Session = std::shared_ptr<serving::Session>;
+
+  static Disk& with_database(Disk& disk) {
+    Store::create(disk, 1, StoreOptions::tiny());
+    return disk;
+  }
+  Session connect() { return service.on_open(replies, {.role = Role::read_write}, {}); }
+  void open_update(const Session& session) {
+    service.on_message(*session, {.disclosure = {.begun = {{7}}}, .request = protocol::Fetch{7}});
+  }
+  void park_a_crowd() {
+    host.busy = true;
+    while (crowd.size() < 100) crowd.push_back(connect());
+    for (const Session& session : crowd) open_update(session);
+  }
+  std::ptrdiff_t parked() {
+    return std::ranges::count_if(crowd,
+                                 [&](const Session& one) { return !service.is_ready_for(*one); });
+  }
+
+  SimDisk disk{1};
+  Store store{with_database(disk), StoreOptions::tiny(), 1};
+  BusyHost host;
+  serving::Service service{{.signing_key = "unused"}, store, host, nullptr};
+  const std::shared_ptr<Replies> replies = std::make_shared<Replies>();
+  std::vector<Session> crowd;
+};
+
+TEST_F(CrowdedGate, ASessionThatIsCalledBackPassesTheOthersThatOpenUpdates) {
+  const Session writer = connect();
+  const Session holder = connect();
+  service.on_message(*writer, {.request = protocol::TakePages{.count = 1}});
+  service.on_forced(store.flush().value());
+  service.respond(*writer);
+  const auto fresh = std::get<protocol::FreshPages>(replies->all.at(0));
+  service.on_message(*holder,
+                     {.renew = Time(),
+                      .disclosure = {.anchored = {1}},
+                      .request = protocol::Fetch{.key = 1, .pages = {{.page = fresh.run.first}}}});
+  ASSERT_EQ(std::get<protocol::Pages>(replies->all.at(1)).pages.at(0).standing,
+            protocol::Standing::retained);
+
+  park_a_crowd();
+  open_update(holder);
+  RedoBuilder redo;
+  redo.put(object_id(fresh.run.first, fresh.first_serial), Kind::plain, {});
+  service.on_message(
+      *writer, {.disclosure = {.begun = {{1}}}, .request = protocol::Commit{1, 1, redo.finish()}});
+  while (!service.is_ready_for(*holder)) std::ignore = service.on_timer();
+  EXPECT_GT(parked(), 50);
+}
+
+TEST_F(CrowdedGate, WhatAVisitorLeavesIsRunByThreadsThatPassWithNoTimer) {
+  const Session passer = connect();
+  park_a_crowd();
+  std::ignore = service.on_timer();
+  ASSERT_GT(parked(), 0);
+  for (std::size_t i = 0; i < crowd.size(); ++i) service.on_message(*passer, {});
+  EXPECT_EQ(parked(), 0);
+}
+
 }  // namespace
 }  // namespace strake::test

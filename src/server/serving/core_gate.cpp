@@ -1,8 +1,6 @@
 #include "serving/core_gate.hpp"
 
-#include <array>
-#include <ranges>
-
+#include "base/probe.hpp"
 #include "core/parts.hpp"
 
 namespace strake::serving {
@@ -24,17 +22,32 @@ void CoreGate::submit(Session& session, protocol::MessageNumber number,
                       protocol::ClientMessage message, bool awaited) {
   session.begin_message();
   const bool gives_way = !awaited && only_opens(message);
-  auto parked = std::make_unique<Parked>(
-      Parked{session.shared_from_this(), number, std::move(message), host_.now()});
+  Line parked;
+  parked.push_back({session.shared_from_this(), number, std::move(message), host_.now()});
   const bool feigned = host_.keeps_core_busy();
   {
     const Latched latched(parked_latch_);
-    (gives_way ? opening_ : continuing_).push_back(std::move(parked));
+    if (gives_way) openers_[&session] = parked.begin();
+    Line& line = gives_way ? opening_ : continuing_;
+    line.splice(line.end(), parked);
     if (visitors_ > 0) return;
     if (!feigned) ++visitors_;
   }
-  if (feigned) return host_.set_timer(host_.now());
-  Visit visit{.caller = &session};
+  feigned ? host_.set_timer(host_.now()) : run_some(&session);
+}
+
+void CoreGate::help() {
+  if (!deserted_.load(std::memory_order_relaxed)) return;
+  {
+    const Latched latched(parked_latch_);
+    if (visitors_ > 0 || !deserted_.exchange(false)) return;
+    ++visitors_;
+  }
+  run_some(nullptr);
+}
+
+void CoreGate::run_some(const Session* caller) {
+  Visit visit{.caller = caller};
   {
     const Latched latched(latch_);
     end_visit(visit);
@@ -50,43 +63,55 @@ void CoreGate::announce_visit() {
 void CoreGate::run_callers_message(Visit& visit) {
   if (visit.caller == nullptr || !visit.caller->has_message()) return;
   parked_latch_.lock();
-  std::array earlier{std::exchange(continuing_, {}), std::exchange(opening_, {})};
+  visit.run.splice(visit.run.end(), continuing_);
+  visit.run.splice(visit.run.end(), opening_);
+  openers_.clear();
   parked_latch_.unlock();
-  for (auto& parked : std::views::join(earlier)) run(std::move(parked), visit);
+  for (Parked& parked : visit.run) run(parked);
 }
 
-std::unique_ptr<CoreGate::Parked> CoreGate::take_next() {
+bool CoreGate::take_next(Line& run) {
   const bool opens = continuing_.empty() || (!opening_.empty() && passed_++ == most_to_pass);
   Line& line = opens ? opening_ : continuing_;
-  if (line.empty()) return nullptr;
-  if (opens) passed_ = 0;
-  auto next = std::move(line.front());
-  line.pop_front();
-  return next;
+  if (line.empty()) return false;
+  if (opens) {
+    passed_ = 0;
+    openers_.erase(line.front().session.get());
+  }
+  run.splice(run.end(), line, line.begin());
+  return true;
 }
 
-void CoreGate::run(std::unique_ptr<Parked> parked, Visit& visit) {
+void CoreGate::hasten(const Session& session) {
+  const Latched latched(parked_latch_);
+  const auto opener = openers_.find(&session);
+  if (opener == openers_.end()) return;
+  probe<"parked message hastened">();
+  continuing_.splice(continuing_.end(), opening_, opener->second);
+  openers_.erase(opener);
+}
+
+void CoreGate::run(Parked& parked) {
   const Time now = host_.now();
-  const coherence::SessionId session = parked->session->holder().id;
+  const coherence::SessionId session = parked.session->holder().id;
   try {
-    core_.on_message(session, parked->number, parked->message, now);
+    core_.on_message(session, parked.number, parked.message, now);
   } catch (const coherence::Violation& violation) {
     core_.on_violation(session, violation, now);
   }
-  traffic_.core_waits.add(now - parked->since);
-  visit.run.push_back(std::move(parked));
+  traffic_.core_waits.add(now - parked.since);
 }
 
 void CoreGate::end_visit(Visit& visit) {
-  bool deserted = false;  // Messages are parked, and nobody is coming.
-  for (;;) {
-    parked_latch_.lock();
-    auto next = visitors_ == 1 && visit.run.size() < most_in_a_visit ? take_next() : nullptr;
-    if (!next) deserted = --visitors_ == 0 && !(continuing_.empty() && opening_.empty());
+  parked_latch_.lock();
+  while (visitors_ == 1 && visit.run.size() < most_in_a_visit && take_next(visit.run)) {
     parked_latch_.unlock();
-    if (!next) break;
-    run(std::move(next), visit);
+    run(visit.run.back());
+    parked_latch_.lock();
   }
+  const bool deserted = --visitors_ == 0 && !(continuing_.empty() && opening_.empty());
+  if (deserted != deserted_) deserted_ = deserted;
+  parked_latch_.unlock();
   visit.effects = core_.take_effects();
   const Time due = visit.effects.timer;
   if (due < std::exchange(timer_, due)) visit.timer = due;
@@ -99,13 +124,13 @@ void CoreGate::carry_out(const Visit& visit) {
   if (effects.halt) host_.halt(*effects.halt);
   for (const auto& [peer, reason] : effects.ousted) host_.note_ousted(peer, reason);
   if (effects.flush) host_.flush();
-  for (const auto& parked : visit.run) {
-    parked->session->finish_message(parked->number, parked->message.disclosure.evicted);
+  for (const Parked& parked : visit.run) {
+    parked.session->finish_message(parked.number, parked.message.disclosure.evicted);
   }
   for (const auto& woken : effects.woken) {
-    if (const auto responder = woken.lock(); responder && responder.get() != visit.caller) {
-      responder->wake();
-    }
+    const auto session = std::static_pointer_cast<Session>(woken.lock());
+    if (session && session->has_message()) hasten(*session);
+    if (session && session.get() != visit.caller) session->wake();
   }
   if (effects.slow_commit && premises_ != nullptr) premises_->on_slow_commit(*effects.slow_commit);
 }

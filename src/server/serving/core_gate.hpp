@@ -1,5 +1,5 @@
 #pragma once
-#include <deque>
+#include <list>
 
 #include "core/core.hpp"
 #include "serving/session.hpp"
@@ -11,10 +11,12 @@ namespace strake::serving {
 // 1. A message never waits for the core on its thread. If the core is busy the message is *parked*,
 //    and whoever is inside runs it. So a thread that loses its CPU there holds up no view, and a
 //    busy core stays in one processor's cache.
-// 2. Nobody runs more than a few for others. The rest go to the next to come, or to the timer.
+// 2. Nobody runs more than a few for others. The rest go to the next thread that has finished with
+//    any message, or to the timer.
 // 3. Other events wait their turn, and have the next.
 // 4. A message that only opens an update gives way to the rest. So an overloaded core finishes what
-//    it has begun, and locks are held no longer than at other times.
+//    it has begun, and locks are held no longer than at other times. But once its session has
+//    been sent something that it may have to answer, such as a callback, it gives way no more.
 class CoreGate {
  public:
   CoreGate(core::Core& core, Host& host, core::Premises* premises)
@@ -24,6 +26,9 @@ class CoreGate {
   // if it may answer a callback.
   void submit(Session& session, protocol::MessageNumber number, protocol::ClientMessage message,
               bool awaited);
+
+  // Runs some of the parked messages, if the last visitor has left any.
+  void help();
 
   // Gives `event` the core and the time. If there is a `caller`, that is after its parked message,
   // and it is not woken, since it is about to respond. Says when the timer is next due.
@@ -48,22 +53,26 @@ class CoreGate {
     protocol::ClientMessage message;
     Time since;
   };
-  using Line = std::deque<std::unique_ptr<Parked>>;
+  using Line = std::list<Parked>;
   struct Visit {
     const Session* caller = nullptr;
-    SmallVector<std::unique_ptr<Parked>, 4> run;
+    Line run;
     core::Core::Effects effects;
     std::optional<Time> timer;  // If the host must bring it forward.
   };
 
   void announce_visit();
+  // For a visitor that has been counted.
+  void run_some(const Session* caller);
   // If that is parked. All the others go with it.
   void run_callers_message(Visit& visit) STRAKE_REQUIRES(latch_);
   // Runs some parked messages, unless another visitor is coming, and takes the effects.
   void end_visit(Visit& visit) STRAKE_REQUIRES(latch_);
-  void run(std::unique_ptr<Parked> parked, Visit& visit) STRAKE_REQUIRES(latch_);
-  // Null if none is parked.
-  [[nodiscard]] std::unique_ptr<Parked> take_next() STRAKE_REQUIRES(parked_latch_);
+  void run(Parked& parked) STRAKE_REQUIRES(latch_);
+  // Moves it to the end of `run`. Says whether any was parked.
+  [[nodiscard]] bool take_next(Line& run) STRAKE_REQUIRES(parked_latch_);
+  // The session's next message waits behind the one that is parked.
+  void hasten(const Session& session);
   void carry_out(const Visit& visit);
 
   core::Core& core_ STRAKE_GUARDED_BY(latch_);
@@ -77,9 +86,12 @@ class CoreGate {
   alignas(64) Latch parked_latch_;  // Taken after the other.
   Line continuing_ STRAKE_GUARDED_BY(parked_latch_);
   Line opening_ STRAKE_GUARDED_BY(parked_latch_);
+  HashMap<const Session*, Line::iterator> openers_ STRAKE_GUARDED_BY(parked_latch_);
   unsigned passed_ STRAKE_GUARDED_BY(parked_latch_) = 0;  // Have gone before the first that opens.
   // Threads that are inside or on their way in. The last to leave sees to what is parked.
   unsigned visitors_ STRAKE_GUARDED_BY(parked_latch_) = 0;
+  // The last visitor has left messages parked. It changes under that latch.
+  alignas(64) std::atomic<bool> deserted_ = false;
 };
 
 }  // namespace strake::serving

@@ -36,17 +36,18 @@ class Service::State {
     core_.notifier().post_through(durable.commit(), around_.host.now());
   }
 
-  // N7: anchors, then the core, then evictions. Throws Violation.
-  void take(Session& session, protocol::ClientMessage& message) {
+  // N7: anchors, then the core, then evictions. Says whether it needs the core. Throws Violation.
+  bool take(Session& session, protocol::ClientMessage& message) {
     coherence::Holder& holder = session.holder();
     auto* fetch = std::get_if<protocol::Fetch>(&message.request);
     if (fetch != nullptr) check_limits(*fetch);
     auto arrival = holder.mailbox.arrive(message, around_.host.now());
-    if (!arrival) return;
+    if (!arrival) return false;
     const bool is_ping = std::holds_alternative<protocol::Ping>(message.request);
     const bool is_bare = std::holds_alternative<std::monostate>(message.request);
     if (arrival->for_core || !(arrival->view || is_ping || is_bare)) {
-      return gate_.submit(session, arrival->number, std::move(message), arrival->awaited);
+      gate_.submit(session, arrival->number, std::move(message), arrival->awaited);
+      return true;
     }
     if (auto& view = arrival->view) {
       holder.mailbox.post(
@@ -55,6 +56,7 @@ class Service::State {
       holder.mailbox.post(arrival->number, protocol::Done{});
     }
     session.finish_message(arrival->number, message.disclosure.evicted);
+    return false;
   }
 
  private:
@@ -93,14 +95,16 @@ std::shared_ptr<Session> Service::on_open(std::shared_ptr<Outlet> outlet, core::
 
 void Service::on_message(Session& session, protocol::ClientMessage message) {
   state_->around().traffic.messages_received.fetch_add(1, std::memory_order_relaxed);
+  bool for_core = false;
   try {
-    state_->take(session, message);
+    for_core = state_->take(session, message);
   } catch (const coherence::Violation& violation) {
     state_->gate().visit(
         [&](core::Core& core, Time now) { core.on_violation(session.holder().id, violation, now); },
         &session);
   }
   session.respond();
+  if (!for_core) state_->gate().help();
 }
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): a session is opaque to the host.
