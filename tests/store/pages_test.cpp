@@ -617,6 +617,33 @@ TEST(StorePages, WithMemoryToSpareTheNewestVersionOfEachPageStaysBuilt) {
   }
 }
 
+TEST(StorePages, WithRoomForOneImageOfEachPageReadersKeepTheOneThatTheyWant) {
+  constexpr PageId pages = 700;
+  StoreOptions options = StoreOptions::tiny();
+  options.memory_bytes = options.old_version_bytes = 16 << 20;
+  options.min_tail_bytes = options.max_tail_bytes = 4 << 20;
+  Rig rig(1, options);
+  const auto read = [&](PageId page) { return rig.store->read(page, rig.store->newest(), false); };
+  for (PageId page = 1; page <= pages; ++page) {
+    rig.commit(Rig::put(object_id(page, 1), std::string(7000, 'x')));
+  }
+  rig.idle();
+  const Snapshot before = rig.store->newest();
+  for (const Serial serial : {2, 3}) {
+    std::vector<Page> built;
+    for (PageId page = 1; page <= pages; ++page) {
+      std::ignore = read(page);
+      rig.commit(Rig::put(object_id(page, serial), "unfolded"));
+      if (serial == 2) std::ignore = read(page);  // After that, it is known to be in demand.
+      built.push_back(read(page));
+    }
+    for (PageId page = 1; const Page& image : built) ASSERT_TRUE(read(page++).same_as(image));
+  }
+  for (PageId page = 1; page <= pages; ++page) {
+    ASSERT_EQ(rig.store->read(page, before, false).count(), 1);
+  }
+}
+
 TEST(StorePages, ImageThatMovesDuringAReadIsFoundAgain) {
   Rig rig(1, roomy());
   for (PageId page = 0; page <= 200; ++page) rewrite(rig, page);
