@@ -192,18 +192,35 @@ TEST_F(C13, AClientThatRenewsButNeverAnswersDelaysAWriterOneLease) {
   EXPECT_TRUE(write.done());
 }
 
-using C14 = PatientStage;
+// A certifier lets a reader pass whom it awaits itself, so these cycles have two certifiers.
+class C14 : public PatientStage {
+ protected:
+  C14() : PatientStage({.core = {.longest_bar = 1h}}) {}
+
+  // The writer of q awaits the writer of p, who awaits p's readers.
+  std::array<Pending<CommitNumber>, 2> start_writers() {
+    c.write({q, r}, "1");  // So that nobody retains them.
+    auto of_p = b.start([&] {
+      Transaction txn = b.db.begin();
+      set(txn, p, get(txn, r));
+      return txn.commit();
+    });
+    auto of_q = c.start([&] {
+      Transaction txn = c.db.begin();
+      set(txn, q, "2");
+      set(txn, r, "2");
+      return txn.commit();
+    });
+    return {std::move(of_p), std::move(of_q)};
+  }
+};
 
 TEST_F(C14, AHeldBackReaderIsAnEdgeOfTheWaitsForGraph) {
-  c.write({q}, "1");  // So that nobody retains q.
   Transaction reader = a.db.begin();
   ASSERT_EQ(get(reader, p), "0");
   a.exchange();
-  Transaction writer = b.db.begin();
-  set(writer, p, "2");
-  set(writer, q, "2");
-  auto commit = b.start_commit(writer);
-  ASSERT_FALSE(commit.done());
+  const auto commits = start_writers();
+  ASSERT_FALSE(commits[1].done());
 
   // Only the queue keeps this read from the lock that it wants.
   EXPECT_LT(timed([&] { next_read(reader, q); }), 100ms);
@@ -213,10 +230,7 @@ TEST_F(C14, AHeldBackReaderIsAnEdgeOfTheWaitsForGraph) {
 TEST_F(C14, DetectionRunsWhenAnAnswerCreatesLocks) {
   RawClient late(world, "late");
   late.fetch(page_of(p));
-  Transaction writer = b.db.begin();
-  set(writer, p, "1");
-  set(writer, q, "1");
-  auto commit = b.start_commit(writer);
+  const auto commits = start_writers();
   // It queues behind the certifier for q, and only then tells of its read of p.
   late.send(protocol::Fetch{.key = 1, .pages = {{.page = page_of(q), .objects = ObjectSet::all()}}},
             {.begun = {{.key = 1}}});

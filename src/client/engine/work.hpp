@@ -178,6 +178,7 @@ class Work {
   void check_lost_claims(Lock& lock, std::span<const Redo> parts, ClaimedObjects::Moment began);
   [[nodiscard]] bool send_commit(Lock& lock, protocol::Commit request,
                                  const std::shared_ptr<Call>& call) noexcept;
+  void learn_habits(const Call& commit);
   void foresee(Lock& lock, Call& commit);
   void upload(Lock& lock, std::span<const Redo> parts);
 

@@ -186,6 +186,15 @@ void CopyTable::evict(Holder& holder, std::span<const PageId> pages) {
       });
 }
 
+void CopyTable::demote_all(Holder& holder) {
+  const Latched latched(holder.latch_);
+  for (auto& [index, place] : holder.runs_) {
+    Shard& shard = shard_of(index);
+    const Latched in_shard(shard.latch);
+    run_in(shard, index).entry_of(holder, place).retained = 0;
+  }
+}
+
 bool CopyTable::forget(Holder& holder, std::size_t& budget) {
   const Latched latched(holder.latch_);
   holder.forgotten_ = true;

@@ -74,6 +74,8 @@ class CopyTable {
   // For copies that were gathered at `state`. It never lowers a standing.
   void track(Holder& holder, std::span<const Wish> wishes, CommitNumber state, Time now);
   void evict(Holder& holder, std::span<const PageId> pages);
+  // Its retained copies become merely tracked.
+  void demote_all(Holder& holder);
   // Forgets up to `budget` of a holder's runs, deducting them. Says whether all are gone.
   bool forget(Holder& holder, std::size_t& budget);
 

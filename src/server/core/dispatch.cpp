@@ -134,6 +134,7 @@ class Dispatcher : private Exchange {
     transaction = core.transactions.find(id);
     if (transaction != nullptr && transaction->phase != Phase::logged) {
       core.transactions.lock_reads(*transaction, last_reads_, now);
+      if (!transaction->expected.empty()) core.transactions.stop_expecting(*transaction, now);
     }
   }
 

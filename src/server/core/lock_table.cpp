@@ -37,6 +37,7 @@ bool LockTable::acquire(Locker& locker, Granule granule, const Lock& lock, Time 
     if (!queued) {
       enqueue(locker.waits_.emplace_back(Wait{&locker, &entry, lock}));
       unsettle(locker.waits_.back());
+      if (locker.stalled()) ++stalled_;
     }
     return false;
   }
@@ -61,7 +62,7 @@ std::optional<ObjectId> LockTable::overwritten(const Locker& reader, PageId page
 std::optional<ObjectId> LockTable::being_certified(const Locker& reader, PageId page,
                                                    const ObjectSet& read, Changes changes) const {
   const auto bars = [&](const Locker& writer) {
-    return writer.certifying_ && !(writer.lenient_ && reader.quick_) && changes(writer, page);
+    return writer.certifying_ && !lets_pass(writer, reader) && changes(writer, page);
   };
   const Slot* slot = find_in(slots_, Granule::of(page));
   if (slot == nullptr) return std::nullopt;
@@ -71,8 +72,8 @@ std::optional<ObjectId> LockTable::being_certified(const Locker& reader, PageId 
     return std::nullopt;
   }
   for (const Wait* wait : slot->entry->barring) {
-    if (!bars(*wait->locker)) continue;
-    if (const auto serial = read.overlap(wait->lock.write.objects)) return object_id(page, *serial);
+    const auto serial = read.overlap(wait->lock.write.objects);
+    if (serial && bars(*wait->locker)) return object_id(page, *serial);
   }
   return std::nullopt;
 }
@@ -99,6 +100,7 @@ bool LockTable::await_certification(Locker& locker, std::size_t most) {
     check(!locker.waiting(), "a locker certifies only once it has all its locks");
     locker.waits_.reserve(locker.holds_.size());  // The queues point at them.
     locker.certifying_ = true;
+    ++stalled_;
   }
   for (Hold* hold : next_holds(locker, most)) {
     if (hold->lock.write.empty() || hold->granule.level == Level::neighbourhood) continue;
@@ -203,30 +205,31 @@ bool LockTable::demote(Locker& locker, PageId page, const ObjectSet& objects) {
 }
 
 Locker* LockTable::release_read(Locker& locker, ObjectId object) {
-  const Granule page = Granule::of(page_of(object));
   const Serial serial = serial_of(object);
-  Hold& hold = *locker.holds_.at(page);
   Locker* writer = nullptr;
-  for (const Hold* other : slots_.at(page).writers()) {
+  for (const Hold* other : slots_.at(Granule::of(page_of(object))).writers()) {
     if (other->lock.write.objects.contains(serial) && !other->locker->released_)
       writer = other->locker;
   }
-  if (hold.lock.write.empty() && hold.lock.read.objects == ObjectSet(serial)) {
-    revoke(locker, page);
-    return writer;
-  }
-  locker.runs_ -= hold.lock.runs();
-  locker.weight_ -= hold.lock.weight();
-  hold.lock.read.objects.remove({serial, serial});
-  locker.runs_ += hold.lock.runs();
-  locker.weight_ += hold.lock.weight();
-  for (Grant& grant : hold.grants) {  // If it takes the lock again, that has a new date.
-    locker.weight_ -= grant.lock.weight();
-    grant.lock.read.objects.remove({serial, serial});
-    locker.weight_ += grant.lock.weight();
-  }
-  wake_watchers(locker);
+  release_reads(locker, page_of(object), ObjectSet(serial));
   return writer;
+}
+
+void LockTable::release_reads(Locker& locker, PageId page, const ObjectSet& objects) {
+  Hold& hold = *locker.holds_.at(Granule::of(page));
+  if (hold.lock.write.empty() && objects.contains(hold.lock.read.objects))
+    return revoke(locker, hold.granule);
+  const auto narrow = [&](Lock& lock) {
+    locker.weight_ -= lock.weight();
+    for (const ObjectSet::Range range : objects.ranges()) lock.read.objects.remove(range);
+    locker.weight_ += lock.weight();
+  };
+  locker.runs_ -= hold.lock.runs();
+  narrow(hold.lock);
+  locker.runs_ += hold.lock.runs();
+  // If it takes the lock again, that has a new date.
+  for (Grant& grant : hold.grants) narrow(grant.lock);
+  wake_watchers(locker);
 }
 
 bool LockTable::release(Locker& locker, std::size_t most) {
@@ -381,6 +384,7 @@ void LockTable::insert(Queue& queue, Wait& wait) {
 
 void LockTable::stop_waiting(Locker& locker) {
   if (!locker.waiting()) return;
+  if (locker.stalled()) --stalled_;
   for (const Wait& wait : locker.waits_) {
     for (Queue* queue : {&wait.entry->queue, &wait.entry->barring, &wait.entry->readers}) {
       const auto place = std::ranges::lower_bound(*queue, wait.ticket, {}, &Wait::ticket);

@@ -26,6 +26,17 @@ struct Settings {
   // done.
   Duration longest_bar = 4ms;
 
+  // How long a writer waits for an update that only expects to read the object, beyond a round
+  // trip.
+  Duration patience_for_expected = 4ms;
+
+  // So many stalled updates jam a page, and new ones then wait in line. While fewer than `flowing`
+  // are stalled, a few start in each turn of the timer. Otherwise one does after each `creep`.
+  std::size_t jam = 64;
+  std::size_t flowing = 32;
+  std::size_t starts_per_turn = 4;
+  Duration creep = 2ms;
+
   // How long another session's write counts against retaining its page's neighbours.
   Duration neighbourhood_unrest = 10s;
   // For a session that has taken this long to answer a callback, any such write counts for a

@@ -37,6 +37,7 @@ struct Transaction : Locker {
     // up to another and begin again.
     bool may_restart = true;
     unsigned restarts = 0;
+    bool expects = false;  // Its locks are those of `expected`.
   };
 
   using Locker::Locker;
@@ -44,6 +45,7 @@ struct Transaction : Locker {
   SessionId session = 0;
   Key key = 0;
   std::string label;
+  Time began;
   Time born;  // Retries keep it, so the same transaction does not lose for ever.
   std::uint32_t retries = 0;
   bool yields = false;
@@ -53,6 +55,8 @@ struct Transaction : Locker {
 
   std::vector<ObjectId> contested;  // What it has fetched of the objects that others have lost.
   HashMap<PageId, ObjectSet> reserved_writes;
+  // What it locks only because it is likely to read it. Its client relies on none of these locks.
+  std::vector<protocol::PageObjects> expected;
 
   // When it was first asked to trade a leaf's header, and is next to be.
   struct Asking {
@@ -83,6 +87,7 @@ struct Transaction : Locker {
   bool wrote = false;               // An X lock alone does not say so.
   std::size_t late_tree_pages = 0;  // Since it has had enough locks to take whole files.
   bool runnable = false;
+  bool has_asked = false;  // For a lock.
   bool search_for_deadlock = false;
   Time waiting_since;
   Granule awaited;               // The last that it queued for,
@@ -111,6 +116,13 @@ struct Transaction : Locker {
 
   [[nodiscard]] bool queues_to_rerun() const {
     return awaited.level == Level::neighbourhood && awaits(awaited);
+  }
+
+  // Whether it has yet to be granted all of `expected`.
+  [[nodiscard]] bool is_expecting() const { return !steps.empty() && steps.front().expects; }
+  [[nodiscard]] bool only_expects(ObjectId object) const {
+    const auto some = std::ranges::find(expected, page_of(object), &protocol::PageObjects::page);
+    return some != expected.end() && some->objects.contains(serial_of(object));
   }
 
   // For a waiter: whether it wants a write lock, and has yet to do its work under it.

@@ -44,6 +44,7 @@ Transaction& Transactions::begin(Session& session, const protocol::Begin& begin,
   transaction->session = session.id;
   transaction->key = begin.key;
   transaction->label = begin.label;
+  transaction->began = now;
   transaction->born = now - std::clamp<Duration>(begin.age, 0s, 24h);
   transaction->retries = begin.retries;
   transaction->yields = begin.yields;
@@ -109,6 +110,7 @@ void Transactions::lock_reads(Transaction& transaction, std::span<protocol::Page
   for (protocol::PageObjects& read : reads) {
     const Granule page = Granule::of(read.page);
     Lock lock = Lock::reading(std::move(read.objects));
+    confirm(transaction, page, lock);
     if (lock.read.empty() || covered_from_above(transaction, page, lock)) continue;
     // It is too late to refuse these reads, but the whole page is only one run.
     if (others + transaction.runs() + lock.runs() > settings_.locked_ranges &&
@@ -124,6 +126,7 @@ void Transactions::lock_reads(Transaction& transaction, std::span<protocol::Page
     locks_.impose(transaction, page, lock, now);
     escalate(transaction, page, transaction.lock_count() > before);
   }
+  if (!reads.empty() && load_control_.release(transaction)) wake(transaction.id());
   // The locks that its step has taken may now stand for these reads.
   if (!reads.empty() && !transaction.steps.empty() && transaction.steps.front().granted > 0)
     transaction.steps.front().may_restart = false;
@@ -137,7 +140,9 @@ void Transactions::lock_reads(Transaction& transaction, std::span<protocol::Page
 bool Transactions::add_step(Transaction& transaction, Transaction::Step step) {
   std::erase_if(step.wanted, [&](const Transaction::Wanted& wanted) {
     const Lock* held = transaction.lock_on(wanted.granule);
-    return held != nullptr && held->covers(wanted.lock);
+    if (held == nullptr || !held->covers(wanted.lock)) return false;
+    confirm(transaction, wanted.granule, wanted.lock);
+    return true;
   });
   if (!fits(transaction, step)) return false;
   queue_step(transaction, std::move(step));
@@ -168,7 +173,7 @@ void Transactions::queue_step(Transaction& transaction, Transaction::Step step) 
     transaction.pending.weight += wanted.lock.weight();
   }
   auto& steps = transaction.steps;
-  if (step.request == 0 && !steps.empty() && steps.back().request == 0) {
+  if (step.request == 0 && !steps.empty() && steps.back().request == 0 && !steps.back().expects) {
     std::ranges::move(step.wanted, std::back_inserter(steps.back().wanted));
   } else {
     steps.push_back(std::move(step));
@@ -186,6 +191,10 @@ void Transactions::recount(Transaction& transaction) {
 }
 
 bool Transactions::acquire(Transaction& transaction, Time now) {
+  if (load_control_.holds_back(transaction)) {
+    transaction.timeline.enter(Timeline::Stage::locks, now);
+    return false;
+  }
   Transaction::Step& step = transaction.steps.front();
   const std::size_t enough = step.granted + settings_.steps_per_turn;
   for (; step.granted < step.wanted.size(); ++step.granted) {
@@ -205,6 +214,7 @@ bool Transactions::acquire(Transaction& transaction, Time now) {
       review(transaction, now);
       return false;
     }
+    if (!step.expects) confirm(transaction, wanted.granule, wanted.lock);
     transaction.pending.runs -= wanted.lock.runs();
     transaction.pending.weight -= wanted.lock.weight();
     if (!covered && wanted.lock.write.empty()) escalate(transaction, wanted.granule, wanted.first);
@@ -358,6 +368,7 @@ void Transactions::withdraw(Transaction& transaction, const Failure& failure) {
 
 void Transactions::end(Transaction& transaction) {
   forget_absences(transaction);
+  load_control_.release(transaction);
   const bool cleared = clear_away(transaction);
   redo_bytes_ -= transaction.redo_bytes;
   if (Session* session = sessions_.find(transaction.session)) {
@@ -413,6 +424,9 @@ Transaction* Transactions::next_runnable() {
 
 void Transactions::on_timer(Time now) {
   std::erase_if(ended_, [&](const auto& transaction) { return clear_away(*transaction); });
+  for (std::size_t i = 0; i < settings_.starts_per_turn; ++i) {
+    if (const Transaction* next = load_control_.take_next(now)) wake(next->id());
+  }
   if (now < next_review_) return;
   next_review_ = never;
   std::erase_if(reviews_, [&](const auto& review) {

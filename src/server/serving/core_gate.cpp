@@ -125,7 +125,7 @@ void CoreGate::carry_out(const Visit& visit) {
   for (const auto& [peer, reason] : effects.ousted) host_.note_ousted(peer, reason);
   if (effects.flush) host_.flush();
   for (const Parked& parked : visit.run) {
-    parked.session->finish_message(parked.number, parked.message.disclosure.evicted);
+    parked.session->finish_message(parked.number, parked.message.disclosure);
   }
   for (const auto& woken : effects.woken) {
     const auto session = std::static_pointer_cast<Session>(woken.lock());
