@@ -35,8 +35,7 @@ By itself, in single profiles, finding and building fell from 12.4% of the sampl
 
 ## A spare worker
 
-The log uses a quarter of its CPU. An eighth worker now shares that, but is only a deputy, so it runs when another is busy. It was not timed by itself.
-The workers' CPU rose from 6.3 cores to 6.8.
+The log uses a quarter of its CPU. In d4fccc8 an eighth worker shares that, but is only a deputy, so it runs when another is busy. The workers' CPU rose from 6.3 cores to 6.8.
 
 Both changes together, in three alternating runs at peak on a quiet machine:
 
@@ -44,6 +43,9 @@ Both changes together, in three alternating runs at peak on a quiet machine:
 |---|---|---|---|---|
 | 7033d84 | 51, 42, 49 | 281, 313, 274 | 2.00, 2.23, 1.87 | 4.19, 13.9, 4.46 |
 | With both | 57, 52, 60 | 254, 273, 253 | 2.03, 1.90, 2.10 | 4.46, 4.33, 4.72 |
+
+**The spare worker was then removed.** By itself, in single runs of `tangle`, it completed 91% against 94% without. The log waited for its CPU for 23% of the time, and a group took
+1.0 to 1.3 ms instead of 0.71. With a low priority it completed 93%. So the gain above is probably all the cache's.
 
 ## A signal that waits
 
