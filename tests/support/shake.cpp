@@ -18,14 +18,20 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using Milliseconds = std::chrono::duration<double, std::milli>;
 
+// The share of stalls that are long. A disk gives many more of those than a scheduler does.
+constexpr double seldom = 0.03;
+constexpr double often = 0.5;
+
 // One thread's stalls. It neither allocates nor locks, since the allocator's own locks lead here.
 class Shaker {
  public:
-  void maybe_stall() {
+  void maybe_stall(double long_share) {
     if (!happens(chance_)) return;
     const Clock::time_point now = Clock::now();
     if (now < paid_until_) return;
-    const Milliseconds stall{happens(0.03) ? between(50, longest()) : between(0.1, 50)};
+    const double most = longest();
+    const Milliseconds stall{happens(long_share) ? between(most / 10, most)
+                                                 : between(0.1, most / 10)};
     // After a burst, stalls take a third of the time at most, so that a busy thread still gets on.
     paid_until_ = std::max(paid_until_, now - std::chrono::milliseconds(100)) +
                   std::chrono::ceil<Clock::duration>(3 * stall);
@@ -63,9 +69,9 @@ class Shaker {
 
 [[gnu::tls_model("initial-exec")]] thread_local Shaker shaker;
 
-void maybe_stall() {
+void maybe_stall(double long_share = seldom) {
   const int error = errno;
-  shaker.maybe_stall();
+  shaker.maybe_stall(long_share);
   errno = error;
 }
 
@@ -79,12 +85,12 @@ Call* original(std::atomic<Call*>& cached, const char* name) {
 
 }  // namespace
 
-#define STALL_AFTER(name)                                                      \
+#define STALL_AFTER(name, ...)                                                 \
   [[gnu::visibility("default")]] Call shaken_##name asm(#name);                \
   long shaken_##name(long a, long b, long c, long d, long e, long f, long g) { \
     static constinit std::atomic<Call*> cached;                                \
     const long result = original(cached, #name)(a, b, c, d, e, f, g);          \
-    maybe_stall();                                                             \
+    maybe_stall(__VA_ARGS__);                                                  \
     return result;                                                             \
   }
 
@@ -105,9 +111,9 @@ STALL_AFTER(close)
 // It has changed a file.
 STALL_AFTER(write)
 STALL_AFTER(pwrite)
-STALL_AFTER(pwritev2)
-STALL_AFTER(fsync)
-STALL_AFTER(fdatasync)
+STALL_AFTER(pwritev2, often)
+STALL_AFTER(fsync, often)
+STALL_AFTER(fdatasync, often)
 STALL_AFTER(renameat)
 STALL_AFTER(unlinkat)
 // It has been woken, and has yet to act.
