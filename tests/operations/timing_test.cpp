@@ -53,20 +53,17 @@ TEST_F(Timing, CountsEachStageOfACommitAndAFetch) {
   }
 }
 
+// Waits for other clients depend on leases, so `LastWaits` checks those in simulated time.
 TEST_F(Timing, TellsAProgramWhatItsLastTransactionWaitedFor) {
-  std::ignore = text(db, parts[0]);
   Database writer = connect();
   writer.update([&](Transaction& tx) { tx.write(parts[0], tx.read(parts[1])); });
   const Waits saved = last_waits();
   EXPECT_GT(saved.reading, 0ns);
   EXPECT_GT(saved.log, 0ns);
-  EXPECT_GT(saved.callbacks, 0ns);
-  EXPECT_EQ(saved.waited_for, "admin (\"first\")");
 
   std::jthread([] { EXPECT_EQ(last_waits().log, 0ns); }).join();
   std::ignore = text(writer, parts[1499]);
   EXPECT_EQ(last_waits().committing, 0ns);
-  EXPECT_EQ(last_waits().waited_for, "");
 }
 
 TEST_F(Timing, HidesTheLibrarysOwnUpdatesFromAProgram) {
