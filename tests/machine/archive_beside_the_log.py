@@ -1,9 +1,9 @@
 """The archive is forced beside the log, and a power cut on either disk loses nothing."""
 
+import contextlib
 import itertools
 import json
 import os
-import threading
 from pathlib import Path
 
 import strake
@@ -11,6 +11,7 @@ from harness import (
     HANG_TIME,
     Fault,
     Server,
+    background,
     cli,
     cut_power,
     make_objects,
@@ -33,17 +34,34 @@ def restored(archive, name):
     return server.connect()
 
 
-def write_until_it_fails(db, part, values, confirmed):
-    try:
-        for value in values:
-            write(db, part, value)
-            confirmed[part] = value
-    except strake.Error:
-        pass
+def says_the_archive_is_behind(server):
+    """A slow force brings that about, and commits then rightly go without the archive."""
+    log = server.log()
+    return log.rfind("the archive is behind") > log.rfind("the archive has caught up")
+
+
+class Writer:
+    """Commits each value in turn, in the background, until one fails."""
+
+    def __init__(self, server, part, values):
+        self.confirmed = b""
+        self._db = server.connect(timeout=HANG_TIME)
+        self._thread = background(self._write, part, values)
+
+    def _write(self, part, values):
+        with contextlib.suppress(strake.Error):
+            for value in values:
+                with self._db.begin() as tx:
+                    tx.write(part, value)
+                self.confirmed = value
+
+    def end(self):
+        """For when the server is down, so that it writes nothing to the next."""
+        self._db.close()
+        self._thread.join()
 
 
 def commit_that_stalls_in(part_of_database):
-    """The commit's own thread notes in `confirmed` if it succeeds."""
     archive = Path("archive").resolve()
     pause = Fault("pause", Path("db").resolve() / part_of_database)
     server = Server("--archive", archive, folder=Path("db"), launcher=pause.launcher)
@@ -53,33 +71,29 @@ def commit_that_stalls_in(part_of_database):
     # Otherwise the log's cap may still be due, and stall ahead of the commit.
     server.stop()
     server.start()
-    db = server.connect(timeout=3)
     pause.begin()
-    confirmed = {}
-    arguments = (db, part, [b"in flight"], confirmed)
-    writer = threading.Thread(target=write_until_it_fails, args=arguments, daemon=True)
-    writer.start()
-    return server, pause, archive, part, writer, confirmed
+    return server, pause, archive, part, Writer(server, part, [b"in flight"])
 
 
 def test_first_round_is_shared_and_counts_for_nothing_alone():
-    server, pause, archive, part, writer, confirmed = commit_that_stalls_in("log/")
+    server, pause, archive, part, writer = commit_that_stalls_in("log/")
     assert within(HANG_TIME, lambda: b"in flight" in next(archive.glob("*/*.tail")).read_bytes())
     server.kill()
     pause.end()
-    writer.join()  # Or it would run again on the next server.
-    assert not confirmed
+    writer.end()
+    assert not writer.confirmed
     assert read(restored(archive, "first"), part) == b"earlier"
 
     server.start()
     db = server.connect()
     assert read(db, part) == b"earlier"
     write(db, part, b"later")
+    assert within(HANG_TIME, lambda: not says_the_archive_is_behind(server))
     assert read(restored(archive, "second"), part) == b"later"
 
 
 def test_second_round_is_shared():
-    server, _, archive, part, _, confirmed = commit_that_stalls_in("state")
+    server, _, archive, part, writer = commit_that_stalls_in("state")
 
     def archive_is_ahead():
         status = json.loads(server.cli("status", "--json").stdout)
@@ -87,7 +101,7 @@ def test_second_round_is_shared():
 
     assert within(HANG_TIME, archive_is_ahead)
     assert read(restored(archive, "restored"), part) == b"in flight"
-    assert not confirmed
+    assert not writer.confirmed
 
 
 def test_power_cuts_under_load():
@@ -100,28 +114,20 @@ def test_power_cuts_under_load():
     turns = [list(itertools.islice(values, 4000)) for _ in range(3)]
 
     for turn, some in enumerate(turns):
-        confirmed = {}
-        writers = [
-            threading.Thread(
-                target=write_until_it_fails, args=(server.connect(timeout=1), part, some, confirmed)
-            )
-            for part in parts
-        ]
-        for writer in writers:
-            writer.start()
+        writers = [Writer(server, part, some) for part in parts]
         enough = some[20 * (turn + 1)]
-        require(
-            within(HANG_TIME, lambda c=confirmed, e=enough: all(c.get(p, b"") > e for p in parts)),
-            "commits",
-        )
+        for writer in writers:
+            require(within(HANG_TIME, lambda w=writer, e=enough: w.confirmed > e), "commits")
         server.kill()
         cut_power(disk)
         for writer in writers:
-            writer.join()
+            writer.end()
+        behind = says_the_archive_is_behind(server)
 
         copy = restored(archive, f"restored-{turn}")
         server.start()
         db = server.connect()
-        for part in parts:
-            assert confirmed[part] <= read(copy, part) <= read(db, part)
+        for part, writer in zip(parts, writers, strict=True):
+            assert writer.confirmed <= read(db if behind else copy, part)
+            assert read(copy, part) <= read(db, part)
     assert not list(archive.glob("*/*.damaged"))

@@ -568,6 +568,7 @@ TEST_F(LateAccounts, ALaterHistoryCountsThoughItsClockIsBehind) {
   replace_database({"restore", "--archive", archive, backup});
   EXPECT_THAT(revoke(server.folder(), "leaver"), is_silent());
   write("an hour before the backup");
+  ASSERT_TRUE(caught_up());
   EXPECT_THAT(restore(), testing::AllOf(warns("went on as history"), warns("kept: leaver")));
   EXPECT_EQ(accounts_in(target), "admin");
 }
