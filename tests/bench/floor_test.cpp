@@ -30,9 +30,8 @@ class FloorProcess {
 };
 
 void expect_edits(const std::string& words, const std::string& url) {
-  const nlohmann::json result = sound_result(test::run(bench_command(
-      "run " + words + " --clients 40 --load 0.05 --warmup 0 --seconds 2 --seed 1 --json --url " +
-      url)));
+  const nlohmann::json result = result_with_edits(bench_command(
+      "run " + words + " --clients 40 --load 0.05 --warmup 0 --seed 1 --json --url " + url));
   EXPECT_GT(result["acknowledged_edits"], 0) << words;
   EXPECT_EQ(result["edit"]["failed"], result["edit"]["unfinished"]) << words;
 }

@@ -39,8 +39,7 @@ class Program : public testing::Test {
 TEST_F(Program, RunsEveryProfileAndVariantOnOneModel) {
   for (const std::string words : {"yard --uniform --burst 2", "storm --move-hot-set 0.3",
                                   "stall --drift 100 --large-save 1 --far-ms 10"}) {
-    const json result =
-        sound_result(test::run(run_command(words + " --seconds 2 --check-rate 10000")));
+    const json result = result_with_edits(run_command(words + " --check-rate 10000"));
     EXPECT_GT(result["acknowledged_edits"], 0) << words;
     EXPECT_GT(result["audit"]["objects"], 0) << words;
     for (const char* series : {"view", "edit", "hot_edit"}) {
@@ -77,7 +76,7 @@ TEST_F(Program, LeavesAUsableModelWhenItIsKilled) {
     const test::Process bench(run_command("yard --seconds 60"));
     wait_for_an_edit();
   }
-  EXPECT_GT(sound_result(test::run(run_command("yard --seconds 2")))["acknowledged_edits"], 0);
+  EXPECT_GT(result_with_edits(run_command("yard"))["acknowledged_edits"], 0);
 }
 
 TEST_F(Program, ExitsWithOneIfTheDatabaseHasLostAnObject) {
@@ -156,7 +155,7 @@ TEST_P(ProgramWith, RunsItsModelBesideThatOfYard) {
   EXPECT_THAT(unloaded.err, HasSubstr("run `strake-bench load " + profile + "` first"));
   const test::Ran loaded = test::run(command("load " + profile + " --objects 30000"));
   ASSERT_EQ(loaded.code, 0) << loaded.err;
-  const json result = sound_result(test::run(run_command(profile + " --seconds 2")));
+  const json result = result_with_edits(run_command(profile));
   EXPECT_GT(result["audit"]["objects"], 0);
   EXPECT_GE(result["edit"]["per_transaction"]["round_trips"], 1);
   EXPECT_GT(result["per_transaction"]["bytes_lacked"], 0);
