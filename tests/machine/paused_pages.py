@@ -2,7 +2,9 @@
 
 import itertools
 
-from harness import HANG_TIME, Fault, Server, make_objects
+from harness import HANG_TIME, MIB, Fault, Server, make_objects
+
+CLEANERS_RESERVE = 32 * MIB
 
 
 def test_the_log_grows_while_every_cleaner_waits():
@@ -20,7 +22,18 @@ def test_the_log_grows_while_every_cleaner_waits():
         store = server.status()["store"]
         return store["cleaner_lag_bytes"] / store["cleaner_lag_limit_bytes"]
 
-    pause.begin()
+    def pauses_with_room_in_hand():
+        """The page file grows ahead in the background, and only while commits keep coming."""
+        pause.begin()
+        store = server.status()["store"]
+        room = store["disk_bytes"] - store["live_bytes"] * 9 / 8 - CLEANERS_RESERVE
+        if room >= 0.97 * store["cleaner_lag_limit_bytes"]:
+            return True
+        pause.end()
+        rewrite(10)
+        return False
+
+    assert any(pauses_with_room_in_hand() for _ in range(300)), "it keeps too little room in hand"
     while fullness() < 0.9:
         rewrite(10)
     pause.end()
