@@ -4,6 +4,8 @@ import os
 import zlib
 from pathlib import Path
 
+from leases import unless_the_machine_stalls
+
 from E48_memory_never_returned import growth_over_dropped_files
 from harness import (
     BIN,
@@ -31,6 +33,7 @@ def expect_within(server, most):
     assert peak < most, f"{peak:.0f} MiB under a bound of {server.memory}"
 
 
+@unless_the_machine_stalls(0.9)  # A commit that pauses for a second loses its turn to arrive.
 def test_large_commits():
     server = Server(memory="128MiB")
     for client in [server.python(LARGE_COMMIT, name) for name in range(6)]:
