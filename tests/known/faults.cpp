@@ -4,6 +4,7 @@
 #include <linux/aio_abi.h>
 #include <netdb.h>
 #include <pthread.h>
+#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -182,6 +183,15 @@ int epoll_ctl(int epoll, int operation, int file, epoll_event* event) noexcept {
     return -1;
   }
   return real(epoll_ctl, "epoll_ctl")(epoll, operation, file, event);
+}
+
+// As in a sandbox that forbids it.
+int sched_getaffinity(pid_t thread, size_t size, cpu_set_t* cpus) noexcept {
+  if (strikes("unknown-cpus")) {
+    errno = EPERM;
+    return -1;
+  }
+  return real(sched_getaffinity, "sched_getaffinity")(thread, size, cpus);
 }
 
 int io_submit(void* context, long count, iocb** requests) {

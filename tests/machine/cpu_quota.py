@@ -3,7 +3,7 @@
 import os
 from pathlib import Path
 
-from harness import HANG_TIME, Server, mount, skip_without, within
+from harness import HANG_TIME, Fault, Server, mount, skip_without, succeed, within
 
 
 def threads_of(server):
@@ -23,6 +23,14 @@ def test_the_log_has_a_cpu_to_itself():
 
     assert within(HANG_TIME, lambda: len(cpus_of(log=True)) == 1)
     assert cpus_of(log=False) == cpus - cpus_of(log=True)
+
+
+def test_programs_that_may_not_ask_for_their_cpus():
+    launcher = Fault("unknown-cpus").begin().launcher
+    server = Server(launcher=launcher)
+    succeed(server.cli("put", "frame", input="steel", launcher=launcher))
+    assert succeed(server.cli("get", "frame", launcher=launcher)) == "steel"
+    assert within(HANG_TIME, lambda: server.status()["threads"]["net"]["count"] == 2)
 
 
 def test_threads():
