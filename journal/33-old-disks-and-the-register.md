@@ -185,6 +185,8 @@ suffices while the other catches up, and [a third witness of the log's end](34-t
 
 ## Left out
 
+`cluster/foundings` is the code, and [entry 58](58-the-cluster-under-the-simulator.md) has what the simulator added to this search.
+
 - Leases, clocks and switchover, which the search for F1 to F14 had. Here a primary also forces each record as it appends it, and F8's wait is one step.
 - Raft's own steps, and the three of a rejoin. The model trusts etcd whenever no voter goes back.
 - Timeouts, and rivals. Two founders could outbid each other for ever, so the best log should go first, and the others wait in turn.

@@ -2,8 +2,8 @@
 
 **Problem.** The cluster of 02f84ef was built on a store that had no ownership marks, no forced end mark, no gate for the
 archive and no accounts in its log. Release 0.2 has the first three, and each assumes that a log is never cut, and that a server
-which lacks a commit is broken. For a standby both are routine. This is the design that joins them. **None of it is built.** It comes from
-reading e4c39d0, and only the handshakes were measured. [Entry 33](33-old-disks-and-the-register.md) has the rules F15 to F18 and
+which lacks a commit is broken. For a standby both are routine. This is the design that joins them. It was written before the code, from
+reading e4c39d0, and only the handshakes were measured. Entries [57](57-a-store-that-follows.md) and [60](60-hosting-a-member.md) say where the code departs from it. [Entry 33](33-old-disks-and-the-register.md) has the rules F15 to F18 and
 the word *founding*. S is the in-sync set.
 
 One idea runs through it. **Where one server refuses to start, a member records a doubt about its disk, and catches up.** A set

@@ -43,6 +43,7 @@ set(CPACK_DEBIAN_PROGRAM_PACKAGE_NAME strake)
 set(CPACK_DEBIAN_PROGRAM_DESCRIPTION "The server, its commands and its manual.")
 set(CPACK_DEBIAN_PROGRAM_PACKAGE_SECTION database)
 set(CPACK_DEBIAN_PROGRAM_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_PROGRAM_PACKAGE_SUGGESTS etcd-server)
 set(CPACK_DEBIAN_PROGRAM_PACKAGE_CONTROL_EXTRA ${here}/conffiles ${here}/postinst ${here}/prerm
     ${here}/postrm)
 

@@ -103,3 +103,17 @@ start_server() {
   STRAKE_URL=$(strake url "$1")
   export STRAKE_URL
 }
+
+# start_cluster FOLDER: on the first free ports from $PORT on, until this script exits. It needs
+# make_scratch, and sets $STRAKE_URL.
+start_cluster() {
+  local port=${PORT:-$((27400 + RANDOM % 30 * 15))} port_in_use=17
+  cluster=$1
+  trap 'strake cluster stop "$cluster" || true; end_jobs; rm -rf "$scratch"' EXIT
+  until strake cluster start "$cluster" --port "$port" --memory 1GiB; do
+    (($? == port_in_use)) || fail "the cluster did not start"
+    port=$((port + 15))
+  done
+  STRAKE_URL=$(strake url "$cluster")
+  export STRAKE_URL
+}

@@ -21,8 +21,8 @@ class PythonLink final : public api::WrappedLink {
   using WrappedLink::WrappedLink;
 
   // A child that was forked inside view() or update() must not write to its parent's socket.
-  void send(Buffer frame) override {
-    if (born_ == forks()) WrappedLink::send(std::move(frame));
+  void send(Attempt attempt, Buffer frame) override {
+    if (born_ == forks()) WrappedLink::send(attempt, std::move(frame));
   }
   bool interrupted() override {
     if (Unattended::here()) return Unattended::abandoned();

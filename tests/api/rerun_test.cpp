@@ -23,16 +23,16 @@ class LossyLink final : public client::Link, client::Link::Listener {
     link_->start(*this);
   }
   void stop() override { link_->stop(); }
-  void connect(Attempt attempt) override {
+  void connect(Attempt attempt, const std::string& address) override {
     greeted_ = false;
     attempt_ = attempt;
-    link_->connect(attempt);
+    link_->connect(attempt, address);
   }
-  void send(Buffer frame) override {
+  void send(Attempt attempt, Buffer frame) override {
     if (std::exchange(greeted_, true) && is_commit(frame.bytes()) && loses(Loss::commit)) return;
-    if (broken_ != attempt_) link_->send(std::move(frame));
+    if (broken_ != attempt_) link_->send(attempt, std::move(frame));
   }
-  void disconnect() override { link_->disconnect(); }
+  void disconnect(Attempt attempt) override { link_->disconnect(attempt); }
   Time now() override { return link_->now(); }
   std::uint64_t random() override { return link_->random(); }
   void wait(std::unique_lock<std::mutex>& lock, Time deadline) override {

@@ -137,7 +137,7 @@ class HeadwayOfALink : public testing::Test, private client::Link::Listener {
  protected:
   void SetUp() override {
     dialed.link->start(*this);
-    dialed.link->connect(++attempt_);
+    dialed.link->connect(++attempt_, {});
   }
   void TearDown() override { dialed.link->stop(); }
 
@@ -148,14 +148,15 @@ class HeadwayOfALink : public testing::Test, private client::Link::Listener {
 
  private:
   void on_connected(client::Link::Attempt /*attempt*/) override {
-    dialed.link->send(encode(protocol::Hello{protocol::version, dialed.account, dialed.secret}));
+    dialed.link->send(attempt_,
+                      encode(protocol::Hello{protocol::version, dialed.account, dialed.secret}));
   }
   // This fits in the first window, and in one record of TLS. The server hangs up once it is whole.
   void on_frame(client::Link::Attempt /*attempt*/, Bytes /*frame*/) override {
-    dialed.link->send(Buffer::copy(bytes_of(std::string(12'000, '\xff'))));
+    dialed.link->send(attempt_, Buffer::copy(bytes_of(std::string(12'000, '\xff'))));
   }
   void on_closed(client::Link::Attempt /*attempt*/, const protocol::Failure& /*why*/) override {
-    dialed.link->connect(++attempt_);
+    dialed.link->connect(++attempt_, {});
   }
   void on_sending(client::Link::Attempt /*attempt*/, std::uint64_t message,
                   Time /*when*/) override {

@@ -2,3 +2,5 @@ foreach(page backup dump failures install monitoring sizing)
   add_test(NAME Manual.${page}
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_page ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} docs/${page}.md)
 endforeach()
+add_test(NAME Manual.cluster
+  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_cluster_page ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} docs/cluster.md)

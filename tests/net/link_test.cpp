@@ -78,7 +78,7 @@ class Recorder final : public client::Link::Listener {
  public:
   explicit Recorder(const Url& url) : link(dial(url.to_string()).link) {
     link->start(*this);
-    link->connect(1);
+    link->connect(1, {});
   }
   ~Recorder() override { link->stop(); }
 
@@ -132,7 +132,7 @@ TEST(Link, CarriesFramesOfEverySizeInOrder) {
        {Channel::slice / 4, Channel::slice, 2 * Channel::slice, 5 * Channel::slice}) {
     for (std::size_t size = edge - 9; size <= edge + 9; ++size) sizes.push_back(size);
   }
-  for (const std::size_t size : sizes) client.link->send(patterned(size));
+  for (const std::size_t size : sizes) client.link->send(1, patterned(size));
 
   ASSERT_TRUE(eventually([&] { return client.received == sizes.size(); }));
   for (std::size_t i = 0; i < sizes.size(); ++i) {
@@ -147,12 +147,12 @@ TEST(Link, AThreadThatWaitsReadsForItselfAndThenHandsBack) {
   ASSERT_TRUE(eventually([&] { return client.connected == 1; }));
   std::uint64_t sent = 0;
   ASSERT_TRUE(eventually([&] {
-    client.link->send(patterned(4 * Channel::slice));
+    client.link->send(1, patterned(4 * Channel::slice));
     client.wait_until([&, wanted = ++sent] { return client.received == wanted; });
     return client.reader == std::this_thread::get_id();
   }));
 
-  client.link->send(patterned(10));
+  client.link->send(1, patterned(10));
   ASSERT_TRUE(eventually([&] { return client.received == sent + 1; }));
   EXPECT_NE(client.reader, std::this_thread::get_id());
 }
@@ -167,7 +167,7 @@ TEST(Link, ThreadsThatWaitTogetherGetEveryFrameInOrder) {
     for (std::jthread& waiter : waiters) {
       waiter = std::jthread([&] { client.wait_until([&] { return client.received == count; }); });
     }
-    for (std::size_t i = 1; i <= count; ++i) client.link->send(patterned(i));
+    for (std::size_t i = 1; i <= count; ++i) client.link->send(1, patterned(i));
   }
   for (std::size_t i = 1; i <= count; ++i) {
     ASSERT_TRUE(std::ranges::equal(client.frames[i - 1].bytes(), patterned(i).bytes())) << i;
@@ -200,11 +200,11 @@ TEST(Link, AA6DatesBytesByWhenTheyCame) {
   // A stall may spoil a round. Dating by the read would spoil all of them.
   EXPECT_TRUE(eventually([&] {
     std::unique_lock paused(client.pause);
-    client.link->send(patterned(1));
+    client.link->send(1, patterned(1));
     EXPECT_TRUE(eventually([&, wanted = ++sent] { return client.received == wanted; }));
     std::this_thread::sleep_for(span);
     const Time came = LeaseClock::now();
-    client.link->send(patterned(1));
+    client.link->send(1, patterned(1));
     std::this_thread::sleep_for(span);
     paused.unlock();
     EXPECT_TRUE(eventually([&, wanted = ++sent] { return client.received == wanted; }));
@@ -241,15 +241,15 @@ TEST(Link, AK3HearsPacketsThatWaitBehindALostOne) {
       EXPECT_TRUE(eventually([&, ticks = client.ticks + 2] { return client.ticks >= ticks; }));
     };
     EXPECT_TRUE(eventually([&] { return client.connected == 1; }));
-    client.link->send(patterned(1));
+    client.link->send(1, patterned(1));
     EXPECT_TRUE(eventually([&] { return client.received == 1; }));
     const Time delivered = LeaseClock::now();
     tick();
     permitted = drop_long_packets(server.url().address.port, 400);
     if (!permitted) return true;
-    client.link->send(patterned(500));
+    client.link->send(1, patterned(500));
     std::this_thread::sleep_for(span);
-    client.link->send(patterned(1));
+    client.link->send(1, patterned(1));
     std::this_thread::sleep_for(span);
     const Time came = LeaseClock::now();
     tick();
@@ -313,10 +313,10 @@ TEST(Link, SurvivesAHangUpAndConnectsAgain) {
   Recorder client(server.url());
   for (client::Link::Attempt attempt = 1; attempt <= 20; ++attempt) {
     ASSERT_TRUE(eventually([&] { return client.connected == attempt; }));
-    client.link->send({});
-    while (client.closed != attempt) client.link->send(patterned(10));
+    client.link->send(attempt, {});
+    while (client.closed != attempt) client.link->send(attempt, patterned(10));
     EXPECT_EQ(client.failure.cause, Cause::unavailable);
-    client.link->connect(attempt + 1);
+    client.link->connect(attempt + 1, {});
   }
 }
 
@@ -324,7 +324,7 @@ TEST(Link, IsSilentOnceStopped) {
   const EchoServer server;
   Recorder stopped(server.url());
   ASSERT_TRUE(eventually([&] { return stopped.connected == 1 && stopped.ticks > 1; }));
-  stopped.link->send(patterned(limits::client_frame));
+  stopped.link->send(1, patterned(limits::client_frame));
   stopped.link->stop();
   const std::uint64_t calls = stopped.ticks + stopped.received + stopped.closed;
 
@@ -339,7 +339,7 @@ TEST(Link, ManyShareAFewThreads) {
   for (int i = 0; i < 200; ++i) clients.emplace_back(server.url());
   for (Recorder& client : clients) {
     ASSERT_TRUE(eventually([&] { return client.connected == 1; }));
-    client.link->send(patterned(100));
+    client.link->send(1, patterned(100));
   }
   for (Recorder& client : clients) ASSERT_TRUE(eventually([&] { return client.received == 1; }));
   EXPECT_LT(std::distance(std::filesystem::directory_iterator("/proc/self/task"), {}), 20);

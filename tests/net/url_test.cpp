@@ -33,6 +33,17 @@ TEST(Url, IgnoresWhatCopyingAndFilesAdd) {
   }
 }
 
+TEST(Url, MayNameAClustersMembers) {
+  const std::string text = url_at("db1:1,[::1]:2,10.0.0.3:3") + "?cluster=00000000000000ff";
+  const Url url = Url::parse(text);
+  EXPECT_EQ(url.addresses(), (std::vector<Address>{{"db1", 1}, {"::1", 2}, {"10.0.0.3", 3}}));
+  EXPECT_EQ(url.cluster, 255U);
+  EXPECT_EQ(url.to_string(), text);
+  for (const std::string& bad : {text + "f", url_at("a:1,"), url_at("a,b,c,d,e,f,g,h,i,j")}) {
+    EXPECT_THROW(std::ignore = Url::parse(bad), Misuse);
+  }
+}
+
 TEST(Url, ThePortMayBeLeftOut) {
   EXPECT_EQ(Url::parse(url_at("host")).address.port, default_port);
   EXPECT_EQ(Url::parse(url_at("[::1]")).address.host, "::1");

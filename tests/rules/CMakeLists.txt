@@ -3,3 +3,4 @@ if(STRAKE_SANITIZE MATCHES thread)
 endif()
 
 strake_test(rules_test SIMULATED strake_sim strake_lost)
+add_subdirectory(cluster)

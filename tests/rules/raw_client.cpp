@@ -9,16 +9,16 @@ RawClient::RawClient(World& world, std::string name)
       scheduler_(world.scheduler()),
       link_(scheduler_, station) {
   link_.start(*this);
-  link_.connect(1);
+  link_.connect(1, {});
   scheduler_.wait_until([this] { return welcomed_ || closed_; }, 1s);
 }
 
 void RawClient::send(protocol::Request request, protocol::Disclosure disclosure) {
   ++sent_;
-  link_.send(encode(protocol::ClientMessage{.horizon = admits_horizon ? horizon_ : 0,
-                                            .renew = link_.now(),
-                                            .disclosure = std::move(disclosure),
-                                            .request = std::move(request)}));
+  link_.send(1, encode(protocol::ClientMessage{.horizon = admits_horizon ? horizon_ : 0,
+                                               .renew = link_.now(),
+                                               .disclosure = std::move(disclosure),
+                                               .request = std::move(request)}));
 }
 
 protocol::Reply RawClient::ask(protocol::Request request, protocol::Disclosure disclosure) {
@@ -38,7 +38,7 @@ protocol::Standing RawClient::fetch(PageId page) {
 }
 
 void RawClient::on_connected(client::Link::Attempt /*attempt*/) {
-  link_.send(encode(protocol::Hello{.account = "engineer", .label = station.machine.name()}));
+  link_.send(1, encode(protocol::Hello{.account = "engineer", .label = station.machine.name()}));
 }
 
 void RawClient::on_frame(client::Link::Attempt /*attempt*/, Bytes bytes) {

@@ -8,6 +8,7 @@ foreach(call lock trylock unlock)  # For preemption.cpp.
   target_link_options(strake_sim PUBLIC
     LINKER:--wrap=pthread_mutex_${call},--undefined=__wrap_pthread_mutex_${call})
 endforeach()
+add_subdirectory(cluster)
 add_subdirectory(seeds)
 
 # Boost enters a new fiber without telling the sanitizer, which would take that frame for the creator's.

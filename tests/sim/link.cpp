@@ -9,7 +9,7 @@ void Link::start(Listener& listener) {
 
 void Link::stop() {
   *listener_ = nullptr;
-  disconnect();
+  while (!connections_.empty()) disconnect(connections_.begin()->first);
 }
 
 void Link::tick_later() {
@@ -23,11 +23,11 @@ void Link::tick_later() {
 }
 
 // The old connection's receiver stays, since a real link may deliver late events too.
-void Link::connect(Attempt attempt) {
-  disconnect();
+void Link::connect(Attempt attempt, const std::string& address) {
   if (station_.dead) return;
   attempt_ = attempt;
-  connection_ = &station_.route.connect([listener = listener_, attempt](auto&, const Packet& got) {
+  Route& route = station_.routes.empty() ? station_.route : *station_.routes.at(address);
+  connections_[attempt] = &route.connect([listener = listener_, attempt](auto&, const Packet& got) {
     if (*listener == nullptr) return;
     switch (got.kind) {
       case Packet::Kind::open: return (*listener)->on_connected(attempt);
@@ -38,14 +38,14 @@ void Link::connect(Attempt attempt) {
   });
 }
 
-void Link::send(Buffer frame) {
-  if (connection_ == nullptr || station_.dead) return;
-  connection_->send(to_server, {Packet::Kind::frame, std::move(frame)});
+void Link::send(Attempt attempt, Buffer frame) {
+  if (!connections_.contains(attempt) || station_.dead) return;
+  connections_[attempt]->send(to_server, {Packet::Kind::frame, std::move(frame)});
 }
 
-void Link::disconnect() {
-  if (connection_ == nullptr || station_.dead) return;
-  std::exchange(connection_, nullptr)->send(to_server, {Packet::Kind::close});
+void Link::disconnect(Attempt attempt) {
+  const auto entry = connections_.extract(attempt);
+  if (entry && !station_.dead) entry.mapped()->send(to_server, {Packet::Kind::close});
 }
 
 void Link::wait(std::unique_lock<std::mutex>& lock, Time deadline) {

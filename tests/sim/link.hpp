@@ -1,4 +1,6 @@
 #pragma once
+#include <map>
+
 #include "engine/link.hpp"
 #include "sim/network.hpp"
 
@@ -15,7 +17,8 @@ struct Workstation {
   history::Process process;
   Machine machine;
   Route route;
-  Duration wake_latency{};  // The most that a woken thread takes to run.
+  std::map<std::string, Route*> routes;  // To a cluster's members, by address.
+  Duration wake_latency{};               // The most that a woken thread takes to run.
   // A dead process's threads are left to time out, unheard and unrecorded, so that they unwind.
   bool dead = false;
   bool interrupted = false;  // Its threads are to give up their waits, as after Ctrl-C.
@@ -33,9 +36,9 @@ class Link final : public client::Link {
 
   void start(Listener& listener) override;
   void stop() override;
-  void connect(Attempt attempt) override;
-  void send(Buffer frame) override;
-  void disconnect() override;
+  void connect(Attempt attempt, const std::string& address) override;
+  void send(Attempt attempt, Buffer frame) override;
+  void disconnect(Attempt attempt) override;
   void rest_until(Time time) override { resting_until_ = time; }
 
   [[nodiscard]] Time now() override { return station_.machine.now(); }
@@ -54,8 +57,8 @@ class Link final : public client::Link {
   Time resting_until_ = Time::min();
   // Shared with events that may outlive the link. Null once it has stopped.
   std::shared_ptr<Listener*> listener_ = std::make_shared<Listener*>();
-  Attempt attempt_ = 0;
-  Connection* connection_ = nullptr;
+  std::map<Attempt, Connection*> connections_;
+  Attempt attempt_ = 0;  // The newest.
 };
 
 }  // namespace strake::sim

@@ -72,12 +72,21 @@ void ServerProcess::rest(Duration span) {
 
 void ServerProcess::recover(Disk& disk) {
   scheduler_.trace("server starts");
-  store_.emplace(disk, options_.store, scheduler_.dice().next());
+  run_id_ = scheduler_.dice().next();
+  store_.emplace(disk, options_.store, run_id_);
   scheduler_.trace("server has recovered commit {}", store_->newest().commit());
   if (options_.follower) (follower_ = options_.follower(*this))->start();
-  driver_.emplace(*store_, static_cast<LogDriver::Host&>(*this));
+  serve();
+  run_store();
+}
+
+void ServerProcess::serve() {
   service_.emplace(options_.core, *store_, static_cast<serving::Host&>(*this), nullptr);
   set_timer(now());
+}
+
+void ServerProcess::run_store() {
+  driver_.emplace(*store_, static_cast<LogDriver::Host&>(*this));
   thread([this] { write_log(); });
   thread([this] { index(); });
   for (Duration& last_step : last_steps_) thread([this, &last_step] { maintain(last_step); });
@@ -141,7 +150,7 @@ void ServerProcess::maintain(Duration& last_step) {
   while (true) {
     const Duration began = scheduler_.now();
     constexpr std::array states{DiskState::quick, DiskState::slow, DiskState::saturated};
-    store_->note_disk(states.at((store_->epochs().back().id + began / 5s) % states.size()));
+    store_->note_disk(states.at((run_id_ + began / 5s) % states.size()));
     const bool found_work = options_.readers > 0 ? store_->clean() : store_->maintain();
     last_step = began;
     rest(found_work ? latency() : scheduler_.dice().scale(interval / 2, interval));

@@ -37,10 +37,10 @@ struct Killed {};
 
 // One run of the server: the real service, log driver and store, with simulated threads and
 // sockets.
-class ServerProcess final : private serving::Host,
-                            private ClientSocket::Owner,
-                            private LogDriver::Host,
-                            public std::enable_shared_from_this<ServerProcess> {
+class ServerProcess : private serving::Host,
+                      private ClientSocket::Owner,
+                      private LogDriver::Host,
+                      public std::enable_shared_from_this<ServerProcess> {
  public:
   enum class Exit : std::uint8_t { killed, disk_error, refused_to_start, halted };
   using OnExit = std::function<void(Exit, const std::string& reason)>;
@@ -71,8 +71,17 @@ class ServerProcess final : private serving::Host,
   // For such a thread. Throws Killed.
   void rest(Duration span);
 
- private:
+ protected:
+  // Opens the store, and then calls the next two.
+  virtual void recover(Disk& disk);
+  void serve();
+  void run_store();
   void flush() override;
+  void wake_indexer() override;
+
+  std::optional<Store> store_;
+
+ private:
   void set_timer(Time due) override;
   void defer(serving::Job job) override;
   void halt(const std::string& reason) override { end(Exit::halted, reason); }
@@ -80,7 +89,6 @@ class ServerProcess final : private serving::Host,
     return options_.congestion > 0 && scheduler_.dice().percent(options_.congestion);
   }
   Time now() override { return machine_.now(); }
-  void wake_indexer() override;
   void publish(Forced forced) override;
   void await_followers(CommitNumber forced) override {
     if (follower_) follower_->await(forced);
@@ -93,7 +101,6 @@ class ServerProcess final : private serving::Host,
   [[nodiscard]] Duration latency() { return scheduler_.dice().scale(1us, options_.thread_latency); }
   [[nodiscard]] Duration indexing_latency();
 
-  void recover(Disk& disk);
   void write_log();
   void index();
   void tell_of_forces();
@@ -104,7 +111,6 @@ class ServerProcess final : private serving::Host,
   Machine& machine_;
   ServerOptions options_;
   OnExit on_exit_;
-  std::optional<Store> store_;
   std::unique_ptr<Follower> follower_;
   std::optional<LogDriver> driver_;
   std::optional<serving::Service> service_;
@@ -115,6 +121,7 @@ class ServerProcess final : private serving::Host,
   bool flush_wanted_ = false;
   Signal index_signal_;
   bool index_wanted_ = false;
+  std::uint64_t run_id_ = 0;  // A single server's epoch.
   std::uint64_t longest_turn_ = 0;
   Time timer_ = never;
   unsigned threads_ = 0;

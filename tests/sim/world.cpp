@@ -17,16 +17,20 @@ std::int64_t World::any_drift() {
 
 Workstation& World::add_workstation(std::string name) {
   const auto process = static_cast<history::Process>(stations_.size());
-  return *stations_.emplace_back(std::make_unique<Workstation>(
+  Workstation& station = *stations_.emplace_back(std::make_unique<Workstation>(
       scheduler_, process, std::move(name), any_drift(), server_.machine(),
       [this](Connection& connection, const Packet& packet) {
         server_.accept(connection, packet);
       }));
+  if (on_workstation) on_workstation(station);
+  return station;
 }
 
 Database World::connect(Workstation& station, client::Settings settings) {
   settings.account = "engineer";
   settings.label = station.machine.name();
+  if (!station.routes.empty()) settings.addresses.clear();
+  for (const auto& [address, route] : station.routes) settings.addresses.push_back(address);
   return api::open(std::make_unique<Link>(scheduler_, station), std::move(settings));
 }
 
@@ -34,11 +38,15 @@ void World::kill(Workstation& station, bool tell) {
   scheduler_.trace("{} dies", station.machine.name());
   station.dead = true;
   station.machine.resume();
-  if (Connection* connection = station.route.connection()) {
+  const auto abandon = [tell](Route& route) {
+    Connection* connection = route.connection();
+    if (connection == nullptr) return;
     connection->sever(to_client, false);
     // What has left the machine may still arrive.
     if (tell) connection->send(to_server, {Packet::Kind::close});
-  }
+  };
+  abandon(station.route);
+  for (const auto& [address, route] : station.routes) abandon(*route);
 }
 
 void World::finish() {

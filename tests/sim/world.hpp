@@ -27,6 +27,8 @@ class World {
   // Stops the server, thaws everything and waits for every task to end.
   void finish();
 
+  std::function<void(Workstation&)> on_workstation;  // Is told of each new one.
+
  private:
   [[nodiscard]] std::int64_t any_drift();
 

@@ -226,6 +226,7 @@ void SimDisk::step_clock(Duration step) {
 }
 
 Time SimDisk::steady_now() const {
+  if (clock) return clock();
   const std::lock_guard lock(mutex_);
   return steady_now_;
 }

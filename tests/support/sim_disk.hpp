@@ -35,6 +35,10 @@ class SimDisk final : public Disk {
   // operation fail with DiskError. A failed write or force loses some of what it covers.
   std::function<bool(const Operation&)> before;
 
+  // For a disk in a simulated machine. Without them time stands still, but for set_now().
+  std::function<Time()> clock;
+  std::function<void(Duration)> sleeper;
+
   // Cuts the power. Each unforced block is kept, lost, torn or garbled, and each unforced resize,
   // create, rename and remove is kept or lost, all independently. Files that are open go bad.
   void crash();
@@ -69,6 +73,7 @@ class SimDisk final : public Disk {
   [[nodiscard]] std::string path(const std::string& name) const override { return "sim/" + name; }
   [[nodiscard]] std::chrono::system_clock::time_point now() const override;
   [[nodiscard]] Time steady_now() const override;
+  void sleep(Duration span) override { sleeper ? sleeper(span) : Disk::sleep(span); }
   std::uint64_t random() override;
 
  private:

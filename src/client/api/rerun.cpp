@@ -8,6 +8,9 @@ namespace {
 using client::Client;
 using client::most_breaks;
 
+// Work that brings down each primary in turn must fail in the end.
+constexpr unsigned most_moves = 32;
+
 // Decides whether a failed attempt gets another, and remembers what the next should know.
 class Reruns {
  public:
@@ -34,6 +37,11 @@ class Reruns {
       const bool waited = attempt == nullptr || attempt->timed_out() || client_.timed_out();
       // An attempt that ran well for a whole timeout has met a new break, not the last one again.
       if (!waited && client_.now() - began > client_.timeout() && ++breaks_ <= most_breaks) {
+        deadline_ = never;
+      }
+      // So has one that another member was serving.
+      const std::uint64_t failovers = client_.failovers();
+      if (std::exchange(failovers_, failovers) != failovers && !waited && ++moves_ <= most_moves) {
         deadline_ = never;
       }
       if ((lineage_.id && attempt == nullptr) || is_late_since(waited ? began : client_.now()))
@@ -66,6 +74,8 @@ class Reruns {
   bool one_state_;
   Time deadline_ = never;
   unsigned breaks_ = 0;
+  std::uint64_t failovers_ = 0;  // As of the last break.
+  unsigned moves_ = 0;
   unsigned losses_ = 0;
 };
 

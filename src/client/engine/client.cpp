@@ -18,14 +18,6 @@ using namespace std::chrono_literals;
 using protocol::Cause;
 using protocol::Failure;
 
-constexpr Duration connect_patience = 5s;
-
-// A random time below `first`, doubled `doublings` times, and below `longest`.
-Duration jitter(std::uint64_t random, Duration first, unsigned doublings, Duration longest) {
-  const Duration range = std::min(first * (1 << std::min(doublings, 20U)), longest);
-  return Duration(random % static_cast<std::uint64_t>(range.count()));
-}
-
 }  // namespace
 
 void check_label(const std::string& label) {
@@ -43,9 +35,10 @@ Client::Client(std::unique_ptr<Link> link, Settings settings)
   link_->start(*this);
   Lock lock(mutex_);
   try {
-    if (attempt_ == 0) connect();
+    search();
     await_session(lock, deadline());
   } catch (...) {
+    closing_ = true;
     lock.unlock();
     link_->stop();
     throw;
@@ -62,8 +55,7 @@ Client::~Client() {
     const Lock lock(mutex_);
     tell(protocol::Goodbye{});
     current_.reset();
-    ++attempt_;
-    next_step_ = never;
+    closing_ = true;
   }
   link_->stop();
 }
@@ -166,13 +158,19 @@ bool Client::in_touch() {
   return connected() && !timed_out_;
 }
 
+std::uint64_t Client::failovers() {
+  const Lock lock(mutex_);
+  return search_.moves();
+}
+
 void Client::on_connected(Link::Attempt attempt) {
   const Lock lock(mutex_);
-  if (attempt != attempt_) return;
-  greeted_ = now();
+  if (!heeds(attempt)) return;
+  search_.on_greeted(attempt, now());
   contain([&] {
-    link_->send(encode(protocol::Hello{protocol::version, settings_.account, settings_.secret,
-                                       settings_.label, witness_}));
+    link_->send(attempt, encode(protocol::Hello{
+                             protocol::version, settings_.account, settings_.secret,
+                             settings_.label, current_ ? current_->session.witness() : witness_}));
   });
 }
 
@@ -181,15 +179,15 @@ void Client::on_frame(Link::Attempt attempt, Bytes frame) {
   try {
     auto decoded = decode<protocol::ServerFrame>(frame);
     lock.lock();
-    if (attempt != attempt_ || broken_) return;
+    if (!heeds(attempt) || broken_) return;
     ++counters_.messages_received;
     counters_.bytes_received += frame.size();
-    timed_out_ = false;
-    take(std::move(decoded));
+    take(attempt, std::move(decoded));
+    if (is_session(attempt) || !search_.has_alternatives()) timed_out_ = false;
     mind_bells();
   } catch (const std::exception& error) {
     if (!lock) lock.lock();
-    if (attempt != attempt_ && !broken_) return;
+    if (!heeds(attempt) && !broken_) return;
     broken_ = true;
     cache_.clear();  // The message may have taken effect in part.
     const char* const fault = dynamic_cast<const Malformed*>(&error) != nullptr
@@ -201,16 +199,37 @@ void Client::on_frame(Link::Attempt attempt, Bytes frame) {
   link_->wake();
 }
 
-void Client::take(protocol::ServerFrame frame) {
-  if (const auto* failure = std::get_if<Failure>(&frame)) return drop(*failure);
-  if (const auto* welcomed = std::get_if<protocol::Welcome>(&frame)) return welcome(*welcomed);
-  if (!current_) throw Malformed("no welcome");
+void Client::take(Link::Attempt attempt, protocol::ServerFrame frame) {
+  if (const auto* failure = std::get_if<Failure>(&frame)) {
+    return failure->cause == Cause::moving && is_session(attempt)
+               ? search_.anticipate(failure->holder, now())
+               : end_attempt(attempt, *failure);
+  }
+  if (const auto* members = std::get_if<protocol::Members>(&frame)) {
+    return search_.on_members(attempt, *members, now());
+  }
+  if (const auto* welcomed = std::get_if<protocol::Welcome>(&frame)) {
+    return welcome(attempt, *welcomed);
+  }
+  if (!is_session(attempt)) throw Malformed("no welcome");
   take(std::get<protocol::ServerMessage>(std::move(frame)));
+  note_sign_of_life();
 }
 
-void Client::welcome(const protocol::Welcome& welcome) {
-  if (current_) throw Malformed("a second welcome");
-  if (left_histories_.contains(welcome.state.history)) {
+void Client::welcome(Link::Attempt attempt, const protocol::Welcome& welcome) {
+  if (is_session(attempt)) throw Malformed("a second welcome");
+  const auto pass_over = [&](const char* why) { end_attempt(attempt, {Cause::unavailable, why}); };
+  const bool discarded = left_histories_.contains(welcome.state.history);
+  if (search_.predates_cluster(attempt, welcome.state.history)) {
+    return pass_over("it serves a folder from before the cluster was made");
+  }
+  if (current_) {
+    if (discarded || current_->session.witness().epoch == welcome.state.epoch) {
+      return pass_over("it has not taken over");
+    }
+    drop({Cause::unavailable, "another member of the cluster has taken over"});
+  }
+  if (discarded) {
     went_back_ = true;
     return drop({Cause::history_discarded, {}});
   }
@@ -220,13 +239,12 @@ void Client::welcome(const protocol::Welcome& welcome) {
     ++counters_.restores;
     cache_.clear();
   }
+  const Time greeted = search_.on_welcome(attempt, welcome.state.history);
   // Sequences start at random, so that nobody can abort a transaction by guessing its id.
   current_.emplace(
-      Current{.session = {cache_, welcome, greeted_}, .next_sequence = link_->random() >> 24});
-  pace_.note_handshake(now() - greeted_);
+      Current{.session = {cache_, welcome, greeted}, .next_sequence = link_->random() >> 24});
+  pace_.note_handshake(now() - greeted);
   ++counters_.sessions;
-  connecting_ = false;
-  failed_attempts_ = 0;
   identify();
 }
 
@@ -259,65 +277,88 @@ void Client::mind_bells() {
 
 void Client::on_closed(Link::Attempt attempt, const Failure& why) {
   const Lock lock(mutex_);
-  if (attempt == attempt_) contain([&] { drop(why); });
+  if (heeds(attempt)) contain([&] { end_attempt(attempt, why); });
 }
 
 void Client::on_heard(Link::Attempt attempt, Time when) {
   const Lock lock(mutex_);
-  if (attempt == attempt_ && current_) current_->session.hear(when);
+  if (is_session(attempt)) current_->session.hear(when);
 }
 
 void Client::on_sending(Link::Attempt attempt, std::uint64_t message, Time when) {
   const Lock lock(mutex_);
-  if (attempt == attempt_ && current_) current_->session.note_sending(message, when);
+  if (is_session(attempt)) current_->session.note_sending(message, when);
 }
 
 void Client::on_waiting(Link::Attempt attempt, std::uint64_t message, Time when) {
   const Lock lock(mutex_);
-  if (attempt == attempt_ && current_) current_->session.note_waiting(message, when);
+  if (is_session(attempt)) current_->session.note_waiting(message, when);
 }
 
 void Client::on_receiving(Link::Attempt attempt, Time when) {
   const Lock lock(mutex_);
-  if (attempt == attempt_ && current_) current_->session.note_receiving(when);
+  if (!is_session(attempt)) return;
+  current_->session.note_receiving(when);
+  note_sign_of_life();
 }
 
 void Client::on_tick() {
   const Lock lock(mutex_);
+  if (closing_) return;
   drop_if_broken();
   if (broken_) return;
   contain([&] {
     const Time time = now();
-    if (current_ ? current_->session.silent(time) : connecting_ && time >= next_step_) {
+    if (current_ && current_->session.silent(time)) {
       drop({Cause::unavailable, "it has stopped answering"});
     } else if (current_) {
       if (const auto message = current_->session.tick(time)) send(*message);
-    } else if (time >= next_step_ && !went_back_) {
-      connect();
     }
+    search();
     plan_ticks();
   });
 }
 
 void Client::plan_ticks() {
-  const Time next = current_ ? current_->session.next_tick() : Time::min();
+  const Time next = current_
+                        ? std::min(current_->session.next_tick(), current_->suspicion.next_tick())
+                        : Time::min();
   if (std::exchange(next_tick_, next) != next) link_->rest_until(next);
 }
 
-void Client::connect() {
-  connecting_ = true;
-  next_step_ = now() + connect_patience * (1 + std::min(failed_attempts_, 3U));
-  link_->connect(++attempt_);
+void Client::note_sign_of_life() {
+  if (!search_.has_alternatives()) return;
+  const Time time = now();
+  current_->suspicion.on_heard(current_->session.awaits_answers(), time);
+  search_.suspend(time);
+}
+
+void Client::search() {
+  if (went_back_ || (current_ && !search_.has_alternatives())) return;
+  const Time time = now();
+  if (current_ && current_->suspicion.take_ping(time)) std::ignore = ask(protocol::Ping{});
+  if (!current_ || current_->suspicion.aroused(time)) search_.advance(time);
+  if (!current_) trouble_ = search_.trouble();
+}
+
+void Client::end_attempt(Link::Attempt attempt, const Failure& why) {
+  if (attempt != search_.session()) {
+    search_.on_failure(attempt, why, now());
+    if (current_) return;
+    trouble_ = search_.trouble();
+    if (barred()) return drop(Failure(trouble_));
+  } else {
+    // The successor need not outwait the read lease of a client that has said so.
+    if (why.cause == Cause::leaving) tell(protocol::Goodbye{});
+    drop(why);
+  }
+  if (search_.has_alternatives() && !barred()) search();
 }
 
 // If it throws, the connection stays broken, and it is called again.
 void Client::drop(const Failure& why) {
   broken_ = true;
-  ++attempt_;
-  link_->disconnect();
-  connecting_ = false;
-  // Clients that lose a server together come back spread out.
-  next_step_ = now() + jitter(link_->random(), 125ms, failed_attempts_++, 1s);
+  search_.give_up(why, now());
   trouble_ = why;
   if (current_) {
     witness_ = current_->session.witness();
@@ -389,7 +430,11 @@ void Client::send(const protocol::ClientMessage& message) {
   check(!broken_, "no message follows one that may be missing");
   ++counters_.messages_sent;
   current_->feeds.note_sent(message);
-  link_->send(encode(message));
+  link_->send(search_.session(), encode(message));
+  if (search_.has_alternatives() && current_->session.awaits_answers() &&
+      current_->suspicion.on_asked(now())) {
+    plan_ticks();
+  }
 }
 
 void Client::tell(protocol::Request request) noexcept {

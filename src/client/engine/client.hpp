@@ -12,7 +12,9 @@
 #include "engine/link.hpp"
 #include "engine/open_uploads.hpp"
 #include "engine/pace.hpp"
+#include "engine/search.hpp"
 #include "engine/session.hpp"
+#include "engine/suspicion.hpp"
 
 namespace strake::client {
 
@@ -24,6 +26,8 @@ struct Settings {
   std::string label;
   std::size_t cache_bytes = 0;
   Duration timeout{};  // For each wait.
+  std::vector<std::string> addresses = {""};
+  std::optional<std::uint64_t> cluster;  // As the URL has it.
 };
 
 // One connection and one page cache, shared by threads. It reconnects by itself. Calls block for
@@ -83,6 +87,8 @@ class Client final : private Link::Listener {
   [[nodiscard]] bool timed_out();
   // Whether there is a session, and no wait has been given up since it last heard from the server.
   [[nodiscard]] bool in_touch();
+  // Rises whenever a session begins with another member of a cluster than the last.
+  [[nodiscard]] std::uint64_t failovers();
 
  private:
   friend class CommitStart;
@@ -101,6 +107,7 @@ class Client final : private Link::Listener {
     HashSet<std::uint64_t> unused;  // Sequences from new_transaction_id() that are free to commit.
     HashSet<protocol::Key> claims;
     Feeds feeds;
+    Suspicion suspicion{next_sequence};
   };
 
   void on_connected(Link::Attempt attempt) override;
@@ -111,12 +118,22 @@ class Client final : private Link::Listener {
   void on_waiting(Link::Attempt attempt, std::uint64_t message, Time when) override;
   void on_receiving(Link::Attempt attempt, Time when) override;
   void on_tick() override;
-  void take(protocol::ServerFrame frame);
+  void take(Link::Attempt attempt, protocol::ServerFrame frame);
   void take(protocol::ServerMessage message);
-  void welcome(const protocol::Welcome& welcome);
+  void welcome(Link::Attempt attempt, const protocol::Welcome& welcome);
   void mind_bells();
   void plan_ticks();
-  void connect();
+  [[nodiscard]] bool heeds(Link::Attempt attempt) const {
+    return !closing_ && search_.under_way(attempt);
+  }
+  [[nodiscard]] bool is_session(Link::Attempt attempt) const {
+    return current_ && attempt == search_.session();
+  }
+  void note_sign_of_life();
+  // Looks for a server, if there is no session or its server may have been replaced.
+  void search();
+  void end_attempt(Link::Attempt attempt, const protocol::Failure& why);
+  // Ends the session or, if there is none, every attempt.
   void drop(const protocol::Failure& why);
 
   void disown() noexcept;
@@ -182,6 +199,7 @@ class Client final : private Link::Listener {
   std::mutex mutex_;       // Guards all that follows.
   OpenUploads uploads_{mutex_};
   PageCache cache_;
+  Search search_{*link_, settings_.addresses, settings_.cluster};
   Pace pace_;
   std::optional<Current> current_;
   Counters counters_;  // `sessions` also tells one session from the next.
@@ -194,14 +212,10 @@ class Client final : private Link::Listener {
   HashSet<std::uint64_t> left_histories_;
   bool went_back_ = false;     // The server has, to one of those. There is no session ever again.
   protocol::Failure trouble_;  // Why there is no session.
-  Link::Attempt attempt_ = 0;
-  bool connecting_ = false;
+  bool closing_ = false;
   bool broken_ = false;
   bool timed_out_ = false;
-  unsigned failed_attempts_ = 0;
   Time next_tick_ = Time::min();
-  Time greeted_;
-  Time next_step_;  // When to give up the present attempt, or to make the next.
   ForkGuard fork_guard_{mutex_, [this] { disown(); }};
 };
 

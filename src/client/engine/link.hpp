@@ -1,5 +1,6 @@
 #pragma once
 #include <mutex>
+#include <string>
 
 #include "base/buffer.hpp"
 #include "base/time.hpp"
@@ -8,13 +9,14 @@
 
 namespace strake::client {
 
-// All that a client needs from outside: a connection, a clock and a way to wait.
+// All that a client needs from outside: connections, a clock and a way to wait.
 class Link {
  public:
   // Numbers the attempts to connect, so that a late event from an old one can be ignored.
   using Attempt = std::uint64_t;
 
-  // Called one at a time, with none of the Link's locks held, and from inside no call but wait().
+  // Called one at a time for each attempt, with none of the Link's locks held, and from inside no
+  // call but wait().
   class Listener {
    public:
     virtual ~Listener() = default;
@@ -41,10 +43,12 @@ class Link {
   // Makes a brief attempt to send what is queued. Once it returns, the listener is not called.
   virtual void stop() = 0;
 
-  // These are called with the client's mutex held, and never block.
-  virtual void connect(Attempt attempt) = 0;
-  virtual void send(Buffer frame) = 0;  // If it throws, the frame may or may not arrive.
-  virtual void disconnect() = 0;
+  // These are called with the client's mutex held, and never block. Attempts at different
+  // addresses may be under way at once. An empty address is that of the link's usual server.
+  virtual void connect(Attempt attempt, const std::string& address) = 0;
+  // If it throws, the frame may or may not arrive.
+  virtual void send(Attempt attempt, Buffer frame) = 0;
+  virtual void disconnect(Attempt attempt) = 0;
   // on_tick() has nothing to do before `time`, so it need not be called.
   virtual void rest_until(Time /*time*/) {}
 

@@ -118,6 +118,7 @@ class Session {
   void note_waiting(protocol::MessageNumber message, Time when);
   // The link has carried more of a message from the server, which may be any call's reply.
   void note_receiving(Time when);
+  [[nodiscard]] bool awaits_answers() const { return !calls_.empty(); }
   [[nodiscard]] bool silent(Time now) const { return now - heard_ >= patience(); }
   [[nodiscard]] const protocol::Witness& witness() const { return witness_; }
   [[nodiscard]] CommitNumber horizon() const { return horizon_; }

@@ -1,7 +1,9 @@
 #pragma once
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "engine/link.hpp"
 
@@ -12,6 +14,8 @@ struct Dialed {
   std::string account;
   std::string secret;
   std::unique_ptr<client::Link> link;
+  std::vector<std::string> addresses;
+  std::optional<std::uint64_t> cluster;
 };
 
 // Does no I/O: the link connects when it is told to. Throws Misuse if `url` is not a Strake URL,

@@ -32,17 +32,6 @@ void replace_system_settings(SSL_CTX* context) {
           SSL_CTX_set_num_tickets(context, 0) == 1);
 }
 
-OpenSslPointer<EVP_PKEY> load_key(std::string_view private_key) {
-  const OpenSslUse use;
-  const std::string raw = from_hex(private_key);
-  OpenSslPointer<EVP_PKEY> key(EVP_PKEY_new_raw_private_key_ex(
-                                   OpenSslUse::library(), "ED25519", nullptr,
-                                   reinterpret_cast<const unsigned char*>(raw.data()), raw.size()),
-                               EVP_PKEY_free);
-  require(key != nullptr);
-  return key;
-}
-
 std::string public_part(const EVP_PKEY* key) {
   if (key == nullptr || EVP_PKEY_get_id(key) != EVP_PKEY_ED25519) return {};
   std::string raw(key_bytes, '\0');
@@ -69,6 +58,17 @@ OpenSslPointer<X509> certify(EVP_PKEY& key) {
 }
 
 }  // namespace
+
+OpenSslPointer<EVP_PKEY> load_key(std::string_view private_key) {
+  const OpenSslUse use;
+  const std::string raw = from_hex(private_key);
+  OpenSslPointer<EVP_PKEY> key(EVP_PKEY_new_raw_private_key_ex(
+                                   OpenSslUse::library(), "ED25519", nullptr,
+                                   reinterpret_cast<const unsigned char*>(raw.data()), raw.size()),
+                               EVP_PKEY_free);
+  require(key != nullptr);
+  return key;
+}
 
 TlsContext::TlsContext(const SSL_METHOD* method) : context_(nullptr, SSL_CTX_free) {
   const OpenSslUse use;

@@ -29,6 +29,7 @@ class TlsContext {
   OpenSslPointer<SSL_CTX> context_;
 };
 
+[[nodiscard]] OpenSslPointer<EVP_PKEY> load_key(std::string_view private_key);
 [[nodiscard]] std::string public_key_of(std::string_view private_key);
 // The key that the server proved it holds, once the handshake is done. Empty if it is no Ed25519
 // key.

@@ -15,6 +15,8 @@ constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
 constexpr std::string_view padding = " \t\r\n\"'";
 constexpr std::size_t longest_account = 64;
 constexpr std::size_t longest_host = 253;
+constexpr std::size_t most_addresses = 9;
+constexpr std::string_view cluster_query = "?cluster=";
 
 bool is_word(std::string_view text, std::size_t longest, std::string_view punctuation) {
   for (const char c : text) {
@@ -91,15 +93,39 @@ Url Url::parse(std::string_view text) {
 
   auto secret = take_until(text, '@', "has no account and secret");
   const auto account = take_until(secret, ':', "has no secret");
-  const auto address = take_until(text, '/', "has no server key");
+  auto addresses = take_until(text, '/', "has no server key");
   if (!is_account_name(account)) refuse_url("has a malformed account name");
   if (!is_hex(secret, secret_bytes)) refuse_url("has a malformed secret");
-  if (!is_hex(text, key_bytes)) refuse_url("has a malformed server key");
-  return {std::string(account), std::string(secret), Address::parse(address), std::string(text)};
+  const auto key = text.substr(0, text.find(cluster_query));
+  if (!is_hex(key, key_bytes)) refuse_url("has a malformed server key");
+
+  Url url{std::string(account), std::string(secret),
+          Address::parse(addresses.substr(0, addresses.find(','))), std::string(key)};
+  for (auto comma = addresses.find(','); comma != std::string_view::npos;) {
+    if (url.other_addresses.size() + 1 == most_addresses) refuse_url("has too many addresses");
+    addresses.remove_prefix(comma + 1);
+    comma = addresses.find(',');
+    url.other_addresses.push_back(Address::parse(addresses.substr(0, comma)));
+  }
+  if (key.size() < text.size()) {
+    text.remove_prefix(key.size() + cluster_query.size());
+    if (!is_hex(text, sizeof(std::uint64_t))) refuse_url("has a malformed cluster");
+    std::from_chars(text.begin(), text.end(), url.cluster.emplace(), 16);
+  }
+  return url;
+}
+
+std::vector<Address> Url::addresses() const {
+  std::vector<Address> all = other_addresses;
+  all.insert(all.begin(), address);
+  return all;
 }
 
 std::string Url::to_string() const {
-  return fmt::format("{}{}:{}@{}/{}", scheme, account, secret, address.to_string(), server_key);
+  std::string all = address.to_string();
+  for (const Address& other : other_addresses) all += ',' + other.to_string();
+  return fmt::format("{}{}:{}@{}/{}{}", scheme, account, secret, all, server_key,
+                     cluster ? fmt::format("{}{:016x}", cluster_query, *cluster) : "");
 }
 
 }  // namespace strake::net

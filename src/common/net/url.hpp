@@ -1,7 +1,9 @@
 #pragma once
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace strake::net {
 
@@ -15,14 +17,21 @@ struct Address {
   // Throws Misuse, without repeating `text`.
   [[nodiscard]] static Address parse(std::string_view text);
   [[nodiscard]] std::string to_string() const;
+  bool operator==(const Address&) const = default;
 };
 
 // strake://ACCOUNT:SECRET@HOST:PORT/SERVER_KEY
+//
+// A cluster's has commas between several addresses, and ends with ?cluster=HISTORY.
 struct Url {
   std::string account;
   std::string secret;
   Address address;
   std::string server_key;  // The public key, in lower-case hexadecimal.
+  std::vector<Address> other_addresses;
+  std::optional<std::uint64_t> cluster;  // The history that was made a cluster's.
+
+  [[nodiscard]] std::vector<Address> addresses() const;
 
   // Ignores white space and quotes around `text`. Throws Misuse, without repeating any of it.
   [[nodiscard]] static Url parse(std::string_view text);

@@ -10,6 +10,9 @@ void Failure::raise() const {
     case Cause::conflict: throw Conflict(message, object);
     case Cause::claimed: throw Claimed(message, object, holder);
     case Cause::settled:
+    case Cause::not_primary:
+    case Cause::leaving:
+    case Cause::moving:
     case Cause::unavailable: throw Unavailable(message);
     case Cause::snapshot_expired: throw SnapshotExpired(message);
     case Cause::not_found: throw NotFound(message, object);

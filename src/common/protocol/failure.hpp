@@ -21,12 +21,16 @@ struct Failure {
     denied,
     history_discarded,
     misuse,
-    settled,  // Unavailable, and the transaction id can never commit.
+    settled,      // Unavailable, and the transaction id can never commit.
+    not_primary,  // Unavailable: this member of a cluster does not serve.
+    leaving,      // Unavailable: the primary is handing over, and awaits the client's Goodbye.
+    moving,       // No failure: the session goes on, but the primary is about to hand over.
   };
 
   Cause cause = Cause::misuse;
   std::string message;
   ObjectId object{};
+  // Of the claim. With the last three causes, the HOST:PORT to try, if any.
   std::string holder;
 
   [[noreturn]] void raise() const;

@@ -41,6 +41,12 @@ struct Hello {
   std::optional<Witness> witness;
 };
 
+// From a member of a cluster, before it answers a Hello and whenever the list changes. A server
+// whose cluster was dissolved lists none.
+struct Members {
+  std::vector<std::string> addresses;  // As HOST:PORT.
+};
+
 // Opens a session, which lasts as long as the connection at most.
 struct Welcome {
   Witness state;

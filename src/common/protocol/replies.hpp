@@ -179,6 +179,6 @@ struct ServerMessage {
 };
 
 // A Failure on its own refuses or ends the session, and is the last frame.
-using ServerFrame = std::variant<Failure, Welcome, ServerMessage>;
+using ServerFrame = std::variant<Failure, Welcome, ServerMessage, Members>;
 
 }  // namespace strake::protocol

@@ -71,7 +71,9 @@ Committer::Committer(const Settings& settings, Store& store, Sessions& sessions,
       publisher_(publisher),
       claims_(claims),
       space_(space),
-      opens_at_(store.epochs().size() > 1 ? now + settings.read_lease_with_margin() : now),
+      opens_at_(store.epochs().size() > 1 && !settings.old_leases_ended
+                    ? now + settings.read_lease_with_margin()
+                    : now),
       last_commit_(publisher.witness().commit),
       aside_(transactions, admission_retry) {}
 

@@ -15,6 +15,9 @@ struct Settings {
 
   Duration read_lease = 500ms;
   Duration session_lease = 8s;
+  // Whether the read leases of earlier epochs are known to have ended. If not, commits outwait
+  // them.
+  bool old_leases_ended = false;
 
   // How long a lock is safe from being overruled. It doubles with each retry of its holder.
   Duration first_patience = 30ms;

@@ -52,6 +52,7 @@ struct Report {
     Duration age{};
   };
 
+  Report() = default;  // Of a server that does not serve.
   Report(const Parts& core, Time now);
   [[nodiscard]] std::string to_json(const StoreStatus& store, const HostReport& host) const;
   // About the bytes that it takes, or that were read to make it.

@@ -28,13 +28,14 @@ void end_problem(std::optional<std::string>& problem, const char* news) {
 
 }  // namespace
 
-void ArchiveGate::open(CommitNumber recovered, std::uint64_t revision) {
+void ArchiveGate::open(CommitNumber recovered, std::uint64_t revision, bool clients_wait) {
   std::unique_lock lock(mutex_);
   open_ = true;
   const Time now = clock_.now();
   if (!stuck_) heard_ = now;
-  wait(lock, recovered, now + longest_start);
-  std::ignore = wait_for_change(lock, revision, now + longest_start);
+  const Time deadline = now + (clients_wait ? Duration(longest_wait) : longest_start);
+  wait(lock, recovered, deadline);
+  std::ignore = wait_for_change(lock, revision, deadline);
 }
 
 void ArchiveGate::close() {

@@ -50,7 +50,7 @@ class ArchiveGate final : public storage::LogTail::Listener {
 
   // There is an archive. It is given a moment to catch up with the commit and the accounts that
   // were recovered.
-  void open(CommitNumber recovered, std::uint64_t revision);
+  void open(CommitNumber recovered, std::uint64_t revision, bool clients_wait = false);
   void close();
 
   // The rest is for the archiver. This waits for `rest` to pass, a backup, close() or, if it is

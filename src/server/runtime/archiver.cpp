@@ -26,24 +26,25 @@ constexpr Duration quick_write = ArchiveGate::longest_wait / 4;
 
 }  // namespace
 
-Archiver::Archiver(Setup setup, Store& store, ArchiveGate& gate, Alarm& alarm)
+Archiver::Archiver(Setup setup, Loan<Store> store, ArchiveGate& gate, Alarm& alarm)
     : setup_(std::move(setup)),
-      store_(store),
+      store_(std::move(store)),
       gate_(gate),
       alarm_(alarm),
-      source_{.history = store.history(),
-              .epochs = store.epochs(),
-              .extents = store.recovered_extents(),
-              .read_before = std::bind_front(&storage::LogTail::read_before, &store.tail())},
-      newest_accounts_(mark_of(store.accounts())) {}
+      source_{.history = store_->history(),
+              .epochs = store_->epochs(),
+              .extents = store_->recovered_extents(),
+              .read_before = [this](const auto& entry,
+                                    const auto& each) { store_->tail().read_before(entry, each); }},
+      newest_accounts_(mark_of(store_->accounts())) {}
 
 void Archiver::open_gate() {
-  gate_.open(store_.epochs().back().after, recovered_revision_);
-  store_.tail().feed(&gate_);
+  gate_.open(store_->epochs().back().after, recovered_revision_, setup_.clients_wait);
+  store_->tail().feed(&gate_);
 }
 
 void Archiver::close_gate() {
-  store_.tail().feed(nullptr);
+  store_->tail().feed(nullptr);
   gate_.close();
 }
 
@@ -194,7 +195,7 @@ void Archiver::open() {
 
 // It must be recorded before this run writes to the archive, which then no longer shows it.
 void Archiver::look_for_a_later_history() {
-  const auto accounts = store_.accounts();
+  const auto accounts = store_->accounts();
   if (!accounts) return;
   const auto later = later_history(Directory(setup_.archive), source_.history,
                                    accounts->server.origin, source_.epochs);
@@ -204,9 +205,9 @@ void Archiver::look_for_a_later_history() {
 }
 
 LogExcerpt Archiver::read_log() {
-  LogExcerpt excerpt = store_.tail().read();
+  LogExcerpt excerpt = store_->tail().read();
   if (excerpt.skipped) {
-    for (ExtentIndex index = 0; const Extent& extent : store_.recovered_extents()) {
+    for (ExtentIndex index = 0; const Extent& extent : store_->recovered_extents()) {
       merge_grant(source_.extents, {index++, extent});
     }
   }
@@ -219,7 +220,7 @@ LogExcerpt Archiver::read_log() {
 }
 
 void Archiver::await_log() {
-  gate_.await_log([this] { return store_.tail().is_confirmed(); });
+  gate_.await_log([this] { return store_->tail().is_confirmed(); });
 }
 
 void Archiver::write(const LogExcerpt& excerpt) {
@@ -294,13 +295,14 @@ std::optional<std::string> Archiver::try_to_save() {
   }
 }
 
-ArchiverThread::ArchiverThread(const fs::path& archive, const Folder& folder, Store& store,
+ArchiverThread::ArchiverThread(const fs::path& archive, const Folder& folder, Loan<Store> store,
                                ArchiveGate& gate, Alarm& alarm, Use use)
     : archiver_({.archive = fs::absolute(archive),
                  .database = folder.directory(),
                  .is_inherited = [&folder] { return folder.is_inherited(); },
-                 .tail_bytes = use == Use::serving ? ArchiveTail::usual_bytes : 0},
-                store, gate, alarm),
+                 .tail_bytes = use == Use::catching_up ? 0 : ArchiveTail::usual_bytes,
+                 .clients_wait = use == Use::succeeding},
+                std::move(store), gate, alarm),
       thread_(net::start_thread("strake-archive", [this] {
         set_priority(Priority::urgent);  // Commits wait for it, as for the log's thread.
         archiver_.run();

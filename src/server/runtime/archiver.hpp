@@ -8,6 +8,7 @@
 #include "folder/archive_writer.hpp"
 #include "folder/folder.hpp"
 #include "runtime/archive_gate.hpp"
+#include "runtime/loan.hpp"
 
 namespace strake::server {
 
@@ -25,9 +26,10 @@ class Archiver {
     std::uint64_t file_bytes = 256 << 20;
     std::uint64_t tail_bytes = ArchiveTail::usual_bytes;  // Zero for none.
     std::launch slow_work = std::launch::async;           // Forcing files, and reading bad ones.
+    bool clients_wait = false;  // So the gate gives it less time to catch up at the start.
   };
 
-  Archiver(Setup setup, Store& store, ArchiveGate& gate, Alarm& alarm);
+  Archiver(Setup setup, Loan<Store> store, ArchiveGate& gate, Alarm& alarm);
 
   // For a thread of its own. Once the gate is closed, it makes one last attempt to copy all that
   // has been forced.
@@ -51,7 +53,7 @@ class Archiver {
   [[nodiscard]] std::optional<std::string> try_to_save();
 
   const Setup setup_;
-  Store& store_;
+  const Loan<Store> store_;
   ArchiveGate& gate_;
   Alarm& alarm_;
 
@@ -76,16 +78,22 @@ class Archiver {
 // Runs an archiver on a thread, and opens its gate.
 class ArchiverThread {
  public:
-  enum class Use : std::uint8_t { serving, catching_up };
+  // A cluster's new primary is `succeeding` another.
+  enum class Use : std::uint8_t { serving, succeeding, catching_up };
 
-  ArchiverThread(const std::filesystem::path& archive, const Folder& folder, Store& store,
+  ArchiverThread(const std::filesystem::path& archive, const Folder& folder, Loan<Store> store,
                  ArchiveGate& gate, Alarm& alarm, Use use = Use::serving);
   ArchiverThread(const ArchiverThread&) = delete;
   ArchiverThread& operator=(const ArchiverThread&) = delete;
-  ~ArchiverThread() { archiver_.close_gate(); }
+  ~ArchiverThread() { finish(); }
+  // Begins the last attempt, and does not wait for it.
+  void finish() {
+    if (!std::exchange(finishing_, true)) archiver_.close_gate();
+  }
 
  private:
   Archiver archiver_;
+  bool finishing_ = false;
   std::jthread thread_;
 };
 

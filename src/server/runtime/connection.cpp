@@ -191,12 +191,12 @@ void Connection::read(Reasons reasons) {
   const bool called = (reasons & reason::woken) != 0 && next_ && begins_work(*next_);
   if (postponed_ && !behind && !called) return;
   postponed_ = false;
-  serve_messages(behind, !called && worker_is_crowded());
+  host_.recalling_ ? await_goodbye() : serve_messages(behind, !called && worker_is_crowded());
   exchange_heartbeats();
 }
 
 void Connection::serve_messages(bool behind, bool crowded) {
-  for (std::size_t served = 0; !ending_ && host_.may_serve() && has_next(); ++served) {
+  for (std::size_t served = 0; !ending_ && has_next() && host_.may_serve(); ++served) {
     if (!host_.service_.is_ready_for(*session_)) return;
     const bool long_one = gives_way(*next_) || (crowded && begins_work(*next_));
     if (served == messages_per_turn || (long_one && (!behind || served > 0))) {
@@ -205,6 +205,15 @@ void Connection::serve_messages(bool behind, bool crowded) {
     host_.use_service([this] { host_.service_.on_message(*session_, std::move(*next_)); });
     next_.reset();
   }
+}
+
+void Connection::await_goodbye() {
+  if (!std::exchange(recalled_, true)) send(host_.recall_notice_);
+  do {
+    next_.reset();
+    take_in();
+  } while (next_);
+  if (said_goodbye_) close();
 }
 
 bool Connection::has_next() {
@@ -234,6 +243,7 @@ void Connection::take_in() {
   while (!message && read_frame()) message = intake_.next();
   if (!message) return;
   next_ = decode<protocol::ClientMessage>(Decoder(*message, message->size() / 4 * 3));
+  said_goodbye_ = std::holds_alternative<protocol::Goodbye>(next_->request);
   if (message->size() > large_message) untaken_ = message->size();
 }
 
@@ -307,7 +317,7 @@ void Connection::finish() {
   next_.reset();
   if (session) host_.use_service([&] { host_.service_.on_close(*session); });
   session.reset();
-  host_.forget(id_);
+  host_.forget(id_, said_goodbye_);
 }
 
 }  // namespace strake::server

@@ -48,6 +48,7 @@ class Connection final : public Task, public serving::Outlet {
   [[nodiscard]] bool write(Reasons reasons);
   void read(Reasons reasons);
   void serve_messages(bool behind, bool crowded);
+  void await_goodbye();
   [[nodiscard]] bool has_next();
   // Whether few enough replies are waiting to be built or sent.
   [[nodiscard]] bool may_take_in();
@@ -73,6 +74,8 @@ class Connection final : public Task, public serving::Outlet {
   bool watched_ = false;
   bool unread_ = true;  // More may have come than has been read.
   bool hung_up_ = false;
+  bool recalled_ = false;
+  bool said_goodbye_ = false;
   bool disconnected_ = false;  // Only what waits in `intake_` is left.
   bool postponed_ = false;     // It reads no more until its turn behind the others.
 

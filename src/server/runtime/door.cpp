@@ -1,5 +1,7 @@
 #include "runtime/door.hpp"
 
+#include <future>
+
 #include <fmt/core.h>
 #include <boost/asio/post.hpp>
 
@@ -20,6 +22,8 @@ using protocol::Cause;
 
 constexpr std::size_t hello_limit = 1024;
 constexpr Duration time_to_say_hello = 10s;
+// Less than a client's patience, so that it hears why nobody serves.
+constexpr Duration longest_hold = 3s;
 constexpr std::size_t most_strangers = 4096;
 // Seats that only strangers may take, so that a full server can say that it is full.
 constexpr std::size_t porch = 16;
@@ -31,17 +35,19 @@ struct Refusal : std::runtime_error {
   Cause cause;
 };
 
+[[noreturn]] void refuse_version(std::uint32_t version) {
+  throw Refusal(Cause::denied,
+                fmt::format("the client speaks version {} of the protocol and the server version "
+                            "{}; {}",
+                            version, protocol::version,
+                            version < protocol::version
+                                ? "upgrade the client library, and rebuild the program with it"
+                                : "upgrade the server"));
+}
+
 protocol::Hello decode_hello(Bytes frame) {
   const auto version = Decoder(frame).get<std::uint32_t>();
-  if (version != protocol::version) {
-    throw Refusal(Cause::denied,
-                  fmt::format("the client speaks version {} of the protocol and the server version "
-                              "{}; {}",
-                              version, protocol::version,
-                              version < protocol::version
-                                  ? "upgrade the client library, and rebuild the program with it"
-                                  : "upgrade the server"));
-  }
+  if (version != protocol::version) refuse_version(version);
   return decode<protocol::Hello>(frame);
 }
 
@@ -73,15 +79,16 @@ tcp::acceptor listen_on(asio::io_context& context, const net::Address& address, 
 }
 
 Door::Door(asio::io_context& context, tcp::acceptor acceptor, const Folder& folder,
-           std::size_t capacity, ServiceHost& host, Registrar& registrar)
+           std::size_t capacity, Reception& reception, std::size_t helpers)
     : context_(context),
       acceptor_(std::move(acceptor)),
       patrol_timer_(context),
       tls_(net::TlsContext::server(folder.keys().tls)),
       command_secret_(command_secret(folder.keys())),
-      registrar_(registrar),
       capacity_(capacity),
-      host_(host) {
+      reception_(reception) {
+  if (helpers > 0)
+    helpers_.emplace(JobPool::Settings{"strake-door", helpers, Priority::background});
   patrol();
 }
 
@@ -114,23 +121,17 @@ void Door::greet(net::Socket socket) {
   listen_to(arrivals_);
 }
 
-void Door::listen_to(std::uint64_t number) {
+template <class Step>
+void Door::attend(std::uint64_t number, Step step) {
   const auto found = strangers_.find(number);
   if (found == strangers_.end()) return;
-  auto& [guest, deadline, shaken] = found->second;
+  Guest& guest = found->second.guest;
   try {
-    shaken = shaken || guest.channel->handshake();
-    const auto frame = shaken ? guest.channel->receive(hello_limit) : std::nullopt;
-    if (!frame) {
-      guest.channel->when_readable([this, number] { listen_to(number); });
-      return;
-    }
-    if (Decoder(frame->bytes()).get<std::uint32_t>() == CommandHello::current) {
-      return take_command(number, frame->bytes());
-    }
-    admit(guest, frame->bytes());
+    if (step(found->second)) return;
   } catch (const net::Disconnected& error) {
-    complain(guest.peer.address, fmt::format("its connection ended early: {}", error.what()));
+    // A cluster's clients dial several members, and hang up on all but one.
+    if (!helpers_)
+      complain(guest.peer.address, fmt::format("its connection ended early: {}", error.what()));
   } catch (const Malformed& error) {
     refuse(guest, Cause::misuse,
            fmt::format("the server cannot accept the first message: {}", error.what()));
@@ -142,17 +143,101 @@ void Door::listen_to(std::uint64_t number) {
   strangers_.erase(found);
 }
 
-void Door::admit(Guest& guest, Bytes first_frame) {
+void Door::listen_to(std::uint64_t number) {
+  attend(number, [&](Stranger& stranger) {
+    const auto& channel = stranger.guest.channel;
+    if (!stranger.shaken && helpers_) {
+      shake_hands_elsewhere(number, channel);
+      return true;
+    }
+    stranger.shaken = stranger.shaken || channel->handshake();
+    const auto frame = stranger.shaken ? channel->receive(hello_limit) : std::nullopt;
+    if (frame) return receive(number, stranger, *frame);
+    channel->when_readable([this, number] { listen_to(number); });
+    return true;
+  });
+}
+
+// The door leaves the channel alone until the result is back.
+void Door::shake_hands_elsewhere(std::uint64_t number, std::shared_ptr<net::Channel> channel) {
+  helpers_->post([this, number, channel = std::move(channel)] {
+    std::packaged_task<bool()> step([&] { return channel->handshake(); });
+    step();
+    asio::post(context_, [this, number, shaken = step.get_future().share()] {
+      attend(number, [&](Stranger& stranger) {
+        stranger.shaken = shaken.get();
+        const auto go_on = [this, number] { listen_to(number); };
+        stranger.shaken ? asio::post(context_, go_on)
+                        : stranger.guest.channel->when_readable(go_on);
+        return true;
+      });
+    });
+  });
+}
+
+bool Door::receive(std::uint64_t number, Stranger& stranger, const Buffer& first_frame) {
+  const auto kind = Decoder(first_frame.bytes()).get<std::uint32_t>();
+  const bool is_command = kind == CommandHello::current;
+  net::Channel& channel = *stranger.guest.channel;
+  if (kind == probe_hello) {
+    channel.send(probe_hello);
+    return false;
+  }
+  if (kind < protocol::version) refuse_version(kind);  // It could not be sent on.
+  return reception_.visit([&](const Reception::State& desk) {
+    const Time now = LeaseClock::now();
+    const bool serves = desk.host != nullptr && desk.host->may_serve();
+    const bool stays = !serves && desk.excuse.holder.empty() && now < stranger.held_until;
+    if (desk.members && kind == protocol::version && !(stays && stranger.held)) {
+      channel.send(protocol::ServerFrame(*desk.members));
+    }
+    stranger.held = stays ? std::optional(first_frame) : std::nullopt;
+    stranger.held_until = std::min(stranger.held_until, now + longest_hold);
+    if (stays) return true;
+    if (!serves) {
+      channel.send(protocol::ServerFrame(desk.excuse));
+    } else if (is_command) {
+      take_command(number, first_frame.bytes(), *desk.registrar);
+      stranger.submitted = true;
+    } else {
+      admit(stranger.guest, first_frame.bytes(), desk);
+    }
+    return stranger.submitted;
+  });
+}
+
+void Door::look_again() {
+  asio::post(context_, [this] {
+    // Those commands ask whoever is next.
+    if (reception_.visit([](const Reception::State& desk) { return desk.registrar == nullptr; })) {
+      std::erase_if(strangers_, [](const auto& entry) { return entry.second.submitted; });
+    }
+    attend_to_held();
+  });
+}
+
+void Door::attend_to_held() {
+  std::vector<std::uint64_t> held;
+  for (const auto& [number, stranger] : strangers_) {
+    if (stranger.held) held.push_back(number);
+  }
+  for (const std::uint64_t number : held) {
+    attend(number,
+           [&](Stranger& stranger) { return receive(number, stranger, Buffer(*stranger.held)); });
+  }
+}
+
+void Door::admit(Guest& guest, Bytes first_frame, const Reception::State& desk) {
   protocol::Hello hello = decode_hello(first_frame);
   const std::string account = hello.account;
   const std::string secret = std::exchange(hello.secret, {});
-  const auto finding = registrar_.roster().verify(account, secret, [&](Role role) {
+  const auto finding = desk.registrar->roster().verify(account, secret, [&](Role role) {
     // The core chooses who gets the last seats. Half of the porch is for those that it is judging.
     if (connections() - strangers_.size() + porch / 2 >= capacity_) {
       throw Refusal(Cause::unavailable, core::server_full(true).message);
     }
     guest.peer = {account, role, guest.peer.address};
-    host_.admit(std::move(guest), hello, capacity_ - porch);
+    desk.host->admit(std::move(guest), hello, capacity_ - porch);
   });
   if (finding == Roster::Finding::undecided) {
     throw Refusal(Cause::unavailable, "the account is being revoked");
@@ -165,22 +250,22 @@ void Door::admit(Guest& guest, Bytes first_frame) {
 }
 
 // If it is turned away while it waits, it asks again.
-void Door::take_command(std::uint64_t number, Bytes first_frame) {
+void Door::take_command(std::uint64_t number, Bytes first_frame, Registrar& registrar) {
   auto hello = decode<CommandHello>(first_frame);
   if (!net::same_secret(hello.secret, command_secret_)) {
     throw Refusal(Cause::denied, "the command has another folder's keys than the server's");
   }
   check_request(hello.request);
   // The context outlasts the registrar, and runs nothing once the door has gone.
-  registrar_.submit(std::move(hello.request),
-                    [this, &context = context_, number](const CommandReply& reply) {
-                      asio::post(context, [this, number, frame = encode(reply)] {
-                        const auto waiting = strangers_.extract(number);
-                        if (!waiting) return;
-                        waiting.mapped().guest.channel->queue(frame);
-                        waiting.mapped().guest.channel->flush();
-                      });
-                    });
+  registrar.submit(std::move(hello.request),
+                   [this, &context = context_, number](const CommandReply& reply) {
+                     asio::post(context, [this, number, frame = encode(reply)] {
+                       const auto waiting = strangers_.extract(number);
+                       if (!waiting) return;
+                       waiting.mapped().guest.channel->queue(frame);
+                       waiting.mapped().guest.channel->flush();
+                     });
+                   });
 }
 
 void Door::turn_away_oldest(std::string_view reason) {
@@ -194,6 +279,7 @@ void Door::patrol() {
   while (!strangers_.empty() && strangers_.begin()->second.deadline <= now) {
     turn_away_oldest("it did not finish its handshake in time");
   }
+  attend_to_held();
   if (!accepting_) accept();
   patrol_timer_.expires_after(patrol_interval);
   patrol_timer_.async_wait([this](error_code /*error*/) { patrol(); });

@@ -8,22 +8,23 @@
 #include "folder/archive_link.hpp"
 #include "folder/errors.hpp"
 #include "folder/inherited_accounts.hpp"
+#include "folder/member_file.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
 #include "runtime/archiver.hpp"
+#include "runtime/cluster/serve_member.hpp"
 #include "runtime/door.hpp"
 #include "runtime/monitor/monitor.hpp"
 #include "runtime/service_host.hpp"
+#include "runtime/sizing.hpp"
 #include "runtime/stop_signals.hpp"
 #include "runtime/store_threads.hpp"
 #include "store/posix_disk.hpp"
 
 namespace strake::server {
-namespace {
 
 namespace asio = net::asio;
 
-// Gives the new limit.
 std::size_t raise_file_limit() {
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
@@ -72,19 +73,25 @@ StoreOptions fitted(StoreOptions options) {
   return options;
 }
 
+core::Settings core_settings(const Keys& keys, const StoreOptions& options) {
+  return core::with_room_for_commits(
+      {.signing_key = keys.signing,
+       .session_pool = pool_bytes(options),
+       .tracked_runs = std::min(core::Settings().tracked_runs, pool_bytes(options) / 64),
+       .waiting_image_bytes = options.memory_bytes / 16},
+      options.memory_bytes);
+}
+
+namespace {
+
 // Every thread but the door's, started and stopped in a safe order.
 class Engine {
  public:
   Engine(const Folder& folder, Store& store, const StoreOptions& options, std::size_t workers,
          Vitals& vitals, Alarm& alarm)
       : workers_(workers, alarm),
-        host_(core::with_room_for_commits({.signing_key = folder.keys().signing,
-                                           .session_pool = pool_bytes(options),
-                                           .tracked_runs = std::min(core::Settings().tracked_runs,
-                                                                    pool_bytes(options) / 64),
-                                           .waiting_image_bytes = options.memory_bytes / 16},
-                                          options.memory_bytes),
-              pool_bytes(options), store, {workers_, flush_wanted_, vitals, alarm}),
+        host_(core_settings(folder.keys(), options), pool_bytes(options), store,
+              {workers_, flush_wanted_, vitals, alarm}),
         store_threads_(store, flush_wanted_, std::bind_front(&ServiceHost::on_forced, &host_),
                        vitals, alarm) {}
   Engine(const Engine&) = delete;
@@ -131,6 +138,9 @@ void serve(const ServeOptions& options) {
     throw FolderInUse(fmt::format("another server is using {}, at {}; stop it first",
                                   options.folder.string(), address->to_string()));
   }
+  if (MemberFile::is_in(folder.directory())) {
+    return serve_member(options, folder, std::move(turn), file_limit);
+  }
   folder.require_current();
   PosixDisk real_disk(folder.directory());
   WatchedDisk disk(real_disk);
@@ -138,7 +148,7 @@ void serve(const ServeOptions& options) {
 
   // The port is taken first: a mistake shows at once, and early clients wait out the recovery.
   asio::io_context context{1};
-  auto acceptor = listen_on(context, options.listen, "--listen");
+  auto acceptor = listen_on(context, options.listen.value_or(net::Address()), "--listen");
   const auto endpoint = acceptor.local_endpoint();
   const auto announcement = folder.announce(public_address(endpoint));
   turn = Descriptor();
@@ -180,7 +190,11 @@ void serve(const ServeOptions& options) {
     spdlog::info("metrics on http://{}/metrics", monitor.address().to_string());
     std::optional<StopSignals> signals(stop);
     const std::size_t capacity = connections_within(file_limit);
-    Door door(context, std::move(acceptor), folder, capacity, engine.host(), registrar);
+    const bool dissolved = MemberFile::was_dissolved(folder.directory());
+    Reception reception({.host = &engine.host(),
+                         .registrar = &registrar,
+                         .members = dissolved ? std::optional(protocol::Members()) : std::nullopt});
+    Door door(context, std::move(acceptor), folder, capacity, reception);
     spdlog::info("ready on {} at commit {}, with room for {} connections",
                  net::Address{endpoint.address().to_string(), endpoint.port()}.to_string(),
                  store.newest().commit(), capacity);

@@ -10,7 +10,7 @@ namespace strake::server {
 
 struct ServeOptions {
   std::filesystem::path folder;
-  net::Address listen;
+  std::optional<net::Address> listen;  // By default loopback, or a member's own address.
   net::Address metrics;
   std::optional<std::filesystem::path> archive;
   StoreOptions store;
@@ -19,8 +19,9 @@ struct ServeOptions {
   std::function<void(const std::exception*)> on_stopping = [](const std::exception* /*error*/) {};
 };
 
-// Recovers the database and serves it until SIGTERM or SIGINT, logging through spdlog. Throws
-// whatever kept the server from starting or forced it to stop.
+// Recovers the database and serves it, alone or as a member of its cluster, until SIGTERM or
+// SIGINT, logging through spdlog. Throws whatever kept the server from starting or forced it to
+// stop.
 void serve(const ServeOptions& options);
 
 }  // namespace strake::server

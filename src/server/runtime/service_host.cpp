@@ -24,6 +24,7 @@ ServiceHost::ServiceHost(core::Settings settings, std::size_t pool_bytes, Store&
       flush_wanted_(around.flush_wanted),
       vitals_(around.vitals),
       alarm_(around.alarm),
+      mandate_(around.mandate),
       pool_(pool_bytes),
       readers_(store),
       timer_(Timer::start(workers_,
@@ -40,10 +41,7 @@ ServiceHost::ServiceHost(core::Settings settings, std::size_t pool_bytes, Store&
 ServiceHost::~ServiceHost() {
   drain();
   timer_->stop();
-  for (const auto& [id, connection] : connections()) {
-    connection->dismiss(
-        {protocol::Cause::unavailable, "the server is stopping; try again once it is back"});
-  }
+  dismiss_all({protocol::Cause::unavailable, "the server is stopping; try again once it is back"});
   {
     std::unique_lock lock(mutex_);
     emptied_.wait(lock, [this] { return connections_.empty(); });
@@ -67,10 +65,46 @@ ServiceHost::Connections ServiceHost::connections() {
   return connections_;
 }
 
-void ServiceHost::forget(std::uint64_t connection) {
+void ServiceHost::forget(std::uint64_t connection, bool said_goodbye) {
   const std::scoped_lock lock(mutex_);
   connections_.erase(connection);
-  if (connections_.empty()) emptied_.notify_all();
+  if (!said_goodbye) last_lost_ = now();
+  note_if_empty();
+}
+
+void ServiceHost::note_if_empty() {
+  if (!connections_.empty()) return;
+  if (on_gone_) std::exchange(on_gone_, nullptr)(last_lost_);
+  emptied_.notify_all();
+}
+
+void ServiceHost::resume() {
+  for (const auto& [id, connection] : connections()) connection->Task::wake();
+}
+
+bool ServiceHost::tell_all(const protocol::ServerFrame& frame, Duration pause, Duration longest) {
+  const Connections all = connections();
+  for (Time due = now(); const auto& [id, connection] : all) {
+    static_cast<serving::Outlet&>(*connection).send(frame);
+    due += std::min<Duration>(pause, longest / all.size());
+    std::this_thread::sleep_for(due - now());
+  }
+  return !all.empty();
+}
+
+void ServiceHost::dismiss_all(const protocol::Failure& last_words) {
+  drain();
+  for (const auto& [id, connection] : connections()) connection->dismiss(last_words);
+}
+
+void ServiceHost::recall(const protocol::Failure& notice, std::function<void(Time)> on_gone) {
+  drain();
+  recall_notice_ = notice;
+  recalling_ = true;
+  resume();
+  const std::scoped_lock lock(mutex_);
+  on_gone_ = std::move(on_gone);
+  note_if_empty();
 }
 
 void ServiceHost::change_accounts(AccountRecord record, std::function<void(Admission)> done) {
@@ -91,6 +125,7 @@ std::optional<std::string> ServiceHost::status(Duration patience) {
 }
 
 void ServiceHost::halt(const std::string& reason) {
+  if (mandate_ != nullptr) return mandate_->on_lost_commit(reason);
   alarm_.guard([&] { throw Halted(reason); });
 }
 

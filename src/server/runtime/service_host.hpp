@@ -15,6 +15,16 @@ namespace strake::server {
 
 class Connection;
 
+// A primary's right to serve. Thread-safe.
+class Mandate {
+ public:
+  virtual ~Mandate() = default;
+  // Whether what has arrived by now may be acted on.
+  [[nodiscard]] virtual bool holds() const = 0;
+  // There is proof of an acknowledged commit that this server lacks.
+  virtual void on_lost_commit(const std::string& reason) = 0;
+};
+
 // Serves a store for as long as it lives: a Service, its clients' connections, its timer, and the
 // threads for its deferred jobs. Thread-safe.
 class ServiceHost final : private serving::Host {
@@ -24,6 +34,7 @@ class ServiceHost final : private serving::Host {
     Signal& flush_wanted;
     Vitals& vitals;
     Alarm& alarm;
+    Mandate* mandate = nullptr;  // For a member of a cluster.
   };
 
   // Messages on their way in or out share a pool of `pool_bytes`.
@@ -43,6 +54,19 @@ class ServiceHost final : private serving::Host {
   [[nodiscard]] std::optional<std::string> status(Duration patience);
   // Acts on no more messages. Commits that are in the log are still acknowledged.
   void drain() { draining_ = true; }
+  // If not, messages wait until resume().
+  [[nodiscard]] bool may_serve() const {
+    return !draining_ && !alarm_.sounded() && (mandate_ == nullptr || mandate_->holds());
+  }
+  void resume();
+  // To every client, with `pause` after each, or less if all would take longer than `longest`. Says
+  // whether there was any.
+  bool tell_all(const protocol::ServerFrame& frame, Duration pause = {}, Duration longest = {});
+  // Drains, and ends each session with `last_words`. It does not wait.
+  void dismiss_all(const protocol::Failure& last_words);
+  // Drains, gives each client the notice, and awaits only its Goodbye. Once all have gone,
+  // `on_gone` hears when one last went without that, or Time::min().
+  void recall(const protocol::Failure& notice, std::function<void(Time)> on_gone);
 
  private:
   friend class Connection;
@@ -68,9 +92,10 @@ class ServiceHost final : private serving::Host {
     if (!woken.empty()) respond_to(woken);
   }
   void respond_to(const Woken& woken);
-  [[nodiscard]] bool may_serve() const { return !draining_ && !alarm_.sounded(); }
   [[nodiscard]] Connections connections();
-  void forget(std::uint64_t connection);
+  void forget(std::uint64_t connection, bool said_goodbye);
+  // Needs the mutex.
+  void note_if_empty();
 
   static thread_local Woken* woken_by_this_thread;
 
@@ -79,8 +104,11 @@ class ServiceHost final : private serving::Host {
   Signal& flush_wanted_;
   Vitals& vitals_;
   Alarm& alarm_;
+  Mandate* const mandate_;
   MessagePool pool_;
   std::atomic<bool> draining_ = false;
+  std::atomic<bool> recalling_ = false;
+  protocol::Failure recall_notice_;  // Set before that.
   std::atomic<std::uint64_t> last_connection_ = 0;
   Readers readers_;
   const std::shared_ptr<Timer> timer_;
@@ -89,6 +117,8 @@ class ServiceHost final : private serving::Host {
   std::mutex mutex_;  // Guards the rest.
   std::condition_variable emptied_;
   Connections connections_;
+  Time last_lost_ = Time::min();
+  std::function<void(Time)> on_gone_;
 };
 
 }  // namespace strake::server

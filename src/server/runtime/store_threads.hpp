@@ -21,9 +21,10 @@ class StoreThreads final : private LogDriver::Host {
   // Forces what has been appended, and publishes it, before it returns.
   ~StoreThreads() override;
 
+  void wake_indexer() override { index_wanted_.raise(); }
+
  private:
   Time now() override { return LeaseClock::now(); }
-  void wake_indexer() override { index_wanted_.raise(); }
   void publish(Forced forced) override { publish_(std::move(forced)); }
   void note_force(Duration took) override { vitals_.on_flush(took); }
   void await_followers(CommitNumber forced) override { vitals_.archive().let_through(forced); }

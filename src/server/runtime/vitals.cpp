@@ -64,6 +64,7 @@ void Vitals::set_client_reporter(std::function<void(core::HostReport&)> reporter
 
 core::HostReport Vitals::report() {
   core::HostReport report = what_was_told();
+  if (addition_) addition_(report);
   const std::scoped_lock lock(measuring_);
   report.threads = thread_times_.measure();
   if (client_reporter_) client_reporter_(report);

@@ -14,7 +14,11 @@ namespace strake::server {
 // What the server's own threads have to tell an operator. Thread-safe.
 class Vitals final : public core::Premises {
  public:
-  Vitals(const Folder& folder, WatchedDisk& disk) : folder_(folder), disk_(disk) {}
+  // A member of a cluster adds to each report what it knows of the others.
+  using Addition = std::function<void(core::HostReport&)>;
+
+  Vitals(const Folder& folder, WatchedDisk& disk, Addition addition = nullptr)
+      : folder_(folder), disk_(disk), addition_(std::move(addition)) {}
 
   void on_monitor(std::string address);
 
@@ -33,6 +37,8 @@ class Vitals final : public core::Premises {
   void on_slow_commit(const std::string& line) override;
 
   [[nodiscard]] core::HostReport report() override;
+  // Without the addition, or any measurement.
+  [[nodiscard]] core::HostReport what_was_told();
   [[nodiscard]] protocol::Credentials credentials(const std::optional<Accounts>& accounts) override;
   [[nodiscard]] std::chrono::system_clock::time_point time_of_day() const override {
     return std::chrono::system_clock::now();
@@ -42,10 +48,10 @@ class Vitals final : public core::Premises {
   enum class Topic : std::uint8_t { damage, reading, keys };
   void complain(Topic topic, std::string problem);
   void forget_failed_reads();
-  [[nodiscard]] core::HostReport what_was_told();
 
   const Folder& folder_;
   WatchedDisk& disk_;
+  const Addition addition_;
   ArchiveGate archive_;
 
   std::mutex measuring_;  // Guards these two, which are too slow for the log's thread to wait for.

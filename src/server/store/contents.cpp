@@ -24,12 +24,17 @@ Contents::Contents(Disk& disk, const Root& root, const Segments& segments,
       small_commit_bytes_(std::min<std::uint64_t>(limits::small_commit, memory_bytes / 128)),
       last_commit_(root.replay.commit) {}
 
-void Contents::apply(Group& group, bool serving) {
+void Contents::apply(Group& group, bool serving, bool admitted) {
   ledger.accounts().add(group);
+  for (const LogRecord& record : group.records) {
+    if (const auto* term = std::get_if<TermRecord>(&record)) {
+      ledger.add(LoggedTerm{*term, group.end.address});
+    }
+  }
   Backlog::Entry entry;
   const std::uint64_t copied = reassembler_.read(group, [&]<class Item>(const Item& item) {
     if constexpr (std::is_same_v<Item, Reassembled>) {
-      commit(item, entry, serving);
+      commit(item, entry, serving, admitted);
     } else {
       ledger.add(item);
     }
@@ -42,11 +47,12 @@ void Contents::apply(Group& group, bool serving) {
   // The cleaner may fold whatever is in the backlog, so a snapshot must never be taken before it.
   if (serving) publish();
   backlog.add(entry);
-  if (serving) admitted_growth -= entry.growth;
+  if (serving && admitted) admitted_growth -= entry.growth;
   unfinished_bytes_ = unfinished;
 }
 
-void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serving) {
+void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serving,
+                      bool admitted) {
   const auto& [id, number, parts] = whole;
   // Replay may begin before commits that the checkpoint holds, for a later one's first part.
   if (!serving && number <= last_commit_) return;
@@ -56,7 +62,7 @@ void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serv
   std::uint64_t leading = 0;
   for (std::size_t i = 0; i + 1 < parts.size(); ++i) leading += parts[i].redo.size();
   const bool large = is_large(leading);
-  if (serving && !large) small_leading_bytes -= leading;
+  if (serving && admitted && !large) small_leading_bytes -= leading;
 
   SmallVector<const Redo*, 4> redos;
   for (const auto& part : parts) redos.push_back(&part.redo);
@@ -76,7 +82,7 @@ void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serv
       entry.changes.push_back({page.page, number});
       entry.growth += page.growth;
     }
-    if (serving) page_limit.indexed(part);
+    if (serving && admitted) page_limit.indexed(part);
     const std::uint64_t overhead = (part.pages().size() + 1) * index_overhead;
     entry.weight += overhead;
     if (large) entry.large_weight += LogWriter::room_for(part.size()) + overhead;

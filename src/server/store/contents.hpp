@@ -15,8 +15,9 @@ class Contents {
   Contents(Disk& disk, const Root& root, const Segments& segments, std::uint64_t memory_bytes,
            bool importing = false);
 
-  // Throws Malformed if commit numbers skip. `serving` keeps hot pages built.
-  void apply(Group& group, bool serving);
+  // Throws Malformed if commit numbers skip. `serving` keeps hot pages built. A group from another
+  // server's log was not `admitted` here.
+  void apply(Group& group, bool serving, bool admitted = true);
   [[nodiscard]] CommitNumber last_commit() const { return last_commit_; }
   // Lets readers see all that has been applied.
   Snapshot publish();
@@ -49,7 +50,7 @@ class Contents {
   std::atomic<std::uint64_t> admitted_growth = 0;
 
  private:
-  void commit(const Reassembled& whole, Backlog::Entry& entry, bool serving);
+  void commit(const Reassembled& whole, Backlog::Entry& entry, bool serving, bool admitted);
 
   const std::uint64_t small_commit_bytes_;
   Reassembler reassembler_;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include <strake/errors.hpp>
@@ -95,6 +96,8 @@ class Disk {
   [[nodiscard]] virtual std::chrono::system_clock::time_point now() const = 0;
   // For measuring how long something has taken.
   [[nodiscard]] virtual Time steady_now() const { return LeaseClock::now(); }
+  // For a thread that polls.
+  virtual void sleep(Duration span) { std::this_thread::sleep_for(span); }
   // A number that no client can guess.
   [[nodiscard]] virtual std::uint64_t random() = 0;
 };

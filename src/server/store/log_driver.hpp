@@ -1,6 +1,7 @@
 #pragma once
 #include <mutex>
 
+#include "base/latch.hpp"
 #include "store/flush_pace.hpp"
 #include "store/store.hpp"
 
@@ -51,7 +52,7 @@ class LogDriver {
   Host& host_;
   FlushPace pace_;  // The writer's, as is the next.
   Time cap_at_ = never;
-  std::mutex indexing_;  // Keeps the visible states in order on their way to the host.
+  Latch indexing_;  // Keeps the visible states in order on their way to the host.
 };
 
 }  // namespace strake

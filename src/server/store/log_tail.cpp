@@ -65,7 +65,7 @@ void LogTail::on_force_ended(bool failed) {
 
 bool LogTail::is_confirmed() const {
   const bool failed = force_failed_;
-  if (log_.forced() >= next_.address) return true;
+  if (log_.durable() >= next_.address) return true;
   if (failed) throw DiskError("the database's log could not be written");
   return false;
 }
@@ -73,7 +73,7 @@ bool LogTail::is_confirmed() const {
 LogExcerpt LogTail::read() {
   skipped_ |= release_or_skip();
   LogExcerpt excerpt{.after = commit_, .read_at = disk_.now()};
-  const std::uint64_t forced = log_.forced();
+  const std::uint64_t forced = log_.durable();
   const std::uint64_t from = next_.address;
   const std::deque<Group> fed = fed_from(from);
   const std::uint64_t on_disk = fed.empty() ? forced : fed.front().begin.address;
@@ -90,7 +90,7 @@ LogExcerpt LogTail::read() {
     // What has been forced must not wait for what has not, since the log's disk may be failing.
     const bool has_news = commit_ > excerpt.after || !excerpt.account_records.empty() ||
                           next_.address - from > most_fed_bytes;
-    if (has_news && group.end.address > log_.forced()) break;
+    if (has_news && group.end.address > log_.durable()) break;
     take(group, excerpt);
   }
   excerpt.unfinished_bytes = next_.address - first_unfinished().value_or(next_).address;
@@ -116,7 +116,7 @@ bool LogTail::read_from_disk(LogPoint from, std::uint64_t until,
                              const std::function<void(Group)>& each) const {
   if (from.address >= until) return true;
   try {
-    LogReader reader(segments_, identity_, from, log_.forced());
+    LogReader reader(segments_, identity_, from, log_.durable());
     for (std::uint64_t address = from.address; address < until;) {
       auto group = reader.next();
       if (!group) segments_.report_damage(address, "a forced group is unreadable");
@@ -169,6 +169,19 @@ bool LogTail::release_or_skip() {
   return skip;
 }
 
+std::optional<ReplayPoint> LogTail::safe_point() const {
+  const std::lock_guard lock(mutex_);
+  return limit_ == 0 ? std::nullopt : std::optional(held_);
+}
+
+void LogTail::release_through(const ReplayPoint& safe) {
+  const std::lock_guard lock(mutex_);
+  if (safe.resume.address < held_.resume.address || safe.resume.address > log_.durable()) return;
+  held_ = safe;
+  next_ = safe.resume;
+  commit_ = safe.commit;
+}
+
 bool LogTail::left_behind() const {
   const std::lock_guard lock(mutex_);
   return left_behind_;
@@ -200,7 +213,7 @@ std::uint64_t LogTail::followed() const {
 
 std::uint64_t LogTail::held_bytes() const {
   const std::lock_guard lock(mutex_);
-  return limit_ == 0 ? 0 : excess(log_.forced(), held_.resume.address);
+  return limit_ == 0 ? 0 : excess(log_.durable(), held_.resume.address);
 }
 
 }  // namespace strake::storage

@@ -19,6 +19,8 @@ class LeftBehind : public Error {
 // The log is kept by holding the checkpoint's replay point back, so it is kept across restarts too.
 // A follower is left behind rather than allowed to stop commits: once it holds more than its limit,
 // or trails the cleaner for more than a moment while the log's disk is short of space.
+//
+// In a cluster a group counts as forced only once it is durable, since until then it may be cut.
 class LogTail {
  public:
   // Is told of each group by the log's writer, and must not call the store.
@@ -36,7 +38,8 @@ class LogTail {
   // From now on an excerpt may end with the group that is being forced, so that the follower can
   // force it too. Null ends that.
   void feed(Listener* listener);
-  // For the log's writer, before and after it forces a group.
+  // For the log's writer, before and after it forces a group. The second is also for when more
+  // becomes durable.
   void on_sealed(const Group& group);
   void on_force_ended(bool failed);
 
@@ -50,6 +53,10 @@ class LogTail {
   // LeftBehind or Corrupt.
   void read_before(const LogExcerpt::Entry& entry,
                    const std::function<void(const GroupBytes&)>& each) const;
+  // In a cluster only the primary has a follower, and each standby keeps the log from where that
+  // has got to. The first gives nothing if no log is kept.
+  [[nodiscard]] std::optional<ReplayPoint> safe_point() const;
+  void release_through(const ReplayPoint& safe);
   // For maintenance: how much of what is `cleaned` a checkpoint may let go.
   [[nodiscard]] ReplayPoint releasable(const ReplayPoint& cleaned, bool scarce);
   [[nodiscard]] std::uint64_t held_bytes() const;

@@ -289,7 +289,7 @@ Progress Maintenance::compact_set_aside(bool eager) {
 
 Progress Maintenance::extend_log() {
   const auto retired = segments_.retire(checkpoints_.root().replay.resume.address);
-  segments_.add_spares(contents_.kept_log.sift(retired));
+  segments_.add_spares(contents_.kept_log.sift(holds_.sift(retired, space_.stuck)));
   const std::uint64_t wanted = space_.wanted_log_end();
   // A spare costs no space to reuse, and several can share one force of the folder.
   const std::uint64_t ample = wanted + segments_.size();
@@ -334,7 +334,7 @@ bool Maintenance::shorten_log(const std::function<std::uint64_t()>& least_end) {
 
 bool Maintenance::try_record_log_end() {
   const auto record = [&] {
-    checkpoints_.record_log_end(log_.forced(), tail_.followed());
+    checkpoints_.record_log_end(log_.durable(), tail_.followed());
     return Progress::some;
   };
   return checkpointing_.take(record) == Progress::some;
@@ -344,7 +344,7 @@ bool Maintenance::try_record_log_end() {
 Progress Maintenance::record_log_end() {
   const Time now = disk_.steady_now();
   if (now - log_end_recorded_ >= log_end_period) {
-    checkpoints_.record_log_end(log_.forced(), tail_.followed());
+    checkpoints_.record_log_end(log_.durable(), tail_.followed());
     log_end_recorded_ = now;
   }
   return Progress::none;
@@ -385,6 +385,7 @@ bool Maintenance::slabs_awaited() const {
 }
 
 Progress Maintenance::checkpoint(bool eager) {
+  if (holds_.checkpoints_paused() && !space_.short_after(backlog_limit_ / 2)) return Progress::none;
   const ReplayPoint cleaned = contents_.backlog.cleaned();
   const ReplayPoint replay = tail_.releasable(cleaned, space_.log_in_the_way());
   const std::uint64_t dead = contents_.file.slabs().usage().dead;

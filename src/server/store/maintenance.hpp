@@ -5,6 +5,7 @@
 #include "store/cleaner.hpp"
 #include "store/log_tail.hpp"
 #include "store/pacer.hpp"
+#include "store/replica/holds.hpp"
 #include "store/space.hpp"
 #include "store/state/checkpoints.hpp"
 
@@ -30,6 +31,12 @@ class Maintenance {
   [[nodiscard]] std::uint64_t backlog_limit() const { return backlog_limit_; }
   // The cleaner keeps the backlog below this if it can. The rest of the limit is slack.
   [[nodiscard]] std::uint64_t backlog_target() const { return backlog_target_; }
+  // What it leaves alone for the other members of a cluster.
+  [[nodiscard]] Holds& holds() { return holds_; }
+  // Runs the job while no file of the log is reused or removed, unless one is just now.
+  bool try_with_segments_fixed(const std::function<Progress()>& job) {
+    return changing_segments_.take(job) == Progress::some;
+  }
 
  private:
   // Lets one thread at a time do a job, and sends the others on.
@@ -87,6 +94,7 @@ class Maintenance {
   TailMemory& tail_memory_;
   Cleaner cleaner_;
   Pacer pacer_;
+  Holds holds_{disk_, segments_, options_.held_log_bytes};
   std::uint64_t cleaned_at_checkpoint_;
   Time log_end_recorded_ = disk_.steady_now();
   Time refusals_aged_ = disk_.steady_now();

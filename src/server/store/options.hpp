@@ -19,6 +19,8 @@ struct StoreOptions {
   std::optional<HeapUse> (*measure_heap)() = nullptr;
   // The most cleaned log that is kept for Store::tail(). Zero if nobody reads that.
   std::uint64_t kept_log_bytes = 0;
+  // The most cleaned log that a cluster's member keeps for another that lacks it.
+  std::uint64_t held_log_bytes = std::uint64_t{16} << 30;
   // Past this much kept for snapshots, in memory and on disk, the oldest snapshot expires.
   std::uint64_t old_version_bytes = std::uint64_t{64} << 30;
   // For a restore or a load, which takes any page that can be stored. Release 0.2.0 let a mended

@@ -169,12 +169,13 @@ std::uint64_t marked_log_end(Disk& disk, bool marked) {
   return marked && !marks.empty() ? std::ranges::min(marks, {}, &Mark::log_end).log_end : 0;
 }
 
-void advance_marks(Disk& disk, std::uint64_t log_end) {
+void advance_marks(Disk& disk, std::uint64_t log_end, std::uint64_t witnessed) {
   for (const char* part : store_folders) {
+    const std::uint64_t end = std::max(log_end, std::exchange(witnessed, 0));
     // The last start may have died before forcing its rename, which this one must not overtake.
     disk.force_folder(part);
     for (const Mark& mark : marks_in(disk, part)) {
-      if (!rename_mark(disk, mark.name(), {part, disk.fingerprint(""), mark.self, log_end})) return;
+      if (!rename_mark(disk, mark.name(), {part, disk.fingerprint(""), mark.self, end})) return;
     }
   }
 }

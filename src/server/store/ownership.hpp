@@ -43,8 +43,9 @@ void require_adoptable(Disk& disk);
 [[nodiscard]] bool mark_parts(Disk& disk, std::uint64_t log_end = 0);
 // How far the log must reach. Marks count only once the root says `marked`.
 [[nodiscard]] std::uint64_t marked_log_end(Disk& disk, bool marked);
-// Advances the true marks to the log's end, as far as there is room.
-void advance_marks(Disk& disk, std::uint64_t log_end);
+// Advances the true marks to the log's end, as far as there is room. That of `state` goes to
+// `witnessed` instead, if that is further.
+void advance_marks(Disk& disk, std::uint64_t log_end, std::uint64_t witnessed = 0);
 
 // The mark of `state`, which follows the log while a server runs. For one thread at a time.
 class EndMark {
@@ -53,6 +54,7 @@ class EndMark {
   EndMark(Disk& disk, bool marked);
   // Durably. Fails if the folder has no marks yet, or no room for a name.
   bool advance(std::uint64_t log_end);
+  [[nodiscard]] std::uint64_t address() const { return mark_ ? mark_->log_end : 0; }
 
  private:
   Disk& disk_;

@@ -11,6 +11,7 @@ constexpr auto wait_for_follower = std::chrono::seconds(1);
 
 // With the images' frames, and the unused ends of slabs.
 std::uint64_t as_stored(std::uint64_t growth) { return growth + growth / 32; }
+std::uint64_t largest_growth(std::uint64_t stored) { return stored - stored / 33; }
 
 // What the live images take, or would after compaction that is not too costly.
 std::uint64_t packed(const Slabs::Usage& slabs) {
@@ -117,6 +118,37 @@ bool Space::backup_may_yield(const Demand& demand) const {
   const std::uint64_t log_lacks =
       excess(log + segments_.begin(), segments_.writable_end() + excess(free_for_log_, free));
   return kept > 0 && free < most_needed && pages + log_lacks <= attainable() + kept;
+}
+
+// Each figure is the bound that the matching check applies.
+Room Space::room() const {
+  Room room;
+  if (disk_.overwrites_lack_room()) return room;
+  for (const Effect effect : {Effect::grows, Effect::erases, Effect::drops}) {
+    const std::uint64_t end = segments_.writable_end();
+    const std::uint64_t kept =
+        effect == Effect::drops
+            ? restart_reserve_ / 2
+            : restart_reserve_ + (effect == Effect::grows ? erase_reserve_.load() : 0);
+    const bool any = log_end_needed(0, effect) <= end;
+    room.log_end.push_back(any ? excess(end, kept + LogWriter::room_for(0)) : 0);
+    room.state.push_back(excess(checkpoints_.room(), state_needed(effect)));
+  }
+  const std::uint64_t promised =
+      contents_.promised_growth();  // First, as folding releases it last.
+  const Slabs::Usage slabs = contents_.file.slabs().usage();
+  if (!stuck)
+    room.pages = excess(largest_growth(excess(slabs.file, packed(slabs) + margin_)), promised);
+  return room;
+}
+
+bool Space::fits(const Demand& demand, const Room& room, std::uint64_t log_end,
+                 std::uint64_t pages_taken) {
+  const auto effect = static_cast<std::size_t>(demand.effect());
+  return effect < std::min(room.log_end.size(), room.state.size()) &&
+         log_end + demand.log <= room.log_end[effect] &&
+         state_bytes(demand) <= room.state[effect] &&
+         (demand.pages == 0 || pages_taken + demand.pages <= room.pages);
 }
 
 Admission Space::check_small_record() {

@@ -24,6 +24,13 @@ enum class Effect : std::uint8_t {
   drops,   // It adds none, and empties whole pages.
 };
 
+// What a store can take inside its own files. The lists are by Effect.
+struct Room {
+  std::vector<std::uint64_t> log_end;  // The address that its log may reach.
+  std::vector<std::uint64_t> state;
+  std::uint64_t pages = 0;
+};
+
 // Reserves disk space before a transaction enters the log. Thread-safe.
 //
 // All that has been admitted can be folded and checkpointed, and its log reused, in room that lies
@@ -58,6 +65,13 @@ class Space {
   // `later` if maintenance can still make the room. Never waits for the disk.
   [[nodiscard]] Admission check(const Demand& demand);
   void admit(const Demand& demand) { state_admitted_ += state_bytes(demand); }
+
+  // What could be admitted with no file growing.
+  [[nodiscard]] Room room() const;
+  // Whether it would fit another store's room, after log up to `log_end` and `pages_taken` of
+  // growth.
+  [[nodiscard]] static bool fits(const Demand& demand, const Room& room, std::uint64_t log_end,
+                                 std::uint64_t pages_taken);
 
   // For a record with no redo, whose sender cannot wait. It may use some of the restart reserve.
   [[nodiscard]] Admission check_small_record();

@@ -12,6 +12,8 @@
 #include "store/log/reader.hpp"
 #include "store/maintenance.hpp"
 #include "store/ownership.hpp"
+#include "store/recovery.hpp"
+#include "store/replica/replica.hpp"
 
 namespace strake {
 
@@ -28,82 +30,29 @@ constexpr Duration queueing_read = std::chrono::milliseconds(20);
   throw StorageFull(fmt::format("{} has no room. Free some space", disk.path(folder)));
 }
 
-void apply_recovered(Group& group, const Segments& segments, Contents& contents) {
-  try {
-    contents.apply(group, false);
-  } catch (const Malformed& error) {
-    segments.report_damage(group.begin.address, error.what());
-  }
-}
-
-// Or `earlier`, if that is the greater.
-CommitNumber last_commit_in(const Group& group, CommitNumber earlier) {
-  for (const LogRecord& record : group.records) {
-    if (const auto* commit = std::get_if<CommitRecord>(&record)) {
-      earlier = std::max(earlier, commit->commit);
-    }
-  }
-  return earlier;
-}
-
-struct Replayed {
-  LogPoint applied;
-  LogPoint end;
-};
-
-// Loads the checkpoint and scans the log, changing nothing. It applies as much as fits in `room`.
-Replayed replay(Disk& disk, Root root, const Segments& segments, LogReader& reader,
-                Checkpoints& checkpoints, Contents& contents, std::uint64_t room) {
-  const CommitNumber traced = checkpoints.load();
-  LogPoint applied = root.replay.resume;
-  CommitNumber last = contents.last_commit();
-  bool fits = true;
-  while (auto group = reader.next()) {
-    last = last_commit_in(*group, last);
-    if (!fits) continue;
-    apply_recovered(*group, segments, contents);
-    applied = group->end;
-    fits = contents.backlog.weight() + contents.unfinished_bytes() < room;
-  }
-  root.log_end = std::max(root.log_end, marked_log_end(disk, root.parts_marked));
-  const LogPoint end = reader.finish(root);
-  if (traced > last) {
-    segments.report_damage(end.address, "the log lacks commits that its checkpoint holds");
-  }
-  return {applied, end};
-}
-
-Replayed recover(Disk& disk, const Root& root, Segments& segments, Checkpoints& checkpoints,
-                 Contents& contents, std::uint64_t room) {
-  require_original(disk, root.parts_marked);
-  LogReader reader(segments, root.identity, root.replay.resume);
-  const Replayed replayed = replay(disk, root, segments, reader, checkpoints, contents, room);
-  reader.make_durable();
-  // A database of format 1 opens even on a disk that has no room for marks yet.
-  const bool marked = root.parts_marked || mark_parts(disk);
-  checkpoints.confirm(replayed.end.address, marked);
-  if (marked) advance_marks(disk, replayed.end.address);
-  segments.remove_strays();
-  return replayed;
-}
-
 }  // namespace
 
 struct Store::State {
-  State(Disk& the_disk, const StoreOptions& the_options, const Root& root, std::uint64_t epoch)
+  State(Disk& the_disk, const StoreOptions& the_options, const Root& root, std::uint64_t epoch,
+        std::optional<AsMember> member = {})
       : disk(the_disk),
         options(the_options),
         history(root.identity.history),
         segments(disk, root.identity, root.replay.resume.address),
         contents(disk, root, segments, options.memory_bytes, options.importing),
         checkpoints(disk, root, contents.index, contents.file, contents.ledger),
-        replayed(recover(disk, root, segments, checkpoints, contents, options.memory_bytes / 2)),
+        replayed(
+            recover(disk, root, segments, checkpoints, contents, options.memory_bytes / 2, member)),
         log(segments, root.identity, epoch, replayed.end, tail_memory),
         end_mark(disk, checkpoints.root().parts_marked),
         space(disk, options, contents, segments, log, checkpoints),
         tail(disk, segments, log, root, contents.ledger.accounts(), options.kept_log_bytes),
         maintenance(disk, options, contents, segments, log, checkpoints, space, tail, tail_memory),
-        log_begin(log.forced()) {
+        log_begin(replayed.durable.address) {
+    if (member) {
+      log.limit_durable(log_begin);
+      maintenance.holds().begin();
+    }
     if (replayed.applied.address < log_begin) replay_rest(root.identity);
     appended_commit = forced_commit = contents.last_commit();
   }
@@ -138,10 +87,8 @@ struct Store::State {
     return true;
   }
 
-  // The log's new end is recorded outside it, once the group is whole and before anyone hears of
-  // it. If the mark cannot take it the root does, which needs no room.
-  [[nodiscard]] Group write_group(std::vector<LogRecord> records) {
-    Group group = log.seal_group(std::move(records), disk.now());
+  // The archive forces it meanwhile.
+  void force_group(const Group& group) {
     tail.on_sealed(group);
     try {
       log.force(group);
@@ -150,6 +97,13 @@ struct Store::State {
       throw;
     }
     tail.on_force_ended(/*failed=*/false);
+  }
+
+  // The log's new end is recorded outside it, once the group is whole and before anyone hears of
+  // it. If the mark cannot take it the root does, which needs no room.
+  [[nodiscard]] Group write_group(std::vector<LogRecord> records) {
+    Group group = log.seal_group(std::move(records), disk.now());
+    force_group(group);
     while (!group.records.empty() && !end_mark.advance(group.end.address) &&
            !unless_failed([&] { return maintenance.try_record_log_end(); })) {
       std::this_thread::yield();
@@ -175,6 +129,24 @@ struct Store::State {
       contents.publish();
     }
     epochs = contents.ledger.epochs();
+    reserve_room();
+  }
+
+  void become_replica() {
+    contents.publish();
+    reserve_room();
+    const auto on_opened = [this] {
+      epochs = contents.ledger.epochs();
+      appended_commit = contents.last_commit();
+    };
+    replica.emplace(
+        ReplicaParts{disk, options, segments, contents, checkpoints, tail_memory, log, end_mark,
+                     space, tail, maintenance, std::bind_front(&State::throttle, this, false),
+                     std::bind_front(&State::force_group, this), on_opened},
+        std::move(replayed));
+  }
+
+  void reserve_room() {
     space.survey();
     checkpoints.reserve(space.wanted_state_room());
     disk.restore_room_for_overwrites();
@@ -267,7 +239,7 @@ struct Store::State {
   Segments segments;
   Contents contents;
   Checkpoints checkpoints;
-  const Replayed replayed;
+  Replayed replayed;
   TailMemory tail_memory{std::min(options.group_bytes, options.memory_bytes / 16)};
   LogWriter log;
   EndMark end_mark;
@@ -291,6 +263,7 @@ struct Store::State {
   std::atomic<bool> failed = false;
   std::string failure;
   Handover handover;
+  std::optional<Replica> replica;
 };
 
 void Store::create(Disk& disk, std::uint64_t history, const StoreOptions& options,
@@ -335,6 +308,16 @@ Store::Store(Disk& disk, const StoreOptions& options, std::uint64_t epoch)
   if (state_->checkpoints.root().must_draw_ids) draw_ids();
 }
 
+Store::Store(Disk& disk, const StoreOptions& options, AsMember member) {
+  require_finished_copy(disk);
+  // Only the first member of a new history has this to do, and it is alone.
+  if (read_root(disk).must_draw_ids) Store(disk, options, disk.random()).close();
+  state_ = std::make_unique<State>(disk, options, read_root(disk), 0, member);
+  state_->become_replica();
+}
+
+Replica& Store::replica() { return state_->replica.value(); }
+
 Store::~Store() = default;
 
 void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
@@ -369,9 +352,7 @@ CommitNumber Store::verify(Disk& disk, const OnProgress& progress) {
   Segments segments(disk, root.identity, root.replay.resume.address);
   Contents contents(disk, root, segments, StoreOptions{}.memory_bytes);
   Checkpoints checkpoints(disk, root, contents.index, contents.file, contents.ledger);
-  LogReader reader(segments, root.identity, root.replay.resume);
-  replay(disk, root, segments, reader, checkpoints, contents,
-         std::numeric_limits<std::uint64_t>::max());
+  replay_all(disk, root, segments, checkpoints, contents);
   contents.ledger.receipts().verify_blocks();
 
   const auto extents = contents.index.written_extents();
@@ -403,7 +384,10 @@ std::optional<Accounts> Store::accounts_at(const Snapshot& state) const {
 
 Admission Store::admit(std::span<const Redo> parts, bool provisional) {
   State& state = *state_;
-  if (parts.empty()) return state.space.check_small_record();
+  if (parts.empty()) {
+    const Admission own = state.space.check_small_record();
+    return state.replica ? state.replica->log().admit_small(own) : own;
+  }
   Space::Demand demand{.provisional = provisional};
   std::optional<ExtentIndex> extent;
   Admission admission = Admission::granted;
@@ -426,6 +410,7 @@ Admission Store::admit(std::span<const Redo> parts, bool provisional) {
     admission =
         state.throttle(is_large(leading), leading + parts.back().size_for_log(), demand.effect());
   }
+  if (state.replica) admission = state.replica->log().admit(demand, admission);
   if (admission != Admission::granted) return admission;
 
   state.space.admit(demand);
@@ -485,7 +470,8 @@ Admission Store::admit_accounts(const AccountRecord& record) {
   // It leaves room for one restart.
   const bool fits =
       state.log.promised() + demand.log + LogWriter::room_for(0) <= state.segments.writable_end();
-  const Admission admission = urgent && fits ? Admission::granted : state.space.check(demand);
+  Admission admission = urgent && fits ? Admission::granted : state.space.check(demand);
+  if (state.replica && !urgent) admission = state.replica->log().admit(demand, admission);
   if (admission != Admission::granted) return admission;
   state.space.admit(demand);
   state.log.reserve(demand.log);
@@ -511,6 +497,11 @@ Admission Store::write_accounts(AccountRecord record) {
 bool Store::force(const std::function<void(CommitNumber)>& await_followers) {
   State& state = *state_;
   return state.unless_failed([&] {
+    if (state.replica) {
+      const bool any = state.replica->log().force(await_followers);
+      if (any) ++state.flushes;
+      return any;
+    }
     auto records = state.log.take();
     if (records.empty()) return false;
     state.forced += records.size();
@@ -520,22 +511,21 @@ bool Store::force(const std::function<void(CommitNumber)>& await_followers) {
   });
 }
 
-bool Store::has_unforced() const { return state_->log.queued_bytes() > 0; }
+bool Store::has_unforced() const {
+  return state_->log.queued_bytes() > 0 || (state_->replica && state_->replica->log().has_work());
+}
 
 std::optional<Forced> Store::index() {
   State& state = *state_;
   return state.unless_failed([&]() -> std::optional<Forced> {
     const std::lock_guard in_turn(state.indexing);
+    if (state.replica) return state.replica->log().index();
     const LogPosition before = state.indexed;
     std::vector<Redo> leading_parts;
     for (Group& group : state.take_unindexed()) {
       state.indexed += group.records.size();
       state.contents.apply(group, true);
-      for (LogRecord& record : group.records) {
-        if (auto* part = std::get_if<PartRecord>(&record)) {
-          leading_parts.push_back(std::move(part->redo));
-        }
-      }
+      take_leading_parts(group, leading_parts);
     }
     if (state.indexed == before) return std::nullopt;
     return Forced{state.indexed, state.contents.newest(), std::move(leading_parts)};
@@ -544,6 +534,7 @@ std::optional<Forced> Store::index() {
 
 void Store::cap_log() {
   State& state = *state_;
+  if (state.replica) return;  // Nothing past its last group proves anything.
   if (state.capped == state.forced || state.space.check_small_record() != Admission::granted)
     return;
   state.unless_failed([&] { state.cap(); });
@@ -569,7 +560,8 @@ void Store::close() {
   cap_log();
   State& state = *state_;
   state.unless_failed([&] {
-    state.checkpoints.record_log_end(state.log.forced(), state.tail.followed());
+    state.checkpoints.record_log_end(state.log.durable(), state.tail.followed());
+    if (state.replica) return state.replica->log().mark_durable();
     state.end_mark.advance(state.log.forced());
     if (state.checkpoints.root().parts_marked) advance_marks(state.disk, state.log.forced());
   });

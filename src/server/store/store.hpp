@@ -10,6 +10,7 @@
 #include "model/aside.hpp"
 #include "model/redo.hpp"
 #include "store/accounts.hpp"
+#include "store/as_member.hpp"
 #include "store/disk_state.hpp"
 #include "store/options.hpp"
 #include "store/vouchers.hpp"
@@ -19,6 +20,7 @@ namespace strake {
 class Handover;
 
 class Disk;
+class Replica;
 namespace storage {
 class LogTail;
 }  // namespace storage
@@ -116,6 +118,11 @@ class Store {
   // Recovers, forces what it found and durably begins `epoch`. Throws Corrupt, naming the place,
   // or CopiedFolder.
   Store(Disk& disk, const StoreOptions& options, std::uint64_t epoch);
+  // Recovers what is known to be durable, and begins no epoch. Throws Corrupt, NotFound,
+  // UnfinishedCopy, DoubtfulDisk, or CopiedFolder if it shares a part with another folder.
+  Store(Disk& disk, const StoreOptions& options, AsMember member);
+  // Only of such a store. It takes appends once it leads, and its opening record is visible.
+  [[nodiscard]] Replica& replica();
   ~Store();
   // Lets a copy that is not open be served: as it is, or as the start of another history. Throws
   // CopiedFolder if it shares a part with another folder.

@@ -23,6 +23,7 @@ std::vector<SharedAccountRecord> logged_records(Disk& disk, const Root& root) {
   std::vector<SharedAccountRecord> records;
   LogPoint point = root.replay.resume;
   const auto read_until = [&](std::uint64_t address, LogReader&& reader) {
+    reader.expect_loose_end(root.member);
     while (point.address < address) {
       const auto group = reader.next();
       if (!group) break;

@@ -37,14 +37,20 @@ void store_under(Transaction& transaction, const std::string& name, const Upload
 
 }  // namespace
 
+const std::string& Target::required_url() const {
+  if (!url.empty()) return url;
+  throw Misuse(
+      "no server is named; give --url, or set STRAKE_URL, to what `strake url DIR` prints");
+}
+
+std::chrono::milliseconds Target::timeout() const {
+  return std::chrono::ceil<std::chrono::milliseconds>(
+      std::chrono::duration<double>(timeout_seconds));
+}
+
 std::shared_ptr<client::Client> open_client(const Target& target, std::string label) {
-  if (target.url.empty()) {
-    throw Misuse(
-        "no server is named; give --url, or set STRAKE_URL, to what `strake url DIR` prints");
-  }
-  const std::chrono::duration<double> timeout(target.timeout_seconds);
-  return api::connect(target.url, {.timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout),
-                                   .label = std::move(label)});
+  return api::connect(target.required_url(),
+                      {.timeout = target.timeout(), .label = std::move(label)});
 }
 
 void put(const Target& target, const std::string& name, const std::string& path) {

@@ -1,4 +1,5 @@
 #pragma once
+#include <chrono>
 #include <memory>
 #include <string>
 
@@ -12,6 +13,10 @@ namespace strake::cli {
 struct Target {
   std::string url;
   double timeout_seconds = 10;
+
+  // Throws Misuse if there is none.
+  [[nodiscard]] const std::string& required_url() const;
+  [[nodiscard]] std::chrono::milliseconds timeout() const;
 };
 
 // For the commands that work beneath the public library.

@@ -12,6 +12,7 @@
 #include "cli/exit_deadline.hpp"
 #include "cli/streams.hpp"
 #include "folder/folder.hpp"
+#include "folder/member_file.hpp"
 #include "heap/ready_memory.hpp"
 #include "net/threads.hpp"
 
@@ -43,6 +44,16 @@ net::Address address_for(const Folder& folder, const std::optional<std::string>&
   auto address = net::Address::parse(*given);
   if (address.port == 0) throw Misuse("--address needs the port that the server listens on, not 0");
   return address;
+}
+
+void print_url(net::Url url, const Folder& folder, const std::optional<std::string>& given) {
+  url.address = address_for(folder, given);
+  if (MemberFile::is_in(folder.directory())) {
+    const cluster::Membership membership = MemberFile::read(folder.directory()).membership;
+    if (!given) url = at_members(std::move(url), membership);
+    url.cluster = membership.history;
+  }
+  write_output(url.to_string() + '\n');
 }
 
 // A change holds whatever becomes of the archive, since a revocation must not wait for a repair.
@@ -105,7 +116,14 @@ void serve(const server::ServeOptions& options) {
 }
 
 void adopt(const std::string& folder, bool new_history) {
-  Folder(folder).adopt(new_history);
+  const Folder database(folder);
+  database.adopt(new_history);
+  if (new_history) MemberFile::remove(database.directory(), /*dissolved=*/false);
+  if (MemberFile::is_in(database.directory())) {
+    MemberFile file = MemberFile::read(database.directory());
+    if (file.membership.doubt == cluster::copied_folder_doubt) file.membership.doubt.clear();
+    file.write(database.directory());
+  }
   fmt::print(stderr, "Adopted{}. Start it with `strake serve {}`.\n",
              new_history ? ", as a new history. Take a new backup once it runs" : "",
              printable(folder));
@@ -127,7 +145,8 @@ void rekey(const std::string& folder) {
 void url(const std::string& folder, const std::string& account,
          const std::optional<std::string>& address) {
   const Folder database(folder);
-  write_output(database.url(account, address_for(database, address)).to_string() + '\n');
+  std::ignore = address_for(database, address);
+  print_url(AccountDesk(database).url(account), database, address);
 }
 
 void add_user(const std::string& folder, const std::string& account, const std::string& role,
@@ -135,9 +154,7 @@ void add_user(const std::string& folder, const std::string& account, const std::
   const Folder database(folder);
   std::ignore = address_for(database, address);  // A bad one is refused before the change.
   change_accounts(database, [&](AccountDesk& desk) {
-    net::Url made = desk.add(account, role_named(role));
-    made.address = address_for(database, address);  // A server may have started meanwhile.
-    write_output(made.to_string() + '\n');
+    print_url(desk.add(account, role_named(role)), database, address);
   });
 }
 

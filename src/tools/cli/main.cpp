@@ -4,10 +4,13 @@
 
 #include "cli/backup_commands.hpp"
 #include "cli/client_commands.hpp"
+#include "cli/cluster_commands.hpp"
 #include "cli/config_file.hpp"
 #include "cli/exit_codes.hpp"
 #include "cli/folder_commands.hpp"
 #include "cli/literal_arguments.hpp"
+#include "cli/local_cluster.hpp"
+#include "cli/member_commands.hpp"
 #include "cli/streams.hpp"
 #include "cli/watch_commands.hpp"
 #include "folder/accounts.hpp"
@@ -29,6 +32,10 @@ struct Arguments {
   std::optional<std::string> address;
   std::string account{first_administrator};
   std::string role{name_of(Role::read_write)};
+
+  std::string member;
+  std::optional<std::uint16_t> port;
+  std::size_t local_memory = usual_local_memory;
 
   Target target;
   std::string name;
@@ -93,10 +100,11 @@ void add_size_option(CLI::App& command, const std::string& name, std::size_t& si
       ->transform(in_decimal());
 }
 
-void add_port_option(CLI::App& command, const char* name, net::Address& address, const char* help) {
+template <class Address>
+void add_port_option(CLI::App& command, const char* name, Address& address, const char* help) {
   const auto set = [&address](const std::string& given) { address = net::Address::parse(given); };
   command.add_option_function<std::string>(name, set, help)
-      ->option_text("HOST:PORT=" + address.to_string());
+      ->option_text("HOST:PORT=" + std::optional(address).value_or(net::Address()).to_string());
 }
 
 void add_serve_command(CLI::App& app, Arguments& args) {
@@ -146,7 +154,7 @@ void add_server_commands(CLI::App& app, Arguments& args) {
   auto& locating = folder_command(app, "url", "Print the URL that a client connects with", args);
   add_address_option(locating, args);
   locating.add_option("--account", args.account, "Whose URL")->option_text("NAME=" + args.account);
-  locating.callback([&] { url(args.folder, args.account, args.address); });
+  locating.callback([&] { url(member_within(args.folder), args.account, args.address); });
 }
 
 void add_user_commands(CLI::App& app, Arguments& args) {
@@ -158,15 +166,94 @@ void add_user_commands(CLI::App& app, Arguments& args) {
   adding.add_option("--role", args.role, "read-only, read-write or administrator")
       ->option_text("ROLE=" + args.role);
   add_address_option(adding, args);
-  adding.callback([&] { add_user(args.folder, args.account, args.role, args.address); });
+  adding.callback(
+      [&] { add_user(member_within(args.folder), args.account, args.role, args.address); });
 
   folder_command(user, "list", "List the accounts and their roles", args).callback([&] {
-    list_users(args.folder);
+    list_users(member_within(args.folder));
   });
 
   auto& revoking = folder_command(user, "revoke", "Remove an account and end its sessions", args);
   revoking.add_option("NAME", args.account, "The account")->required();
-  revoking.callback([&] { revoke_user(args.folder, args.account); });
+  revoking.callback([&] { revoke_user(member_within(args.folder), args.account); });
+}
+
+// A command that reaches a cluster through a folder of its own, or else by a URL.
+CLI::App& contact_command(CLI::App& cluster, const char* name, const char* help, Arguments& args) {
+  CLI::App& command = client_command(cluster, name, help, args);
+  command.add_option("DIR", args.folder, "The cluster's folder or a member's, instead of a URL");
+  return command;
+}
+
+server::Contact contact_by_url(const Target& target) {
+  return {net::Url::parse(target.required_url()), target.timeout()};
+}
+
+server::Contact contact_of(const Arguments& args) {
+  if (args.folder.empty()) return contact_by_url(args.target);
+  return {Folder(member_within(args.folder)), args.target.timeout()};
+}
+
+void advise(const std::string& advice) { fmt::print(stderr, "{}\n", printable(advice)); }
+
+void add_member_commands(CLI::App& cluster, Arguments& args) {
+  auto& founding = *cluster.add_subcommand("init", "Make a database a cluster's first member");
+  auto& joining = client_command(cluster, "join", "Add this machine as a member", args);
+  auto& replacing = client_command(cluster, "replace", "Take a lost member's place", args);
+  replacing.add_option("NAME", args.member, "The member that is lost")->required();
+  for (CLI::App* command : {&founding, &joining, &replacing}) {
+    command->add_option("DIR", args.folder, "This member's folder")->required();
+    command
+        ->add_option("--address", args.address,
+                     "Where clients reach this member; it takes the next three ports too")
+        ->option_text("HOST:PORT")
+        ->required();
+    command->callback([&, is_first = command == &founding] {
+      const auto address = net::Address::parse(args.address.value_or(""));
+      advise(is_first
+                 ? init_cluster(args.folder, address)
+                 : join_cluster(contact_by_url(args.target), args.folder, address, args.member));
+    });
+  }
+
+  folder_command(cluster, "force", "Go on from one stopped member, with a new history", args)
+      .callback([&] { advise(force_cluster(args.folder)); });
+  folder_command(cluster, "dissolve", "Go back to one server, on the primary's folder", args)
+      .callback([&] { advise(dissolve_cluster(args.folder)); });
+}
+
+void add_cluster_commands(CLI::App& app, Arguments& args) {
+  CLI::App& cluster = *app.add_subcommand("cluster", "Run three servers, of which any may fail");
+  cluster.require_subcommand(1);
+
+  auto& starting = folder_command(cluster, "start", "Start a whole cluster on this machine", args);
+  starting.add_option("--port", args.port, "The first of its 15 loopback ports")
+      ->option_text(fmt::format("PORT={}", net::default_port))
+      ->transform(in_decimal());
+  add_size_option(starting, "--memory", args.local_memory, "Memory for each server");
+  starting.callback([&] {
+    start_cluster(
+        {args.folder, args.port,
+         starting.count("--memory") > 0 ? std::optional(args.local_memory) : std::nullopt});
+  });
+  folder_command(cluster, "stop", "Stop a cluster on this machine", args).callback([&] {
+    stop_cluster(args.folder);
+  });
+
+  auto& showing = contact_command(cluster, "status", "Show each member's role and lag", args);
+  showing.add_flag("--json", args.json, "Print it as JSON");
+  showing.callback([&] { cluster_status(contact_of(args), args.json); });
+
+  auto& moving = contact_command(cluster, "switchover", "Make a standby the primary", args);
+  moving.add_option("--to", args.member, "Which; by default, any that is in sync")
+      ->option_text("NAME");
+  moving.callback([&] { switch_over(contact_of(args), args.member); });
+
+  contact_command(cluster, "vouch",
+                  "Say that no running member's disk was put back, so that they go on", args)
+      .callback([&] { vouch(contact_of(args)); });
+
+  add_member_commands(cluster, args);
 }
 
 void add_client_commands(CLI::App& app, Arguments& args) {
@@ -257,6 +344,7 @@ void run(int argc, char** argv) {
   app.require_subcommand(0, 1);
   add_server_commands(app, args);
   add_user_commands(app, args);
+  add_cluster_commands(app, args);
   add_client_commands(app, args);
   add_watch_commands(app, args);
   add_backup_commands(app, args);

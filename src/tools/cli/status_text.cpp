@@ -213,4 +213,18 @@ std::string status_text(const Json& status, std::size_t rows, const Json* earlie
   return text;
 }
 
+std::string cluster_text(const Json& status) {
+  std::vector<Row> rows = {{"member", "address", "role", "in sync", "votes", "commit", "lag"}};
+  for (const Json& member : status.at("members")) {
+    const Json& voters = status.at("etcd_voters");
+    const bool votes = std::count(voters.begin(), voters.end(), member.at("name")) > 0;
+    rows.push_back(
+        {cell(member.at("name")), cell(member.at("address")), cell(member.at("role")),
+         member.at("in_sync") ? "yes" : "no", votes ? "yes" : "no", cell(member.at("commit")),
+         member.at("role") == "copying" ? size_text(member.at("copied_bytes")) + " copied"
+                                        : size_text(member.at("lag_bytes"))});
+  }
+  return problems_of(status) + table(rows, "");
+}
+
 }  // namespace strake::cli

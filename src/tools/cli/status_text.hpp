@@ -10,5 +10,7 @@ namespace strake::cli {
 [[nodiscard]] std::string status_text(const nlohmann::ordered_json& status, std::size_t rows,
                                       const nlohmann::ordered_json* earlier = nullptr,
                                       double seconds = 0);
+// Likewise for the JSON of `strake cluster status`.
+[[nodiscard]] std::string cluster_text(const nlohmann::ordered_json& status);
 
 }  // namespace strake::cli

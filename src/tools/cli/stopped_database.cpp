@@ -47,6 +47,13 @@ AccountAnswer StoppedDatabase::carry_out(const AccountRequest& request) {
   return answer_to(request, accounts_, record.has_value());
 }
 
+protocol::Witness StoppedDatabase::migrate() {
+  if (!store_.accounts()) no_room_for_accounts().raise();
+  folder_.require_keys_of(accounts_);
+  folder_.add_checksum();
+  return {.history = store_.history(), .commit = store_.newest().commit()};
+}
+
 // The record decides. Until it is durable the new keys are only a draft, and if that is left behind
 // whoever next opens the store makes it the file of keys, or removes it.
 void StoppedDatabase::replace_keys() {

@@ -16,6 +16,9 @@ class StoppedDatabase {
 
   [[nodiscard]] const Folder& folder() const { return folder_; }
   [[nodiscard]] AccountAnswer carry_out(const AccountRequest& request);
+  // Brings it to this release's format, as a server's start would. Gives its history and newest
+  // commit.
+  [[nodiscard]] protocol::Witness migrate();
   // Ends every URL.
   void replace_keys();
   // Gives the archive the changes.

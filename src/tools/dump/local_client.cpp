@@ -37,9 +37,9 @@ class LocalLink final : public client::Link, private serving::Host {
 
   void start(Listener& listener) override { listener_ = &listener; }
   void stop() override {}
-  void connect(Attempt attempt) override { attempt_ = attempt; }
-  void send(Buffer frame) override { to_service_.push_back(std::move(frame)); }
-  void disconnect() override {}
+  void connect(Attempt attempt, const std::string& /*address*/) override { attempt_ = attempt; }
+  void send(Attempt /*attempt*/, Buffer frame) override { to_service_.push_back(std::move(frame)); }
+  void disconnect(Attempt /*attempt*/) override {}
   Time now() override { return LeaseClock::now(); }
   std::uint64_t random() override { return net::random_number(); }
   void wake() override {}

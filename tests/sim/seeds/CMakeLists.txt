@@ -1,4 +1,4 @@
-strake_library(strake_sim_seeds strake_sim strake_runtime strake_backup)
+strake_library(strake_sim_seeds strake_sim_cluster strake_runtime strake_backup)
 foreach(call pwrite fsync fdatasync)  # For frail_folder.cpp.
   target_link_options(strake_sim_seeds PUBLIC LINKER:--wrap=${call},--undefined=__wrap_${call})
 endforeach()

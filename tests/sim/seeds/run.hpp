@@ -8,5 +8,7 @@ namespace strake::sim {
 // and checks the history. The same seed always does the same, whether or not it is traced.
 [[nodiscard]] history::Report run_seed(std::uint64_t seed, Tracer tracer = {},
                                        bool archiving = false);
+// The same for a cluster of three, of which one disk at a time may be old or empty.
+[[nodiscard]] history::Report run_cluster_seed(std::uint64_t seed, Tracer tracer = {});
 
 }  // namespace strake::sim

@@ -14,12 +14,13 @@ std::shared_ptr<client::Client> api::connect(std::string_view url, Options optio
 
   net::Dialed dialed = net::dial(url);
   auto client = std::make_unique<client::Client>(
-      wrap(std::move(dialed.link)),
-      client::Settings{.account = std::move(dialed.account),
-                       .secret = std::move(dialed.secret),
-                       .label = std::move(options.label),
-                       .cache_bytes = options.cache_bytes,
-                       .timeout = std::min(options.timeout, longest)});
+      wrap(std::move(dialed.link)), client::Settings{.account = std::move(dialed.account),
+                                                     .secret = std::move(dialed.secret),
+                                                     .label = std::move(options.label),
+                                                     .cache_bytes = options.cache_bytes,
+                                                     .timeout = std::min(options.timeout, longest),
+                                                     .addresses = std::move(dialed.addresses),
+                                                     .cluster = dialed.cluster});
   return tree::Janitor::employ(std::move(client), [](std::function<void()> body) {
     return net::start_thread("strake-upkeep", std::move(body));
   });

@@ -12,9 +12,11 @@ class WrappedLink : public client::Link {
 
   void start(Listener& listener) override { link_->start(listener); }
   void stop() override { link_->stop(); }
-  void connect(Attempt attempt) override { link_->connect(attempt); }
-  void send(Buffer frame) override { link_->send(std::move(frame)); }
-  void disconnect() override { link_->disconnect(); }
+  void connect(Attempt attempt, const std::string& address) override {
+    link_->connect(attempt, address);
+  }
+  void send(Attempt attempt, Buffer frame) override { link_->send(attempt, std::move(frame)); }
+  void disconnect(Attempt attempt) override { link_->disconnect(attempt); }
   void rest_until(Time time) override { link_->rest_until(time); }
   Time now() override { return link_->now(); }
   std::uint64_t random() override { return link_->random(); }

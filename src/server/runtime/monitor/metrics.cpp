@@ -72,7 +72,21 @@ constexpr auto thread_metrics = std::to_array<Metric>({
     {"thread_runnable_seconds_total", "runnable_seconds", "Time that they have waited for a CPU."},
 });
 
+constexpr auto cluster_metrics = std::to_array<Metric>({
+    {"cluster_term", "/cluster/term", "Rises with each takeover."},
+    {"cluster_members", "/cluster/members", "Members of the cluster."},
+    {"cluster_in_sync", "/cluster/in_sync", "Members that hold every commit."},
+    {"cluster_can_lose_one", "/cluster/can_lose_one", "1 if any one machine may be lost now."},
+    {"cluster_serving", "/cluster/serving", "1 if this member is the primary."},
+});
+
+constexpr auto member_metrics = std::to_array<Metric>({
+    {"member_in_sync", "in_sync", "1 if the member holds every commit."},
+    {"member_lag_bytes", "lag_bytes", "The log that the member lacks."},
+});
+
 std::string number(const Json& value) {
+  if (value.is_boolean()) return value ? "1" : "0";
   return value.is_array() ? std::to_string(value.size()) : value.dump();
 }
 
@@ -118,6 +132,19 @@ std::string thread_samples(const Json& threads) {
   return text;
 }
 
+std::string cluster_samples(const Json& status) {
+  std::string text;
+  for (const Metric& metric : cluster_metrics) text += sample(metric, status);
+  for (const Metric& metric : member_metrics) {
+    text += heading(metric);
+    for (const Json& member : status.at("cluster").at("members")) {
+      text += fmt::format("strake_{}{{member={}}} {}\n", metric.name, member.at("name").dump(),
+                          number(member.at(metric.source)));
+    }
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string prometheus_text(const Json& status) {
@@ -125,6 +152,7 @@ std::string prometheus_text(const Json& status) {
   for (const Metric& metric : metrics) text += sample(metric, status);
   for (const Metric& metric : histograms) text += histogram(metric, status);
   text += thread_samples(status.at("threads"));
+  if (status.contains("cluster")) text += cluster_samples(status);
   return text;
 }
 

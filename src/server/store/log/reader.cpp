@@ -57,17 +57,21 @@ std::optional<Group> LogReader::next() {
 }
 
 std::optional<LogReader::Header> LogReader::parse_header(Bytes block, std::uint64_t address) const {
-  for (const bool has_parity : {true, false}) {
-    const auto payload =
-        unseal(block.first(group_header), has_parity ? group_seed(identity_.salt) : identity_.salt);
+  const std::uint64_t salt = identity_.salt;
+  for (const std::uint64_t seed : {group_seed(salt), ~salt, salt}) {
+    const bool has_parity = seed != salt;
+    const auto payload = unseal(block.first(group_header), seed);
     if (!payload) continue;
     std::array<std::byte, group_header - frame_header> fields{};
     copy_bytes(*payload, fields.data());
-    const auto header = decode<GroupHeader>(fields);
+    auto header = decode<GroupHeader>(fields);
+    if (seed != group_seed(salt)) header.durable = header.begin.address;
     // A reused segment still holds groups from lower addresses.
     if (header.begin.address != address) return std::nullopt;
-    if (payload->size() == fields.size())
-      return Header{header, has_parity, load<std::uint64_t>(block.data())};
+    const Header whole{header, has_parity, load<std::uint64_t>(block.data())};
+    // A member may have given up files since it tore or cut this group.
+    if (loose_end_ && address + whole.group_size() > segments_.writable_end()) return std::nullopt;
+    if (payload->size() == fields.size()) return whole;
     if (address == point_.address && header.begin.chain == point_.chain) {
       segments_.report_unreleased_format(address);
     }
@@ -78,6 +82,7 @@ std::optional<LogReader::Header> LogReader::parse_header(Bytes block, std::uint6
 std::optional<LogReader::Header> LogReader::next_header() {
   const auto header = parse_header(read(point_.address, block_size), point_.address);
   if (header && header->begin.chain != point_.chain) {
+    if (loose_end_) return std::nullopt;
     segments_.report_damage(point_.address, "the group here does not follow the one before it");
   }
   return header;
@@ -101,6 +106,7 @@ std::optional<LogReader::Header> LogReader::scan_rest() {
        address += block_size) {
     const Bytes block = read(address, block_size);
     if (parse_header(block, address)) {
+      if (loose_end_) break;
       require_readable(point_.address, address);
       segments_.report_damage(point_.address, "a forced group is unreadable, and others follow");
     }
@@ -128,6 +134,7 @@ std::optional<Group> LogReader::repair(const Header& header, bool header_lost) {
 Group LogReader::take(const Header& header, Bytes bytes) {
   Group group{point_, {point_.address + bytes.size(), header.end_chain}};
   group.time = header.time;
+  group.durable = header.durable;
   group.bytes = Buffer::copy(bytes);
   try {
     const Buffer records = group.bytes.part(group_header, header.size);
@@ -192,6 +199,21 @@ Bytes LogReader::read(std::uint64_t address, std::uint64_t size) {
 void LogReader::require_readable(std::uint64_t from, std::uint64_t to) const {
   const auto first = unreadable_.lower_bound(from);
   if (first != unreadable_.end() && first->first < to) std::rethrow_exception(first->second);
+}
+
+Group parse_group(Buffer bytes, const Identity& identity) {
+  if (bytes.size() < 2 * block_size) throw Malformed("a group is too short");
+  const auto fields = unseal(bytes.bytes().first(group_header), group_seed(identity.salt));
+  if (!fields) throw Malformed("a group's header fails its checksum");
+  const auto header = decode<GroupHeader>(*fields);
+  if (header.size > bytes.size() ||
+      round_up(group_header + header.size) + block_size != bytes.size() ||
+      records_checksum(bytes.bytes(), header) != header.checksum) {
+    throw Malformed("a group fails its checksum");
+  }
+  const LogPoint end{header.begin.address + bytes.size(), load<std::uint64_t>(bytes.data())};
+  auto records = decode<std::vector<LogRecord>>(Decoder(bytes.part(group_header, header.size), 0));
+  return {header.begin, end, std::move(records), header.time, std::move(bytes), header.durable};
 }
 
 }  // namespace strake::storage

@@ -26,6 +26,11 @@ class LogReader {
   [[nodiscard]] LogPoint finish(const Root& root);
   // Then forces what was found, and puts the rebuilt blocks in place of the wrong ones.
   void make_durable() const;
+  // For the log of a cluster's member, which forces several groups at once and leaves those that it
+  // has cut in place. So whatever follows its last whole group proves nothing.
+  void expect_loose_end(bool loose) { loose_end_ = loose; }
+  // Where the last group that was read ends.
+  [[nodiscard]] LogPoint point() const { return point_; }
   // For a log whose later files may go meanwhile.
   void read_ahead_until(std::uint64_t address) { bytes_.set_end(address); }
 
@@ -49,6 +54,7 @@ class LogReader {
   const Segments& segments_;
   const Identity identity_;
   const bool in_use_;
+  bool loose_end_ = false;
   LogPoint point_;
   std::uint64_t last_group_;
   ReadAhead bytes_;
@@ -56,5 +62,8 @@ class LogReader {
   std::map<std::uint64_t, std::exception_ptr> unreadable_;  // Both are by address.
   std::map<std::uint64_t, Buffer> repairs_;
 };
+
+// One group as another member has sent it, with records that lie in `bytes`. Throws Malformed.
+[[nodiscard]] Group parse_group(Buffer bytes, const Identity& identity);
 
 }  // namespace strake::storage

@@ -102,6 +102,13 @@ void Segments::add_spares(const std::vector<Index>& segments) {
   spare_bytes_ = spares_.size() * size_;
 }
 
+Segments::Index Segments::take_last_spares() {
+  Index first = first_;
+  while (first > 0 && std::erase(spares_, first - 1) > 0) --first;
+  spare_bytes_ = spares_.size() * size_;
+  return first;
+}
+
 std::string Segments::take_spare() {
   const Index spare = spares_.back();
   spares_.pop_back();

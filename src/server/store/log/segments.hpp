@@ -51,6 +51,8 @@ class Segments {
   [[nodiscard]] std::vector<Index> retire(std::uint64_t address);
   // Takes retired segments that nothing needs as spares.
   void add_spares(const std::vector<Index>& segments);
+  // Takes back the spares that lead up to begin(), and gives the first of them.
+  [[nodiscard]] Index take_last_spares();
   // Reuses spares until the log reaches `wanted_end`. This and the next say whether they did any.
   bool reuse_spares(std::uint64_t wanted_end);
   // Removes one, if the spares take more than `allowed` bytes.

@@ -66,7 +66,7 @@ std::vector<LogRecord> LogWriter::take() {
 
 Group LogWriter::seal_group(std::vector<LogRecord> records,
                             std::chrono::system_clock::time_point time) {
-  GroupHeader header{identity_.history, epoch_, {forced_, chain_}, encoded_size(records)};
+  GroupHeader header{durable(), epoch_, {forced_, chain_}, encoded_size(records)};
   header.time = time;
   auto [group, bytes] = memory_.take(group_size(header.size));
   const auto body = group.subspan(group_header, header.size);
@@ -78,7 +78,7 @@ Group LogWriter::seal_group(std::vector<LogRecord> records,
   fill_parity(group);
 
   const LogPoint end{forced_ + group.size(), load<std::uint64_t>(group.data())};
-  return {header.begin, end, std::move(records), time, std::move(bytes)};
+  return {header.begin, end, std::move(records), time, std::move(bytes), header.durable};
 }
 
 void LogWriter::force(const Group& group) {
@@ -92,6 +92,22 @@ void LogWriter::force(const Group& group) {
   check(group.records.empty() || group.bytes.size() <= room,
         "a group fits the room that was reserved");
   check(reserved_.fetch_sub(room) >= room, "every record was admitted");
+}
+
+void LogWriter::cut(LogPoint end) {
+  check(end.address >= durable(), "durable log is never cut");
+  file_.reset();
+  chain_ = end.chain;
+  forced_ = end.address;
+}
+
+void LogWriter::force_sealed(Bytes groups, LogPoint end) {
+  check(forced_ + groups.size() == end.address, "groups are forced in order");
+  check(end.address <= segments_.writable_end(), "log space is reserved first");
+  force(forced_, groups);
+  chain_ = end.chain;
+  forced_ = end.address;
+  reserved_ -= groups.size();
 }
 
 void LogWriter::force(std::uint64_t address, Bytes bytes) {

@@ -31,8 +31,19 @@ class LogWriter {
                                  std::chrono::system_clock::time_point time);
   void force(const Group& group);
 
+  // The next four are for a cluster's member. The first three count as calls of force().
+  void begin_epoch(std::uint64_t epoch) { epoch_ = epoch; }
+  // Continues at an earlier point.
+  void cut(LogPoint end);
+  // Whole groups that lie together and end at `end`, for which just their size was reserved.
+  void force_sealed(Bytes groups, LogPoint end);
+  // What is forced past this address is not yet durable.
+  void limit_durable(std::uint64_t address) { durable_limit_ = address; }
+
   // The address up to which the log is forced.
   [[nodiscard]] std::uint64_t forced() const { return forced_; }
+  // Likewise, as far as it will never be cut.
+  [[nodiscard]] std::uint64_t durable() const { return std::min(forced(), durable_limit_.load()); }
   // The room held for records that are admitted but not yet forced.
   [[nodiscard]] std::uint64_t reserved() const { return reserved_; }
   [[nodiscard]] std::uint64_t queued_bytes() const { return queued_bytes_; }
@@ -47,8 +58,9 @@ class LogWriter {
 
   const Segments& segments_;
   const Identity identity_;
-  const std::uint64_t epoch_;
+  std::uint64_t epoch_;
   std::atomic<std::uint64_t> forced_;
+  std::atomic<std::uint64_t> durable_limit_ = std::numeric_limits<std::uint64_t>::max();
   std::atomic<std::uint64_t> reserved_ = 0;
 
   std::mutex mutex_;

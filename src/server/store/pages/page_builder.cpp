@@ -48,9 +48,17 @@ std::vector<Page> PageBuilder::read(std::span<const PageId> ids, const Snapshot&
       index_.remember({recipe.id, recipe.source.commit, *recipe.start});
     }
     recipe.start = for_a_reader(std::move(*recipe.start), untried.contains(recipe.id));
-    pages.push_back(serve(std::move(recipe)));
+    const PageVersion version{recipe.id, recipe.commit};
+    if (!rescue(version, pages.emplace_back(serve(std::move(recipe))))) report_expiry();
   }
   return pages;
+}
+
+bool PageBuilder::rescue(const PageVersion& version, Page& page) {
+  if (page.whole() || !rescue_) return true;
+  const PageCopy copy = rescue_(version);
+  if (copy.result == PageCopy::Result::whole) page = copy.page;
+  return copy.result != PageCopy::Result::replaced;
 }
 
 std::optional<Page> PageBuilder::try_read(PageId id, const Snapshot& state, bool bulk) {
@@ -274,7 +282,8 @@ bool PageBuilder::refresh_postponed() {
     if (index_.damage().has(id)) listed.insert(id);
     recipes.push_back(*newest_recipe(id));
   }
-  const std::vector<Image> images = build(std::move(recipes));
+  std::vector<Image> images = build(std::move(recipes));
+  for (Image& image : images) rescue({image.id, image.commit}, image.page);
   const bool all_whole = std::ranges::all_of(images, [](const Image& i) { return i.page.whole(); });
   bool disk_works = all_whole || file_.disk_works();
   for (const Image& image : images) {

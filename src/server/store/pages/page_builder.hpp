@@ -1,6 +1,7 @@
 #pragma once
 #include "store/pages/page_index.hpp"
 #include "store/pages/read_orders.hpp"
+#include "store/replica/page_version.hpp"
 
 namespace strake::storage {
 
@@ -11,6 +12,11 @@ class PageBuilder {
   using FileOf = std::function<std::optional<FileId>(PageId)>;
   PageBuilder(PageIndex& index, PageFile& file, const KeptLog& log, FileOf file_of)
       : index_(index), file_(file), log_(log), file_of_(std::move(file_of)) {}
+
+  // Gives readers, and commits that need a page, a place to turn to if it is damaged. It may wait.
+  // Only while no other thread uses the builder.
+  using Rescue = std::function<PageCopy(const PageVersion&)>;
+  void rescue_with(Rescue rescue) { rescue_ = std::move(rescue); }
 
   // For a recipe that is all in memory.
   [[nodiscard]] static Image cook(const Recipe& recipe);
@@ -39,6 +45,8 @@ class PageBuilder {
  private:
   [[nodiscard]] Recipe recipe_in(const Snapshot& state, PageId id, Use use);
   [[nodiscard]] Page serve(Recipe recipe);
+  // Makes the page whole, if it is not and can be. Fails if only later versions are to be had.
+  bool rescue(const PageVersion& version, Page& page);
   // Tries, in one batch, to read the starts that the recipes lack.
   void fetch_starts(std::span<Recipe> recipes, bool for_reader, Retry retry,
                     Untried* untried = nullptr);
@@ -67,6 +75,7 @@ class PageBuilder {
   PageFile& file_;
   const KeptLog& log_;
   const FileOf file_of_;
+  Rescue rescue_;
   ReadOrders orders_;
 };
 

@@ -101,6 +101,7 @@ void Slabs::fill(const Room& room, std::uint64_t live, std::span<const PageId> p
   for (Slab& slab : std::span(slabs_).subspan(room.first, room.count)) {
     slab.live += share;
     slab.filled += share;
+    slab.last_write = ++writes_;
     live_bytes_ += share;
   }
   note_live_bytes();
@@ -332,6 +333,16 @@ std::optional<Slabs::Index> Slabs::next_in_use(Index from) const {
   const std::lock_guard lock(mutex_);
   while (from < slabs_.size() && slabs_[from].live == 0) ++from;
   return from < slabs_.size() ? std::optional(from) : std::nullopt;
+}
+
+std::map<Slabs::Index, std::uint64_t> Slabs::last_writes() const {
+  std::map<Index, std::uint64_t> writes;
+  const std::lock_guard lock(mutex_);
+  for (Index index = 0; const Slab& slab : slabs_) {
+    if (slab.state != State::free) writes.emplace_hint(writes.end(), index, slab.last_write);
+    ++index;
+  }
+  return writes;
 }
 
 Slabs::Usage Slabs::usage() const {

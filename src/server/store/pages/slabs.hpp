@@ -97,6 +97,8 @@ class Slabs {
   // After the victim's images have moved. If one was unreadable, the slab is set aside.
   void finish_compacting();
   [[nodiscard]] std::optional<Index> next_in_use(Index from) const;
+  // For each slab that is not free, a number that changes after each write to it.
+  [[nodiscard]] std::map<Index, std::uint64_t> last_writes() const;
   [[nodiscard]] Usage usage() const;
   [[nodiscard]] std::uint64_t slab_bytes() const { return slab_bytes_; }
 
@@ -107,6 +109,7 @@ class Slabs {
     std::uint32_t filled = 0;  // The most that `live` has been.
     std::uint32_t expected_loss = 0;
     State state = State::free;
+    std::uint64_t last_write = 0;
   };
 
   template <class Change>
@@ -134,6 +137,7 @@ class Slabs {
   std::optional<Index> compacting_;  // Until it dies.
   std::optional<std::size_t> most_kept_;
   Index last_retried_ = 0;
+  std::uint64_t writes_ = 0;
   std::uint64_t live_bytes_ = 0;
   double peak_ = 0;  // Of the live bytes.
   // For the slabs in use. It falls only as the file shrinks, and stays above compaction's aim.

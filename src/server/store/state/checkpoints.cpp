@@ -55,6 +55,7 @@ CommitNumber Checkpoints::load() {
         for (const Record& record : records) ledger_.add(record);
       }};
   read_journal(disk_, root_, [&](JournalEntry entry) { std::visit(load_entry, std::move(entry)); });
+  ledger_.add(root_.term);
   std::ignore = ledger_.take_changed_extents();
   receipts_through_ = ledger_.receipts().newest();
   epochs_ = ledger_.epochs().size();
@@ -89,7 +90,8 @@ void Checkpoints::load_pages(Bytes runs) {
   }
 }
 
-void Checkpoints::confirm(std::uint64_t log_end, bool parts_marked) {
+void Checkpoints::confirm(std::uint64_t log_end, bool parts_marked, bool member) {
+  root_.member = member;
   root_.log_end = log_end;
   root_.log_has_parity = true;
   root_.parts_marked = parts_marked;
@@ -142,7 +144,8 @@ bool Checkpoints::write_either(const ReplayPoint& replay, const LogWriter& log, 
   file_.force();  // After the rows are copied, so that it covers every image that they name.
   ++next.checkpoints;
   next.replay = replay;
-  next.log_end = log.forced();
+  next.term = ledger_.term();
+  next.log_end = log.durable();
   publish(next);
 
   changed_pages_.clear();

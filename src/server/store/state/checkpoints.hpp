@@ -24,7 +24,7 @@ class Checkpoints {
   [[nodiscard]] CommitNumber load();
   // Makes sure of the root that was loaded, with what recovery adds to it, and removes what a crash
   // left outside of it.
-  void confirm(std::uint64_t log_end, bool parts_marked);
+  void confirm(std::uint64_t log_end, bool parts_marked, bool member);
   // Notes in the root how far the log is forced. It needs no room.
   void record_log_end(std::uint64_t log_end, std::uint64_t followed);
   // Durably replaces the root.

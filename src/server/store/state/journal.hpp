@@ -38,7 +38,7 @@ void read_journal(Disk& disk, const Root& root, const std::function<void(Journal
 class JournalWriter {
  public:
   // Continues where `root` says that the file ends.
-  JournalWriter(File& file, const Root& root) : file_(file), root_(root) {}
+  JournalWriter(File& file, Root root) : file_(file), root_(std::move(root)) {}
 
   void add(JournalEntry entry);
   // Returns the file's new length once it is durable, or nothing if it ran out of room.

@@ -69,6 +69,16 @@ void Ledger::add(const EpochRecord& record) {
   if (record.index == epochs_.size()) epochs_.push_back(record.epoch);
 }
 
+void Ledger::add(const LoggedTerm& term) {
+  const std::lock_guard lock(mutex_);
+  if (term.end > term_.end) term_ = term;
+}
+
+LoggedTerm Ledger::term() const {
+  const std::lock_guard lock(mutex_);
+  return term_;
+}
+
 void Ledger::restore(SessionRecord record) {
   const std::lock_guard lock(mutex_);
   const auto [session, added] = sessions_.try_emplace(record.key, std::move(record.verdicts));

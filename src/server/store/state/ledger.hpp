@@ -3,6 +3,7 @@
 
 #include "store/state/account_history.hpp"
 #include "store/state/packed_ranges.hpp"
+#include "store/state/root.hpp"
 
 namespace strake::storage {
 
@@ -32,10 +33,12 @@ class Ledger {
   void add(const Receipt& receipt);
   void add(const ExtentRecord& record);  // Throws Malformed if indexes skip.
   void add(const EpochRecord& record);
+  void add(const LoggedTerm& term);
   void restore(SessionRecord record);  // Throws Malformed if it knows the session.
 
   [[nodiscard]] Verdict verdict(const TransactionId& id);
   [[nodiscard]] std::vector<Epoch> epochs() const;
+  [[nodiscard]] LoggedTerm term() const;
   [[nodiscard]] std::vector<Extent> extents() const;
   [[nodiscard]] std::optional<FileId> file_of(PageId page) const;
   [[nodiscard]] Receipts& receipts() { return receipts_; }
@@ -53,6 +56,7 @@ class Ledger {
 
   mutable std::mutex mutex_;
   std::vector<Epoch> epochs_;
+  LoggedTerm term_;
   std::vector<Extent> extents_;
   std::map<ExtentIndex, Extent> changed_extents_;
   std::map<SessionKey, SessionVerdicts> sessions_;  // With only the newest few of their ranges.

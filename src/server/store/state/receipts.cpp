@@ -11,7 +11,6 @@
 namespace strake::storage {
 namespace {
 
-constexpr std::string_view receipts_prefix = "state/receipts-";
 constexpr std::size_t receipts_per_block = (block_size - frame_header - 4) / sizeof(Receipt);
 constexpr std::size_t blocks_per_write = 256;
 // Receipts are copied out of memory in steps, so that adding one never waits for long.

@@ -7,6 +7,8 @@
 
 namespace strake::storage {
 
+inline constexpr std::string_view receipts_prefix = "state/receipts-";
+
 struct SessionKey {
   std::uint64_t epoch = 0;
   std::uint64_t session = 0;

@@ -9,6 +9,12 @@ namespace strake::storage {
 inline constexpr const char* state_folder = "state";
 inline constexpr const char* root_name = "state/root";
 
+// A TermRecord, and the address at which its group ends.
+struct LoggedTerm {
+  TermRecord record;
+  std::uint64_t end = 0;
+};
+
 // Names the current checkpoint. Everything else on disk is found from here. A database of
 // format 1 has the fields up to `log_end`, one of format 3 those up to `followed`, and both the
 // defaults of the rest.
@@ -18,13 +24,15 @@ struct Root {
   std::uint64_t journal = 0;  // The number of the journal file, and how much of it counts.
   std::uint64_t journal_bytes = 0;
   ReplayPoint replay;
-  // The log was forced up to here, so it may not end sooner. The checkpoint holds nothing later.
+  // The log was durable up to here, so it may not end sooner. The checkpoint holds nothing later.
   std::uint64_t log_end = 0;
   bool log_has_parity = false;  // From `log_end` on.
   bool parts_marked = false;    // Whether each folder has its owner's mark. See ownership.hpp.
   bool must_draw_ids = false;   // The history is new, and has yet to draw its own ids.
   std::uint64_t followed = 0;   // The archive had made the log safe up to here.
   AccountFreeLog account_free;
+  bool member = false;  // A cluster's member wrote last, so the log has a loose end.
+  LoggedTerm term;      // The last that the checkpoint holds.
 };
 
 // Throws NotFound if the disk holds no database, and Corrupt or DiskError if neither copy of the

@@ -26,6 +26,14 @@ TEST_P(FixedSeeds, KeepEveryPromiseWithAnArchive) {
         << "replay: strake-sim --trace --archive " << seed;
   }
 }
+
+TEST_P(FixedSeeds, KeepEveryPromiseOfACluster) {
+  for (std::uint64_t i = 0; i <= seeds_per_batch / 4; ++i) {
+    const std::uint64_t seed = GetParam() * seeds_per_batch + i;
+    EXPECT_THAT(run_cluster_seed(seed).breaches, testing::IsEmpty())
+        << "replay: strake-sim --cluster --trace " << seed;
+  }
+}
 INSTANTIATE_TEST_SUITE_P(Batch, FixedSeeds, testing::Range<std::uint64_t>(0, 9));
 
 TEST(Seeds, ReplayExactly) {

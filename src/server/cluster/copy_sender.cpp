@@ -1,0 +1,87 @@
+#include "cluster/copy_sender.hpp"
+
+namespace strake::cluster {
+namespace {
+
+constexpr std::uint64_t most_sent_at_once = 128 * limits::kib;  // Large reads, but an even flow.
+
+}  // namespace
+
+CopySender::CopySender(Parts& parts, Store& store, Name to, std::uint64_t request,
+                       std::function<void(LogPoint)> on_damage, Time now)
+    : parts_(parts),
+      to_(std::move(to)),
+      request_(request),
+      sending_(parts.draw_id()),
+      page_bytes_(store.status().live_bytes),
+      on_damage_(std::move(on_damage)),
+      source_(store.replica().begin_copy(parts.settings.piece_bytes)),
+      heard_(now) {}
+
+void CopySender::on_wanted(const CopyWanted& wanted, Time now) {
+  heard_ = now;
+  for (; written_ < wanted.written && !unwritten_.empty(); ++written_) {
+    unwritten_bytes_ -= unwritten_.front().bytes.size();
+    unwritten_.pop_front();
+  }
+  next_ = std::max(wanted.missed ? std::min(wanted.received, next_) : next_, written_);
+  pump(now);
+}
+
+void CopySender::pump(Time now) {
+  if (!source_) return;
+  for (; next_ < written_ + unwritten_.size() && parts_.pace.allowance(now) > 0; ++next_) {
+    const StorePiece& piece = unwritten_[next_ - written_];
+    parts_.pace.on_sent(piece.bytes.size(), now);
+    send(next_, piece);
+  }
+  if (reading_ || read_all_ || unwritten_bytes_ >= parts_.settings.window_bytes) return;
+  reading_ = true;
+  parts_.jobs.run(
+      owner_, [source = source_, checked = checked_] { return read(*source, checked); },
+      std::bind_front(&CopySender::on_read, this));
+}
+
+CopySender::Read CopySender::read(CopySource& source, bool checked) {
+  try {
+    return checked ? Read{true, source.next()} : Read{source.check_some()};
+  } catch (const DamagedLog& error) {
+    return {.failure = error.what(), .damage = error.point()};
+  } catch (const Error& error) {
+    return {.failure = error.what()};
+  }
+}
+
+void CopySender::on_read(Read read, Time now) {
+  reading_ = false;
+  checked_ = read.checked;
+  if (!read.failure.empty()) {
+    parts_.host.note("cannot send " + to_ + " a copy of the database: " + read.failure);
+    source_.reset();
+  }
+  if (read.damage) on_damage_(*read.damage);
+  if (read.piece) take(std::move(*read.piece));
+  pump(now);
+}
+
+void CopySender::take(StorePiece piece) {
+  read_all_ = piece.is_last();
+  unwritten_bytes_ += piece.bytes.size();
+  while (!read_all_ && piece.bytes.size() > most_sent_at_once) {
+    unwritten_.emplace_back(piece).bytes = piece.bytes.part(0, most_sent_at_once);
+    piece.offset += most_sent_at_once;
+    piece.bytes = piece.bytes.part(most_sent_at_once, piece.bytes.size() - most_sent_at_once);
+  }
+  unwritten_.push_back(std::move(piece));
+}
+
+void CopySender::send(std::uint64_t number, std::optional<StorePiece> piece) {
+  parts_.host.send(to_,
+                   Copy{request_, source_ ? sending_ : 0, page_bytes_, number, std::move(piece)});
+}
+
+bool CopySender::over(Time now) const {
+  return (read_all_ && unwritten_.empty()) || now >= heard_ + parts_.settings.copy_silence;
+}
+
+}  // namespace strake::cluster

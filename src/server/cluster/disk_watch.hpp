@@ -1,0 +1,54 @@
+#pragma once
+#include <deque>
+
+#include "cluster/parts.hpp"
+
+namespace strake::cluster {
+
+// Tells a member's sick disk from one that is only busy. A disk is slow or full only beside
+// another member's, since nothing is gained by moving between equals.
+class DiskWatch {
+ public:
+  DiskWatch(Parts& parts, Disk& disk) : parts_(parts), disk_(disk) {}
+
+  // For a store that has just been opened, and then for one that is open.
+  void on_opened();
+  void heartbeat(const Store& store, Time now);
+  // Whether the log has anything to force.
+  void note_work(bool waiting, Time now);
+  void on_forced(Time now);
+
+  // The quickest of its latest forces, or zero if there has been none for a while.
+  [[nodiscard]] Duration force_time(Time now) const;
+  // The free bytes, or zero if the store refuses commits for want of them.
+  [[nodiscard]] std::uint64_t room() const { return full_ ? 0 : free_bytes_; }
+  [[nodiscard]] Trouble trouble(Time now) const;
+
+ private:
+  struct Force {
+    Time ended;
+    Duration took;
+  };
+
+  void probe(Time now);
+  [[nodiscard]] bool is_a_spell(std::size_t first) const;
+  [[nodiscard]] bool was_paused(Time now) const;
+  [[nodiscard]] bool frozen(Time now) const;
+
+  Parts& parts_;
+  Disk& disk_;
+  const Jobs::Owner owner_ = Jobs::new_owner();
+  // The last force if it was quick, or else the slow ones since, as far as they make one spell.
+  std::deque<Force> forces_;
+  // Each of these is `never` while nothing waits. The pages may be on another disk than the log.
+  Time force_wanted_ = never;
+  Time read_wanted_ = never;
+  Time cleaning_wanted_ = never;
+  Time beat_ = Time::min();  // The last heartbeat.
+  Time next_probe_ = Time::min();
+  StoreStatus seen_;
+  bool full_ = false;
+  std::uint64_t free_bytes_ = 0;
+};
+
+}  // namespace strake::cluster

@@ -1,0 +1,130 @@
+#include "cluster/follower.hpp"
+
+#include "base/codec.hpp"
+
+namespace strake::cluster {
+namespace {
+
+constexpr Duration acceptance_retry = 1ms;
+
+}  // namespace
+
+void Follower::restart() {
+  stream_ = parts_.draw_id();
+  lineage_ = replica_.lineage();
+  start_ = shared_ = log_.progress().durable;
+  received_ = taken_ = start_.address;
+  whole_.reset();
+  needs_copy_ = false;
+  inbox_.clear();
+}
+
+void Follower::note_durable(LogPoint point) {
+  if (log_.note_durable(point)) parts_.host.wake_indexer();
+}
+
+void Follower::on_append(Append append, Time now) {
+  answered_ = std::max(answered_, append.sent);
+  if (append.durable.address > durable_.address) durable_ = append.durable;
+  log_.mark_every_force(append.mark);
+  if (append.beat) {
+    prepare_for(std::move(append.beat->wanted), now);
+    parts_.pace.revise(append.beat->queueing, now);
+  }
+
+  const bool in_stream = stream_ != 0 && append.stream == stream_;
+  if (in_stream && append.out_of_reach) {
+    on_out_of_reach();
+  } else if (stream_ == 0 || (in_stream && append.from != received_)) {
+    note_durable(durable_);
+    restart();
+  } else if (in_stream) {
+    whole_ = append.whole;
+    for (Buffer& group : append.groups) {
+      received_ += group.size();
+      parts_.pace.on_logged(group.size());
+      inbox_.push_back(std::move(group));
+    }
+  }
+  take_inbox(now);
+  if (append.beat && append.beat->archived) {
+    log_.archives_tail().release_through(*append.beat->archived);
+  }
+  // The end of the force will bring an answer anyway.
+  if (append.groups.empty() || !log_.has_work()) acknowledge();
+}
+
+// Erasing goes round the log, of which a standby can free only what it knows to be durable. So it
+// is given a while before it refuses that.
+void Follower::prepare_for(std::vector<storage::Space::Demand> wanted, Time now) {
+  refused_ = log_.prepare_for(std::move(wanted));
+  const auto erases = [](const storage::Space::Demand& demand) { return demand.pages == 0; };
+  erases_refused_ = std::ranges::any_of(refused_, erases) ? std::min(erases_refused_, now) : never;
+  if (now - parts_.settings.longest_stall < erases_refused_) std::erase_if(refused_, erases);
+}
+
+// A log that has all that is durable may be one of only two that do, so it is never given up.
+void Follower::on_out_of_reach() {
+  note_durable(durable_);
+  if (log_.progress().durable != start_) return restart();
+  needs_copy_ = start_.address < durable_.address;
+}
+
+void Follower::on_forced(Time now) {
+  if (!inbox_.empty()) take_inbox(now);
+  acknowledge();
+}
+
+void Follower::retry(Time now) {
+  if (now < retry_at_) return;
+  const std::uint64_t before = taken_;
+  take_inbox(now);
+  if (taken_ != before) acknowledge();
+}
+
+void Follower::take_inbox(Time now) {
+  using Result = Acceptance::Result;
+  Result result = Result::accepted;
+  while (!inbox_.empty()) {
+    const Acceptance acceptance = offer(inbox_.front());
+    result = acceptance.result;
+    if (result != Result::accepted) break;
+    taken_ += inbox_.front().size();
+    inbox_.pop_front();
+    if (acceptance.shared.address > shared_.address) shared_ = acceptance.shared;
+  }
+  if (log_.has_work()) parts_.host.wake_writer();
+  note_durable(shared_.address < durable_.address ? shared_ : durable_);
+
+  if (result == Result::gap) restart();
+  if (result == Result::accepted) trouble_ = Trouble::none;
+  if (result == Result::disk_full) trouble_ = Trouble::disk_full;
+  if (result == Result::diverged) trouble_ = Trouble::diverged;
+  retry_at_ = inbox_.empty()
+                  ? never
+                  : now + (result == Result::later ? acceptance_retry : parts_.settings.heartbeat);
+}
+
+Acceptance Follower::offer(const Buffer& group) {
+  try {
+    const bool sole =
+        parts_.in_sync(parts_.name()) && parts_.configuration().in_sync.size() < full_cluster;
+    return log_.accept(group.bytes(), sole);
+  } catch (const Malformed& error) {
+    parts_.host.note(primary_ + " sent bad log: " + error.what());
+    return {Acceptance::Result::gap};
+  }
+}
+
+std::uint64_t Follower::forced() const {
+  return std::min(log_.progress().forced.address, shared_.address);
+}
+
+void Follower::acknowledge() {
+  const std::uint64_t marked = log_.progress().marked;
+  const std::uint64_t own = forced();
+  parts_.host.send(primary_, Ack{parts_.term, answered_, stream_, start_, lineage_, taken_, own,
+                                 std::min(marked, own), log_.room(), refused_});
+}
+
+}  // namespace strake::cluster

@@ -1,0 +1,62 @@
+#pragma once
+#include <deque>
+
+#include "cluster/parts.hpp"
+
+namespace strake::cluster {
+
+// A standby's end of the log of one term's primary.
+//
+// 1. Groups count only in the current stream, and only in order. After a loss it draws another.
+// 2. It acknowledges only what it has forced and knows to be on this primary's log.
+class Follower {
+ public:
+  Follower(Parts& parts, Replica& replica, Name primary)
+      : parts_(parts), replica_(replica), log_(replica.log()), primary_(std::move(primary)) {}
+
+  void on_append(Append append, Time now);
+  // After a force or a mark.
+  void on_forced(Time now);
+  // Offers the store what it could not take before, if that is due.
+  void retry(Time now);
+
+  [[nodiscard]] Time due() const { return retry_at_; }
+  // Whether it has forced the whole log that the primary had when a stream began.
+  [[nodiscard]] bool has_whole_log() const { return whole_ && forced() >= *whole_; }
+  // Whether it lacks a record that is durable, and that the primary's log no longer has.
+  [[nodiscard]] bool needs_copy() const { return needs_copy_; }
+  [[nodiscard]] Trouble trouble() const { return trouble_; }
+
+ private:
+  void restart();
+  void prepare_for(std::vector<storage::Space::Demand> wanted, Time now);
+  void on_out_of_reach();
+  void note_durable(LogPoint point);
+  void take_inbox(Time now);
+  [[nodiscard]] Acceptance offer(const Buffer& group);
+  [[nodiscard]] std::uint64_t forced() const;
+  void acknowledge();
+
+  Parts& parts_;
+  Replica& replica_;
+  storage::ReplicatedLog& log_;
+  const Name primary_;
+  Time answered_ = Time::min();
+  LogPoint durable_;  // As the primary has said.
+  Trouble trouble_ = Trouble::none;
+  Time retry_at_ = never;
+  std::vector<storage::Space::Demand> refused_;
+  Time erases_refused_ = never;  // Since when, without a break.
+
+  std::uint64_t stream_ = 0;
+  LogPoint start_;
+  Lineage lineage_;
+  std::optional<std::uint64_t> whole_;  // Once the primary has taken up the stream.
+  bool needs_copy_ = false;
+  std::uint64_t received_ = 0;
+  std::deque<Buffer> inbox_;
+  std::uint64_t taken_ = 0;
+  LogPoint shared_;
+};
+
+}  // namespace strake::cluster

@@ -1,0 +1,58 @@
+#pragma once
+#include <functional>
+
+#include "cluster/messages.hpp"
+#include "store/as_member.hpp"
+
+namespace strake::cluster {
+
+// A member's effects. None but save() waits, and none calls the member before it returns.
+class Host {
+ public:
+  using Event = std::function<void(Time now)>;
+
+  virtual ~Host() = default;
+  [[nodiscard]] virtual std::uint64_t random() = 0;
+  // One line for the server's log.
+  virtual void note(const std::string& event) = 0;
+
+  // Whom to keep links to, from now on. It includes this member, unless that has been removed.
+  virtual void set_members(const std::vector<Address>& members) = 0;
+  // In order, or dropped if there is no link. The member bounds what it sends ahead of answers,
+  // except for heartbeats, so a link that takes nothing for some seconds should be made afresh.
+  virtual void send(const Name& to, const Message& message) = 0;
+
+  // From any thread. Runs them in order, as events of the member.
+  virtual void post(Event event) = 0;
+  // Runs `job` on a thread that may wait for the disk, destroys it, and then posts `done`. Jobs run
+  // side by side. If one throws, stop the server.
+  virtual void defer(std::function<void()> job, Event done) = 0;
+  // Forces it to the disk, even a full one. Only deferred jobs call this, one at a time.
+  virtual void save(const Membership& membership) = 0;
+
+  // Makes Store(disk, options, how), lends threads to a LogDriver and to maintenance as a single
+  // server does, and calls Member::on_opened(). The driver publishes nothing until the store is
+  // served. If Store throws, calls Member::on_no_store() instead.
+  virtual void open_store(AsMember how) = 0;
+  // Ends any sessions, stops those threads, destroys the store and calls Member::on_closed(). No
+  // job that uses it is running.
+  virtual void close_store() = 0;
+  // Have the driver's threads call LogDriver::write() and index(). Only while the store is open.
+  virtual void wake_writer() = 0;
+  virtual void wake_indexer() = 0;
+
+  // The store's epoch has begun, and all earlier read leases have ended, so commits need not wait
+  // for them. A store is served once at most.
+  virtual void start_serving() = 0;
+  // Member::may_serve() has said no, and would now say yes.
+  virtual void resume_serving() = 0;
+  // Tells each client that the primary is `moving`, gives them time to dial the heir, and calls
+  // Member::on_clients_warned(). That only keeps their handshakes out of the pause.
+  virtual void warn_clients(const Address& heir) = 0;
+  // Ends all sessions. If there is a successor, it first tells each client that it is `leaving`,
+  // and calls Member::on_leases_returned() once all have gone. That only saves waiting for their
+  // read leases to run out.
+  virtual void stop_serving(const std::optional<Address>& successor) = 0;
+};
+
+}  // namespace strake::cluster

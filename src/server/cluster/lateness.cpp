@@ -1,0 +1,49 @@
+#include "cluster/lateness.hpp"
+
+#include <utility>
+
+namespace strake::cluster {
+namespace {
+
+constexpr int fewest_long_waits = 4;
+constexpr Duration shortest_tally = 1s;
+constexpr Duration longest_tally = 5s;  // While commits are too few to judge by.
+
+}  // namespace
+
+std::optional<Duration> Lateness::note(std::uint64_t standby_forced, std::uint64_t others_forced,
+                                       Time now) {
+  if (timed_ && standby_forced < timed_->end) return std::nullopt;
+  const auto ended = timed_ ? last_ = waited(now) : std::nullopt;
+  timed_.reset();
+  if (standby_forced < others_forced) {
+    timed_ = {others_forced, now};
+  } else {
+    last_ = Duration{};
+  }
+  return ended;
+}
+
+std::optional<Duration> Lateness::latest(Time now) const {
+  return last_ ? std::optional(std::max(*last_, waited(now))) : std::nullopt;
+}
+
+void Slowness::note(std::uint64_t standby_forced, std::uint64_t both_others_forced, Time now) {
+  if (!tally_) tally_ = Tally{now};
+  if (const auto wait = lateness_.note(standby_forced, both_others_forced, now)) {
+    tally_->waits += *wait;
+    if (*wait >= settings_.slow_force) {
+      tally_->long_waits += *wait;
+      ++tally_->long_count;
+    }
+  }
+  const bool mostly_long = tally_->long_count > 0 && 4 * tally_->long_waits >= tally_->waits;
+  const bool often = tally_->long_count >= fewest_long_waits;
+  if (now < tally_->began + (mostly_long && !often && !slow_ ? longest_tally : shortest_tally))
+    return;
+  slow_ =
+      slow_ ? mostly_long || lateness_.waited(now) >= settings_.slow_force : mostly_long && often;
+  tally_.reset();
+}
+
+}  // namespace strake::cluster

@@ -1,0 +1,55 @@
+#pragma once
+#include <optional>
+
+#include "cluster/settings.hpp"
+
+namespace strake::cluster {
+
+// How long one standby takes to force what others have forced. It times one stretch of the log
+// after another.
+class Lateness {
+ public:
+  // Both are addresses. Gives the wait for a stretch, if one has just ended.
+  std::optional<Duration> note(std::uint64_t standby_forced, std::uint64_t others_forced, Time now);
+
+  // For the stretch that is being timed.
+  [[nodiscard]] Duration waited(Time now) const {
+    return timed_ ? now - timed_->since : Duration{};
+  }
+  // That, or the wait for the stretch just before, whichever is longer. Nothing before the first.
+  [[nodiscard]] std::optional<Duration> latest(Time now) const;
+
+ private:
+  struct Stretch {
+    std::uint64_t end = 0;
+    Time since;
+  };
+
+  std::optional<Stretch> timed_;
+  std::optional<Duration> last_;
+};
+
+// Whether one standby by itself holds commits up: it is often late after both others have forced,
+// and those waits are much of all the waiting for it. A stall of the whole cluster does not count.
+class Slowness {
+ public:
+  explicit Slowness(const Settings& settings) : settings_(settings) {}
+
+  void note(std::uint64_t standby_forced, std::uint64_t both_others_forced, Time now);
+  [[nodiscard]] bool slow() const { return slow_; }
+
+ private:
+  struct Tally {
+    Time began;
+    Duration waits{};
+    Duration long_waits{};
+    int long_count = 0;
+  };
+
+  const Settings& settings_;
+  Lateness lateness_;
+  std::optional<Tally> tally_;
+  bool slow_ = false;  // By the last tally.
+};
+
+}  // namespace strake::cluster

@@ -1,0 +1,174 @@
+#include "cluster/member.hpp"
+
+#include <fmt/format.h>
+
+#include "cluster/member_state.hpp"
+#include "cluster/overview.hpp"
+
+namespace strake::cluster {
+
+Member::Member(const Settings& settings, Membership membership, Disk& disk, Host& host,
+               Register& the_register, Time now)
+    : state_(std::make_unique<State>(settings, std::move(membership), disk, host, the_register,
+                                     now)) {}
+
+Member::~Member() = default;
+
+bool Member::may_serve(Time now) const { return state_->gate.is_open(now); }
+
+void Member::on_message(const Name& from, Message message, Time now) {
+  State& state = *state_;
+  if (from == state.parts.name()) return;
+  std::visit(
+      [&]<class Content>(Content& content) {
+        if constexpr (std::is_same_v<Content, Report>) {
+          state.on_report(from, content, now);
+        } else if (state.parts.is_member(from) &&
+                   state.parts.peers[from].report.role != Role::unknown) {
+          state.parts.peers.on_heard(from, now);
+          state.on(from, std::move(content), now);
+        }
+      },
+      message);
+}
+
+void Member::on_link_lost(const Name& from, Time now) {
+  if (state_->reign) state_->reign->on_link_lost(from);
+  state_->advance(now);
+}
+
+void Member::on_register(const Founding& founding, const Registered& registered, Time now) {
+  if (founding != state_->parts.founding || registered.revision == 0) return;
+  state_->on_register(registered, now);
+  state_->advance(now);
+}
+
+void Member::on_voter(const Voter& voter, Time now) {
+  state_->parts.voter = voter;
+  state_->advance(now);
+}
+
+void Member::on_opened(Store& store, Time now) {
+  state_->on_opened(store);
+  state_->advance(now);
+}
+
+void Member::on_no_store(const std::exception_ptr& error, Time now) {
+  State& state = *state_;
+  state.trusted = false;
+  state.left_for = Trouble::none;
+  state.keeper.on_no_store(error);
+  state.advance(now);
+}
+
+void Member::on_closed(Time now) {
+  state_->keeper.on_closed();
+  state_->advance(now);
+}
+
+void Member::on_clients_warned(Time now) {
+  State& state = *state_;
+  const Name heir = std::exchange(state.heir, {});
+  if (heir.empty() || state.successor) return;
+  if (state.reign->could_succeed(heir, now)) {
+    state.step_down(heir, "an operator asked", now);
+  } else {
+    state.parts.host.note(fmt::format("not handing over: {} is no longer healthy", heir));
+  }
+  state.advance(now);
+}
+
+void Member::on_leases_returned(Time last_lost, Time now) {
+  state_->gate.on_leases_returned(last_lost);
+  state_->advance(now);
+}
+
+void Member::on_unreachable(bool unreachable, Time now) {
+  state_->unreachable = unreachable;
+  state_->advance(now);
+}
+
+void Member::on_lost_commit(const std::string& reason, Time now) {
+  if (state_->reign) state_->halt(reason, now);
+  state_->advance(now);
+}
+
+void Member::on_timer(Time now) {
+  State& state = *state_;
+  if (state.follower) state.follower->retry(now);
+  if (now >= state.next_heartbeat) state.heartbeat(now);
+  state.advance(now);
+}
+
+Time Member::next_timer() const {
+  const State& state = *state_;
+  const Time due = state.gate.due();
+  return std::min({state.next_heartbeat, due > state.woken ? due : never, state.parts.pace.due(),
+                   state.follower ? state.follower->due() : never,
+                   state.reign ? state.reign->due() : never});
+}
+
+Member::Refusal Member::switch_over(const Name& successor, Time now) {
+  State& state = *state_;
+  if (state.gate.role() != Role::primary) return state.parts.name() + " is not the primary";
+  if (successor == state.parts.name()) return successor + " is the primary already";
+  const auto next = successor.empty() ? state.best_successor(now) : std::optional(successor);
+  if (!next) return "no standby is healthy and in sync";
+  if (!state.parts.is_member(*next)) return fmt::format("{:?} is not a member", *next);
+  if (!state.reign->could_succeed(*next, now)) return *next + " is not healthy and in sync";
+  if (!state.heir.empty()) return "a switchover to " + state.heir + " is under way";
+  state.heir = *next;
+  state.announce(state.report(now), now);
+  state.parts.host.warn_clients(state.address_of(*next));
+  return std::nullopt;
+}
+
+Member::Refusal Member::vouch(Time now) {
+  State& state = *state_;
+  const Parts& parts = state.parts;
+  const Report self = state.report(now);
+  if (!self.membership.doubt.empty()) {
+    return fmt::format("the disk of {} is in doubt: {}", parts.name(), self.membership.doubt);
+  }
+  if (self.needs_no_operator() || !parts.others(now, &Report::needs_no_operator).empty()) {
+    return "the cluster is serving, so nobody need be vouched for";
+  }
+  if (parts.membership.stage != Stage::alone && parts.others(now, &Report::hears_you).empty()) {
+    return parts.name() +
+           " hears no other member, and one is never enough. Start another, or see `strake cluster "
+           "force`";
+  }
+  state.foundings.vouch();
+  state.advance(now);
+  return std::nullopt;
+}
+
+Member::Refusal Member::add_member(const Address& added, const Name& replaced, Time now) {
+  State& state = *state_;
+  if (!state.reign) return state.parts.name() + " is not the primary";
+  std::vector<Address> members = state.reign->members();
+  if (std::ranges::count(members, added) > 0) return std::nullopt;
+  if (replaced == state.parts.name()) return replaced + " is the primary. Switch over first";
+  const auto is_replaced = [&](const Address& member) { return member.name == replaced; };
+  if (std::ranges::count(members, added.name, &Address::name) > 0) {
+    return fmt::format("{:?} is a member already", added.name);
+  }
+  if (std::erase_if(members, is_replaced) == 0 && !replaced.empty()) {
+    return fmt::format("{:?} is not a member", replaced);
+  }
+  if (members.size() >= full_cluster) return "the cluster has all three members. Replace one";
+  for (const Address& member : members) {
+    if (member.for_members == added.for_members) return member.name + " has that address";
+  }
+  members.push_back(added);
+  state.reign->set_members(std::move(members));
+  state.advance(now);
+  return std::nullopt;
+}
+
+Status Member::status(Time now) const {
+  const State& state = *state_;
+  return overview(state.parts, state.report(now), state.reign ? &*state.reign : nullptr, now);
+}
+
+}  // namespace strake::cluster

@@ -1,0 +1,73 @@
+#pragma once
+#include <exception>
+#include <memory>
+
+#include "cluster/host.hpp"
+#include "cluster/settings.hpp"
+#include "store/store.hpp"
+
+namespace strake::cluster {
+
+// One server's part in a cluster, for as long as its process lives: events in, effects out. It has
+// no I/O, clock or thread of its own, and no call waits for the disk. Call it from one thread at a
+// time, except may_serve(). Each `now` is read after its event has happened, and never falls.
+// Destroy it once its jobs and the store's threads have stopped, and before the store.
+class Member {
+ public:
+  // Why a command was not carried out, in words for an operator.
+  using Refusal = std::optional<std::string>;
+
+  // It calls nobody yet. Its first on_timer() is due at once. Only deferred jobs touch the disk.
+  Member(const Settings& settings, Membership membership, Disk& disk, Host& host,
+         Register& the_register, Time now);
+  ~Member();
+
+  // Whether a client's Hello or message, which has arrived by `now`, may be acted on. If not, hold
+  // it until Host::resume_serving() or Host::stop_serving(). From any thread, with no lock.
+  [[nodiscard]] bool may_serve(Time now) const;
+
+  // `from` is as the link has authenticated it.
+  void on_message(const Name& from, Message message, Time now);
+  // The link from that member was closed or reset. A primary then waits no longer for it.
+  void on_link_lost(const Name& from, Time now);
+  // `founding` is the one in which the request was made.
+  void on_register(const Founding& founding, const Registered& registered, Time now);
+  void on_voter(const Voter& voter, Time now);
+
+  void on_opened(Store& store, Time now);
+  // Throws the error again if no other member can mend it, as for a part shared with another
+  // folder.
+  void on_no_store(const std::exception_ptr& error, Time now);
+  void on_closed(Time now);
+  void on_clients_warned(Time now);
+  // `last_lost` is when a session last ended without its client's Goodbye, or Time::min().
+  void on_leases_returned(Time last_lost, Time now);
+  // Whether clients fail to reach this member. While they do, it leaves leading to another.
+  void on_unreachable(bool unreachable, Time now);
+  // A Hello, for which may_serve() has said yes, shows a commit that this primary lacks. Nobody
+  // serves that log again.
+  void on_lost_commit(const std::string& reason, Time now);
+
+  // Due at next_timer(), which any event may move.
+  void on_timer(Time now);
+  [[nodiscard]] Time next_timer() const;
+
+  // An operator's commands. Each only begins its work, whose end shows in status().
+  //
+  // Hands over to `successor`, or to the best standby if that is empty.
+  [[nodiscard]] Refusal switch_over(const Name& successor, Time now);
+  // This disk has not been put back since it last caught up. Two members that are vouched for go on
+  // without the third, and one of Stage::alone by itself: so `init` and `force` end with this call.
+  [[nodiscard]] Refusal vouch(Time now);
+  // For the primary. Adds a member, in place of `replaced` unless that is empty. It may be lost in
+  // a failover, and is safe to repeat.
+  [[nodiscard]] Refusal add_member(const Address& added, const Name& replaced, Time now);
+
+  [[nodiscard]] Status status(Time now) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace strake::cluster

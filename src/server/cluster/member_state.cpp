@@ -1,0 +1,410 @@
+#include "cluster/member_state.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "base/check.hpp"
+
+namespace strake::cluster {
+
+Member::State::State(const Settings& settings, Membership membership, Disk& disk, Host& host,
+                     Register& the_register, Time now)
+    : parts{settings,         host,
+            the_register,     {host, [this](Time at) { advance(at); }},
+            CatchUpPace(now), std::move(membership)},
+      keeper(parts, disk),
+      watch(parts, disk),
+      election(parts, now),
+      foundings(parts, election, std::bind_front(&State::forget_register, this)),
+      gate(parts, now),
+      next_heartbeat(now) {}
+
+void Member::State::advance(Time now) {
+  if (incarnation_ == 0) return;
+  if (follower && follower->has_whole_log()) trusted = true;
+  foundings.advance(report(now), now);
+  if (!reign) campaign(now);
+  if (reign) rule(now);
+  if (trusted && keeper.open() != nullptr) parts.membership.doubt.clear();
+  if (parts.pace.take_due(now)) {
+    if (reign) reign->pump(now);
+    keeper.pump(now);
+  }
+  save_membership();
+  tend_store(now);
+
+  const Report self = report(now);
+  const News news(self.founding, self.revision, self.term, self.role, self.wants_primary,
+                  self.serving, self.proposal ? std::optional(self.proposal->step) : std::nullopt);
+  if (std::exchange(announced_, news) != news) announce(self, now);
+  woken = now;
+}
+
+void Member::State::heartbeat(Time now) {
+  if (incarnation_ == 0) {
+    incarnation_ = parts.draw_id();
+    parts.host.set_members(parts.membership.members);
+  }
+  next_heartbeat = now + parts.settings.heartbeat;
+  if (reign) reign->heartbeat(now);
+  if (OpenStore* open = keeper.open()) {
+    note_work(now);
+    watch.heartbeat(open->store, now);
+    if (trusted) open->mender.ask(now);
+    if (now >= next_mark_) {
+      next_mark_ = now + 1s;
+      log().request_mark();
+      if (log().has_work()) parts.host.wake_writer();
+    }
+  }
+  keeper.heartbeat(now);
+  const Report self = report(now);
+  announce(self, now);
+
+  const auto knows_more = [&](const Report& it) {
+    return it.founding == parts.founding && it.revision > self.revision;
+  };
+  const bool unsure = self.wants_primary || !self.register_works ||
+                      read_at_ > parts.register_heard || !parts.others(now, knows_more).empty();
+  if (self.seated &&
+      now >= read_at_ + (unsure ? parts.settings.register_retry : parts.settings.register_poll)) {
+    read_at_ = now;
+    parts.the_register.read();
+  }
+}
+
+Report Member::State::report(Time now) const {
+  const Duration recently = 3 * parts.settings.register_poll;
+  const bool seated = parts.voter.seated && parts.voter.founding == parts.founding;
+  // One that has left its etcd for that reason goes on saying so, or the others would stay.
+  const bool writes_fail = parts.has_read_register() ? now < parts.write_refused + recently
+                                                     : parts.write_refused > Time::min();
+  Report self{.membership = parts.saved,
+              .incarnation = incarnation_,
+              .founding = parts.founding,
+              .revision = parts.registered.revision,
+              .term = parts.term,
+              .proposal = foundings.proposal(),
+              .vouched = foundings.vouched(),
+              .seated = seated,
+              .register_works = seated && parts.voter.problem.empty() &&
+                                now < parts.register_heard + recently && !writes_fail,
+              .writes_fail = writes_fail,
+              .trusted = trusted,
+              .in_sync = parts.in_sync(parts.name()),
+              .serving = gate.serves(now),
+              .wants_primary = reign ? reign->stranded(now) : election.wants_primary(now),
+              .heir = heir,
+              .quiet = now - gate.quiet_since(),
+              .force_time = watch.force_time(now)};
+  // A doubt counts from when it arises until it is cleared on the disk.
+  if (!parts.membership.doubt.empty()) self.membership.doubt = parts.membership.doubt;
+  keeper.describe(self);
+  const auto add = [&](Trouble trouble) {
+    if (self.trouble == Trouble::none) self.trouble = trouble;
+  };
+  if (self.role == Role::standby) {
+    self.room = watch.room();
+    add(watch.trouble(now));
+    if (follower) add(follower->trouble());
+    if (!parts.has_read_register()) add(Trouble::no_voter);
+    if (unreachable) add(Trouble::unreachable);
+  } else if (left_for != Trouble::none) {
+    self.trouble = left_for;
+  }
+  if (!parts.is_member(parts.name())) self.trouble = Trouble::not_a_member;
+  if (election.has_won()) self.role = Role::candidate;
+  if (reign) self.role = gate.role();
+  return self;
+}
+
+void Member::State::announce(Report self, Time now) {
+  for (const Address& member : parts.membership.members) {
+    self.hears_you = parts.peers.hears(member.name, now);
+    if (member.name != parts.name()) parts.host.send(member.name, self);
+  }
+}
+
+// Its file, and the register
+
+void Member::State::save_membership() {
+  if (parts.is_saved() || std::exchange(parts.saving, true)) return;
+  parts.jobs.run(
+      owner_,
+      [&host = parts.host, membership = parts.membership] {
+        host.save(membership);
+        return membership;
+      },
+      [this](Membership saved, Time /*now*/) {
+        parts.saved = std::move(saved);
+        parts.saving = false;
+      });
+}
+
+void Member::State::set_members(const std::vector<Address>& members, ListVersion version) {
+  parts.membership.version = version;
+  if (std::exchange(parts.membership.members, members) != members) parts.host.set_members(members);
+}
+
+void Member::State::on_register(const Registered& registered, Time now) {
+  parts.register_heard = now;
+  if (registered.revision <= parts.registered.revision) return;
+  parts.write_refused = Time::min();
+  const Configuration before = std::exchange(parts.registered, registered).configuration;
+  const Configuration& current = parts.configuration();
+  parts.membership.founding = std::max(parts.membership.founding, parts.founding.number);
+  set_members(current.members, current.version);
+  if (current.in_sync != before.in_sync) {
+    parts.host.note(fmt::format("in sync: {}", fmt::join(current.in_sync, ", ")));
+  }
+  if (parts.term.founding != current.term.founding) parts.term = {};
+  learn_term(current.term, now);
+  election.on_register(now);
+  if (reign) reign->on_register(before, now);
+}
+
+// It keeps its term, so an answer that is still on its way cannot take it back to an earlier one.
+void Member::State::forget_register(const std::string& reason, Time now) {
+  if (reign) resign(reason, now);
+  follower.reset();
+  election.end();
+  trusted = false;
+  parts.registered = {};
+  parts.register_heard = Time::min();
+}
+
+void Member::State::learn_term(Term term, Time now) {
+  if (term <= parts.term) return;
+  if (reign) resign(fmt::format("term {} has begun", term.number), now);
+  parts.term = term;
+  follower.reset();
+  election.on_new_term(now);
+}
+
+bool Member::State::heeds(const Name& from, Term term, Time now) {
+  if (!parts.has_read_register() || parts.peers[from].report.founding != parts.founding ||
+      term.founding != parts.founding.number) {
+    return false;
+  }
+  if (term > parts.term) {
+    learn_term(term, now);
+    advance(now);
+  }
+  return term == parts.term && parts.has_read_register();
+}
+
+// Its store
+
+void Member::State::on_opened(Store& store) {
+  if (!keeper.on_opened(store)) trusted = false;
+  left_for = Trouble::none;
+  watch.on_opened();
+
+  const auto relay = [this](auto event) {
+    return
+        [&host = parts.host, alive = std::weak_ptr(keeper.open()->alive), event](auto... details) {
+          host.post([=](Time now) {
+            if (!alive.expired()) event(details..., now);
+          });
+        };
+  };
+  log().listen({.on_sealed = relay([this](const Buffer& group, Time now) {
+                  reign->on_sealed(group, now);
+                  note_work(now);
+                }),
+                .on_forced = relay([this](Time now) {
+                  watch.on_forced(now);
+                  on_forced(now);
+                }),
+                .on_marked = relay([this](Time now) {
+                  watch.note_work(false, now);
+                  on_forced(now);
+                }),
+                .on_room_wanted = relay([this](Time now) { reign->heartbeat(now); }),
+                .on_opened = relay([this](Time now) { advance(now); })});
+  store.replica().pages().listen(relay([this](Time now) {
+    if (trusted) keeper.open()->mender.ask(now);
+  }));
+}
+
+void Member::State::on_forced(Time now) {
+  if (follower) follower->on_forced(now);
+  if (reign) reign->on_forced(now);
+  note_work(now);
+  if (!trusted || election.has_won() || (reign && reign->changing())) advance(now);
+}
+
+void Member::State::note_work(Time now) { watch.note_work(log().has_work(), now); }
+
+void Member::State::tend_store(Time now) {
+  if (parts.has_read_register() && parts.is_saved()) {
+    keeper.want_copy(keeper.absent() || (follower && follower->needs_copy()),
+                     parts.peers.leader(parts.term, now), now);
+  }
+  if (keeper.must_make_way() && follower && follower->needs_copy()) {
+    follower.reset();
+    election.end();
+    trusted = false;
+    keeper.release();
+  }
+  keeper.advance(now);
+}
+
+// Leading
+
+void Member::State::campaign(Time now) {
+  if (keeper.open() == nullptr || keeper.foreign()) return election.end();
+  const auto mandate = election.advance(report(now), now);
+  if (!mandate) return;
+  const auto groups = log().lead(mandate->epoch, parts.term);
+  if (!groups) return;
+  check(!follower, "a new term has no earlier primary");
+  parts.host.note(fmt::format("taking over in term {}", parts.term.number));
+  parts.host.wake_writer();
+  trusted = true;
+  election.end();
+  keeper.want_copy(false, std::nullopt, now);
+  gate.on_answered(mandate->others_quiet_since);
+  gate.prepare(mandate->leases_ended, now);
+  reign.emplace(parts, *keeper.open(), *groups, now);
+}
+
+void Member::State::rule(Time now) {
+  reign->advance(now);
+  for (const Address& member : parts.membership.members) {
+    if (reign->trouble(member.name, now) == Trouble::diverged) {
+      halt(fmt::format("{} has commits that {} lacks", member.name, parts.name()), now);
+    }
+  }
+  if (log().opened() && !parts.alone()) parts.membership.stage = Stage::formed;
+  gate.advance(log().opened() && log().halted().empty(), reign->lease_end(), now);
+  if (const Trouble sick = report(now).trouble; !successor && sick != Trouble::none) {
+    if (const auto best = best_successor(now)) {
+      left_for = sick;
+      step_down(*best, std::string(describe(sick)), now);
+    }
+  }
+  if (successor && (gate.role() != Role::leaving || gate.leases_ended(now))) {
+    const Handover handover{parts.term, *successor, gate.leases_ended(now), reign->most_durable()};
+    for (const Address& member : parts.membership.members) {
+      if (member.name != parts.name()) parts.host.send(member.name, handover);
+    }
+    election.on_handover(handover, now);
+    resign("it has handed over", now);
+  }
+}
+
+std::optional<Name> Member::State::best_successor(Time now) const {
+  const Names& names = parts.configuration().in_sync;
+  const auto found = std::ranges::find_if(
+      names, [&](const Name& name) { return reign->could_succeed(name, now); });
+  return found == names.end() ? std::nullopt : std::optional(*found);
+}
+
+void Member::State::step_down(const Name& next, const std::string& reason, Time now) {
+  parts.host.note(fmt::format("handing over to {}: {}", next, reason));
+  successor = next;
+  gate.stop(address_of(next), now);
+}
+
+// It goes on leading, so that the others get the record.
+void Member::State::halt(const std::string& reason, Time now) {
+  if (!log().halted().empty()) return;
+  parts.host.note("no longer serving, since commits have been lost: " + reason);
+  if (gate.role() == Role::primary) gate.stop(std::nullopt, now);
+  log().halt(reason);
+  parts.host.wake_writer();
+}
+
+const Address& Member::State::address_of(const Name& member) const {
+  return *std::ranges::find(parts.membership.members, member, &Address::name);
+}
+
+void Member::State::resign(const std::string& reason, Time now) {
+  parts.host.note("no longer the primary: " + reason);
+  gate.stop(std::nullopt, now);
+  heir.clear();
+  successor.reset();
+  reign.reset();
+  keeper.release();
+}
+
+// Messages
+
+void Member::State::on_report(const Name& from, const Report& report, Time now) {
+  Membership& own = parts.membership;
+  const Membership& theirs = report.membership;
+  if (theirs.history != own.history || theirs.name != from)
+    return parts.peers.on_foreign(from, now);
+  const bool same_register =
+      parts.has_read_register() && theirs.version.founding <= parts.founding.number;
+  if (theirs.version > own.version && !same_register) set_members(theirs.members, theirs.version);
+  if (parts.is_member(from)) {
+    if (own.stage == Stage::alone) own.stage = Stage::first;
+    if (theirs.stage == Stage::formed) own.stage = Stage::formed;
+  }
+  if (parts.is_member(from) && parts.saved.stage != Stage::alone) {
+    parts.peers.on_heard(from, now);
+    parts.peers.on_report(from, report);
+    if (report.revision != 0) std::ignore = heeds(from, report.term, now);
+  }
+  advance(now);
+}
+
+void Member::State::on(const Name& from, Append append, Time now) {
+  if (!heeds(from, append.term, now) || keeper.open() == nullptr || keeper.foreign() || reign)
+    return;
+  if (!follower && !parts.is_saved()) return;
+  if (!follower) follower.emplace(parts, keeper.open()->store.replica(), from);
+  gate.on_answered(now);
+  follower->on_append(std::move(append), now);
+  note_work(now);
+  if (!trusted) advance(now);
+}
+
+void Member::State::on(const Name& from, Ack ack, Time now) {
+  if (!heeds(from, ack.term, now) || !reign) return;
+  reign->on_ack(from, std::move(ack), now);
+  if (reign->changing() || gate.role() != Role::primary) return advance(now);
+  gate.advance(true, reign->lease_end(), now);
+}
+
+void Member::State::on(const Name& from, const Handover& handover, Time now) {
+  if (heeds(from, handover.term, now)) election.on_handover(handover, now);
+  advance(now);
+}
+
+void Member::State::on(const Name& from, const CopyWanted& wanted, Time now) {
+  keeper.on_copy_wanted(from, wanted, trusted, now);
+}
+
+void Member::State::on(const Name& from, Copy copy, Time now) {
+  keeper.on_copy(from, std::move(copy), now);
+  tend_store(now);
+}
+
+void Member::State::on(const Name& from, const PagesWanted& wanted, Time /*now*/) {
+  if (trusted && keeper.open() != nullptr) keeper.open()->mender.on_request(from, wanted);
+}
+
+void Member::State::on(const Name& from, const PageCopies& copies, Time now) {
+  if (trusted && keeper.open() != nullptr) keeper.open()->mender.on_copies(from, copies, now);
+}
+
+void Member::State::on(const Name& from, const LogWanted& wanted, Time /*now*/) {
+  if (LogMender* mender = keeper.log_mender()) mender->on_request(from, wanted);
+}
+
+void Member::State::on(const Name& /*from*/, LogCopy copy, Time /*now*/) {
+  if (LogMender* mender = keeper.log_mender()) mender->on_copy(std::move(copy));
+}
+
+void Member::State::on(const Name& from, const CacheWanted& wanted, Time /*now*/) {
+  if (OpenStore* open = keeper.open()) open->mirror.on_request(from, wanted);
+}
+
+void Member::State::on(const Name& /*from*/, const CacheListing& listing, Time now) {
+  if (OpenStore* open = keeper.open()) open->mirror.on_listing(listing, now);
+}
+
+}  // namespace strake::cluster

@@ -1,0 +1,95 @@
+#pragma once
+#include "cluster/disk_watch.hpp"
+#include "cluster/follower.hpp"
+#include "cluster/foundings.hpp"
+#include "cluster/member.hpp"
+#include "cluster/reign.hpp"
+#include "cluster/service_gate.hpp"
+
+namespace strake::cluster {
+
+// The parts of a member, and what passes between them.
+//
+// 1. It follows and stands only once it has read the register, and it refuses terms before the
+//    highest that it knows.
+// 2. It is trusted to have all that it ever acknowledged once it has led, or has forced a primary's
+//    whole log, in this process and founding and on this copy of the store.
+// 3. It follows, leads or takes a copy, never two at once. After a reign its store is opened anew.
+// 4. Its disk records the founding, and that it has met another member, before it begins to follow
+//    or feed one.
+struct Member::State {
+  State(const Settings& settings, Membership membership, Disk& disk, Host& host,
+        Register& the_register, Time now);
+
+  // Does whatever the present state calls for. Events that are frequent skip it.
+  void advance(Time now);
+  void heartbeat(Time now);
+  [[nodiscard]] Report report(Time now) const;
+  void announce(Report self, Time now);
+
+  void on_register(const Registered& registered, Time now);
+  void on_opened(Store& store);
+  void on_report(const Name& from, const Report& report, Time now);
+  void on(const Name& from, Append append, Time now);
+  void on(const Name& from, Ack ack, Time now);
+  void on(const Name& from, const Handover& handover, Time now);
+  void on(const Name& from, const CopyWanted& wanted, Time now);
+  void on(const Name& from, Copy copy, Time now);
+  void on(const Name& from, const PagesWanted& wanted, Time now);
+  void on(const Name& from, const PageCopies& copies, Time now);
+  void on(const Name& from, const LogWanted& wanted, Time now);
+  void on(const Name& from, LogCopy copy, Time now);
+  void on(const Name& from, const CacheWanted& wanted, Time now);
+  void on(const Name& from, const CacheListing& listing, Time now);
+
+  // These are for a member that leads.
+  [[nodiscard]] std::optional<Name> best_successor(Time now) const;
+  void step_down(const Name& next, const std::string& reason, Time now);
+  void halt(const std::string& reason, Time now);
+  [[nodiscard]] const Address& address_of(const Name& member) const;
+
+  Parts parts;
+  StoreKeeper keeper;
+  DiskWatch watch;
+  Election election;
+  Foundings foundings;
+  ServiceGate gate;
+  bool trusted = false;
+  bool unreachable = false;
+  Trouble left_for = Trouble::none;  // Why it gave up leading, until its store is open again.
+
+  std::optional<Follower> follower;
+  std::optional<Reign> reign;
+  Name heir;                      // While its clients are warned of a switchover.
+  std::optional<Name> successor;  // Once it has stopped serving.
+
+  Time next_heartbeat;
+  Time woken = Time::min();
+
+ private:
+  // What the others are told of at once.
+  using News =
+      std::tuple<Founding, Revision, Term, Role, bool, bool, std::optional<Proposal::Step>>;
+
+  [[nodiscard]] storage::ReplicatedLog& log() { return keeper.open()->store.replica().log(); }
+  void save_membership();
+  void set_members(const std::vector<Address>& members, ListVersion version);
+  void forget_register(const std::string& reason, Time now);
+  void learn_term(Term term, Time now);
+  // Says whether a message of that term counts.
+  [[nodiscard]] bool heeds(const Name& from, Term term, Time now);
+  void on_forced(Time now);
+  void note_work(Time now);
+  void tend_store(Time now);
+  void campaign(Time now);
+  void rule(Time now);
+  void resign(const std::string& reason, Time now);
+
+  const Jobs::Owner owner_ = Jobs::new_owner();
+  std::uint64_t incarnation_ = 0;  // Zero until its first heartbeat.
+  News announced_;
+  Time read_at_ = Time::min();
+  Time next_mark_ = Time::min();
+};
+
+}  // namespace strake::cluster

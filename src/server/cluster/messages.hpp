@@ -1,0 +1,165 @@
+#pragma once
+#include <variant>
+
+#include "base/buffer.hpp"
+#include "cluster/status.hpp"
+#include "model/limits.hpp"
+#include "store/replica/page_version.hpp"
+#include "store/replica/store_copy.hpp"
+#include "store/space.hpp"
+
+// What members say to each other. Each message is encoded by base/codec.hpp. Any may be lost.
+namespace strake::cluster {
+
+// Members whose versions differ refuse each other. It is apart from the clients' protocol, so that
+// a release which changes only that can be rolled out. It covers the log's groups and a copy's
+// files.
+inline constexpr std::uint32_t protocol_version = 1;
+
+// No encoded message is larger.
+inline constexpr std::size_t most_message_bytes = 64 * limits::mib;
+
+// A founding that is under way, and how far one member has come in it.
+struct Proposal {
+  enum class Step : std::uint8_t {
+    preparing,
+    accepted,   // Its number is on this member's disk, and the member's earlier voter is dead.
+    confirmed,  // That still held once all had accepted.
+  };
+  Name founder;
+  Names invited;
+  bool vouched = false;
+  LogRank rank;  // Of the founder's log.
+  Step step = Step::preparing;
+};
+
+// From every member to every other, at each heartbeat and whenever its part changes.
+struct Report {
+  Membership membership;          // As on its disk.
+  std::uint64_t incarnation = 0;  // Drawn for each process.
+
+  Founding founding;      // The etcd in which it has a voter, or seeks one.
+  Revision revision = 0;  // Zero until it has read that register.
+  Term term;              // It refuses earlier ones from now on.
+  std::optional<Proposal> proposal;
+  bool vouched = false;
+  bool seated = false;
+  bool register_works = false;
+  bool writes_fail = false;  // Though reads work, so the others would not notice.
+
+  Role role = Role::unknown;
+  Trouble trouble = Trouble::none;
+  bool trusted = false;
+  bool in_sync = false;  // By the register as it last read it.
+  bool serving = false;  // It is the primary, and its lease runs.
+  bool hears_you = false;
+  bool wants_primary = false;  // It knows of none that works.
+  Name heir;                   // To whom this primary is about to hand over, if anyone.
+  Duration quiet{};            // Since it last answered a primary, or served.
+
+  LogRank rank;
+  CommitNumber commit = 0;
+  std::string halted;                // Why nobody may serve its log.
+  std::uint64_t needs_log_from = 0;  // Even if it were to restart. Zero if it does not know.
+  Duration force_time{};             // What its disk takes at best, lately. Zero if unknown.
+  std::uint64_t room = 0;            // Free bytes, or zero if its store is full.
+  std::uint64_t copied_bytes = 0;
+
+  [[nodiscard]] bool needs_no_operator() const { return serving && register_works; }
+};
+
+// From the primary: the next groups of its log, or none.
+struct Append {
+  // What comes only with a heartbeat.
+  struct Beat {
+    std::vector<storage::Space::Demand> wanted;    // Commits that wait for a standby to have room.
+    std::optional<Duration> queueing;              // As for CatchUpPace.
+    std::optional<storage::ReplayPoint> archived;  // A successor would archive from here on.
+  };
+
+  Term term;
+  Time sent;  // By the primary's clock.
+  LogPoint durable;
+  bool mark = false;          // Each force is to be followed by a mark.
+  std::uint64_t stream = 0;   // As the standby last named it. The next four count only in that one.
+  bool out_of_reach = false;  // The log cannot continue it.
+  std::uint64_t whole = 0;    // Where the log ended when the primary first heard of the stream.
+  std::uint64_t from = 0;     // Where the stream's earlier groups end.
+  std::vector<Buffer> groups;
+  std::optional<Beat> beat;
+};
+
+// From a standby. It draws a new stream whenever it needs the log again from `start`.
+struct Ack {
+  Term term;
+  Time answered;  // The latest Append::sent.
+  std::uint64_t stream = 0;
+  LogPoint start;           // It knows that to be durable.
+  Lineage lineage;          // Of its store, no later than that.
+  std::uint64_t taken = 0;  // Its store has the stream up to this address.
+  std::uint64_t forced = 0;
+  std::uint64_t marked = 0;
+  storage::Room room;
+  std::vector<storage::Space::Demand> refused;  // Of those that were last wanted.
+};
+
+// The primary of `term` has stopped for good, and `successor` should take over.
+struct Handover {
+  Term term;
+  Name successor;
+  bool leases_ended = false;       // No client of this or any earlier primary trusts its cache.
+  std::uint64_t most_durable = 0;  // No log past this address will be durable in that term.
+};
+
+// From a member that needs a copy of the store, to the one that it has chosen to send it.
+struct CopyWanted {
+  std::uint64_t request = 0;   // Drawn for each.
+  std::uint64_t received = 0;  // Counts of pieces.
+  std::uint64_t written = 0;
+  bool missed = false;  // Send again from `received`.
+};
+
+struct Copy {
+  std::uint64_t request = 0;
+  // Drawn by the sender, since pieces of two sendings do not fit together. Zero for a refusal.
+  std::uint64_t sending = 0;
+  std::uint64_t page_bytes = 0;  // The least room that it will take.
+  std::uint64_t number = 0;
+  std::optional<StorePiece> piece;  // Nothing, as a heartbeat.
+};
+
+// From a member whose store has damaged pages.
+struct PagesWanted {
+  std::vector<PageVersion> versions;
+};
+
+struct PageCopies {
+  std::vector<PageCopy> copies;
+};
+
+// From a member whose log is damaged at that point.
+struct LogWanted {
+  LogPoint from;
+};
+
+struct LogCopy {
+  LogPoint from;
+  std::vector<Buffer> groups;  // All durable. None, if the sender lacks them.
+};
+
+// From a standby, for a CacheListing.
+struct CacheWanted {
+  PageId first = 0;
+};
+
+// A bit for each page from `first` on, which is set if the sender has it in memory.
+struct CacheListing {
+  static constexpr PageId pages = 4096;
+  PageId first = 0;
+  std::vector<std::uint64_t> bits;
+};
+
+using Message = std::variant<Report, Append, Ack, Handover, CopyWanted, Copy, PagesWanted,
+                             PageCopies, LogWanted, LogCopy, CacheWanted, CacheListing>;
+
+}  // namespace strake::cluster

@@ -1,0 +1,121 @@
+#include "cluster/overview.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "cluster/foundings.hpp"
+
+namespace strake::cluster {
+namespace {
+
+using Heard = std::vector<const Report*>;
+
+constexpr std::string_view force_advice =
+    "`strake cluster force` on the member with the newest commit, which begins a new history";
+
+// For when only a founding can help.
+std::string founding_obstacle(const Status& status, const Heard& heard) {
+  Names absent;
+  Names doubts;
+  for (const MemberStatus& member : status.members) {
+    const Name& name = member.address.name;
+    if (member.role == Role::unknown) absent.push_back(name);
+    if (!member.doubt.empty()) doubts.push_back(fmt::format("{} ({})", name, member.doubt));
+  }
+  if (may_found(heard, false)) return "the members to found etcd anew";
+
+  std::string text =
+      absent.empty() ? "" : fmt::format("{} to return, or ", fmt::join(absent, " and "));
+  if (may_found(heard, true)) {
+    return text +
+           "`strake cluster vouch`, if no running member's disk was put back to an earlier state";
+  }
+  text += force_advice;
+  return doubts.empty() ? text : fmt::format("{}. In doubt: {}", text, fmt::join(doubts, ", "));
+}
+
+std::string obstacle(const Status& status, const Heard& heard, const Settings& settings) {
+  for (const Report* report : heard) {
+    if (!report->halted.empty()) {
+      return fmt::format("a restore, or {}. Commits have been lost: {}", force_advice,
+                         report->halted);
+    }
+  }
+  if (std::ranges::any_of(heard, &Report::serving)) return "";
+  const auto is_founding = [&](const Report* it) {
+    return it->proposal && it->proposal->invited.size() <= heard.size();
+  };
+  if (std::ranges::any_of(heard, is_founding)) return "the members to found etcd anew";
+  const bool works = std::ranges::any_of(heard, &Report::register_works);
+  const bool has_quorum = works || std::ranges::count_if(status.members, &MemberStatus::votes) >= 2;
+  if (!has_quorum || !could_lead(heard, settings)) return founding_obstacle(status, heard);
+  if (!works) return "the register to answer";
+
+  Names missing;
+  for (const MemberStatus& member : status.members) {
+    if (member.trouble != Trouble::none && status.primary) {
+      missing.push_back(fmt::format("{} ({})", member.address.name, describe(member.trouble)));
+    }
+  }
+  return missing.size() + 1 < status.members.size() || missing.empty()
+             ? "a takeover"
+             : fmt::format("{}", fmt::join(missing, " or "));
+}
+
+bool is_sound(const Report* report) {
+  return report->membership.stage == Stage::formed && report->membership.doubt.empty() &&
+         report->trusted && report->in_sync && report->register_works && report->halted.empty();
+}
+
+MemberStatus status_of(const Parts& parts, const Address& address, const Report& report, bool heard,
+                       const Reign* reign, Time now) {
+  const Name& name = address.name;
+  MemberStatus member{
+      .address = address,
+      .role = heard ? report.role : Role::unknown,
+      .in_sync = parts.has_read_register() ? parts.in_sync(name) : heard && report.in_sync,
+      .trouble = heard ? report.trouble : Trouble::silent,
+      .copied_bytes = report.copied_bytes,
+      .commit = report.commit,
+      .votes = heard && report.seated && report.founding.number >= parts.founding.number,
+      .doubt = report.membership.doubt};
+  if (reign != nullptr && name != parts.name()) member.trouble = reign->trouble(name, now);
+  if (parts.peers.is_foreign(name, now)) member.trouble = Trouble::other_history;
+  if (member.trouble == Trouble::none && !member.in_sync) member.trouble = Trouble::behind;
+  return member;
+}
+
+}  // namespace
+
+Status overview(const Parts& parts, const Report& self, const Reign* reign, Time now) {
+  // Clients can be sent on before the register has been read.
+  const Names serving = parts.others(now, &Report::serving);
+  auto leader = reign != nullptr ? parts.name() : parts.peers.leader(parts.term, now);
+  if (!parts.has_read_register() && !serving.empty()) leader = serving.front();
+  const auto report_of = [&](const Name& name) -> const Report& {
+    return name == parts.name() ? self : parts.peers[name].report;
+  };
+  const std::uint64_t end = (leader ? report_of(*leader) : self).rank.length;
+
+  Status status{.role = self.role,
+                .term = parts.term,
+                .register_answers = self.register_works,
+                .voter = parts.voter};
+  Heard all_heard;
+  for (const Address& address : parts.membership.members) {
+    const Name& name = address.name;
+    const Report& report = report_of(name);
+    const bool heard = name == parts.name() || parts.peers.hears(name, now);
+    if (heard) all_heard.push_back(&report);
+    if (name == leader) status.primary = address;
+    status.members.push_back(status_of(parts, address, report, heard, reign, now));
+    status.members.back().lag_bytes = end - std::min(end, report.rank.length);
+  }
+  if (leader) status.heir = report_of(*leader).heir;
+  status.can_lose_one =
+      all_heard.size() == full_cluster && std::ranges::all_of(all_heard, is_sound);
+  status.waiting_for = obstacle(status, all_heard, parts.settings);
+  return status;
+}
+
+}  // namespace strake::cluster

@@ -1,0 +1,9 @@
+#pragma once
+#include "cluster/reign.hpp"
+
+namespace strake::cluster {
+
+// Puts what a member knows into words for an operator. `reign` is null unless it leads.
+[[nodiscard]] Status overview(const Parts& parts, const Report& self, const Reign* reign, Time now);
+
+}  // namespace strake::cluster

@@ -1,0 +1,68 @@
+#pragma once
+#include <map>
+
+#include "base/containers.hpp"
+#include "cluster/messages.hpp"
+#include "cluster/settings.hpp"
+
+namespace strake::cluster {
+
+[[nodiscard]] constexpr bool leads(Role role) {
+  return role == Role::opening || role == Role::primary || role == Role::leaving;
+}
+
+[[nodiscard]] constexpr bool has_open_store(Role role) {
+  return role == Role::standby || role == Role::candidate || leads(role);
+}
+
+// What the other members last said of themselves.
+class Peers {
+ public:
+  struct Peer {
+    Report report;
+    Time heard = Time::min();
+  };
+
+  explicit Peers(const Settings& settings) : settings_(settings) {}
+
+  void on_heard(const Name& name, Time now) { peers_[name].heard = now; }
+  void on_report(const Name& name, const Report& report) { peers_[name].report = report; }
+
+  // It belongs to another history, so nothing that it says counts.
+  void on_foreign(const Name& name, Time now) {
+    peers_.erase(name);
+    foreign_[name] = now;
+  }
+  [[nodiscard]] bool is_foreign(const Name& name, Time now) const {
+    const Time* heard = find_in(foreign_, name);
+    return heard != nullptr && now < *heard + settings_.standby_silence;
+  }
+
+  // With no role, if it has never reported.
+  [[nodiscard]] const Peer& operator[](const Name& name) const {
+    static const Peer stranger;
+    const Peer* peer = find_in(peers_, name);
+    return peer != nullptr ? *peer : stranger;
+  }
+  [[nodiscard]] bool hears(const Name& name, Time now) const {
+    return now < (*this)[name].heard + settings_.standby_silence;
+  }
+  // Who has won `term`, and still seems able to use it.
+  [[nodiscard]] std::optional<Name> leader(Term term, Time now) const {
+    for (const auto& [name, peer] : peers_) {
+      const Report& report = peer.report;
+      if (report.term == term && (leads(report.role) || report.role == Role::candidate) &&
+          !report.wants_primary && now < peer.heard + settings_.primary_silence) {
+        return name;
+      }
+    }
+    return std::nullopt;
+  }
+
+ private:
+  const Settings& settings_;
+  std::map<Name, Peer> peers_;
+  std::map<Name, Time> foreign_;
+};
+
+}  // namespace strake::cluster

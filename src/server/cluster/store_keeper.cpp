@@ -1,0 +1,188 @@
+#include "cluster/store_keeper.hpp"
+
+#include "base/check.hpp"
+
+namespace strake::cluster {
+
+void StoreKeeper::advance(Time now) {
+  end_copy_if_failed(now);
+  if (!parts_.jobs.idle()) return;
+  if (phase_ == Phase::to_close) {
+    phase_ = Phase::closing;
+    parts_.host.close_store();
+  }
+  if (phase_ == Phase::mending && !closed_mender_->busy()) {
+    phase_ = closed_mender_->has_mended() ? Phase::to_open : Phase::absent;
+    closed_mender_.reset();
+  }
+  if (phase_ == Phase::absent && copy_) {
+    copy_->write();
+    if (copy_->stage() == CopyReceiver::Stage::complete) phase_ = Phase::to_open;
+  }
+  if (phase_ == Phase::to_open && parts_.is_saved()) {
+    copy_.reset();
+    phase_ = Phase::opening;
+    how_.in_doubt = !parts_.saved.doubt.empty();
+    parts_.host.open_store(how_);
+  }
+}
+
+void StoreKeeper::heartbeat(Time now) {
+  if (copy_) copy_->heartbeat(now);
+  if (LogMender* mender = log_mender()) mender->heartbeat(now);
+  if (!open_) return;
+  open_->mirror.heartbeat(now);
+  std::erase_if(open_->senders, [now](const auto& entry) { return entry.second.over(now); });
+  for (auto& [name, sender] : open_->senders) sender.heartbeat();
+
+  std::uint64_t oldest = std::numeric_limits<std::uint64_t>::max();
+  for (const Address& member : parts_.membership.members) {
+    if (member.name == parts_.name()) continue;
+    oldest = std::min(oldest, parts_.peers[member.name].report.needs_log_from);
+  }
+  open_->store.replica().hold_log_from(oldest);
+}
+
+void StoreKeeper::release() {
+  check(phase_ == Phase::open, "only an open store is let go");
+  Replica& replica = open_->store.replica();
+  last_needed_ = copy_ ? 0 : replica.recorded_durable();
+  last_forced_ = replica.log().progress().forced;
+  replica.pages().listen(nullptr);
+  open_.reset();
+  phase_ = Phase::to_close;
+}
+
+// Taking a copy
+
+void StoreKeeper::want_copy(bool wanted, const std::optional<Name>& primary, Time now) {
+  if (!wanted && open_) {
+    copy_.reset();
+    lacked_room_ = false;
+  }
+  if (!wanted || !primary || copy_ || now < next_copy_) return;
+  const Names sources = parts_.others(now, [](const Report& it) {
+    return it.trusted && it.in_sync && it.hears_you && has_open_store(it.role);
+  });
+  if (sources.empty()) return;
+  // A standby has less to do, and keeps its store open if the primary fails.
+  const auto cost = [&](const Name& name) {
+    return std::pair(name == failed_source_, name == primary);
+  };
+  copy_.emplace(parts_, disk_, std::ranges::min(sources, {}, cost), now);
+}
+
+bool StoreKeeper::must_make_way() const {
+  return open_ && copy_ && copy_->stage() == CopyReceiver::Stage::writing;
+}
+
+void StoreKeeper::on_copy(const Name& from, Copy copy, Time now) {
+  if (copy_) copy_->on_copy(from, std::move(copy), now);
+}
+
+void StoreKeeper::end_copy_if_failed(Time now) {
+  constexpr int longer_without_room = 10;
+  if (!copy_ || copy_->stage() < CopyReceiver::Stage::failed) return;
+  lacked_room_ = copy_->stage() == CopyReceiver::Stage::no_room;
+  failed_source_ = copy_->from();
+  next_copy_ = now + parts_.settings.copy_retry * (lacked_room_ ? longer_without_room : 1);
+  copy_.reset();
+}
+
+// Giving one
+
+void StoreKeeper::on_copy_wanted(const Name& from, const CopyWanted& wanted, bool trusted,
+                                 Time now) {
+  CopySender* sender = open_ ? find_in(open_->senders, from) : nullptr;
+  if (sender == nullptr || sender->request() != wanted.request) {
+    if (!open_ || !trusted || wanted.received > 0)
+      return parts_.host.send(from, Copy{wanted.request});
+    open_->senders.erase(from);
+    const auto on_damage = std::bind_front(&LogMender::on_damage, &open_->log_mender);
+    sender = &open_->senders
+                  .try_emplace(from, parts_, open_->store, from, wanted.request, on_damage, now)
+                  .first->second;
+  }
+  sender->on_wanted(wanted, now);
+}
+
+void StoreKeeper::pump(Time now) {
+  if (!open_) return;
+  for (auto& [name, sender] : open_->senders) sender.pump(now);
+}
+
+// Opening and closing
+
+bool StoreKeeper::on_opened(Store& store) {
+  check(phase_ == Phase::opening, "a store is opened when asked for");
+  phase_ = Phase::open;
+  how_ = {};
+  lacked_room_ = false;
+  open_.emplace(parts_, disk_, store);
+  return store.replica().log().progress().forced.address >= last_forced_.address;
+}
+
+void StoreKeeper::on_no_store(const std::exception_ptr& error) {
+  check(phase_ == Phase::opening, "a store is looked for when asked for");
+  phase_ = Phase::absent;
+  try {
+    std::rethrow_exception(error);
+  } catch (const UnfinishedCopy&) {  // NOLINT(bugprone-empty-catch): it gave up nothing of worth.
+  } catch (const NotFound&) {
+    if (!newcomer_) doubt("its database is missing");
+  } catch (const DoubtfulDisk&) {
+    doubt(copied_folder_doubt);
+    phase_ = Phase::to_open;
+  } catch (const DamagedLog& damage) {
+    if (std::exchange(how_.may_lose_end, true)) {
+      phase_ = Phase::mending;
+      closed_mender_.emplace(parts_, disk_, nullptr).on_damage(damage.point());
+    } else {
+      doubt(damage.what());
+      phase_ = Phase::to_open;
+    }
+  } catch (const Corrupt& damage) {
+    doubt(damage.what());
+  }
+}
+
+void StoreKeeper::doubt(std::string_view reason) {
+  parts_.membership.doubt = reason.substr(0, most_doubt_bytes);
+  parts_.host.note("this disk is in doubt until it has caught up: " + parts_.membership.doubt);
+}
+
+void StoreKeeper::on_closed() {
+  check(phase_ == Phase::closing, "a store is closed when asked for");
+  phase_ = copy_ ? Phase::absent : Phase::to_open;
+}
+
+LogMender* StoreKeeper::log_mender() {
+  if (open_) return &open_->log_mender;
+  return closed_mender_ ? &*closed_mender_ : nullptr;
+}
+
+bool StoreKeeper::foreign() const {
+  return open_ && open_->store.history() != parts_.membership.history;
+}
+
+void StoreKeeper::describe(Report& report) const {
+  if (open_) {
+    Replica& replica = open_->store.replica();
+    const LogProgress progress = replica.log().progress();
+    report.role = Role::standby;
+    report.rank = progress.rank();
+    report.commit = progress.commit;
+    report.halted = replica.log().halted();
+    report.needs_log_from = replica.recorded_durable();
+    if (foreign()) report.trouble = Trouble::other_history;
+  } else {
+    report.role = Role::recovering;
+    if (absent()) report.role = copy_ && copy_->bytes() > 0 ? Role::copying : Role::empty;
+    report.trouble = phase_ == Phase::mending ? Trouble::log_damaged : Trouble::no_store;
+    report.needs_log_from = last_needed_;
+    report.copied_bytes = copy_ ? copy_->bytes() : 0;
+  }
+  if (lacked_room_ && report.copied_bytes == 0) report.trouble = Trouble::disk_full;
+}
+
+}  // namespace strake::cluster

@@ -1,0 +1,127 @@
+#include "etcd/home.hpp"
+
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <fmt/format.h>
+
+#include "etcd/certificates.hpp"
+#include "folder/member_file.hpp"
+#include "folder/private_file.hpp"
+#include "net/crypto.hpp"
+
+namespace strake::etcd {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* home_prefix = "strake-etcd-";
+constexpr const char* link_name = "etcd";
+
+fs::path runtime_directory() {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing changes the environment.
+  const char* const given = std::getenv("RUNTIME_DIRECTORY");
+  const std::string_view paths = given != nullptr && *given != '\0' ? given : "/dev/shm";
+  return fs::absolute(paths.substr(0, paths.find(':')));
+}
+
+// None if another process has the lock, or the folder is another user's.
+Descriptor try_lock(const fs::path& folder) {
+  Descriptor opened(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  return opened && flock(opened.get(), LOCK_EX | LOCK_NB) == 0 ? std::move(opened) : Descriptor();
+}
+
+// One that is empty may be about to be locked.
+void remove_abandoned_homes(const fs::path& parent) {
+  for (const fs::path& path : fs::directory_iterator(parent)) {
+    if (!path.filename().string().starts_with(home_prefix)) continue;
+    std::error_code ignored;
+    if (fs::is_empty(path, ignored)) continue;
+    if (const Descriptor lock = try_lock(path)) fs::remove_all(path, ignored);
+  }
+}
+
+fs::path make_home() {
+  const fs::path parent = runtime_directory();
+  remove_abandoned_homes(parent);
+  std::string path = parent / (std::string(home_prefix) + "XXXXXX");
+  if (mkdtemp(path.data()) == nullptr) throw_disk_error("make a folder in", parent);
+  return path;
+}
+
+std::string url_of(const net::Address& address) { return "https://" + address.to_string(); }
+
+}  // namespace
+
+void require_installed() {
+  if (Child({{"etcd", "--version"}, "/dev/null", std::vector<std::string>()}).succeeds()) return;
+  throw Error("a cluster needs etcd, 3.4 or later, on the PATH; install the package etcd-server");
+}
+
+std::string peer_url(const cluster::Address& member) {
+  return url_of(port_of(member, Port::etcd_peers));
+}
+
+Home::Home(cluster::Address member)
+    : member_(std::move(member)), path_(make_home()), lock_(try_lock(path_)) {}
+
+Home::~Home() {
+  std::error_code left_for_the_next;
+  fs::remove_all(path_, left_for_the_next);
+}
+
+void Home::link_from(const Directory& database) const {
+  unlinkat(database.descriptor(), link_name, 0);
+  // It is only for people, so a full disk may refuse it.
+  std::ignore = symlinkat(path_.c_str(), database.descriptor(), link_name);
+}
+
+Program Home::prepare(const Start& start) const {
+  fs::remove_all(path_ / "data");
+  fs::remove(log());
+  const net::Address for_clients = port_of(member_, Port::etcd_clients);
+  const Certificates certificates = certify(start.secret, for_clients.host);
+  const auto written = [folder = Directory(path_)](const char* name, const std::string& text) {
+    replace_file(folder, name, text);
+    return (folder.path() / name).string();
+  };
+  const std::string authority = written("authority.pem", certificates.authority);
+  const std::string own = written("certificate.pem", certificates.own);
+  const std::string key = written("key.pem", certificates.key);
+
+  std::vector<std::string> command = {
+      "etcd",
+      "--name=" + member_.name,
+      "--data-dir=" + (path_ / "data").string(),
+      "--listen-client-urls=" + url_of(listening_for(for_clients)),
+      "--advertise-client-urls=" + url_of(for_clients),
+      "--listen-peer-urls=" + url_of(listening_for(port_of(member_, Port::etcd_peers))),
+      "--initial-advertise-peer-urls=" + peer_url(member_),
+      fmt::format("--initial-cluster={}", fmt::join(start.seats, ",")),
+      fmt::format("--initial-cluster-state={}", start.founds ? "new" : "existing"),
+      "--initial-cluster-token=" + net::derive_secret(start.secret, "token"),
+      "--heartbeat-interval=25",
+      "--election-timeout=250",
+      "--pre-vote",  // A voter that returns does not unseat the leader.
+      // It would make each new voter wait 5 s, against a danger that learners do not pose.
+      "--strict-reconfig-check=false",
+      "--auto-compaction-retention=1h",
+      "--logger=zap",
+      "--log-level=error",
+  };
+  for (const char* side : {"", "peer-"}) {
+    command.insert(command.end(), {fmt::format("--{}client-cert-auth", side),
+                                   fmt::format("--{}trusted-ca-file={}", side, authority),
+                                   fmt::format("--{}cert-file={}", side, own),
+                                   fmt::format("--{}key-file={}", side, key)});
+  }
+  // It inherits nothing, such as a proxy or another etcd's settings. The authority's signature is
+  // proof enough, from whichever address a peer calls. That is set here because 3.7 renames it, and
+  // etcd refuses a flag that it does not know, but not a variable.
+  return {std::move(command), log(),
+          std::vector<std::string>{"ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION=true",
+                                   "GOMAXPROCS=2"}};
+}
+
+}  // namespace strake::etcd

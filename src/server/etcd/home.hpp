@@ -1,0 +1,42 @@
+#pragma once
+#include "cluster/membership.hpp"
+#include "etcd/program.hpp"
+#include "store/directory.hpp"
+
+namespace strake::etcd {
+
+// Throws Error unless etcd can be run.
+void require_installed();
+// How other voters reach this member's.
+[[nodiscard]] std::string peer_url(const cluster::Address& member);
+
+// The folder of a member's etcd. No voter's data is used twice, so it lies in
+// memory, where neither a full disk nor a frozen one stops a vote: in $RUNTIME_DIRECTORY, or else
+// in /dev/shm. Calls throw std::runtime_error.
+class Home {
+ public:
+  // Also removes those that killed members have left.
+  explicit Home(cluster::Address member);
+  Home(const Home&) = delete;
+  Home& operator=(const Home&) = delete;
+  ~Home();
+
+  // As `etcd`, so that an operator can find the log and the certificates.
+  void link_from(const Directory& database) const;
+
+  struct Start {
+    std::string secret;              // Only voters with the same one can talk.
+    std::vector<std::string> seats;  // As NAME=URL.
+    bool founds = false;             // A new cluster.
+  };
+  // Discards the last voter's data, and gives the program that runs the next.
+  [[nodiscard]] Program prepare(const Start& start) const;
+  [[nodiscard]] std::filesystem::path log() const { return path_ / "etcd.log"; }
+
+ private:
+  const cluster::Address member_;
+  const std::filesystem::path path_;
+  Descriptor lock_;
+};
+
+}  // namespace strake::etcd

@@ -1,0 +1,138 @@
+#include "folder/member_file.hpp"
+
+#include <charconv>
+#include <limits>
+
+#include <fmt/core.h>
+#include <boost/asio/ip/address.hpp>
+
+#include "folder/errors.hpp"
+#include "folder/slot_file.hpp"
+#include "net/crypto.hpp"
+
+namespace strake {
+namespace {
+
+constexpr const char* dissolved_file = "dissolved";  // Empty.
+constexpr const char* retired_file = "retired";      // Likewise.
+// Empty too. Without it, a folder that lost its MemberFile would pass for a single server's.
+constexpr const char* clustered_file = "clustered";
+constexpr std::string_view member_prefix = "server-";
+
+Corrupt unusable(const Directory& folder, std::string_view how) {
+  return Corrupt(fmt::format("{} is {}; empty the folder, and run `strake cluster replace`",
+                             (folder.path() / MemberFile::name).string(), how));
+}
+
+}  // namespace
+
+net::Address port_of(const net::Address& first, Port port) {
+  constexpr unsigned highest = std::numeric_limits<std::uint16_t>::max() + 1 - ports_of_a_member;
+  if (first.port == 0 || first.port > highest) {
+    throw Misuse(fmt::format("a member needs {} ports in a row, so its first must be from 1 to {}",
+                             ports_of_a_member, highest));
+  }
+  return {first.host, static_cast<std::uint16_t>(first.port + static_cast<unsigned>(port))};
+}
+
+net::Address port_of(const cluster::Address& member, Port port) {
+  return port_of(net::Address::parse(member.for_clients), port);
+}
+
+cluster::Address member_at(unsigned number, const net::Address& first) {
+  return {fmt::format("{}{}", member_prefix, number), first.to_string(),
+          port_of(first, Port::members).to_string()};
+}
+
+bool is_well_formed(const cluster::Address& member) {
+  try {
+    return member == member_at(number_of(member.name), net::Address::parse(member.for_clients));
+  } catch (const Misuse&) {
+    return false;
+  }
+}
+
+unsigned number_of(std::string_view name) {
+  unsigned number = 0;
+  if (name.starts_with(member_prefix)) {
+    std::from_chars(name.begin() + member_prefix.size(), name.end(), number);
+  }
+  return number;
+}
+
+unsigned highest_number(const std::vector<cluster::Address>& members) {
+  unsigned highest = 0;
+  for (const cluster::Address& member : members)
+    highest = std::max(highest, number_of(member.name));
+  return highest;
+}
+
+net::Address listening_for(const net::Address& address) {
+  if (address.host == "localhost") return {"127.0.0.1", address.port};
+  boost::system::error_code is_a_name;
+  std::ignore = boost::asio::ip::make_address(address.host, is_a_name);
+  return is_a_name ? net::Address{"0.0.0.0", address.port} : address;
+}
+
+bool MemberFile::is_in(const Directory& folder) {
+  return folder.contains(name) || folder.contains(clustered_file);
+}
+
+MemberFile MemberFile::read(const Directory& folder) {
+  try {
+    if (auto file = SlotFile::read<MemberFile>(folder, name)) return *std::move(file);
+  } catch (const Corrupt&) {
+    throw unusable(folder, "damaged");
+  }
+  if (folder.contains(clustered_file)) throw unusable(folder, "missing");
+  throw WrongFolder(
+      fmt::format("{} is no member of a cluster; `strake cluster --help` says how to make one",
+                  folder.path().string()));
+}
+
+// Twice, so that damage to one block cannot bring an earlier value back.
+void MemberFile::write(const Directory& folder) const {
+  const bool is_new = !is_in(folder);
+  const Buffer value = encode(*this);
+  SlotFile file(folder, name, value);
+  for (int block = 0; block < 2; ++block) {
+    file.write(value);
+    file.force();
+  }
+  if (is_new) replace_file(folder, clustered_file, "");
+}
+
+void MemberFile::remove(const Directory& folder, bool dissolved) {
+  if (dissolved) replace_file(folder, dissolved_file, "");
+  if (folder.remove(retired_file)) folder.force();
+  if (folder.remove(clustered_file)) folder.force();
+  if (folder.remove(name)) folder.force();
+}
+
+bool MemberFile::was_dissolved(const Directory& folder) { return folder.contains(dissolved_file); }
+
+void MemberFile::retire(const Directory& folder) { replace_file(folder, retired_file, ""); }
+
+void MemberFile::require_active(const Directory& folder) {
+  if (!folder.contains(retired_file)) return;
+  throw WrongFolder(
+      fmt::format("the cluster of {} was dissolved, and another member went on alone; this folder "
+                  "can be emptied",
+                  folder.path().string()));
+}
+
+std::string MemberFile::secret(const Keys& keys) const {
+  return net::derive_secret(keys.signing, "cluster " + cluster_id);
+}
+
+net::Url at_members(net::Url url, const cluster::Membership& membership) {
+  std::vector<net::Address> all;
+  for (const cluster::Address& member : membership.members) {
+    all.push_back(port_of(member, Port::clients));
+  }
+  url.address = all.at(0);
+  url.other_addresses.assign(all.begin() + 1, all.end());
+  return url;
+}
+
+}  // namespace strake

@@ -1,0 +1,59 @@
+#pragma once
+#include <optional>
+
+#include "cluster/membership.hpp"
+#include "folder/accounts.hpp"
+#include "net/url.hpp"
+#include "store/directory.hpp"
+
+namespace strake {
+
+// A member of a cluster listens on a run of ports, in this order. It is known by the first.
+enum class Port : std::uint8_t { clients, members, etcd_clients, etcd_peers };
+inline constexpr unsigned ports_of_a_member = 4;
+
+// Throws Misuse unless the whole run of ports exists.
+[[nodiscard]] net::Address port_of(const net::Address& first, Port port);
+[[nodiscard]] net::Address port_of(const cluster::Address& member, Port port);
+// The member that is called server-`number`. Numbers rise, and none is given twice.
+[[nodiscard]] cluster::Address member_at(unsigned number, const net::Address& first);
+// Whether that could have made it.
+[[nodiscard]] bool is_well_formed(const cluster::Address& member);
+// Zero for any other name.
+[[nodiscard]] unsigned number_of(std::string_view name);
+[[nodiscard]] unsigned highest_number(const std::vector<cluster::Address>& members);
+// What to listen on, to be reached at `address`. A host's own name often resolves to its loopback
+// address, so for a name this is every interface.
+[[nodiscard]] net::Address listening_for(const net::Address& address);
+
+// What a member's folder knows of its cluster. Calls throw DiskError, or Corrupt for a damaged
+// file.
+struct MemberFile {
+  static constexpr const char* name = "member";
+
+  std::string cluster_id;  // Random, and drawn anew by `init` and `force`.
+  cluster::Address self;   // The list of members lacks it once it has been replaced.
+  cluster::Membership membership;
+
+  [[nodiscard]] static bool is_in(const Directory& folder);
+  // Throws WrongFolder for a single server's folder.
+  [[nodiscard]] static MemberFile read(const Directory& folder);
+  // Durably. Once the file exists, this needs no room.
+  void write(const Directory& folder) const;
+  // Makes the folder a single server's. If it is `dissolved`, that server tells clients so.
+  static void remove(const Directory& folder, bool dissolved);
+  [[nodiscard]] static bool was_dissolved(const Directory& folder);
+
+  // Keeps a member from ever starting again, since another goes on as a single server.
+  static void retire(const Directory& folder);
+  // Throws WrongFolder if it was retired.
+  static void require_active(const Directory& folder);
+
+  // Proves a member to the others, and is the root of etcd's certificates.
+  [[nodiscard]] std::string secret(const Keys& keys) const;
+};
+
+// Gives the URL the members' addresses.
+[[nodiscard]] net::Url at_members(net::Url url, const cluster::Membership& membership);
+
+}  // namespace strake

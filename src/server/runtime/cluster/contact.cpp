@@ -1,0 +1,129 @@
+#include "runtime/cluster/contact.hpp"
+
+#include <map>
+
+#include <fmt/format.h>
+
+#include "base/codec.hpp"
+#include "runtime/cluster/overview.hpp"
+#include "runtime/cluster/wire.hpp"
+
+namespace strake::server {
+namespace {
+
+// How much longer to wait for the others, once one member has answered.
+constexpr Duration time_for_stragglers = std::chrono::milliseconds(500);
+
+bool is_from_primary(const Overview& overview) {
+  return overview.status.role == cluster::Role::primary && serving_primary(overview.status);
+}
+
+std::size_t members_heard_in(const cluster::Status& status) {
+  return status.members.size() -
+         std::ranges::count(status.members, cluster::Role::unknown, &cluster::MemberStatus::role);
+}
+
+auto how_well_informed(const Overview& overview) {
+  const cluster::Status& status = overview.status;
+  return std::tuple(is_from_primary(overview), status.term, status.register_answers,
+                    members_heard_in(status));
+}
+
+// One request, on its way to several members.
+class Round {
+ public:
+  Round(std::string key, const Greeting& greeting, Duration timeout, bool spread)
+      : key_(std::move(key)),
+        greeting_(encode(greeting)),
+        spread_(spread),
+        deadline_(LeaseClock::now() + timeout) {}
+
+  void dial(const net::Address& member) {
+    const std::string address = member.to_string();
+    if (wires_.contains(address)) return;
+    Wire::Events events{.on_frame =
+                            [this, address](const Buffer& frame) {
+                              std::visit([this](const auto& reply) { take(reply); },
+                                         decode<MembersReply>(frame.bytes()));
+                              wires_[address].reset();
+                            },
+                        .on_end =
+                            [this, address](const std::string& reason) {
+                              silences_.push_back(address + ": " + reason);
+                              wires_[address].reset();
+                            }};
+    wires_[address] = std::make_shared<Wire>(context_, tls_, most_reply_bytes, std::move(events));
+    wires_[address]->dial(member, key_, greeting_);
+  }
+
+  std::vector<Overview> finish() {
+    while (LeaseClock::now() < deadline_ && overviews_.size() < expected_ &&
+           context_.run_one_for(deadline_ - LeaseClock::now()) > 0) {
+    }
+    if (overviews_.empty() && refusal_) refusal_->raise();
+    if (overviews_.empty()) {
+      if (silences_.size() < wires_.size()) silences_.emplace_back("no answer in time");
+      throw Unavailable(fmt::format(
+          "no member of a cluster answers ({}); start them, or for a single server see `strake "
+          "status`",
+          fmt::join(silences_, "; ")));
+    }
+    std::ranges::sort(overviews_, std::greater{}, how_well_informed);
+    return std::move(overviews_);
+  }
+
+ private:
+  void take(const protocol::Failure& failure) {
+    deadline_ = std::min(deadline_, LeaseClock::now() + time_for_stragglers);
+    if (!refusal_ || failure.cause == protocol::Cause::denied) refusal_ = failure;
+  }
+
+  void take(const Overview& overview) {
+    deadline_ = std::min(deadline_, LeaseClock::now() + time_for_stragglers);
+    if (std::ranges::count(overviews_, overview.name, &Overview::name) > 0) return;
+    overviews_.push_back(overview);
+    if (is_from_primary(overview)) expected_ = members_heard_in(overview.status);
+    if (!spread_) return;
+    for (const cluster::MemberStatus& member : overview.status.members) {
+      dial(port_of(member.address, Port::members));
+    }
+  }
+
+  const std::string key_;
+  const Buffer greeting_;
+  const bool spread_;
+  net::asio::io_context context_{1};
+  const net::TlsContext tls_ = net::TlsContext::client();
+  std::map<std::string, std::shared_ptr<Wire>> wires_;  // Null once it is over.
+  Time deadline_;
+  std::size_t expected_ = std::numeric_limits<std::size_t>::max();
+  std::vector<Overview> overviews_;
+  std::optional<protocol::Failure> refusal_;
+  std::vector<std::string> silences_;
+};
+
+}  // namespace
+
+Contact::Contact(const net::Url& url, Duration timeout)
+    : key_(url.server_key), account_(url.account), secret_(url.secret), timeout_(timeout) {
+  for (const net::Address& first : url.addresses())
+    members_.push_back(port_of(first, Port::members));
+}
+
+Contact::Contact(const Folder& folder, Duration timeout)
+    : key_(net::public_key_of(folder.keys().tls)), timeout_(timeout) {
+  const MemberFile file = MemberFile::read(folder.directory());
+  for (const cluster::Address& member : file.membership.members) {
+    members_.push_back(port_of(member, Port::members));
+  }
+  secret_ = file.secret(folder.keys());
+}
+
+std::vector<Overview> Contact::ask(const std::vector<net::Address>& members,
+                                   const Greeting::Request& request, bool spread) const {
+  Round round(key_, {cluster::protocol_version, account_, secret_, request}, timeout_, spread);
+  for (const net::Address& member : members) round.dial(member);
+  return round.finish();
+}
+
+}  // namespace strake::server

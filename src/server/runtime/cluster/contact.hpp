@@ -1,0 +1,36 @@
+#pragma once
+#include "folder/folder.hpp"
+#include "runtime/cluster/greeting.hpp"
+
+namespace strake::server {
+
+// How a command reaches the members of a cluster, whether or not one of them serves. Calls throw a
+// member's refusal, or Unavailable if none answers.
+class Contact {
+ public:
+  // By an administrator's URL.
+  Contact(const net::Url& url, Duration timeout);
+  // By a member's folder. Throws WrongFolder.
+  Contact(const Folder& folder, Duration timeout);
+
+  // Asks all members at once, and any others that they name. The best informed is first.
+  [[nodiscard]] std::vector<Overview> survey() const { return ask(members_, AskOverview{}, true); }
+  [[nodiscard]] cluster::Status status() const { return survey().front().status; }
+  [[nodiscard]] Overview ask(const cluster::Address& member,
+                             const Greeting::Request& request) const {
+    return ask({port_of(member, Port::members)}, request, false).front();
+  }
+  [[nodiscard]] Duration timeout() const { return timeout_; }
+
+ private:
+  [[nodiscard]] std::vector<Overview> ask(const std::vector<net::Address>& members,
+                                          const Greeting::Request& request, bool spread) const;
+
+  std::vector<net::Address> members_;
+  std::string key_;
+  std::string account_;
+  std::string secret_;
+  Duration timeout_;
+};
+
+}  // namespace strake::server

@@ -1,0 +1,75 @@
+#pragma once
+#include <variant>
+
+#include "cluster/messages.hpp"
+#include "folder/archive_state.hpp"
+#include "folder/member_file.hpp"
+#include "protocol/failure.hpp"
+
+// What is said on a member's port for other members. The listener proves the database's key by TLS,
+// and the caller then sends one Greeting.
+namespace strake::server {
+
+// From another member, which asks to hear the listener. Each frame that comes back is a Post.
+struct OpenLink {
+  cluster::Address from;
+  cluster::Name to;
+};
+
+// Whether the sender can reach the receiver's port for clients.
+struct Reach {
+  bool reached = false;
+};
+
+// A Failure refuses the link. Each sends its ArchiveState, which a successor will need.
+using Post = std::variant<protocol::Failure, cluster::Message, Reach, ArchiveState>;
+
+// The rest are from commands. Each gets one MembersReply.
+struct AskOverview {};
+struct AskInvitation {};
+struct Vouch {};
+
+struct SwitchOver {
+  cluster::Name successor;  // Or empty, for the best standby.
+};
+
+struct AddMember {
+  cluster::Address added;
+  cluster::Name replaced;  // Or empty.
+};
+
+// The member takes no more part, answers and stops: for good, unless it is the survivor.
+struct Dissolve {
+  cluster::Name survivor;
+};
+
+struct Greeting {
+  using Request =
+      std::variant<OpenLink, AskOverview, AskInvitation, Vouch, SwitchOver, AddMember, Dissolve>;
+
+  std::uint32_t protocol = cluster::protocol_version;
+  std::string account;  // An administrator's, or empty if `secret` is the cluster's.
+  std::string secret;
+  Request request;
+};
+
+// All that a new member's folder needs.
+struct Invitation {
+  Keys keys;
+  MemberFile sender;
+};
+
+struct Overview {
+  cluster::Name name;  // Of the member that gives it.
+  cluster::Status status;
+  std::vector<std::string> own_problems;  // Such as a single server could have.
+  std::optional<Invitation> invitation;   // If it was asked for.
+};
+
+// A Failure is encoded as in a Post, and the same in every version.
+using MembersReply = std::variant<protocol::Failure, Overview>;
+
+inline constexpr std::size_t most_greeting_bytes = 4 * limits::kib;
+inline constexpr std::size_t most_reply_bytes = limits::mib;
+
+}  // namespace strake::server

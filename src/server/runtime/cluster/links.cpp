@@ -1,0 +1,107 @@
+#include "runtime/cluster/links.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/codec.hpp"
+#include "runtime/reception.hpp"
+
+namespace strake::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto links_patrol = 50ms;
+// Every member sends heartbeats, and TCP's retries grow far apart.
+constexpr Duration longest_link_silence = 1s;
+constexpr Duration rest_after_refusal = 1s;
+constexpr Duration probe_interval = 1s;
+// A crowd of clients may keep a few from being answered.
+constexpr unsigned most_failed_probes = 3;
+// Smaller parts of a message are copied, so that none keeps a large frame alive.
+constexpr std::size_t least_shared_part = 64 << 10;
+
+}  // namespace
+
+Links::Links(net::asio::io_context& context, cluster::Address self, std::string key,
+             std::string secret, Events events)
+    : context_(context),
+      self_(std::move(self)),
+      key_(std::move(key)),
+      secret_(std::move(secret)),
+      events_(std::move(events)) {
+  patrol();
+}
+
+void Links::set_members(const std::vector<cluster::Address>& members) {
+  for (auto& [name, link] : links_) link.listed = false;
+  for (const cluster::Address& member : members) {
+    if (member.name == self_.name) continue;
+    Link& link = links_[member.name];
+    if (std::exchange(link.member, member) != member) dial(link);
+    link.listed = true;
+  }
+}
+
+void Links::on_called_by(const cluster::Address& member) {
+  if (member.name == self_.name) return;
+  Link& link = links_.try_emplace(member.name, Link{member}).first->second;
+  if (!link.wire) dial(link);
+}
+
+void Links::patrol() {
+  const Time now = LeaseClock::now();
+  for (auto& [name, link] : links_) {
+    const std::uint64_t bytes = link.wire ? link.wire->bytes_read() : link.bytes_read;
+    if (std::exchange(link.bytes_read, bytes) != bytes) link.redial_at = now + longest_link_silence;
+    if (now >= link.redial_at) on_lost(name, "it does not answer", {});
+    if (link.listed && now >= link.redial_at) dial(link);
+    if (link.listed && now >= link.probe_at) probe(link);
+  }
+  std::erase_if(links_,
+                [](const auto& entry) { return !entry.second.listed && !entry.second.wire; });
+  patrol_timer_.expires_after(links_patrol);
+  patrol_timer_.async_wait([this](boost::system::error_code /*error*/) { patrol(); });
+}
+
+void Links::dial(Link& link) {
+  const cluster::Name name = link.member.name;
+  Wire::Events events{.on_frame = [this, name](const Buffer& frame) { on_frame(name, frame); },
+                      .on_end = [this, name](const std::string& why) { on_lost(name, why, {}); }};
+  link.redial_at = LeaseClock::now() + longest_link_silence;
+  link.bytes_read = 0;
+  link.wire =
+      std::make_shared<Wire>(context_, tls_, cluster::most_message_bytes + 1, std::move(events));
+  link.wire->dial(port_of(link.member, Port::members), key_,
+                  encode(Greeting{.secret = secret_, .request = OpenLink{self_, name}}));
+}
+
+void Links::on_frame(const cluster::Name& from, const Buffer& frame) {
+  auto post = decode<Post>(Decoder(frame, least_shared_part));
+  if (const auto* refusal = std::get_if<protocol::Failure>(&post)) {
+    return on_lost(from, refusal->message, rest_after_refusal);
+  }
+  if (!std::exchange(links_.at(from).last_problem, {}).empty()) spdlog::info("{} is heard", from);
+  events_.on_post(from, std::move(post));
+}
+
+void Links::on_lost(const cluster::Name& name, const std::string& reason, Duration rest) {
+  Link& link = links_.at(name);
+  if (std::exchange(link.wire, nullptr) == nullptr) return;
+  events_.on_lost(name);
+  link.redial_at = LeaseClock::now() + rest;
+  link.failed_probes = 0;  // They say nothing of its port while the machine is out of reach.
+  if (std::exchange(link.last_problem, reason) != reason) {
+    spdlog::warn("no link to {} at {}: {}", name, link.member.for_members, reason);
+  }
+}
+
+void Links::probe(Link& link) {
+  events_.on_probed(link.member.name, link.failed_probes++ <= most_failed_probes);
+  link.probe_at = LeaseClock::now() + probe_interval;
+  Wire::Events events{.on_frame = [&link](const Buffer& /*echo*/) { link.failed_probes = 0; },
+                      .on_end = [](const std::string& /*why*/) {}};
+  link.probe = std::make_shared<Wire>(context_, tls_, most_greeting_bytes, std::move(events));
+  link.probe->dial(port_of(link.member, Port::clients), key_, encode(probe_hello));
+}
+
+}  // namespace strake::server

@@ -1,0 +1,60 @@
+#pragma once
+#include <map>
+
+#include <boost/asio/steady_timer.hpp>
+
+#include "runtime/cluster/greeting.hpp"
+#include "runtime/cluster/wire.hpp"
+
+namespace strake::server {
+
+// The connections on which a member hears the others. It makes them itself, so a name is believed
+// only from that member's address, and a copy of a folder that runs elsewhere counts for nothing.
+// It also tries each one's port for clients. For one thread.
+class Links {
+ public:
+  struct Events {
+    std::function<void(const cluster::Name& from, Post post)> on_post;
+    // About once a second.
+    std::function<void(const cluster::Name& member, bool reached)> on_probed;
+    std::function<void(const cluster::Name& from)> on_lost;
+  };
+
+  Links(net::asio::io_context& context, cluster::Address self, std::string key, std::string secret,
+        Events events);
+
+  void set_members(const std::vector<cluster::Address>& members);
+  // That member is up. It is heard even if it is not listed, since the list may be old.
+  void on_called_by(const cluster::Address& member);
+
+ private:
+  struct Link {
+    cluster::Address member;
+    bool listed = false;
+    std::shared_ptr<Wire> wire;
+    std::uint64_t bytes_read = 0;
+    Time redial_at;  // Unless more has been read by then.
+    std::string last_problem;
+
+    std::shared_ptr<Wire> probe;
+    Time probe_at;
+    unsigned failed_probes = 0;  // In a row, with the one under way.
+  };
+
+  void patrol();
+  void dial(Link& link);
+  void on_frame(const cluster::Name& from, const Buffer& frame);
+  void on_lost(const cluster::Name& name, const std::string& reason, Duration rest);
+  void probe(Link& link);
+
+  net::asio::io_context& context_;
+  net::asio::steady_timer patrol_timer_{context_};
+  const net::TlsContext tls_ = net::TlsContext::client();
+  const cluster::Address self_;
+  const std::string key_;
+  const std::string secret_;
+  const Events events_;
+  std::map<cluster::Name, Link> links_;
+};
+
+}  // namespace strake::server

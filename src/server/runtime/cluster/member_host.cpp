@@ -1,0 +1,316 @@
+#include "runtime/cluster/member_host.hpp"
+
+#include <spdlog/spdlog.h>
+#include <boost/asio/post.hpp>
+#include <nlohmann/json.hpp>
+
+#include "folder/first_start.hpp"
+#include "net/crypto.hpp"
+#include "net/threads.hpp"
+#include "runtime/cluster/overview.hpp"
+
+namespace strake::server {
+namespace {
+
+using namespace std::chrono_literals;
+using cluster::Member;
+
+constexpr std::size_t most_job_threads = 16;
+// A client looks elsewhere soon after this, and should then be kept rather than sent back.
+constexpr Duration longest_primary_silence = 120ms;
+constexpr Duration reach_counts_for = 1s;
+constexpr Duration longest_handover = 4s;
+constexpr Duration usual_takeover = 2s;
+constexpr Duration sharing_interval = 250ms;
+
+std::optional<CommitNumber> newest_commit_of(const cluster::Address& member,
+                                             const cluster::Status& status) {
+  const auto found = std::ranges::find(status.members, member, &cluster::MemberStatus::address);
+  return found != status.members.end() ? std::optional(found->commit) : std::nullopt;
+}
+
+std::optional<CommitNumber> newest_backup_in(const ArchiveState& state) {
+  return state.lacks_backup ? std::nullopt : state.needed_from;
+}
+
+}  // namespace
+
+MemberHost::MemberHost(const Grounds& grounds, MemberFile file, Reception& reception, Door& door,
+                       std::function<void()> leave)
+    : grounds_(grounds),
+      self_(file.self),
+      secret_(file.secret(grounds.folder.keys())),
+      leave_(std::move(leave)),
+      store_(grounds, reception, door, *this),
+      file_(std::move(file)),
+      port_(context_, self_, grounds.folder.keys().tls, secret_,
+            {std::bind_front(&Links::on_called_by, &links_),
+             std::bind_front(&MemberHost::on_command, this)}),
+      links_(context_, self_, net::public_key_of(grounds.folder.keys().tls), secret_,
+             {std::bind_front(&MemberHost::on_post, this),
+              [this](const cluster::Name& name, bool reached) { port_.send(name, Reach{reached}); },
+              [this](const cluster::Name& from) {
+                post([this, from](Time now) { member_->on_link_lost(from, now); });
+              }}),
+      keeper_(grounds.folder.directory(), self_, secret_,
+              {[this](const cluster::Voter& voter) {
+                 post([=, this](Time now) { member_->on_voter(voter, now); });
+               },
+               [this](const cluster::Founding& founding, const cluster::Registered& registered) {
+                 post([=, this](Time now) { member_->on_register(founding, registered, now); });
+               }}),
+      member_(std::make_unique<Member>(cluster::Settings(), file_.membership, grounds.disk,
+                                       static_cast<Host&>(*this), keeper_, LeaseClock::now())),
+      jobs_({"strake-copy", most_job_threads}) {}
+
+void MemberHost::start(std::string metrics_address) {
+  const std::scoped_lock lock(mutex_);
+  metrics_address_ = std::move(metrics_address);
+  first_start_ = take_first_start(file_);
+  quiet_until_ = LeaseClock::now() + usual_takeover;
+  set_members(file_.membership.members);
+  set_timer();
+  thread_ = net::start_thread("strake-member", [this] {
+    set_priority(Priority::urgent);
+    grounds_.alarm.guard([this] { context_.run(); });
+  });
+}
+
+void MemberHost::stop() {
+  context_.stop();
+  thread_ = {};
+  for (JobPool* pool : {&commands_, &chores_, &jobs_}) pool->stop();
+  store_.stop();
+  member_.reset();
+}
+
+void MemberHost::finish() {
+  const auto newest = store_.finish();
+  const bool served_alone =
+      file_.membership.stage == cluster::Stage::alone && status_.role == cluster::Role::primary;
+  if (served_alone && newest) grant_first_start(grounds_.folder.directory(), file_, *newest);
+}
+
+void MemberHost::hand_over() {
+  const auto refused = std::make_shared<std::atomic<bool>>(false);
+  post([this, refused](Time now) { *refused = member_->switch_over({}, now).has_value(); });
+  for (const Time deadline = LeaseClock::now() + longest_handover; LeaseClock::now() < deadline;
+       std::this_thread::sleep_for(5ms)) {
+    const cluster::Status now = status();
+    if (*refused && now.heir.empty() && now.role != cluster::Role::leaving) return;
+    // Until the successor serves, it may need this member's vote in etcd.
+    if (serving_primary(now).value_or(self_) != self_) return;
+    const auto is_gone = [&](const cluster::MemberStatus& member) {
+      return member.address == self_ || member.role == cluster::Role::unknown;
+    };
+    if (std::ranges::all_of(now.members, is_gone)) return;
+  }
+}
+
+cluster::Status MemberHost::status() const {
+  const std::scoped_lock lock(mutex_);
+  return status_;
+}
+
+MemberFile MemberHost::file() const {
+  const std::scoped_lock lock(mutex_);
+  return file_;
+}
+
+std::optional<std::string> MemberHost::status_json() {
+  const auto own = store_.status_json();
+  if (!own) return std::nullopt;
+  auto json = nlohmann::ordered_json::parse(*own);
+  const cluster::Status now = status();
+  json["cluster"] = to_json(now);
+  json["cluster"]["serving"] = serving_primary(now) == self_;
+  return json.dump(-1, ' ', true, nlohmann::ordered_json::error_handler_t::replace);
+}
+
+void MemberHost::add_to(core::HostReport& report) {
+  const std::scoped_lock lock(mutex_);
+  report.metrics_address = metrics_address_;
+  std::ranges::move(problems_in(status_), std::back_inserter(report.problems));
+}
+
+std::uint64_t MemberHost::random() { return net::random_number(); }
+
+void MemberHost::note(const std::string& event) { spdlog::info("{}", event); }
+
+void MemberHost::set_members(const std::vector<cluster::Address>& members) {
+  links_.set_members(members);
+  keeper_.set_members(members);
+  protocol::Members listed;
+  for (const cluster::Address& member : members) listed.addresses.push_back(member.for_clients);
+  store_.list_members(std::move(listed));
+}
+
+template <class Call>
+void MemberHost::deliver(Call call) {
+  if (dissolved_) return;
+  call(LeaseClock::now());
+  set_timer();
+}
+
+void MemberHost::post(Event event) {
+  net::asio::post(context_, [this, event = std::move(event)] { deliver(std::cref(event)); });
+}
+
+void MemberHost::tell(StoreHost::Event event) {
+  post([this, event = std::move(event)](Time now) { event(*member_, now); });
+}
+
+void MemberHost::defer(std::function<void()> job, Event done) {
+  jobs_.post([this, job = std::move(job), done = std::move(done)]() mutable {
+    grounds_.alarm.guard([&] {
+      // What the job holds must be gone before the member hears that the store may be closed.
+      std::exchange(job, nullptr)();
+      post(std::move(done));
+    });
+  });
+}
+
+void MemberHost::save(const cluster::Membership& membership) {
+  MemberFile next = file();
+  next.membership = membership;
+  next.write(grounds_.folder.directory());
+  const std::scoped_lock lock(mutex_);
+  file_ = std::move(next);
+}
+
+void MemberHost::open_store(AsMember how) {
+  lost_commit_.reset();
+  store_.open(how);
+}
+
+void MemberHost::on_lost_commit(const std::string& reason) {
+  post([this, reason](Time now) {
+    lost_commit_ = reason;
+    look_round(now);
+  });
+}
+
+void MemberHost::on_post(const cluster::Name& from, Post post) {
+  if (auto* message = std::get_if<cluster::Message>(&post)) {
+    deliver([&](Time now) {
+      heard_[from].time = now;
+      const bool is_report = std::holds_alternative<cluster::Report>(*message);
+      member_->on_message(from, std::move(*message), now);
+      if (is_report) look_round(now);
+    });
+  } else if (const auto* reach = std::get_if<Reach>(&post)) {
+    heard_[from].reaches_door = reach->reached;
+  } else {
+    chores_.post(
+        std::bind_front(&MemberHost::take_archive_state, this, from, std::get<ArchiveState>(post)));
+  }
+}
+
+// A former primary may have been told of a backup that its successor has not heard of.
+void MemberHost::take_archive_state(const cluster::Name& from, const ArchiveState& state) {
+  const Directory& folder = grounds_.folder.directory();
+  const cluster::Name primary = serving_primary(status()).value_or(cluster::Address()).name;
+  try {
+    const ArchiveState own = ArchiveState::read(folder, state.history);
+    const auto theirs = newest_backup_in(state);
+    const auto ours = newest_backup_in(own);
+    if (primary == from && own != state && theirs >= ours) state.write(folder);
+    if (primary == self_.name && theirs && theirs > ours) store_.note_backup(*theirs);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the archiver reports this.
+  }
+}
+
+void MemberHost::share_archive_state() {
+  chores_.post([this] {
+    try {
+      const auto state = ArchiveState::read(grounds_.folder.directory(), file().membership.history);
+      post([this, state](Time /*now*/) {
+        for (const auto& [name, heard] : heard_) port_.send(name, state);
+      });
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the archiver reports this.
+    }
+  });
+}
+
+void MemberHost::set_timer() {
+  const Time due = member_->next_timer();
+  if (due >= timer_due_) return;
+  timer_due_ = due;
+  timer_.expires_after(std::max(due, LeaseClock::now()) - LeaseClock::now());
+  timer_.async_wait([this](boost::system::error_code moved) {
+    if (moved) return;
+    timer_due_ = never;
+    deliver([this](Time now) {
+      member_->on_timer(now);
+      look_round(now);
+    });
+  });
+}
+
+void MemberHost::look_round(Time now) {
+  // Without a lease it may have been deposed, and then the commit is a successor's.
+  if (lost_commit_ && member_->may_serve(now)) {
+    member_->on_lost_commit(*lost_commit_, now);
+    lost_commit_.reset();
+  }
+  cluster::Status status = member_->status(now);
+  use_first_start(status, now);
+  direct_clients(status, now);
+  judge_reach(now);
+  log_obstacle(status, now);
+  if (grounds_.options.archive && now >= share_at_) {
+    share_at_ = now + sharing_interval;
+    share_archive_state();
+  }
+  const std::scoped_lock lock(mutex_);
+  status_ = std::move(status);
+}
+
+void MemberHost::use_first_start(const cluster::Status& status, Time now) {
+  if (!first_start_ || status.role == cluster::Role::recovering) return;
+  if (std::exchange(first_start_, {}) != newest_commit_of(self_, status)) return;
+  if (file().membership.stage != cluster::Stage::alone) return;
+  if (const auto refusal = member_->vouch(now)) spdlog::warn("{}", *refusal);
+}
+
+void MemberHost::direct_clients(const cluster::Status& status, Time now) {
+  protocol::Failure excuse{protocol::Cause::not_primary, obstacle_in(status)};
+  for (const cluster::MemberStatus& member : status.members) {
+    const bool takes_clients =
+        member.role == cluster::Role::primary || member.role == cluster::Role::opening;
+    const auto heard = heard_.find(member.address.name);
+    if (member.address == status.primary && takes_clients && status.heir != self_.name &&
+        heard != heard_.end() && now < heard->second.time + longest_primary_silence) {
+      excuse.holder = member.address.for_clients;
+      excuse.message = fmt::format("the primary is {}, at {}", member.address.name, excuse.holder);
+    }
+  }
+  if (std::exchange(excuse_, excuse.message) != excuse.message) store_.excuse(std::move(excuse));
+}
+
+// The other members stand in for the clients. One that fails alone may be at fault itself.
+void MemberHost::judge_reach(Time now) {
+  bool tried = false;
+  bool reached = false;
+  for (const auto& [name, heard] : heard_) {
+    if (now > heard.time + reach_counts_for) continue;
+    tried = true;
+    reached |= heard.reaches_door;
+  }
+  const bool unreachable = tried && !reached;
+  if (std::exchange(unreachable_, unreachable) != unreachable)
+    member_->on_unreachable(unreachable, now);
+}
+
+void MemberHost::log_obstacle(const cluster::Status& status, Time now) {
+  if (serving_primary(status)) {
+    logged_obstacle_.clear();
+  } else {
+    if (now < quiet_until_ || obstacle_in(status) == logged_obstacle_) return;
+    logged_obstacle_ = obstacle_in(status);
+    spdlog::warn("{}", logged_obstacle_);
+  }
+  quiet_until_ = now + usual_takeover;
+}
+
+}  // namespace strake::server

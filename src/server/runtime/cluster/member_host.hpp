@@ -1,0 +1,119 @@
+#pragma once
+#include "etcd/keeper.hpp"
+#include "runtime/cluster/links.hpp"
+#include "runtime/cluster/member_port.hpp"
+#include "runtime/cluster/store_host.hpp"
+
+namespace strake::server {
+
+// Runs a cluster::Member, its links and its commands on one thread, which never waits for the disk
+// or for a client.
+class MemberHost final : private cluster::Host, private StoreHost::Owner {
+ public:
+  // `leave` stops the server. Throws CannotListen.
+  MemberHost(const Grounds& grounds, MemberFile file, Reception& reception, Door& door,
+             std::function<void()> leave);
+  MemberHost(const MemberHost&) = delete;
+  MemberHost& operator=(const MemberHost&) = delete;
+  // NOLINTNEXTLINE(bugprone-exception-escape): failing here is a crash, which recovery handles.
+  ~MemberHost() override { stop(); }
+
+  void start(std::string metrics_address);
+  // As `strake status --json`, with the cluster's status under "cluster".
+  [[nodiscard]] std::optional<std::string> status_json();
+  // If it is the primary and a standby can take over, waits briefly for that.
+  void hand_over();
+  // Ends all of its threads.
+  void stop();
+  // After that, records that the stop was clean.
+  void finish();
+
+ private:
+  using Event = cluster::Host::Event;
+  struct Heard {
+    Time time;
+    bool reaches_door = true;
+  };
+
+  std::uint64_t random() override;
+  void note(const std::string& event) override;
+  void set_members(const std::vector<cluster::Address>& members) override;
+  void send(const cluster::Name& to, const cluster::Message& message) override {
+    port_.send(to, message);
+  }
+  void post(Event event) override;
+  void defer(std::function<void()> job, Event done) override;
+  void save(const cluster::Membership& membership) override;
+  void open_store(AsMember how) override;
+  void close_store() override { store_.close(); }
+  void wake_writer() override { store_.wake_writer(); }
+  void wake_indexer() override { store_.wake_indexer(); }
+  void start_serving() override { store_.start_serving(); }
+  void resume_serving() override { store_.resume_serving(); }
+  void warn_clients(const cluster::Address& heir) override { store_.warn_clients(heir); }
+  void stop_serving(const std::optional<cluster::Address>& successor) override {
+    store_.stop_serving(successor);
+  }
+
+  [[nodiscard]] bool holds() const override { return member_->may_serve(LeaseClock::now()); }
+  void on_lost_commit(const std::string& reason) override;
+  void tell(StoreHost::Event event) override;
+  void add_to(core::HostReport& report) override;
+
+  // Every event of the member goes through this.
+  template <class Call>
+  void deliver(Call call);
+  void on_post(const cluster::Name& from, Post post);
+  void set_timer();
+  void look_round(Time now);
+  void use_first_start(const cluster::Status& status, Time now);
+  void direct_clients(const cluster::Status& status, Time now);
+  void judge_reach(Time now);
+  void log_obstacle(const cluster::Status& status, Time now);
+  void share_archive_state();
+  void take_archive_state(const cluster::Name& from, const ArchiveState& state);
+
+  // These are in commands.cpp.
+  void on_command(const Greeting& greeting, const MemberPort::Reply& reply);
+  [[nodiscard]] std::optional<protocol::Failure> refusal_of(const Greeting& greeting);
+  [[nodiscard]] cluster::Member::Refusal carry_out(const Greeting::Request& request, Time now);
+
+  // These two are for any thread.
+  [[nodiscard]] cluster::Status status() const;
+  [[nodiscard]] MemberFile file() const;
+
+  const Grounds& grounds_;
+  const cluster::Address self_;
+  const std::string secret_;
+  const std::function<void()> leave_;
+  std::string metrics_address_;
+  StoreHost store_;  // It outlives the events that are never run.
+
+  mutable std::mutex mutex_;  // Guards the next two.
+  MemberFile file_;
+  cluster::Status status_;  // As of the last heartbeat.
+
+  net::asio::io_context context_{1};
+  net::asio::steady_timer timer_{context_};
+  Time timer_due_ = never;
+  MemberPort port_;
+  Links links_;
+  etcd::Keeper keeper_;
+  std::unique_ptr<cluster::Member> member_;
+  bool dissolved_ = false;
+  std::optional<CommitNumber> first_start_;
+  std::map<cluster::Name, Heard> heard_;
+  std::optional<std::string> lost_commit_;  // Found since the store was opened.
+  bool unreachable_ = false;
+  std::string excuse_;
+  std::string logged_obstacle_;
+  Time quiet_until_;  // About an obstacle.
+  Time share_at_;
+
+  JobPool jobs_;
+  JobPool chores_{{"strake-chores"}};
+  JobPool commands_{{"strake-commands"}};
+  std::jthread thread_;
+};
+
+}  // namespace strake::server

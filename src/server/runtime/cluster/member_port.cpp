@@ -1,0 +1,111 @@
+#include "runtime/cluster/member_port.hpp"
+
+#include <fmt/core.h>
+#include <boost/asio/post.hpp>
+
+#include "base/codec.hpp"
+#include "folder/member_file.hpp"
+#include "net/crypto.hpp"
+#include "runtime/door.hpp"
+
+namespace strake::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t most_callers = 32;
+constexpr Duration time_for_a_call = 10s;
+constexpr auto callers_patrol = 250ms;
+
+protocol::Failure denial(std::string message) {
+  return {protocol::Cause::denied, std::move(message)};
+}
+
+}  // namespace
+
+MemberPort::MemberPort(net::asio::io_context& context, const cluster::Address& self,
+                       std::string_view private_key, std::string secret, Events events)
+    : context_(context),
+      acceptor_(listen_on(context, listening_for(port_of(self, Port::members)),
+                          "`strake cluster replace` and --address")),
+      tls_(net::TlsContext::server(private_key)),
+      self_(self.name),
+      secret_(std::move(secret)),
+      events_(std::move(events)) {
+  patrol();
+}
+
+void MemberPort::accept() {
+  accepting_ = true;
+  const auto arrived = [this](boost::system::error_code error, net::Socket socket) {
+    if (error) {  // Out of files or memory. The next patrol tries again.
+      accepting_ = false;
+      return;
+    }
+    // Whoever has dawdled longest makes room, so silent connections cannot keep a member out.
+    if (callers_.size() >= most_callers) callers_.erase(callers_.begin());
+    const std::uint64_t number = ++arrivals_;
+    Wire::Events events{.on_frame = [this, number](const Buffer& frame) { greet(number, frame); },
+                        .on_end = [this, number](const std::string& /*why*/) { forget(number); }};
+    auto wire = std::make_shared<Wire>(context_, tls_, most_greeting_bytes, std::move(events));
+    wire->begin(std::move(socket));
+    callers_[number] = {std::move(wire), LeaseClock::now() + time_for_a_call};
+    accept();
+  };
+  acceptor_.async_accept(context_.get_executor(), arrived);
+}
+
+void MemberPort::patrol() {
+  const Time now = LeaseClock::now();
+  std::erase_if(callers_, [now](const auto& caller) { return caller.second.deadline <= now; });
+  if (!accepting_) accept();
+  patrol_timer_.expires_after(callers_patrol);
+  patrol_timer_.async_wait([this](boost::system::error_code /*error*/) { patrol(); });
+}
+
+void MemberPort::send(const cluster::Name& to, const Post& post) {
+  const auto found = links_.find(to);
+  if (found != links_.end()) found->second.wire->send(encode(post));
+}
+
+void MemberPort::greet(std::uint64_t number, const Buffer& frame) {
+  const auto caller = callers_.find(number);
+  if (caller == callers_.end() || std::exchange(caller->second.greeted, true)) {
+    throw Malformed("a caller only greets");
+  }
+  if (const auto version = Decoder(frame.bytes()).get<std::uint32_t>();
+      version != cluster::protocol_version) {
+    return answer(number,
+                  denial(fmt::format("{} speaks version {} of the members' protocol, not {}", self_,
+                                     cluster::protocol_version, version)));
+  }
+  auto greeting = decode<Greeting>(frame.bytes());
+  const auto* opening = std::get_if<OpenLink>(&greeting.request);
+  if (opening == nullptr) {
+    return events_.on_command(std::move(greeting), [this, number](const MembersReply& given) {
+      net::asio::post(context_, [this, number, given] { answer(number, given); });
+    });
+  }
+  if (!net::same_secret(greeting.secret, secret_)) {
+    return answer(number, denial("it belongs to another cluster"));
+  }
+  if (opening->to != self_) return answer(number, denial("that address is now " + self_ + "'s"));
+  if (!is_well_formed(opening->from)) throw Malformed("it is no member's name and address");
+  // After a pause, calls that their member has given up are still waiting, in any order.
+  Link newest{number, std::move(callers_.extract(caller).mapped().wire)};
+  if (Link& link = links_[opening->from.name]; link.number < number) link = std::move(newest);
+  events_.on_listener(opening->from);
+}
+
+// The caller hangs up.
+void MemberPort::answer(std::uint64_t number, const MembersReply& reply) {
+  const auto found = callers_.find(number);
+  if (found != callers_.end()) found->second.wire->send(encode(reply));
+}
+
+void MemberPort::forget(std::uint64_t number) {
+  callers_.erase(number);
+  std::erase_if(links_, [number](const auto& link) { return link.second.number == number; });
+}
+
+}  // namespace strake::server

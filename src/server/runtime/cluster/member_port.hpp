@@ -1,0 +1,60 @@
+#pragma once
+#include <map>
+
+#include <boost/asio/steady_timer.hpp>
+
+#include "runtime/cluster/greeting.hpp"
+#include "runtime/cluster/wire.hpp"
+
+namespace strake::server {
+
+// Takes the calls of commands, and of the members that want to hear this one. For one thread.
+class MemberPort {
+ public:
+  using Reply = std::function<void(const MembersReply&)>;
+  struct Events {
+    std::function<void(const cluster::Address& member)> on_listener;
+    // The caller's account has not been checked. `reply` may be called from any thread.
+    std::function<void(Greeting greeting, Reply reply)> on_command;
+  };
+
+  // Throws CannotListen.
+  MemberPort(net::asio::io_context& context, const cluster::Address& self,
+             std::string_view private_key, std::string secret, Events events);
+
+  // In order, or dropped.
+  void send(const cluster::Name& to, const Post& post);
+
+ private:
+  // A connection that is not a member's link: it has yet to greet, or is a command's.
+  struct Caller {
+    std::shared_ptr<Wire> wire;
+    Time deadline;
+    bool greeted = false;
+  };
+  struct Link {
+    std::uint64_t number = 0;
+    std::shared_ptr<Wire> wire;
+  };
+
+  void accept();
+  void patrol();
+  void greet(std::uint64_t number, const Buffer& frame);
+  void answer(std::uint64_t number, const MembersReply& reply);
+  void forget(std::uint64_t number);
+
+  net::asio::io_context& context_;
+  net::asio::ip::tcp::acceptor acceptor_;
+  net::asio::steady_timer patrol_timer_{context_};
+  const net::TlsContext tls_;
+  const cluster::Name self_;
+  const std::string secret_;
+  const Events events_;
+
+  bool accepting_ = false;
+  std::uint64_t arrivals_ = 0;
+  std::map<std::uint64_t, Caller> callers_;  // By order of arrival.
+  std::map<cluster::Name, Link> links_;  // Only a member's newest, so messages keep their order.
+};
+
+}  // namespace strake::server

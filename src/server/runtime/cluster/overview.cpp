@@ -1,0 +1,89 @@
+#include "runtime/cluster/overview.hpp"
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+namespace strake::server {
+
+std::optional<cluster::Address> serving_primary(const cluster::Status& status) {
+  for (const cluster::MemberStatus& member : status.members) {
+    const bool leads = member.address == status.primary && member.role == cluster::Role::primary;
+    if (leads && status.waiting_for.empty()) return member.address;
+  }
+  return std::nullopt;
+}
+
+std::string obstacle_in(const cluster::Status& status) {
+  return "nobody serves: the cluster is waiting for " +
+         (status.waiting_for.empty() ? "a takeover" : status.waiting_for);
+}
+
+std::vector<std::string> problems_in(const cluster::Status& status) {
+  std::vector<std::string> problems;
+  if (!serving_primary(status)) problems.push_back(obstacle_in(status));
+  if (!status.register_answers) {
+    problems.emplace_back("etcd does not answer, so the cluster cannot outlast another failure");
+  }
+  for (const cluster::MemberStatus& member : status.members) {
+    if (!member.doubt.empty()) {
+      problems.push_back(fmt::format("{} may lack commits until it catches up: {}",
+                                     member.address.name, member.doubt));
+    }
+    if (member.trouble == cluster::Trouble::none) continue;
+    problems.push_back(fmt::format("{} is {}: {}", member.address.name,
+                                   member.in_sync ? "in trouble" : "out of sync",
+                                   describe(member.trouble)));
+  }
+  if (!status.members.empty() && status.members.size() < cluster::full_cluster) {
+    problems.push_back(fmt::format("the cluster has {} of {} members; run `strake cluster join`",
+                                   status.members.size(), cluster::full_cluster));
+  }
+  if (problems.empty() && !status.can_lose_one) {
+    problems.emplace_back("the cluster cannot outlast the loss of a machine yet");
+  }
+  return problems;
+}
+
+std::vector<std::string> problems_in(const std::vector<Overview>& overviews) {
+  std::vector<std::string> problems = problems_in(overviews.at(0).status);
+  for (const Overview& overview : overviews) {
+    for (const std::string& problem : overview.own_problems)
+      problems.push_back(overview.name + ": " + problem);
+    if (const std::string& problem = overview.status.voter.problem; !problem.empty()) {
+      problems.push_back(overview.name + "'s etcd: " + problem);
+    }
+  }
+  return problems;
+}
+
+nlohmann::ordered_json to_json(const cluster::Status& status) {
+  using Json = nlohmann::ordered_json;
+  Json in_sync = Json::array();
+  Json voters = Json::array();
+  Json members = Json::array();
+  for (const cluster::MemberStatus& member : status.members) {
+    if (member.in_sync) in_sync.push_back(member.address.name);
+    if (member.votes) voters.push_back(member.address.name);
+    const bool well = member.trouble == cluster::Trouble::none;
+    members.push_back({{"name", member.address.name},
+                       {"address", member.address.for_clients},
+                       {"role", describe(member.role)},
+                       {"in_sync", member.in_sync},
+                       {"commit", member.commit},
+                       {"lag_bytes", member.lag_bytes},
+                       {"copied_bytes", member.copied_bytes},
+                       {"trouble", well ? Json() : Json(describe(member.trouble))}});
+  }
+  const auto primary = serving_primary(status);
+  return {{"primary", primary ? Json(primary->name) : Json()},
+          {"in_sync", std::move(in_sync)},
+          {"term", status.term.number},
+          {"founding", status.term.founding},
+          {"etcd_answers", status.register_answers},
+          {"etcd_voters", std::move(voters)},
+          {"can_lose_one", status.can_lose_one},
+          {"problems", problems_in(status)},
+          {"members", std::move(members)}};
+}
+
+}  // namespace strake::server

@@ -1,0 +1,19 @@
+#pragma once
+#include <nlohmann/json_fwd.hpp>
+
+#include "runtime/cluster/greeting.hpp"
+
+namespace strake::server {
+
+// The member that clients can use just now, if there is one.
+[[nodiscard]] std::optional<cluster::Address> serving_primary(const cluster::Status& status);
+// Why there is none.
+[[nodiscard]] std::string obstacle_in(const cluster::Status& status);
+// What an operator should know of, or act on.
+[[nodiscard]] std::vector<std::string> problems_in(const cluster::Status& status);
+// Likewise from several members, of which the best informed is first.
+[[nodiscard]] std::vector<std::string> problems_in(const std::vector<Overview>& overviews);
+// The form of `strake cluster status --json`, which docs/cluster.md describes.
+[[nodiscard]] nlohmann::ordered_json to_json(const cluster::Status& status);
+
+}  // namespace strake::server

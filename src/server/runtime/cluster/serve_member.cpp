@@ -1,0 +1,85 @@
+#include "runtime/cluster/serve_member.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "net/threads.hpp"
+#include "runtime/cluster/contact.hpp"
+#include "runtime/cluster/member_host.hpp"
+#include "runtime/monitor/monitor.hpp"
+#include "runtime/sizing.hpp"
+#include "runtime/stop_signals.hpp"
+#include "store/ownership.hpp"
+#include "store/posix_disk.hpp"
+
+namespace strake::server {
+namespace {
+
+constexpr std::size_t most_door_helpers = 4;
+
+void require_no_twin(const Folder& folder, const cluster::Address& self) {
+  try {
+    const Contact contact(folder, std::chrono::milliseconds(500));
+    if (contact.ask(self, AskOverview{}).name != self.name) return;
+  } catch (const Error&) {
+    return;
+  }
+  throw CopiedFolder(
+      fmt::format("{} is running at {}, so {} is a copy of its folder. To move that member, empty "
+                  "the copy and run `strake cluster replace`",
+                  self.name, self.for_clients, folder.path().string()));
+}
+
+}  // namespace
+
+void serve_member(const ServeOptions& options, const Folder& folder, Descriptor turn,
+                  std::size_t file_limit) {
+  MemberFile::require_active(folder.directory());
+  const MemberFile file = MemberFile::read(folder.directory());
+  PosixDisk real_disk(folder.directory());
+  WatchedDisk disk(real_disk);
+  folder.directory().force_path();
+  require_no_twin(folder, file.self);
+  etcd::require_installed();
+
+  net::asio::io_context context{1};
+  const net::Address address = port_of(file.self, Port::clients);
+  auto acceptor = listen_on(context, options.listen.value_or(listening_for(address)), "--listen");
+  const auto announcement = folder.announce(address);
+  turn = Descriptor();
+
+  const auto stop = [&] {
+    options.on_stopping(nullptr);
+    context.stop();
+  };
+  Alarm alarm(stop);
+  Workers workers(workers_within(file_limit), alarm);
+  Reception reception({});
+  const std::size_t capacity = connections_within(file_limit);
+  Door door(context, std::move(acceptor), folder, capacity, reception,
+            std::clamp<std::size_t>(net::cpu_share(), 1, most_door_helpers));
+  const Grounds grounds{options, folder, disk, workers, alarm};
+  MemberHost member(grounds, file, reception, door, stop);
+  {
+    const Monitor monitor(options.metrics, [&] { return member.status_json(); });
+    spdlog::info("metrics on http://{}/metrics", monitor.address().to_string());
+    member.start(monitor.address().to_string());
+    const StopSignals signals([&] {
+      member.hand_over();
+      stop();
+    });
+    spdlog::info("ready on {} as {}, with room for {} connections", address.to_string(),
+                 file.self.name, capacity);
+    alarm.guard([&context] { context.run(); });
+  }
+  try {
+    alarm.rethrow_if_sounded();
+  } catch (const std::exception& error) {
+    options.on_stopping(&error);
+  }
+  spdlog::info("stopping");
+  member.stop();
+  alarm.rethrow_if_sounded();
+  member.finish();
+}
+
+}  // namespace strake::server

@@ -1,0 +1,191 @@
+#include "runtime/cluster/store_host.hpp"
+
+#include <spdlog/spdlog.h>
+#include <nlohmann/json.hpp>
+
+#include "core/status.hpp"
+
+namespace strake::server {
+namespace {
+
+using namespace std::chrono_literals;
+using cluster::Member;
+using protocol::Cause;
+
+// The heir can shake hands about this fast.
+constexpr Duration time_for_each_warning = 500us;
+constexpr Duration longest_warning = 1s;
+constexpr Duration time_for_a_handshake = 100ms;
+
+}  // namespace
+
+void StoreHost::in_turn(std::function<void()> step) {
+  steps_.post([this, step = std::move(step)] {
+    if (!grounds_.alarm.sounded()) grounds_.alarm.guard(step);
+  });
+}
+
+void StoreHost::at_desk(std::function<void(Reception::State&)> change) {
+  desk_.post([this, change = std::move(change)] {
+    grounds_.alarm.guard([&] {
+      reception_.visit(change);
+      door_.look_again();
+    });
+  });
+}
+
+void StoreHost::open(AsMember how) {
+  in_turn([this, how] {
+    try {
+      auto opened =
+          std::make_unique<MemberStore>(grounds_, how, std::bind_front(&Owner::add_to, &owner_));
+      const std::scoped_lock lock(mutex_);
+      open_ = std::move(opened);
+    } catch (const std::exception&) {
+      return owner_.tell([error = std::current_exception()](Member& member, Time now) {
+        member.on_no_store(error, now);
+      });
+    }
+    spdlog::info("recovered to commit {}", open_->store().newest().commit());
+    owner_.tell(
+        [&store = open_->store()](Member& member, Time now) { member.on_opened(store, now); });
+  });
+}
+
+void StoreHost::close() {
+  in_turn([this] {
+    dismiss_clients();
+    std::unique_lock lock(mutex_);
+    auto closing = std::move(open_);
+    if (closing) last_accounts_ = closing->store().accounts();
+    lock.unlock();
+    closing.reset();
+    owner_.tell(&Member::on_closed);
+  });
+}
+
+void StoreHost::start_serving() {
+  in_turn([this] {
+    open_->serve(owner_);
+    reception_.visit([this](Reception::State& desk) {
+      desk.host = open_->service();
+      desk.registrar = open_->registrar();
+    });
+    door_.look_again();
+  });
+}
+
+void StoreHost::resume_serving() {
+  at_desk([](Reception::State& desk) {
+    if (desk.host != nullptr) desk.host->resume();
+  });
+}
+
+void StoreHost::warn_clients(const cluster::Address& heir) {
+  in_turn([this, heir] {
+    const protocol::Failure notice{.cause = Cause::moving,
+                                   .message = "the primary is about to hand over to " + heir.name,
+                                   .holder = heir.for_clients};
+    if (service() != nullptr &&
+        service()->tell_all(notice, time_for_each_warning, longest_warning)) {
+      std::this_thread::sleep_for(time_for_a_handshake);
+    }
+    owner_.tell(&Member::on_clients_warned);
+  });
+}
+
+void StoreHost::stop_serving(const std::optional<cluster::Address>& successor) {
+  in_turn([this, successor] {
+    if (service() == nullptr) return;
+    if (successor) {
+      stop_admitting();
+      const protocol::Failure notice{.cause = Cause::leaving,
+                                     .message = "the primary is handing over to " + successor->name,
+                                     .holder = successor->for_clients};
+      service()->recall(notice, [this](Time last_lost) {
+        owner_.tell(
+            [last_lost](Member& member, Time now) { member.on_leases_returned(last_lost, now); });
+      });
+    } else {
+      dismiss_clients();
+    }
+    open_->leave_archive();
+  });
+}
+
+void StoreHost::stop_admitting() {
+  reception_.visit([](Reception::State& desk) {
+    desk.host = nullptr;
+    desk.registrar = nullptr;
+  });
+  door_.look_again();
+}
+
+void StoreHost::dismiss_clients() {
+  stop_admitting();
+  if (service() == nullptr) return;
+  service()->dismiss_all({Cause::not_primary, "this member is no longer the primary"});
+}
+
+void StoreHost::list_members(protocol::Members members) {
+  at_desk([members = std::move(members)](Reception::State& desk) {
+    desk.members = members;
+    if (desk.host != nullptr) desk.host->tell_all(members);
+  });
+}
+
+void StoreHost::excuse(protocol::Failure excuse) {
+  at_desk([excuse = std::move(excuse)](Reception::State& desk) { desk.excuse = excuse; });
+}
+
+std::optional<Accounts> StoreHost::accounts() {
+  const std::scoped_lock lock(mutex_);
+  return open_ ? open_->store().accounts() : last_accounts_;
+}
+
+std::vector<std::string> StoreHost::problems() {
+  const std::scoped_lock lock(mutex_);
+  if (!open_) return {};
+  const std::string status =
+      core::Report().to_json(open_->store().status(), open_->vitals()->what_was_told());
+  return nlohmann::json::parse(status).at("problems");
+}
+
+void StoreHost::note_backup(CommitNumber commit) {
+  std::unique_lock lock(mutex_);
+  const auto vitals = open_ ? open_->vitals() : nullptr;
+  lock.unlock();
+  if (vitals) vitals->on_backup(commit);
+}
+
+std::optional<std::string> StoreHost::status_json() {
+  const std::scoped_lock lock(mutex_);
+  if (service() != nullptr) return service()->status(3s);
+  core::Report report;
+  if (open_) {
+    const Store& store = open_->store();
+    report.state = {.history = store.history(), .commit = store.newest().commit()};
+    core::HostReport host = open_->vitals()->report();
+    if (grounds_.options.archive)
+      host.archive = core::HostReport::Archive();  // For the log that it keeps.
+    return report.to_json(store.status(), host);
+  }
+  core::HostReport host;
+  owner_.add_to(host);
+  return report.to_json({}, host);
+}
+
+void StoreHost::stop() {
+  steps_.stop();
+  desk_.stop();
+  dismiss_clients();
+  if (open_) open_->stop();
+}
+
+std::optional<CommitNumber> StoreHost::finish() {
+  if (!open_) return std::nullopt;
+  open_->store().close();
+  return open_->store().newest().commit();
+}
+
+}  // namespace strake::server

@@ -1,0 +1,28 @@
+#pragma once
+#include "model/page.hpp"
+
+namespace strake {
+
+// A page as one commit left it. It is the same on every member of a cluster.
+struct PageVersion {
+  PageId page = 0;
+  CommitNumber commit = 0;
+
+  auto operator<=>(const PageVersion&) const = default;
+};
+
+// One member's answer to another that has asked for a version of a page.
+struct PageCopy {
+  // From the least useful to the most.
+  enum class Result : std::uint8_t {
+    damaged,
+    replaced,  // Only later versions are kept.
+    not_yet,
+    whole,
+  };
+  PageVersion version;
+  Result result = Result::damaged;
+  Page page;
+};
+
+}  // namespace strake

@@ -1,0 +1,30 @@
+#pragma once
+#include "store/maintenance.hpp"
+#include "store/ownership.hpp"
+
+namespace strake::storage {
+
+// The parts of a store that its replica works with.
+struct ReplicaParts {
+  Disk& disk;
+  const StoreOptions& options;
+  Segments& segments;
+  Contents& contents;
+  Checkpoints& checkpoints;
+  TailMemory& tail_memory;
+  LogWriter& writer;
+  EndMark& end_mark;
+  Space& space;
+  LogTail& tail;
+  Maintenance& maintenance;
+  // Whether the cleaner lets a small commit in. It needs `space.admitting`.
+  std::function<Admission(std::uint64_t redo_bytes, Effect)> throttle;
+  // Forces a group of this store's own, and gives it to the archive.
+  std::function<void(const Group&)> force_group;
+  // The store's own epoch has become visible.
+  std::function<void()> on_opened;
+
+  const Identity identity = checkpoints.root().identity;
+};
+
+}  // namespace strake::storage

@@ -1,0 +1,53 @@
+#pragma once
+#include "store/replica/page_rescue.hpp"
+#include "store/replica/replicated_log.hpp"
+#include "store/replica/store_copy.hpp"
+
+namespace strake {
+
+// Some of a member's durable log, as it lies on the disk.
+struct OldLog {
+  enum class Result : std::uint8_t {
+    read,
+    reused,     // The log no longer reaches back to there.
+    not_found,  // No group can be read there: this log is damaged, or is not the asker's.
+    ahead,      // It is past the durable point.
+  };
+  Result result = Result::read;
+  std::vector<Buffer> groups;
+};
+
+// The side of a store that a cluster's member works with. Members' logs are the same byte for byte,
+// but each folds its own pages and writes its own checkpoints.
+class Replica {
+ public:
+  Replica(storage::ReplicaParts parts, storage::Replayed replayed)
+      : parts_(std::move(parts)), log_(parts_, std::move(replayed)), pages_(parts_) {}
+
+  [[nodiscard]] storage::ReplicatedLog& log() { return log_; }
+  [[nodiscard]] storage::PageRescue& pages() { return pages_; }
+
+  // These never wait for the disk. The first two are about the visible state.
+  [[nodiscard]] Lineage lineage() const;
+  [[nodiscard]] bool has_had(const Lineage& lineage) const;
+  // After a restart it would ask for log from here on, at the earliest.
+  [[nodiscard]] std::uint64_t recorded_durable() const { return parts_.checkpoints.root().log_end; }
+  void hold_log_from(std::uint64_t address) { parts_.maintenance.holds().hold_log_from(address); }
+  [[nodiscard]] std::shared_ptr<CopySource> begin_copy(std::uint64_t piece_bytes);
+
+  // These two wait for the disk, and are for any thread. This gives about `most_bytes`.
+  [[nodiscard]] OldLog read_log(LogPoint from, std::uint64_t most_bytes) const;
+  // As mend_log(), for a store that is open. It may have to be tried again.
+  std::optional<LogPoint> mend_log(LogPoint from, std::span<const Buffer> groups);
+
+ private:
+  const storage::ReplicaParts parts_;
+  storage::ReplicatedLog log_;
+  storage::PageRescue pages_;
+};
+
+// Rewrites those blocks of a closed store's log that differ from another member's durable groups,
+// which begin at `from`. Gives the end of the last group that it has changed, if any.
+std::optional<LogPoint> mend_log(Disk& disk, LogPoint from, std::span<const Buffer> groups);
+
+}  // namespace strake

@@ -1,0 +1,184 @@
+#pragma once
+#include "store/recovery.hpp"
+#include "store/replica/parts.hpp"
+
+namespace strake {
+
+// How far a member's log has come.
+struct LogProgress {
+  LogPoint appended;  // Sealed here, or accepted from a primary.
+  LogPoint forced;    // On this disk.
+  // Forced, and recorded outside the log, so that its loss could not pass for a torn write.
+  std::uint64_t marked = 0;
+  LogPoint durable;  // Forced on enough other disks too, so never cut.
+  LogPoint visible;  // Readable.
+
+  // Of all that is appended:
+  Term term;
+  CommitNumber commit = 0;
+
+  [[nodiscard]] LogRank rank() const { return {term, appended.address}; }
+};
+
+// What a standby's store made of one group. It skips those that it has, so any may be sent again.
+struct Acceptance {
+  enum class Result : std::uint8_t {
+    accepted,
+    later,  // Its disk or its cleaner is behind.
+    disk_full,
+    gap,       // It does not follow this log. Send again from the durable point.
+    diverged,  // This log has another group there, which is durable.
+  };
+  Result result = Result::accepted;
+  LogPoint shared;  // The two logs are the same up to here, at least.
+};
+
+// What one standby in sync has last said of its disk.
+struct StandbyRoom {
+  std::uint64_t taken = 0;  // It had accepted the log up to this address.
+  storage::Room room;
+  std::vector<storage::Space::Demand> refused;  // It cannot make room for these.
+};
+
+}  // namespace strake
+
+namespace strake::storage {
+
+// The groups of a member's log on their way from appended to visible. It begins as a standby's,
+// and may come to lead, once.
+//
+// 1. Only durable groups are applied, so the pages, checkpoints and root never need undoing.
+// 2. Only groups that are not durable are cut, and the mark of `state` is lowered first.
+// 3. It leads with its own log, and admits only what one standby in sync has room for too.
+//
+// The member makes its calls from one thread, and none of them waits for the disk.
+class ReplicatedLog {
+ public:
+  // Called on the store's threads.
+  struct Listener {
+    std::function<void(const Buffer& group)> on_sealed;  // Before it is forced.
+    std::function<void()> on_forced;
+    std::function<void()> on_marked;
+    std::function<void()> on_room_wanted;  // For take_wanted(). It must not call the store.
+    std::function<void()> on_opened;       // The opening record is visible.
+  };
+
+  ReplicatedLog(const ReplicaParts& parts, Replayed replayed);
+
+  // For the member. This comes first. After any other, the writer may have work.
+  void listen(Listener listener) { listener_ = std::move(listener); }
+  // The `sole` standby in sync cannot be dropped, so it takes all that fits in its log's files. The
+  // primary has admitted no more than it offered room for. Throws Malformed.
+  [[nodiscard]] Acceptance accept(Bytes bytes, bool sole);
+  // A point that a primary knows to be durable. It is ignored unless this log has it. This and the
+  // next say whether the indexer has work.
+  bool note_durable(LogPoint point);
+  // For a primary: up to where the others suffice once this disk has forced it, and once this disk
+  // has marked it.
+  bool note_replicated(std::uint64_t if_forced, std::uint64_t if_marked);
+  // Whether each force is followed by a mark. Otherwise the mark goes to the durable point, when
+  // the second of these asks for that.
+  void mark_every_force(bool every);
+  void request_mark();
+  // Appends the opening record, and gives the groups from the durable point on. Nothing if it has
+  // groups yet to force, or no room.
+  [[nodiscard]] std::optional<std::vector<Buffer>> lead(std::uint64_t epoch, Term term);
+  // Logs that nobody may serve this log. From now on index() gives nothing.
+  void halt(const std::string& reason);
+  // Empty if the primary is alone.
+  void set_standby_rooms(std::vector<StandbyRoom> rooms);
+  // What has waited for a standby's room since the last call.
+  [[nodiscard]] std::vector<Space::Demand> take_wanted();
+  // For a standby: has room made for those, and gives the ones that will not fit.
+  [[nodiscard]] std::vector<Space::Demand> prepare_for(std::vector<Space::Demand> wanted);
+  [[nodiscard]] LogTail& archives_tail() { return parts_.tail; }
+  [[nodiscard]] Room room() const { return parts_.space.room(); }
+
+  [[nodiscard]] LogProgress progress() const;
+  // Whether the opening record is visible.
+  [[nodiscard]] bool opened() const { return opened_; }
+  [[nodiscard]] const std::string& halted() const { return halted_; }
+
+  // For the store. The first two are given what this disk alone would say.
+  [[nodiscard]] Admission admit(const Space::Demand& demand, Admission own);
+  [[nodiscard]] Admission admit_small(Admission own);
+  [[nodiscard]] bool has_work() const;
+  bool force(const std::function<void(CommitNumber)>& await_followers);
+  [[nodiscard]] std::optional<Forced> index();
+  void mark_durable();
+
+ private:
+  // What the log amounts to, up to some point.
+  struct Summary {
+    LogPoint end;
+    CommitNumber commit = 0;
+    std::uint64_t epochs = 0;
+    TermRecord term;
+    std::uint64_t growth = 0;  // The most that its redo adds to the pages, from any start.
+
+    void add(const Group& group, std::uint64_t its_growth);
+  };
+  enum class Origin : std::uint8_t { another, opening, appends };
+  struct Pending {
+    Group group;
+    Origin origin = Origin::another;
+    Summary after;
+  };
+  struct Credit {
+    StandbyRoom standby;
+    std::uint64_t growth = 0;  // Of the log that it had taken, as in Summary.
+  };
+
+  // These need the mutex.
+  [[nodiscard]] const Summary& last() const;
+  // Of the last point that is not past `address`, or else of the first that is known.
+  [[nodiscard]] const Summary& at(std::uint64_t address) const;
+  void push(Group group, Origin origin, std::uint64_t growth);
+  bool advance_durable();
+  void cut(LogPoint point);
+  [[nodiscard]] std::optional<Acceptance> judge_place(const Group& group) const;
+  [[nodiscard]] bool wants_mark() const;
+  [[nodiscard]] Admission check_standbys(const Space::Demand& demand);
+
+  [[nodiscard]] Admission reserve_for(const Group& group, const Space::Demand& demand, bool sole);
+  [[nodiscard]] Admission unless_log_is_held(Admission admission);
+  bool force_sealed();
+  bool force_appends();
+  void note_forced(LogPoint end);
+  void move_mark(std::uint64_t address);
+  void apply_anothers(Group& group);
+
+  const ReplicaParts& parts_;
+  Listener listener_;
+  std::atomic<bool> opened_ = false;
+  std::atomic<bool> publishing_ = true;
+
+  // The member's.
+  std::string halted_;
+  std::optional<Group> refused_;  // Kept, since it will be offered again.
+
+  // The indexer's.
+  LogPosition indexed_ = 0;
+  std::map<TransactionId, std::uint64_t> unfinished_growth_;  // Of other servers' transactions.
+
+  mutable std::mutex mutex_;  // Guards the rest.
+  Summary first_;             // Of all before `pending_`.
+  std::deque<Pending> pending_;
+  LogPoint forced_;
+  std::uint64_t marked_;
+  LogPoint durable_;
+  LogPoint visible_;
+  std::uint64_t durable_if_forced_;
+  std::uint64_t durable_if_marked_ = 0;
+  bool leads_ = false;
+  std::uint64_t opening_end_ = 0;
+  bool writing_ = false;
+  bool cut_ = false;  // The writer has yet to go back to `forced_`.
+  bool mark_every_force_ = false;
+  bool mark_requested_ = false;
+  std::optional<std::vector<Credit>> credits_;  // Nothing until the standbys have said.
+  std::uint64_t admitted_growth_ = 0;           // As in Summary.
+  std::vector<Space::Demand> wanted_;
+};
+
+}  // namespace strake::storage

@@ -1,0 +1,60 @@
+#pragma once
+#include <memory>
+#include <string>
+
+#include "base/buffer.hpp"
+
+// Copies a store's files to another disk while the store is in use.
+namespace strake {
+
+class Disk;
+class File;
+
+// Some of one of a store's files.
+struct StorePiece {
+  std::string file;
+  std::uint64_t file_size = 0;
+  std::uint64_t offset = 0;
+  Buffer bytes;
+
+  [[nodiscard]] bool is_last() const;
+};
+
+// From Replica::begin_copy(). Both calls wait for the disk, and are for one thread at a time. It
+// may be destroyed after its store.
+class CopySource {
+ public:
+  virtual ~CopySource() = default;
+  // Reads a little more of all that a start would read, and says whether that was the last. Throws
+  // DamagedLog, Corrupt or DiskError if the copy would not open.
+  [[nodiscard]] virtual bool check_some() = 0;
+  // Once all is checked, and not after the last piece.
+  [[nodiscard]] virtual StorePiece next() = 0;
+};
+
+// Writes the pieces, in order. The disk holds no store from clear() until the last piece, and then
+// one that opens. All calls wait for the disk. One thread at a time.
+class CopySink {
+ public:
+  explicit CopySink(Disk& disk);
+  ~CopySink();
+
+  // Whether pages of this size would fit in place of the present ones.
+  [[nodiscard]] bool has_room_for(std::uint64_t page_bytes);
+  void clear();
+  // False if the disk has no room, or the piece is none of a store's.
+  [[nodiscard]] bool write(const StorePiece& piece);
+
+ private:
+  void close_file();
+  [[nodiscard]] bool finish(Bytes encoded_root);
+
+  Disk& disk_;
+  std::string name_;
+  std::unique_ptr<File> file_;
+};
+
+// Throws UnfinishedCopy if the disk has been cleared for a copy, and has not had its last piece.
+void require_finished_copy(Disk& disk);
+
+}  // namespace strake

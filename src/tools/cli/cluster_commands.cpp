@@ -1,0 +1,91 @@
+#include "cli/cluster_commands.hpp"
+
+#include <thread>
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "cli/status_text.hpp"
+#include "cli/streams.hpp"
+#include "runtime/cluster/overview.hpp"
+
+namespace strake::cli {
+
+using namespace std::chrono_literals;
+using server::serving_primary;
+
+cluster::Status await_primary(const server::Contact& contact, Duration patience,
+                              const std::function<bool(const cluster::Status&)>& is_done) {
+  for (const Time deadline = LeaseClock::now() + patience;; std::this_thread::sleep_for(20ms)) {
+    try {
+      cluster::Status status = contact.status();
+      if (!serving_primary(status)) throw Unavailable(server::obstacle_in(status));
+      if (is_done && !is_done(status)) {
+        throw Unavailable("that has not taken effect yet; see `strake cluster status`");
+      }
+      return status;
+    } catch (const Unavailable&) {
+      if (LeaseClock::now() > deadline) throw;
+    }
+  }
+}
+
+void cluster_status(const server::Contact& contact, bool as_json) {
+  const std::vector<server::Overview> overviews = contact.survey();
+  auto status = server::to_json(overviews.front().status);
+  status["problems"] = server::problems_in(overviews);
+  write_output(as_json ? status.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace) + '\n'
+                       : cluster_text(status));
+}
+
+void switch_over(const server::Contact& contact, const std::string& successor) {
+  const cluster::Status before = await_primary(contact, contact.timeout());
+  const auto is_successor = [&](const cluster::MemberStatus& member) {
+    return member.address.name == successor;
+  };
+  if (!successor.empty() && std::ranges::none_of(before.members, is_successor)) {
+    report_no_member(successor);
+  }
+  cluster::Address primary = serving_primary(before).value();
+  if (primary.name != successor) {
+    // A standby that has just started is soon fit to take over.
+    const Term asked_in =
+        await_primary(contact, contact.timeout(), [&](const cluster::Status& status) {
+          primary = serving_primary(status).value();
+          std::ignore = contact.ask(primary, server::SwitchOver{successor});
+          return true;
+        }).term;
+    const auto is_later = [&](const cluster::Status& status) { return status.term > asked_in; };
+    const cluster::Address leaving = primary;
+    primary = serving_primary(await_primary(contact, contact.timeout(), is_later)).value();
+    if (successor.empty() ? primary == leaving : primary.name != successor) {
+      throw Unavailable(fmt::format("{} has taken over instead; try again", primary.name));
+    }
+  }
+  write_output(fmt::format("{} is the primary\n", printable(primary.name)));
+}
+
+void vouch(const server::Contact& contact) {
+  const std::vector<server::Overview> overviews = contact.survey();
+  if (const auto primary = serving_primary(overviews.front().status)) {
+    throw Misuse(primary->name + " is serving, so nobody need be vouched for");
+  }
+  cluster::Names vouched;
+  for (const server::Overview& overview : overviews) {
+    for (const cluster::MemberStatus& member : overview.status.members) {
+      if (member.address.name != overview.name) continue;
+      vouched.push_back(contact.ask(member.address, server::Vouch{}).name);
+    }
+  }
+  std::ranges::sort(vouched);
+  fmt::print(stderr, "Vouched for {}.\n", printable(fmt::to_string(fmt::join(vouched, " and "))));
+  const cluster::Status after = await_primary(contact, contact.timeout());
+  write_output(fmt::format("{} is the primary\n", printable(serving_primary(after).value().name)));
+}
+
+void report_no_member(const std::string& name) {
+  throw NotFound(fmt::format("no member is named {}; `strake cluster status` shows them", name),
+                 {});
+}
+
+}  // namespace strake::cli

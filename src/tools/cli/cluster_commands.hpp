@@ -1,0 +1,20 @@
+#pragma once
+#include "runtime/cluster/contact.hpp"
+
+// The commands for a cluster that is running. See member_commands.hpp for those that make and
+// unmake its members.
+namespace strake::cli {
+
+void cluster_status(const server::Contact& contact, bool as_json);
+// To the best standby, if `successor` is empty.
+void switch_over(const server::Contact& contact, const std::string& successor);
+// For every member that answers.
+void vouch(const server::Contact& contact);
+
+// Waits until some member serves and `is_done` is true of its status. Throws Unavailable.
+cluster::Status await_primary(const server::Contact& contact, Duration patience,
+                              const std::function<bool(const cluster::Status&)>& is_done = nullptr);
+
+[[noreturn]] void report_no_member(const std::string& name);
+
+}  // namespace strake::cli

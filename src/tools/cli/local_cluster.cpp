@@ -1,0 +1,223 @@
+#include "cli/local_cluster.hpp"
+
+#include <csignal>
+#include <set>
+#include <thread>
+
+#include <fmt/format.h>
+
+#include "cli/member_commands.hpp"
+#include "cli/streams.hpp"
+#include "etcd/home.hpp"
+#include "folder/errors.hpp"
+#include "runtime/cluster/overview.hpp"
+
+namespace strake::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr const char* settings_file = "strake.toml";
+constexpr const char* port_file = "port";
+constexpr unsigned ports_of_a_server = ports_of_a_member + 1;  // The last is for its metrics.
+constexpr auto start_patience = 30s;  // Unless a server is recovering or copying.
+// Once it serves, a cluster that is not new is given this long to become whole.
+constexpr auto time_to_settle = 5s;
+
+bool holds_database(const fs::path& path) {
+  const auto folder = Directory::find(path);
+  return folder && Folder::is_in(*folder);
+}
+
+struct Server {
+  Server(const fs::path& top, unsigned its_number)
+      : number(its_number),
+        folder(top / member_at(number, {}).name),
+        log(folder.string() + ".log"),
+        daemon(folder.string() + ".pid") {}
+
+  [[nodiscard]] bool is_member() const {
+    return holds_database(folder) && MemberFile::is_in(Directory(folder));
+  }
+  [[nodiscard]] net::Address address(unsigned first_port) const {
+    return {.port = static_cast<std::uint16_t>(first_port + (number - 1) * ports_of_a_server)};
+  }
+
+  unsigned number;
+  fs::path folder;
+  fs::path log;
+  etcd::Daemon daemon;
+};
+
+std::vector<Server> servers_in(const fs::path& top) {
+  std::vector<Server> servers;
+  for (unsigned number = 1; number <= cluster::full_cluster; ++number) {
+    servers.emplace_back(fs::absolute(top), number);
+  }
+  return servers;
+}
+
+// Keeps out another start or stop, for as long as the result lives.
+PrivateFile lock_cluster(const fs::path& top) {
+  if (!exists(top / port_file)) {
+    throw WrongFolder(fmt::format("{} was not made by `strake cluster start`", top.string()));
+  }
+  PrivateFile file(Directory(top), port_file, O_RDWR);
+  file.lock();
+  return file;
+}
+
+void create(const fs::path& top, unsigned port, std::size_t memory) {
+  constexpr unsigned highest = 65'536 - cluster::full_cluster * ports_of_a_server;
+  if (port == 0 || port > highest) throw Misuse(fmt::format("--port must be 1 to {}", highest));
+  if (holds_database(top)) {
+    if (MemberFile::is_in(Directory(top))) {
+      throw WrongFolder(
+          fmt::format("{} is one member's folder; run `strake serve` on it", top.string()));
+    }
+    require_servable(Folder(top));
+  }
+  for (const Server& server : servers_in(top)) require_free_ports(server.address(port), "--port");
+  if (!holds_database(top)) Folder::create(top);
+  if (!exists(top / settings_file)) {
+    replace_file(Directory(top), settings_file,
+                 fmt::format("# Flags of `strake serve`, for each server.\nmemory = \"{}MiB\"\n",
+                             memory / limits::mib));
+  }
+  replace_file(Directory(top), port_file, fmt::format("{}\n", port));
+}
+
+// It can be repeated, since the files that make a database go last.
+void move_database(const fs::path& from, const fs::path& to) {
+  make_folder(to);
+  std::vector<std::string> names(store_folders.begin(), store_folders.end());
+  std::ranges::copy(Folder::completing_files(), std::back_inserter(names));
+  for (const std::string& name : names) {
+    if (exists(from / name)) fs::rename(from / name, to / name);
+  }
+  Directory(to).force();
+  Directory(from).force();
+}
+
+class Starter {
+ public:
+  explicit Starter(const LocalCluster& options)
+      : options_(options), top_(fs::absolute(options.folder)), port_(std::stoul(lock_.read())) {
+    if (options.port.value_or(port_) != port_) {
+      throw Misuse(fmt::format("this cluster was made with --port {}", port_));
+    }
+    const Server& first = servers_.front();
+    if (holds_database(top_)) move_database(top_, first.folder);
+    if (std::ranges::any_of(servers_, &Server::is_member)) return;
+    Folder(first.folder).adopt(/*new_history=*/false);
+    init_cluster(first.folder, first.address(port_));
+  }
+
+  // Gives the primary.
+  cluster::Address start() {
+    Time give_up_at = LeaseClock::now() + start_patience;
+    for (Time settled_at = never;; std::this_thread::sleep_for(20ms)) {
+      try {
+        for (const Server& server : servers_) keep(server);
+        const auto overviews = contact().survey();
+        const cluster::Status& status = overviews.front().status;
+        const auto primary = server::serving_primary(status);
+        const std::vector<std::string> problems = server::problems_in(overviews);
+        const Time now = LeaseClock::now();
+        if (primary && !has_grown_) settled_at = std::min(settled_at, now + time_to_settle);
+        const bool whole =
+            overviews.size() == cluster::full_cluster && server::problems_in(status).empty();
+        if (primary && (whole || now > settled_at)) return *primary;
+        if (std::ranges::any_of(status.members, is_busy)) give_up_at = now + start_patience;
+        throw Unavailable(fmt::to_string(fmt::join(problems, "; ")));
+      } catch (const Unavailable&) {
+        if (LeaseClock::now() > give_up_at) throw;
+      }
+    }
+  }
+
+ private:
+  static bool is_busy(const cluster::MemberStatus& member) {
+    return member.role == cluster::Role::recovering || member.role == cluster::Role::copying;
+  }
+
+  [[nodiscard]] server::Contact contact() const { return {Folder(member_within(top_)), 2s}; }
+
+  void make_member(const Server& server) {
+    server.daemon.await_end(0s);
+    const Folder other(member_within(top_));
+    const server::Invitation invitation{other.keys(), MemberFile::read(other.directory())};
+    const cluster::Address self = member_at(server.number, server.address(port_));
+    if (std::ranges::count(invitation.sender.membership.members, self) > 0) {
+      return furnish(server.folder, invitation, self, /*emptied=*/true);
+    }
+    has_grown_ = true;
+    join_cluster(contact(), server.folder, server.address(port_), {});
+  }
+
+  // A process that has just been killed may seem to run, so each is looked at again and again.
+  void keep(const Server& server) {
+    if (!holds_database(server.folder)) make_member(server);
+    if (server.daemon.running() || Folder(server.folder).announced()) return;
+    if (!started_.insert(server.number).second) {
+      throw Error(fmt::format("{} has ended; {} says: {}", server.folder.filename().string(),
+                              server.log.string(), etcd::last_words(server.log)));
+    }
+    net::Address metrics = server.address(port_);
+    metrics.port += ports_of_a_member;
+    std::vector<std::string> command = {fs::read_symlink("/proc/self/exe"),
+                                        "serve",
+                                        server.folder,
+                                        "--config",
+                                        top_ / settings_file,
+                                        "--metrics",
+                                        metrics.to_string()};
+    if (options_.memory) command.push_back(fmt::format("--memory={}", *options_.memory));
+    server.daemon.start({command, server.log});
+  }
+
+  const LocalCluster& options_;
+  const fs::path top_;
+  const PrivateFile lock_ = lock_cluster(top_);
+  const unsigned port_;
+  const std::vector<Server> servers_ = servers_in(top_);
+  std::set<unsigned> started_;
+  bool has_grown_ = false;
+};
+
+}  // namespace
+
+void start_cluster(const LocalCluster& options) {
+  etcd::require_installed();
+  if (!exists(options.folder / port_file)) {
+    create(options.folder, options.port.value_or(net::default_port),
+           options.memory.value_or(usual_local_memory));
+  }
+  const cluster::Address primary = Starter(options).start();
+  fmt::print(stderr,
+             "The cluster is ready, with {} as its primary. `strake url {}` prints its URL.\n",
+             primary.name, printable(options.folder.string()));
+}
+
+void stop_cluster(const fs::path& folder) {
+  const PrivateFile lock = lock_cluster(folder);
+  for (const int number : {SIGTERM, SIGCONT}) {
+    for (const Server& server : servers_in(folder)) server.daemon.signal(number);
+  }
+  for (const Server& server : servers_in(folder)) server.daemon.await_end(start_patience);
+}
+
+fs::path member_within(const fs::path& folder) {
+  std::error_code unreadable;
+  if (!exists(folder / port_file, unreadable)) return folder;
+  fs::path chosen = folder;
+  for (const Server& server : servers_in(folder)) {
+    if (!server.is_member()) continue;
+    if (Folder(server.folder).announced()) return server.folder;
+    if (chosen == folder) chosen = server.folder;
+  }
+  return chosen;
+}
+
+}  // namespace strake::cli

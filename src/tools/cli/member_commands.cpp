@@ -1,0 +1,277 @@
+#include "cli/member_commands.hpp"
+
+#include <thread>
+
+#include <fmt/format.h>
+
+#include "cli/cluster_commands.hpp"
+#include "cli/stopped_database.hpp"
+#include "etcd/home.hpp"
+#include "folder/errors.hpp"
+#include "folder/first_start.hpp"
+#include "folder/kinds.hpp"
+#include "net/crypto.hpp"
+#include "runtime/cluster/overview.hpp"
+#include "runtime/door.hpp"
+
+namespace strake::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using server::Contact;
+using server::serving_primary;
+
+constexpr Duration time_to_answer = 2s;
+constexpr Duration time_to_stop = 60s;
+
+// Gives the folder's turn.
+Descriptor require_stopped(const Folder& database) {
+  Descriptor turn = database.take_turn();
+  if (!database.announced()) return turn;
+  throw FolderInUse(fmt::format("a server is using {}; stop it first", database.path().string()));
+}
+
+void make_first_member(const Folder& database, const cluster::Address& self) {
+  const protocol::Witness state = require_servable(database);
+  const MemberFile file{.cluster_id = net::random_hex(net::secret_bytes),
+                        .self = self,
+                        .membership = {.history = state.history,
+                                       .name = self.name,
+                                       .members = {self},
+                                       .stage = cluster::Stage::alone}};
+  const PosixDisk lock(database.directory());
+  file.write(database.directory());
+  grant_first_start(database.directory(), file, state.commit);
+}
+
+std::vector<cluster::Address> members_in(const cluster::Status& status) {
+  std::vector<cluster::Address> members;
+  std::ranges::transform(status.members, std::back_inserter(members),
+                         &cluster::MemberStatus::address);
+  return members;
+}
+
+void require_place(const cluster::Status& status, const net::Address& address,
+                   const std::string& replaced) {
+  std::vector<cluster::Address> staying = members_in(status);
+  const auto is_replaced = [&](const cluster::Address& member) { return member.name == replaced; };
+  if (!replaced.empty() && std::erase_if(staying, is_replaced) == 0) report_no_member(replaced);
+  for (const cluster::Address& member : staying) {
+    if (member.for_clients != address.to_string()) continue;
+    throw AlreadyExists(fmt::format(
+        "{0} has that address; to take its place, run `strake cluster replace {0}`", member.name));
+  }
+  if (staying.size() >= cluster::full_cluster) {
+    throw Misuse("the cluster has all its members; to change one, run `strake cluster replace`");
+  }
+}
+
+// It may have only just been started.
+std::vector<server::Overview> await_survey(const Contact& contact) {
+  for (const Time deadline = LeaseClock::now() + contact.timeout();;
+       std::this_thread::sleep_for(50ms)) {
+    try {
+      return contact.survey();
+    } catch (const Unavailable&) {
+      if (LeaseClock::now() > deadline) throw;
+    }
+  }
+}
+
+// Has the primary add the member, and waits until that is on its disk.
+server::Invitation await_admission(const Contact& contact, const cluster::Address& self,
+                                   const std::string& replaced) {
+  server::Invitation invitation;
+  await_primary(contact, contact.timeout(), [&](const cluster::Status& status) {
+    const cluster::Address primary = serving_primary(status).value();
+    if (std::ranges::count(members_in(status), self) == 0) {
+      std::ignore = contact.ask(primary, server::AddMember{self, replaced});
+    }
+    invitation = contact.ask(primary, server::AskInvitation{}).invitation.value();
+    return std::ranges::count(invitation.sender.membership.members, self) > 0;
+  });
+  return invitation;
+}
+
+void require_no_data(const fs::path& path) {
+  const auto folder = Directory::find(path);
+  if (!folder) return;
+  PosixDisk disk(*folder, PosixDisk::Access::peek);
+  const auto has_files = [&](const char* part) {
+    return std::ranges::any_of(
+        disk.list(part), [](const std::string& name) { return !name.ends_with("/lost+found"); });
+  };
+  if (Folder::is_in(*folder) || holds_backup(*folder) || holds_archive(*folder) ||
+      std::ranges::any_of(store_folders, has_files)) {
+    throw WrongFolder(
+        fmt::format("{} holds data; a new member needs an empty folder", path.string()));
+  }
+}
+
+void require_nobody_serves(const Folder& folder) {
+  std::optional<cluster::Address> primary;
+  try {
+    primary = serving_primary(Contact(folder, time_to_answer).status());
+  } catch (const Error&) {
+    return;
+  }
+  if (primary) throw Misuse(primary->name + " is serving, so the cluster needs no forcing");
+}
+
+// Says whether it stopped without having known a later primary.
+bool stops_in(Term term, const Contact& contact, const cluster::Address& member,
+              const cluster::Name& survivor) {
+  try {
+    return contact.ask(member, server::Dissolve{survivor}).status.term <= term;
+  } catch (const Unavailable&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+protocol::Witness require_servable(const Folder& database) {
+  StoppedDatabase stopped(database, require_stopped(database));
+  const protocol::Witness state = stopped.migrate();
+  stopped.close([](const std::string& /*why*/) {});  // A server will catch the archive up.
+  return state;
+}
+
+void require_free_ports(const net::Address& first, const char* flag) {
+  net::asio::io_context context;
+  for (const Port port : {Port::clients, Port::members, Port::etcd_clients, Port::etcd_peers}) {
+    std::ignore = server::listen_on(context, listening_for(port_of(first, port)), flag);
+  }
+}
+
+void furnish(const fs::path& folder, const server::Invitation& invitation,
+             const cluster::Address& self, bool emptied) {
+  const cluster::Membership& senders = invitation.sender.membership;
+  const MemberFile file{.cluster_id = invitation.sender.cluster_id,
+                        .self = self,
+                        .membership = {.history = senders.history,
+                                       .name = self.name,
+                                       .members = senders.members,
+                                       .version = senders.version,
+                                       .doubt = emptied ? "its folder was emptied" : ""}};
+  make_folder(folder);
+  const Directory directory(folder);
+  file.write(directory);
+  Folder::complete(directory, invitation.keys);
+}
+
+std::string init_cluster(const fs::path& folder, const net::Address& address) {
+  const cluster::Address self = member_at(1, address);
+  const auto found = Directory::find(folder);
+  if (found && MemberFile::is_in(*found)) {
+    throw WrongFolder(fmt::format("{} belongs to a cluster already", folder.string()));
+  }
+  const bool exists = found && Folder::is_in(*found);
+  if (exists) require_stopped(Folder(folder));
+  require_free_ports(address, "--address");
+  etcd::require_installed();
+  if (!exists) Folder::create(folder);
+  make_first_member(Folder(folder), self);
+  return fmt::format(
+      "This is {}. Start it with `strake serve {}`, and then run `strake cluster join` on two more "
+      "machines.",
+      self.name, folder.string());
+}
+
+std::string join_cluster(const Contact& contact, const fs::path& folder,
+                         const net::Address& address, const std::string& replaced) {
+  require_no_data(folder);
+  etcd::require_installed();
+  const std::vector<server::Overview> overviews = await_survey(contact);
+  if (std::ranges::count(overviews, replaced, &server::Overview::name) > 0) {
+    throw Misuse(fmt::format("{} is running; stop it first", replaced));
+  }
+  const auto& [informant, status, problems, none] = overviews.front();
+  require_place(status, address, replaced);
+  require_free_ports(address, "--address");
+
+  const std::vector<cluster::Address> members = members_in(status);
+  cluster::Address self = member_at(number_of(replaced), address);
+  const auto asked = std::ranges::find(members, informant, &cluster::Address::name);
+  if (!serving_primary(status) && std::ranges::count(members, self) > 0 && asked != members.end()) {
+    // Only a primary can give out a name, and there may be none until this member is back.
+    furnish(folder, contact.ask(*asked, server::AskInvitation{}).invitation.value(), self,
+            /*emptied=*/true);
+  } else {
+    // A machine that returns after it was replaced then takes no part.
+    self = member_at(highest_number(members) + 1, address);
+    furnish(folder, await_admission(contact, self, replaced), self, /*emptied=*/!replaced.empty());
+  }
+  return fmt::format("This is {}. Start it with `strake serve {}`, and it will copy the database.",
+                     self.name, folder.string());
+}
+
+std::string force_cluster(const fs::path& folder) {
+  const Folder database(folder);
+  const cluster::Address self = MemberFile::read(database.directory()).self;
+  require_stopped(database);
+  require_nobody_serves(database);
+  database.adopt(/*new_history=*/true);
+  MemberFile::remove(database.directory(), /*dissolved=*/false);
+  make_first_member(database, self);
+  return fmt::format(
+      "{} now has a new history, which needs a new backup. Start it with `strake serve {}`. Empty "
+      "the other members' folders, and bring them back with `strake cluster join`.",
+      self.name, folder.string());
+}
+
+// Any commit that the primary lacks was made in a later term, which two members knew. So it is
+// enough to hear the last word of all but one, and that one can never serve alone.
+std::string dissolve_cluster(const fs::path& folder) {
+  const Folder database(folder);
+  const cluster::Address self = MemberFile::read(database.directory()).self;
+  const Contact contact(database, time_to_answer);
+  const std::vector<server::Overview> overviews = contact.survey();
+  const cluster::Status& status = overviews.front().status;
+  if (overviews.front().name != self.name || serving_primary(status) != self) {
+    throw Misuse(fmt::format("{0} does not serve; first run `strake cluster switchover --to {0}`",
+                             self.name));
+  }
+  if (!database.announced()) {
+    throw WrongFolder(
+        fmt::format("{} is not the folder that {} serves", folder.string(), self.name));
+  }
+  std::vector<cluster::Address> stopping;
+  std::ranges::copy_if(
+      members_in(status), std::back_inserter(stopping), [&](const cluster::Address& member) {
+        return member != self &&
+               std::ranges::count(overviews, member.name, &server::Overview::name) > 0;
+      });
+  stopping.push_back(self);
+  if (stopping.size() + 1 < status.members.size()) {
+    throw Unavailable("neither standby answers; see `strake cluster status`");
+  }
+
+  for (const cluster::Address& member : stopping) {
+    if (stops_in(status.term, contact, member, self.name)) continue;
+    throw Unavailable(fmt::format(
+        "{} did not stop as expected. Remove any file named `retired` from the members' folders, "
+        "start them, and try again",
+        member.name));
+  }
+  for (const Time deadline = LeaseClock::now() + time_to_stop;
+       database.announced() && LeaseClock::now() < deadline;) {
+    std::this_thread::sleep_for(20ms);
+  }
+  const Descriptor turn = require_stopped(database);
+  MemberFile::remove(database.directory(), /*dissolved=*/true);
+  std::string unreached;
+  for (const cluster::Address& member : members_in(status)) {
+    if (std::ranges::count(stopping, member) > 0) continue;
+    unreached =
+        fmt::format(" {} did not answer: stop it yourself, and never force it.", member.name);
+  }
+  return fmt::format(
+      "The cluster has stopped for good. Start the single server with `strake serve {} --listen "
+      "{}`, "
+      "and every URL still works. The other members' folders can be emptied.{}",
+      folder.string(), listening_for(port_of(self, Port::clients)).to_string(), unreached);
+}
+
+}  // namespace strake::cli

@@ -1,0 +1,103 @@
+"""One archive that all members share."""
+
+import contextlib
+import ctypes
+import os
+from pathlib import Path
+
+from machines import Cluster
+
+import strake
+from harness import HANG_TIME, Server, cli, make_objects, skip_without, succeed, within, write
+
+
+def restored(name):
+    succeed(cli("restore", "backup", "restored", "--archive", "share/archive"))
+    server = Server()
+    server.stop()
+    server.folder = Path("restored")
+    server.start()
+    return succeed(cli("get", name, "--url", succeed(cli("url", "restored"))))
+
+
+def archived_cluster(**options):
+    Path("share").mkdir()
+    cluster = Cluster(**options).form("--archive", Path("share/archive").resolve())
+    cluster.put("part", "first")
+    succeed(cluster.cli("backup", "backup"))
+    cluster.await_status(is_healthy)
+    return cluster
+
+
+def is_healthy(status):
+    return not status["problems"]
+
+
+def test_each_primary_carries_the_archive_on():
+    cluster = archived_cluster()
+    cluster.switch_over()
+    cluster.put("part", "second")
+    cluster.await_status(is_healthy)
+    with cluster.primary().frozen():
+        cluster.put("part", "third")
+    cluster.await_status(is_healthy)
+    lost = cluster.primary()
+    lost.kill()
+    cluster.put("part", "last")
+    cluster.await_status(lambda status: not any("archive" in one for one in status["problems"]))
+    for machine in cluster.others(lost):
+        machine.kill()
+    assert restored("part") == "last"
+
+
+def test_a_commit_that_no_standby_got_is_not_archived():
+    cluster = archived_cluster(wired=True)
+    primary, db = cluster.primary(), cluster.connect()
+    with db.begin() as tx:
+        tx.write(tx.lookup("part"), b"void")
+        cluster.cut_off(primary)
+        with contextlib.suppress(strake.OutcomeUnknown):
+            tx.commit()
+    assert cluster.get("part") == "first"
+    cluster.heal()
+    cluster.put("other", "later")
+    cluster.await_status(is_healthy)
+    assert restored("part") == "first"
+
+
+def test_the_archive_has_each_commit_by_the_time_that_it_is_confirmed():
+    cluster = archived_cluster()
+    db = cluster.connect()
+    [part] = make_objects(db)
+    for number in range(200):
+        value = b"revision %03d" % number
+        write(db, part, value)
+        files = Path("share/archive").glob("*/*.log")
+        assert any(value in file.read_bytes() for file in files) or cluster.status()["problems"]
+
+
+def test_standbys_keep_only_the_log_that_the_archive_lacks():
+    cluster = archived_cluster()
+    make_objects(cluster.connect(), 1000, os.urandom(7000))
+
+    def kept_bytes(machine):
+        return int(machine.fetch("/metrics").split("\nstrake_archive_lag_bytes ")[1].split()[0])
+
+    assert within(HANG_TIME, lambda: max(map(kept_bytes, cluster.machines)) < 1 << 20)
+
+
+def test_an_archive_that_hangs_stops_no_member():
+    skip_without("PRIVATE_MOUNTS" in os.environ and os.access("/dev/fuse", os.W_OK), "FUSE")
+    cluster = archived_cluster()
+    libc, fuse = ctypes.CDLL(None), os.open("/dev/fuse", os.O_RDWR)
+    options = b"fd=%d,rootmode=40000,user_id=0,group_id=0" % fuse
+    skip_without(libc.mount(b"hung", b"share", b"fuse", 0, options) == 0, "FUSE")
+    for value in ("second", "last"):
+        cluster.switch_over()
+        cluster.put("part", value)
+        cluster.await_whole()
+    cluster.await_problem("the archive is")
+    os.close(fuse)
+    libc.umount2(b"share", 2)
+    cluster.await_status(is_healthy)
+    assert restored("part") == "last"

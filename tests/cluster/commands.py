@@ -1,0 +1,91 @@
+"""`strake cluster`, as an operator uses it."""
+
+import json
+import os
+import shutil
+import signal
+from pathlib import Path
+
+from machines import PORT, Cluster, Counting, runtime_directory, take_own_network
+
+from harness import HANG_TIME, Server, cli, succeed, within
+
+
+def test_a_database_becomes_a_cluster_on_one_machine():
+    os.environ["RUNTIME_DIRECTORY"] = str(runtime_directory())
+    take_own_network()  # So that its ports are free.
+    single = Server(folder=Path("yard"))
+    succeed(single.cli("put", "part", input="steel"))
+    assert cli("cluster", "start", "yard").returncode == 16
+    single.stop()
+    try:
+        succeed(cli("cluster", "start", "yard", "--port", PORT + 100, "--memory", "256MiB"))
+        os.environ["STRAKE_URL"] = succeed(cli("user", "add", "yard", "ann"))
+        lost = json.loads(succeed(cli("cluster", "status", "yard", "--json")))["primary"]
+        os.kill(int(Path(f"yard/{lost}.pid").read_text()), signal.SIGKILL)
+        shutil.rmtree(f"yard/{lost}")
+        assert succeed(cli("get", "part")) == "steel"
+        succeed(cli("cluster", "start", "yard"))
+        succeed(cli("cluster", "stop", "yard"))
+        assert cli("cluster", "start", "yard", "--port", PORT).returncode == 2
+        succeed(cli("cluster", "start", "yard"))
+        assert succeed(cli("get", "part")) == "steel"
+    finally:
+        cli("cluster", "stop", "yard")  # They are outside the test's process group.
+
+
+def test_mistakes_are_refused_and_change_nothing():
+    cluster = Cluster().form()
+    first = cluster.machines[0]
+    free = ["--address", f"{first.host}:{PORT + 10}"]
+    assert cli("cluster", "init", first.folder, *free).returncode == 15
+    assert cli("cluster", "init", "new", "--address", first.address).returncode == 17
+    assert cli("cluster", "init", "new", "--address", "127.0.0.1:65535").returncode == 2
+    assert "etcd-server" in cli("cluster", "init", "new", *free, env={"PATH": "/none"}).stderr
+    for command, code in [
+        (["join", "new", *free], 2),
+        (["join", first.folder, *free], 15),
+        (["join", "new", "--address", first.address], 9),
+        (["replace", first.name, "new", *free], 2),
+        (["replace", "server-9", "new", *free], 3),
+        (["switchover", "--to", "server-9"], 3),
+        (["vouch"], 2),
+    ]:
+        assert cluster.cli("cluster", *command).returncode == code, command
+    assert not Path("new").exists()
+    cluster.await_status(lambda status: not status["problems"])
+
+
+def test_a_standby_reports_the_cluster_in_its_metrics_and_health():
+    cluster = Cluster().form()
+    _, standby, other = cluster.roles()
+    assert "\nstrake_cluster_members 3\n" in standby.fetch("/metrics")
+    other.kill()
+    cluster.await_problem(other.name)
+    assert within(HANG_TIME, lambda: f"{other.name} is out of sync" in standby.fetch("/health"))
+
+
+def test_a_cluster_goes_back_to_one_server_under_its_clients():
+    cluster = Cluster().form()
+    counting = Counting(cluster.url)
+    primary, standby, _ = cluster.roles()
+    assert cli("cluster", "dissolve", standby.folder).returncode == 2
+    succeed(cli("cluster", "dissolve", primary.folder))
+    for machine in cluster.machines:
+        assert machine.process.wait(HANG_TIME) == 0
+    assert cli("serve", standby.folder).returncode == 15
+    primary.flags = ["--listen", primary.address]
+    primary.start()
+    counting.audit()
+    cluster.put("part", "by the same URL")
+    assert primary.etcd() is None
+
+
+def test_dissolving_names_the_standby_that_it_could_not_stop():
+    cluster = Cluster().form()
+    primary, standby, _ = cluster.roles()
+    with standby.frozen():
+        cluster.await_problem(standby.name)
+        done = cli("cluster", "dissolve", primary.folder)
+    assert done.returncode == 0, done.stderr
+    assert f"{standby.name} did not answer" in done.stderr

@@ -1,0 +1,137 @@
+"""What one server promises holds when another takes its place."""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+from machines import Cluster, Counting
+
+import strake
+from harness import BIN, HANG_TIME, cli, make_objects, read, succeed, within, write
+
+
+def test_no_commit_is_lost_or_repeated_however_the_primary_goes():
+    cluster = Cluster().form()
+    counting = Counting(cluster.url)
+    with cluster.primary().frozen():
+        counting.await_progress()
+    cluster.await_whole()
+    cluster.switch_over()
+    for end in ("kill", "stop"):
+        cluster.await_whole()
+        primary = cluster.primary()
+        getattr(primary, end)()
+        counting.await_progress()
+        primary.start()
+    counting.audit()
+    cluster.await_status(lambda status: len({one["commit"] for one in status["members"]}) == 1)
+
+
+def test_a_client_of_the_first_member_learns_the_others():
+    cluster = Cluster()
+    first = cluster.begin()
+    counting = Counting(cluster.first_url)
+    cluster.grow(first)
+    assert "," not in cluster.first_url
+    first.kill()
+    counting.audit()
+
+
+def test_caches_watches_claims_and_outcomes_carry_on():
+    cluster = Cluster().form()
+    db, other = cluster.connect(), cluster.connect()
+    claimed, watched, *rest = make_objects(other, 2000, os.urandom(1000))
+    saved = cluster.put("part", "saved")
+    db.view(lambda view: view.read_many(rest))
+    claim, watch = db.claim([claimed]), db.watch(objects=[watched])
+
+    cluster.primary().kill()
+    write(other, claimed, b"theirs")
+    write(other, watched, b"news")
+
+    received = db.counters().bytes_received
+    db.view(lambda view: view.read_many(rest))
+    assert db.counters().bytes_received - received < 200_000, "the cache was fetched again"
+    assert within(HANG_TIME, lambda: watch.next(1))
+    assert read(db, watched) == b"news"
+    assert succeed(cluster.cli("outcome", saved)).startswith("committed")
+    try:
+        write(db, claimed, b"ours")
+    except strake.ClaimLost:
+        assert not claim.held()
+    assert read(other, claimed) == b"theirs"
+
+
+def test_an_upload_within_an_update_is_made_again():
+    cluster = Cluster().form()
+    db, half, victims = cluster.connect(), os.urandom(12 << 20), [cluster.primary()]
+
+    def save(tx):
+        upload = db.upload()
+        upload.append(half)
+        if victims:
+            victims.pop().kill()
+        upload.append(half)
+        return tx.create(tx.create_file("drawings"), upload)
+
+    assert read(db, db.update(save)) == 2 * half
+
+
+def test_a_backup_carries_on():
+    cluster = Cluster().form()
+    make_objects(cluster.connect(), 6000, os.urandom(7000))
+    primary = cluster.primary()
+    backup = subprocess.Popen(
+        [BIN / "strake", "backup", "backup", "--url", cluster.url, "--timeout", "60"]
+    )
+    while sum(file.stat().st_size for file in Path("backup").glob("pages*")) < 1 << 20:
+        assert backup.poll() is None
+    primary.kill()
+    assert backup.wait(HANG_TIME) == 0
+    succeed(cli("verify", "backup"))
+
+
+def test_a_long_view_outlasts_many_switchovers():
+    cluster = Cluster().form()
+    parts = make_objects(cluster.connect(), 50, os.urandom(7000))
+    db, runs = cluster.connect(timeout=3, cache_bytes=0), []
+
+    def check(view):
+        runs.append(view.read(parts[0]))
+        if len(runs) <= 4:
+            within(1, lambda: False)  # Together they outlast the timeout, and none does alone.
+            cluster.switch_over()
+        return view.read_many(parts)
+
+    assert len(db.view(check)) == len(parts)
+    assert len(runs) == 5
+
+
+def test_an_etcd_that_dies_is_replaced_and_one_that_hangs_is_reported():
+    cluster = Cluster().form()
+    cluster.put("part", "saved")
+    primary, standby, _ = cluster.roles()
+    hung = standby.etcd()
+    os.kill(hung, signal.SIGSTOP)
+    cluster.await_problem(f"{standby.name}'s etcd")
+    cluster.await_status(lambda status: not status["can_lose_one"])
+    os.kill(hung, signal.SIGKILL)
+    assert within(HANG_TIME, lambda: standby.etcd() not in (None, hung))
+    assert cluster.await_whole()["founding"] == 1
+    primary.kill()
+    assert cluster.get("part") == "saved"
+
+
+def test_etcd_inherits_no_settings():
+    os.environ.update(ETCD_NAME="default", ETCD_FORCE_NEW_CLUSTER="true")
+    cluster = Cluster().form()
+    assert len(cluster.status()["etcd_voters"]) == 3
+
+
+def test_a_primary_that_clients_cannot_reach_gives_way():
+    cluster = Cluster()
+    cluster.machines[0].flags = ["--listen", "127.0.0.1:0"]
+    cluster.grow(cluster.begin())
+    cluster.put("part", "saved")
+    assert cluster.await_problem("server-1 is in trouble")["primary"] != "server-1"

@@ -1,0 +1,298 @@
+"""A cluster, set up as docs/cluster.md says for three machines."""
+
+import contextlib
+import ctypes
+import functools
+import json
+import os
+import shutil
+import signal
+import subprocess
+import threading
+from pathlib import Path
+
+import harness
+import strake
+from harness import BIN, HANG_TIME, attempt, cli, skip_without, succeed, within
+
+PORT = 27100
+CLONE_NEWNET = 0x40000000
+
+
+class Machine:
+    def __init__(self, number, host):
+        self.name, self.host, self.address = f"server-{number}", host, f"{host}:{PORT}"
+        self.folder = Path(f"machine-{number}").resolve()
+        self.flags, self.launcher, self.process = [], [], None
+        self._log = self.folder.with_suffix(".log")
+
+    def cli(self, *arguments, **options):
+        return cli(*arguments, launcher=self.launcher, **options)
+
+    def enter(self, *command, url=None):
+        """Runs `strake cluster` init, join or replace, and takes the name that it gives."""
+        by_url = ["--url", url, "--timeout", HANG_TIME] if url else []
+        done = self.cli("cluster", *command, self.folder, "--address", self.address, *by_url)
+        assert done.returncode == 0, done.stderr
+        self.name = done.stderr.split()[2].rstrip(".")
+
+    def start(self):
+        serve = [BIN / "strake", "serve", self.folder, "--memory", "256MiB", *self.flags]
+        with self._log.open("a") as log:
+            starts = self.log().count(" ready on ")
+            self.process = subprocess.Popen([*self.launcher, *serve], stderr=log)
+        assert within(HANG_TIME, lambda: self.log().count(" ready on ") > starts), self.log()
+
+    def log(self):
+        return self._log.read_text() if self._log.exists() else ""
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+    def stop(self):
+        self.process.terminate()
+        assert self.process.wait(HANG_TIME) == 0
+
+    @contextlib.contextmanager
+    def frozen(self):
+        self.process.send_signal(signal.SIGSTOP)
+        yield
+        self.process.send_signal(signal.SIGCONT)
+
+    def etcd(self):
+        """The id of its process, if it has one."""
+        for children in Path(f"/proc/{self.process.pid}/task").glob("*/children"):
+            with contextlib.suppress(OSError, ValueError):
+                return int(children.read_text())
+        return None
+
+    def fetch(self, path):
+        """From its port for metrics."""
+        address = self.log().split("metrics on ")[-1].split("/metrics")[0]
+        return succeed(attempt("curl", "--silent", "--noproxy", "*", address + path))
+
+    def leads_etcd(self):
+        files = {"cacert": "authority", "cert": "certificate", "key": "key"}
+        flags = [word for flag, name in files.items() for word in (f"--{flag}", f"{name}.pem")]
+        url = f"https://{self.host}:{PORT + 2}/v3/maintenance/status"
+        asked = attempt(
+            "curl",
+            "--silent",
+            "--noproxy",
+            "*",
+            *flags,
+            "--data",
+            "{}",
+            url,
+            cwd=self.folder / "etcd",
+        )
+        status = json.loads(succeed(asked))
+        return status.get("leader") == status["header"]["member_id"]
+
+    def snapshot(self):
+        """Of a stopped member. Gives what puts it back."""
+        succeed(attempt("cp", "-a", self.folder, f"{self.folder}.old"))
+
+        def put_back():
+            self.empty()
+            Path(f"{self.folder}.old").rename(self.folder)
+
+        return put_back
+
+    def empty(self):
+        shutil.rmtree(self.folder)
+
+    def plug_in(self):
+        """Gives it a network of its own, on the test's bridge."""
+        self._holder = subprocess.Popen(
+            ["unshare", "--net", "sh", "-c", "echo; exec cat"],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+        )
+        self._holder.stdout.readline()
+        self.launcher = ["nsenter", "--net", f"--target={self._holder.pid}"]
+        shell(
+            f"ip link add {self.name} up master br0 type veth"
+            f" peer name eth0 netns {self._holder.pid}"
+        )
+        shell(f"ip link set lo up; ip addr add {self.host}/24 dev eth0; ip link set eth0 up", self)
+
+    def deaf_to(self, *others):
+        """It drops all that they send, and nothing else."""
+        rules = "".join(f"ip saddr {other.host} drop;" for other in others)
+        chain = f"chain input {{ type filter hook input priority 0; {rules} }}"
+        shell(f"nft 'flush ruleset; table ip faults {{ {chain}; }}'", self)
+
+
+def shell(script, machine=None):
+    succeed(attempt(*(machine.launcher if machine else []), "sh", "-ec", script))
+
+
+class Cluster:
+    """Only one that is `wired` can be partitioned. Others have loopback addresses of their own."""
+
+    def __init__(self, *, wired=False):
+        os.environ["RUNTIME_DIRECTORY"] = str(runtime_directory())
+        subnet = "192.0.2" if wired else "127.{}.{}".format(*divmod(256 + os.getpid() % 65000, 256))
+        self.machines = [Machine(number, f"{subnet}.{number}") for number in (1, 2, 3)]
+        self.url = self.first_url = None
+        harness.ON_FAILURE.append(self._show_logs)
+        if wired:
+            skip_without(take_own_network() and shutil.which("nft"), "networks of its own, and nft")
+            harness.prepare_machine(
+                "ip", "link", "add", "br0", "up", "address", "02:00:00:00:00:64", "type", "bridge"
+            )
+            shell(f"ip addr add {subnet}.100/24 dev br0")
+            for machine in self.machines:
+                machine.plug_in()
+
+    def _show_logs(self):
+        lines = [
+            f"{line[11:23]} {m.name}{line[24:]}"
+            for m in self.machines
+            for line in m.log().splitlines()
+        ]
+        print("\n".join(sorted(lines)))
+
+    def begin(self):
+        """Starts the first member, alone."""
+        first = self.machines[0]
+        first.enter("init")
+        first.start()
+        self.url = self.first_url = succeed(cli("url", first.folder))
+        return first
+
+    def grow(self, first):
+        for machine in self.others(first):
+            machine.enter("join", url=self.url)
+            machine.start()
+        self.await_whole()
+        self.url = succeed(cli("url", first.folder))
+        return self
+
+    def form(self, *flags):
+        for machine in self.machines:
+            machine.flags = list(flags)
+        return self.grow(self.begin())
+
+    def others(self, *machines):
+        return [machine for machine in self.machines if machine not in machines]
+
+    def cli(self, *arguments, timeout=HANG_TIME / 2, **options):
+        return cli(*arguments, "--url", self.url, "--timeout", timeout, **options)
+
+    def status(self):
+        done = self.cli("cluster", "status", "--json", timeout=2)
+        silence = {"primary": None, "in_sync": [], "problems": [done.stderr], "members": []}
+        return json.loads(done.stdout) if done.returncode == 0 else silence
+
+    def await_status(self, is_wanted):
+        seen = []
+        assert within(HANG_TIME, lambda: seen.append(self.status()) or is_wanted(seen[-1])), seen[
+            -1
+        ]
+        return seen[-1]
+
+    def await_whole(self):
+        return self.await_status(
+            lambda status: status.get("can_lose_one") and len(status["in_sync"]) == 3
+        )
+
+    def await_problem(self, words):
+        return self.await_status(lambda status: any(words in one for one in status["problems"]))
+
+    def primary(self):
+        name = self.await_status(lambda status: status["primary"])["primary"]
+        return next(machine for machine in self.machines if machine.name == name)
+
+    def roles(self):
+        """The primary, and then the others."""
+        return (primary := self.primary()), *self.others(primary)
+
+    def switch_over(self, *flags):
+        done = self.cli("cluster", "switchover", *flags)
+        assert done.returncode == 0, done.stderr
+
+    def cut_off(self, machine):
+        machine.deaf_to(*self.others(machine))
+        for other in self.others(machine):
+            other.deaf_to(machine)
+
+    def heal(self):
+        for machine in self.machines:
+            machine.deaf_to()
+
+    def connect(self, **options):
+        return strake.connect(self.url, **{"timeout": HANG_TIME, **options})
+
+    def put(self, name, value):
+        done = self.cli("put", name, input=value)
+        assert done.returncode == 0, done.stderr
+        return done.stdout.strip()
+
+    def get(self, name):
+        done = self.cli("get", name)
+        assert done.returncode == 0, done.stderr
+        return done.stdout
+
+    def refuses_to_serve(self):
+        """For three times as long as a takeover needs."""
+        return self.cli("get", "part", timeout=4).returncode == harness.UNAVAILABLE
+
+
+def take_own_network():
+    """Says whether this process may have one."""
+    os.environ["PATH"] += ":/usr/sbin:/sbin"
+    if not shutil.which("ip") or ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
+        return False
+    shell("ip link set lo up")
+    return True
+
+
+@functools.cache
+def runtime_directory():
+    """Memory that goes with the test, if it may have that."""
+    return (
+        harness.mount("run", "-t", "tmpfs", "run") if "PRIVATE_MOUNTS" in os.environ else Path.cwd()
+    )
+
+
+class Counting:
+    """Clients that each add one to a shared object, again and again, and never see it go back."""
+
+    def __init__(self, url, clients=3):
+        self._connections = [strake.connect(url, timeout=HANG_TIME) for _ in range(clients)]
+        [self._counter] = harness.make_objects(self._connections[0], file="counting")
+        self._acknowledged, self._errors, self._done = [0], [], threading.Event()
+        self._threads = [harness.background(self._count, db) for db in self._connections]
+        self.await_progress()
+
+    def _increment(self, tx):
+        value = int(tx.read(self._counter)) + 1
+        tx.write(self._counter, b"%d" % value)
+        return value
+
+    def _count(self, db):
+        try:
+            while not self._done.wait(0.01):
+                least = max(self._acknowledged)
+                assert int(harness.read(db, self._counter)) >= least, "a read was stale"
+                self._acknowledged.append(db.update(self._increment))
+        except (strake.Error, AssertionError) as error:
+            self._errors.append(error)
+
+    def await_progress(self):
+        wanted = len(self._acknowledged) + 5 * len(self._threads)
+        assert within(HANG_TIME, lambda: len(self._acknowledged) > wanted or self._errors)
+        assert not self._errors, self._errors
+
+    def audit(self):
+        """No increment was lost, made twice or failed."""
+        self.await_progress()
+        self._done.set()
+        for thread in self._threads:
+            thread.join()
+        assert not self._errors, self._errors
+        final = int(harness.read(self._connections[0], self._counter))
+        assert sorted(self._acknowledged) == list(range(final + 1))

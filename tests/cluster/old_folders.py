@@ -1,0 +1,147 @@
+"""Members that return on old folders or empty ones."""
+
+from machines import Cluster
+
+from harness import cli, succeed
+
+
+def test_an_old_folder_and_a_member_that_was_off_wait_for_the_third():
+    cluster = Cluster().form()
+    a, b, c = cluster.machines
+    cluster.put("part", "old")
+    a.stop()
+    put_back = a.snapshot()
+    a.start()
+    cluster.await_whole()
+    c.kill()
+    cluster.put("part", "acknowledged")
+    a.kill()
+    b.kill()
+    put_back()
+    a.start()
+    c.start()
+    assert cluster.refuses_to_serve()
+    refusal = cluster.cli("cluster", "vouch", timeout=2)
+    assert refusal.returncode != 0
+    assert "copy" in refusal.stderr
+    b.start()
+    assert cluster.get("part") == "acknowledged"
+    cluster.await_whole()
+
+
+def test_the_first_member_does_not_serve_its_folder_from_when_it_was_alone():
+    cluster = Cluster()
+    first = cluster.begin()
+    cluster.put("part", "old")
+    first.stop()
+    put_back = first.snapshot()
+    first.start()
+    cluster.grow(first)
+    cluster.put("part", "acknowledged")
+    for machine in cluster.machines:
+        machine.kill()
+    put_back()
+    succeed(cli("adopt", first.folder, "--current"))  # As a volume's snapshot would look.
+    first.start()
+    assert cluster.refuses_to_serve()
+    for machine in cluster.others(first):
+        machine.start()
+    assert cluster.get("part") == "acknowledged"
+
+
+def test_a_member_that_is_alone_needs_an_operator_after_a_crash_or_on_an_older_log():
+    cluster = Cluster()
+    first = cluster.begin()
+    cluster.put("part", "old")
+    first.kill()
+    put_back = first.snapshot()
+    first.start()
+    cluster.await_problem("vouch")
+    succeed(cluster.cli("cluster", "vouch"))
+    cluster.put("part", "new")
+    first.stop()
+    put_back()
+    succeed(cli("adopt", first.folder, "--current"))
+    first.start()
+    assert cluster.refuses_to_serve()
+
+
+def test_clients_pass_over_a_folder_from_before_the_cluster():
+    cluster = Cluster()
+    first = cluster.machines[0]
+    succeed(cli("init", first.folder))
+    put_back = first.snapshot()
+    cluster.form().put("part", "saved")
+    first.kill()
+    put_back()
+    succeed(cli("adopt", first.folder, "--current"))
+    first.flags = ["--listen", first.address]
+    first.start()
+    assert cluster.get("part") == "saved"
+
+
+def test_a_folder_that_lost_its_member_file_is_no_single_server():
+    cluster = Cluster().form()
+    _, standby, _ = cluster.roles()
+    standby.kill()
+    (standby.folder / "member").unlink()
+    assert cli("user", "revoke", standby.folder, "admin").returncode == 4
+    refusal = cli("serve", standby.folder, "--listen", standby.address)
+    assert refusal.returncode == 12
+    assert "cluster replace" in refusal.stderr
+
+
+def test_two_go_on_after_a_power_cut_once_they_are_vouched_for():
+    cluster = Cluster().form()
+    saved = cluster.put("part", "saved")
+    lost, *survivors = cluster.roles()
+    for machine in cluster.machines:
+        machine.kill()
+    lost.empty()
+    for machine in survivors:
+        machine.start()
+    cluster.await_problem("vouch")
+    assert cluster.refuses_to_serve()
+    succeed(cluster.cli("cluster", "vouch"))
+    assert succeed(cluster.cli("outcome", saved)).startswith("committed")
+    lost.enter("replace", lost.name, url=cluster.url)
+    lost.start()
+    assert cluster.await_whole()["etcd_voters"] == sorted(one.name for one in cluster.machines)
+    assert lost.name == "server-4"
+
+
+def test_three_go_on_after_a_power_cut_that_emptied_one():
+    cluster = Cluster().form()
+    cluster.put("part", "saved")
+    lost, *survivors = cluster.roles()
+    for machine in cluster.machines:
+        machine.kill()
+    lost.empty()
+    for machine in survivors:
+        machine.start()
+    lost.enter("replace", lost.name, url=cluster.url)
+    lost.start()
+    assert cluster.get("part") == "saved"
+    cluster.await_whole()
+
+
+def test_one_survivor_is_forced_and_grows_again():
+    cluster = Cluster().form()
+    cluster.put("part", "saved")
+    lost, kept, stale = cluster.roles()
+    assert kept.cli("cluster", "force", kept.folder).returncode == 16
+    kept.kill()
+    discarded = cluster.put("part", "later")
+    assert kept.cli("cluster", "force", kept.folder).returncode == 2
+    lost.kill()
+    cluster.await_problem("nobody serves")
+    succeed(kept.cli("cluster", "force", kept.folder))
+    kept.start()
+    assert cluster.get("part") == "saved"
+    assert cluster.cli("outcome", discarded).returncode == 13
+    stale.kill()
+    for machine in (lost, stale):
+        machine.empty()
+    cluster.grow(kept)
+    kept.kill()
+    assert cluster.get("part") == "saved"

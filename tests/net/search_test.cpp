@@ -1,0 +1,94 @@
+#include "engine/search.hpp"
+
+#include <map>
+
+#include <gmock/gmock.h>
+
+namespace strake::client {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Cause;
+using testing::ElementsAre;
+using testing::Key;
+
+class SearchForAServer : public testing::Test, private Link {
+ public:
+  void wait_for(Duration span) { search.advance(time += span); }
+  void refuse(const std::string& address, Cause cause, const std::string& named = {}) {
+    search.on_greeted(dialed.at(address), time);
+    search.on_failure(dialed.at(address), {.cause = cause, .holder = named}, time);
+    search.advance(time);
+  }
+  void welcome(const std::string& address, std::uint64_t history = 1) {
+    std::ignore = search.on_welcome(dialed.at(address), history);
+  }
+
+  Time time;
+  std::map<std::string, std::uint64_t> dialed;
+  Search search{*this, {"a", "b", "c"}, std::nullopt};
+
+ private:
+  void SetUp() override { search.advance(time); }
+  void start(Listener& /*listener*/) override {}
+  void stop() override {}
+  void connect(Attempt attempt, const std::string& address) override {
+    EXPECT_TRUE(dialed.emplace(address, attempt).second);
+  }
+  void send(Attempt /*attempt*/, Buffer /*frame*/) override {}
+  void disconnect(Attempt attempt) override {
+    std::erase_if(dialed, [&](const auto& entry) { return entry.second == attempt; });
+  }
+  Time now() override { return time; }
+  std::uint64_t random() override { return Duration(60ms).count(); }
+  void wait(std::unique_lock<std::mutex>& /*lock*/, Time /*deadline*/) override {}
+  void wake() override {}
+};
+
+TEST_F(SearchForAServer, DialsTheOthersIfTheFirstIsSilentAndKeepsOnlyTheOneThatWelcomes) {
+  EXPECT_THAT(dialed, ElementsAre(Key("a")));
+  wait_for(100ms);
+  EXPECT_EQ(dialed.size(), 3U);
+  welcome("c");
+  EXPECT_THAT(dialed, ElementsAre(Key("c")));
+}
+
+TEST_F(SearchForAServer, FollowsARedirectAtOnceButNotRoundInACircle) {
+  refuse("a", Cause::not_primary, "d");
+  EXPECT_THAT(dialed, ElementsAre(Key("d")));
+  refuse("d", Cause::not_primary, "a");
+  EXPECT_THAT(dialed, ElementsAre());
+}
+
+TEST_F(SearchForAServer, LeavesTheOthersAloneWhileASuccessorTakesOver) {
+  welcome("a");
+  search.anticipate("b", time);
+  search.suspend(time);
+  refuse("a", Cause::leaving, "b");
+  wait_for(900ms);
+  EXPECT_THAT(dialed, ElementsAre(Key("b")));
+  wait_for(100ms);
+  EXPECT_EQ(dialed.size(), 3U);
+}
+
+TEST_F(SearchForAServer, IsDeniedByThePrimaryButNotByOneWrongKey) {
+  search.on_failure(dialed.at("a"), {Cause::denied, "its key differs"}, time);
+  EXPECT_EQ(search.trouble().cause, Cause::unavailable);
+  wait_for(0ms);
+  refuse("b", Cause::denied);
+  EXPECT_EQ(search.trouble().cause, Cause::denied);
+}
+
+TEST_F(SearchForAServer, PassesOverASingleServerOfItsClustersHistoryUnlessThatWasDissolved) {
+  search.on_members(dialed.at("a"), {{"a", "b", "c"}}, time);
+  welcome("a", 7);
+  search.give_up({Cause::unavailable, {}}, time);
+  wait_for(100ms);
+  EXPECT_TRUE(search.predates_cluster(dialed.at("a"), 7));
+  EXPECT_FALSE(search.predates_cluster(dialed.at("a"), 8));
+  search.on_members(dialed.at("a"), {}, time);
+  EXPECT_FALSE(search.predates_cluster(dialed.at("a"), 7));
+}
+
+}  // namespace
+}  // namespace strake::client

@@ -1,0 +1,2 @@
+strake_test(cluster_rules_test SIMULATED strake_sim_cluster)
+target_sources(cluster_rules_test PRIVATE ../actor.cpp)

@@ -1,0 +1,254 @@
+// Copies of the store, and damage that the other members mend.
+#include "rules/cluster/under_load.hpp"
+#include "store/state/root.hpp"
+
+namespace strake::sim {
+namespace {
+
+class P7 : public ClusterStage {};
+
+TEST_F(P7, AMemberWhoseStoreIsDamagedTakesACopy) {
+  write(p, "1");
+  c.stop(Crash::kill);
+  std::ranges::fill(c.disk().contents("state/root"), std::byte{});
+  c.sound = false;
+  expect_recovery();
+  EXPECT_EQ(copies(c), 1);
+}
+
+// The primary's pages have all rotted, and it has none in memory.
+class RottedPages : public ClusterStage {
+ protected:
+  RottedPages() {
+    write(p, "1");
+    for (int i = 0; i < 60; ++i) write(q, std::string(1500, 'q'));
+    pass(10s);
+    rot(a);
+    EXPECT_EQ(cluster.primary()->switch_over("a"), std::nullopt);
+    EXPECT_TRUE(soon([&] { return serves(a) && cluster.whole(); }));
+  }
+  void rot(Node& node) {
+    node.stop(Crash::kill);
+    std::ranges::fill(node.disk().contents("pages/images"), std::byte{1});
+    node.start();
+    EXPECT_TRUE(soon([&] { return cluster.whole(); }));
+  }
+};
+
+TEST_F(RottedPages, AreMendedBeforeTheirReaderIsAnswered) {
+  EXPECT_EQ(truth(p), "1");
+  EXPECT_EQ(a.store()->status().damage, "");
+  EXPECT_GT(notes(a, "pages mended"), 0);
+  EXPECT_TRUE(serves(a));
+  expect_recovery();
+}
+
+TEST_F(RottedPages, AreMendedFromTheOneStandbyThatHasThem) {
+  rot(b);
+  EXPECT_EQ(truth(p), "1");
+}
+
+TEST_F(RottedPages, AreReportedAtOnceIfNoMemberHasThem) {
+  for (const Node& from : members()) {
+    for (const Node& to : members()) {
+      intercept<cluster::PageCopies>(from, to, [](const auto& /*copies*/) { return Fate::lose; });
+    }
+  }
+  rot(b);
+  rot(c);
+  heal();
+  auto read = client().start_read(p);
+  EXPECT_TRUE(read.done_within(500ms));
+  EXPECT_THROW(read.get(), Corrupt);
+}
+
+class RottedLog : public ClusterStage {
+ protected:
+  // Two blocks, which is more than parity makes up for.
+  void rot(Node& node, std::uint64_t address) {
+    const std::uint64_t size = cluster.options.store.segment_bytes;
+    for (const std::uint64_t at : {address, address + block_size}) {
+      node.disk().contents(fmt::format("log/segment-{:016x}", at / size))[at % size] ^=
+          std::byte{1};
+    }
+    node.sound = false;
+  }
+  // Gives the address of a group that `c` lacks.
+  std::uint64_t write_without_c() {
+    drop(c);
+    const std::uint64_t address = log_of(a).forced.address;
+    write(p, "1");
+    write(q, "1");
+    return address;
+  }
+};
+
+TEST_F(RottedLog, OfThePrimaryIsMendedFromOneStandbyForTheOther) {
+  rot(a, write_without_c());
+  expect_recovery();
+  EXPECT_EQ(notes(a, "log mended"), 1);
+  EXPECT_EQ(copies(c), 0);
+}
+
+TEST_F(RottedLog, OnBothOthersCostsAStandbyItsStoreOnlyForACopyThatOpens) {
+  for (Node* node : {&a, &b}) {
+    stall_disk(*node, [](const SimDisk::Operation& operation) {
+      return operation.name.starts_with("state/journal") &&
+             operation.kind == SimDisk::Operation::Kind::write;
+    });
+  }
+  const std::uint64_t address = write_without_c();
+  rot(a, address);
+  rot(b, address);
+  c.start();
+  pass(20s);
+  EXPECT_GT(notes(b, "cannot send c a copy"), 0);
+  EXPECT_EQ(copies(c), 0);
+  expect_recovery();  // Their checkpoints pass the damage.
+  EXPECT_EQ(copies(c), 1);
+}
+
+TEST_F(RottedLog, AtItsEndIsSentAgain) {
+  const std::uint64_t address = log_of(c).forced.address;
+  write(p, "1");
+  c.stop(Crash::kill);
+  rot(c, address);
+  expect_recovery();
+  EXPECT_EQ(copies(c), 0);
+}
+
+class Copies : public UnderLoad {};
+
+TEST_F(Copies, NoneIsNeededForDamageToLogThatTheCheckpointRestsOn) {
+  const auto root = [&] { return storage::read_root(*c.image().disk); };
+  while (root().log_end < root().replay.resume.address + 8 * block_size) pass(1ms);
+  c.stop(Crash::kill);
+  stop_load();
+  const std::uint64_t size = cluster.options.store.segment_bytes;
+  const std::uint64_t address = root().replay.resume.address;
+  auto& segment = c.disk().contents(fmt::format("log/segment-{:016x}", address / size));
+  std::ranges::fill(segment, std::byte{});
+  c.sound = false;
+  c.start();
+  ASSERT_TRUE(soon([&] { return cluster.whole(); }));
+  EXPECT_GT(notes(c, "log mended"), 0);
+  EXPECT_EQ(copies(c), 0);
+}
+
+TEST_F(Copies, NoneIsNeededThoughTheOthersRestartWhileAStandbyIsAway) {
+  const std::uint64_t left_at = log_of(c).forced.address;
+  c.stop(Crash::power_loss);
+  ASSERT_TRUE(soon([&] { return log_of(a).forced.address > left_at + held_log / 2; }));
+  stop_load();
+  pass(5s);
+  ASSERT_LT(a.store()->status().log_bytes, held_log / 8);
+  stop_all();
+  a.start();
+  b.start();
+  pass(5s);
+  expect_recovery();
+  EXPECT_EQ(copies(c), 0);
+}
+
+TEST_F(Copies, OneGoesOnThroughAFailover) {
+  c.stop(Crash::power_loss);
+  c.empty_disk();
+  bool halfway = false;
+  intercept<cluster::Copy>(b, c, [&](const cluster::Copy& copy) {
+    halfway |= copy.number == 20;
+    return halfway && term() == 1 ? Fate::lose : Fate::pass;
+  });
+  c.start();
+  ASSERT_TRUE(soon([&] { return halfway; }));
+  a.stop(Crash::power_loss);
+  EXPECT_TRUE(soon([&] { return serves(b); }));
+  EXPECT_EQ(copies(c), 1);
+  heal();
+}
+
+TEST_F(P7, TwoMembersThatAreSlowToRecoverDoNotUnseatEachOtherForEver) {
+  drop(c);
+  for (Node* node : {&a, &b}) {
+    node->before_disk = [this](const SimDisk::Operation& operation) {
+      if (operation.name == "state/root") pass(100ms);
+      return false;
+    };
+  }
+  ASSERT_EQ(a.switch_over("b"), std::nullopt);
+  EXPECT_TRUE(soon([&] { return serves(b); }));
+  EXPECT_EQ(term(), 2U);
+}
+
+TEST_F(P7, AMemberThatRestartsInTheMiddleOfACopyTakesAnother) {
+  c.stop(Crash::kill);
+  c.empty_disk();
+  intercept<cluster::Copy>(
+      b, c, [&](const cluster::Copy& copy) { return copy.number < 2 ? Fate::pass : Fate::hold; });
+  c.start();
+  ASSERT_TRUE(soon([&] { return copies(c) == 1; }));
+  pass(100ms);
+  restart(c);
+  pass(500ms);
+  expect_recovery();
+  EXPECT_EQ(notes(c, "is in doubt"), 0);
+}
+
+TEST_F(P7, ACopyThatOpensOutlastsAPowerCutThoughItsWriterWasKilled) {
+  c.stop(Crash::kill);
+  c.empty_disk();
+  bool has_root = false;
+  c.before_disk = [&](const SimDisk::Operation& operation) {
+    using Kind = SimDisk::Operation::Kind;
+    has_root |= operation.kind == Kind::rename && operation.name == "state/root-of-copy";
+    if (has_root && operation.kind == Kind::force_folder) c.crash(Crash::kill);
+    return false;
+  };
+  c.start();
+  ASSERT_TRUE(soon([&] { return !c.running(); }));
+  expect_recovery();
+  for (int cut = 0; cut < 8; ++cut) {
+    c.disk().random();
+    EXPECT_NE(c.image().disk->open("state/root"), nullptr);
+  }
+}
+
+TEST_F(P7, AMemberThatHasTheDurableLogKeepsItsStore) {
+  intercept<cluster::Append>(a, c, [&](cluster::Append append) {
+    append.out_of_reach = true;
+    c.process().post([append](auto& member, Time now) { member.on_message("a", append, now); });
+    return Fate::lose;
+  });
+  pass(3s);
+  EXPECT_EQ(copies(c), 0);
+}
+
+TEST_F(P7, AReplacedMemberStaysOut) {
+  Node& d = cluster.node("d");
+  drop(c);
+  cluster.join(d, "c");
+  ASSERT_TRUE(soon([&] { return cluster.whole(); }));
+  c.start();
+  write(p, "1");
+  a.stop(Crash::power_loss);
+  EXPECT_EQ(truth(p), "1");
+  pass(5s);
+  EXPECT_EQ(in_sync(), (Names{"b", "d"}));
+}
+
+TEST_F(P7, AMemberWhoseListHasGoneBackLearnsOfTheReplacement) {
+  Node& d = cluster.node("d");
+  DiskImage old = a.image();
+  drop(c);
+  cluster.join(d, "c");
+  ASSERT_TRUE(soon([&] { return cluster.whole(); }));
+  write(p, "1");
+  restart_on(a, std::move(old));
+  restart(b);
+  restart(d);
+  c.start();
+  EXPECT_EQ(truth(p), "1");
+  EXPECT_TRUE(soon([&] { return in_sync() == Names{"a", "b", "d"}; }));
+}
+
+}  // namespace
+}  // namespace strake::sim

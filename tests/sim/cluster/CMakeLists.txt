@@ -1,0 +1,1 @@
+strake_library(strake_sim_cluster strake_sim strake_cluster)

@@ -1,0 +1,240 @@
+#include "sim/cluster/member_process.hpp"
+
+#include "base/check.hpp"
+#include "sim/cluster/cluster.hpp"
+
+namespace strake::sim {
+
+using cluster::Member;
+
+namespace {
+
+bool takes_clients(cluster::Role role) {
+  return role == cluster::Role::opening || role == cluster::Role::primary;
+}
+
+}  // namespace
+
+MemberProcess::MemberProcess(Node& node)
+    : node_(node),
+      scheduler_(node.cluster.scheduler),
+      options_(node.cluster.options),
+      posted_(scheduler_) {
+  options_.core.old_leases_ended = true;
+}
+
+Machine& MemberProcess::machine() { return node_.machine; }
+
+void MemberProcess::start() {
+  note("starts");
+  const auto relay = [self = shared_from_this()](auto event) {
+    return [self, event](const auto&... details) {
+      self->post([=](Member& member, Time now) { (member.*event)(details..., now); });
+    };
+  };
+  etcd_.emplace(node_.cluster.etcd, node_.name,
+                Etcd::Client::Listener{relay(&Member::on_voter), relay(&Member::on_register)});
+  cluster::Settings settings = node_.cluster.settings;
+  settings.read_lease = options_.core.read_lease;
+  member_.emplace(settings, node_.membership, node_.disk(), static_cast<cluster::Host&>(*this),
+                  *etcd_, machine().now());
+  thread([this] { run(); });
+}
+
+void MemberProcess::end(const std::string& reason, bool tell) {
+  if (std::exchange(ended_, true)) return;
+  note("ends: " + reason);
+  etcd_->end();
+  posted_.notify();
+  if (!store_) return;
+  if (tell) store_->hang_up();
+  store_->end(ServerProcess::Exit::killed, reason);
+}
+
+bool MemberProcess::has_threads() const {
+  return threads_ > 0 || (store_ && store_->has_threads());
+}
+
+void MemberProcess::bury() {
+  events_.clear();
+  member_.reset();
+  if (store_) std::exchange(store_, nullptr)->dispose();
+}
+
+void MemberProcess::thread(Action body) {
+  ++threads_;
+  scheduler_.spawn(machine(), [this, alive = shared_from_this(), body = std::move(body)] {
+    try {
+      if (!ended_) body();
+    } catch (const DiskError& error) {
+      end(error.what(), true);
+    } catch (const StorageFull& error) {
+      end(error.what(), true);
+    } catch (const Killed&) {
+      check(ended_, "only an ended process is unwound");
+    }
+    --threads_;
+  });
+}
+
+void MemberProcess::run() {
+  while (!ended_) {
+    const Time now = machine().now();
+    if (now >= member_->next_timer()) {
+      member_->on_timer(now);
+    } else if (!events_.empty()) {
+      const Call event = std::move(events_.front());
+      events_.pop_front();
+      event(*member_, now);
+    } else {
+      posted_.wait(machine().until(member_->next_timer()));
+    }
+  }
+}
+
+void MemberProcess::post(Event event) {
+  post([event = std::move(event)](Member& /*member*/, Time now) { event(now); });
+}
+
+// The file may be written just before the process dies, and the member never learn of it.
+void MemberProcess::save(const cluster::Membership& membership) {
+  std::ignore = node_.disk().free_bytes("member");
+  if (node_.membership.doubt != membership.doubt && !membership.doubt.empty() && node_.sound) {
+    node_.cluster.referee.complain("a good disk is in doubt: " + membership.doubt);
+  }
+  node_.membership = membership;
+  std::ignore = node_.disk().free_bytes("member");
+}
+
+void MemberProcess::post(Call call) {
+  if (ended_) return;
+  events_.push_back(std::move(call));
+  posted_.notify(options_.thread_latency);
+}
+
+std::uint64_t MemberProcess::random() { return scheduler_.dice().next(); }
+
+void MemberProcess::note(const std::string& event) {
+  scheduler_.trace("{} {}", node_.name, event);
+  node_.notes.push_back(event);
+}
+
+void MemberProcess::send(const cluster::Name& to, const cluster::Message& message) {
+  if (ended_) return;
+  if (const auto* report = std::get_if<cluster::Report>(&message)) {
+    report_ = *report;
+    if (report->trusted) node_.sound = true;
+  }
+  node_.cluster.wires.send(node_.name, to, message);
+  if (store() != nullptr) node_.cluster.referee.on_visible(node_.name, store_->store());
+}
+
+void MemberProcess::defer(std::function<void()> job, std::function<void(Time)> done) {
+  thread([this, job = std::move(job), done = std::move(done)]() mutable {
+    std::exchange(job, nullptr)();
+    post(std::move(done));
+  });
+}
+
+void MemberProcess::open_store(AsMember how) {
+  if (ended_) return;
+  using Exit = ServerProcess::Exit;
+  store_ = std::make_shared<MemberStore>(
+      scheduler_, *this, options_, how, [this](Exit exit, const std::string& reason) {
+        if (exit == Exit::killed) return;
+        if (exit != Exit::disk_error) node_.cluster.referee.complain("a server gave up: " + reason);
+        end(reason, true);
+      });
+  store_->start(node_.disk());
+}
+
+void MemberProcess::on_opened(Store& store) {
+  const Duration longest = node_.cluster.slowest_recovery;
+  machine().post(scheduler_.dice().scale(longest / 4, longest), [&, self = shared_from_this()] {
+    self->post([&](Member& member, Time now) { member.on_opened(store, now); });
+  });
+}
+
+void MemberProcess::on_no_store(const std::exception_ptr& error) {
+  thread([this, error] {
+    scheduler_.wait_until([this] { return !store_->has_threads(); }, 1h);
+    store_.reset();
+    post([error](Member& member, Time now) { member.on_no_store(error, now); });
+  });
+}
+
+void MemberProcess::close_store() {
+  store_->hang_up();
+  store_->end(ServerProcess::Exit::killed, "its store is closed");
+  thread([this] {
+    scheduler_.wait_until([this] { return !store_->has_threads(); }, 1h);
+    std::exchange(store_, nullptr)->dispose();
+    post(&Member::on_closed);
+  });
+}
+
+void MemberProcess::start_serving() {
+  if (ended_) return;
+  serving_ = true;
+  served_term_ = store_->store().replica().log().progress().term;
+  for (Node& other : node_.cluster.nodes) {
+    if (&other != &node_ && other.running()) other.process().disclose_lease();
+  }
+  node_.cluster.referee.on_serving(node_.name, served_term_, store_->store());
+  store_->start_serving();
+}
+
+void MemberProcess::warn_clients(const cluster::Address& heir) {
+  if (ended_) return;
+  store_->warn(heir.for_clients);
+  machine().post(15ms, [self = shared_from_this()] { self->post(&Member::on_clients_warned); });
+}
+
+void MemberProcess::stop_serving(const std::optional<cluster::Address>& successor) {
+  if (ended_) return;
+  serving_ = false;
+  if (successor) return store_->recall(successor->for_clients);
+  store_->hang_up();
+}
+
+void MemberProcess::on_leases_returned(Time last_lost) {
+  post([last_lost](Member& member, Time now) { member.on_leases_returned(last_lost, now); });
+}
+
+// It keeps a client waiting for a while, unless it knows of another member that takes clients.
+void MemberProcess::accept(Connection& connection, int tries_left) {
+  post([this, &connection, tries_left](Member& member, Time now) {
+    const cluster::Status status = member.status(now);
+    if (takes_clients(status.role) && store() != nullptr) return store_->accept_client(connection);
+    const auto primary =
+        std::ranges::find_if(status.members, takes_clients, &cluster::MemberStatus::role);
+    if ((primary == status.members.end() || status.heir == node_.name) && tries_left > 0) {
+      return machine().post(10ms, [self = shared_from_this(), &connection, tries_left] {
+        self->accept(connection, tries_left - 1);
+      });
+    }
+    const std::string address = primary == status.members.end() ? "" : primary->address.for_clients;
+    connection.receivers[to_server] = [address](Connection& from, const Packet& /*hello*/) {
+      dismiss(from, protocol::Cause::not_primary, address);
+      from.send(to_client, {Packet::Kind::close});
+    };
+    connection.send(to_client, {Packet::Kind::open});
+  });
+}
+
+bool MemberProcess::may_serve() { return member_->may_serve(machine().now()); }
+
+void MemberProcess::on_admitted(const Connection& connection, bool goodbye) {
+  Referee& referee = node_.cluster.referee;
+  if (goodbye) return referee.on_goodbye(served_term_, &connection);
+  referee.on_willing(node_.name, served_term_, &connection);
+}
+
+void MemberProcess::disclose_lease() {
+  const Duration ago = options_.core.read_lease - 1ns;
+  if (member_->may_serve(machine().now() - ago)) {
+    node_.cluster.referee.on_willing(node_.name, served_term_, nullptr, ago);
+  }
+}
+
+}  // namespace strake::sim

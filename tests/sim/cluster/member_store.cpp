@@ -1,0 +1,122 @@
+#include "sim/cluster/member_store.hpp"
+
+#include "base/codec.hpp"
+#include "sim/cluster/member_process.hpp"
+
+namespace strake::sim {
+
+using cluster::Member;
+
+void dismiss(Connection& connection, protocol::Cause cause, const std::string& address) {
+  const protocol::ServerFrame refusal =
+      protocol::Failure{.cause = cause, .message = "not the primary", .holder = address};
+  connection.send(to_client, {Packet::Kind::frame, encode(refusal)});
+}
+
+MemberStore::MemberStore(Scheduler& scheduler, MemberProcess& owner, ServerOptions options,
+                         AsMember how, OnExit on_exit)
+    : ServerProcess(scheduler, owner.machine(), std::move(options), std::move(on_exit)),
+      owner_(owner),
+      how_(how) {}
+
+void MemberStore::recover(Disk& disk) {
+  std::exception_ptr error;
+  try {
+    store_.emplace(disk, owner_.options().store, how_);
+  } catch (const Error&) {
+    error = std::current_exception();
+  }
+  if (error) return owner_.on_no_store(error);
+  run_store();
+  opened_ = true;
+  owner_.on_opened(*store_);
+}
+
+void MemberStore::halt(const std::string& reason) {
+  stopped_ = true;
+  owner_.post([reason](Member& member, Time now) { member.on_lost_commit(reason, now); });
+}
+
+void MemberStore::start_serving() {
+  serve();
+  served_ = true;
+  admit();
+}
+
+void MemberStore::accept_client(Connection& connection) {
+  accept(connection);
+  Client& client = clients_.emplace_back(&connection, connection.receivers[to_server]);
+  connection.receivers[to_server] = [this, alive = shared_from_this(), &client](
+                                        Connection& /*from*/, const Packet& packet) {
+    if (ended()) return;
+    client.inbox.push_back(packet);
+    admit(client);
+  };
+}
+
+void MemberStore::admit() {
+  for (Client& client : clients_) {
+    owner_.machine().post({}, [this, alive = shared_from_this(), &client] { admit(client); });
+  }
+}
+
+void MemberStore::admit(Client& client) {
+  while (!client.inbox.empty() && served_ && !ended() && (stopped_ || owner_.may_serve())) {
+    const Packet packet = std::move(client.inbox.front());
+    client.inbox.pop_front();
+    if (client.in_session) {
+      note_departure(client, packet);
+    } else {
+      client.in_session = !stopped_ && packet.kind == Packet::Kind::frame;
+    }
+    if (stopped_) continue;
+    if (client.in_session) owner_.on_admitted(*client.connection, false);
+    client.service(*client.connection, packet);
+  }
+}
+
+void MemberStore::note_departure(Client& client, const Packet& packet) {
+  if (packet.kind == Packet::Kind::close) {
+    last_lost_ = owner_.machine().now();
+  } else if (std::holds_alternative<protocol::Goodbye>(
+                 decode<protocol::ClientMessage>(packet.frame.bytes()).request)) {
+    owner_.on_admitted(*client.connection, true);
+  } else {
+    return;
+  }
+  client.in_session = false;
+  report_if_all_gone();
+}
+
+void MemberStore::warn(const std::string& heir) {
+  for (const Client& client : clients_) {
+    if (client.in_session) dismiss(*client.connection, protocol::Cause::moving, heir);
+  }
+}
+
+void MemberStore::recall(const std::string& successor) {
+  stopped_ = recalling_ = true;
+  for (const Client& client : clients_) {
+    dismiss(*client.connection, protocol::Cause::leaving, successor);
+  }
+  admit();
+  report_if_all_gone();
+}
+
+void MemberStore::report_if_all_gone() {
+  if (!recalling_ || std::ranges::any_of(clients_, &Client::in_session)) return;
+  recalling_ = false;
+  owner_.on_leases_returned(last_lost_);
+}
+
+void MemberStore::dispose() {
+  for (Client& client : clients_) client.service = nullptr;
+  bury();
+}
+
+void MemberStore::hang_up() {
+  stopped_ = true;
+  for (const Client& client : clients_) client.connection->send(to_client, {Packet::Kind::close});
+}
+
+}  // namespace strake::sim
