@@ -1,14 +1,12 @@
 """`strake cluster`, as an operator uses it."""
 
-import json
 import os
-import shutil
 import signal
 from pathlib import Path
 
 from machines import PORT, Cluster, Counting, runtime_directory, take_own_network
 
-from harness import HANG_TIME, Server, cli, succeed, within
+from harness import HANG_TIME, Server, attempt, cli, succeed, within
 
 
 def test_a_database_becomes_a_cluster_on_one_machine():
@@ -21,9 +19,9 @@ def test_a_database_becomes_a_cluster_on_one_machine():
     try:
         succeed(cli("cluster", "start", "yard", "--port", PORT + 100, "--memory", "256MiB"))
         os.environ["STRAKE_URL"] = succeed(cli("user", "add", "yard", "ann"))
-        lost = json.loads(succeed(cli("cluster", "status", "yard", "--json")))["primary"]
-        os.kill(int(Path(f"yard/{lost}.pid").read_text()), signal.SIGKILL)
-        shutil.rmtree(f"yard/{lost}")
+        succeed(cli("cluster", "switchover", "yard", "--to", "server-1"))
+        os.kill(int(Path("yard/server-1.pid").read_text()), signal.SIGKILL)
+        succeed(attempt("flock", "yard/server-1.pid", "rm", "-r", "yard/server-1"))
         assert succeed(cli("get", "part")) == "steel"
         succeed(cli("cluster", "start", "yard"))
         succeed(cli("cluster", "stop", "yard"))
@@ -49,9 +47,10 @@ def test_mistakes_are_refused_and_change_nothing():
         (["replace", first.name, "new", *free], 2),
         (["replace", "server-9", "new", *free], 3),
         (["switchover", "--to", "server-9"], 3),
-        (["vouch"], 2),
     ]:
         assert cluster.cli("cluster", *command).returncode == code, command
+    # During a takeover it is no mistake.
+    assert within(HANG_TIME, lambda: cluster.cli("cluster", "vouch").returncode == 2)
     assert not Path("new").exists()
     cluster.await_status(lambda status: not status["problems"])
 
@@ -59,7 +58,7 @@ def test_mistakes_are_refused_and_change_nothing():
 def test_a_standby_reports_the_cluster_in_its_metrics_and_health():
     cluster = Cluster().form()
     _, standby, other = cluster.roles()
-    assert "\nstrake_cluster_members 3\n" in standby.fetch("/metrics")
+    assert within(HANG_TIME, lambda: "\nstrake_cluster_members 3\n" in standby.fetch("/metrics"))
     other.kill()
     cluster.await_problem(other.name)
     assert within(HANG_TIME, lambda: f"{other.name} is out of sync" in standby.fetch("/health"))
@@ -68,12 +67,8 @@ def test_a_standby_reports_the_cluster_in_its_metrics_and_health():
 def test_a_cluster_goes_back_to_one_server_under_its_clients():
     cluster = Cluster().form()
     counting = Counting(cluster.url)
-    primary, standby, _ = cluster.roles()
-    assert cli("cluster", "dissolve", standby.folder).returncode == 2
-    succeed(cli("cluster", "dissolve", primary.folder))
-    for machine in cluster.machines:
-        assert machine.process.wait(HANG_TIME) == 0
-    assert cli("serve", standby.folder).returncode == 15
+    primary = cluster.dissolve()
+    assert cli("serve", cluster.others(primary)[0].folder).returncode == 15
     primary.flags = ["--listen", primary.address]
     primary.start()
     counting.audit()
@@ -83,9 +78,9 @@ def test_a_cluster_goes_back_to_one_server_under_its_clients():
 
 def test_dissolving_names_the_standby_that_it_could_not_stop():
     cluster = Cluster().form()
-    primary, standby, _ = cluster.roles()
+    _, standby, _ = cluster.roles()
     with standby.frozen():
         cluster.await_problem(standby.name)
-        done = cli("cluster", "dissolve", primary.folder)
-    assert done.returncode == 0, done.stderr
-    assert f"{standby.name} did not answer" in done.stderr
+        assert cli("cluster", "dissolve", standby.folder).returncode == 2
+        cluster.dissolve(standby)
+    assert f"{standby.name} did not answer" in cluster.said

@@ -8,7 +8,7 @@ from pathlib import Path
 from machines import Cluster, Counting
 
 import strake
-from harness import BIN, HANG_TIME, cli, make_objects, read, succeed, within, write
+from harness import BIN, HANG_TIME, cli, fill, make_objects, read, small_disk, succeed, within, write
 
 
 def test_no_commit_is_lost_or_repeated_however_the_primary_goes():
@@ -92,27 +92,42 @@ def test_a_backup_carries_on():
     succeed(cli("verify", "backup"))
 
 
-def test_a_long_view_outlasts_many_switchovers():
-    cluster = Cluster().form()
-    parts = make_objects(cluster.connect(), 50, os.urandom(7000))
-    db, runs = cluster.connect(timeout=3, cache_bytes=0), []
+def test_a_put_that_a_failover_aborts_is_made_again():
+    cluster = Cluster(wired=True).form()
+    put = subprocess.Popen(
+        [BIN / "strake", "put", "part", "--url", cluster.url],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    )
+    assert within(HANG_TIME, lambda: "strake put" in cluster.cli("status", "--json").stdout)
+    cluster.cut_off(cluster.primary())
+    ids = put.communicate("saved", HANG_TIME)[0]
+    assert put.returncode == 0
+    assert cluster.get("part") == "saved"
+    assert succeed(cluster.cli("outcome", ids)).startswith("committed")
+    assert all(succeed(cluster.cli("outcome", one)) == "aborted" for one in ids.split()[:-1])
 
-    def check(view):
-        runs.append(view.read(parts[0]))
-        if len(runs) <= 4:
-            within(1, lambda: False)  # Together they outlast the timeout, and none does alone.
-            cluster.switch_over()
-        return view.read_many(parts)
 
-    assert len(db.view(check)) == len(parts)
-    assert len(runs) == 5
+def test_a_full_standby_is_named_and_commits_go_on():
+    cluster, disk = Cluster(), small_disk("200m")
+    full = cluster.machines[2]
+    full.folder = disk / "db"
+    db = cluster.form().connect()
+    fill(disk)
+    for number in range(10):
+        make_objects(db, 1000, os.urandom(7000), file=f"parts {number}")
+    status = cluster.await_problem(f"{full.name} is out of sync: its disk is full")
+    assert "commits are refused" not in str(status) + full.fetch("/health")
+    (disk / "filler").unlink()
+    cluster.await_status(lambda status: not status["problems"])
 
 
 def test_an_etcd_that_dies_is_replaced_and_one_that_hangs_is_reported():
     cluster = Cluster().form()
     cluster.put("part", "saved")
     primary, standby, _ = cluster.roles()
-    hung = standby.etcd()
+    hung = standby.await_etcd()
     os.kill(hung, signal.SIGSTOP)
     cluster.await_problem(f"{standby.name}'s etcd")
     cluster.await_status(lambda status: not status["can_lose_one"])
@@ -126,7 +141,7 @@ def test_an_etcd_that_dies_is_replaced_and_one_that_hangs_is_reported():
 def test_etcd_inherits_no_settings():
     os.environ.update(ETCD_NAME="default", ETCD_FORCE_NEW_CLUSTER="true")
     cluster = Cluster().form()
-    assert len(cluster.status()["etcd_voters"]) == 3
+    assert len(cluster.await_whole()["etcd_voters"]) == 3
 
 
 def test_a_primary_that_clients_cannot_reach_gives_way():
@@ -134,4 +149,5 @@ def test_a_primary_that_clients_cannot_reach_gives_way():
     cluster.machines[0].flags = ["--listen", "127.0.0.1:0"]
     cluster.grow(cluster.begin())
     cluster.put("part", "saved")
-    assert cluster.await_problem("server-1 is in trouble")["primary"] != "server-1"
+    cluster.await_problem("server-1 is in trouble")
+    cluster.await_status(lambda status: status["primary"] in ("server-2", "server-3"))

@@ -5,6 +5,7 @@ import ctypes
 import functools
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -60,6 +61,11 @@ class Machine:
         yield
         self.process.send_signal(signal.SIGCONT)
 
+    def await_etcd(self):
+        seen = []
+        assert within(HANG_TIME, lambda: seen.append(self.etcd()) or seen[-1])
+        return seen[-1]
+
     def etcd(self):
         """The id of its process, if it has one."""
         for children in Path(f"/proc/{self.process.pid}/task").glob("*/children"):
@@ -103,6 +109,12 @@ class Machine:
     def empty(self):
         shutil.rmtree(self.folder)
 
+    def serve_alone(self):
+        """As a single server, on a folder that looks as a volume's snapshot would."""
+        succeed(cli("adopt", self.folder, "--current"))
+        self.flags = ["--listen", self.address]
+        self.start()
+
     def plug_in(self):
         """Gives it a network of its own, on the test's bridge."""
         self._holder = subprocess.Popen(
@@ -136,7 +148,7 @@ class Cluster:
         os.environ["RUNTIME_DIRECTORY"] = str(runtime_directory())
         subnet = "192.0.2" if wired else "127.{}.{}".format(*divmod(256 + os.getpid() % 65000, 256))
         self.machines = [Machine(number, f"{subnet}.{number}") for number in (1, 2, 3)]
-        self.url = self.first_url = None
+        self.url = self.first_url = self.said = None
         harness.ON_FAILURE.append(self._show_logs)
         if wired:
             skip_without(take_own_network() and shutil.which("nft"), "networks of its own, and nft")
@@ -214,6 +226,22 @@ class Cluster:
         done = self.cli("cluster", "switchover", *flags)
         assert done.returncode == 0, done.stderr
 
+    def dissolve(self, *absent):
+        """Gives the survivor. If a failover gets in the way, this does as the command says."""
+        for _ in range(10):
+            survivor = self.primary()
+            self.said = (done := cli("cluster", "dissolve", survivor.folder)).stderr
+            if done.returncode == 0:
+                assert all(one.process.wait(HANG_TIME) == 0 for one in self.others(*absent))
+                return survivor
+            assert re.search("does not serve|neither standby|did not stop as expected", done.stderr), done.stderr
+            for machine in self.others(*absent) if "`retired`" in done.stderr else []:
+                if "is being dissolved" in machine.log().split(" ready on ")[-1]:
+                    machine.process.wait(HANG_TIME)
+                    (machine.folder / "retired").unlink(missing_ok=True)
+                    machine.start()
+        raise AssertionError(done.stderr)
+
     def cut_off(self, machine):
         machine.deaf_to(*self.others(machine))
         for other in self.others(machine):
@@ -229,7 +257,7 @@ class Cluster:
     def put(self, name, value):
         done = self.cli("put", name, input=value)
         assert done.returncode == 0, done.stderr
-        return done.stdout.strip()
+        return done.stdout.split()[-1]
 
     def get(self, name):
         done = self.cli("get", name)

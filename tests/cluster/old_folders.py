@@ -21,7 +21,8 @@ def test_an_old_folder_and_a_member_that_was_off_wait_for_the_third():
     a.start()
     c.start()
     assert cluster.refuses_to_serve()
-    refusal = cluster.cli("cluster", "vouch", timeout=2)
+    cluster.await_problem("In doubt")
+    refusal = cluster.cli("cluster", "vouch")
     assert refusal.returncode != 0
     assert "copy" in refusal.stderr
     b.start()
@@ -66,6 +67,23 @@ def test_a_member_that_is_alone_needs_an_operator_after_a_crash_or_on_an_older_l
     assert cluster.refuses_to_serve()
 
 
+def test_a_member_that_is_alone_does_not_serve_a_folder_that_lacks_only_a_revocation():
+    cluster = Cluster()
+    first = cluster.begin()
+    cluster.put("part", "saved")
+    succeed(cli("user", "add", first.folder, "ann"))
+    first.stop()
+    put_back = first.snapshot()
+    first.start()
+    cluster.primary()
+    succeed(cli("user", "revoke", first.folder, "ann"))
+    first.stop()
+    put_back()
+    succeed(cli("adopt", first.folder, "--current"))
+    first.start()
+    assert cluster.refuses_to_serve()
+
+
 def test_clients_pass_over_a_folder_from_before_the_cluster():
     cluster = Cluster()
     first = cluster.machines[0]
@@ -74,10 +92,54 @@ def test_clients_pass_over_a_folder_from_before_the_cluster():
     cluster.form().put("part", "saved")
     first.kill()
     put_back()
-    succeed(cli("adopt", first.folder, "--current"))
-    first.flags = ["--listen", first.address]
+    first.serve_alone()
+    assert cluster.get("part") == "saved"
+
+
+def test_clients_pass_over_a_folder_from_between_two_clusters():
+    cluster = Cluster().form()
+    cluster.put("part", "old")
+    first, earlier_url = cluster.dissolve(), cluster.url
+    for machine in cluster.others(first):
+        machine.empty()
+    put_back = first.snapshot()
+    first.enter("init")
+    first.start()
+    cluster.grow(first).put("part", "acknowledged")
+    assert succeed(cli("get", "part", "--url", earlier_url)) == "acknowledged"
+    first.kill()
+    put_back()
+    first.serve_alone()
+    assert cluster.get("part") == "acknowledged"
+
+
+def test_clients_pass_over_an_earlier_history_but_follow_a_restore():
+    cluster = Cluster()
+    first = cluster.machines[0]
+    succeed(cli("init", first.folder))
+    put_back = first.snapshot()
+    succeed(cli("adopt", first.folder, "--new-history"))
+    cluster.form().put("part", "saved")
+    succeed(cluster.cli("backup", "backup"))
+    first.kill()
+    put_back()
+    first.serve_alone()
+    assert cluster.get("part") == "saved"
+    for machine in cluster.machines:
+        machine.kill()
+    first.empty()
+    succeed(cli("restore", "backup", first.folder))
     first.start()
     assert cluster.get("part") == "saved"
+
+
+def test_a_member_that_is_alone_may_be_stopped_as_soon_as_it_has_started():
+    cluster = Cluster()
+    first = cluster.begin()
+    for _ in range(3):
+        first.stop()
+        first.start()
+    cluster.put("part", "saved")
 
 
 def test_a_folder_that_lost_its_member_file_is_no_single_server():

@@ -1,5 +1,8 @@
 """Members that cannot hear each other, while clients reach them all."""
 
+import re
+from pathlib import Path
+
 from machines import Cluster, Counting, Machine
 
 import strake
@@ -48,7 +51,7 @@ def test_a_broken_link_costs_no_voter():
     first, second, third = sorted(cluster.machines, key=Machine.leads_etcd, reverse=True)
     cluster.switch_over("--to", third.name)
     cluster.await_whole()
-    voter = second.etcd()
+    voter = second.await_etcd()
     first.deaf_to(second)
     second.deaf_to(first)
     # The second has no leader, unless a busy machine has caused an election.
@@ -73,9 +76,36 @@ def test_accounts_change_through_any_member_that_reaches_the_primary():
     cluster.await_whole()
 
     cluster.cut_off(standby)
-    assert standby.cli("user", "revoke", standby.folder, "ann").returncode == UNAVAILABLE
+    # The outcome is unknown if it had just become the primary.
+    assert standby.cli("user", "revoke", standby.folder, "ann").returncode in (UNAVAILABLE, 6)
     cluster.heal()
     cluster.await_whole()
     primary.kill()
     succeed(standby.cli("user", "revoke", standby.folder, "ann"))
     assert cli("put", "part", "--url", url, input="hers").returncode == 5
+
+
+def test_a_member_that_missed_a_revocation_gives_that_administrator_nothing():
+    cluster = Cluster().form()
+    gone, other, lagging = cluster.machines
+    url = succeed(cli("user", "add", gone.folder, "eve", "--role", "administrator"))
+    assert within(HANG_TIME, lambda: "eve" in cli("user", "list", lagging.folder).stdout)
+    lagging.stop()
+    succeed(cli("user", "revoke", gone.folder, "eve"))
+    gone.kill()
+    other.kill()
+    lagging.start()
+    cluster.await_problem("nobody serves")
+
+    def expect_refusal(reason):
+        for command in (["replace", gone.name, "stolen", "--address", gone.address], ["vouch"]):
+            done = cli("cluster", *command, "--url", url)
+            assert not Path("stolen").exists()
+            assert re.search(reason, done.stderr), done.stderr
+
+    expect_refusal("cannot tell whether that account has been revoked")
+    other.start()  # Which may not know that the revocation in its log was durable.
+    cluster.await_problem("vouch")
+    expect_refusal("has been revoked|this cluster's administrators")
+    succeed(cli("cluster", "vouch", other.folder))
+    assert cli("get", "part", "--url", url).returncode == 5

@@ -20,9 +20,7 @@ class SearchForAServer : public testing::Test, private Link {
     search.on_failure(dialed.at(address), {.cause = cause, .holder = named}, time);
     search.advance(time);
   }
-  void welcome(const std::string& address, std::uint64_t history = 1) {
-    std::ignore = search.on_welcome(dialed.at(address), history);
-  }
+  void welcome(const std::string& address) { std::ignore = search.on_welcome(dialed.at(address)); }
 
   Time time;
   std::map<std::string, std::uint64_t> dialed;
@@ -79,15 +77,26 @@ TEST_F(SearchForAServer, IsDeniedByThePrimaryButNotByOneWrongKey) {
   EXPECT_EQ(search.trouble().cause, Cause::denied);
 }
 
-TEST_F(SearchForAServer, PassesOverASingleServerOfItsClustersHistoryUnlessThatWasDissolved) {
-  search.on_members(dialed.at("a"), {{"a", "b", "c"}}, time);
-  welcome("a", 7);
+TEST_F(SearchForAServer, PassesOverAServerOfAnEarlierGenerationThanItsCluster) {
+  search.on_members(dialed.at("a"), {{"a", "b", "c"}, 7}, time);
+  welcome("a");
   search.give_up({Cause::unavailable, {}}, time);
   wait_for(100ms);
-  EXPECT_TRUE(search.predates_cluster(dialed.at("a"), 7));
-  EXPECT_FALSE(search.predates_cluster(dialed.at("a"), 8));
-  search.on_members(dialed.at("a"), {}, time);
-  EXPECT_FALSE(search.predates_cluster(dialed.at("a"), 7));
+  EXPECT_TRUE(search.is_superseded(dialed.at("a")));
+  for (const std::uint64_t generation : {6, 7, 8}) {
+    search.on_members(dialed.at("a"), {{}, generation}, time);
+    search.on_members(dialed.at("b"), {{"a", "b", "c"}, generation}, time);
+    EXPECT_EQ(search.is_superseded(dialed.at("a")), generation < 7);
+    EXPECT_EQ(search.is_superseded(dialed.at("b")), generation < 7);
+  }
+}
+
+TEST_F(SearchForAServer, IgnoresGenerationsUntilItKnowsOfACluster) {
+  search.on_members(dialed.at("a"), {{}, 7}, time);
+  welcome("a");
+  search.give_up({Cause::unavailable, {}}, time);
+  wait_for(100ms);
+  EXPECT_FALSE(search.is_superseded(dialed.at("a")));
 }
 
 }  // namespace

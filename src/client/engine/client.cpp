@@ -220,8 +220,8 @@ void Client::welcome(Link::Attempt attempt, const protocol::Welcome& welcome) {
   if (is_session(attempt)) throw Malformed("a second welcome");
   const auto pass_over = [&](const char* why) { end_attempt(attempt, {Cause::unavailable, why}); };
   const bool discarded = left_histories_.contains(welcome.state.history);
-  if (search_.predates_cluster(attempt, welcome.state.history)) {
-    return pass_over("it serves a folder from before the cluster was made");
+  if (search_.is_superseded(attempt)) {
+    return pass_over("it serves a folder from before the cluster was made, or last replaced");
   }
   if (current_) {
     if (discarded || current_->session.witness().epoch == welcome.state.epoch) {
@@ -239,7 +239,7 @@ void Client::welcome(Link::Attempt attempt, const protocol::Welcome& welcome) {
     ++counters_.restores;
     cache_.clear();
   }
-  const Time greeted = search_.on_welcome(attempt, welcome.state.history);
+  const Time greeted = search_.on_welcome(attempt);
   // Sequences start at random, so that nobody can abort a transaction by guessing its id.
   current_.emplace(
       Current{.session = {cache_, welcome, greeted}, .next_sequence = link_->random() >> 24});

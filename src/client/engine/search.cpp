@@ -33,8 +33,8 @@ Duration jitter(std::uint64_t random, Duration first, unsigned doublings, Durati
 }
 
 Search::Search(Link& link, const std::vector<std::string>& addresses,
-               std::optional<std::uint64_t> clustered)
-    : link_(link), clustered_(clustered) {
+               std::optional<std::uint64_t> generation)
+    : link_(link), generation_(generation) {
   const Time now = link.now();
   for (const std::string& address : addresses) {
     servers_.push_back(
@@ -73,7 +73,9 @@ void Search::suspend(Time now) {
 void Search::on_greeted(Attempt attempt, Time now) { server_of(attempt).greeted = now; }
 
 void Search::on_members(Attempt attempt, const protocol::Members& members, Time now) {
-  server_of(attempt).members_listed = members.addresses.size();
+  Server& sender = server_of(attempt);
+  sender.is_member = !members.addresses.empty();
+  sender.generation = members.generation;
   // Only the primary's list is sure not to be old.
   std::erase_if(servers_, [&](const Server& server) {
     return attempt == session_ && !server.in_url && server.attempt == 0 &&
@@ -82,15 +84,13 @@ void Search::on_members(Attempt attempt, const protocol::Members& members, Time 
   for (const std::string& address : members.addresses) learn(address, now + head_start);
 }
 
-bool Search::predates_cluster(Attempt attempt, std::uint64_t history) {
-  return clustered_ == history && !server_of(attempt).members_listed;
+bool Search::is_superseded(Attempt attempt) {
+  return server_of(attempt).generation < generation_.value_or(0);
 }
 
-Time Search::on_welcome(Attempt attempt, std::uint64_t history) {
+Time Search::on_welcome(Attempt attempt) {
   const Server& chosen = server_of(attempt);
-  if (chosen.members_listed) {
-    clustered_ = chosen.members_listed == 0 ? std::nullopt : std::optional(history);
-  }
+  if (chosen.is_member || generation_) generation_ = chosen.generation;
   if (!chosen.had_last_session) ++moves_;
   session_ = attempt;
   const Time greeted = chosen.greeted.value_or(Time{});
@@ -179,7 +179,8 @@ Search::Server* Search::learn(const std::string& address, Time due) {
 void Search::dial(Server& server, Time now) {
   server.attempt = ++last_attempt_;
   server.greeted.reset();
-  server.members_listed.reset();
+  server.is_member = false;
+  server.generation = 0;
   server.due = now + connect_patience * (1 + std::min(server.failures, 3U));
   link_.connect(server.attempt, server.address);
 }

@@ -20,9 +20,9 @@ class Search {
  public:
   using Attempt = Link::Attempt;
 
-  // `clustered` is a history that is known to be a cluster's.
+  // `generation` is the cluster's, if the URL is one's.
   Search(Link& link, const std::vector<std::string>& addresses,
-         std::optional<std::uint64_t> clustered);
+         std::optional<std::uint64_t> generation);
 
   // Makes the attempts that are due, and gives up those that have taken too long.
   void advance(Time now);
@@ -33,10 +33,10 @@ class Search {
 
   void on_greeted(Attempt attempt, Time now);
   void on_members(Attempt attempt, const protocol::Members& members, Time now);
-  // Whether the server that welcomes this attempt runs on a folder from before its cluster began.
-  [[nodiscard]] bool predates_cluster(Attempt attempt, std::uint64_t history);
+  // Whether the server that welcomes this attempt is of an earlier generation than is known.
+  [[nodiscard]] bool is_superseded(Attempt attempt);
   // It is the session's from now on, and all others end. Gives the time of its Hello.
-  [[nodiscard]] Time on_welcome(Attempt attempt, std::uint64_t history);
+  [[nodiscard]] Time on_welcome(Attempt attempt);
   // These two may be called again if they throw. The second is for the session's attempt or, if
   // there is none, for all.
   void on_failure(Attempt attempt, const protocol::Failure& why, Time now);
@@ -62,7 +62,8 @@ class Search {
 
     // Of the latest attempt.
     std::optional<Time> greeted;
-    std::optional<std::size_t> members_listed;
+    bool is_member = false;
+    std::uint64_t generation = 0;
 
     std::optional<protocol::Failure> trouble;  // The last, since the last session began.
     bool impostor = false;                     // That was the wrong key.
@@ -77,7 +78,7 @@ class Search {
 
   Link& link_;
   std::vector<Server> servers_;
-  std::optional<std::uint64_t> clustered_;
+  std::optional<std::uint64_t> generation_;  // Nothing until a cluster is known of.
   Attempt last_attempt_ = 0;
   Attempt session_ = 0;
   Attempt anticipated_ = 0;

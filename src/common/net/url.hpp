@@ -22,14 +22,14 @@ struct Address {
 
 // strake://ACCOUNT:SECRET@HOST:PORT/SERVER_KEY
 //
-// A cluster's has commas between several addresses, and ends with ?cluster=HISTORY.
+// A cluster's has commas between several addresses, and ends with ?cluster=GENERATION.
 struct Url {
   std::string account;
   std::string secret;
   Address address;
   std::string server_key;  // The public key, in lower-case hexadecimal.
   std::vector<Address> other_addresses;
-  std::optional<std::uint64_t> cluster;  // The history that was made a cluster's.
+  std::optional<std::uint64_t> cluster;  // As in protocol::Members.
 
   [[nodiscard]] std::vector<Address> addresses() const;
 

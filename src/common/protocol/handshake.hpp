@@ -41,10 +41,12 @@ struct Hello {
   std::optional<Witness> witness;
 };
 
-// From a member of a cluster, before it answers a Hello and whenever the list changes. A server
-// whose cluster was dissolved lists none.
+// From a member of a cluster, before it answers a Hello and whenever the list changes. A single
+// server sends it, with no addresses, only if it has a generation.
 struct Members {
   std::vector<std::string> addresses;  // As HOST:PORT.
+  // Rises when a cluster is made or dissolved, and with each new history.
+  std::uint64_t generation = 0;
 };
 
 // Opens a session, which lasts as long as the connection at most.

@@ -4,12 +4,20 @@
 // A member that is alone serves only on an operator's word, since it cannot tell its folder from an
 // old copy of it. `cluster init` and `cluster force` give that word ahead, for the next start, and
 // a clean stop passes it on. It is kept in this machine's shared memory and never in the folder, so
-// no disk can bring it back.
+// no disk can bring it back. It lapses, since a start on another machine cannot use it up.
 namespace strake {
 
+// What the log must end with.
+struct FirstStart {
+  CommitNumber commit = 0;
+  std::uint64_t accounts_revision = 0;
+
+  bool operator==(const FirstStart&) const = default;
+};
+
 // Throws DiskError. `folder` says which user is to have it.
-void grant_first_start(const Directory& folder, const MemberFile& member, CommitNumber newest);
-// If it was granted, ends that, and gives the commit with which the log must end.
-[[nodiscard]] std::optional<CommitNumber> take_first_start(const MemberFile& member);
+void grant_first_start(const Directory& folder, const MemberFile& member, FirstStart start);
+// If it was granted, ends that.
+[[nodiscard]] std::optional<FirstStart> take_first_start(const MemberFile& member);
 
 }  // namespace strake

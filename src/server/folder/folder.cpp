@@ -9,6 +9,7 @@
 #include "folder/archive_link.hpp"
 #include "folder/archive_state.hpp"
 #include "folder/errors.hpp"
+#include "folder/generation.hpp"
 #include "folder/inherited_accounts.hpp"
 #include "folder/kinds.hpp"
 #include "net/crypto.hpp"
@@ -115,7 +116,8 @@ void Folder::complete(const Directory& folder, const Keys& keys) {
 }
 
 std::vector<std::string> Folder::completing_files() {
-  return {address_file, draft_of(address_file), keys_file, draft_of(keys_file)};
+  return {generation_file, draft_of(generation_file), address_file, draft_of(address_file),
+          keys_file,       draft_of(keys_file)};
 }
 
 void Folder::require_keys(const Directory& folder) {
@@ -299,6 +301,10 @@ void Folder::adopt(bool new_history) const {
     file.force();
   }
   if (directory_.remove(behind_file)) directory_.force();
+  try {
+    if (new_history) begin_generation(directory_);
+  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): only a cluster's old URLs need it.
+  }
 }
 
 std::optional<net::Address> Folder::announced() const {

@@ -13,8 +13,7 @@
 namespace strake {
 namespace {
 
-constexpr const char* dissolved_file = "dissolved";  // Empty.
-constexpr const char* retired_file = "retired";      // Likewise.
+constexpr const char* retired_file = "retired";  // Empty.
 // Empty too. Without it, a folder that lost its MemberFile would pass for a single server's.
 constexpr const char* clustered_file = "clustered";
 constexpr std::string_view member_prefix = "server-";
@@ -93,6 +92,7 @@ MemberFile MemberFile::read(const Directory& folder) {
 // Twice, so that damage to one block cannot bring an earlier value back.
 void MemberFile::write(const Directory& folder) const {
   const bool is_new = !is_in(folder);
+  if (is_new) folder.remove(retired_file);  // A crash in remove() may have left it.
   const Buffer value = encode(*this);
   SlotFile file(folder, name, value);
   for (int block = 0; block < 2; ++block) {
@@ -102,22 +102,20 @@ void MemberFile::write(const Directory& folder) const {
   if (is_new) replace_file(folder, clustered_file, "");
 }
 
-void MemberFile::remove(const Directory& folder, bool dissolved) {
-  if (dissolved) replace_file(folder, dissolved_file, "");
-  if (folder.remove(retired_file)) folder.force();
-  if (folder.remove(clustered_file)) folder.force();
-  if (folder.remove(name)) folder.force();
+void MemberFile::remove(const Directory& folder) {
+  for (const char* file : {clustered_file, name, retired_file}) {
+    if (folder.remove(file)) folder.force();
+  }
 }
-
-bool MemberFile::was_dissolved(const Directory& folder) { return folder.contains(dissolved_file); }
 
 void MemberFile::retire(const Directory& folder) { replace_file(folder, retired_file, ""); }
 
 void MemberFile::require_active(const Directory& folder) {
   if (!folder.contains(retired_file)) return;
   throw WrongFolder(
-      fmt::format("the cluster of {} was dissolved, and another member went on alone; this folder "
-                  "can be emptied",
+      fmt::format("the cluster of {} was dissolved, for one member to go on alone. If another "
+                  "serves, this folder can be emptied. If the command failed, remove the file "
+                  "`retired` from every member's folder",
                   folder.path().string()));
 }
 

@@ -31,8 +31,9 @@ inline constexpr unsigned ports_of_a_member = 4;
 struct MemberFile {
   static constexpr const char* name = "member";
 
-  std::string cluster_id;  // Random, and drawn anew by `init` and `force`.
-  cluster::Address self;   // The list of members lacks it once it has been replaced.
+  std::string cluster_id;        // Random, and drawn anew by `init` and `force`.
+  std::uint64_t generation = 0;  // As in generation.hpp.
+  cluster::Address self;         // The list of members lacks it once it has been replaced.
   cluster::Membership membership;
 
   [[nodiscard]] static bool is_in(const Directory& folder);
@@ -40,11 +41,10 @@ struct MemberFile {
   [[nodiscard]] static MemberFile read(const Directory& folder);
   // Durably. Once the file exists, this needs no room.
   void write(const Directory& folder) const;
-  // Makes the folder a single server's. If it is `dissolved`, that server tells clients so.
-  static void remove(const Directory& folder, bool dissolved);
-  [[nodiscard]] static bool was_dissolved(const Directory& folder);
+  // Makes the folder a single server's.
+  static void remove(const Directory& folder);
 
-  // Keeps a member from ever starting again, since another goes on as a single server.
+  // Keeps a member from ever starting again, since one of them goes on as a single server.
   static void retire(const Directory& folder);
   // Throws WrongFolder if it was retired.
   static void require_active(const Directory& folder);

@@ -7,6 +7,7 @@
 
 #include "folder/archive_link.hpp"
 #include "folder/errors.hpp"
+#include "folder/generation.hpp"
 #include "folder/inherited_accounts.hpp"
 #include "folder/member_file.hpp"
 #include "net/crypto.hpp"
@@ -190,10 +191,10 @@ void serve(const ServeOptions& options) {
     spdlog::info("metrics on http://{}/metrics", monitor.address().to_string());
     std::optional<StopSignals> signals(stop);
     const std::size_t capacity = connections_within(file_limit);
-    const bool dissolved = MemberFile::was_dissolved(folder.directory());
+    const protocol::Members none{.generation = generation_of(folder.directory())};
     Reception reception({.host = &engine.host(),
                          .registrar = &registrar,
-                         .members = dissolved ? std::optional(protocol::Members()) : std::nullopt});
+                         .members = none.generation != 0 ? std::optional(none) : std::nullopt});
     Door door(context, std::move(acceptor), folder, capacity, reception);
     spdlog::info("ready on {} at commit {}, with room for {} connections",
                  net::Address{endpoint.address().to_string(), endpoint.port()}.to_string(),

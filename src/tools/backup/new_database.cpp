@@ -4,6 +4,7 @@
 
 #include "folder/archive_link.hpp"
 #include "folder/folder.hpp"
+#include "folder/generation.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
 
@@ -111,6 +112,7 @@ void NewDatabase::finish(const Credentials& credentials) {
   store_.draw_ids();
   store_.close();
   folder_.expect(Folder::completing_files());
+  begin_generation(disk_.directory());
   Folder::complete(disk_.directory(), credentials.keys);
   folder_.keep();
 }

@@ -14,6 +14,7 @@ namespace {
 
 // Holds the objects that `put` creates.
 constexpr std::string_view put_file = "strake put";
+constexpr unsigned most_puts = 16;  // In case this one is what brings each server down.
 constexpr std::uint64_t output_block = std::uint64_t{8} << 20;
 
 Database connect(const Target& target, std::string label) {
@@ -32,6 +33,21 @@ void store_under(Transaction& transaction, const std::string& name, const Upload
     transaction.rebind(name, id);
   } else {
     transaction.bind(name, id);
+  }
+}
+
+// An id does not outlive its session, so each new session needs another.
+void publish(Database& database, const std::string& name, const Upload& content) {
+  for (unsigned tries = 1;; ++tries) {
+    const std::uint64_t sessions = database.counters().sessions;
+    const TransactionId id = database.new_transaction_id();
+    write_output(id.to_string() + '\n');
+    try {
+      return database.update([&](Transaction& txn) { store_under(txn, name, content); },
+                             {.id = id});
+    } catch (const Unavailable&) {
+      if (database.counters().sessions == sessions || tries == most_puts) throw;
+    }
   }
 }
 
@@ -61,10 +77,7 @@ void put(const Target& target, const std::string& name, const std::string& path)
     for (auto block = input.read(); !block.empty(); block = input.read()) {
       content.append(bytes_of(block));
     }
-    const TransactionId id = database.new_transaction_id();
-    write_output(id.to_string() + '\n');
-    database.update([&](Transaction& transaction) { store_under(transaction, name, content); },
-                    {.id = id});
+    publish(database, name, content);
   } catch (const NotFound&) {  // Only the upload can be missing.
     throw Unavailable("the connection broke, and what had been sent was discarded; run it again");
   }
@@ -88,7 +101,9 @@ void get(const Target& target, const std::string& name) {
 }
 
 void outcome(const Target& target, const std::string& id) {
-  const auto parsed = TransactionId::parse(id);
+  // Of the ids that one `put` has printed, all but the last are aborted.
+  const auto parsed =
+      TransactionId::parse(id.substr(id.rfind('\n', id.find_last_not_of('\n')) + 1));
   const Verdict verdict = connect(target, "strake outcome").outcome(parsed);
   if (verdict.outcome == Outcome::aborted) {
     write_output("aborted\n");

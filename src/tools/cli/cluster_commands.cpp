@@ -46,27 +46,20 @@ void switch_over(const server::Contact& contact, const std::string& successor) {
   if (!successor.empty() && std::ranges::none_of(before.members, is_successor)) {
     report_no_member(successor);
   }
-  cluster::Address primary = serving_primary(before).value();
-  if (primary.name != successor) {
-    // A standby that has just started is soon fit to take over.
-    const Term asked_in =
-        await_primary(contact, contact.timeout(), [&](const cluster::Status& status) {
-          primary = serving_primary(status).value();
-          std::ignore = contact.ask(primary, server::SwitchOver{successor});
-          return true;
-        }).term;
-    const auto is_later = [&](const cluster::Status& status) { return status.term > asked_in; };
-    const cluster::Address leaving = primary;
-    primary = serving_primary(await_primary(contact, contact.timeout(), is_later)).value();
-    if (successor.empty() ? primary == leaving : primary.name != successor) {
-      throw Unavailable(fmt::format("{} has taken over instead; try again", primary.name));
-    }
-  }
+  const cluster::Address leaving = serving_primary(before).value();
+  cluster::Address primary;
+  // It asks again and again, since a standby may be unfit for a moment, or a third may take over.
+  await_primary(contact, contact.timeout(), [&](const cluster::Status& status) {
+    primary = serving_primary(status).value();
+    if (successor.empty() ? primary != leaving : primary.name == successor) return true;
+    if (status.heir.empty()) std::ignore = contact.ask(primary, server::SwitchOver{successor});
+    return false;
+  });
   write_output(fmt::format("{} is the primary\n", printable(primary.name)));
 }
 
 void vouch(const server::Contact& contact) {
-  const std::vector<server::Overview> overviews = contact.survey();
+  const std::vector<server::Overview> overviews = contact.census();
   if (const auto primary = serving_primary(overviews.front().status)) {
     throw Misuse(primary->name + " is serving, so nobody need be vouched for");
   }

@@ -49,9 +49,9 @@ net::Address address_for(const Folder& folder, const std::optional<std::string>&
 void print_url(net::Url url, const Folder& folder, const std::optional<std::string>& given) {
   url.address = address_for(folder, given);
   if (MemberFile::is_in(folder.directory())) {
-    const cluster::Membership membership = MemberFile::read(folder.directory()).membership;
-    if (!given) url = at_members(std::move(url), membership);
-    url.cluster = membership.history;
+    const MemberFile file = MemberFile::read(folder.directory());
+    if (!given) url = at_members(std::move(url), file.membership);
+    url.cluster = file.generation;
   }
   write_output(url.to_string() + '\n');
 }
@@ -118,7 +118,7 @@ void serve(const server::ServeOptions& options) {
 void adopt(const std::string& folder, bool new_history) {
   const Folder database(folder);
   database.adopt(new_history);
-  if (new_history) MemberFile::remove(database.directory(), /*dissolved=*/false);
+  if (new_history) MemberFile::remove(database.directory());
   if (MemberFile::is_in(database.directory())) {
     MemberFile file = MemberFile::read(database.directory());
     if (file.membership.doubt == cluster::copied_folder_doubt) file.membership.doubt.clear();

@@ -142,7 +142,9 @@ class Starter {
     return member.role == cluster::Role::recovering || member.role == cluster::Role::copying;
   }
 
-  [[nodiscard]] server::Contact contact() const { return {Folder(member_within(top_)), 2s}; }
+  [[nodiscard]] server::Contact contact(Duration timeout = 2s) const {
+    return {Folder(member_within(top_)), timeout};
+  }
 
   void make_member(const Server& server) {
     server.daemon.await_end(0s);
@@ -153,7 +155,7 @@ class Starter {
       return furnish(server.folder, invitation, self, /*emptied=*/true);
     }
     has_grown_ = true;
-    join_cluster(contact(), server.folder, server.address(port_), {});
+    join_cluster(contact(start_patience), server.folder, server.address(port_), {});
   }
 
   // A process that has just been killed may seem to run, so each is looked at again and again.

@@ -9,6 +9,7 @@
 #include "etcd/home.hpp"
 #include "folder/errors.hpp"
 #include "folder/first_start.hpp"
+#include "folder/generation.hpp"
 #include "folder/kinds.hpp"
 #include "net/crypto.hpp"
 #include "runtime/cluster/overview.hpp"
@@ -22,7 +23,8 @@ using namespace std::chrono_literals;
 using server::Contact;
 using server::serving_primary;
 
-constexpr Duration time_to_answer = 2s;
+constexpr Duration time_to_answer = 10s;
+constexpr Duration time_to_take_over = 10s;
 constexpr Duration time_to_stop = 60s;
 
 // Gives the folder's turn.
@@ -32,9 +34,17 @@ Descriptor require_stopped(const Folder& database) {
   throw FolderInUse(fmt::format("a server is using {}; stop it first", database.path().string()));
 }
 
+StoppedDatabase::State migrate(const Folder& database) {
+  StoppedDatabase stopped(database, require_stopped(database));
+  const StoppedDatabase::State state = stopped.migrate();
+  stopped.close([](const std::string& /*why*/) {});  // A server will catch the archive up.
+  return state;
+}
+
 void make_first_member(const Folder& database, const cluster::Address& self) {
-  const protocol::Witness state = require_servable(database);
+  const StoppedDatabase::State state = migrate(database);
   const MemberFile file{.cluster_id = net::random_hex(net::secret_bytes),
+                        .generation = next_generation(database.directory()),
                         .self = self,
                         .membership = {.history = state.history,
                                        .name = self.name,
@@ -42,7 +52,7 @@ void make_first_member(const Folder& database, const cluster::Address& self) {
                                        .stage = cluster::Stage::alone}};
   const PosixDisk lock(database.directory());
   file.write(database.directory());
-  grant_first_start(database.directory(), file, state.commit);
+  grant_first_start(database.directory(), file, {state.commit, state.accounts_revision});
 }
 
 std::vector<cluster::Address> members_in(const cluster::Status& status) {
@@ -72,7 +82,7 @@ std::vector<server::Overview> await_survey(const Contact& contact) {
   for (const Time deadline = LeaseClock::now() + contact.timeout();;
        std::this_thread::sleep_for(50ms)) {
     try {
-      return contact.survey();
+      return contact.census();
     } catch (const Unavailable&) {
       if (LeaseClock::now() > deadline) throw;
     }
@@ -110,33 +120,52 @@ void require_no_data(const fs::path& path) {
 }
 
 void require_nobody_serves(const Folder& folder) {
-  std::optional<cluster::Address> primary;
-  try {
-    primary = serving_primary(Contact(folder, time_to_answer).status());
-  } catch (const Error&) {
-    return;
+  for (const Time deadline = LeaseClock::now() + time_to_take_over;;
+       std::this_thread::sleep_for(50ms)) {
+    std::vector<server::Overview> overviews;
+    try {
+      overviews = Contact(folder, time_to_answer).census();
+    } catch (const Error&) {
+      return;
+    }
+    if (const auto primary = serving_primary(overviews.front().status)) {
+      throw Misuse(primary->name + " is serving, so the cluster needs no forcing");
+    }
+    // Two that run may be in the middle of a takeover.
+    if (overviews.size() == 1 || LeaseClock::now() > deadline) return;
   }
-  if (primary) throw Misuse(primary->name + " is serving, so the cluster needs no forcing");
 }
 
-// Says whether it stopped without having known a later primary.
-bool stops_in(Term term, const Contact& contact, const cluster::Address& member,
-              const cluster::Name& survivor) {
+[[noreturn]] void give_up_dissolving(const cluster::Name& member) {
+  throw Unavailable(fmt::format(
+      "{} did not stop as expected. Remove any file named `retired` from the members' folders, "
+      "start them, and try again",
+      member));
+}
+
+// Gives its last word.
+cluster::Status retire(const Contact& contact, const cluster::Address& member) {
   try {
-    return contact.ask(member, server::Dissolve{survivor}).status.term <= term;
+    return contact.ask(member, server::Dissolve{}).status;
   } catch (const Unavailable&) {
-    return false;
+    give_up_dissolving(member.name);
   }
+}
+
+// The standbys that answered, with one that knows the primary's term last, if any does.
+std::vector<cluster::Address> standbys_in(const std::vector<server::Overview>& overviews) {
+  std::vector<cluster::Address> standbys;
+  for (auto overview = overviews.rbegin(); overview + 1 != overviews.rend(); ++overview) {
+    std::ranges::copy_if(
+        members_in(overviews.front().status), std::back_inserter(standbys),
+        [&](const cluster::Address& member) { return member.name == overview->name; });
+  }
+  return standbys;
 }
 
 }  // namespace
 
-protocol::Witness require_servable(const Folder& database) {
-  StoppedDatabase stopped(database, require_stopped(database));
-  const protocol::Witness state = stopped.migrate();
-  stopped.close([](const std::string& /*why*/) {});  // A server will catch the archive up.
-  return state;
-}
+void require_servable(const Folder& database) { migrate(database); }
 
 void require_free_ports(const net::Address& first, const char* flag) {
   net::asio::io_context context;
@@ -149,6 +178,7 @@ void furnish(const fs::path& folder, const server::Invitation& invitation,
              const cluster::Address& self, bool emptied) {
   const cluster::Membership& senders = invitation.sender.membership;
   const MemberFile file{.cluster_id = invitation.sender.cluster_id,
+                        .generation = invitation.sender.generation,
                         .self = self,
                         .membership = {.history = senders.history,
                                        .name = self.name,
@@ -213,7 +243,7 @@ std::string force_cluster(const fs::path& folder) {
   require_stopped(database);
   require_nobody_serves(database);
   database.adopt(/*new_history=*/true);
-  MemberFile::remove(database.directory(), /*dissolved=*/false);
+  MemberFile::remove(database.directory());
   make_first_member(database, self);
   return fmt::format(
       "{} now has a new history, which needs a new backup. Start it with `strake serve {}`. Empty "
@@ -221,13 +251,14 @@ std::string force_cluster(const fs::path& folder) {
       self.name, folder.string());
 }
 
-// Any commit that the primary lacks was made in a later term, which two members knew. So it is
-// enough to hear the last word of all but one, and that one can never serve alone.
+// F19. A commit that the primary lacks was made in a later term, which both standbys knew. So it is
+// enough that one of them is still in the primary's term after that has stopped. The other stops
+// first, so that no takeover can come between.
 std::string dissolve_cluster(const fs::path& folder) {
   const Folder database(folder);
   const cluster::Address self = MemberFile::read(database.directory()).self;
   const Contact contact(database, time_to_answer);
-  const std::vector<server::Overview> overviews = contact.survey();
+  const std::vector<server::Overview> overviews = contact.census();
   const cluster::Status& status = overviews.front().status;
   if (overviews.front().name != self.name || serving_primary(status) != self) {
     throw Misuse(fmt::format("{0} does not serve; first run `strake cluster switchover --to {0}`",
@@ -237,33 +268,29 @@ std::string dissolve_cluster(const fs::path& folder) {
     throw WrongFolder(
         fmt::format("{} is not the folder that {} serves", folder.string(), self.name));
   }
-  std::vector<cluster::Address> stopping;
-  std::ranges::copy_if(
-      members_in(status), std::back_inserter(stopping), [&](const cluster::Address& member) {
-        return member != self &&
-               std::ranges::count(overviews, member.name, &server::Overview::name) > 0;
-      });
-  stopping.push_back(self);
-  if (stopping.size() + 1 < status.members.size()) {
-    throw Unavailable("neither standby answers; see `strake cluster status`");
+  const std::vector<cluster::Address> standbys = standbys_in(overviews);
+  if (status.members.size() > 1 && (standbys.empty() || overviews[1].status.term != status.term)) {
+    throw Unavailable("neither standby follows it; see `strake cluster status`");
   }
 
-  for (const cluster::Address& member : stopping) {
-    if (stops_in(status.term, contact, member, self.name)) continue;
-    throw Unavailable(fmt::format(
-        "{} did not stop as expected. Remove any file named `retired` from the members' folders, "
-        "start them, and try again",
-        member.name));
+  begin_generation(database.directory());  // It needs room, so nobody has been stopped yet.
+  if (standbys.size() > 1) retire(contact, standbys.front());
+  const cluster::Status last_word = retire(contact, self);
+  if (last_word.term != status.term || (last_word.members.size() > 1 && standbys.empty())) {
+    give_up_dissolving(self.name);
+  }
+  if (!standbys.empty() && retire(contact, standbys.back()).term != status.term) {
+    give_up_dissolving(standbys.back().name);
   }
   for (const Time deadline = LeaseClock::now() + time_to_stop;
        database.announced() && LeaseClock::now() < deadline;) {
     std::this_thread::sleep_for(20ms);
   }
   const Descriptor turn = require_stopped(database);
-  MemberFile::remove(database.directory(), /*dissolved=*/true);
+  MemberFile::remove(database.directory());
   std::string unreached;
   for (const cluster::Address& member : members_in(status)) {
-    if (std::ranges::count(stopping, member) > 0) continue;
+    if (member == self || std::ranges::count(standbys, member) > 0) continue;
     unreached =
         fmt::format(" {} did not answer: stop it yourself, and never force it.", member.name);
   }

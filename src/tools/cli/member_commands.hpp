@@ -21,7 +21,6 @@ void furnish(const std::filesystem::path& folder, const server::Invitation& invi
 // Throws CannotListen unless a member could listen there.
 void require_free_ports(const net::Address& first, const char* flag);
 // Throws whatever would keep a single server from starting on it, and migrates an earlier format.
-// Gives its history and its newest commit.
-protocol::Witness require_servable(const Folder& database);
+void require_servable(const Folder& database);
 
 }  // namespace strake::cli

@@ -47,11 +47,11 @@ AccountAnswer StoppedDatabase::carry_out(const AccountRequest& request) {
   return answer_to(request, accounts_, record.has_value());
 }
 
-protocol::Witness StoppedDatabase::migrate() {
+StoppedDatabase::State StoppedDatabase::migrate() {
   if (!store_.accounts()) no_room_for_accounts().raise();
   folder_.require_keys_of(accounts_);
   folder_.add_checksum();
-  return {.history = store_.history(), .commit = store_.newest().commit()};
+  return {store_.history(), store_.newest().commit(), store_.accounts().value().revision};
 }
 
 // The record decides. Until it is durable the new keys are only a draft, and if that is left behind

@@ -11,14 +11,19 @@ namespace strake::cli {
 // that starts meanwhile waits. Calls throw what would stop a server's start.
 class StoppedDatabase {
  public:
+  struct State {
+    std::uint64_t history = 0;
+    CommitNumber commit = 0;
+    std::uint64_t accounts_revision = 0;
+  };
+
   // `turn` is the folder's. Throws FolderInUse.
   StoppedDatabase(Folder folder, Descriptor turn);
 
   [[nodiscard]] const Folder& folder() const { return folder_; }
   [[nodiscard]] AccountAnswer carry_out(const AccountRequest& request);
-  // Brings it to this release's format, as a server's start would. Gives its history and newest
-  // commit.
-  [[nodiscard]] protocol::Witness migrate();
+  // Brings it to this release's format, as a server's start would.
+  [[nodiscard]] State migrate();
   // Ends every URL.
   void replace_keys();
   // Gives the archive the changes.

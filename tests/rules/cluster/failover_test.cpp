@@ -22,6 +22,22 @@ TEST_F(Failover, FromAPrimaryThatIsCutOffFromAllButItsClients) {
   EXPECT_LT(longest_gap, 1100ms);
 }
 
+TEST_F(Failover, ManyDoNotEndALongView) {
+  Database db = world.connect(world.add_workstation("checker"), {.cache_bytes = 0, .timeout = 3s});
+  unsigned runs = 0;
+  db.view([&](View& view) {
+    EXPECT_FALSE(get(view, p).empty());
+    if (++runs <= 4) {
+      pass(1s);  // Together they outlast the timeout, and none does alone.
+      Node& successor = serves(a) ? b : a;
+      EXPECT_EQ((serves(a) ? a : b).switch_over(successor.name), std::nullopt);
+      EXPECT_TRUE(soon([&] { return serves(successor) && cluster.whole(); }));
+    }
+    EXPECT_EQ(view.lookup(std::to_string(runs)), std::nullopt);
+  });
+  EXPECT_EQ(runs, 5U);
+}
+
 TEST_F(Failover, OnRequestTakesAMoment) {
   EXPECT_EQ(a.switch_over(""), std::nullopt);
   pass(3s);

@@ -3,13 +3,25 @@
 #include <boost/asio/post.hpp>
 
 #include "net/crypto.hpp"
+#include "runtime/cluster/contact.hpp"
 #include "runtime/cluster/member_host.hpp"
 
 namespace strake::server {
+namespace {
+
+constexpr Duration time_to_confirm = std::chrono::seconds(5);
+
+protocol::Failure unconfirmed(const cluster::Name& member) {
+  return {protocol::Cause::unavailable,
+          member +
+              " cannot tell whether that account has been revoked; bring another member back, or "
+              "name a member's folder instead of a URL"};
+}
+
+}  // namespace
 
 void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& reply) {
   const auto attend = [this, greeting, reply] {
-    if (const auto refusal = refusal_of(greeting)) return reply(*refusal);
     Overview overview{.name = self_.name, .own_problems = store_.problems()};
     if (std::holds_alternative<AskInvitation>(greeting.request)) {
       overview.invitation = {grounds_.folder.keys(), file()};
@@ -23,7 +35,42 @@ void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& r
       if (dissolved_) net::asio::post(context_, leave_);  // Behind the reply.
     });
   };
-  commands_.post([this, attend] { grounds_.alarm.guard(attend); });
+  const auto inquire = [this, greeting, reply, attend] {
+    if (const auto doubt = doubt_about(greeting)) return reply(*doubt);
+    attend();
+  };
+  const auto admit = [this, greeting, reply, attend, inquire] {
+    const bool served = holds();
+    const bool settled = store_.revocations_are_settled();
+    if (const auto refusal = refusal_of(greeting)) return reply(*refusal);
+    if (greeting.account.empty() || served ||
+        std::holds_alternative<AskOverview>(greeting.request)) {
+      return attend();
+    }
+    if (!settled) return reply(unconfirmed(self_.name));
+    if (std::holds_alternative<ConfirmAccount>(greeting.request)) return attend();
+    inquiries_.post([this, inquire] { grounds_.alarm.guard(inquire); });
+  };
+  commands_.post([this, admit] { grounds_.alarm.guard(admit); });
+}
+
+// Every revocation is in the logs of all members but one at most, so of any two, one knows of it.
+std::optional<protocol::Failure> MemberHost::doubt_about(const Greeting& greeting) const {
+  cluster::Membership others = file().membership;
+  std::erase(others.members, self_);
+  if (others.members.empty()) return std::nullopt;
+  net::Url url;
+  url.account = greeting.account;
+  url.secret = greeting.secret;
+  url.server_key = net::public_key_of(grounds_.folder.keys().tls);
+  try {
+    Contact(at_members(url, others), time_to_confirm).confirm_account();
+    return std::nullopt;
+  } catch (const Denied& denial) {
+    return protocol::Failure{protocol::Cause::denied, denial.what()};
+  } catch (const std::exception&) {
+    return unconfirmed(self_.name);
+  }
 }
 
 std::optional<protocol::Failure> MemberHost::refusal_of(const Greeting& greeting) {
@@ -56,10 +103,10 @@ cluster::Member::Refusal MemberHost::carry_out(const Greeting::Request& request,
     if (!is_well_formed(adding->added)) return "that is no member's name and address";
     return member_->add_member(adding->added, adding->replaced, now);
   }
-  if (const auto* dissolving = std::get_if<Dissolve>(&request)) {
+  if (std::holds_alternative<Dissolve>(request)) {
     try {
       // This waits for the disk, but nothing else is left to do.
-      if (dissolving->survivor != self_.name) MemberFile::retire(grounds_.folder.directory());
+      MemberFile::retire(grounds_.folder.directory());
     } catch (const Error& error) {
       return error.what();
     }

@@ -12,7 +12,8 @@ namespace strake::server {
 namespace {
 
 // How much longer to wait for the others, once one member has answered.
-constexpr Duration time_for_stragglers = std::chrono::milliseconds(500);
+constexpr Duration surveys_patience = std::chrono::milliseconds(500);
+constexpr Duration census_patience = std::chrono::seconds(5);
 
 bool is_from_primary(const Overview& overview) {
   return overview.status.role == cluster::Role::primary && serving_primary(overview.status);
@@ -32,10 +33,11 @@ auto how_well_informed(const Overview& overview) {
 // One request, on its way to several members.
 class Round {
  public:
-  Round(std::string key, const Greeting& greeting, Duration timeout, bool spread)
+  Round(std::string key, const Greeting& greeting, Duration timeout,
+        std::optional<Duration> for_others)
       : key_(std::move(key)),
         greeting_(encode(greeting)),
-        spread_(spread),
+        for_others_(for_others),
         deadline_(LeaseClock::now() + timeout) {}
 
   void dial(const net::Address& member) {
@@ -73,17 +75,26 @@ class Round {
   }
 
  private:
+  void hurry() {
+    if (for_others_) deadline_ = std::min(deadline_, LeaseClock::now() + *for_others_);
+  }
+
   void take(const protocol::Failure& failure) {
-    deadline_ = std::min(deadline_, LeaseClock::now() + time_for_stragglers);
+    hurry();
     if (!refusal_ || failure.cause == protocol::Cause::denied) refusal_ = failure;
   }
 
   void take(const Overview& overview) {
-    deadline_ = std::min(deadline_, LeaseClock::now() + time_for_stragglers);
+    hurry();
     if (std::ranges::count(overviews_, overview.name, &Overview::name) > 0) return;
     overviews_.push_back(overview);
-    if (is_from_primary(overview)) expected_ = members_heard_in(overview.status);
-    if (!spread_) return;
+    if (!for_others_) {
+      expected_ = 1;
+      return;
+    }
+    if (is_from_primary(overview) && for_others_ != census_patience) {
+      expected_ = members_heard_in(overview.status);
+    }
     for (const cluster::MemberStatus& member : overview.status.members) {
       dial(port_of(member.address, Port::members));
     }
@@ -91,7 +102,7 @@ class Round {
 
   const std::string key_;
   const Buffer greeting_;
-  const bool spread_;
+  const std::optional<Duration> for_others_;
   net::asio::io_context context_{1};
   const net::TlsContext tls_ = net::TlsContext::client();
   std::map<std::string, std::shared_ptr<Wire>> wires_;  // Null once it is over.
@@ -119,9 +130,26 @@ Contact::Contact(const Folder& folder, Duration timeout)
   secret_ = file.secret(folder.keys());
 }
 
+std::vector<Overview> Contact::survey() const {
+  return ask(members_, AskOverview{}, surveys_patience);
+}
+
+std::vector<Overview> Contact::census() const {
+  return ask(members_, AskOverview{}, census_patience);
+}
+
+Overview Contact::ask(const cluster::Address& member, const Greeting::Request& request) const {
+  return ask({port_of(member, Port::members)}, request, std::nullopt).front();
+}
+
+void Contact::confirm_account() const {
+  std::ignore = ask(members_, ConfirmAccount{}, std::nullopt);
+}
+
 std::vector<Overview> Contact::ask(const std::vector<net::Address>& members,
-                                   const Greeting::Request& request, bool spread) const {
-  Round round(key_, {cluster::protocol_version, account_, secret_, request}, timeout_, spread);
+                                   const Greeting::Request& request,
+                                   std::optional<Duration> for_others) const {
+  Round round(key_, {cluster::protocol_version, account_, secret_, request}, timeout_, for_others);
   for (const net::Address& member : members) round.dial(member);
   return round.finish();
 }

@@ -14,17 +14,21 @@ class Contact {
   Contact(const Folder& folder, Duration timeout);
 
   // Asks all members at once, and any others that they name. The best informed is first.
-  [[nodiscard]] std::vector<Overview> survey() const { return ask(members_, AskOverview{}, true); }
+  [[nodiscard]] std::vector<Overview> survey() const;
+  // Likewise, but waits longer for each, since something depends on which of them run.
+  [[nodiscard]] std::vector<Overview> census() const;
   [[nodiscard]] cluster::Status status() const { return survey().front().status; }
   [[nodiscard]] Overview ask(const cluster::Address& member,
-                             const Greeting::Request& request) const {
-    return ask({port_of(member, Port::members)}, request, false).front();
-  }
+                             const Greeting::Request& request) const;
+  // Returns once any member at the URL's addresses has accepted its account.
+  void confirm_account() const;
   [[nodiscard]] Duration timeout() const { return timeout_; }
 
  private:
+  // It waits that much longer for others once one has answered. With none, one is enough.
   [[nodiscard]] std::vector<Overview> ask(const std::vector<net::Address>& members,
-                                          const Greeting::Request& request, bool spread) const;
+                                          const Greeting::Request& request,
+                                          std::optional<Duration> for_others) const;
 
   std::vector<net::Address> members_;
   std::string key_;

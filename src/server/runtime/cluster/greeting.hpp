@@ -28,6 +28,8 @@ using Post = std::variant<protocol::Failure, cluster::Message, Reach, ArchiveSta
 struct AskOverview {};
 struct AskInvitation {};
 struct Vouch {};
+// From a member that was given this account, and may have missed its revocation.
+struct ConfirmAccount {};
 
 struct SwitchOver {
   cluster::Name successor;  // Or empty, for the best standby.
@@ -38,14 +40,12 @@ struct AddMember {
   cluster::Name replaced;  // Or empty.
 };
 
-// The member takes no more part, answers and stops: for good, unless it is the survivor.
-struct Dissolve {
-  cluster::Name survivor;
-};
+// The member takes no more part, answers and stops for good.
+struct Dissolve {};
 
 struct Greeting {
-  using Request =
-      std::variant<OpenLink, AskOverview, AskInvitation, Vouch, SwitchOver, AddMember, Dissolve>;
+  using Request = std::variant<OpenLink, AskOverview, AskInvitation, Vouch, SwitchOver, AddMember,
+                               Dissolve, ConfirmAccount>;
 
   std::uint32_t protocol = cluster::protocol_version;
   std::string account;  // An administrator's, or empty if `secret` is the cluster's.

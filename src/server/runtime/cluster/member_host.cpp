@@ -29,6 +29,12 @@ std::optional<CommitNumber> newest_commit_of(const cluster::Address& member,
   return found != status.members.end() ? std::optional(found->commit) : std::nullopt;
 }
 
+std::optional<FirstStart> state_with(std::optional<CommitNumber> commit,
+                                     const std::optional<Accounts>& accounts) {
+  if (!commit || !accounts) return std::nullopt;
+  return FirstStart{*commit, accounts->revision};
+}
+
 std::optional<CommitNumber> newest_backup_in(const ArchiveState& state) {
   return state.lacks_backup ? std::nullopt : state.needed_from;
 }
@@ -40,6 +46,7 @@ MemberHost::MemberHost(const Grounds& grounds, MemberFile file, Reception& recep
     : grounds_(grounds),
       self_(file.self),
       secret_(file.secret(grounds.folder.keys())),
+      generation_(file.generation),
       leave_(std::move(leave)),
       store_(grounds, reception, door, *this),
       file_(std::move(file)),
@@ -79,16 +86,17 @@ void MemberHost::start(std::string metrics_address) {
 void MemberHost::stop() {
   context_.stop();
   thread_ = {};
-  for (JobPool* pool : {&commands_, &chores_, &jobs_}) pool->stop();
+  for (JobPool* pool : {&commands_, &inquiries_, &chores_, &jobs_}) pool->stop();
   store_.stop();
   member_.reset();
 }
 
 void MemberHost::finish() {
   const auto newest = store_.finish();
-  const bool served_alone =
-      file_.membership.stage == cluster::Stage::alone && status_.role == cluster::Role::primary;
-  if (served_alone && newest) grant_first_start(grounds_.folder.directory(), file_, *newest);
+  const auto passed_on = serving_ ? state_with(newest, store_.accounts()) : first_start_;
+  if (passed_on && file_.membership.stage == cluster::Stage::alone) {
+    grant_first_start(grounds_.folder.directory(), file_, *passed_on);
+  }
 }
 
 void MemberHost::hand_over() {
@@ -140,7 +148,7 @@ void MemberHost::note(const std::string& event) { spdlog::info("{}", event); }
 void MemberHost::set_members(const std::vector<cluster::Address>& members) {
   links_.set_members(members);
   keeper_.set_members(members);
-  protocol::Members listed;
+  protocol::Members listed{.generation = generation_};
   for (const cluster::Address& member : members) listed.addresses.push_back(member.for_clients);
   store_.list_members(std::move(listed));
 }
@@ -180,7 +188,14 @@ void MemberHost::save(const cluster::Membership& membership) {
 
 void MemberHost::open_store(AsMember how) {
   lost_commit_.reset();
+  serving_ = false;
   store_.open(how);
+}
+
+void MemberHost::start_serving() {
+  first_start_.reset();
+  serving_ = true;
+  store_.start_serving();
 }
 
 void MemberHost::on_lost_commit(const std::string& reason) {
@@ -267,9 +282,10 @@ void MemberHost::look_round(Time now) {
 }
 
 void MemberHost::use_first_start(const cluster::Status& status, Time now) {
-  if (!first_start_ || status.role == cluster::Role::recovering) return;
-  if (std::exchange(first_start_, {}) != newest_commit_of(self_, status)) return;
-  if (file().membership.stage != cluster::Stage::alone) return;
+  if (status.role == cluster::Role::recovering || std::exchange(first_start_used_, true)) return;
+  if (first_start_ != state_with(newest_commit_of(self_, status), store_.accounts()))
+    first_start_.reset();
+  if (!first_start_ || file().membership.stage != cluster::Stage::alone) return;
   if (const auto refusal = member_->vouch(now)) spdlog::warn("{}", *refusal);
 }
 

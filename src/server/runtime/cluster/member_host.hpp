@@ -1,5 +1,6 @@
 #pragma once
 #include "etcd/keeper.hpp"
+#include "folder/first_start.hpp"
 #include "runtime/cluster/links.hpp"
 #include "runtime/cluster/member_port.hpp"
 #include "runtime/cluster/store_host.hpp"
@@ -48,7 +49,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void close_store() override { store_.close(); }
   void wake_writer() override { store_.wake_writer(); }
   void wake_indexer() override { store_.wake_indexer(); }
-  void start_serving() override { store_.start_serving(); }
+  void start_serving() override;
   void resume_serving() override { store_.resume_serving(); }
   void warn_clients(const cluster::Address& heir) override { store_.warn_clients(heir); }
   void stop_serving(const std::optional<cluster::Address>& successor) override {
@@ -76,6 +77,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   // These are in commands.cpp.
   void on_command(const Greeting& greeting, const MemberPort::Reply& reply);
   [[nodiscard]] std::optional<protocol::Failure> refusal_of(const Greeting& greeting);
+  [[nodiscard]] std::optional<protocol::Failure> doubt_about(const Greeting& greeting) const;
   [[nodiscard]] cluster::Member::Refusal carry_out(const Greeting::Request& request, Time now);
 
   // These two are for any thread.
@@ -85,6 +87,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   const Grounds& grounds_;
   const cluster::Address self_;
   const std::string secret_;
+  const std::uint64_t generation_;
   const std::function<void()> leave_;
   std::string metrics_address_;
   StoreHost store_;  // It outlives the events that are never run.
@@ -101,7 +104,9 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   etcd::Keeper keeper_;
   std::unique_ptr<cluster::Member> member_;
   bool dissolved_ = false;
-  std::optional<CommitNumber> first_start_;
+  std::optional<FirstStart> first_start_;  // Until it first serves, or proves to have another log.
+  bool first_start_used_ = false;
+  bool serving_ = false;  // With the store as last opened.
   std::map<cluster::Name, Heard> heard_;
   std::optional<std::string> lost_commit_;  // Found since the store was opened.
   bool unreachable_ = false;
@@ -113,6 +118,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   JobPool jobs_;
   JobPool chores_{{"strake-chores"}};
   JobPool commands_{{"strake-commands"}};
+  JobPool inquiries_{{"strake-inquiry", 4}};  // These wait for other members' `commands_`.
   std::jthread thread_;
 };
 

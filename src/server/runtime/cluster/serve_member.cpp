@@ -62,11 +62,11 @@ void serve_member(const ServeOptions& options, const Folder& folder, Descriptor 
   {
     const Monitor monitor(options.metrics, [&] { return member.status_json(); });
     spdlog::info("metrics on http://{}/metrics", monitor.address().to_string());
-    member.start(monitor.address().to_string());
     const StopSignals signals([&] {
       member.hand_over();
       stop();
     });
+    member.start(monitor.address().to_string());  // Only now, since this takes the first start.
     spdlog::info("ready on {} as {}, with room for {} connections", address.to_string(),
                  file.self.name, capacity);
     alarm.guard([&context] { context.run(); });

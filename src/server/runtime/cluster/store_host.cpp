@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/status.hpp"
+#include "store/replica/replica.hpp"
 
 namespace strake::server {
 namespace {
@@ -16,6 +17,12 @@ using protocol::Cause;
 constexpr Duration time_for_each_warning = 500us;
 constexpr Duration longest_warning = 1s;
 constexpr Duration time_for_a_handshake = 100ms;
+
+// A full disk refuses commits only on the primary. The cluster's status names a standby's.
+StoreStatus as_standby(StoreStatus status) {
+  status.disk_full = false;
+  return status;
+}
 
 }  // namespace
 
@@ -143,11 +150,17 @@ std::optional<Accounts> StoreHost::accounts() {
   return open_ ? open_->store().accounts() : last_accounts_;
 }
 
+bool StoreHost::revocations_are_settled() {
+  const std::scoped_lock lock(mutex_);
+  return open_ && !open_->store().replica().log().has_hidden_revocation();
+}
+
 std::vector<std::string> StoreHost::problems() {
   const std::scoped_lock lock(mutex_);
   if (!open_) return {};
-  const std::string status =
-      core::Report().to_json(open_->store().status(), open_->vitals()->what_was_told());
+  const StoreStatus store = open_->store().status();
+  const std::string status = core::Report().to_json(
+      service() != nullptr ? store : as_standby(store), open_->vitals()->what_was_told());
   return nlohmann::json::parse(status).at("problems");
 }
 
@@ -168,7 +181,7 @@ std::optional<std::string> StoreHost::status_json() {
     core::HostReport host = open_->vitals()->report();
     if (grounds_.options.archive)
       host.archive = core::HostReport::Archive();  // For the log that it keeps.
-    return report.to_json(store.status(), host);
+    return report.to_json(as_standby(store.status()), host);
   }
   core::HostReport host;
   owner_.add_to(host);

@@ -95,6 +95,8 @@ class ReplicatedLog {
   [[nodiscard]] Room room() const { return parts_.space.room(); }
 
   [[nodiscard]] LogProgress progress() const;
+  // Whether a record that is not yet visible revokes or replaces accounts.
+  [[nodiscard]] bool has_hidden_revocation() const;
   // Whether the opening record is visible.
   [[nodiscard]] bool opened() const { return opened_; }
   [[nodiscard]] const std::string& halted() const { return halted_; }
@@ -172,6 +174,7 @@ class ReplicatedLog {
   std::uint64_t durable_if_marked_ = 0;
   bool leads_ = false;
   std::uint64_t opening_end_ = 0;
+  std::uint64_t revocation_end_ = 0;  // Of the last group that had one.
   bool writing_ = false;
   bool cut_ = false;  // The writer has yet to go back to `forced_`.
   bool mark_every_force_ = false;

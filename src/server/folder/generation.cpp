@@ -1,0 +1,32 @@
+#include "folder/generation.hpp"
+
+#include <charconv>
+
+#include "folder/member_file.hpp"
+#include "folder/private_file.hpp"
+
+namespace strake {
+
+std::uint64_t generation_of(const Directory& folder) {
+  try {
+    if (MemberFile::is_in(folder)) return MemberFile::read(folder).generation;
+    if (!folder.contains(generation_file)) return 0;
+    const std::string text = read_needed_file(folder, generation_file);
+    std::uint64_t generation = 0;
+    std::from_chars(text.data(), text.data() + text.size(), generation);
+    return generation;
+  } catch (const Error&) {
+    return 0;
+  }
+}
+
+std::uint64_t next_generation(const Directory& folder) {
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  return std::max<std::uint64_t>(generation_of(folder) + 1, now / std::chrono::milliseconds(1));
+}
+
+void begin_generation(const Directory& folder) {
+  replace_file(folder, generation_file, std::to_string(next_generation(folder)) + '\n');
+}
+
+}  // namespace strake

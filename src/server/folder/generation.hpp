@@ -1,0 +1,18 @@
+#pragma once
+#include "store/directory.hpp"
+
+// A folder's generation rises whenever an operator makes it the database's home: by `cluster init`,
+// `force` or `dissolve`, or by beginning a new history in it. A cluster's clients pass over a
+// server of an earlier generation than they know of. It is the time of that command, so that it
+// rises even if the command starts from a backup or an old folder.
+namespace strake {
+
+inline constexpr const char* generation_file = "generation";
+
+// Zero if there has been no such command, or its record is damaged.
+[[nodiscard]] std::uint64_t generation_of(const Directory& folder);
+[[nodiscard]] std::uint64_t next_generation(const Directory& folder);
+// Records that, for the time when the folder is no member's. Throws DiskError.
+void begin_generation(const Directory& folder);
+
+}  // namespace strake
