@@ -1,5 +1,6 @@
 """What one server promises holds when another takes its place."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -8,7 +9,19 @@ from pathlib import Path
 from machines import Cluster, Counting
 
 import strake
-from harness import BIN, HANG_TIME, cli, fill, make_objects, read, small_disk, succeed, within, write
+from harness import (
+    BIN,
+    HANG_TIME,
+    cli,
+    fill,
+    make_objects,
+    prepare_machine,
+    read,
+    small_disk,
+    succeed,
+    within,
+    write,
+)
 
 
 def test_no_commit_is_lost_or_repeated_however_the_primary_goes():
@@ -115,11 +128,13 @@ def test_a_full_standby_is_named_and_commits_go_on():
     full.folder = disk / "db"
     db = cluster.form().connect()
     fill(disk)
-    for number in range(10):
-        make_objects(db, 1000, os.urandom(7000), file=f"parts {number}")
-    status = cluster.await_problem(f"{full.name} is out of sync: its disk is full")
+    problem = f"{full.name} is out of sync: its disk is full"
+    while problem not in (status := cluster.status())["problems"]:
+        with contextlib.suppress(strake.StorageFull):  # It may be leading just now.
+            make_objects(db, 1000, os.urandom(7000), file=os.urandom(8).hex())
+    cluster.put("part", "saved")
     assert "commits are refused" not in str(status) + full.fetch("/health")
-    (disk / "filler").unlink()
+    prepare_machine("mount", "-o", "remount,size=2g", disk)
     cluster.await_status(lambda status: not status["problems"])
 
 
