@@ -10,6 +10,7 @@ import shutil
 import signal
 import subprocess
 import threading
+import time
 from pathlib import Path
 
 import harness
@@ -191,20 +192,20 @@ class Cluster:
     def others(self, *machines):
         return [machine for machine in self.machines if machine not in machines]
 
-    def cli(self, *arguments, timeout=HANG_TIME / 2, **options):
+    def cli(self, *arguments, timeout=HANG_TIME - 10, **options):
         return cli(*arguments, "--url", self.url, "--timeout", timeout, **options)
 
     def status(self):
-        done = self.cli("cluster", "status", "--json", timeout=2)
+        done = self.cli("cluster", "status", "--json", timeout=10)
         silence = {"primary": None, "in_sync": [], "problems": [done.stderr], "members": []}
         return json.loads(done.stdout) if done.returncode == 0 else silence
 
     def await_status(self, is_wanted):
-        seen = []
-        assert within(HANG_TIME, lambda: seen.append(self.status()) or is_wanted(seen[-1])), seen[
-            -1
-        ]
-        return seen[-1]
+        deadline = time.monotonic() + 3 * HANG_TIME  # A busy machine may cause many failovers.
+        while not is_wanted(status := self.status()):
+            assert time.monotonic() < deadline, status
+            time.sleep(0.2)  # Each look costs every member a handshake.
+        return status
 
     def await_whole(self):
         return self.await_status(

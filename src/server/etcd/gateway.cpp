@@ -30,8 +30,11 @@ using asio::use_awaitable;
 using asio::ip::tcp;
 using Stream = asio::ssl::stream<boost::beast::tcp_stream>;
 
-constexpr auto time_for_a_reply = 2s;
+constexpr auto time_for_a_reply = 5s;
 constexpr auto retry_interval = 50ms;
+// Each unanswered copy of a request puts off the next by this much. Every copy takes a handshake,
+// so on a busy machine retries would otherwise keep etcd from ever answering.
+constexpr Duration pause_for_each_copy = 20ms;
 constexpr std::size_t most_idle_streams = 8;  // To one member.
 constexpr auto longest_wait_for_stream = 2 * retry_interval;
 
@@ -60,6 +63,12 @@ class Gateway::Client {
   [[nodiscard]] asio::io_context& context() { return context_; }
 
   asio::awaitable<void> ask(net::Address member, Request request, OnReply on_reply) {
+    const auto asked =
+        copies_.try_emplace(member.to_string() + request.path + request.body.dump()).first;
+    Copies& copies = asked->second;
+    if (LeaseClock::now() < copies.last_sent + copies.unanswered * pause_for_each_copy) co_return;
+    copies = {copies.unanswered + 1, LeaseClock::now()};
+
     Json reply;
     std::string failure;
     try {
@@ -71,6 +80,7 @@ class Gateway::Client {
     } catch (const std::exception& error) {
       failure = error.what();
     }
+    if (--copies.unanswered == 0) copies_.erase(asked);
     if (failure.empty()) {
       on_reply(&reply, failure);
     } else {
@@ -81,6 +91,10 @@ class Gateway::Client {
   const std::vector<net::Address> members;
 
  private:
+  struct Copies {
+    int unanswered = 0;
+    Time last_sent;
+  };
   struct Pool {
     std::vector<std::unique_ptr<Stream>> idle;
     std::weak_ptr<void> connecting;  // Lives while a stream is being made.
@@ -143,6 +157,7 @@ class Gateway::Client {
   asio::ssl::context tls_{asio::ssl::context::tls_client};
   asio::io_context context_{1};
   std::map<std::string, Pool> pools_;
+  std::map<std::string, Copies> copies_;
   std::jthread thread_;
 };
 

@@ -31,10 +31,12 @@ class Gateway {
   // Drops the requests that are under way. After this, none of them calls back.
   ~Gateway();
 
-  // Does not wait. Calls back once for each member, on the gateway's thread.
+  // Does not wait. Calls back once for each member, on the gateway's thread, unless it drops a
+  // request that is being repeated too quickly.
   void post(const Request& request, OnReply on_reply);
   // Gives the first reply. A request that reaches etcd while it has no leader hangs for seconds, so
-  // this asks again every 50 ms. Throws Unavailable after `patience`, or once `stop` is requested.
+  // this asks again, ever less often. Throws Unavailable after `patience`, or once `stop` is
+  // requested.
   Json call(const Request& request, Duration patience, const std::stop_token& stop = {});
 
  private:

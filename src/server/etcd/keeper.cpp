@@ -15,8 +15,8 @@ using namespace std::chrono_literals;
 
 constexpr auto glance = 25ms;
 constexpr auto between_checks = 500ms;
-constexpr auto time_to_answer = 2s;
-constexpr auto between_promotions = 50ms;
+constexpr auto time_to_answer = 3s;
+constexpr auto between_promotions = 100ms;
 // A learner has no vote to lose, so one that gets nowhere begins again.
 constexpr auto time_to_be_promoted = 20s;
 constexpr auto rest_between_tries = 200ms;

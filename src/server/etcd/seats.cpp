@@ -6,7 +6,7 @@
 namespace strake::etcd {
 namespace {
 
-constexpr auto seat_patience = std::chrono::seconds(1);
+constexpr auto seat_patience = std::chrono::seconds(3);
 
 std::vector<Seat> seats_in(const Json& reply) {
   std::vector<Seat> seats;

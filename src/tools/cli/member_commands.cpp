@@ -279,14 +279,14 @@ std::string dissolve_cluster(const fs::path& folder) {
   if (last_word.term != status.term || (last_word.members.size() > 1 && standbys.empty())) {
     give_up_dissolving(self.name);
   }
-  if (!standbys.empty() && retire(contact, standbys.back()).term != status.term) {
-    give_up_dissolving(standbys.back().name);
-  }
   for (const Time deadline = LeaseClock::now() + time_to_stop;
        database.announced() && LeaseClock::now() < deadline;) {
     std::this_thread::sleep_for(20ms);
   }
-  const Descriptor turn = require_stopped(database);
+  const Descriptor turn = require_stopped(database);  // And so has its etcd.
+  if (!standbys.empty() && retire(contact, standbys.back()).term != status.term) {
+    give_up_dissolving(standbys.back().name);
+  }
   MemberFile::remove(database.directory());
   std::string unreached;
   for (const cluster::Address& member : members_in(status)) {

@@ -98,6 +98,9 @@ void Links::on_lost(const cluster::Name& name, const std::string& reason, Durati
 void Links::probe(Link& link) {
   events_.on_probed(link.member.name, link.failed_probes++ <= most_failed_probes);
   link.probe_at = LeaseClock::now() + probe_interval;
+  // A busy machine may be slow to finish, and would be no quicker with another.
+  if (link.probe && link.probe->bytes_read() > 0 && link.failed_probes % most_failed_probes != 1)
+    return;
   Wire::Events events{.on_frame = [&link](const Buffer& /*echo*/) { link.failed_probes = 0; },
                       .on_end = [](const std::string& /*why*/) {}};
   link.probe = std::make_shared<Wire>(context_, tls_, most_greeting_bytes, std::move(events));
