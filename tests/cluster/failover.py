@@ -38,7 +38,7 @@ def test_no_commit_is_lost_or_repeated_however_the_primary_goes():
         counting.await_progress()
         primary.start()
     counting.audit()
-    cluster.await_status(lambda status: len({one["commit"] for one in status["members"]}) == 1)
+    cluster.await_same_commit()
 
 
 def test_a_client_of_the_first_member_learns_the_others():

@@ -212,6 +212,12 @@ class Cluster:
             lambda status: status.get("can_lose_one") and len(status["in_sync"]) == 3
         )
 
+    def await_same_commit(self):
+        self.await_status(
+            lambda status: status["primary"]
+            and len({one["commit"] for one in status["members"]}) == 1
+        )
+
     def await_problem(self, words):
         return self.await_status(lambda status: any(words in one for one in status["problems"]))
 

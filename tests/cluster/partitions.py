@@ -89,7 +89,8 @@ def test_a_member_that_missed_a_revocation_gives_that_administrator_nothing():
     cluster = Cluster().form()
     gone, other, lagging = cluster.machines
     url = succeed(cli("user", "add", gone.folder, "eve", "--role", "administrator"))
-    assert within(HANG_TIME, lambda: "eve" in cli("user", "list", lagging.folder).stdout)
+    cluster.put("part", "saved")  # Its group says that the account's is durable.
+    cluster.await_same_commit()
     lagging.stop()
     succeed(cli("user", "revoke", gone.folder, "eve"))
     gone.kill()
