@@ -51,6 +51,15 @@ needed(seat_first EtcdGrowsBeforeTheSet ${growing} disk ABC rejoins)
 needed(share_stage FirstMemberLearnsThatItIsNotAlone --start init --records 3
   --omit only store empty reads "1 to AB" "1 to AC" "1 to BC" "S to ABC" joined formed ", first")
 
+set(granted ${growing} joins --foundings 2)
+needed(grant_once GrantIsUsedUp ${granted})
+needed(grant_names_log GrantIsForOneLog ${granted})
+
+set(dissolving --dissolve --foundings 0 --omit only store empty appends)
+needed(survivor_first SurvivorStopsBeforeItsWitness ${dissolving})
+needed(survivor_stays_down SurvivorIsNoLongerAMember ${dissolving})
+needed(same_epoch RestartedStandbyIsNoWitness ${dissolving})
+
 set(voters --foundings 0 --lagging-voters --omit only store rejoins)
 needed(discard_voter OldVoterNeverVotes ${voters} empty)
 needed(new_seat EmptyVoterNeverVotes ${voters} disk)

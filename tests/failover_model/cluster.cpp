@@ -46,7 +46,8 @@ bool Cluster::has_records_left() const {
 
 bool Cluster::takes_part(int i) const {
   const Stage stage = state_.at[i].stage;
-  return stage != Stage::outside && (stage != Stage::discarded || !rules().own_history);
+  return !state_.at[i].retired && stage != Stage::outside &&
+         (stage != Stage::discarded || !rules().own_history);
 }
 
 void Cluster::stand_by(int i) {
@@ -62,6 +63,7 @@ void Cluster::learn(int i, Epoch epoch) {
   Member& member = state_.at[i];
   if (epoch <= member.epoch) return;
   stand_by(i);
+  use_up_grant(i);
   member.epoch = epoch;
   member.number = std::max(member.number, number_of(epoch));
 }

@@ -43,6 +43,15 @@ class Cluster {
   bool propose(int i, int number, Set invited, bool vouched);
   bool accept(int i, int founder);
   bool confirm(int i, int founder);
+  // A member that has met no other stops cleanly, and grants its next start.
+  bool stop_alone(int i);
+
+  // Going back to one server. If that fails, the operator lets the members start again.
+  bool begin_dissolving(int i);
+  bool retire_survivor(int i);
+  bool retire_standby(int i, int survivor);
+  bool serve_singly(int i);
+  bool give_up_dissolving(int i);
 
  private:
   [[nodiscard]] const Rules& rules() const { return options_->rules; }
@@ -54,6 +63,9 @@ class Cluster {
   [[nodiscard]] bool was_at_stage(int i, Stage stage, bool empty) const;
   [[nodiscard]] bool may_found(int i, int number, bool vouched) const;
   [[nodiscard]] bool is_durable(const Member& primary, Log log) const;
+  [[nodiscard]] bool may_found_alone(const Member& founder, bool vouched) const;
+  bool stops_in(int i, Epoch epoch);
+  void use_up_grant(int i);
   void stand_by(int i);
   void learn(int i, Epoch epoch);
   void share_stage(int a, int b);

@@ -1,5 +1,6 @@
 // The steps of Cluster that are faults.
 #include <algorithm>
+#include <utility>
 
 #include "cluster.hpp"
 
@@ -49,6 +50,7 @@ bool Cluster::was_at_stage(int i, Stage stage, bool empty) const {
 // An old disk may hold any log that was ever written, unless that runs ahead of its own.
 bool Cluster::put_back(int i, int record, Stage stage) {
   Member& member = state_.at[i];
+  const bool was_retired = std::exchange(member.retired, false);
   if (record >= state_.records || !takes_part(i) || !may_go_bad(i)) return false;
   const Log log = record < 0 ? 0 : state_.log_to[record];
   if (!was_at_stage(i, stage, log == 0) || (log == discarded_log) != (stage == Stage::discarded)) {
@@ -56,11 +58,14 @@ bool Cluster::put_back(int i, int record, Stage stage) {
   }
   if (member.log != 0 && log != member.log && covers(log, member.log)) return false;
   const auto number = number_of(last_epoch(log));
-  if (log == member.log && number == member.number && stage == member.stage) return false;
+  if (log == member.log && number == member.number && stage == member.stage && !was_retired) {
+    return false;
+  }
   member.log = log;
   member.number = number;
   member.stage = stage;
   member.bad_disk = true;
+  member.dissolving = {};  // That command has the folder open.
   if (log == 0) member.stored_vouch = false;
   restart(i);
   if (log == 0 && rules().new_seat) stop_voter(state_, i);

@@ -12,24 +12,41 @@ bool Cluster::may_found(int i, int number, bool vouched) const {
          number > member.number && (!vouched || !member.bad_disk || member.stored_vouch);
 }
 
+bool Cluster::stop_alone(int i) {
+  Member& member = state_.at[i];
+  if (member.role != Role::primary || member.stage != Stage::alone) return false;
+  member.grant = member.log;
+  return restart(i);
+}
+
+// A start shows in its first step, which learns an epoch or enters a founding.
+void Cluster::use_up_grant(int i) {
+  if (rules().grant_once) state_.at[i].grant = 0;
+}
+
 void Cluster::enter_founding(int i, int founder, int number) {
   Member& member = state_.at[i];
   Member& leader = state_.at[founder];
+  use_up_grant(i);
   member.number = number;
   member.stored_vouch = leader.vouched && !rules().vouch_in_memory;
   leader.agreed |= bit(i);
   leader.best_stage = std::max(leader.best_stage, member.stage);
 }
 
+bool Cluster::may_found_alone(const Member& founder, bool vouched) const {
+  const bool alone = founder.stage == Stage::alone;
+  if (vouched) return alone || !rules().vouch_for_two;
+  const bool granted =
+      founder.grant != 0 && (founder.grant == founder.log || !rules().grant_names_log);
+  return founder.stage == Stage::unstarted || (alone && (granted || !rules().alone_waits));
+}
+
 bool Cluster::propose(int i, int number, Set invited, bool vouched) {
   Member& founder = state_.at[i];
   if (!has(invited, i) || !may_found(i, number, vouched)) return false;
   if (count(invited) == 1) {
-    const bool alone = founder.stage == Stage::alone;
-    const bool allowed = vouched
-                             ? alone || !rules().vouch_for_two
-                             : founder.stage == Stage::unstarted || (alone && !rules().alone_waits);
-    if (!allowed) return false;
+    if (!may_found_alone(founder, vouched)) return false;
   } else if (invited != everyone && !vouched && rules().all_accept) {
     return false;
   }

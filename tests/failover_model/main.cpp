@@ -11,25 +11,31 @@ namespace failover {
 namespace {
 
 int run(int argc, char** argv) {
-  const std::map<std::string, bool Rules::*> rules{{"read_register", &Rules::read_register},
-                                                   {"trust", &Rules::trust},
-                                                   {"all_accept", &Rules::all_accept},
-                                                   {"best_log", &Rules::best_log},
-                                                   {"force_number", &Rules::force_number},
-                                                   {"confirm", &Rules::confirm},
-                                                   {"vouch_for_two", &Rules::vouch_for_two},
-                                                   {"vouch_in_memory", &Rules::vouch_in_memory},
-                                                   {"own_history", &Rules::own_history},
-                                                   {"alone_waits", &Rules::alone_waits},
-                                                   {"init_in_memory", &Rules::init_in_memory},
-                                                   {"formed", &Rules::formed},
-                                                   {"share_stage", &Rules::share_stage},
-                                                   {"seat_first", &Rules::seat_first},
-                                                   {"copy_if_behind", &Rules::copy_if_behind},
-                                                   {"discard_voter", &Rules::discard_voter},
-                                                   {"new_seat", &Rules::new_seat},
-                                                   {"never_found_alone", &Rules::never_found_alone},
-                                                   {"keep_voter", &Rules::keep_voter}};
+  const std::map<std::string, bool Rules::*> rules{
+      {"read_register", &Rules::read_register},
+      {"trust", &Rules::trust},
+      {"all_accept", &Rules::all_accept},
+      {"best_log", &Rules::best_log},
+      {"force_number", &Rules::force_number},
+      {"confirm", &Rules::confirm},
+      {"vouch_for_two", &Rules::vouch_for_two},
+      {"vouch_in_memory", &Rules::vouch_in_memory},
+      {"own_history", &Rules::own_history},
+      {"alone_waits", &Rules::alone_waits},
+      {"init_in_memory", &Rules::init_in_memory},
+      {"grant_once", &Rules::grant_once},
+      {"grant_names_log", &Rules::grant_names_log},
+      {"survivor_first", &Rules::survivor_first},
+      {"survivor_stays_down", &Rules::survivor_stays_down},
+      {"same_epoch", &Rules::same_epoch},
+      {"formed", &Rules::formed},
+      {"share_stage", &Rules::share_stage},
+      {"seat_first", &Rules::seat_first},
+      {"copy_if_behind", &Rules::copy_if_behind},
+      {"discard_voter", &Rules::discard_voter},
+      {"new_seat", &Rules::new_seat},
+      {"never_found_alone", &Rules::never_found_alone},
+      {"keep_voter", &Rules::keep_voter}};
   const std::map<std::string, Start> starts{
       {"three", Start::three}, {"init", Start::init}, {"forced", Start::forced}};
 
@@ -48,6 +54,8 @@ int run(int argc, char** argv) {
   app.add_flag("--two-bad-disks", options.two_bad_disks, "If the third holds everything");
   app.add_flag("--lagging-voters", options.lagging_voters, "A write may miss the third voter");
   app.add_flag("--progress", options.progress, "From each state, service must resume");
+  app.add_flag("--dissolve", options.dissolve, "The cluster may go back to one server")
+      ->excludes("--progress");
   CLI11_PARSE(app, argc, argv);
   options.start = starts.at(start);
   for (const std::string& name : removed) options.rules.*rules.at(name) = false;

@@ -31,6 +31,10 @@ struct Rules {
   bool alone_waits = true;
   // F16. No file grants a first start.
   bool init_in_memory = true;
+  // F16. Every start uses up the grant.
+  bool grant_once = true;
+  // F16. The grant is for one log, to its very end.
+  bool grant_names_log = true;
   // F16. Until two have held the log, only the first can speak for it.
   bool formed = true;
   // F16. Members that meet record how far the cluster has grown.
@@ -47,6 +51,12 @@ struct Rules {
   bool never_found_alone = true;
   // F18. A member keeps its voter while the cluster can go on.
   bool keep_voter = true;
+  // F19. The survivor stops before any standby.
+  bool survivor_first = true;
+  // F19. It cannot start as a member again.
+  bool survivor_stays_down = true;
+  // F19. Each that stops is in the very epoch that the survivor served.
+  bool same_epoch = true;
 };
 
 enum class Start : std::uint8_t {
@@ -62,6 +72,7 @@ struct Options {
   int takeovers = 1;  // In each founding.
   int foundings = 1;  // After the start.
   bool any_two = false;
+  bool dissolve = false;
   bool two_bad_disks = false;  // If the third has all that was acknowledged, in the last founding.
   // Whether a write may miss the third voter. That shows only if voters can go back, and it
   // multiplies the states.

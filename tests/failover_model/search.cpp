@@ -32,8 +32,11 @@ constexpr std::uint64_t pack(Fields... fields) {
 std::uint64_t own_part(const Member& m) {
   const auto flags = pack<1>(m.stored_vouch, m.voter.sole, m.trusted, m.vouched, m.bad_disk,
                              m.began_cluster, m.left_needlessly);
-  return pack<16>(m.log, pack<8>(m.epoch, m.voter.value.epoch), pack<8>(m.number, flags),
-                  pack<4>(m.stage, m.best_stage, m.role, m.voter.freshness));
+  const auto machine = pack<16>(m.grant, m.dissolving.epoch,
+                                pack<1>(m.retired, m.dissolving.stopped, m.dissolving.witnessed));
+  return mix(machine) + pack<16>(m.log, pack<8>(m.epoch, m.voter.value.epoch),
+                                 pack<8>(m.number, flags),
+                                 pack<4>(m.stage, m.best_stage, m.role, m.voter.freshness));
 }
 
 // All that it holds about member j, in 21 bits.

@@ -17,6 +17,8 @@ constexpr int most_records = 12;
 // Record 0 begins every log. Record 1 is the end of the history that `force` discarded.
 constexpr int initial_records = 2;
 constexpr Log discarded_log = 2;
+// Stands for all that a single server commits, once the cluster has been dissolved.
+constexpr Log single_servers_record = 1U << most_records;
 
 // A founding's number, then the count of reigns in it. Zero is none.
 using Epoch = std::uint8_t;
@@ -55,13 +57,25 @@ enum class Stage : std::uint8_t {
 
 enum class Role : std::uint8_t { standby, founder, candidate, primary };
 
+// How far `strake cluster dissolve` has come.
+struct Dissolving {
+  Epoch epoch = 0;         // In which it found the survivor serving.
+  bool stopped = false;    // The survivor has.
+  bool witnessed = false;  // A standby has too, or there is none.
+};
+
 struct Member {
   // On its disk.
   Log log = 0;
   std::uint8_t number = 0;  // Of the latest founding that it has accepted or followed.
   Stage stage = Stage::outside;
   bool stored_vouch = false;  // Only without `vouch_in_memory`.
+  bool retired = false;       // It does not start as a member.
   Voter voter;
+
+  // In its machine's memory.
+  Log grant = 0;  // With this log, its next start may serve alone.
+  Dissolving dissolving;
 
   // In its memory.
   Role role = Role::standby;

@@ -24,6 +24,13 @@ class StepList {
     add("appends a record", &Cluster::append);
     add("loses etcd's files, and founds an etcd of one", &Cluster::found_etcd_alone);
     add("gives up its voter", &Cluster::leave_needlessly);
+    add("stops cleanly, with a grant", &Cluster::stop_alone);
+    if (options_.dissolve) {
+      add("is found serving by `dissolve`", &Cluster::begin_dissolving);
+      add("stops as the survivor", &Cluster::retire_survivor);
+      add("serves as a single server", &Cluster::serve_singly);
+      add("gives up dissolving", &Cluster::give_up_dissolving);
+    }
     add("starts on an empty disk", &Cluster::put_back, -1, Stage::joined);
     const std::array stages{"outside", "discarded", "unstarted", "alone",
                             "joined",  "first",     "formed"};
@@ -44,6 +51,7 @@ class StepList {
     add("seals " + name, &Cluster::seal, other);
     add("accepts the founding of " + name, &Cluster::accept, other);
     add("confirms the founding of " + name, &Cluster::confirm, other);
+    if (options_.dissolve) add("retires for " + name, &Cluster::retire_standby, other);
   }
 
   void add_through(Quorum quorum) {
