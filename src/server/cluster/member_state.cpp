@@ -50,7 +50,7 @@ void Member::State::heartbeat(Time now) {
   if (OpenStore* open = keeper.open()) {
     note_work(now);
     watch.heartbeat(open->store, now);
-    if (trusted) open->mender.ask(now);
+    if (trusted) open->ask_for_what_is_damaged(now);
     if (now >= next_mark_) {
       next_mark_ = now + 1s;
       log().request_mark();
@@ -222,8 +222,8 @@ void Member::State::on_opened(Store& store) {
                 }),
                 .on_room_wanted = relay([this](Time now) { reign->heartbeat(now); }),
                 .on_opened = relay([this](Time now) { advance(now); })});
-  store.replica().pages().listen(relay([this](Time now) {
-    if (trusted) keeper.open()->mender.ask(now);
+  store.replica().listen_for_damage(relay([this](Time now) {
+    if (trusted) keeper.open()->ask_for_what_is_damaged(now);
   }));
 }
 
@@ -389,6 +389,14 @@ void Member::State::on(const Name& from, const PagesWanted& wanted, Time /*now*/
 
 void Member::State::on(const Name& from, const PageCopies& copies, Time now) {
   if (trusted && keeper.open() != nullptr) keeper.open()->mender.on_copies(from, copies, now);
+}
+
+void Member::State::on(const Name& from, const ReceiptsWanted& wanted, Time /*now*/) {
+  if (trusted && keeper.open() != nullptr) keeper.open()->receipt_mender.on_request(from, wanted);
+}
+
+void Member::State::on(const Name& /*from*/, const ReceiptsCopy& copy, Time /*now*/) {
+  if (trusted && keeper.open() != nullptr) keeper.open()->receipt_mender.on_copy(copy);
 }
 
 void Member::State::on(const Name& from, const LogWanted& wanted, Time /*now*/) {

@@ -37,6 +37,8 @@ struct Member::State {
   void on(const Name& from, Copy copy, Time now);
   void on(const Name& from, const PagesWanted& wanted, Time now);
   void on(const Name& from, const PageCopies& copies, Time now);
+  void on(const Name& from, const ReceiptsWanted& wanted, Time now);
+  void on(const Name& from, const ReceiptsCopy& copy, Time now);
   void on(const Name& from, const LogWanted& wanted, Time now);
   void on(const Name& from, LogCopy copy, Time now);
   void on(const Name& from, const CacheWanted& wanted, Time now);

@@ -7,6 +7,7 @@
 #include "store/replica/page_version.hpp"
 #include "store/replica/store_copy.hpp"
 #include "store/space.hpp"
+#include "store/state/receipts.hpp"
 
 // What members say to each other. Each message is encoded by base/codec.hpp. Any may be lost.
 namespace strake::cluster {
@@ -137,6 +138,15 @@ struct PageCopies {
   std::vector<PageCopy> copies;
 };
 
+struct ReceiptsWanted {
+  storage::ReceiptBlock block;
+};
+
+struct ReceiptsCopy {
+  storage::ReceiptBlock block;
+  std::vector<storage::Receipt> receipts;
+};
+
 // From a member whose log is damaged at that point.
 struct LogWanted {
   LogPoint from;
@@ -159,7 +169,8 @@ struct CacheListing {
   std::vector<std::uint64_t> bits;
 };
 
-using Message = std::variant<Report, Append, Ack, Handover, CopyWanted, Copy, PagesWanted,
-                             PageCopies, LogWanted, LogCopy, CacheWanted, CacheListing>;
+using Message =
+    std::variant<Report, Append, Ack, Handover, CopyWanted, Copy, PagesWanted, PageCopies,
+                 LogWanted, LogCopy, CacheWanted, CacheListing, ReceiptsWanted, ReceiptsCopy>;
 
 }  // namespace strake::cluster

@@ -48,7 +48,7 @@ void StoreKeeper::release() {
   Replica& replica = open_->store.replica();
   last_needed_ = copy_ ? 0 : replica.recorded_durable();
   last_forced_ = replica.log().progress().forced;
-  replica.pages().listen(nullptr);
+  replica.listen_for_damage(nullptr);
   open_.reset();
   phase_ = Phase::to_close;
 }

@@ -4,6 +4,7 @@
 #include "cluster/copy_sender.hpp"
 #include "cluster/log_mender.hpp"
 #include "cluster/page_mender.hpp"
+#include "cluster/receipt_mender.hpp"
 
 namespace strake::cluster {
 
@@ -12,11 +13,18 @@ struct OpenStore {
   OpenStore(Parts& parts, Disk& disk, Store& opened)
       : store(opened),
         mender(parts, opened),
+        receipt_mender(parts, opened),
         log_mender(parts, disk, &opened),
         mirror(parts, opened) {}
 
+  void ask_for_what_is_damaged(Time now) {
+    mender.ask(now);
+    receipt_mender.ask(now);
+  }
+
   Store& store;
   PageMender mender;
+  ReceiptMender receipt_mender;
   LogMender log_mender;
   CacheMirror mirror;
   std::map<Name, CopySender> senders;

@@ -62,6 +62,30 @@ TEST_F(RottedPages, AreReportedAtOnceIfNoMemberHasThem) {
   EXPECT_THROW(read.get(), Corrupt);
 }
 
+TEST_F(P7, RottedReceiptsAreMendedFromAMemberWhoseFilesAreCutDifferently) {
+  cluster.options.store.receipts_per_file = 200;  // Two blocks.
+  restart(c);
+  std::vector<std::pair<TransactionId, CommitNumber>> made;
+  Actor& writer = client();
+  while (made.size() < 300) {
+    Transaction txn = writer.db.begin();
+    set(txn, q, fmt::format("{:1500}", made.size()));
+    const TransactionId id = txn.id();
+    made.emplace_back(id, txn.commit());
+  }
+  pass(10s);
+  c.stop(Crash::kill);
+  const std::string file = "state/receipts-0000000000000001";
+  const std::vector<std::byte> sound = c.disk().contents(file);
+  std::ranges::fill(c.disk().contents(file), std::byte{1});
+  expect_recovery();
+  ASSERT_EQ(a.switch_over("c"), std::nullopt);
+  ASSERT_TRUE(soon([&] { return serves(c); }));
+  for (const auto& [id, commit] : made) ASSERT_EQ(writer.db.outcome(id).commit, commit);
+  EXPECT_EQ(c.disk().contents(file), sound);
+  EXPECT_EQ(copies(c), 0);
+}
+
 class RottedLog : public ClusterStage {
  protected:
   // Two blocks, which is more than parity makes up for.

@@ -178,8 +178,6 @@ void ClusterSaboteur::rot(Node& node) {
       node.disk().list(dice_.pick(std::vector<std::string>{"log", "pages", "state"}));
   if (names.empty()) return;
   const std::string& name = dice_.pick(names);
-  // Such damage costs only the numbers of old commits, but the checker needs those.
-  if (name.find("receipts-") != std::string::npos) return;
   scheduler_.trace("{}'s {} rots", node.name, name);
   std::vector<std::byte>& bytes = node.disk().contents(name);
   for (auto left = bytes.empty() ? 0 : dice_.scale(1, 200); left > 0; --left) {

@@ -1,45 +1,16 @@
 #include "store/replica/page_rescue.hpp"
 
 namespace strake::storage {
-namespace {
-
-constexpr auto rescue_poll = std::chrono::milliseconds(1);
-constexpr int most_rescue_polls = 2000;
-
-}  // namespace
 
 PageRescue::PageRescue(const ReplicaParts& parts) : parts_(parts) {
-  parts.contents.builder.rescue_with(std::bind_front(&PageRescue::await, this));
-}
-
-void PageRescue::listen(std::function<void()> on_wanted) {
-  const std::lock_guard lock(mutex_);
-  on_wanted_ = std::move(on_wanted);
-}
-
-PageCopy PageRescue::await(const PageVersion& version) {
-  std::unique_lock lock(mutex_);
-  if (!on_wanted_) return {version};
-  const auto notify = on_wanted_;
-  const Answer answer =
-      awaited_.try_emplace(version, std::make_shared<Answer::element_type>()).first->second;
-  for (int polls = 0; !*answer && on_wanted_ && polls < most_rescue_polls; ++polls) {
-    lock.unlock();
-    if (polls == 0) notify();
-    parts_.disk.sleep(rescue_poll);
-    lock.lock();
-  }
-  if (!*answer) awaited_.erase(version);
-  return answer->value_or(PageCopy{version});
+  parts.contents.builder.rescue_with([this](const PageVersion& version) {
+    return awaited_.await(version).value_or(PageCopy{version});
+  });
 }
 
 std::vector<PageVersion> PageRescue::wanted(std::size_t most, bool only_awaited) {
-  std::vector<PageVersion> versions;
+  std::vector<PageVersion> versions = awaited_.wanted(most);
   PageIndex& index = parts_.contents.index;
-  const std::lock_guard lock(mutex_);
-  for (const auto& [version, answer] : awaited_) {
-    if (versions.size() < most) versions.push_back(version);
-  }
   for (std::set<PageId> listed; !only_awaited && versions.size() < most;) {
     const auto page = index.damage().next_after(last_listed_);
     if (!page || !listed.insert(*page).second) break;
@@ -77,8 +48,7 @@ void PageRescue::take(const PageCopy& copy) {
           std::ignore = index.place(image, location, true, index.damage().mends(), {});
         });
   }
-  const std::lock_guard lock(mutex_);
-  if (const auto found = awaited_.extract(copy.version)) *found.mapped() = copy;
+  awaited_.give(copy.version, copy);
 }
 
 }  // namespace strake::storage

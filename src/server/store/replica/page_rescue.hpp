@@ -1,4 +1,5 @@
 #pragma once
+#include "store/replica/awaited.hpp"
 #include "store/replica/page_version.hpp"
 #include "store/replica/parts.hpp"
 
@@ -10,8 +11,8 @@ class PageRescue {
  public:
   explicit PageRescue(const ReplicaParts& parts);
 
-  // `on_wanted` is called on a reader's thread, when that begins to wait. Null ends all waits.
-  void listen(std::function<void()> on_wanted);
+  // As in Awaited.
+  void listen(std::function<void()> on_wanted) { awaited_.listen(std::move(on_wanted)); }
   // What readers wait for, and then some of the other damaged pages, in turn. No I/O.
   [[nodiscard]] std::vector<PageVersion> wanted(std::size_t most, bool only_awaited);
   // Whether the page has anything, and could be read without the disk.
@@ -23,15 +24,9 @@ class PageRescue {
   void take(const PageCopy& copy);
 
  private:
-  using Answer = std::shared_ptr<std::optional<PageCopy>>;
-
-  [[nodiscard]] PageCopy await(const PageVersion& version);
-
   const ReplicaParts& parts_;
-  std::mutex mutex_;  // Guards the rest, and the answers.
-  std::function<void()> on_wanted_;
-  std::map<PageVersion, Answer> awaited_;
-  PageId last_listed_ = 0;
+  Awaited<PageVersion, PageCopy> awaited_{parts_.disk};
+  PageId last_listed_ = 0;  // The member's.
 };
 
 }  // namespace strake::storage

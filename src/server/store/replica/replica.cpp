@@ -45,6 +45,21 @@ std::optional<LogPoint> mend_groups(const Segments& segments, const Identity& id
 
 }  // namespace
 
+Replica::Replica(ReplicaParts parts, Replayed replayed)
+    : parts_(std::move(parts)), log_(parts_, std::move(replayed)), pages_(parts_) {
+  parts_.contents.ledger.receipts().rescue_with(
+      [this](const ReceiptBlock& block) { return receipts_.await(block); });
+}
+
+void Replica::listen_for_damage(const std::function<void()>& on_wanted) {
+  pages_.listen(on_wanted);
+  receipts_.listen(on_wanted);
+}
+
+std::vector<Receipt> Replica::make_receipts(const ReceiptBlock& block) const {
+  return parts_.contents.ledger.receipts().make_block(block);
+}
+
 Lineage Replica::lineage() const {
   const CommitNumber commit = parts_.contents.newest().commit();
   const std::vector<Epoch> epochs = parts_.contents.ledger.epochs();  // No earlier than that.

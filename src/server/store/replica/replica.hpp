@@ -21,11 +21,13 @@ struct OldLog {
 // but each folds its own pages and writes its own checkpoints.
 class Replica {
  public:
-  Replica(storage::ReplicaParts parts, storage::Replayed replayed)
-      : parts_(std::move(parts)), log_(parts_, std::move(replayed)), pages_(parts_) {}
+  Replica(storage::ReplicaParts parts, storage::Replayed replayed);
 
   [[nodiscard]] storage::ReplicatedLog& log() { return log_; }
   [[nodiscard]] storage::PageRescue& pages() { return pages_; }
+  [[nodiscard]] auto& awaited_receipts() { return receipts_; }
+  // For pages and receipts both. See Awaited::listen().
+  void listen_for_damage(const std::function<void()>& on_wanted);
 
   // These never wait for the disk. The first two are about the visible state.
   [[nodiscard]] Lineage lineage() const;
@@ -35,15 +37,19 @@ class Replica {
   void hold_log_from(std::uint64_t address) { parts_.maintenance.holds().hold_log_from(address); }
   [[nodiscard]] std::shared_ptr<CopySource> begin_copy(std::uint64_t piece_bytes);
 
-  // These two wait for the disk, and are for any thread. This gives about `most_bytes`.
+  // These three wait for the disk, and are for any thread. This gives about `most_bytes`.
   [[nodiscard]] OldLog read_log(LogPoint from, std::uint64_t most_bytes) const;
   // As mend_log(), for a store that is open. It may have to be tried again.
   std::optional<LogPoint> mend_log(LogPoint from, std::span<const Buffer> groups);
+  // As Receipts::make_block().
+  [[nodiscard]] std::vector<storage::Receipt> make_receipts(
+      const storage::ReceiptBlock& block) const;
 
  private:
   const storage::ReplicaParts parts_;
   storage::ReplicatedLog log_;
   storage::PageRescue pages_;
+  storage::Awaited<storage::ReceiptBlock, std::vector<storage::Receipt>> receipts_{parts_.disk};
 };
 
 // Rewrites those blocks of a closed store's log that differ from another member's durable groups,

@@ -97,7 +97,7 @@ std::optional<CommitNumber> Receipts::search(const ReceiptFile& file, const Rece
   const auto opened = disk_.open(find_name(file));
   for (std::uint64_t low = 0, high = opened ? blocks_in(file) : 0; low < high;) {
     const std::uint64_t middle = (low + high) / 2;
-    const auto block = read_block(*opened, file, middle);
+    const auto block = read_or_mend(*opened, file, middle);
     const auto found = std::ranges::lower_bound(block, transaction_of(wanted), {}, transaction_of);
     if (found == block.end()) {
       low = middle + 1;
@@ -118,6 +118,57 @@ std::vector<Receipt> Receipts::read_block(File& opened, const ReceiptFile& file,
       unseal(memory.read(opened, offset, block_size), (salt_ ^ file.first) + offset);
   if (!payload) report_damage(disk_, find_name(file), offset, "a block fails its checksum");
   return decode<std::vector<Receipt>>(*payload);
+}
+
+std::vector<Receipt> Receipts::read_or_mend(File& opened, const ReceiptFile& file,
+                                            std::uint64_t index) const {
+  std::exception_ptr damage;
+  try {
+    return read_block(opened, file, index);
+  } catch (const Error&) {
+    damage = std::current_exception();
+  }
+  auto copy = rescue_ ? rescue_({file.first, file.last, index}) : std::nullopt;
+  if (!copy || copy->size() > receipts_per_block) std::rethrow_exception(damage);
+  try {
+    Blocks memory;
+    const std::uint64_t offset = index * block_size;
+    opened.write_forced(offset, seal(memory, *copy, (salt_ ^ file.first) + offset));
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next search asks again.
+  }
+  return *std::move(copy);
+}
+
+std::vector<Receipt> Receipts::make_block(const ReceiptBlock& wanted) const {
+  std::vector<Receipt> all;
+  CommitNumber last = wanted.last;  // Of those that are yet to be found.
+  const auto take = [&](const std::vector<Receipt>& some) {
+    std::ranges::copy_if(some, std::back_inserter(all), [&](const Receipt& receipt) {
+      return receipt.commit >= wanted.first && receipt.commit <= last;
+    });
+  };
+  if (wanted.first > last || last > newest()) return {};
+  while (last >= wanted.first && last > filed_through()) {
+    take(after(excess(last, receipts_per_step), receipts_per_step));
+    last = wanted.last - all.size();
+  }
+  try {
+    for (const ReceiptFile& file : files()) {
+      if (file.first > last || file.last < wanted.first) continue;
+      const auto opened = open_existing(disk_, find_name(file));
+      for (std::uint64_t i = 0; i < blocks_in(file); ++i) take(read_block(*opened, file, i));
+    }
+  } catch (const Error&) {
+    return {};
+  }
+  if (all.size() != wanted.last - wanted.first + 1 ||
+      wanted.index >= blocks_in({wanted.first, wanted.last})) {
+    return {};
+  }
+  std::ranges::sort(all, {}, transaction_of);
+  const auto block = std::span(all).subspan(wanted.index * receipts_per_block) |
+                     std::views::take(receipts_per_block);
+  return {block.begin(), block.end()};
 }
 
 void Receipts::verify_blocks() {

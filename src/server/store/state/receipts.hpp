@@ -30,6 +30,14 @@ struct ReceiptFile {
   std::int64_t age = 0;
 };
 
+// One block of the file that has the commits from `first` to `last`.
+struct ReceiptBlock {
+  CommitNumber first = 0;
+  CommitNumber last = 0;
+  std::uint64_t index = 0;
+  auto operator<=>(const ReceiptBlock&) const = default;
+};
+
 // The commit number of each transaction, for at least a day. The newest are in memory and in the
 // checkpoint, the rest in files. Thread-safe; one thread at a time may file or remove.
 class Receipts {
@@ -45,6 +53,13 @@ class Receipts {
                                                  CommitNumber first, CommitNumber last);
   // Those in memory that are later than `commit`, oldest first and at most `limit`.
   [[nodiscard]] std::vector<Receipt> after(CommitNumber commit, std::size_t limit) const;
+
+  // A search asks this for a block that is damaged, and mends the file. Set it before any search.
+  using Rescue = std::function<std::optional<std::vector<Receipt>>(const ReceiptBlock&)>;
+  void rescue_with(Rescue rescue) { rescue_ = std::move(rescue); }
+  // What that block of another store's file has, though the files here may be cut differently.
+  // Empty unless all those commits' receipts can be read.
+  [[nodiscard]] std::vector<Receipt> make_block(const ReceiptBlock& wanted) const;
 
   // Moves `count` receipts to a file, if there are that many up to `through` and there is room.
   bool file(std::size_t count, CommitNumber through, bool lodge, const RoomMaker& make);
@@ -68,12 +83,15 @@ class Receipts {
   [[nodiscard]] std::optional<CommitNumber> search(const ReceiptFile& file, const Receipt& wanted);
   [[nodiscard]] std::vector<Receipt> read_block(File& opened, const ReceiptFile& file,
                                                 std::uint64_t index) const;
+  [[nodiscard]] std::vector<Receipt> read_or_mend(File& opened, const ReceiptFile& file,
+                                                  std::uint64_t index) const;
   // Both need the mutex.
   void forget_filed(CommitNumber through);
   void age_files();
 
   Disk& disk_;
   const std::uint64_t salt_;
+  Rescue rescue_;
   mutable std::mutex mutex_;
   std::deque<Receipt> recent_;  // One for each commit after `filed_through_`.
   std::vector<ReceiptFile> files_;
