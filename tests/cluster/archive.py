@@ -40,6 +40,7 @@ def test_each_primary_carries_the_archive_on():
     cluster.await_status(is_healthy)
     with cluster.primary().frozen():
         cluster.put("part", "third")
+        cluster.await_status(lambda status: not any("archive" in one for one in status["problems"]))
     cluster.await_status(is_healthy)
     lost = cluster.primary()
     lost.kill()

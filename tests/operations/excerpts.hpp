@@ -7,7 +7,7 @@
 namespace strake::test {
 
 // One group, with the commit that follows `after`. That writes `size` bytes.
-inline LogExcerpt excerpt_after(CommitNumber after, std::size_t size = 0) {
+inline LogExcerpt excerpt_after(CommitNumber after, std::size_t size = 0, std::uint64_t epoch = 0) {
   RedoBuilder redo;
   for (PageId page = 1; size > 0; ++page) {
     const std::string some(std::min(size, limits::stored_object), 'x');
@@ -16,7 +16,8 @@ inline LogExcerpt excerpt_after(CommitNumber after, std::size_t size = 0) {
   }
   const std::vector<storage::LogRecord> records{
       storage::CommitRecord{{}, after + 1, redo.finish()}};
-  const storage::GroupHeader header{.begin = {after * block_size}, .size = encoded_size(records)};
+  const storage::GroupHeader header{
+      .epoch = epoch, .begin = {after * block_size}, .size = encoded_size(records)};
   std::vector<std::byte> bytes(storage::group_header + header.size);
   encode_into(bytes.data() + storage::frame_header, header);
   encode_into(bytes.data() + storage::group_header, records);

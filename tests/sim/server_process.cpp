@@ -75,9 +75,13 @@ void ServerProcess::recover(Disk& disk) {
   run_id_ = scheduler_.dice().next();
   store_.emplace(disk, options_.store, run_id_);
   scheduler_.trace("server has recovered commit {}", store_->newest().commit());
-  if (options_.follower) (follower_ = options_.follower(*this))->start();
+  start_follower();
   serve();
   run_store();
+}
+
+void ServerProcess::start_follower() {
+  if (options_.follower) (follower_ = options_.follower(*this))->start();
 }
 
 void ServerProcess::serve() {

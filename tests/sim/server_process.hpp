@@ -59,6 +59,7 @@ class ServerProcess : private serving::Host,
   // Whether every maintainer has finished a step that it began at true time `time` or later.
   [[nodiscard]] bool maintained_since(Duration time) const;
   [[nodiscard]] Store& store() { return *store_; }
+  [[nodiscard]] Machine& machine() const { return machine_; }
   // The most steps that the service has taken for one event, since the last call.
   std::uint64_t take_longest_turn() { return std::exchange(longest_turn_, 0); }
 
@@ -78,6 +79,12 @@ class ServerProcess : private serving::Host,
   void run_store();
   void flush() override;
   void wake_indexer() override;
+  void publish(Forced forced) override;
+  // Both may wait.
+  void start_follower();
+  void await_followers(CommitNumber forced) override {
+    if (follower_) follower_->await(forced);
+  }
 
   std::optional<Store> store_;
 
@@ -89,10 +96,6 @@ class ServerProcess : private serving::Host,
     return options_.congestion > 0 && scheduler_.dice().percent(options_.congestion);
   }
   Time now() override { return machine_.now(); }
-  void publish(Forced forced) override;
-  void await_followers(CommitNumber forced) override {
-    if (follower_) follower_->await(forced);
-  }
   serving::Service& service() override { return *service_; }
   void hand_over(Action body) override { later(latency(), std::move(body)); }
 

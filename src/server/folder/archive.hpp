@@ -113,7 +113,11 @@ struct ArchiveEnd {
   // From here on, a power cut may leave the newest file's bytes only in the tail. Format 3 has
   // none.
   std::optional<RecordPoint> forced;
+  // A cluster's primary confirms commits without forcing this, so a reader takes all that the tail
+  // has. The last of that may never become durable. The next writer then leaves it out.
+  bool lags = false;
 
+  [[nodiscard]] bool needs_tail() const { return forced && (lags || forced->offset != file_size); }
   // Whether damage to a file lies in a write that was never known to be forced.
   [[nodiscard]] bool is_torn_write(CommitNumber file, std::uint64_t offset) const;
 };

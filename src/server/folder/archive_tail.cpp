@@ -1,5 +1,7 @@
 #include "folder/archive_tail.hpp"
 
+#include <limits>
+
 #include <strake/text.hpp>
 
 namespace strake {
@@ -32,21 +34,22 @@ void ArchiveTail::write(Bytes bytes, std::uint64_t offset) const {
 }
 
 SpareFrames read_tail(const Directory& folder, const ArchiveEnd& end) {
-  if (!end.forced || end.forced->offset == end.file_size) return {};
+  if (!end.needs_tail()) return {};
+  const std::uint64_t until = end.lags ? std::numeric_limits<std::uint64_t>::max() : end.file_size;
   const std::uint64_t from = end.forced->offset;
   std::vector<std::byte> bytes;
   std::optional<SpareFrames::Unread> unread;
   try {
     const PrivateFile tail(folder, archive_tail_name, O_RDONLY);
     const std::uint64_t capacity = tail.size();
-    bytes.resize(std::min(end.file_size - from, capacity));
+    bytes.resize(std::min(until - from, capacity));
     if (bytes.empty()) return {};
     const std::size_t first = before_wrap(from, bytes.size(), capacity);
     tail.read_exactly(std::span(bytes).first(first), from % capacity);
     tail.read_exactly(std::span(bytes).subspan(first), 0);
   } catch (const DiskError& error) {
     // A server that stops removes it, once the file has all.
-    if (folder.contains(archive_tail_name)) unread = {error.what(), end.file_size};
+    if (folder.contains(archive_tail_name)) unread = {error.what(), until};
   }
   SpareFrames frames = SpareFrames::in(std::move(bytes), *end.forced);
   frames.unread = std::move(unread);

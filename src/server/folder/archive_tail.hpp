@@ -33,7 +33,7 @@ class ArchiveTail {
 
 // The sound frames that the tail has for the file which `end` names, from where that was forced.
 // A read that fails ends them, and its error goes with them.
-// They stop where `end` does, since the log may never have had the rest.
+// They stop where `end` does, since the log may never have had the rest, unless it `lags`.
 [[nodiscard]] SpareFrames read_tail(const Directory& folder, const ArchiveEnd& end);
 
 }  // namespace strake

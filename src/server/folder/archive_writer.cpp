@@ -18,17 +18,6 @@ const LogExcerpt::Entry& entry_of(CommitNumber commit, const LogExcerpt& excerpt
   return *std::ranges::lower_bound(excerpt.groups, commit, {}, &LogExcerpt::Entry::through);
 }
 
-// From `begin` up to `end` of one file, to the offset `at` of another.
-void copy_range(const PrivateFile& from, std::uint64_t begin, std::uint64_t end,
-                const PrivateFile& to, std::uint64_t at) {
-  std::vector<std::byte> memory(1 << 20);
-  for (std::uint64_t offset = begin; offset < end; offset += memory.size()) {
-    const auto piece = std::span(memory).first(std::min(memory.size(), end - offset));
-    from.read_exactly(piece, offset);
-    to.write(text_of(piece), at + offset - begin);
-  }
-}
-
 SlotFile open_end(const Directory& folder, bool for_backup) {
   if (const std::string name = end_name_in(folder); name != archive_end_name) {
     folder.rename(name, archive_end_name);
@@ -152,8 +141,9 @@ bool ArchiveWriter::resume(CommitNumber after) {
 // Returns what a reader must know of frames that the tail would not give.
 SpareFrames ArchiveWriter::mend_from_tail(CommitNumber after) const {
   if (after != end_.file_after) return {};
-  const SpareFrames tail = read_tail(folder_, end_);
+  SpareFrames tail = read_tail(folder_, end_);
   if (!tail.bytes.empty()) {
+    tail.bytes.resize(end_of_own_commits(tail) - tail.offset);
     const PrivateFile file(folder_, archive_file_name(after), O_WRONLY);
     if (file.size() >= tail.offset) {  // Or it has lost more than that.
       file.write(text_of(std::span(tail.bytes)), tail.offset);
@@ -163,12 +153,27 @@ SpareFrames ArchiveWriter::mend_from_tail(CommitNumber after) const {
   return {.offset = tail.offset, .unread = tail.unread};
 }
 
+// Past the end, the tail may have groups that were cut from the log. A group is on this log if it
+// has a commit of this database's, and then so are all before it.
+std::uint64_t ArchiveWriter::end_of_own_commits(const SpareFrames& tail) const {
+  const auto has_own_commit = [this](Bytes frame) {
+    const auto stored = decode<StoredRecord>(frame);
+    const auto* group = std::get_if<GroupBytes>(&stored.record);
+    const CommitNumber commit = group != nullptr ? last_commit_in(group->decoded(), 0) : 0;
+    return commit != 0 && id_of(commit).epoch == group->header().epoch;
+  };
+  RecordPoint point = end_.forced.value();
+  std::uint64_t own = point.offset;
+  while (const auto frame = tail.take(point)) {
+    if (point.offset <= end_.file_size || has_own_commit(*frame)) own = point.offset;
+  }
+  return own;
+}
+
 // Whether the file depends on the tail, and the two can be read. To pass it then, because a write
 // or a force has failed, would give up confirmed commits: the next file takes the tail over.
 bool ArchiveWriter::can_be_mended(CommitNumber after) const {
-  if (after != end_.file_after || !end_.forced || end_.forced->offset == end_.file_size) {
-    return false;
-  }
+  if (after != end_.file_after || !end_.needs_tail()) return false;
   try {
     RecordReader records(folder_, archive_file_name(after), archive_kind, /*unsealed=*/true);
     records.fall_back_on(read_tail(folder_, end_));
@@ -287,9 +292,11 @@ void ArchiveWriter::append(const LogExcerpt& excerpt, const std::function<void()
     end_.time = excerpt.read_at;
   }
   note_end();
-  if (added) end_file_.file().start_writing();  // The disk works on that while the file is written.
+  const bool tail_suffices = by_tail && source_.replicated && excerpt.account_records.empty();
+  const bool needs_end = added && !tail_suffices;
+  if (needs_end) end_file_.file().start_writing();  // The disk works on it meanwhile.
   file_->write();
-  if (added) force_end();
+  if (needs_end) force_end();
   // The next file would have to repeat what is unfinished, and commits would wait for that.
   const bool full = file_->end().offset >= file_bytes_ + 8 * excerpt.unfinished_bytes;
   if (full && *through_ > file_start_) begin_file(*through_, excerpt);
@@ -326,6 +333,7 @@ void ArchiveWriter::tidy(bool all, std::launch policy) {
   // The rest is room for the largest group, and for those that an excerpt may have before it.
   if (unforced_bytes() > tail_->capacity() / 8 * 5) return settle();
   file_->poll_force();
+  if (end_.forced.value().offset > known_forced_ && source_.replicated) force_end();
   if (all || file_->end().offset - file_->forced().offset >= tail_->capacity() / 4) {
     file_->begin_force(policy);
   }
@@ -456,6 +464,7 @@ void ArchiveWriter::note_end() {
   end_.file_after = file_after_;
   end_.file_size = file_->end().offset;
   end_.forced = file_->forced();
+  end_.lags = source_.replicated;
   // While it writes again what was lost, a restore must still be told of the rest.
   if (*through_ >= end_.through.number) end_.through = id_of(*through_);
   if (accounts_.revision > end_.accounts.revision) end_.accounts = accounts_;

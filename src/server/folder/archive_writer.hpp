@@ -19,6 +19,7 @@ struct ArchiveSource {
   // As LogTail::read_before().
   std::function<void(const LogExcerpt::Entry&, const std::function<void(const GroupBytes&)>&)>
       read_before;
+  bool replicated = false;  // So the end may lag. See ArchiveEnd::lags.
 };
 
 // Carries `accounts` through the excerpt, as far as the last change before the commit that follows
@@ -30,8 +31,8 @@ struct ArchiveSource {
 // Adds to one history's folder. Throws Error, after which it must be made anew.
 class ArchiveWriter {
  public:
-  // Carries on after the last whole record that is there. Throws ForeignArchive for the log of
-  // another copy.
+  // Carries on after the last whole record that is there. All that an earlier writer of this run
+  // was given must be in the log by now. Throws ForeignArchive for the log of another copy.
   // `for_backup` lets it pass an end or a newest file that the disk will not give, since a backup
   // needs neither.
   ArchiveWriter(Directory folder, const ArchiveSource& source, std::uint64_t file_bytes,
@@ -65,6 +66,7 @@ class ArchiveWriter {
  private:
   [[nodiscard]] bool resume(CommitNumber after);
   [[nodiscard]] SpareFrames mend_from_tail(CommitNumber after) const;
+  [[nodiscard]] std::uint64_t end_of_own_commits(const SpareFrames& tail) const;
   void resume_unread(CommitNumber after);
   [[nodiscard]] bool can_be_mended(CommitNumber after) const;
   void save_damaged(CommitNumber after, std::uint64_t from, const Damage& damage) const;

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <fmt/core.h>
+#include <strake/text.hpp>
 
 namespace strake {
 namespace {
@@ -14,6 +15,19 @@ std::optional<struct stat> find_status(const Directory& folder, const std::strin
   if (fstatat(folder.descriptor(), name.c_str(), &status, flags) == 0) return status;
   if (errno != ENOENT) throw_disk_error("examine", folder.path() / name);
   return std::nullopt;
+}
+
+void fill_draft(const Directory& folder, const std::string& name, const FillFile& fill) {
+  folder.remove(draft_of(name));  // A crash may have left one.
+  try {
+    const PrivateFile file(folder, draft_of(name), O_WRONLY | O_CREAT | O_EXCL);
+    file.copy_access(folder, name);
+    fill(file);
+    file.force();
+  } catch (const DiskError&) {
+    folder.remove(draft_of(name));
+    throw;
+  }
 }
 
 }  // namespace
@@ -142,6 +156,16 @@ void PrivateFile::require(bool succeeded, std::string_view action) const {
   if (!succeeded) throw_disk_error(action, path_);
 }
 
+void copy_range(const PrivateFile& from, std::uint64_t begin, std::uint64_t end,
+                const PrivateFile& to, std::uint64_t at) {
+  std::vector<std::byte> memory(1 << 20);
+  for (std::uint64_t offset = begin; offset < end; offset += memory.size()) {
+    const auto piece = std::span(memory).first(std::min(memory.size(), end - offset));
+    from.read_exactly(piece, offset);
+    to.write(text_of(piece), at + offset - begin);
+  }
+}
+
 bool is_link(const Directory& folder, const std::string& name) {
   const auto found = find_status(folder, name, AT_SYMLINK_NOFOLLOW);
   return found && S_ISLNK(found->st_mode);
@@ -159,20 +183,15 @@ void report_unusable(const std::filesystem::path& path, std::string_view why) {
 }
 
 void write_draft(const Directory& folder, const std::string& name, std::string_view text) {
-  folder.remove(draft_of(name));  // A crash may have left one.
-  try {
-    const PrivateFile file(folder, draft_of(name), O_WRONLY | O_CREAT | O_EXCL);
-    file.copy_access(folder, name);
-    file.write(text);
-    file.force();
-  } catch (const DiskError&) {
-    folder.remove(draft_of(name));
-    throw;
-  }
+  fill_draft(folder, name, [text](const PrivateFile& file) { file.write(text); });
 }
 
 void replace_file(const Directory& folder, const std::string& name, std::string_view text) {
-  write_draft(folder, name, text);
+  replace_file(folder, name, [text](const PrivateFile& file) { file.write(text); });
+}
+
+void replace_file(const Directory& folder, const std::string& name, const FillFile& fill) {
+  fill_draft(folder, name, fill);
   try {
     folder.rename(draft_of(name), name);
   } catch (const DiskError&) {

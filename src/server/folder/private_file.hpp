@@ -2,6 +2,7 @@
 #include <fcntl.h>
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -58,6 +59,10 @@ class PrivateFile {
   Descriptor descriptor_;
 };
 
+// From `begin` up to `end` of one file, to the offset `at` of another.
+void copy_range(const PrivateFile& from, std::uint64_t begin, std::uint64_t end,
+                const PrivateFile& to, std::uint64_t at);
+
 [[nodiscard]] bool is_link(const Directory& folder, const std::string& name);
 
 // Throws Corrupt if the file is missing.
@@ -81,5 +86,8 @@ void write_draft(const Directory& folder, const std::string& name, std::string_v
 // Durably gives the file this text. A reader, or a crash, finds all of the old or all of the new.
 // Whoever could read the old file can read the new one, or else nothing is changed.
 void replace_file(const Directory& folder, const std::string& name, std::string_view text);
+// Likewise, with whatever `fill` writes.
+using FillFile = std::function<void(const PrivateFile&)>;
+void replace_file(const Directory& folder, const std::string& name, const FillFile& fill);
 
 }  // namespace strake

@@ -30,13 +30,13 @@ PrivateFile open_to_read(const Directory& folder, const std::string& name) {
   return {folder, name, O_RDONLY};
 }
 
-// Gives the payload of the frame at `point` and moves past it, if `spare` has it and it is sound.
-std::optional<Bytes> take_frame(const SpareFrames& spare, RecordPoint& point) {
-  if (point.offset < spare.offset ||
-      point.offset + record_header > spare.offset + spare.bytes.size()) {
+}  // namespace
+
+std::optional<Bytes> SpareFrames::take(RecordPoint& point) const {
+  if (point.offset < offset || point.offset + record_header > offset + bytes.size()) {
     return std::nullopt;
   }
-  const Bytes frame = Bytes(spare.bytes).subspan(point.offset - spare.offset);
+  const Bytes frame = Bytes(bytes).subspan(point.offset - offset);
   const auto header = load<FrameHeader>(frame.data());
   if (header.size != ~header.complement || header.size > frame.size() - record_header) {
     return std::nullopt;
@@ -47,12 +47,10 @@ std::optional<Bytes> take_frame(const SpareFrames& spare, RecordPoint& point) {
   return payload;
 }
 
-}  // namespace
-
 SpareFrames SpareFrames::in(std::vector<std::byte> bytes, RecordPoint begin) {
   SpareFrames spare{begin.offset, std::move(bytes)};
   RecordPoint end = begin;
-  while (take_frame(spare, end)) {
+  while (spare.take(end)) {
   }
   spare.bytes.resize(end.offset - begin.offset);
   return spare;
@@ -181,7 +179,7 @@ std::optional<Bytes> RecordReader::next_frame() {
 }
 
 std::optional<Bytes> RecordReader::next_spare_frame() {
-  const auto payload = take_frame(spare_, end_);
+  const auto payload = spare_.take(end_);
   if (!payload && spare_.unread && end_.offset >= spare_.offset &&
       end_.offset < spare_.unread->end) {
     throw DiskError(spare_.unread->error);

@@ -43,6 +43,8 @@ struct SpareFrames {
 
   // As many as are sound at the front of `bytes`, which belong at `begin`.
   [[nodiscard]] static SpareFrames in(std::vector<std::byte> bytes, RecordPoint begin);
+  // Gives the payload of the frame at `point` and moves past it, if that is here and sound.
+  [[nodiscard]] std::optional<Bytes> take(RecordPoint& point) const;
 
   std::uint64_t offset = 0;
   std::vector<std::byte> bytes;

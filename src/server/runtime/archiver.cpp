@@ -7,8 +7,10 @@
 
 #include "base/priority.hpp"
 #include "folder/archive_link.hpp"
+#include "folder/archive_reign.hpp"
 #include "folder/errors.hpp"
 #include "net/threads.hpp"
+#include "store/replica/replica.hpp"
 
 namespace strake::server {
 namespace {
@@ -35,11 +37,13 @@ Archiver::Archiver(Setup setup, Loan<Store> store, ArchiveGate& gate, Alarm& ala
               .epochs = store_->epochs(),
               .extents = store_->recovered_extents(),
               .read_before = [this](const auto& entry,
-                                    const auto& each) { store_->tail().read_before(entry, each); }},
+                                    const auto& each) { store_->tail().read_before(entry, each); },
+              .replicated = setup_.reign.has_value()},
       newest_accounts_(mark_of(store_->accounts())) {}
 
 void Archiver::open_gate() {
-  gate_.open(store_->epochs().back().after, recovered_revision_, setup_.clients_wait);
+  gate_.open(store_->epochs().back().after, recovered_revision_,
+             /*clients_wait=*/setup_.reign.has_value());
   store_->tail().feed(&gate_);
 }
 
@@ -180,7 +184,7 @@ void Archiver::open() {
   // Not the folders above, whose absence may mean that a disk is not mounted.
   if (fs::create_directory(setup_.archive)) Directory(setup_.archive / "..").force();
   const Directory folder = Directory(setup_.archive).make_child(name);
-  writer_.emplace(folder, source_, setup_.file_bytes,
+  writer_.emplace(setup_.reign ? take_over(folder) : folder, source_, setup_.file_bytes,
                   /*for_backup=*/gate_.announced() > afresh_for_);
   survey_.emplace(folder, source_.history);
   if (const auto files = archived_files(folder); !state_->needed_from && !files.empty()) {
@@ -191,6 +195,18 @@ void Archiver::open() {
     std::ignore = try_to_save();
   }
   survey_due_ = {};
+}
+
+// A predecessor that is healthy leaves in a moment, which saves copying its files.
+Directory Archiver::take_over(const Directory& folder) {
+  constexpr int most_looks = 20;
+  await_log();
+  for (int look = 0; look < most_looks && has_writer(folder); ++look) {
+    std::ignore = gate_.wait_for_work(interval / most_looks, /*eager=*/false);
+  }
+  Directory claimed = claim_archive(folder, *setup_.reign);
+  if (has_writer(claimed)) evict_writer(claimed);
+  return claimed;
 }
 
 // It must be recorded before this run writes to the archive, which then no longer shows it.
@@ -295,14 +311,16 @@ std::optional<std::string> Archiver::try_to_save() {
   }
 }
 
-ArchiverThread::ArchiverThread(const fs::path& archive, const Folder& folder, Loan<Store> store,
-                               ArchiveGate& gate, Alarm& alarm, Use use)
-    : archiver_({.archive = fs::absolute(archive),
-                 .database = folder.directory(),
-                 .is_inherited = [&folder] { return folder.is_inherited(); },
-                 .tail_bytes = use == Use::catching_up ? 0 : ArchiveTail::usual_bytes,
-                 .clients_wait = use == Use::succeeding},
-                std::move(store), gate, alarm),
+ArchiverThread::ArchiverThread(const fs::path& archive, const Folder& folder,
+                               const Loan<Store>& store, ArchiveGate& gate, Alarm& alarm, Use use)
+    : archiver_(
+          {.archive = fs::absolute(archive),
+           .database = folder.directory(),
+           .is_inherited = [&folder] { return folder.is_inherited(); },
+           .tail_bytes = use == Use::catching_up ? 0 : ArchiveTail::usual_bytes,
+           .reign = use == Use::succeeding ? std::optional(store->replica().log().progress().term)
+                                           : std::nullopt},
+          store, gate, alarm),
       thread_(net::start_thread("strake-archive", [this] {
         set_priority(Priority::urgent);  // Commits wait for it, as for the log's thread.
         archiver_.run();

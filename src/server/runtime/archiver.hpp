@@ -26,7 +26,7 @@ class Archiver {
     std::uint64_t file_bytes = 256 << 20;
     std::uint64_t tail_bytes = ArchiveTail::usual_bytes;  // Zero for none.
     std::launch slow_work = std::launch::async;           // Forcing files, and reading bad ones.
-    bool clients_wait = false;  // So the gate gives it less time to catch up at the start.
+    std::optional<Term> reign;                            // For a primary of a cluster.
   };
 
   Archiver(Setup setup, Loan<Store> store, ArchiveGate& gate, Alarm& alarm);
@@ -45,6 +45,7 @@ class Archiver {
   void load_state();
   [[nodiscard]] bool try_to_load_state();
   void open();
+  [[nodiscard]] Directory take_over(const Directory& folder);
   void look_for_a_later_history();
   [[nodiscard]] LogExcerpt read_log();
   void await_log();
@@ -78,11 +79,11 @@ class Archiver {
 // Runs an archiver on a thread, and opens its gate.
 class ArchiverThread {
  public:
-  // A cluster's new primary is `succeeding` another.
+  // A cluster's primary is `succeeding` another.
   enum class Use : std::uint8_t { serving, succeeding, catching_up };
 
-  ArchiverThread(const std::filesystem::path& archive, const Folder& folder, Loan<Store> store,
-                 ArchiveGate& gate, Alarm& alarm, Use use = Use::serving);
+  ArchiverThread(const std::filesystem::path& archive, const Folder& folder,
+                 const Loan<Store>& store, ArchiveGate& gate, Alarm& alarm, Use use = Use::serving);
   ArchiverThread(const ArchiverThread&) = delete;
   ArchiverThread& operator=(const ArchiverThread&) = delete;
   ~ArchiverThread() { finish(); }

@@ -83,6 +83,18 @@ Directory Directory::make_child(const std::string& name) const {
   return existing(find_child(name), path);
 }
 
+void Directory::remove_child(const std::string& name) const {
+  if (unlinkat(descriptor(), name.c_str(), AT_REMOVEDIR) != 0 && errno != ENOENT) {
+    throw_disk_error("remove", path_ / name);
+  }
+}
+
+Directory Directory::through(const std::string& child) const {
+  Directory same = *this;
+  same.detour_ = child + "/../";
+  return same;
+}
+
 Directory Directory::reopened() const { return existing(find_below(".", path_), path_); }
 
 Directory Directory::for_owner_of(const std::string& name) const {
@@ -127,7 +139,8 @@ bool Directory::contains(const std::string& name) const {
 
 Descriptor Directory::try_open(const std::string& name, int flags) const {
   const auto open_with = [&](int how) {
-    return Descriptor(openat(descriptor(), name.c_str(), how | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    return Descriptor(
+        openat(descriptor(), (detour_ + name).c_str(), how | O_CLOEXEC, S_IRUSR | S_IWUSR));
   };
   if ((flags & O_CREAT) == 0 || geteuid() != 0) return open_with(flags);
   // Only a file that is made here is given away.
@@ -153,7 +166,7 @@ bool Directory::give_to_owner(int file) const {
 }
 
 bool Directory::try_rename(const std::string& from, const std::string& to) const {
-  if (renameat(descriptor(), from.c_str(), descriptor(), to.c_str()) == 0) return true;
+  if (renameat(descriptor(), (detour_ + from).c_str(), descriptor(), to.c_str()) == 0) return true;
   if (!is_no_room(errno)) throw_disk_error("rename", path_ / from);
   return false;
 }
@@ -163,7 +176,7 @@ void Directory::rename(const std::string& from, const std::string& to) const {
 }
 
 bool Directory::remove(const std::string& name) const {
-  if (unlinkat(descriptor(), name.c_str(), 0) == 0) return true;
+  if (unlinkat(descriptor(), (detour_ + name).c_str(), 0) == 0) return true;
   if (errno != ENOENT) throw_disk_error("remove", path_ / name);
   return false;
 }

@@ -54,6 +54,11 @@ class Directory {
   [[nodiscard]] std::optional<Directory> find_child(const std::string& name) const;
   // Makes it if need be, for its owner alone. Its name is durable either way.
   [[nodiscard]] Directory make_child(const std::string& name) const;
+  // Removes an empty one, if it is there.
+  void remove_child(const std::string& name) const;
+  // The same directory, in which files can be opened, renamed and removed only while `child`
+  // exists.
+  [[nodiscard]] Directory through(const std::string& child) const;
   // The same directory, through a descriptor that shares no lock with this one.
   [[nodiscard]] Directory reopened() const;
   // The same directory. What root makes in it or below, in a directory of root's own such as a
@@ -100,6 +105,7 @@ class Directory {
   std::shared_ptr<const Descriptor> descriptor_;
   std::filesystem::path path_;
   std::optional<Owner> owner_;
+  std::string detour_;  // Comes before the names of those files.
 };
 
 }  // namespace strake

@@ -41,6 +41,7 @@ class Cluster {
   std::deque<Node> nodes;
   // Whether a client can connect to a member, if not always.
   std::function<bool(const std::string& client, const Node&)> reaches;
+  Action after_power_cut;           // Of all machines at once.
   Duration slowest_recovery = 1us;  // As for a large database, beyond its disk operations.
   Duration slowest_route = 100us;   // For clients that are added from now on.
 

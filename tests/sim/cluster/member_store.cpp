@@ -38,9 +38,18 @@ void MemberStore::halt(const std::string& reason) {
 }
 
 void MemberStore::start_serving() {
-  serve();
-  served_ = true;
-  admit();
+  const auto begin = [this] {
+    start_follower();
+    serve();
+    served_ = true;
+    admit();
+  };
+  owner_.options().follower ? thread(begin) : begin();
+}
+
+void MemberStore::publish(Forced forced) {
+  await_followers(forced.state.commit());
+  ServerProcess::publish(std::move(forced));
 }
 
 void MemberStore::accept_client(Connection& connection) {

@@ -30,6 +30,7 @@ class Node {
   void stop(Crash how);
   // Takes a client's new connection.
   void accept(Connection& connection);
+  bool on_disk_operation(const SimDisk::Operation& operation);
 
   [[nodiscard]] DiskImage image() const;
   // For both, it must be stopped.
@@ -54,8 +55,6 @@ class Node {
   std::vector<std::string> notes;
 
  private:
-  bool on_disk_operation(const SimDisk::Operation& operation);
-
   std::unique_ptr<SimDisk> disk_;
   std::shared_ptr<MemberProcess> process_;
   bool power_lost_ = false;  // Until the disk has been told.

@@ -1,6 +1,7 @@
 #include "sim/leftovers.hpp"
 #include "sim/seeds/cluster_saboteur.hpp"
 #include "sim/seeds/run.hpp"
+#include "sim/seeds/vault.hpp"
 
 namespace strake::sim {
 namespace {
@@ -38,7 +39,7 @@ cluster::Settings draw_settings(Dice& dice) {
 
 class ClusterRun {
  public:
-  ClusterRun(Dice& dice, std::uint64_t seed, Tracer tracer)
+  ClusterRun(Dice& dice, std::uint64_t seed, Tracer tracer, bool archiving)
       : plan_(draw_cluster_plan(dice, seed)),
         world_(dice.next(), plan_.server, member_drift_ppm),
         cluster_(world_, draw_settings(dice), member_drift_ppm) {
@@ -47,6 +48,7 @@ class ClusterRun {
     if (dice.percent(40)) cluster_.slowest_recovery = dice.scale(100ms, 3s);
     cluster_.etcd.most_delay = dice.scale(200us, 50ms);
     cluster_.etcd.slowest_voter = dice.scale(1ms, 500ms);
+    if (archiving) vault_.emplace(cluster_, std::bind_front(&ClusterRun::complain, this));
   }
 
   history::Report play() {
@@ -110,6 +112,7 @@ class ClusterRun {
     if (cluster_.whole()) cluster_.primary()->stop(Crash::kill);
     worker.edit();
     worker.audit(history::ids_in(crew_.history()));
+    if (vault_) vault_->audit();
   }
 
   Plan plan_;
@@ -119,13 +122,14 @@ class ClusterRun {
   Cluster cluster_;
   Workstation& auditor_ = world_.add_workstation("auditor");
   ClusterSaboteur saboteur_{cluster_, crew_, plan_};
+  std::optional<Vault> vault_;
 };
 
 }  // namespace
 
-history::Report run_cluster_seed(std::uint64_t seed, Tracer tracer) {
+history::Report run_cluster_seed(std::uint64_t seed, Tracer tracer, bool archiving) {
   Dice dice(seed);
-  return ClusterRun(dice, seed, std::move(tracer)).play();
+  return ClusterRun(dice, seed, std::move(tracer), archiving).play();
 }
 
 }  // namespace strake::sim

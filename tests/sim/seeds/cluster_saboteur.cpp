@@ -65,10 +65,7 @@ void ClusterSaboteur::inflict(ClusterFault fault) {
       if (dice_.percent(50)) return node.crash(any_crash());
       ailments.crash_in = dice_.scale(1, 30);
       return;
-    case ClusterFault::crash_all:
-      if (dice_.percent(60)) return;
-      for (Node& each : members_) each.crash(Crash::power_loss);
-      return;
+    case ClusterFault::crash_all: return maybe_cut_power();
     case ClusterFault::old_disk: return swap_disk(node, false);
     case ClusterFault::empty_disk: return swap_disk(node, true);
     case ClusterFault::rot: return rot(node);
@@ -105,6 +102,12 @@ void ClusterSaboteur::inflict(ClusterFault fault) {
       });
     case ClusterFault::delay_client: return upset_client(node, span);
   }
+}
+
+void ClusterSaboteur::maybe_cut_power() {
+  if (dice_.percent(60)) return;
+  for (Node& each : members_) each.crash(Crash::power_loss);
+  if (cluster_.after_power_cut) cluster_.after_power_cut();
 }
 
 void ClusterSaboteur::upset_client(const Node& node, Duration span) {

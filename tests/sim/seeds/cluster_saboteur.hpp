@@ -16,7 +16,7 @@ enum class ClusterFault : std::uint8_t {
   crash_all,
   old_disk,  // Of these two, only one disk at a time is bad.
   empty_disk,
-  rot,  // Of the log or the pages. It counts as a bad disk.
+  rot,  // Of any file. It counts as a bad disk.
   crash_voter,
   raise_alarm,
   vouch,  // Truthfully.
@@ -52,6 +52,7 @@ class ClusterSaboteur {
   [[nodiscard]] Crash any_crash();
   void cut(const Node& one, const Node& other, std::uint64_t ways, Duration span);
   void isolate(const Node& node, std::uint64_t ways, Duration span);
+  void maybe_cut_power();
   void upset_client(const Node& node, Duration span);
   void upset_register(const Node& node, Duration span);
   void after(Duration span, Action mend);

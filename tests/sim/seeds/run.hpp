@@ -9,6 +9,7 @@ namespace strake::sim {
 [[nodiscard]] history::Report run_seed(std::uint64_t seed, Tracer tracer = {},
                                        bool archiving = false);
 // The same for a cluster of three, of which one disk at a time may be old or empty.
-[[nodiscard]] history::Report run_cluster_seed(std::uint64_t seed, Tracer tracer = {});
+[[nodiscard]] history::Report run_cluster_seed(std::uint64_t seed, Tracer tracer = {},
+                                               bool archiving = false);
 
 }  // namespace strake::sim

@@ -1,5 +1,7 @@
 #include "sim/seeds/vault.hpp"
 
+#include <ranges>
+
 #include <spdlog/spdlog.h>
 
 namespace strake::sim {
@@ -7,27 +9,35 @@ namespace strake::sim {
 // The archive's part of one run of the server.
 class Vault::Run final : public Follower, private server::ArchiveGate::Clock {
  public:
-  Run(Vault& vault, ServerProcess& process)
+  Run(Vault& vault, ServerProcess& process, const server::Archiver::Setup& setup)
       : vault_(vault),
         process_(process),
         changed_(vault.scheduler_),
-        archiver_(vault.setup_, process.store(), gate_, alarm_) {
+        archiver_(setup, process.store(), gate_, alarm_) {
+    if (setup.reign < vault_.reign_) return;
+    vault_.reign_ = setup.reign;
     vault_.run_ = this;
   }
   Run(const Run&) = delete;
   Run& operator=(const Run&) = delete;
   ~Run() override {
     std::ignore = problems();
-    vault_.run_ = nullptr;
+    if (is_newest()) vault_.run_ = nullptr;
   }
 
   void start() override {
     process_.thread([this] {
       archiver_.run();
-      alarm_.rethrow_if_sounded();
+      if (is_newest()) alarm_.rethrow_if_sounded();
     });
     archiver_.open_gate();
     note_promise(process_.store().newest().commit());
+    if (problems().empty() && !process_.ended()) {
+      for (const Epoch& epoch :
+           process_.store().epochs() | std::views::reverse | std::views::drop(1)) {
+        vault_.settled_epochs_.insert(epoch.id);
+      }
+    }
     process_.thread([this] { keep_backing_up(); });
   }
 
@@ -37,6 +47,7 @@ class Vault::Run final : public Follower, private server::ArchiveGate::Clock {
   }
 
   void on_end() override { wake_all(); }
+  [[nodiscard]] ServerProcess& process() const { return process_; }
 
   [[nodiscard]] std::vector<std::string> problems() {
     core::HostReport report;
@@ -48,6 +59,7 @@ class Vault::Run final : public Follower, private server::ArchiveGate::Clock {
   void back_up() {
     gate_.before_backup();
     Copy backup = copy_of(process_.store());
+    if (!is_newest()) return;
     const CommitNumber commit = backup.commit.number;
     vault_.scheduler_.trace("a backup has commit {}", commit);
     vault_.backups_.push_back(std::move(backup));
@@ -55,18 +67,19 @@ class Vault::Run final : public Follower, private server::ArchiveGate::Clock {
   }
 
  private:
-  Time now() override { return vault_.server_.machine().now(); }
-  void wake_all() override { changed_.notify(vault_.server_.options.thread_latency); }
+  [[nodiscard]] bool is_newest() const { return vault_.run_ == this; }
+  Time now() override { return process_.machine().now(); }
+  void wake_all() override { changed_.notify(vault_.options_.thread_latency); }
 
   void sleep(std::unique_lock<std::mutex>& lock, Time deadline) override {
     lock.unlock();
-    if (!process_.ended()) changed_.wait(vault_.server_.machine().until(deadline));
+    if (!process_.ended()) changed_.wait(process_.machine().until(deadline));
     lock.lock();
     if (process_.ended()) throw Killed{};
   }
 
   void note_promise(CommitNumber commit) {
-    if (!problems().empty() || process_.ended()) return;
+    if (!problems().empty() || process_.ended() || !is_newest()) return;
     vault_.promised_ = commit;
     vault_.promised_from_ = vault_.backups_.size() - 1;
   }
@@ -92,9 +105,9 @@ class Vault::Run final : public Follower, private server::ArchiveGate::Clock {
   server::Archiver archiver_;
 };
 
-Vault::Vault(World& world, Complain complain)
-    : scheduler_(world.scheduler()),
-      server_(world.server()),
+Vault::Vault(Scheduler& scheduler, ServerOptions& options, Complain complain)
+    : scheduler_(scheduler),
+      options_(options),
       complain_(std::move(complain)),
       folder_(scheduler_.dice()),
       setup_{.archive = folder_.path() / "archive",
@@ -107,38 +120,69 @@ Vault::Vault(World& world, Complain complain)
       backups_(1) {
   Dice& dice = scheduler_.dice();
   spdlog::set_level(spdlog::level::off);
-  server_.options.store.kept_log_bytes = dice.percent(70) ? 1 << 30 : dice.scale(1 << 12, 1 << 20);
-  server_.options.follower = [this](ServerProcess& process) {
-    return std::make_unique<Run>(*this, process);
+  options_.store.kept_log_bytes = dice.percent(70) ? 1 << 30 : dice.scale(1 << 12, 1 << 20);
+  options_.follower = [this](ServerProcess& process) {
+    server::Archiver::Setup setup = setup_;
+    if (cluster_ != nullptr) setup.reign = process.store().replica().log().progress().term;
+    return std::make_unique<Run>(*this, process, setup);
   };
-  server_.after_stop = [this](Crash how) {
+}
+
+Vault::Vault(World& world, Complain complain)
+    : Vault(world.scheduler(), world.server().options, std::move(complain)) {
+  server_ = &world.server();
+  server_->after_stop = [this](Crash how) {
     if (how == Crash::power_loss) folder_.cut_power();
     try_newest_backup();
   };
   // The archive gets well ahead of the log, and while faults last the server may die just then.
-  server_.disk().before = [this, &dice](const SimDisk::Operation& operation) {
+  server_->disk().before = [this, &dice = scheduler_.dice()](const SimDisk::Operation& operation) {
     if (operation.kind == SimDisk::Operation::Kind::write && operation.name.starts_with("log/") &&
-        server_.serving() && !auditing_ && dice.percent(3)) {
+        server_->serving() && !auditing_ && dice.percent(3)) {
       scheduler_.sleep(dice.scale(1ms, 200ms));
-      if (server_.before_disk && dice.percent(20)) server_.crash(Crash::kill);
+      if (server_->before_disk && dice.percent(20)) server_->crash(Crash::kill);
     }
-    return server_.on_disk_operation(operation);
+    return server_->on_disk_operation(operation);
   };
-  folder_.before = [this, &dice](const SimDisk::Operation& operation) {
-    if (!auditing_ && dice.below(stall_odds_) == 0) {
-      scheduler_.trace("the archive's disk stalls");
-      scheduler_.sleep(dice.scale(10ms, 3s));
-    }
-    return server_.on_disk_operation(operation);
+  folder_.before = [this](const SimDisk::Operation& operation) {
+    maybe_stall();
+    return server_->on_disk_operation(operation);
   };
 }
 
+Vault::Vault(Cluster& cluster, Complain complain)
+    : Vault(cluster.scheduler, cluster.options, std::move(complain)) {
+  cluster_ = &cluster;
+  cluster.after_power_cut = [this] {
+    folder_.cut_power();
+    try_newest_backup();
+  };
+  folder_.before = std::bind_front(&Vault::on_members_operation, this);
+}
+
 Vault::~Vault() {
-  server_.after_stop = nullptr;
-  server_.stop(Crash::kill);
-  server_.disk().before = std::bind_front(&Server::on_disk_operation, &server_);
-  server_.options.follower = nullptr;
-  server_.options.store.kept_log_bytes = 0;
+  if (cluster_ != nullptr) {
+    cluster_->after_power_cut = nullptr;
+    for (Node& node : cluster_->nodes) node.crash(Crash::kill);
+    for (Node& node : cluster_->nodes) node.stop(Crash::kill);
+  } else {
+    server_->after_stop = nullptr;
+    server_->stop(Crash::kill);
+    server_->disk().before = std::bind_front(&Server::on_disk_operation, server_);
+  }
+  options_.follower = nullptr;
+  options_.store.kept_log_bytes = 0;
+}
+
+void Vault::maybe_stall() {
+  if (auditing_ || scheduler_.dice().below(stall_odds_) != 0) return;
+  scheduler_.trace("the archive's disk stalls");
+  scheduler_.sleep(scheduler_.dice().scale(10ms, 3s));
+}
+
+bool Vault::on_members_operation(const SimDisk::Operation& operation) {
+  maybe_stall();
+  return cluster_->node(scheduler_.current_task()->machine->name()).on_disk_operation(operation);
 }
 
 Vault::Copy Vault::copy_of(Store& store) {
@@ -156,7 +200,8 @@ Vault::Copy Vault::copy_of(Store& store) {
 
 void Vault::apply(const WholeCommit& commit, Copy& backup) {
   const std::uint64_t print = storage::checksum(encode(commit).bytes(), 0);
-  if (restored_.emplace(commit.number, print).first->second != print) {
+  const bool may_be_void = cluster_ != nullptr && commit.number > promised_;
+  if (!may_be_void && restored_.emplace(commit.number, print).first->second != print) {
     complain_(fmt::format("two restores differ in commit {}", commit.number));
   }
   for (const Redo& part : commit.parts) {
@@ -188,26 +233,31 @@ void Vault::restore(Copy& backup) {
   if (!has_gap_) std::ignore = archive->verify([](auto, auto) {});
   const CommitNumber from = backup.commit.number;
   archive->read(backup.commit, visit, [](auto, auto) {});
-  note_ends(*archive);
-  if (backup.commit.number > std::max(from, archived_.empty() ? 0 : archived_.rbegin()->first)) {
+  if (backup.commit.number > std::max(from, note_ends(*archive))) {
     complain_("a restore went past both the files and the end");
   }
   std::erase_if(backup.pages, [](const auto& entry) { return entry.second.count() == 0; });
 }
 
-void Vault::note_ends(const backup::ArchiveReader& archive) {
+CommitNumber Vault::note_ends(const backup::ArchiveReader& archive) {
   const Directory folder(setup_.archive / history_folder_name(archive.history()));
   const ArchiveEnd end = archive.end().value_or(ArchiveEnd{});
   archived_.emplace(end.through.number, end.through.epoch);
+  CommitNumber last = end.through.number;
   for (const CommitNumber file : archived_files(folder)) {
     if (file < end.file_after) continue;
     try {
       ArchiveFileReader reader(folder, archive.history(), file,
                                file == end.file_after ? read_tail(folder, end) : SpareFrames{});
-      while (reader.next()) archived_.emplace(reader.through().number, reader.through().epoch);
+      while (reader.next()) {
+        const auto [number, epoch] = reader.through();
+        last = std::max(last, number);
+        if (!end.lags || settled_epochs_.contains(epoch)) archived_.emplace(number, epoch);
+      }
     } catch (const Damage&) {  // NOLINT(bugprone-empty-catch): the restore has judged it.
     }
   }
+  return last;
 }
 
 void Vault::try_newest_backup() {
@@ -231,10 +281,11 @@ void Vault::try_newest_backup() {
 void Vault::audit() {
   auditing_ = true;
   const auto finish = [this](Action job) {
-    const auto task = scheduler_.spawn(server_.machine(), std::move(job));
+    const auto task = scheduler_.spawn(run_->process().machine(), std::move(job));
     scheduler_.wait_until([&] { return task->done(); }, 1h);
   };
   scheduler_.sleep(10s);
+  if (run_ == nullptr) return complain_("with no fault, nobody writes the archive");
   const auto asks_for_a_backup = [&](const std::string& problem) {
     return (has_gap_ && problem.find("has a gap") != std::string::npos) ||
            problem.find("has no backup") != std::string::npos;
@@ -244,7 +295,7 @@ void Vault::audit() {
   for (const std::string& problem : run_->problems()) complain_("with no fault, " + problem);
 
   Copy truth;
-  finish([&] { truth = copy_of(server_.store()); });
+  finish([&] { truth = copy_of(run_->process().store()); });
   const auto same = [](const auto& one, const auto& other) {
     return one.first == other.first &&
            std::ranges::equal(one.second.encoded().bytes(), other.second.encoded().bytes());
@@ -258,7 +309,8 @@ void Vault::audit() {
     }
   }
   for (const auto& [number, epoch] : archived_) {
-    if (number > truth.commit.number || epoch != epoch_of(number, server_.store().epochs())) {
+    if (number > truth.commit.number ||
+        epoch != epoch_of(number, run_->process().store().epochs())) {
       complain_(fmt::format("a restore had a commit {} that the database aborted", number));
     }
   }

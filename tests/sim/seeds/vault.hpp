@@ -1,22 +1,23 @@
 #pragma once
 #include "backup/archive_reader.hpp"
 #include "runtime/archiver.hpp"
+#include "sim/cluster/cluster.hpp"
 #include "sim/seeds/frail_folder.hpp"
-#include "sim/world.hpp"
 
 namespace strake::sim {
 
-// Gives a server the real archiver and its gate, takes backups now and then, and restores them:
-// while the server runs, after each crash, and at the end.
+// Gives a server, or each primary of a cluster, the real archiver and its gate, takes backups now
+// and then, and restores them: while the server runs, after each crash, and at the end.
 class Vault {
  public:
   using Complain = std::function<void(std::string)>;
 
   // Before the server's first start.
   Vault(World& world, Complain complain);
+  Vault(Cluster& cluster, Complain complain);
   Vault(const Vault&) = delete;
   Vault& operator=(const Vault&) = delete;
-  // Stops the server, which has no archive from then on.
+  // Stops the servers, which have no archive from then on.
   ~Vault();
 
   // Once the faults are over and all commits have ended. The archive must become healthy, and every
@@ -32,22 +33,31 @@ class Vault {
     std::map<PageId, Page> pages;  // None is empty.
   };
 
+  Vault(Scheduler& scheduler, ServerOptions& options, Complain complain);
+  void maybe_stall();
+  [[nodiscard]] bool on_members_operation(const SimDisk::Operation& operation);
   [[nodiscard]] static Copy copy_of(Store& store);
   // Carries it as far as the archive goes, or as it can before it throws Error.
   void restore(Copy& backup);
   void apply(const WholeCommit& commit, Copy& backup);
-  void note_ends(const backup::ArchiveReader& archive);
+  // Gives the last commit that the files or the end have.
+  CommitNumber note_ends(const backup::ArchiveReader& archive);
   void try_newest_backup();
 
   Scheduler& scheduler_;
-  Server& server_;
+  ServerOptions& options_;
+  Server* server_ = nullptr;  // One of these two.
+  Cluster* cluster_ = nullptr;
   Complain complain_;
   FrailFolder folder_;
   server::Archiver::Setup setup_;
   std::uint64_t stall_odds_;
   Duration backup_interval_;
 
-  Run* run_ = nullptr;
+  Run* run_ = nullptr;         // The newest, while it lasts.
+  std::optional<Term> reign_;  // Of that.
+  // A successor has said what became of their commits, while it reported no problem.
+  std::set<std::uint64_t> settled_epochs_;
   bool auditing_ = false;
   std::vector<Copy> backups_;
   // What was last let through while no problem was reported, and the newest backup then.

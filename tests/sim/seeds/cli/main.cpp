@@ -35,10 +35,8 @@ int main(int argc, char** argv) try {
   app.add_option("count", count, "How many seeds");
   app.add_flag("--trace", trace, "Print every message, fault and transaction");
   app.add_flag("--probes", probes, "Print how often each rare path ran");
-  auto* const with_archive =
-      app.add_flag("--archive", archive, "Give the server an archive, and check restores from it");
-  app.add_flag("--cluster", cluster, "Run a cluster of three, in place of one server")
-      ->excludes(with_archive);
+  app.add_flag("--archive", archive, "Give the server an archive, and check restores from it");
+  app.add_flag("--cluster", cluster, "Run a cluster of three, in place of one server");
   CLI11_PARSE(app, argc, argv);
   for (const int fatal : {SIGABRT, SIGSEGV}) std::ignore = std::signal(fatal, on_fatal_signal);
 
@@ -48,7 +46,7 @@ int main(int argc, char** argv) try {
   for (std::uint64_t seed = first; seed - first < count; ++seed) {
     epitaph = fmt::format("seed {} FAILED: it crashed\n", seed);
     const auto tracer = trace ? print_line : strake::sim::Tracer{};
-    const auto report = cluster ? strake::sim::run_cluster_seed(seed, tracer)
+    const auto report = cluster ? strake::sim::run_cluster_seed(seed, tracer, archive)
                                 : strake::sim::run_seed(seed, tracer, archive);
     for (const auto& breach : report.breaches) {
       print_line(fmt::format("seed {} FAILED: {}", seed, breach.explanation));

@@ -29,5 +29,29 @@ TEST(ArchiveRounds, AGroupOfAnySizeTakesOneForceBesideTheLogAndOneAfterIt) {
   }
 }
 
+TEST(ArchiveRounds, InAClusterAGroupTakesOnlyTheForceBesideTheLog) {
+  Dice dice(1);
+  FrailFolder folder(dice);
+  const ArchiveSource source{.history = 7, .epochs = {{.id = 100}}, .replicated = true};
+  ArchiveWriter writer(Directory(folder.path()), source, /*file_bytes=*/1 << 30);
+  writer.append({});
+  writer.use_tail(1 << 20);
+  std::string steps;
+  int forces = 0;
+  folder.before = [&](const SimDisk::Operation& operation) {
+    if (operation.kind != SimDisk::Operation::Kind::force) return false;
+    steps += "force ";
+    ++forces;
+    return false;
+  };
+  for (CommitNumber after = 0; after < 1000; ++after) {
+    steps.clear();
+    writer.append(test::excerpt_after(after, 100), [&] { steps += "log "; });
+    ASSERT_EQ(steps, "force log ") << after;
+    writer.tidy(/*all=*/false, std::launch::deferred);
+  }
+  EXPECT_LT(forces, 1050);
+}
+
 }  // namespace
 }  // namespace strake::sim

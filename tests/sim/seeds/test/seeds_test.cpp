@@ -34,6 +34,14 @@ TEST_P(FixedSeeds, KeepEveryPromiseOfACluster) {
         << "replay: strake-sim --cluster --trace " << seed;
   }
 }
+
+TEST_P(FixedSeeds, KeepEveryPromiseOfAClusterWithAnArchive) {
+  for (std::uint64_t i = 0; i <= seeds_per_batch / 10; ++i) {
+    const std::uint64_t seed = GetParam() * seeds_per_batch + i;
+    EXPECT_THAT(run_cluster_seed(seed, {}, /*archiving=*/true).breaches, testing::IsEmpty())
+        << "replay: strake-sim --cluster --archive --trace " << seed;
+  }
+}
 INSTANTIATE_TEST_SUITE_P(Batch, FixedSeeds, testing::Range<std::uint64_t>(0, 9));
 
 TEST(Seeds, ReplayExactly) {

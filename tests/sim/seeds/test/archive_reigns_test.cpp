@@ -1,0 +1,121 @@
+// One archive, as it passes from a cluster's primary to the next.
+#include <gmock/gmock.h>
+
+#include "backup/archive_reader.hpp"
+#include "folder/archive_reign.hpp"
+#include "folder/archive_writer.hpp"
+#include "operations/excerpts.hpp"
+#include "sim/seeds/frail_folder.hpp"
+
+namespace strake::sim {
+namespace {
+
+constexpr std::uint64_t shared_history = 7;
+
+// A primary's archiver, which has caught up with the last of `epochs`.
+struct Reigning {
+  Reigning(const Directory& folder, std::vector<Epoch> epochs)
+      : source{.history = shared_history,
+               .epochs = std::move(epochs),
+               .extents = {Extent{}},
+               .replicated = true} {
+    const Directory claimed = claim_archive(folder, {1, source.epochs.size()});
+    if (has_writer(claimed)) evict_writer(claimed);
+    writer.emplace(claimed, source, /*file_bytes=*/6 * block_size);
+    through = writer->through().value_or(0);
+    writer->append({through});
+    while (through < source.epochs.back().after) commit();
+    writer->use_tail(64 * block_size);
+  }
+
+  void commit(const std::function<void()>& await_log = [] {}) {
+    writer->append(test::excerpt_after(through, 10, epoch_of(through + 1, source.epochs)), [&] {
+      await_log();
+      ++through;
+    });
+  }
+
+  ArchiveSource source;
+  std::optional<ArchiveWriter> writer;
+  CommitNumber through = 0;  // The newest that is durable.
+};
+
+struct SharedArchive {
+  explicit SharedArchive(std::uint64_t seed) : dice(seed) {}
+  [[nodiscard]] CommitNumber restorable() const {
+    const auto reader = backup::ArchiveReader::open(frail.path(), shared_history);
+    return reader.value().verify([](auto, auto) {}).second;
+  }
+  [[nodiscard]] std::map<std::string, std::string> contents() const {
+    std::map<std::string, std::string> files;
+    for (const std::string& name : folder.list()) {
+      if (!name.starts_with('.')) files[name] = PrivateFile(folder, name, O_RDONLY).read();
+    }
+    return files;
+  }
+
+  Dice dice;
+  FrailFolder frail{dice};
+  Directory folder = Directory(frail.path()).make_child(history_folder_name(shared_history));
+};
+
+TEST(ArchiveReigns, APrimaryThatFreezesAtAnyStepChangesNothingOnceItWakes) {
+  for (int step = 1;; ++step) {
+    SharedArchive archive(1);
+    Reigning first(archive.folder, {{100}});
+    first.commit();
+    std::optional<Reigning> frozen;
+    std::optional<Reigning> successor;
+    std::map<std::string, std::string> left;
+    int steps = 0;
+    archive.frail.before = [&](const SimDisk::Operation& /*operation*/) {
+      if (++steps != step) return false;
+      const std::vector<Epoch> epochs{{100}, {101, 1}, {102, frozen ? frozen->through : 1}};
+      successor.emplace(archive.folder, epochs).commit();
+      left = archive.contents();
+      return false;
+    };
+    try {
+      frozen.emplace(archive.folder, std::vector<Epoch>{{100}, {101, 1}});
+      for (int i = 0; i < 8; ++i) frozen->commit();
+      frozen->writer->close();
+    } catch (const Error& error) {
+      ASSERT_TRUE(successor) << step << ": " << error.what();
+    }
+    ASSERT_TRUE(successor || step > 50);
+    if (!successor) break;
+    ASSERT_TRUE(archive.contents() == left) << step;
+    successor->commit();
+    ASSERT_EQ(archive.restorable(), successor->through) << step;
+  }
+}
+
+TEST(ArchiveReigns, AnEarlierOneCannotTakeTheArchiveBack) {
+  const SharedArchive archive(1);
+  Reigning later(archive.folder, {{100}, {101}});
+  EXPECT_THROW(Reigning(archive.folder, {{100}}), Error);
+  later.commit();
+  EXPECT_EQ(archive.restorable(), 1);
+}
+
+TEST(ArchiveReigns, APowerCutLosesNoConfirmedCommitAndTheSuccessorVoidsTheRest) {
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    SharedArchive archive(seed);
+    {
+      Reigning first(archive.folder, {{100}});
+      first.commit();
+      first.commit();
+      EXPECT_THROW(first.commit([] { throw Unavailable("no standby answers"); }), Unavailable);
+    }
+    archive.frail.cut_power();
+    EXPECT_GE(archive.restorable(), 2);
+    const ArchiveSource source{shared_history, {{100}, {101, 2}}, {Extent{}}};
+    ArchiveWriter writer(archive.folder, source, /*file_bytes=*/1 << 30);
+    EXPECT_EQ(writer.through(), 2);
+    writer.append({2});
+    EXPECT_EQ(archive.restorable(), 2);
+  }
+}
+
+}  // namespace
+}  // namespace strake::sim
