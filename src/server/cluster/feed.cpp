@@ -14,8 +14,9 @@ void Feed::on_ack(Ack ack, Time now) {
   heard_ = now;
   link_lost_ = false;
   answered_ = std::max(answered_, std::min(ack.answered, now));
-  if (ack.answered > Time::min()) {
-    quickest_lately_ = std::min(quickest_lately_.value_or(Duration::max()), now - answered_);
+  if (ack.streamed > streamed_) {
+    streamed_ = std::min(ack.streamed, now);
+    quickest_lately_ = std::min(quickest_lately_.value_or(Duration::max()), now - streamed_);
   }
   const bool fresh = ack.stream != stream_.id;
   if (fresh) {
@@ -42,8 +43,8 @@ void Feed::compare_with(std::uint64_t address, Time now) {
 }
 
 Duration Feed::take_queueing(Time now) {
-  if (answered_ == Time::min()) return {};
-  const Duration quickest = std::exchange(quickest_lately_, {}).value_or(now - answered_);
+  if (streamed_ == Time::min()) return {};
+  const Duration quickest = std::exchange(quickest_lately_, {}).value_or(now - streamed_);
   quickest_ever_ = std::min(quickest_ever_, quickest);
   return quickest - quickest_ever_;
 }
@@ -133,6 +134,9 @@ void Feed::send(std::vector<Buffer> groups, Time now, const std::optional<Append
 void Feed::heartbeat(const std::optional<Append::Beat>& beat, Time now) {
   pump(now);
   send({}, now, beat);
+  if (stream_.id != 0) {
+    parts_.host.send(name_, Append{.term = parts_.term, .sent = now, .mark = outflow_.mark});
+  }
   on_own_force(now);
 }
 

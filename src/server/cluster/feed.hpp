@@ -76,6 +76,7 @@ class Feed {
   const Name name_;
   Time heard_;
   Time answered_ = Time::min();
+  Time streamed_ = Time::min();
   Duration quickest_ever_ = Duration::max();
   std::optional<Duration> quickest_lately_;
   Lateness lateness_;

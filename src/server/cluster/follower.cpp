@@ -25,8 +25,9 @@ void Follower::note_durable(LogPoint point) {
 
 void Follower::on_append(Append append, Time now) {
   answered_ = std::max(answered_, append.sent);
+  if (append.stream != 0) streamed_ = std::max(streamed_, append.sent);
   if (append.durable.address > durable_.address) durable_ = append.durable;
-  log_.mark_every_force(append.mark);
+  if (append.sent == answered_) log_.mark_every_force(append.mark);
   if (append.beat) {
     prepare_for(std::move(append.beat->wanted), now);
     parts_.pace.revise(append.beat->queueing, now);
@@ -123,8 +124,8 @@ std::uint64_t Follower::forced() const {
 void Follower::acknowledge() {
   const std::uint64_t marked = log_.progress().marked;
   const std::uint64_t own = forced();
-  parts_.host.send(primary_, Ack{parts_.term, answered_, stream_, start_, lineage_, taken_, own,
-                                 std::min(marked, own), log_.room(), refused_});
+  parts_.host.send(primary_, Ack{parts_.term, answered_, streamed_, stream_, start_, lineage_,
+                                 taken_, own, std::min(marked, own), log_.room(), refused_});
 }
 
 }  // namespace strake::cluster

@@ -42,6 +42,7 @@ class Follower {
   storage::ReplicatedLog& log_;
   const Name primary_;
   Time answered_ = Time::min();
+  Time streamed_ = Time::min();
   LogPoint durable_;  // As the primary has said.
   Trouble trouble_ = Trouble::none;
   Time retry_at_ = never;

@@ -69,7 +69,7 @@ struct Report {
   [[nodiscard]] bool needs_no_operator() const { return serving && register_works; }
 };
 
-// From the primary: the next groups of its log, or none.
+// From the primary: the next groups of its log, or none. One with no stream only renews the lease.
 struct Append {
   // What comes only with a heartbeat.
   struct Beat {
@@ -94,6 +94,7 @@ struct Append {
 struct Ack {
   Term term;
   Time answered;  // The latest Append::sent.
+  Time streamed;  // The same, of those that came in the bulk lane.
   std::uint64_t stream = 0;
   LogPoint start;           // It knows that to be durable.
   Lineage lineage;          // Of its store, no later than that.
@@ -172,5 +173,17 @@ struct CacheListing {
 using Message =
     std::variant<Report, Append, Ack, Handover, CopyWanted, Copy, PagesWanted, PageCopies,
                  LogWanted, LogCopy, CacheWanted, CacheListing, ReceiptsWanted, ReceiptsCopy>;
+
+// Messages keep their order only within a lane. Nothing in the prompt one waits behind the log or a
+// copy, so a member whose link is full is still heard, and keeps its lease.
+enum class Lane : std::uint8_t { prompt, bulk };
+
+[[nodiscard]] inline Lane lane_of(const Message& message) {
+  const auto* append = std::get_if<Append>(&message);
+  const bool bulk =
+      (append != nullptr && append->stream != 0) || std::holds_alternative<Copy>(message) ||
+      std::holds_alternative<PageCopies>(message) || std::holds_alternative<LogCopy>(message);
+  return bulk ? Lane::bulk : Lane::prompt;
+}
 
 }  // namespace strake::cluster

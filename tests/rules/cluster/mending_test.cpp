@@ -246,6 +246,18 @@ TEST_F(P7, AMemberThatHasTheDurableLogKeepsItsStore) {
   EXPECT_EQ(copies(c), 0);
 }
 
+TEST_F(P7, APrimaryWhoseLinksAreFullOfLogKeepsItsTermAndItsLease) {
+  wires.time_per_byte = 50us;
+  auto save = client().start_write(p, std::string(60'000, 'x'));
+  const auto lapsed = [&] { return !a.process().may_serve(); };
+  EXPECT_FALSE(soon(lapsed, 2s));
+  EXPECT_FALSE(save.done());
+  EXPECT_FALSE(soon(lapsed, 10s));
+  EXPECT_TRUE(save.done());
+  EXPECT_EQ(term(), 1U);
+  wires.time_per_byte = {};
+}
+
 TEST_F(P7, AReplacedMemberStaysOut) {
   Node& d = cluster.node("d");
   drop(c);

@@ -7,18 +7,21 @@ namespace strake::sim {
 void Wires::send(const Name& from, const Name& to, const cluster::Message& message) {
   Wire& wire = wires_[{from, to}];
   const Fate fate = wire.fate == Fate::pass && filter ? filter(from, to, message) : wire.fate;
-  if (fate == Fate::hold) wire.held.push_back(encode(message));
-  if (fate == Fate::pass) carry(from, to, encode(message));
+  if (fate == Fate::hold) wire.held.push_back(decode<cluster::Message>(encode(message).bytes()));
+  if (fate == Fate::pass) carry(from, to, message);
 }
 
 // Each arrival takes whichever message is first by then, so random delays keep the order.
-void Wires::carry(const Name& from, const Name& to, Buffer message) {
+void Wires::carry(const Name& from, const Name& to, const cluster::Message& message) {
   const auto entry = wires_.find({from, to});
-  entry->second.in_flight.push_back(std::move(message));
-  scheduler_.post(scheduler_.dice().scale(50us, most_delay), [this, entry] {
-    auto& [ends, wire] = *entry;
-    const Buffer first = std::move(wire.in_flight.front());
-    wire.in_flight.pop_front();
+  Queue& queue = entry->second.lanes[lane_of(message)];
+  const auto size = static_cast<std::int64_t>(queue.in_flight.emplace_back(encode(message)).size());
+  queue.busy_until = std::max(queue.busy_until, scheduler_.now()) + size * time_per_byte;
+  const Duration delay =
+      queue.busy_until - scheduler_.now() + scheduler_.dice().scale(50us, most_delay);
+  scheduler_.post(delay, [this, &ends = entry->first, &queue] {
+    const Buffer first = std::move(queue.in_flight.front());
+    queue.in_flight.pop_front();
     deliver_(ends.first, ends.second, decode<cluster::Message>(first.bytes()));
   });
 }
@@ -30,8 +33,8 @@ void Wires::set(const Name& from, const Name& to, Fate fate) {
 }
 
 void Wires::release(const Name& from, const Name& to) {
-  for (Buffer& message : std::exchange(wires_[{from, to}].held, {})) {
-    carry(from, to, std::move(message));
+  for (const cluster::Message& message : std::exchange(wires_[{from, to}].held, {})) {
+    carry(from, to, message);
   }
 }
 

@@ -27,15 +27,20 @@ class Wires {
   // Decides for each message on a wire that passes them.
   std::function<Fate(const Name& from, const Name& to, const cluster::Message&)> filter;
   Duration most_delay = 100us;
+  Duration time_per_byte{};  // In each lane of each wire.
 
  private:
+  struct Queue {
+    std::deque<Buffer> in_flight;
+    Duration busy_until{};
+  };
   struct Wire {
     Fate fate = Fate::pass;
-    std::deque<Buffer> in_flight;
-    std::vector<Buffer> held;
+    std::map<cluster::Lane, Queue> lanes;
+    std::vector<cluster::Message> held;
   };
 
-  void carry(const Name& from, const Name& to, Buffer message);
+  void carry(const Name& from, const Name& to, const cluster::Message& message);
 
   Scheduler& scheduler_;
   Deliver deliver_;

@@ -14,6 +14,7 @@ namespace strake::server {
 struct OpenLink {
   cluster::Address from;
   cluster::Name to;
+  cluster::Lane lane = cluster::Lane::prompt;
 };
 
 // Whether the sender can reach the receiver's port for clients.
@@ -21,8 +22,11 @@ struct Reach {
   bool reached = false;
 };
 
+// Shows that a lane with nothing to carry still works.
+struct Idle {};
+
 // A Failure refuses the link. Each sends its ArchiveState, which a successor will need.
-using Post = std::variant<protocol::Failure, cluster::Message, Reach, ArchiveState>;
+using Post = std::variant<protocol::Failure, cluster::Message, Reach, Idle, ArchiveState>;
 
 // The rest are from commands. Each gets one MembersReply.
 struct AskOverview {};

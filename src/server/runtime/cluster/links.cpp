@@ -37,58 +37,69 @@ void Links::set_members(const std::vector<cluster::Address>& members) {
   for (const cluster::Address& member : members) {
     if (member.name == self_.name) continue;
     Link& link = links_[member.name];
-    if (std::exchange(link.member, member) != member) dial(link);
     link.listed = true;
+    if (std::exchange(link.member, member) == member) continue;
+    for (Line& line : link.lines) dial(link, line);
   }
 }
 
 void Links::on_called_by(const cluster::Address& member) {
   if (member.name == self_.name) return;
   Link& link = links_.try_emplace(member.name, Link{member}).first->second;
-  if (!link.wire) dial(link);
+  for (Line& line : link.lines) {
+    if (!line.wire) dial(link, line);
+  }
 }
 
 void Links::patrol() {
   const Time now = LeaseClock::now();
   for (auto& [name, link] : links_) {
-    const std::uint64_t bytes = link.wire ? link.wire->bytes_read() : link.bytes_read;
-    if (std::exchange(link.bytes_read, bytes) != bytes) link.redial_at = now + longest_link_silence;
-    if (now >= link.redial_at) on_lost(name, "it does not answer", {});
-    if (link.listed && now >= link.redial_at) dial(link);
+    for (Line& line : link.lines) {
+      const std::uint64_t bytes = line.wire ? line.wire->bytes_read() : line.bytes_read;
+      if (std::exchange(line.bytes_read, bytes) != bytes)
+        line.redial_at = now + longest_link_silence;
+      if (now >= line.redial_at) on_lost(link, line, "it does not answer", {});
+      if (link.listed && now >= line.redial_at) dial(link, line);
+    }
     if (link.listed && now >= link.probe_at) probe(link);
   }
-  std::erase_if(links_,
-                [](const auto& entry) { return !entry.second.listed && !entry.second.wire; });
+  std::erase_if(links_, [](const auto& entry) {
+    return !entry.second.listed && !entry.second.lines.front().wire;
+  });
   patrol_timer_.expires_after(links_patrol);
   patrol_timer_.async_wait([this](boost::system::error_code /*error*/) { patrol(); });
 }
 
-void Links::dial(Link& link) {
-  const cluster::Name name = link.member.name;
-  Wire::Events events{.on_frame = [this, name](const Buffer& frame) { on_frame(name, frame); },
-                      .on_end = [this, name](const std::string& why) { on_lost(name, why, {}); }};
-  link.redial_at = LeaseClock::now() + longest_link_silence;
-  link.bytes_read = 0;
-  link.wire =
+void Links::dial(Link& link, Line& line) {
+  Wire::Events events{.on_frame = [&](const Buffer& frame) { on_frame(link, line, frame); },
+                      .on_end = [&](const std::string& why) { on_lost(link, line, why, {}); }};
+  line.redial_at = LeaseClock::now() + longest_link_silence;
+  line.bytes_read = 0;
+  line.wire =
       std::make_shared<Wire>(context_, tls_, cluster::most_message_bytes + 1, std::move(events));
-  link.wire->dial(port_of(link.member, Port::members), key_,
-                  encode(Greeting{.secret = secret_, .request = OpenLink{self_, name}}));
+  const OpenLink request{self_, link.member.name, line.lane};
+  line.wire->dial(port_of(link.member, Port::members), key_,
+                  encode(Greeting{.secret = secret_, .request = request}));
 }
 
-void Links::on_frame(const cluster::Name& from, const Buffer& frame) {
+void Links::on_frame(Link& link, Line& line, const Buffer& frame) {
+  const cluster::Name from = link.member.name;
   auto post = decode<Post>(Decoder(frame, least_shared_part));
   if (const auto* refusal = std::get_if<protocol::Failure>(&post)) {
-    return on_lost(from, refusal->message, rest_after_refusal);
+    return on_lost(link, line, refusal->message, rest_after_refusal);
   }
-  if (!std::exchange(links_.at(from).last_problem, {}).empty()) spdlog::info("{} is heard", from);
-  events_.on_post(from, std::move(post));
+  if (line.lane == cluster::Lane::prompt && !std::exchange(link.last_problem, {}).empty()) {
+    spdlog::info("{} is heard", from);
+  }
+  if (!std::holds_alternative<Idle>(post)) events_.on_post(from, std::move(post));
 }
 
-void Links::on_lost(const cluster::Name& name, const std::string& reason, Duration rest) {
-  Link& link = links_.at(name);
-  if (std::exchange(link.wire, nullptr) == nullptr) return;
+void Links::on_lost(Link& link, Line& line, const std::string& reason, Duration rest) const {
+  if (std::exchange(line.wire, nullptr) == nullptr) return;
+  line.redial_at = LeaseClock::now() + rest;
+  if (line.lane != cluster::Lane::prompt) return;
+  const cluster::Name& name = link.member.name;
   events_.on_lost(name);
-  link.redial_at = LeaseClock::now() + rest;
   link.failed_probes = 0;  // They say nothing of its port while the machine is out of reach.
   if (std::exchange(link.last_problem, reason) != reason) {
     spdlog::warn("no link to {} at {}: {}", name, link.member.for_members, reason);

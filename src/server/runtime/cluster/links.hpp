@@ -28,12 +28,17 @@ class Links {
   void on_called_by(const cluster::Address& member);
 
  private:
-  struct Link {
-    cluster::Address member;
-    bool listed = false;
+  // The connection for one lane.
+  struct Line {
+    cluster::Lane lane;
     std::shared_ptr<Wire> wire;
     std::uint64_t bytes_read = 0;
     Time redial_at;  // Unless more has been read by then.
+  };
+  struct Link {
+    cluster::Address member;
+    bool listed = false;
+    std::array<Line, 2> lines{{{cluster::Lane::prompt}, {cluster::Lane::bulk}}};
     std::string last_problem;
 
     std::shared_ptr<Wire> probe;
@@ -42,9 +47,9 @@ class Links {
   };
 
   void patrol();
-  void dial(Link& link);
-  void on_frame(const cluster::Name& from, const Buffer& frame);
-  void on_lost(const cluster::Name& name, const std::string& reason, Duration rest);
+  void dial(Link& link, Line& line);
+  void on_frame(Link& link, Line& line, const Buffer& frame);
+  void on_lost(Link& link, Line& line, const std::string& reason, Duration rest) const;
   void probe(Link& link);
 
   net::asio::io_context& context_;

@@ -59,12 +59,15 @@ void MemberPort::patrol() {
   const Time now = LeaseClock::now();
   std::erase_if(callers_, [now](const auto& caller) { return caller.second.deadline <= now; });
   if (!accepting_) accept();
+  for (const auto& [to, link] : links_) link.wire->send(encode(Post(Idle{})));
   patrol_timer_.expires_after(callers_patrol);
   patrol_timer_.async_wait([this](boost::system::error_code /*error*/) { patrol(); });
 }
 
 void MemberPort::send(const cluster::Name& to, const Post& post) {
-  const auto found = links_.find(to);
+  const auto* message = std::get_if<cluster::Message>(&post);
+  const auto found =
+      links_.find({to, message != nullptr ? lane_of(*message) : cluster::Lane::prompt});
   if (found != links_.end()) found->second.wire->send(encode(post));
 }
 
@@ -93,7 +96,9 @@ void MemberPort::greet(std::uint64_t number, const Buffer& frame) {
   if (!is_well_formed(opening->from)) throw Malformed("it is no member's name and address");
   // After a pause, calls that their member has given up are still waiting, in any order.
   Link newest{number, std::move(callers_.extract(caller).mapped().wire)};
-  if (Link& link = links_[opening->from.name]; link.number < number) link = std::move(newest);
+  if (Link& link = links_[{opening->from.name, opening->lane}]; link.number < number) {
+    link = std::move(newest);
+  }
   events_.on_listener(opening->from);
 }
 

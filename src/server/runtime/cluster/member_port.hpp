@@ -22,7 +22,7 @@ class MemberPort {
   MemberPort(net::asio::io_context& context, const cluster::Address& self,
              std::string_view private_key, std::string secret, Events events);
 
-  // In order, or dropped.
+  // In the order of its lane, or dropped.
   void send(const cluster::Name& to, const Post& post);
 
  private:
@@ -54,7 +54,8 @@ class MemberPort {
   bool accepting_ = false;
   std::uint64_t arrivals_ = 0;
   std::map<std::uint64_t, Caller> callers_;  // By order of arrival.
-  std::map<cluster::Name, Link> links_;  // Only a member's newest, so messages keep their order.
+  // Only the newest for each lane, so messages keep their order.
+  std::map<std::pair<cluster::Name, cluster::Lane>, Link> links_;
 };
 
 }  // namespace strake::server
