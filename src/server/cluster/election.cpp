@@ -32,7 +32,6 @@ void Election::on_new_term(Time now) {
 
 void Election::on_handover(const Handover& handover, Time now) {
   handover_ = handover;
-  handed_over_ = now;
   patient_until_ = now + parts_.settings.primary_silence;
 }
 
@@ -100,29 +99,7 @@ std::optional<Election::Mandate> Election::judge_win(const Report& self, Time no
     return std::nullopt;
   }
   const bool follows_handover = handover_ && next_term(handover_->term) == parts_.term;
-  Mandate mandate{win_->epoch, follows_handover && handover_->leases_ended};
-  if (!parts_.settings.any_two || parts_.configuration().in_sync.size() < full_cluster) {
-    return mandate;
-  }
-  const bool has_all =
-      follows_handover && self.rank >= LogRank{handover_->term, handover_->most_durable};
-  const auto sealed = has_all ? handed_over_ : sealed_since(self);
-  if (!sealed) return std::nullopt;
-  mandate.others_quiet_since = *sealed;
-  return mandate;
-}
-
-// With any two, the other two may have made records durable between them. So one of those must
-// refuse earlier terms, be trusted, and have no better log.
-std::optional<Time> Election::sealed_since(const Report& self) const {
-  for (const Name& name : parts_.configuration().in_sync) {
-    const auto& [report, heard] = parts_.peers[name];
-    if (report.term == parts_.term && report.founding == parts_.founding && report.trusted &&
-        report.role == Role::standby && report.rank <= self.rank) {
-      return heard - report.quiet;
-    }
-  }
-  return std::nullopt;
+  return Mandate{win_->epoch, follows_handover && handover_->leases_ended};
 }
 
 }  // namespace strake::cluster

@@ -42,13 +42,11 @@ class Election {
   [[nodiscard]] bool may_stand(const Report& self, Time now) const;
   [[nodiscard]] bool is_successor() const;
   [[nodiscard]] std::optional<Mandate> judge_win(const Report& self, Time now);
-  [[nodiscard]] std::optional<Time> sealed_since(const Report& self) const;
 
   Parts& parts_;
   Time patient_until_;  // Somebody may be about to lead.
   std::optional<Time> willing_since_;
   std::optional<Handover> handover_;
-  Time handed_over_;
   std::optional<Time> confirmed_;  // For a founder.
   std::optional<Swap> claim_;
   std::optional<Win> win_;

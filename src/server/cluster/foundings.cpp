@@ -33,17 +33,14 @@ bool may_found(const std::vector<const Report*>& reports, bool vouched) {
   return doubts == 0 && (reports.size() == 1 ? stage == Stage::alone : stage >= Stage::first);
 }
 
-bool could_lead(const std::vector<const Report*>& reports, const Settings& settings) {
+bool could_lead(const std::vector<const Report*>& reports) {
   const auto has_begun = [](const Report* it) {
     const bool founds = it->proposal ? it->proposal->founder == it->membership.name
                                      : it->role == Role::candidate && !it->trusted;
     return founds || leads(it->role);
   };
   const auto may_stand = [](const Report* it) { return it->trusted && it->in_sync; };
-  const bool needs_seal = settings.any_two && std::ranges::all_of(reports, &Report::in_sync) &&
-                          reports.size() == full_cluster;
-  return std::ranges::any_of(reports, has_begun) ||
-         std::ranges::count_if(reports, may_stand) >= (needs_seal ? 2 : 1);
+  return std::ranges::any_of(reports, has_begun) || std::ranges::any_of(reports, may_stand);
 }
 
 void Foundings::advance(const Report& self, Time now) {
@@ -83,7 +80,7 @@ Names Foundings::with_self(Names others) const {
 bool Foundings::cannot_go_on(const Reports& all, Time now) {
   const bool works = std::ranges::any_of(all, &Report::register_works) &&
                      std::ranges::none_of(all, &Report::writes_fail);
-  if (all.size() < full_cluster || (works && could_lead(all, parts_.settings))) {
+  if (all.size() < full_cluster || (works && could_lead(all))) {
     stalled_since_.reset();
     return false;
   }

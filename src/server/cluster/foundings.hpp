@@ -57,7 +57,7 @@ class Foundings {
 };
 
 // Whether one of these members leads, or could take over if the register worked.
-[[nodiscard]] bool could_lead(const std::vector<const Report*>& reports, const Settings& settings);
+[[nodiscard]] bool could_lead(const std::vector<const Report*>& reports);
 // Whether the disks of these members allow a founding among them.
 [[nodiscard]] bool may_found(const std::vector<const Report*>& reports, bool vouched);
 

@@ -104,8 +104,7 @@ Time Member::next_timer() const {
   const State& state = *state_;
   const Time due = state.gate.due();
   return std::min({state.next_heartbeat, due > state.woken ? due : never, state.parts.pace.due(),
-                   state.follower ? state.follower->due() : never,
-                   state.reign ? state.reign->due() : never});
+                   state.follower ? state.follower->due() : never});
 }
 
 Member::Refusal Member::switch_over(const Name& successor, Time now) {

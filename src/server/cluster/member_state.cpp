@@ -95,7 +95,6 @@ Report Member::State::report(Time now) const {
               .serving = gate.serves(now),
               .wants_primary = reign ? reign->stranded(now) : election.wants_primary(now),
               .heir = heir,
-              .quiet = now - gate.quiet_since(),
               .force_time = watch.force_time(now)};
   // A doubt counts from when it arises until it is cleared on the disk.
   if (!parts.membership.doubt.empty()) self.membership.doubt = parts.membership.doubt;
@@ -285,7 +284,7 @@ void Member::State::rule(Time now) {
     }
   }
   if (successor && (gate.role() != Role::leaving || gate.leases_ended(now))) {
-    const Handover handover{parts.term, *successor, gate.leases_ended(now), reign->most_durable()};
+    const Handover handover{parts.term, *successor, gate.leases_ended(now)};
     for (const Address& member : parts.membership.members) {
       if (member.name != parts.name()) parts.host.send(member.name, handover);
     }

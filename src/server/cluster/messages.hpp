@@ -56,7 +56,6 @@ struct Report {
   bool hears_you = false;
   bool wants_primary = false;  // It knows of none that works.
   Name heir;                   // To whom this primary is about to hand over, if anyone.
-  Duration quiet{};            // Since it last answered a primary, or served.
 
   LogRank rank;
   CommitNumber commit = 0;
@@ -109,8 +108,7 @@ struct Ack {
 struct Handover {
   Term term;
   Name successor;
-  bool leases_ended = false;       // No client of this or any earlier primary trusts its cache.
-  std::uint64_t most_durable = 0;  // No log past this address will be durable in that term.
+  bool leases_ended = false;  // No client of this or any earlier primary trusts its cache.
 };
 
 // From a member that needs a copy of the store, to the one that it has chosen to send it.

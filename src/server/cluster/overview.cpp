@@ -34,7 +34,7 @@ std::string founding_obstacle(const Status& status, const Heard& heard) {
   return doubts.empty() ? text : fmt::format("{}. In doubt: {}", text, fmt::join(doubts, ", "));
 }
 
-std::string obstacle(const Status& status, const Heard& heard, const Settings& settings) {
+std::string obstacle(const Status& status, const Heard& heard) {
   for (const Report* report : heard) {
     if (!report->halted.empty()) {
       return fmt::format("a restore, or {}. Commits have been lost: {}", force_advice,
@@ -48,7 +48,7 @@ std::string obstacle(const Status& status, const Heard& heard, const Settings& s
   if (std::ranges::any_of(heard, is_founding)) return "the members to found etcd anew";
   const bool works = std::ranges::any_of(heard, &Report::register_works);
   const bool has_quorum = works || std::ranges::count_if(status.members, &MemberStatus::votes) >= 2;
-  if (!has_quorum || !could_lead(heard, settings)) return founding_obstacle(status, heard);
+  if (!has_quorum || !could_lead(heard)) return founding_obstacle(status, heard);
   if (!works) return "the register to answer";
 
   Names missing;
@@ -114,7 +114,7 @@ Status overview(const Parts& parts, const Report& self, const Reign* reign, Time
   if (leader) status.heir = report_of(*leader).heir;
   status.can_lose_one =
       all_heard.size() == full_cluster && std::ranges::all_of(all_heard, is_sound);
-  status.waiting_for = obstacle(status, all_heard, parts.settings);
+  status.waiting_for = obstacle(status, all_heard);
   return status;
 }
 

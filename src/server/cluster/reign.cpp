@@ -25,20 +25,14 @@ std::array<const Names*, 2> Reign::sets() const {
 }
 
 template <class Value>
-std::pair<Value, Value> Reign::range_of(const Names& set, Value (Feed::*get)() const,
-                                        Value alone) const {
-  std::optional<std::pair<Value, Value>> range;
+Value Reign::least_of(const Names& set, Value (Feed::*get)() const, Value alone) const {
+  std::optional<Value> least;
   for (const auto& [name, feed] : feeds_) {
     if (!contains(set, name)) continue;
     const Value value = (feed.*get)();
-    if (!range) range = {value, value};
-    range = {std::min(range->first, value), std::max(range->second, value)};
+    least = std::min(least.value_or(value), value);
   }
-  return range.value_or(std::pair(alone, alone));
-}
-
-bool Reign::two_suffice(const Names& set) const {
-  return parts_.settings.any_two && set.size() >= full_cluster;
+  return least.value_or(alone);
 }
 
 void Reign::on_sealed(const Buffer& group, Time now) {
@@ -91,17 +85,14 @@ void Reign::replicate(Time now) {
   const std::uint64_t end = outflow_.recent.end().address;
   std::uint64_t if_forced = end;
   std::uint64_t if_marked = end;
-  bool mark = has_straggler(now);
+  bool mark = false;
   for (const Names* set : sets()) {
     const bool three = set->size() >= full_cluster;
-    const std::uint64_t by_three = three ? range_of(*set, &Feed::forced, end).first : 0;
-    const auto [least_marked, most_marked] = range_of(*set, &Feed::marked, end);
+    const std::uint64_t by_three = three ? least_of(*set, &Feed::forced, end) : 0;
     if_forced = std::min(if_forced, by_three);
-    if_marked =
-        std::min(if_marked, std::max(by_three, two_suffice(*set) ? most_marked : least_marked));
+    if_marked = std::min(if_marked, std::max(by_three, least_of(*set, &Feed::marked, end)));
     mark |= !three;
   }
-  most_durable_ = std::max(most_durable_, if_marked);
   if (log_.note_replicated(if_forced, if_marked)) parts_.host.wake_indexer();
 
   if (std::exchange(outflow_.mark, mark) == mark) return;
@@ -109,22 +100,6 @@ void Reign::replicate(Time now) {
   if (!mark) return;
   parts_.host.wake_writer();
   for (auto& [name, feed] : feeds_) feed.heartbeat(std::nullopt, now);
-}
-
-bool Reign::has_straggler(Time now) {
-  const Names& set = parts_.configuration().in_sync;
-  const auto [least, most] = range_of<std::uint64_t>(set, &Feed::forced, 0);
-  if (!two_suffice(set) || least == most) {
-    straggling_.reset();
-  } else if (!straggling_ || least >= straggling_->address) {
-    straggling_ = {most, now};
-  }
-  return straggling_ && now >= straggling_->since + parts_.settings.straggler_patience;
-}
-
-Time Reign::due() const {
-  if (!straggling_ || outflow_.mark) return never;
-  return straggling_->since + parts_.settings.straggler_patience;
 }
 
 void Reign::tell_of_rooms() {
@@ -138,8 +113,7 @@ void Reign::tell_of_rooms() {
 Time Reign::lease_end() const {
   Time answered = never;
   for (const Names* set : sets()) {
-    const auto [earliest, latest] = range_of(*set, &Feed::answered, never);
-    answered = std::min(answered, two_suffice(*set) ? latest : earliest);
+    answered = std::min(answered, least_of(*set, &Feed::answered, never));
   }
   return answered == never ? never : answered + parts_.settings.lease;
 }
@@ -220,9 +194,9 @@ bool Reign::ready(const Change& change) const {
   const bool three = change.in_sync.size() >= full_cluster;
   const LogProgress own = log_.progress();
   const std::uint64_t held =
-      range_of(change.in_sync, three ? &Feed::forced : &Feed::marked, change.whole).first;
+      least_of(change.in_sync, three ? &Feed::forced : &Feed::marked, change.whole);
   return std::min(held, three ? own.forced.address : own.marked) >= change.whole &&
-         range_of(change.in_sync, &Feed::answered, never).first >= change.began;
+         least_of(change.in_sync, &Feed::answered, never) >= change.began;
 }
 
 void Reign::begin_swap(Time now) {
@@ -242,9 +216,8 @@ bool Reign::stranded(Time now) const {
   bool held_up = false;
   for (const auto& [name, feed] : feeds_) {
     heard = std::max(heard, feed.heard());
-    const bool needed = std::ranges::any_of(sets(), [&, &who = name](const Names* set) {
-      return contains(*set, who) && !two_suffice(*set);
-    });
+    const bool needed = std::ranges::any_of(
+        sets(), [&, &who = name](const Names* set) { return contains(*set, who); });
     held_up |= needed && !feed.keeps_up(true, parts_.settings.longest_stall, now);
   }
   const bool unregistered =

@@ -11,9 +11,8 @@ namespace strake::cluster {
 // 2. The lease runs from the sending of a heartbeat that each of them has answered.
 // 3. During a change, both rules must hold for the new set as well.
 // 4. A change goes to the register once the whole log as of its beginning would be durable on the
-// new
-//    set, and each of that has answered a heartbeat sent since. From then on only the register ends
-//    it.
+//    new set, and each of that has answered a heartbeat sent since. From then on only the register
+//    ends it.
 // 5. A change never takes the set below two members.
 class Reign {
  public:
@@ -32,14 +31,10 @@ class Reign {
   void pump(Time now);
   void set_members(std::vector<Address> members) { wanted_members_ = std::move(members); }
 
-  // When advance() has something to do.
-  [[nodiscard]] Time due() const;
   [[nodiscard]] Time lease_end() const;
   [[nodiscard]] bool changing() const { return change_.has_value(); }
   // As they will be once the register has taken every change.
   [[nodiscard]] const std::vector<Address>& members() const { return wanted_members_; }
-  // As in Handover.
-  [[nodiscard]] std::uint64_t most_durable() const { return most_durable_; }
   // Whether another primary might do better: nobody answers this one, or it needs the register and
   // cannot reach it.
   [[nodiscard]] bool stranded(Time now) const;
@@ -55,21 +50,13 @@ class Reign {
     Time began;
     std::optional<Swap> swap;
   };
-  // One standby has forced the log up to an address, and the other has not.
-  struct Straggling {
-    std::uint64_t address = 0;
-    Time since;
-  };
 
   // The in-sync set and the one that it is changing to, which may be the same.
   [[nodiscard]] std::array<const Names*, 2> sets() const;
-  // The least and the greatest of something among a set's standbys, or `alone` if it has none.
+  // The least of something among a set's standbys, or `alone` if it has none.
   template <class Value>
-  [[nodiscard]] std::pair<Value, Value> range_of(const Names& set, Value (Feed::*get)() const,
-                                                 Value alone) const;
-  [[nodiscard]] bool two_suffice(const Names& set) const;
+  [[nodiscard]] Value least_of(const Names& set, Value (Feed::*get)() const, Value alone) const;
   void replicate(Time now);
-  [[nodiscard]] bool has_straggler(Time now);
   void compare_standbys(Time now);
   void tell_of_rooms();
   [[nodiscard]] Names wanted_set(Time now) const;
@@ -86,8 +73,6 @@ class Reign {
   std::map<Name, Probation> probations_;
   std::vector<Address> wanted_members_;
   std::optional<Change> change_;
-  std::uint64_t most_durable_ = 0;
-  std::optional<Straggling> straggling_;
 };
 
 }  // namespace strake::cluster

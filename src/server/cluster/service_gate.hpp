@@ -28,7 +28,6 @@ class ServiceGate {
   void stop(const std::optional<Address>& successor, Time now);
   void on_leases_returned(Time last_lost);
 
-  [[nodiscard]] Time quiet_since() const { return quiet_since_; }
   [[nodiscard]] bool serves(Time now) const { return now < open_until_.load(); }
   // Of a member that leads.
   [[nodiscard]] Role role() const { return role_; }

@@ -11,12 +11,6 @@ struct Settings {
   Duration lease = 400ms;       // The primary's, from sending a heartbeat that all have answered.
   Duration read_lease = 500ms;  // The longest that it grants to a client.
 
-  // A record is durable, and the lease runs, on the primary and either standby. That hides a
-  // standby's stalls. It is off since a takeover then needs two trusted members, and many commits
-  // take a second round. Turn it on, on all members, if separate machines show that standbys often
-  // stall. See journal/59-all-in-sync-or-any-two-again.md.
-  bool any_two = false;
-
   Duration heartbeat = 40ms;
   Duration standby_silence = 200ms;  // Then it is dropped from the in-sync set.
   Duration primary_silence = 350ms;  // Then a standby takes over.
@@ -34,9 +28,6 @@ struct Settings {
   Duration longest_stall = 1s;
   // A disk is slow if its quickest forces take this long, and ten times as long as another's.
   Duration slow_force = 20ms;
-
-  // With any two, the third member is waited for this long, since doing without it takes marks.
-  Duration straggler_patience = 1ms;
 
   Duration copy_silence = 3s;  // Then a copy is given up.
   Duration copy_retry = 1s;

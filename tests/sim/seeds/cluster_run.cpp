@@ -30,7 +30,6 @@ cluster::Settings draw_settings(Dice& dice) {
     settings.window_bytes = settings.piece_bytes * dice.between(1, 8);
     settings.recent_bytes = dice.scale(1, 256 * limits::kib);
   }
-  settings.any_two = dice.percent(50);
   // Safety must not rest on patience.
   if (dice.percent(30)) settings.primary_silence = dice.scale(120ms, 350ms);
   if (dice.percent(30)) settings.candidate_spacing = dice.scale(1us, 100ms);
