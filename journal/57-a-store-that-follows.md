@@ -34,6 +34,5 @@ tally kept a standby out for 5 s after one long wait.
 
 ## Left open
 
-- A copy begins again if its *source* fails. Rot in pages or receipts that the source has not noticed is copied. Pages are mended when found, but nothing scrubs, and receipts are never mended.
+- A copy begins again if its *source* fails. Rot in pages or receipts that the source has not noticed is copied. Both are mended when found, but nothing scrubs.
 - The hold of a group for a lock's next writer (`store/handover.hpp`) never begins on a member, since the writer does not wait for durability there.
-- Heartbeats share a link with the log, so a full link can still depose a healthy primary (CC11).

@@ -3,7 +3,7 @@
 **Problem.** The model of [entry 33](33-old-disks-and-the-register.md) has no clocks, timeouts, rivals or real store. `strake-sim --cluster` runs the real member, store, service and client.
 
 Each founding gets an etcd of its own, with seats and a quorum. A swap may take effect after its sender has died. Besides 02f84ef's faults there are copied folders, rot,
-voters that crash alone, alarms, and an operator who vouches truthfully at random times. Half of the seeds use [any two](59-all-in-sync-or-any-two-again.md). Once the faults end, the cluster must become whole
+voters that crash alone, alarms, and an operator who vouches truthfully at random times. Half of the seeds used [any two](59-all-in-sync-or-any-two-again.md). Once the faults end, the cluster must become whole
 unaided, unless it was not yet formed. The pages of all three must match, and the audit runs after the primary is killed.
 
 | Found by | Fault | Cure |
@@ -14,8 +14,11 @@ unaided, unless it was not yet formed. The pages of all three must match, and th
 | 1 of 1,000, with any two | One trusted member won a term each second for ever, with nobody trusted to seal | Two are needed, or a founding |
 | Reading | A member that left an etcd and joined it again could take a late answer for a fresh read (F2) | It keeps its term |
 
-None of these lost a commit. Two alarms were the tests' own. The referee blamed a primary that began to serve, within its lease, after its successor's *opening record* was visible. And rot in a file of receipts
-costs the numbers of old commits, as on one server, which the checker cannot do without: so those files are spared.
+None of these lost a commit. One alarm was the tests' own. The referee blamed a primary that began to serve, within its lease, after its successor's *opening record* was visible.
+
+Seven seeds failed since rot in a file of receipts cost old commits their numbers. That was first taken for the tests' fault too, and those files were spared. It was wrong: two other members had the numbers.
+With the rot put back, seeds 1348 and 1598 of 800 failed, and both pass now that a damaged block is mended. Members cut their files at different commits, so the one that is asked sorts
+the receipts of the asker's range, and sends just that block. A fresh copy was rejected: it takes hours, and the question would have been answered by then.
 
 02f84ef's scripts often cut a member off from the register so that another would win. With a voter in each member that ends etcd's quorum, so they now lose only that member's swaps.
 F6's two scripts went with the rule.

@@ -240,7 +240,8 @@ void Archiver::await_log() {
 }
 
 void Archiver::write(const LogExcerpt& excerpt) {
-  if (const auto had = writer_->through(); had && *had < excerpt.after) {
+  if (const auto had = writer_->through();
+      (had || excerpt.skipped) && had.value_or(0) < excerpt.after) {
     gate_.on_gap(excerpt.after);
   }
   // The excerpt was read before any later backup chose its state, however slow this write is.

@@ -247,8 +247,8 @@ TEST_F(P7, AMemberThatHasTheDurableLogKeepsItsStore) {
 }
 
 TEST_F(P7, APrimaryWhoseLinksAreFullOfLogKeepsItsTermAndItsLease) {
-  wires.time_per_byte = 50us;
-  auto save = client().start_write(p, std::string(60'000, 'x'));
+  wires.time_per_byte = 8us;
+  auto save = client().start_write(p, std::string(400'000, 'x'));
   const auto lapsed = [&] { return !a.process().may_serve(); };
   EXPECT_FALSE(soon(lapsed, 2s));
   EXPECT_FALSE(save.done());
