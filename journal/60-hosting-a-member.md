@@ -20,8 +20,7 @@ building its outside decided, and where it departs from them. No rejected option
 now leave a grant in shared memory, which the next start uses up. No disk can bring it back, which is the rule's point. A clean stop of a member that is still alone
 passes it on. It names the newest commit, so an older log does not get it. A rollback that undoes only changes to accounts would pass. This was not model-checked.
 
-**The archive.** Entry 34 gives each reign its own files, and voids groups. That is not built. Each primary runs the single server's archiver, under its lock, and counts a group
-only once it is durable. So a commit with an archive waits for two rounds of forces, and a frozen former primary keeps the lock, which is reported.
+**The archive.** Each primary first ran the single server's archiver, under its lock. [Entry 76](76-the-archive-across-a-failover.md) has what took the place of that.
 
 ## What went wrong
 

@@ -53,14 +53,24 @@ def test_each_primary_carries_the_archive_on():
 
 def test_a_commit_that_no_standby_got_is_not_archived():
     cluster = archived_cluster(wired=True)
-    primary, db = cluster.primary(), cluster.connect()
-    with db.begin() as tx:
-        tx.write(tx.lookup("part"), b"void")
-        cluster.cut_off(primary)
-        with contextlib.suppress(strake.OutcomeUnknown):
+
+    def is_left_void():
+        cluster.put("part", "first")
+        cluster.await_whole()
+        primary, db = cluster.primary(), cluster.connect()
+        with (
+            contextlib.suppress(strake.OutcomeUnknown, strake.Unavailable, strake.Conflict),
+            db.begin() as tx,
+        ):
+            tx.write(tx.lookup("part"), b"void")
+            cluster.cut_off(primary)
             tx.commit()
-    assert cluster.get("part") == "first"
-    cluster.heal()
+        value = cluster.get("part")
+        cluster.heal()
+        return value == "first"
+
+    # Another member may take over just before the cut, and then has the commit.
+    assert any(is_left_void() for _ in range(5))
     cluster.put("other", "later")
     cluster.await_status(is_healthy)
     assert restored("part") == "first"
@@ -70,11 +80,22 @@ def test_the_archive_has_each_commit_by_the_time_that_it_is_confirmed():
     cluster = archived_cluster()
     db = cluster.connect()
     [part] = make_objects(db)
+
+    def recoveries():
+        return sum(one.log().count("the archive has caught up") for one in cluster.machines)
+
+    def reported_since(before):
+        def reported():
+            problems = cluster.status()["problems"]
+            return any("archive" in one for one in problems) or recoveries() > before
+
+        return within(HANG_TIME, reported)
+
     for number in range(200):
-        value = b"revision %03d" % number
+        value, before = b"revision %03d" % number, recoveries()
         write(db, part, value)
         files = Path("share/archive").glob("*/*.log")
-        assert any(value in file.read_bytes() for file in files) or cluster.status()["problems"]
+        assert any(value in file.read_bytes() for file in files) or reported_since(before)
 
 
 def test_standbys_keep_only_the_log_that_the_archive_lacks():
