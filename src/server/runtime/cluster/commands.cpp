@@ -1,0 +1,119 @@
+// A member's end of `strake cluster`.
+#include <spdlog/spdlog.h>
+#include <boost/asio/post.hpp>
+
+#include "net/crypto.hpp"
+#include "runtime/cluster/contact.hpp"
+#include "runtime/cluster/member_host.hpp"
+
+namespace strake::server {
+namespace {
+
+constexpr Duration time_to_confirm = std::chrono::seconds(5);
+
+protocol::Failure unconfirmed(const cluster::Name& member) {
+  return {protocol::Cause::unavailable,
+          member +
+              " cannot tell whether that account has been revoked; bring another member back, or "
+              "name a member's folder instead of a URL"};
+}
+
+}  // namespace
+
+void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& reply) {
+  const auto attend = [this, greeting, reply] {
+    Overview overview{.name = self_.name, .own_problems = store_.problems()};
+    if (std::holds_alternative<AskInvitation>(greeting.request)) {
+      overview.invitation = {grounds_.folder.keys(), file()};
+    }
+    post([this, overview, request = greeting.request, reply](Time now) mutable {
+      if (const auto why = carry_out(request, now)) {
+        return reply(protocol::Failure{protocol::Cause::unavailable, self_.name + ": " + *why});
+      }
+      overview.status = member_->status(now);
+      reply(overview);
+      if (dissolved_) net::asio::post(context_, leave_);  // Behind the reply.
+    });
+  };
+  const auto inquire = [this, greeting, reply, attend] {
+    if (const auto doubt = doubt_about(greeting)) return reply(*doubt);
+    attend();
+  };
+  const auto admit = [this, greeting, reply, attend, inquire] {
+    const bool served = holds();
+    const bool settled = store_.revocations_are_settled();
+    if (const auto refusal = refusal_of(greeting)) return reply(*refusal);
+    if (greeting.account.empty() || served ||
+        std::holds_alternative<AskOverview>(greeting.request)) {
+      return attend();
+    }
+    if (!settled) return reply(unconfirmed(self_.name));
+    if (std::holds_alternative<ConfirmAccount>(greeting.request)) return attend();
+    inquiries_.post([this, inquire] { grounds_.alarm.guard(inquire); });
+  };
+  commands_.post([this, admit] { grounds_.alarm.guard(admit); });
+}
+
+// Every revocation is in the logs of all members but one at most, so of any two, one knows of it.
+std::optional<protocol::Failure> MemberHost::doubt_about(const Greeting& greeting) const {
+  cluster::Membership others = file().membership;
+  std::erase(others.members, self_);
+  if (others.members.empty()) return std::nullopt;
+  net::Url url;
+  url.account = greeting.account;
+  url.secret = greeting.secret;
+  url.server_key = net::public_key_of(grounds_.folder.keys().tls);
+  try {
+    Contact(at_members(url, others), time_to_confirm).confirm_account();
+    return std::nullopt;
+  } catch (const Denied& denial) {
+    return protocol::Failure{protocol::Cause::denied, denial.what()};
+  } catch (const std::exception&) {
+    return unconfirmed(self_.name);
+  }
+}
+
+std::optional<protocol::Failure> MemberHost::refusal_of(const Greeting& greeting) {
+  using protocol::Cause;
+  if (greeting.account.empty()) {
+    if (net::same_secret(greeting.secret, secret_)) return std::nullopt;
+    return protocol::Failure{Cause::denied, self_.name + " belongs to another cluster"};
+  }
+  auto accounts = store_.accounts();
+  if (!accounts) {
+    return protocol::Failure{Cause::unavailable,
+                             self_.name + " has no accounts yet; name its folder instead of a URL"};
+  }
+  bool allowed = false;
+  std::ignore =
+      Roster(*std::move(accounts)).verify(greeting.account, greeting.secret, [&](Role role) {
+        allowed = role == Role::administrator;
+      });
+  if (allowed) return std::nullopt;
+  return protocol::Failure{Cause::denied,
+                           "that needs the URL of one of this cluster's administrators"};
+}
+
+cluster::Member::Refusal MemberHost::carry_out(const Greeting::Request& request, Time now) {
+  if (std::holds_alternative<Vouch>(request)) return member_->vouch(now);
+  if (const auto* switching = std::get_if<SwitchOver>(&request)) {
+    return member_->switch_over(switching->successor, now);
+  }
+  if (const auto* adding = std::get_if<AddMember>(&request)) {
+    if (!is_well_formed(adding->added)) return "that is no member's name and address";
+    return member_->add_member(adding->added, adding->replaced, now);
+  }
+  if (std::holds_alternative<Dissolve>(request)) {
+    try {
+      // This waits for the disk, but nothing else is left to do.
+      MemberFile::retire(grounds_.folder.directory());
+    } catch (const Error& error) {
+      return error.what();
+    }
+    dissolved_ = true;
+    spdlog::info("the cluster is being dissolved");
+  }
+  return std::nullopt;
+}
+
+}  // namespace strake::server

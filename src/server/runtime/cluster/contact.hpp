@@ -1,0 +1,40 @@
+#pragma once
+#include "folder/folder.hpp"
+#include "runtime/cluster/greeting.hpp"
+
+namespace strake::server {
+
+// How a command reaches the members of a cluster, whether or not one of them serves. Calls throw a
+// member's refusal, or Unavailable if none answers.
+class Contact {
+ public:
+  // By an administrator's URL.
+  Contact(const net::Url& url, Duration timeout);
+  // By a member's folder. Throws WrongFolder.
+  Contact(const Folder& folder, Duration timeout);
+
+  // Asks all members at once, and any others that they name. The best informed is first.
+  [[nodiscard]] std::vector<Overview> survey() const;
+  // Likewise, but waits longer for each, since something depends on which of them run.
+  [[nodiscard]] std::vector<Overview> census() const;
+  [[nodiscard]] cluster::Status status() const { return survey().front().status; }
+  [[nodiscard]] Overview ask(const cluster::Address& member,
+                             const Greeting::Request& request) const;
+  // Returns once any member at the URL's addresses has accepted its account.
+  void confirm_account() const;
+  [[nodiscard]] Duration timeout() const { return timeout_; }
+
+ private:
+  // It waits that much longer for others once one has answered. With none, one is enough.
+  [[nodiscard]] std::vector<Overview> ask(const std::vector<net::Address>& members,
+                                          const Greeting::Request& request,
+                                          std::optional<Duration> for_others) const;
+
+  std::vector<net::Address> members_;
+  std::string key_;
+  std::string account_;
+  std::string secret_;
+  Duration timeout_;
+};
+
+}  // namespace strake::server
