@@ -70,9 +70,10 @@ void measure_read_then_write(Lab& lab) {
                {"rerun_share", static_cast<double>(rerun.get()) / static_cast<double>(edits)}}});
 }
 
-// Each edits an object of its own, as fast as it can. Returns their rate together. Given the rate
-// without one, each edit also raises a total that all share.
-double measure_far_editors(Lab& lab, std::optional<double> rate_without_total = {}) {
+enum class Total : std::uint8_t { none, rewritten, added_to };
+
+// Each edits an object of its own, as fast as it can. Returns their rate together.
+double measure_far_editors(Lab& lab, Total kind, double rate_without_total = 0) {
   constexpr std::size_t clients = 20;
   const FarSite site(lab);
   const ObjectId total = new_total(lab);
@@ -87,17 +88,18 @@ double measure_far_editors(Lab& lab, std::optional<double> rate_without_total = 
     for (; Clock::now() < start + length_of_run(lab); edits.add()) {
       databases[client]->update([&](Transaction& update) {
         raise(update, own[client], update.read(own[client]));
-        if (rate_without_total) raise(update, total, update.read_for_update(total));
+        if (kind == Total::rewritten) raise(update, total, update.read_for_update(total));
+        if (kind == Total::added_to) update.add(total, 0, 1);
       });
     }
   });
   Timing timing{"far, 20 clients edit", "edit", 1, static_cast<double>(edits.get()),
                 seconds_in(Clock::now() - start)};
   const double rate = timing.units / timing.seconds;
-  if (rate_without_total) {
+  if (kind != Total::none) {
     expect_total(lab, total, edits.get());
-    timing.name += ", with a shared total";
-    timing.figures = {{"share_of_rate", rate / *rate_without_total}};
+    timing.name += kind == Total::added_to ? ", adding to a total" : ", with a shared total";
+    timing.figures = {{"share_of_rate", rate / rate_without_total}};
   }
   lab.report(timing);
   return rate;
@@ -107,7 +109,8 @@ double measure_far_editors(Lab& lab, std::optional<double> rate_without_total = 
 
 void time_contested_objects(Lab& lab) {
   measure_read_then_write(lab);
-  measure_far_editors(lab, measure_far_editors(lab));
+  const double rate = measure_far_editors(lab, Total::none);
+  for (const Total kind : {Total::rewritten, Total::added_to}) measure_far_editors(lab, kind, rate);
 }
 
 }  // namespace strake::bench

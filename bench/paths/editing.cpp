@@ -1,6 +1,7 @@
 // What an editor adds to reading and writing: undo, and hearing of changes.
 #include <fmt/format.h>
 
+#include "bench/paths/check_outs.hpp"
 #include "bench/paths/lab.hpp"
 
 namespace strake::bench {
@@ -58,6 +59,7 @@ void time_watching(Lab& lab, std::size_t count) {
 void time_editing(Lab& lab) {
   for (const std::size_t count : {std::size_t{1}, lab.sized(50'000)}) time_undo(lab, count);
   for (const std::size_t count : {std::size_t{1}, lab.sized(10'000)}) time_watching(lab, count);
+  time_check_outs(lab);
 }
 
 }  // namespace strake::bench

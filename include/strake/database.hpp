@@ -133,6 +133,29 @@ class Database {
   [[nodiscard]] Claim claim(std::span<const ObjectId> objects, std::string_view label = {});
   [[nodiscard]] Claim claim(ObjectId object, std::string_view label = {});
 
+  // Keeps other accounts from writing, claiming or checking out the objects and files until
+  // check_in(), whatever becomes of this connection or the server. It takes all or none, and reads
+  // none, so an object may be one that is erased or only reserved. One account's may overlap.
+  //
+  // Throws Claimed; ClaimLost if the account has yet to check in a broken check-out of any of them;
+  // NotFound for a file, or an id that was never handed out; Denied or LimitExceeded. Like the next
+  // three calls it is an update, and may throw OutcomeUnknown.
+  [[nodiscard]] CheckOutNumber check_out(std::span<const ObjectId> objects,
+                                         std::span<const FileId> files,
+                                         std::string_view label = {});
+  [[nodiscard]] CheckOutNumber check_out(std::span<const ObjectId> objects,
+                                         std::string_view label = {});
+  [[nodiscard]] CheckOutNumber check_out(ObjectId object, std::string_view label = {});
+  [[nodiscard]] CheckOutNumber check_out(FileId file, std::string_view label = {});
+  // Ends it, broken or not. Throws NotFound, or Denied if it is another account's.
+  void check_in(CheckOutNumber number);
+  // For administrators. The first lets others in, and fails its owner's saves until they check it
+  // in. The second removes it, as for an owner who has left. Both throw NotFound or Denied.
+  void break_check_out(CheckOutNumber number);
+  void forget_check_out(CheckOutNumber number);
+  // Every account's, oldest first.
+  [[nodiscard]] std::vector<CheckOut> check_outs();
+
   // Tells of changes to the objects, which need not exist yet, and to any object in the files.
   // Throws NotFound for a file, or LimitExceeded.
   [[nodiscard]] Watch watch(std::span<const ObjectId> objects, std::span<const FileId> files = {},

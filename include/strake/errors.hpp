@@ -37,7 +37,8 @@ class NotFound : public Error {
   ObjectId object_;
 };
 
-// Another connection has claimed an object that this one wanted to write or claim.
+// Another connection has claimed an object that this one wanted to write, claim or check out, or
+// another account has checked it out.
 class Claimed : public Error {
  public:
   Claimed(const std::string& message, ObjectId object, std::string holder)
@@ -51,7 +52,8 @@ class Claimed : public Error {
   std::string holder_;
 };
 
-// A Claim on `object()` was lost, and someone else has changed the object. Nothing was committed.
+// A Claim on `object()` was lost, and someone else has changed the object. Or a check-out was
+// broken, or one that the transaction required has ended. Nothing was committed.
 class ClaimLost : public Error {
  public:
   ClaimLost(const std::string& message, ObjectId object) : Error(message), object_(object) {}

@@ -103,6 +103,7 @@ typedef struct strake_txn strake_txn; /* A view or an update. Writing in a view 
 typedef struct strake_scan strake_scan;
 typedef struct strake_upload strake_upload;
 typedef struct strake_claim strake_claim;
+typedef struct strake_check_out_list strake_check_out_list;
 typedef struct strake_watch strake_watch;
 typedef struct strake_cancellation strake_cancellation;
 
@@ -251,6 +252,7 @@ strake_code strake_reserve(strake_txn* txn, strake_file_id file, size_t size, st
 strake_code strake_create_at(strake_txn* txn, strake_object_id id, strake_bytes bytes);
 strake_code strake_write(strake_txn* txn, strake_object_id id, strake_bytes bytes);
 strake_code strake_patch(strake_txn* txn, strake_object_id id, uint64_t offset, strake_bytes bytes);
+strake_code strake_add(strake_txn* txn, strake_object_id id, uint64_t offset, int64_t amount);
 strake_code strake_erase(strake_txn* txn, strake_object_id id);
 
 strake_code strake_savepoint(strake_txn* txn, uint64_t* savepoint);
@@ -331,6 +333,34 @@ strake_code strake_scan_next(strake_scan* scan, const strake_entry** entry);
 strake_code strake_claim_objects(strake_db* db, const strake_object_id* ids, size_t count,
                                  const char* label, strake_claim** claim);
 strake_code strake_claim_held(strake_claim* claim, int32_t* held);
+
+/* Check-outs */
+
+/* `label` may be null. */
+strake_code strake_check_out(strake_db* db, const strake_object_id* objects, size_t object_count,
+                             const strake_file_id* files, size_t file_count, const char* label,
+                             uint64_t* number);
+strake_code strake_check_in(strake_db* db, uint64_t number);
+strake_code strake_require_check_out(strake_txn* txn, uint64_t number);
+strake_code strake_break_check_out(strake_db* db, uint64_t number);
+strake_code strake_forget_check_out(strake_db* db, uint64_t number);
+
+typedef struct strake_check_out_info {
+  uint64_t number;
+  const char* account;
+  const char* label;
+  int64_t since_ns; /* From 1970, by the server's clock. */
+  const strake_object_id* objects;
+  size_t object_count;
+  const strake_file_id* files;
+  const strake_bytes* file_names;
+  size_t file_count;
+  const char* broken_by; /* Null unless it is broken. */
+} strake_check_out_info;
+
+strake_code strake_check_outs(strake_db* db, strake_check_out_list** list);
+/* Null at the end. It and all that it points to last until the next step, or the list is closed. */
+strake_code strake_check_outs_next(strake_check_out_list* list, const strake_check_out_info** info);
 
 /* Watches */
 

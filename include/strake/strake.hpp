@@ -1,6 +1,7 @@
 #pragma once
 
 // The Strake client library. Start at Database.
+#include <strake/check_out.hpp>
 #include <strake/claim.hpp>
 #include <strake/database.hpp>
 #include <strake/errors.hpp>

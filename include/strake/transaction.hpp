@@ -1,4 +1,5 @@
 #pragma once
+#include <strake/check_out.hpp>
 #include <strake/upload.hpp>
 #include <strake/view.hpp>
 
@@ -53,6 +54,13 @@ class Transaction : public View {
   // Overwrites part of an object, and extends it if need be, without reading the rest. Throws
   // NotFound, or Misuse if `offset` is past the end.
   void patch(ObjectId id, std::uint64_t offset, Bytes bytes) &;
+  // Adds to the little-endian 64-bit integer at `offset`, without reading it. The sum wraps. Adders
+  // neither wait for each other nor conflict; to all others it is a write. They do take turns at a
+  // large object, and with one that also reads or writes the object.
+  //
+  // Throws NotFound, or Misuse if the integer runs past the end. It is commit() that throws those
+  // if the object has changed since this connection last looked, or the adds span over four pages.
+  void add(ObjectId id, std::uint64_t offset, std::int64_t amount) &;
   // Names that are bound to the object stay bound. Throws NotFound.
   void erase(ObjectId id) &;
 
@@ -75,6 +83,10 @@ class Transaction : public View {
   void bind_many(IndexId index, std::span<const Binding<ObjectId>> bindings) &;
   void rebind(IndexId index, std::string_view key, ObjectId id) &;
   void unbind(IndexId index, std::string_view key) &;
+
+  // Makes commit() throw ClaimLost unless that check-out is this account's, and has been neither
+  // checked in nor broken. It sends nothing, and roll_back() does not undo it.
+  void require_check_out(CheckOutNumber number);
 
   // From the first savepoint on, the transaction keeps every version that it writes.
   [[nodiscard]] Savepoint savepoint();

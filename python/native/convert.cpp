@@ -37,6 +37,14 @@ std::uint64_t to_number(py::handle value, std::uint64_t most, const char* noun) 
   throw py::value_error(fmt::format("{} must be from 0 to {}", noun, most));
 }
 
+std::int64_t to_amount(py::handle value) {
+  const py::object integer = steal(or_hang([&] { return PyNumber_Index(value.ptr()); }));
+  int overflow = 0;
+  const std::int64_t amount = PyLong_AsLongAndOverflow(integer.ptr(), &overflow);
+  if (overflow != 0) throw py::value_error("an amount must fit in a signed 64-bit integer");
+  return amount;
+}
+
 std::chrono::milliseconds to_duration(py::handle seconds) {
   constexpr double as_good_as_for_ever = 1e9;
   const double value = PyFloat_AsDouble(seconds.ptr());

@@ -20,6 +20,7 @@ namespace strake::python {
 [[nodiscard]] inline std::uint64_t to_size(py::handle value) {
   return to_number(value, UINT64_MAX, "a size or offset");
 }
+[[nodiscard]] std::int64_t to_amount(py::handle value);
 [[nodiscard]] std::chrono::milliseconds to_duration(py::handle seconds);
 // A str as UTF-8, or bytes as they are.
 [[nodiscard]] std::string to_text(py::handle value);

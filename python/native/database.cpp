@@ -8,6 +8,7 @@
 #include "api/connect/connect.hpp"
 #include "api/rerun.hpp"
 #include "model/address.hpp"
+#include "native/check_outs.hpp"
 #include "native/errors.hpp"
 #include "native/plain_method.hpp"
 #include "native/transactions.hpp"
@@ -337,6 +338,7 @@ void define_database(py::module_& module) {
       .def("counters", counters)
       .def("status_json",
            [](PyDatabase& self) { return self.share(std::mem_fn(&Database::status_json)); });
+  define_check_outs(type);
   module.def("connect", connect);
   module.def("last_waits", waits_of_last);
   module.def("parse_transaction_id", [](TransactionId id) { return id; });

@@ -164,6 +164,21 @@ void define_transaction(py::module_& module) {
       },
       "id"_a, "offset"_a, "data"_a);
   type.def(
+      "add",
+      [](PyTransaction& self, ObjectId id, py::handle offset, py::handle amount) {
+        writing(self, [&, at = to_size(offset), by = to_amount(amount)](Transaction& tx) {
+          tx.add(id, at, by);
+        });
+      },
+      "id"_a, "offset"_a, "amount"_a);
+  type.def(
+      "require_check_out",
+      [](PyTransaction& self, py::handle number) {
+        const CheckOutNumber which = to_number(number, UINT64_MAX, "a check-out's number");
+        writing(self, [&](Transaction& tx) { tx.require_check_out(which); });
+      },
+      "number"_a);
+  type.def(
       "erase",
       [](PyTransaction& self, ObjectId id) {
         writing(self, [&](Transaction& tx) { tx.erase(id); });

@@ -6,6 +6,7 @@ from typing_extensions import Self
 
 from strake.values import (
     Binding,
+    CheckOut,
     CommitNumber,
     Counters,
     Entry,
@@ -131,7 +132,11 @@ class Transaction(View):
         """Creates an object under a reserved id, or revives an erased one."""
     def write(self, id: ObjectId, data: ReadableBuffer | Upload) -> None: ...
     def patch(self, id: ObjectId, offset: int, data: ReadableBuffer) -> None: ...
+    def add(self, id: ObjectId, offset: int, amount: int) -> None:
+        """Adds to a little-endian 64-bit integer in the object, without reading it."""
     def erase(self, id: ObjectId) -> None: ...
+    def require_check_out(self, number: int) -> None:
+        """Makes the commit raise ClaimLost unless that check-out still stands."""
     def create_file(self, name: _Key) -> FileId: ...
     def drop_file(self, name: _Key) -> None: ...
     def create_index(self, name: _Key) -> IndexId: ...
@@ -203,6 +208,18 @@ class Database(_Closable):
     def outcome(self, id: str) -> Verdict:
         """How any process's transaction ended. Asking about an undecided one aborts it."""
     def claim(self, objects: ObjectId | Iterable[ObjectId], label: str = "") -> Claim: ...
+    def check_out(
+        self,
+        objects: ObjectId | Iterable[ObjectId] = (),
+        label: str = "",
+        *,
+        files: FileId | Iterable[FileId] = (),
+    ) -> int:
+        """Keeps other accounts from writing them until check_in() is given the result."""
+    def check_in(self, number: int) -> None: ...
+    def check_outs(self) -> list[CheckOut]: ...
+    def break_check_out(self, number: int) -> None: ...
+    def forget_check_out(self, number: int) -> None: ...
     def watch(
         self,
         objects: ObjectId | Iterable[ObjectId] = (),

@@ -49,6 +49,18 @@ class Verdict(NamedTuple):
     commit: CommitNumber | None  # Known for at least a day after the commit.
 
 
+class CheckOut(NamedTuple):
+    """What one call of Database.check_out() took."""
+
+    number: int
+    account: str
+    label: str
+    since: float  # As time.time(), by the server's clock.
+    objects: list[ObjectId]
+    files: dict[FileId, str]  # With their names. That of a dropped file is empty.
+    broken_by: str | None  # The administrator who broke it.
+
+
 class Follow(NamedTuple):
     """How far prefetch() follows references: aligned, little-endian ids within objects."""
 

@@ -212,6 +212,7 @@ class Checker {
     if (report_.breaches.size() != earlier_breaches) return false;
     check_refusals();
     check_saves();
+    check_tenures();
     each<Telling>([&](const Telling& telling) {
       if (const auto fault = fault_in(telling, writers_, options_.clock_error)) {
         breach(Anomaly::mistold, "a watch of process {} from {:.6f} s {}", telling.process,
@@ -221,12 +222,34 @@ class Checker {
     return true;
   }
 
-  void check_refusals() {
+  [[nodiscard]] boost::unordered_flat_map<TransactionId, Duration, IdHash> first_answers() const {
     boost::unordered_flat_map<TransactionId, Duration, IdHash> first_known;
     each<Answer>([&](const Answer& answer) {
       Duration& first = first_known.emplace(answer.id, answer.at).first->second;
       first = std::min(first, answer.at);
     });
+    return first_known;
+  }
+
+  void check_tenures() {
+    const auto first_known = first_answers();
+    each<Tenure>([&](const Tenure& tenure) {
+      const Key key{Key::Space::object, fmt::underlying(tenure.object)};
+      const auto changes_it = [&](const Operation& it) { return it.key == key && !is_read(it); };
+      for (const auto& [commit, other] : writers_) {
+        const Duration error = other->machine == tenure.machine ? Duration{} : options_.clock_error;
+        if (other->process != tenure.process && other->end - error > tenure.from &&
+            first_known.at(*other->id) + error < tenure.until &&
+            std::ranges::any_of(other->operations, changes_it)) {
+          breach(Anomaly::trespass, "{} wrote o{:x}, which process {} had checked out",
+                 describe(*other), key.index, tenure.process);
+        }
+      }
+    });
+  }
+
+  void check_refusals() {
+    const auto first_known = first_answers();
     each<Refusal>([&](const Refusal& refusal) {
       Duration claimed = Duration::min();
       each<Holding>([&](const Holding& it) {

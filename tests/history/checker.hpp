@@ -19,6 +19,7 @@ enum class Anomaly : std::uint8_t {
   two_holders,    // A claim was granted while another process still held one on its object.
   false_loss,     // ClaimLost, though no other process can have changed the object since the claim.
   overwritten,    // A save under a claim replaced another process's edit that its draft lacked.
+  trespass,       // A write committed within another account's check-out.
   mistold,        // A watch missed, invented or misordered a change.
   complaint,
 };

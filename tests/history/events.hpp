@@ -126,13 +126,22 @@ struct Telling {
   std::vector<std::pair<CommitNumber, Process>> authors;  // Where the label names the process.
 };
 
+// The account that only `process` uses had the object checked out throughout this span.
+struct Tenure {
+  Machine machine = 0;
+  Process process = 0;
+  ObjectId object{};
+  Duration from{};
+  Duration until{};
+};
+
 // A wrong answer that a client could see on its own.
 struct Complaint {
   std::string text;
 };
 
-using Event =
-    std::variant<Attempt, Answer, Silence, Obstruction, Holding, Refusal, Save, Telling, Complaint>;
+using Event = std::variant<Attempt, Answer, Silence, Obstruction, Holding, Refusal, Save, Telling,
+                           Tenure, Complaint>;
 // In any order, so histories merge by concatenation.
 using History = std::vector<Event>;
 

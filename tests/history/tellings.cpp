@@ -11,12 +11,15 @@ namespace strake::history {
 namespace {
 
 // What the attempt left in the watched objects that it wrote.
-std::map<ObjectId, Value> writes_of(const Attempt& attempt, std::span<const ObjectId> watched) {
+std::map<ObjectId, Value> writes_of(const Attempt& attempt, std::span<const ObjectId> watched,
+                                    std::map<ObjectId, Value>& before) {
   std::map<ObjectId, Value> writes;
   for (const auto& [kind, key, value] : attempt.operations) {
     if (kind != Operation::Kind::read && key.space == Key::Space::object &&
         std::ranges::count(watched, ObjectId{key.index}) > 0) {
-      writes[ObjectId{key.index}] = value;
+      const ObjectId id{key.index};
+      Value& left = writes.try_emplace(id, before[id]).first->second;
+      left = kind == Operation::Kind::add ? left + value : value;
     }
   }
   return writes;
@@ -44,7 +47,7 @@ std::optional<std::string> fault_in(const Telling& telling, Writers writers, Dur
     if (commit > told.back().first) break;
     const Duration error = attempt->machine == telling.machine ? Duration{} : clock_error;
     due = due || commit >= told.front().first || attempt->end - error > telling.begin;
-    for (const auto& [object, value] : writes_of(*attempt, telling.watched)) {
+    for (const auto& [object, value] : writes_of(*attempt, telling.watched, values)) {
       const bool changed = std::exchange(values[object], value) != value;
       if (unexplained.erase({commit, object}) == 0 && changed && due) {
         return fmt::format("missed o{:x} in commit {}", fmt::underlying(object), commit);

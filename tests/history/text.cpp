@@ -52,6 +52,11 @@ std::string line_of(const Refusal& refusal) {
                      fmt::underlying(refusal.object), refusal.from.count(), refusal.until.count());
 }
 
+std::string line_of(const Tenure& tenure) {
+  return fmt::format("tenure {} {} {:x} {} {}", tenure.machine, tenure.process,
+                     fmt::underlying(tenure.object), tenure.from.count(), tenure.until.count());
+}
+
 std::string line_of(const Save& save) {
   return fmt::format("save {} {} {:x} {:x} {} {:x} {}", save.machine, save.process,
                      fmt::underlying(save.object), save.draft, save.claimed.count(),
@@ -186,6 +191,10 @@ Event parse_line(std::string_view line) {
     return Refusal{words.number(), words.number(),
                    ObjectId{to_number<std::uint64_t>(words.next(), 16)}, words.time(),
                    words.time()};
+  }
+  if (type == "tenure") {
+    return Tenure{words.number(), words.number(),
+                  ObjectId{to_number<std::uint64_t>(words.next(), 16)}, words.time(), words.time()};
   }
   if (type == "save") {
     return Save{words.number(),

@@ -25,7 +25,7 @@ Workstation& World::add_workstation(std::string name) {
 }
 
 Database World::connect(Workstation& station, client::Settings settings) {
-  settings.account = "engineer";
+  if (settings.account.empty()) settings.account = "engineer";
   settings.label = station.machine.name();
   return api::open(std::make_unique<Link>(scheduler_, station), std::move(settings));
 }

@@ -289,7 +289,8 @@ TEST_F(StoreOutage, BH4NorIsOneWhosePageWasListedSinceItWasRead) {
   store_a_remnant();
   rig.disk.before = nullptr;
   Vouchers vouchers;
-  vouchers.of_pages[page] = std::make_shared<std::atomic<Finding>>(Finding::whole);
+  vouchers.of_pages[page] = std::make_shared<PageReport>();
+  vouchers.of_pages[page]->finding = Finding::whole;
   ASSERT_EQ(rig.store->vouch_for(patch, vouchers), Admission::page_awaited);
   rig.store->read_for_commits();
   EXPECT_EQ(rig.store->vouch_for(patch, vouchers), Admission::granted);

@@ -53,6 +53,7 @@ void Attempt::restore(Mark mark) {
   }
   open_->erased.resize(mark.erased);
   open_->published.resize(mark.published);
+  open_->dropped.resize(mark.dropped);
   open_->objects.outdate_all();
   open_->editor.gaps().clear();
   open_->known_file.reset();
@@ -105,6 +106,7 @@ CommitNumber Attempt::commit(client::CommitStart& start) {
   CommitNumber number = 0;
   try {
     const auto began = start.take();
+    if (!state.dropped.empty()) state.work.check_out_terms().dropped_files = state.dropped;
     // One that was begun by hand may have been passed into another's function since.
     if (!managed_) state.work.participant().enclose(false);
     state.editor.place(state.work);

@@ -30,6 +30,7 @@ class Attempt {
     std::optional<std::pair<IndexId, PageId>> known_index{};  // The last one used, and its root.
     std::vector<ObjectId> erased{};                           // One at a time, not with their file.
     std::vector<ObjectId> published{};  // The records of uploads, which are still listed.
+    std::vector<FileId> dropped{};
     std::list<std::shared_ptr<void>> cursors{};
 
     explicit Open(std::shared_ptr<client::Client> owner)
@@ -109,11 +110,12 @@ class Attempt {
     std::size_t draft = 0;
     std::size_t erased = 0;
     std::size_t published = 0;
+    std::size_t dropped = 0;
   };
 
   [[nodiscard]] Mark mark() const {
     return {open_->work.mark(), open_->editor.draft().mark(), open_->erased.size(),
-            open_->published.size()};
+            open_->published.size(), open_->dropped.size()};
   }
   void restore(Mark mark);
   // Throws the transaction's failure, which is `error` unless it has another.

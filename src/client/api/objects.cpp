@@ -117,6 +117,18 @@ void Objects::patch(ObjectId id, const Object& old, std::uint64_t offset, Bytes 
   put(id, old, whole);
 }
 
+void Objects::add(ObjectId id, std::uint64_t offset, std::uint64_t amount) {
+  if (work_->add(id, offset, amount)) return;
+  const Object old = get_for_update(id);
+  std::array<std::byte, Adds::integer_size> integer{};
+  if (read_range(id, offset, integer) < integer.size()) {
+    throw Misuse(fmt::format("an add at {} runs past the end of object {}, which has {} bytes",
+                             offset, static_cast<std::uint64_t>(id), size_of(old)));
+  }
+  store(integer.data(), load<std::uint64_t>(integer.data()) + amount);
+  patch(id, old, offset, integer);
+}
+
 void Objects::erase(ObjectId id, const Object& old) {
   current_.erase(id);
   if (old.kind == Kind::stub) Chunks::erase_readable(*work_, old.bytes);

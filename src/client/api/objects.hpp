@@ -43,6 +43,7 @@ class Objects {
   void put(ObjectId id, const std::optional<Object>& old, Bytes bytes);
   void put(ObjectId id, const std::optional<Object>& old, Chunks chunks);
   void patch(ObjectId id, const Object& old, std::uint64_t offset, Bytes bytes);
+  void add(ObjectId id, std::uint64_t offset, std::uint64_t amount);
   void erase(ObjectId id, const Object& old);
 
  private:

@@ -101,6 +101,7 @@ void Transaction::drop_file(std::string_view name) {
     api::remove_key(open, roots::file_ids, api::key_of(number), "file");
     open.known_file.reset();
     erase_objects(open, static_cast<FileId>(number));
+    open.dropped.push_back(static_cast<FileId>(number));
   });
 }
 
@@ -169,6 +170,11 @@ void Transaction::patch(ObjectId id, std::uint64_t offset, Bytes bytes) & {
     api::check_write(bytes);
     open.objects.patch(id, open.objects.get(id), offset, bytes);
   });
+}
+
+void Transaction::add(ObjectId id, std::uint64_t offset, std::int64_t amount) & {
+  attempt().change(
+      [&](Open& open) { open.objects.add(id, offset, static_cast<std::uint64_t>(amount)); });
 }
 
 void Transaction::erase(ObjectId id) & {

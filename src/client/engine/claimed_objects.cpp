@@ -55,6 +55,8 @@ void ClaimedObjects::add(protocol::Key claim, std::span<const ObjectId> objects)
   for (const ObjectId id : objects) added.entries += known_.try_emplace({id, claim}).second ? 1 : 0;
 }
 
+bool ClaimedObjects::knows(ObjectId id) const { return !entries_of(known_, id).empty(); }
+
 void ClaimedObjects::fill(protocol::Key claim, const Reading& reading) {
   const std::vector<ObjectId>& objects = claims_.at(claim).objects;
   ++now_;

@@ -49,6 +49,7 @@ class ClaimedObjects {
 
   [[nodiscard]] static Digest digest_of(const std::optional<Object>& object, std::uint64_t history);
 
+  [[nodiscard]] bool knows(ObjectId id) const;
   [[nodiscard]] bool empty() const { return known_.empty(); }
   // Call once the claim is granted. From then on it follows this connection's commits.
   void add(protocol::Key claim, std::span<const ObjectId> objects);

@@ -114,6 +114,11 @@ std::string Client::status_json() {
   return insist<protocol::Status>(lock, protocol::AskStatus{}).json;
 }
 
+protocol::CheckOuts Client::check_outs() {
+  Lock lock(mutex_);
+  return insist<protocol::CheckOuts>(lock, protocol::ListCheckOuts{});
+}
+
 void Client::note_finished(protocol::BackupFinished backup) {
   Lock lock(mutex_);
   std::ignore = insist<protocol::Done>(lock, backup);

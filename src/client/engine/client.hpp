@@ -45,6 +45,7 @@ class Client final : private Link::Listener {
   [[nodiscard]] TransactionId new_transaction_id();
   [[nodiscard]] Verdict outcome(const TransactionId& id);
   [[nodiscard]] std::string status_json();
+  [[nodiscard]] protocol::CheckOuts check_outs();
   // For an administrator. It waits out a restart of the server.
   void note_finished(protocol::BackupFinished backup);
   // For an administrator. Throws Denied or NotFound.
@@ -186,6 +187,8 @@ class Client final : private Link::Listener {
   std::optional<Current> current_;
   Counters counters_;  // `sessions` also tells one session from the next.
   protocol::Key last_key_ = 0;
+  HashMap<ObjectId, std::size_t> sizes_for_adding_;  // Of small objects that it has added to.
+  bool an_add_missed_ = false;  // From then on, it looks at each object before its first add.
   ClaimedObjects claimed_;
   std::vector<Watcher*> watchers_with_bells_;
   std::optional<std::uint64_t> identity_;  // From its first claim on.

@@ -72,6 +72,8 @@ void PageCache::set_image(Copy& copy, Page image) {
 void PageCache::rewrite(Copy& copy, Page image, const PageRedo& redo, CommitNumber commit) {
   set_image(copy, std::move(image));
   if (!copy.known.is_all()) copy.known.add(replaced_by(redo));
+  // The sum depends on others' adds too.
+  if (redo.adds) copy.known = copy.known.without(added_to_by(redo));
   copy.version = commit;
   advance_generation();
 }

@@ -57,7 +57,7 @@ std::optional<PageScan::Step> PageScan::next() {
   protocol::PageReply& reply = arrived_[next_++];
   if (reply.covers.empty()) return Step{reply.page, Page(), /*changed=*/false};
   work_.reader_.scanning(reply.page, reply.content);
-  return Step{reply.page, work_.writes_.overlay(reply.page, std::move(reply.content))};
+  return Step{reply.page, work_.with_changes(reply.page, std::move(reply.content))};
 }
 
 }  // namespace strake::client

@@ -95,6 +95,7 @@ struct ExpectedReply {
   Reply operator()(const AskInventory& /*request*/) const { return Inventory{}; }
   Reply operator()(const NoteBackup& /*request*/) const { return BackupDate{}; }
   Reply operator()(const AskAside& /*request*/) const { return AsidePages{}; }
+  Reply operator()(const ListCheckOuts& /*request*/) const { return CheckOuts{}; }
   Reply operator()(const auto& /*request*/) const { return Done{}; }
 };
 

@@ -66,19 +66,21 @@ Work::~Work() {
 
 std::optional<Object> Work::find_in_update(ObjectId id) {
   if (to_reserve_) take_reservation();
-  if (const auto* write = writes_.find(id)) return lend(*write);
+  if (const auto* write = writes_.find(id))
+    return write->adds ? find_sum(id, *write) : lend(*write);
   return std::erase(contested_, id) > 0 ? reader_.find_for_update(id) : reader_.find(id);
 }
 
 std::optional<Object> Work::find_for_update(ObjectId id) {
   if (to_reserve_) take_reservation();
-  if (const auto* write = writes_.find(id)) return lend(*write);
+  if (const auto* write = writes_.find(id))
+    return write->adds ? find_sum(id, *write) : lend(*write);
   return reader_.find_for_update(id);
 }
 
 std::optional<Object> Work::peek(ObjectId id) {
   if (to_reserve_) take_reservation();
-  if (const auto* write = writes_.find(id)) return lend(*write);
+  if (const auto* write = writes_.find(id); write != nullptr && !write->adds) return lend(*write);
   return reader_.peek(id);
 }
 
@@ -116,7 +118,7 @@ std::vector<Page> Work::read_pages(std::span<const PageId> pages, bool bulk,
   std::vector<Page> images;
   images.reserve(pages.size());
   for (auto next = committed.begin(); const PageId page : pages) {
-    images.push_back(writes_.overlay(page, writes_.covers(page) ? Page() : std::move(*next++)));
+    images.push_back(with_changes(page, writes_.covers(page) ? Page() : std::move(*next++)));
   }
   return images;
 }

@@ -88,6 +88,9 @@ class Work {
   void patch(ObjectId id, std::size_t old_size, Bytes now, std::size_t from, std::size_t to) {
     write(page_of(id), writes_.patched(id, old_size, now, from, to));
   }
+  // Adds to an integer in the object without reading it. False, with nothing changed, if the caller
+  // must read the object and write the sum instead.
+  [[nodiscard]] bool add(ObjectId id, std::uint64_t offset, std::uint64_t amount);
   void erase(ObjectId id);
   // Erases all but the `known` objects of a page that was found damaged, even if it can be read by
   // now. The commit leaves it whole.
@@ -130,6 +133,10 @@ class Work {
   // Throws NotFound if no file has the page's extent.
   [[nodiscard]] FileId file_of(PageId page);
 
+  // They go with its commit.
+  [[nodiscard]] protocol::CheckOutTerms& check_out_terms() {
+    return check_out_terms_ ? *check_out_terms_ : check_out_terms_.emplace();
+  }
   [[nodiscard]] TransactionId id() const { return id_; }
   // Throws OutcomeUnknown if the commit may have been sent, and was not answered. After any other
   // exception, it has not committed.
@@ -179,6 +186,23 @@ class Work {
   void foresee(Lock& lock, Call& commit);
   void upload(Lock& lock, std::span<const Redo> parts);
 
+  // An object as it is with the transaction's adds.
+  struct Sum {
+    Buffer adds;
+    WriteSet::Write result;
+  };
+  // The size that the object last seemed to have. Zero if it cannot be added to unread.
+  [[nodiscard]] std::size_t size_for_adding(ObjectId id);
+  // This locks the object against other adders.
+  [[nodiscard]] std::optional<Object> find_sum(ObjectId id, const WriteSet::Write& write);
+  // Throws Conflict if an add no longer fits its object, and so would not show.
+  [[nodiscard]] Page with_changes(PageId page, Page committed);
+  // These three need the mutex. The first throws Conflict, and so does the second if an object that
+  // it adds to has since been claimed.
+  void lose_add(ObjectId id);
+  void check_adds(std::span<const Redo> parts);
+  void doubt_sizes(const protocol::Failure& failure);
+
   Client& client_;
   Participant participant_;
   SerialOrders orders_{client_};
@@ -195,6 +219,9 @@ class Work {
   std::vector<Buffer> lent_;  // Bytes of its own writes, which must outlive a rewrite.
   std::uint32_t releases_ = 0;
   std::uint64_t pool_generation_ = 0;  // Of the IdPool that its pages and serials came from.
+  HashSet<PageId> pages_added_to_;
+  HashMap<ObjectId, Sum> sums_;
+  std::optional<protocol::CheckOutTerms> check_out_terms_;
   HashMap<FileId, OpenPage> open_pages_;
   SmallVector<ObjectId, 8> taken_;  // For objects of its own making, in order.
   HashSet<ObjectId> adopted_;

@@ -118,8 +118,9 @@ CommitNumber Work::commit(std::optional<ClaimedObjects::Moment> began) {
   footprint.undisclosed_writes.clear();  // The redo names them.
   upload(lock, std::span(parts).first(parts.size() - 1));
   check_taken_ids();
+  check_adds(parts);
 
-  protocol::Commit request{footprint.key, id_.sequence, parts.back()};
+  protocol::Commit request{footprint.key, id_.sequence, parts.back(), check_out_terms_};
   const auto call = std::make_shared<Call>(Call{.parts = std::move(parts)});
   // An id is in one commit at a time, so a verdict on it is a verdict on this one.
   if (id_given_) {
@@ -135,6 +136,7 @@ CommitNumber Work::commit(std::optional<ClaimedObjects::Moment> began) {
       lock.unlock();
       return commit();
     }
+    doubt_sizes(*failure);
     // A Loss, which comes first, says more than the reply to a commit that crossed it.
     footprint.fail(footprint.overruled.value_or(*failure));
     participant_.raise_failure();

@@ -111,8 +111,10 @@ bool WriteSet::set(PageId page, Write write, const std::optional<Object>& commit
   auto& [writes, growth, is_private, cleared, emptied] = pages_[page];
   undo_.push_back(
       {object_id(page, write.serial), growth, std::exchange(redo_bytes_, total), cleared, emptied});
-  growth +=
-      footprint(write.object()) - footprint(earlier != nullptr ? earlier->object() : committed);
+  if (!write.adds) {
+    growth += footprint(write.object()) -
+              footprint(earlier != nullptr && !earlier->adds ? earlier->object() : committed);
+  }
   const auto place = std::ranges::lower_bound(writes, write.serial, {}, &Write::serial);
   if (earlier != nullptr) {
     undo_.back().earlier = std::exchange(*place, std::move(write));
@@ -197,6 +199,10 @@ Page WriteSet::overlay(PageId page, Page committed) const {
   std::vector<Object> objects;
   RedoBuilder patches;
   for (const Write* write : writes) {
+    if (write->adds) {
+      patches.add_to(object_id(page, write->serial), write->bytes.bytes());
+      continue;
+    }
     if (write->offset) {
       patches.patch(object_id(page, write->serial), *write->offset, write->bytes.bytes(),
                     write->extends);
@@ -210,6 +216,17 @@ Page WriteSet::overlay(PageId page, Page committed) const {
     committed = apply_redo(committed, {&redo.pages().front().records, 1});
   }
   return written.empty() ? committed : committed.replace(written, Page::build(objects));
+}
+
+std::optional<ObjectId> WriteSet::missed_add(PageId page, const Page& committed) const {
+  const PageWrites* found = find_in(pages_, page);
+  if (found == nullptr) return std::nullopt;
+  for (const Write& write : found->writes) {
+    if (write.adds && !Adds(write.bytes.bytes()).fit(committed.find(write.serial))) {
+      return object_id(page, write.serial);
+    }
+  }
+  return std::nullopt;
 }
 
 std::vector<PageId> WriteSet::pages() const {
@@ -236,6 +253,8 @@ std::vector<Redo> WriteSet::redo() const {
       const ObjectId id = object_id(page, write.serial);
       if (write.offset) {
         builder.patch(id, *write.offset, write.bytes.bytes(), write.extends);
+      } else if (write.adds) {
+        builder.add_to(id, write.bytes.bytes());
       } else if (write.kind) {
         builder.put(id, *write.kind, write.bytes.bytes());
       } else if (!changes.is_private && !changes.cleared) {

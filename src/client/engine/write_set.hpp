@@ -25,12 +25,13 @@ class WriteSet {
     // Of a patch, whose bytes replace only part of the committed chunk, and may extend it.
     std::optional<std::uint32_t> offset{};
     bool extends = false;
+    bool adds = false;  // The bytes are Adds to the committed object.
     // If it is set, `bytes` are its beginning. The rest is for appends, so that they copy nothing.
     std::shared_ptr<Room> room{};
     // How many releases had come before the bytes were last lent to the user.
     mutable std::optional<std::uint32_t> lent_after{};
 
-    // Of a patch, only its own bytes.
+    // Of a patch or adds, only its own bytes.
     [[nodiscard]] std::optional<Object> object() const {
       return kind ? std::optional(Object{serial, *kind, bytes.bytes()}) : std::nullopt;
     }
@@ -80,6 +81,8 @@ class WriteSet {
   // What the writes add to the page's size.
   [[nodiscard]] std::ptrdiff_t growth(PageId page) const;
   [[nodiscard]] Page overlay(PageId page, Page committed) const;
+  // An object of the page that its adds do not fit.
+  [[nodiscard]] std::optional<ObjectId> missed_add(PageId page, const Page& committed) const;
   // At least one part.
   [[nodiscard]] std::vector<Redo> redo() const;
 

@@ -52,6 +52,7 @@ inline constexpr Serial chunk_serial = 2;
 inline constexpr Serial record_serial = 3;  // Of an upload's record, which lists its chunks.
 inline constexpr std::uint32_t system_files = 2;
 inline constexpr std::uint32_t system_pages = 16;
+inline constexpr PageId check_out_page = 1;  // The server keeps the check-outs there.
 
 constexpr bool is_system(FileId file) { return file == tree_file || file == chunk_file; }
 

@@ -23,6 +23,8 @@ inline constexpr std::size_t transaction_redo = 128 * mib;
 // Beside that, the ends of uploads that a transaction carries itself. Any that would fit in a
 // transaction as plain writes must fit here: sending one ahead costs a commit, and can fail.
 inline constexpr std::size_t upload_tails = transaction_redo;
+// The core looks at each page that a commit adds to. Past these, a client reads and writes instead.
+inline constexpr std::size_t pages_added_to = 1024;
 
 inline constexpr std::size_t client_frame = 8 * mib;
 inline constexpr std::size_t pages_per_fetch = 128;
@@ -47,5 +49,11 @@ inline constexpr std::size_t watches = 1024;             // Per session.
 inline constexpr std::size_t watched = 200'000;          // Objects and files, per session.
 inline constexpr std::size_t watch_backlog = 100'000;    // Changes that one watch keeps waiting.
 inline constexpr std::size_t label = 200;
+
+inline constexpr std::size_t checked_out = 200'000;       // Objects and files, in one check-out.
+inline constexpr std::size_t check_out_runs = 50'000;     // Likewise, but neighbours count once.
+inline constexpr std::size_t required_check_outs = 1024;  // By one transaction.
+// All check-outs, as stored. The rest of their page is room to rewrite the largest.
+inline constexpr std::size_t check_out_bytes = spilled_page - mib;
 
 }  // namespace strake::limits

@@ -15,7 +15,9 @@ constexpr int operation_shift = 30;
 constexpr int kind_shift = 28;
 constexpr std::size_t section_header = 8;
 constexpr std::size_t record_header = 8;
-constexpr Kind extending{1};  // In a patch, which has no other use for the field.
+// In a patch, which has no other use for the field.
+constexpr Kind extending{1};
+constexpr Kind adding{2};
 
 struct Record {
   Operation operation;
@@ -25,6 +27,7 @@ struct Record {
   [[nodiscard]] bool extends() const {
     return operation == Operation::patch && object.kind == extending;
   }
+  [[nodiscard]] bool adds() const { return operation == Operation::patch && object.kind == adding; }
 };
 
 std::uint32_t describe(Operation operation, Kind kind, std::size_t size) {
@@ -45,6 +48,14 @@ Record next_record(Decoder& records) {
   return {operation, offset, {serial, kind, records.take(size)}};
 }
 
+void note_adds(const Record& record, PageRedo& section) {
+  if (!record.adds()) return;
+  if (record.offset != 0 || section.clears || !Adds(record.object.bytes).is_well_formed()) {
+    throw Malformed("a redo record has bad adds");
+  }
+  section.adds = true;
+}
+
 }  // namespace
 
 PageRedo PageRedo::parse(PageId page, Bytes records) {
@@ -60,6 +71,7 @@ PageRedo PageRedo::parse(PageId page, Bytes records) {
       throw Malformed("redo records are out of order");
     }
     if (!clears) least_serial = std::uint64_t{object.serial} + 1;
+    note_adds(record, section);
     section.clears |= clears;
     section.erases |= clears || operation == Operation::erase;
     section.patches |= !section.clears && operation == Operation::patch;
@@ -102,14 +114,27 @@ class Draft {
 
  private:
   Object patched(Object object, const Record& patch) {
+    if (patch.adds()) return summed(object, Adds(patch.object.bytes));
     const std::size_t end = patch.offset + patch.object.bytes.size();
     const std::size_t reach = patch.extends() ? limits::stored_object : object.bytes.size();
     if (patch.offset > object.bytes.size() || end > reach) return object;
-    std::vector<std::byte>& copy = patched_[object.serial];
-    if (copy.data() != object.bytes.data()) copy.assign(object.bytes.begin(), object.bytes.end());
+    std::vector<std::byte>& copy = own_copy(object);
     copy.resize(std::max(object.bytes.size(), end));
     copy_bytes(patch.object.bytes, copy.data() + patch.offset);
     return {object.serial, object.kind, copy};
+  }
+
+  Object summed(Object object, Adds adds) {
+    if (!adds.fit(object)) return object;
+    std::vector<std::byte>& copy = own_copy(object);
+    adds.apply(copy.data());
+    return {object.serial, object.kind, copy};
+  }
+
+  std::vector<std::byte>& own_copy(const Object& object) {
+    std::vector<std::byte>& copy = patched_[object.serial];
+    if (copy.data() != object.bytes.data()) copy.assign(object.bytes.begin(), object.bytes.end());
+    return copy;
   }
 
   std::vector<Object> objects_;
@@ -203,6 +228,10 @@ void RedoBuilder::patch(ObjectId id, std::uint32_t offset, Bytes bytes, bool ext
   add(id, std::array{serial_of(id), header, offset}, bytes);
 }
 
+void RedoBuilder::add_to(ObjectId id, Bytes adds) {
+  add(id, std::array{serial_of(id), describe(Operation::patch, adding, adds.size()), 0U}, adds);
+}
+
 void RedoBuilder::erase(ObjectId id) {
   add(id, std::array{serial_of(id), describe(Operation::erase, {}, 0)}, {});
 }
@@ -236,6 +265,20 @@ ObjectSet replaced_by(const PageRedo& redo) {
     const Record record = next_record(records);
     if (record.operation != Operation::patch) serials.add(record.object.serial);
   }
+  return serials;
+}
+
+void for_each_adds(const PageRedo& redo, const std::function<void(ObjectId, Adds)>& each) {
+  if (!redo.adds) return;
+  for (Decoder records(redo.records); !records.done();) {
+    const Record record = next_record(records);
+    if (record.adds()) each(object_id(redo.page, record.object.serial), Adds(record.object.bytes));
+  }
+}
+
+ObjectSet added_to_by(const PageRedo& redo) {
+  ObjectSet serials;
+  for_each_adds(redo, [&](ObjectId id, Adds /*adds*/) { serials.add(serial_of(id)); });
   return serials;
 }
 

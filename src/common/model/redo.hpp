@@ -1,6 +1,8 @@
 #pragma once
+#include <functional>
 #include <vector>
 
+#include "model/adds.hpp"
 #include "model/remnant.hpp"
 
 namespace strake {
@@ -12,6 +14,7 @@ struct PageRedo {
   ObjectSet objects;       // The serials that the records name.
   std::size_t growth = 0;  // The most that the records can add to the page's image.
   bool patches = false;    // Some outcome depends on what an object held before.
+  bool adds = false;       // Some of those patches are Adds.
   bool erases = false;     // They erase or clear.
   bool clears = false;     // They begin by erasing every object.
   bool empties = false;    // They clear, and then only erase.
@@ -33,7 +36,8 @@ struct PageRedo {
 // The operations are put (0), patch (1), erase (2) and clear (3), which erases every object. A
 // clear names serial 0, and comes before the page's other records. Redo that parses applies to any
 // page: a patch that misses its object, like an erase of nothing, changes nothing. A patch
-// of kind 1 may run past the object's end, which it then moves.
+// of kind 1 may run past the object's end, which it then moves. One of kind 2 has Adds for its
+// bytes, and offset 0.
 class Redo {
  public:
   Redo() = default;
@@ -59,6 +63,7 @@ class RedoBuilder {
  public:
   void put(ObjectId id, Kind kind, Bytes bytes);
   void patch(ObjectId id, std::uint32_t offset, Bytes bytes, bool extends = false);
+  void add_to(ObjectId id, Bytes adds);
   void erase(ObjectId id);
   void clear(PageId page);
   void copy(const PageRedo& page);
@@ -76,6 +81,9 @@ class RedoBuilder {
 
 // The serials that `redo` puts, erases or clears, so that what they held before does not matter.
 [[nodiscard]] ObjectSet replaced_by(const PageRedo& redo);
+// Calls `each` for the objects that `redo` adds to.
+void for_each_adds(const PageRedo& redo, const std::function<void(ObjectId, Adds)>& each);
+[[nodiscard]] ObjectSet added_to_by(const PageRedo& redo);
 // Adds to `changed` the serials that a PageRedo's `records` change, and deducts their number from
 // `budget`. Fails if that runs out.
 [[nodiscard]] bool add_changed(Bytes records, ObjectSet& changed, std::size_t& budget);

@@ -9,6 +9,7 @@ void Failure::raise() const {
   switch (cause) {
     case Cause::conflict: throw Conflict(message, object);
     case Cause::claimed: throw Claimed(message, object, holder);
+    case Cause::claim_lost: throw ClaimLost(message, object);
     case Cause::settled:
     case Cause::unavailable: throw Unavailable(message);
     case Cause::snapshot_expired: throw SnapshotExpired(message);
@@ -26,6 +27,13 @@ void Failure::raise() const {
 Failure lost_to_adoption(ObjectId id) {
   return {Cause::conflict,
           fmt::format("another transaction gave id {} to create_at meanwhile; run this one again",
+                      fmt::underlying(id)),
+          id};
+}
+
+Failure lost_add(ObjectId id) {
+  return {Cause::conflict,
+          fmt::format("object {} could not be added to without reading it; run this again",
                       fmt::underlying(id)),
           id};
 }

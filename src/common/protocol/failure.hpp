@@ -22,6 +22,7 @@ struct Failure {
     history_discarded,
     misuse,
     settled,  // Unavailable, and the transaction id can never commit.
+    claim_lost,
   };
 
   Cause cause = Cause::misuse;
@@ -38,5 +39,7 @@ using Cause = Failure::Cause;
 inline constexpr std::string_view advice_to_claim = ", or claim the object first";
 
 [[nodiscard]] Failure lost_to_adoption(ObjectId id);
+// The rerun reads the object and writes the sum.
+[[nodiscard]] Failure lost_add(ObjectId id);
 
 }  // namespace strake::protocol

@@ -103,7 +103,7 @@ struct BackupDate {
 struct Done {};
 
 using Reply = std::variant<Done, Failure, Pages, PageList, Serials, Committed, Verdict, Status,
-                           Inventory, BackupDate, FreshPages, AsidePages>;
+                           Inventory, BackupDate, FreshPages, AsidePages, CheckOuts>;
 
 struct Anchor {
   Key key = 0;

@@ -6,6 +6,7 @@
 
 #include "base/time.hpp"
 #include "model/redo.hpp"
+#include "protocol/check_outs.hpp"
 
 // What a client sends after its Hello. docs/protocol.md tells how the pieces work together.
 namespace strake::protocol {
@@ -151,6 +152,7 @@ struct Commit {
   Key key = 0;
   std::uint64_t sequence = 0;  // Of its TransactionId.
   Redo last_part;
+  std::optional<CheckOutTerms> check_outs{};
 };
 
 // Aborts the transaction unless it is in the log. Answered by a Verdict.
@@ -255,7 +257,7 @@ struct Goodbye {};    // The client no longer trusts its cache. Not answered.
 using Request = std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, Upload,
                              Commit, AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch,
                              JoinSnapshot, AskInventory, End, Identify, Enclose, NoteBackup,
-                             CheckChunks, BackupFinished, AskAside>;
+                             CheckChunks, BackupFinished, AskAside, ListCheckOuts>;
 
 struct ClientMessage {
   MessageNumber seen = 0;     // Answers the callbacks in the server's messages up to this one.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/steps.hpp"
+#include "core/check_out_table.hpp"
 #include "model/limits.hpp"
 
 namespace strake::core {
@@ -99,27 +100,46 @@ void ClaimTable::on_timer(Time now) {
 
 std::optional<Failure> ClaimTable::obstacle(SessionId session, PageId page,
                                             const ObjectSet& objects) const {
+  if (check_outs_ != nullptr && !check_outs_->empty()) {
+    if (auto failure = check_outs_->obstacle(session, page, objects)) return failure;
+  }
   const auto* shares = find_in(pages_, page);
   if (shares == nullptr) return std::nullopt;
   for (const auto& [claimant, share] : *shares) {
     const auto serial = claimant != session ? share.overlap(objects) : std::nullopt;
-    if (!serial) continue;
-    const ObjectId object = object_id(page, *serial);
-    if (abandoned(claimant)) {
-      return Failure{
-          Cause::unavailable,
-          fmt::format("a claim on object {} is ending; try again shortly", fmt::underlying(object)),
-          object};
-    }
-    const auto part = std::ranges::find_if(
-        share.parts, [&](const auto& item) { return item.second->contains(*serial); });
-    const std::string& holder = claims_.at({claimant, part->first}).holder;
-    return Failure{Cause::claimed,
-                   fmt::format("object {} is claimed by {}; ask them to release it",
-                               fmt::underlying(object), holder),
-                   object, holder};
+    if (serial) return explain(claimant, share, object_id(page, *serial));
   }
   return std::nullopt;
+}
+
+std::optional<Failure> ClaimTable::obstacle(
+    const std::function<bool(SessionId)>& is_rival,
+    const std::function<const ObjectSet*(PageId)>& covered) const {
+  for (const auto& [page, shares] : pages_) {
+    const ObjectSet* objects = covered(page);
+    if (objects == nullptr) continue;
+    for (const auto& [claimant, share] : shares) {
+      const auto serial = is_rival(claimant) ? share.overlap(*objects) : std::nullopt;
+      if (serial) return explain(claimant, share, object_id(page, *serial));
+    }
+  }
+  return std::nullopt;
+}
+
+Failure ClaimTable::explain(SessionId claimant, const Share& share, ObjectId object) const {
+  if (abandoned(claimant)) {
+    return Failure{
+        Cause::unavailable,
+        fmt::format("a claim on object {} is ending; try again shortly", fmt::underlying(object)),
+        object};
+  }
+  const auto part = std::ranges::find_if(
+      share.parts, [&](const auto& item) { return item.second->contains(serial_of(object)); });
+  const std::string& holder = claims_.at({claimant, part->first}).holder;
+  return Failure{Cause::claimed,
+                 fmt::format("object {} is claimed by {}; ask them to release it",
+                             fmt::underlying(object), holder),
+                 object, holder};
 }
 
 }  // namespace strake::core

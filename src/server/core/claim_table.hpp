@@ -1,4 +1,5 @@
 #pragma once
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -9,6 +10,8 @@
 #include "core/session.hpp"
 
 namespace strake::core {
+
+class CheckOutTable;
 
 // Claims keep other sessions from writing objects. They outlast transactions and are never
 // overruled, so nobody waits for one: whoever runs into it is told who holds it.
@@ -26,6 +29,8 @@ class ClaimTable {
     bool of_upload = false;  // The library's claims have a limit of their own, beside the user's.
   };
 
+  explicit ClaimTable(const CheckOutTable* check_outs = nullptr) : check_outs_(check_outs) {}
+
   // Takes all of the objects, or says why none.
   [[nodiscard]] std::optional<Failure> take(Owner owner, Claim claim);
   void release(Owner owner);
@@ -35,9 +40,13 @@ class ClaimTable {
   [[nodiscard]] bool abandoned(SessionId session) const { return abandoned_.contains(session); }
   void on_timer(Time now);
   [[nodiscard]] Time next_timer() const { return lapses_.empty() ? never : lapses_.begin()->first; }
-  // Why `session` may not write the objects.
+  // Why `session` may not write the objects: they are claimed or checked out.
   [[nodiscard]] std::optional<Failure> obstacle(SessionId session, PageId page,
                                                 const ObjectSet& objects) const;
+  // A rival's claim on any of what `covered` gives for each page, which may be null.
+  [[nodiscard]] std::optional<Failure> obstacle(
+      const std::function<bool(SessionId)>& is_rival,
+      const std::function<const ObjectSet*(PageId)>& covered) const;
 
   [[nodiscard]] std::size_t ranges_of(SessionId session) const {
     const Ranges* ranges = find_in(ranges_, session);
@@ -65,6 +74,9 @@ class ClaimTable {
     }
   };
 
+  [[nodiscard]] Failure explain(SessionId claimant, const Share& share, ObjectId object) const;
+
+  const CheckOutTable* check_outs_;
   std::map<Owner, Claim> claims_;
   HashMap<PageId, std::map<SessionId, Share>> pages_;
   HashMap<SessionId, Ranges> ranges_;

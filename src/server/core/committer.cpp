@@ -8,6 +8,7 @@
 #include "base/check.hpp"
 #include "base/probe.hpp"
 #include "base/steps.hpp"
+#include "core/add_check.hpp"
 #include "store/handover.hpp"
 
 namespace strake::core {
@@ -62,7 +63,8 @@ std::size_t leading_bytes(const Transaction& transaction, std::size_t bytes) {
 
 Committer::Committer(const Settings& settings, Store& store, Sessions& sessions,
                      Transactions& transactions, Callbacks& callbacks, Publisher& publisher,
-                     const ClaimTable& claims, const SpaceMap& space, Time now)
+                     const ClaimTable& claims, CheckOuts& check_outs, const SpaceMap& space,
+                     Time now)
     : settings_(settings),
       store_(store),
       sessions_(sessions),
@@ -70,6 +72,7 @@ Committer::Committer(const Settings& settings, Store& store, Sessions& sessions,
       callbacks_(callbacks),
       publisher_(publisher),
       claims_(claims),
+      check_outs_(check_outs),
       space_(space),
       opens_at_(store.epochs().size() > 1 ? now + settings.read_lease_with_margin() : now),
       last_commit_(publisher.witness().commit),
@@ -152,8 +155,11 @@ bool Committer::upload(Transaction& transaction, Redo part, Time now) {
                           static_cast<std::int64_t>(limits::redo_part);
   transaction.next_part_due =
       std::min(std::max(transaction.next_part_due, now) + earned, now + settings_.upload_pace);
-  // So that any read is under way by its turn.
-  std::ignore = store_.vouch_for(part, transaction.vouchers);
+  // So that any read is under way by its turn. But adds are checked against what is read, so that
+  // must follow their X locks.
+  if (std::ranges::none_of(part.pages(), &PageRedo::adds)) {
+    std::ignore = store_.vouch_for(part, transaction.vouchers);
+  }
   if (part.size() > 0) transactions_.add_part(transaction, std::move(part));
   return true;
 }
@@ -164,6 +170,11 @@ bool Committer::commit(Transaction& transaction, MessageNumber request, protocol
   transaction.commit_request = request;
   transaction.commit_id = {store_.history(), store_.epochs().back().id, transaction.session,
                            commit.sequence};
+  if (commit.check_outs) {
+    if (commit.check_outs->change) transaction.pages.push_back(check_out_page);
+    transaction.check_outs =
+        std::make_unique<Transaction::CheckOuts>(std::move(*commit.check_outs));
+  }
   if (!upload(transaction, std::move(commit.last_part), now)) return false;
   if (transaction.parts.empty()) transaction.parts.emplace_back();
 
@@ -171,7 +182,7 @@ bool Committer::commit(Transaction& transaction, MessageNumber request, protocol
   transaction.for_each_page([&](const PageRedo& redo) { transaction.pages.push_back(redo.page); });
   step.wanted.reserve(transaction.pages.size());
   transaction.for_each_page([&](const PageRedo& redo) {
-    step.wanted.push_back({Granule::of(redo.page), Lock::writing(redo.changed())});
+    step.wanted.push_back({Granule::of(redo.page), Lock::to_commit(redo)});
   });
   transaction.stop_dating_grants();
   if (transactions_.add_step(transaction, std::move(step))) return true;
@@ -267,12 +278,15 @@ bool Committer::is_batch_of_upload(const Transaction& transaction) const {
   });
 }
 
-Admission Committer::admit(Transaction& transaction) {
+Ruling Committer::admit(Transaction& transaction) {
   Admission admission = Admission::granted;
   for (const Redo& part : transaction.parts) {
     admission = std::max(admission, store_.vouch_for(part, transaction.vouchers));
   }
   if (admission != Admission::granted) return admission;
+  if (auto failure = refusal_of_adds(transaction, store_)) return std::move(*failure);
+  if (auto ruling = check_outs_.rule_on(transaction, deferred_.partly_logged()))
+    return std::move(*ruling);
   if (is_behind_a_measurement(transaction)) return Admission::page_awaited;
   admission = store_.admit(transaction.parts, is_batch_of_upload(transaction));
   if (admission != Admission::page_awaited) return admission;
@@ -294,15 +308,19 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
   transaction.for_each_page([&](const PageRedo& redo) {
     if (!failure) failure = claims_.obstacle(session.id, redo.page, redo.changed());
   });
-  if (!failure) {
-    const Admission admission = now < opens_at_ ? Admission::later : admit(transaction);
-    if (admission == Admission::later) return false;
-    if (admission == Admission::page_awaited) {
+  const Ruling ruling = failure           ? Ruling(*failure)
+                        : now < opens_at_ ? Admission::later
+                                          : admit(transaction);
+  if (const auto* admission = std::get_if<Admission>(&ruling)) {
+    if (*admission == Admission::later) return false;
+    if (*admission == Admission::page_awaited) {
       probe<"commit waits for its page">();
       aside_.add(transaction, pause_for(transaction), now);
       return true;
     }
-    if (admission != Admission::granted) failure = failure_for(admission);
+    if (*admission != Admission::granted) failure = failure_for(*admission);
+  } else {
+    failure = std::get<Failure>(ruling);
   }
   if (failure) {
     transactions_.abort(transaction, *failure);
@@ -313,6 +331,7 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
   transaction.phase = Phase::logged;
   transaction.timeline.enter(Timeline::Stage::log, now);
   session.logged.add(sequence);
+  check_outs_.on_logged(transaction, last_commit_ + 1);
   append(transaction, 0);
   return true;
 }

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "core/check_outs.hpp"
 #include "core/claim_table.hpp"
 #include "core/commit_times.hpp"
 #include "core/deferred_replies.hpp"
@@ -25,7 +26,7 @@ class Committer {
  public:
   Committer(const Settings& settings, Store& store, Sessions& sessions, Transactions& transactions,
             Callbacks& callbacks, Publisher& publisher, const ClaimTable& claims,
-            const SpaceMap& space, Time now);
+            CheckOuts& check_outs, const SpaceMap& space, Time now);
 
   // These say whether the transaction survived.
   bool upload(Transaction& transaction, Redo part, Time now);
@@ -93,7 +94,7 @@ class Committer {
   [[nodiscard]] Duration pause_for(const Transaction& transaction) const;
   [[nodiscard]] bool is_behind_a_measurement(const Transaction& transaction);
   [[nodiscard]] bool is_batch_of_upload(const Transaction& transaction) const;
-  [[nodiscard]] Admission admit(Transaction& transaction);
+  [[nodiscard]] Ruling admit(Transaction& transaction);
   // Says whether the transaction has stopped waiting for room in the store.
   bool enter_log(Transaction& transaction, Time now);
   // For a certifier that is about to enter the log.
@@ -112,6 +113,7 @@ class Committer {
   Callbacks& callbacks_;
   Publisher& publisher_;
   const ClaimTable& claims_;
+  CheckOuts& check_outs_;
   const SpaceMap& space_;
 
   Time opens_at_;  // By then, every read lease of an earlier epoch has ended.

@@ -120,6 +120,9 @@ class Dispatcher : private Exchange {
             "a transaction id is out of range");
     Transaction* transaction = running_or_reply(commit.key);
     if (transaction == nullptr) return;
+    if (commit.check_outs) {
+      require_sound(*commit.check_outs, transaction->redo_bytes + commit.last_part.size() > 0);
+    }
     const std::uint64_t id = transaction->id();
     core.uploads.release(*transaction, now);
     if (!core.committer.commit(*transaction, asker.request, std::move(commit), now)) return;
@@ -179,6 +182,21 @@ class Dispatcher : private Exchange {
         return lock != nullptr && lock->write.objects.overlap(part.objects);
       });
     });
+  }
+
+  void operator()(ListCheckOuts /*list*/) {
+    if (const auto failure = core.check_outs.why_unknown()) return reply(*failure);
+    std::vector<CheckOutTable::Entry> entries;
+    for (const auto& [slot, entry] : core.check_out_table.all()) entries.push_back(entry);
+    auto copy = [entries = std::move(entries)](Store& /*unused*/, Premises* /*unused*/) {
+      protocol::CheckOuts list;
+      for (const auto& entry : entries) list.all.push_back(*entry);
+      return list;
+    };
+    core.committer.when_forced(
+        [&sessions = core.sessions, to = asker, copy = std::move(copy)]() mutable {
+          sessions.reply_to_inquiry(to, std::move(copy));
+        });
   }
 
   void operator()(Identify identify) {

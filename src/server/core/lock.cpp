@@ -19,6 +19,17 @@ void widen(Scope& scope, const Scope& more) {
   scope.objects.add(more.objects);
 }
 
+// The objects that it keeps from every other writer, adders included.
+ObjectSet exclusive(const Lock& lock) {
+  return lock.only_adds ? lock.write.objects.without(*lock.only_adds) : lock.write.objects;
+}
+
+std::optional<Serial> overlap_of_writes(const Lock& one, const Lock& other) {
+  if (!one.only_adds || !other.only_adds) return overlap(one.write, other.write);
+  const auto serial = exclusive(one).overlap(other.write.objects);
+  return serial ? serial : exclusive(other).overlap(one.write.objects);
+}
+
 }  // namespace
 
 Lock Lock::of(Mode mode) {
@@ -38,11 +49,24 @@ Lock Lock::of(Mode mode) {
   return {none, whole, true};
 }
 
+Lock Lock::to_commit(const PageRedo& redo) {
+  Lock lock = writing(redo.changed());
+  if (redo.adds) lock.only_adds = std::make_shared<ObjectSet>(added_to_by(redo));
+  return lock;
+}
+
 bool Lock::covers(const Lock& other) const {
-  return contains(read, other.read) && contains(write, other.write);
+  return contains(read, other.read) && contains(write, other.write) &&
+         (!only_adds || !only_adds->overlap(exclusive(other)));
 }
 
 void Lock::add(const Lock& other) {
+  if (only_adds || other.only_adds) {
+    ObjectSet written = write.objects;
+    written.add(other.write.objects);
+    only_adds =
+        std::make_shared<ObjectSet>(written.without(exclusive(*this)).without(exclusive(other)));
+  }
   widen(read, other.read);
   widen(write, other.write);
   certified |= other.certified;
@@ -51,7 +75,7 @@ void Lock::add(const Lock& other) {
 
 std::optional<Serial> conflict(const Lock& one, const Lock& other) {
   ++steps_taken;
-  std::optional<Serial> contested = overlap(one.write, other.write);
+  std::optional<Serial> contested = overlap_of_writes(one, other);
   if (!contested && one.certified) contested = overlap(one.write, other.read);
   if (!contested && (other.certified || other.bars_readers))
     contested = overlap(other.write, one.read);

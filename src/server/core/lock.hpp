@@ -1,9 +1,10 @@
 #pragma once
 #include <algorithm>
 #include <cstdint>
+#include <memory>
 #include <optional>
 
-#include "model/object_set.hpp"
+#include "model/redo.hpp"
 
 namespace strake::core {
 
@@ -36,6 +37,8 @@ struct Lock {
   Scope write;
   bool certified = false;
   bool bars_readers = false;  // New ones, though it is not yet certified.
+  // The written objects that it only adds to, and so shares with other adders. Null if none.
+  std::shared_ptr<const ObjectSet> only_adds{};
 
   [[nodiscard]] static Lock of(Mode mode);
   [[nodiscard]] static Lock reading(ObjectSet objects) {
@@ -44,6 +47,7 @@ struct Lock {
   [[nodiscard]] static Lock writing(ObjectSet objects) {
     return {.write = {false, std::move(objects)}};
   }
+  [[nodiscard]] static Lock to_commit(const PageRedo& redo);
 
   // The lock that the granules above this one need.
   [[nodiscard]] Lock intention() const { return {{!read.empty()}, {!write.empty()}}; }

@@ -28,8 +28,8 @@ struct Parts {
         store(opened),
         visible(state),
         copies(table),
-        committer(settings, store, sessions, transactions, callbacks, publisher, claims, space,
-                  now) {}
+        committer(settings, store, sessions, transactions, callbacks, publisher, claims, check_outs,
+                  space, now) {}
 
   const Settings settings;
   Store& store;
@@ -38,7 +38,9 @@ struct Parts {
   Sessions sessions{settings, visible};
   SpaceMap space{store.recovered_extents()};
   Occupancy occupancy{space, store};
-  ClaimTable claims;
+  CheckOutTable check_out_table{space, sessions, visible};
+  ClaimTable claims{&check_out_table};
+  CheckOuts check_outs{check_out_table, store, sessions, space, claims};
   ContestedObjects contested{settings.contested_objects};
   WatchTable watches{settings, sessions, space};
   Callbacks callbacks{settings, sessions, copies};

@@ -107,6 +107,11 @@ struct Transaction : Locker {
   bool large = false;  // Known once it asks for room in the log.
   bool throttled = false;
   Vouchers vouchers;
+  struct CheckOuts {
+    protocol::CheckOutTerms terms;
+    std::optional<protocol::CheckedOut> after;  // What their change makes of the check-out.
+  };
+  std::unique_ptr<CheckOuts> check_outs;  // If its commit has such terms.
 
   [[nodiscard]] bool queues_to_rerun() const {
     return awaited.level == Level::neighbourhood && awaits(awaited);

@@ -391,6 +391,8 @@ CommitNumber Store::verify(Disk& disk, const OnProgress& progress) {
 std::uint64_t Store::history() const { return state_->history; }
 const std::vector<Epoch>& Store::epochs() const { return state_->epochs; }
 std::vector<Extent> Store::recovered_extents() const { return state_->contents.ledger.extents(); }
+std::chrono::system_clock::time_point Store::time_of_day() const { return state_->disk.now(); }
+
 Snapshot Store::newest() const { return state_->contents.newest(); }
 
 std::optional<Accounts> Store::accounts() const {
@@ -448,7 +450,7 @@ Admission Store::vouch_for(const Redo& part, Vouchers& vouchers) {
   Admission admission = Admission::granted;
   for (const PageRedo& redo : part.pages()) {
     if (!redo.needs_image) continue;
-    admission = std::max(admission, state_->contents.builder.vouch_for(redo.page, vouchers));
+    admission = std::max(admission, state_->contents.builder.vouch_for(redo, vouchers));
   }
   return admission;
 }

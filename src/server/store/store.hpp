@@ -129,6 +129,7 @@ class Store {
   [[nodiscard]] std::uint64_t history() const;
   [[nodiscard]] const std::vector<Epoch>& epochs() const;
   [[nodiscard]] std::vector<Extent> recovered_extents() const;
+  [[nodiscard]] std::chrono::system_clock::time_point time_of_day() const;
   // The newest forced state.
   [[nodiscard]] Snapshot newest() const;
   // The forced accounts: the newest, or those of a snapshot's state, with any changes before the

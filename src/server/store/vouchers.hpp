@@ -4,6 +4,7 @@
 
 #include "base/containers.hpp"
 #include "model/address.hpp"
+#include "model/page.hpp"
 
 namespace strake {
 
@@ -16,7 +17,19 @@ enum class Finding : std::uint8_t {
   damaged,
   disk_failed,  // Nothing, since the whole disk fails to read.
 };
-using Voucher = std::shared_ptr<std::atomic<Finding>>;
+
+// All that an add needs to know of its object.
+struct ObjectShape {
+  Kind kind{};
+  std::size_t size = 0;
+};
+
+struct PageReport {
+  std::atomic<Finding> finding = Finding::none_yet;
+  ObjectSet asked_about;                // Fixed once the read begins.
+  HashMap<Serial, ObjectShape> shapes;  // Of those that exist. Fixed once there is a finding.
+};
+using Voucher = std::shared_ptr<PageReport>;
 
 // The reads that the store makes for one commit, of pages that it lacks in memory. The cache might
 // not keep those. They end with that commit, since a page may rot before the next.

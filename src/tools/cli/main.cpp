@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/backup_commands.hpp"
+#include "cli/check_out_commands.hpp"
 #include "cli/client_commands.hpp"
 #include "cli/config_file.hpp"
 #include "cli/exit_codes.hpp"
@@ -45,6 +46,7 @@ struct Arguments {
   double interval_seconds = 1;
   std::optional<unsigned> count;
   std::uint64_t session = 0;
+  std::uint64_t check_out = 0;
   std::optional<std::uint64_t> snapshot;
 };
 
@@ -210,6 +212,23 @@ void add_watch_commands(CLI::App& app, Arguments& args) {
   ending.callback([&] { end(args.target, args.session, args.snapshot); });
 }
 
+void add_check_out_commands(CLI::App& app, Arguments& args) {
+  auto& parent = *app.add_subcommand("check-out", "List and break check-outs");
+  parent.require_subcommand(1);
+  client_command(parent, "list", "Show each, with all that it covers", args).callback([&] {
+    list_check_outs(args.target);
+  });
+  const auto add_ending = [&](const char* name, const char* help, bool forget) {
+    auto& ending = client_command(parent, name, help, args);
+    ending.add_option("NUMBER", args.check_out, "Its number, from `list`")
+        ->required()
+        ->transform(in_decimal());
+    ending.callback([&args, forget] { break_check_out(args.target, args.check_out, forget); });
+  };
+  add_ending("break", "Let others in, and tell its owner's next save", /*forget=*/false);
+  add_ending("forget", "Remove it and tell nobody, as for an owner who has left", /*forget=*/true);
+}
+
 void add_backup_commands(CLI::App& app, Arguments& args) {
   auto& saving = client_command(app, "backup", "Copy one state of a running server", args);
   saving.add_option("DEST", args.path, "A new or empty folder")->required();
@@ -259,6 +278,7 @@ void run(int argc, char** argv) {
   add_user_commands(app, args);
   add_client_commands(app, args);
   add_watch_commands(app, args);
+  add_check_out_commands(app, args);
   add_backup_commands(app, args);
   app.footer(describe_exit_codes());
   try {

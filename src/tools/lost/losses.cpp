@@ -132,7 +132,11 @@ class Eraser {
   void set_aside(PageId page) { update_.erase(order_to_set_aside(page)); }
 
   void erase_lost(PageId page) {
-    set_aside(page);
+    if (page == check_out_page) {  // Others may check the same objects out, so it cannot come back.
+      losses_.emplace_back("check-outs: all that were taken before their page was damaged");
+    } else {
+      set_aside(page);
+    }
     update_.erase_lost(page, wreck_.page(page));
   }
 

@@ -97,7 +97,7 @@ std::map<tree::Value, std::string> surviving_keys(const Wreck& wreck, PageId roo
 
 std::vector<TreeMender::Hole> TreeMender::mend() {
   for (const PageId page : wreck_.damaged()) {
-    if (wreck_.file_of(page) == tree_file) unplaced_.insert(page);
+    if (wreck_.file_of(page) == tree_file && page != check_out_page) unplaced_.insert(page);
   }
   for (const PageId root : known_roots()) {
     if (has_all_branches(root)) {

@@ -35,7 +35,9 @@ class Wreck {
   void for_each_tree_page(Visit visit) const {
     const auto now = client::Work(update_.client()).inventory(/*credentials=*/false);
     for (PageId first = 0; const Extent& extent : now.extents) {
-      for (PageId i = 0; extent.file == tree_file && i < extent.pages; ++i) visit(first + i);
+      for (PageId i = 0; extent.file == tree_file && i < extent.pages; ++i) {
+        if (first + i != check_out_page) visit(first + i);
+      }
       first += extent_pages;
     }
   }

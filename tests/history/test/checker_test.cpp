@@ -278,6 +278,15 @@ TEST_F(Checker, CatchesAClaimWithTwoHolders) {
   EXPECT_THAT(found(), ElementsAre(Anomaly::two_holders));
 }
 
+TEST_F(Checker, CatchesAWriteWithinAnothersCheckOut) {
+  history.emplace_back(Tenure{0, 2, ObjectId{x.index}, 3s, 8s});
+  commit(2, 2, 4, {write(x, 2)});
+  commit(3, 4, 5, {write(y, 2)});
+  EXPECT_THAT(found(), IsEmpty());
+  commit(4, 6, 7, {write(x, 3)});
+  EXPECT_THAT(found(), ElementsAre(Anomaly::trespass));
+}
+
 TEST_F(Checker, CatchesAClaimLostThatNoEditExplains) {
   const ObjectId part{x.index};
   history.insert(history.end(), {Holding{0, 2, part, 2s, 3s, 3s}, Refusal{0, 2, part, 6s, 7s}});

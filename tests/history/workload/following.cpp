@@ -35,6 +35,7 @@ void Worker::note_authors(const News& news, Telling& telling) {
 void Worker::watch() {
   std::vector<Layout::Fixture> fixtures(dice_.scale(1, 12));
   std::ranges::generate(fixtures, [&] { return steps_.any_fixture(); });
+  if (shape_.totals > 0) fixtures.push_back(dice_.pick(steps_.layout().totals));
   Telling telling{world_.machine, world_.process};
   for (const Layout::Fixture& fixture : fixtures) telling.watched.push_back(fixture.id);
   std::vector<FileId> files;

@@ -4,9 +4,30 @@
 
 #include <fmt/format.h>
 
+#include "base/buffer.hpp"
+
 namespace strake::history {
 
+namespace {
+
+struct Total {
+  std::uint64_t mark = 0x6c61746f74206120;
+  Value number = 0;
+};
+
+}  // namespace
+
+std::vector<std::byte> total_of(Value number, std::size_t padding) {
+  std::vector<std::byte> bytes(sizeof(Total) + padding);
+  store(bytes.data(), Total{.number = number});
+  return bytes;
+}
+
 Value value_of(std::optional<Bytes> bytes) {
+  if (bytes && bytes->size() >= sizeof(Total)) {
+    if (const auto total = load<Total>(bytes->data()); total.mark == Total{}.mark)
+      return total.number;
+  }
   return bytes ? std::hash<std::string_view>{}(text_of(*bytes)) | 1 : absent;
 }
 
@@ -62,12 +83,12 @@ bool Recording::has_changed(ObjectId id) const {
 
 void Recording::try_out(const std::function<void()>& steps) {
   const Savepoint savepoint = transaction_->savepoint();
-  const auto before = std::pair(own_, growth_);
+  const auto before = std::tuple(own_, growth_, added_);
   std::vector<Operation>& operations = attempt_.operations;
   const auto kept = std::ssize(operations);
   steps();
   transaction_->roll_back(savepoint);
-  std::tie(own_, growth_) = before;
+  std::tie(own_, growth_, added_) = before;
   const auto is_change = [](const Operation& it) { return it.kind != Operation::Kind::read; };
   operations.erase(std::remove_if(operations.begin() + kept, operations.end(), is_change),
                    operations.end());
@@ -221,6 +242,14 @@ void Recording::patch(ObjectId id, Bytes old, std::size_t offset, Bytes bytes) {
   set(key_of(id), value_of(Bytes(whole)));
 }
 
+void Recording::add(ObjectId total, Value amount) {
+  transaction_->add(total, offsetof(Total, number), static_cast<std::int64_t>(amount));
+  const Key key = key_of(total);
+  const auto own = own_.find({key.space, key.index});
+  (own != own_.end() ? own->second : added_[{key.space, key.index}]) += amount;
+  attempt_.operations.push_back({Operation::Kind::add, key, amount});
+}
+
 void Recording::erase(ObjectId id, FileId file) {
   transaction_->erase(id);
   set(key_of(id), absent);
@@ -327,6 +356,8 @@ void Recording::unbind(IndexId index, std::uint64_t key) {
 void Recording::saw(Key key, Value value) {
   const auto own = own_.find({key.space, key.index});
   if (own == own_.end()) {
+    if (const auto sum = added_.find({key.space, key.index}); sum != added_.end())
+      value -= sum->second;
     attempt_.operations.push_back({Operation::Kind::read, key, value});
   } else if (own->second != value) {
     complain(

@@ -12,6 +12,8 @@ inline constexpr std::uint64_t first_long_key = 1000;
 
 // How a history names an object's bytes.
 [[nodiscard]] Value value_of(std::optional<Bytes> bytes);
+// The bytes of an object whose value is `number`, and not their hash, so that adds can be checked.
+[[nodiscard]] std::vector<std::byte> total_of(Value number, std::size_t padding);
 
 // Makes one attempt's calls and notes their results. It checks what needs no other client's
 // history: that the attempt reads its own writes, and that bytes stay as they were read.
@@ -30,6 +32,7 @@ class Recording {
   [[nodiscard]] bool has_changed(ObjectId id) const;
   // The caller is about to commit.
   void offer() { attempt_.id = transaction_->id(); }
+  void require_check_out(CheckOutNumber number) { transaction_->require_check_out(number); }
 
   // Runs `steps` and rolls them back.
   void try_out(const std::function<void()>& steps);
@@ -63,6 +66,8 @@ class Recording {
   void write(ObjectId id, const Upload& upload, Bytes bytes);
   // `old` is what the object holds.
   void patch(ObjectId id, Bytes old, std::size_t offset, Bytes bytes);
+  // To an object that total_of() made.
+  void add(ObjectId total, Value amount);
   void erase(ObjectId id, FileId file);
   bool bind(std::uint64_t name, ObjectId id);  // False if the name is taken.
   void rebind(std::uint64_t name, ObjectId id);
@@ -93,6 +98,7 @@ class Recording {
   Transaction* transaction_ = nullptr;
   Attempt attempt_;
   std::map<std::pair<Key::Space, std::uint64_t>, Value> own_;
+  std::map<std::pair<Key::Space, std::uint64_t>, Value> added_;  // To what is not in `own_`.
   std::map<FileId, Value> growth_;
   std::vector<std::pair<Bytes, Value>> held_;
 };

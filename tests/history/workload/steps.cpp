@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 constexpr std::uint64_t layout_name = 1'000'000;
 constexpr std::uint64_t spare_file_names = 4;
+constexpr std::uint64_t shelf_name = 1000;
+constexpr std::size_t shelf_objects = 4;
 
 // Begins every object but a tiny fixture.
 struct Header {
@@ -29,6 +31,15 @@ void Steps::populate(Recording& txn) {
   for (std::uint32_t i = 0; i < shape_.fixtures; ++i) {
     const FileId file = layout_.files[i * shape_.files / shape_.fixtures];
     layout_.fixtures.push_back({txn.create(file, fresh_bytes(file)), file});
+    if (shape_.totals == 0 || i % 30 >= 2) continue;
+    layout_.totals.push_back({txn.create(file, total_of(dice_.next(), 0)), file});
+    if (i == 0) layout_.fickle = {txn.create(file, total_of(dice_.next(), 0)), file};
+  }
+  if (shape_.shelf > 0) {
+    const FileId file = txn.create_file(shelf_name).value();
+    while (layout_.shelf.size() < shelf_objects) {
+      layout_.shelf.push_back({txn.create(file, fresh_bytes(file)), file});
+    }
   }
   txn.bind(layout_name, txn.create(own_file, encode(layout_).bytes()));
 }
@@ -60,10 +71,12 @@ void Steps::any(Recording& txn) {
     return txn.try_out([&] {
       change_named(txn);
       if (dice_.percent(30)) change_index(txn);
+      if (shape_.totals > 0) use_total(txn);
       rewrite(txn, any_fixture());
     });
   }
   if (dice_.percent(shape_.thoughts)) return think();
+  if (shape_.totals > 0 && dice_.percent(shape_.totals)) return use_total(txn);
   if (shape_.long_keys > 0 && dice_.percent(80)) return use_long_keys(txn, writing);
   if (dice_.percent(shape_.scans)) return scan(txn);
   if (dice_.percent(shape_.indexed)) return writing ? change_index(txn) : read_index(txn);
@@ -111,6 +124,18 @@ void Steps::rewrite(Recording& txn, const Layout::Fixture& fixture) {
   const std::optional<Bytes> old =
       dice_.percent(25) ? txn.read_for_update(fixture.id) : txn.find(fixture.id);
   txn.write(fixture.id, changed(old.value_or(Bytes{}), fixture.file));
+}
+
+// A rewrite may make it a large object, which an add reaches in another way.
+void Steps::use_total(Recording& txn) {
+  const ObjectId total = dice_.pick(layout_.totals).id;
+  if (!txn.updating() || dice_.percent(20)) {
+    txn.find(total);
+  } else if (dice_.percent(90)) {
+    txn.add(total, dice_.next());
+  } else {
+    txn.write(total, total_of(dice_.next(), dice_.percent(30) ? 3000 : 0));
+  }
 }
 
 void Steps::read_named(Recording& txn) {

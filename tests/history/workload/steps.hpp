@@ -19,11 +19,13 @@ struct Shape {
   std::uint32_t updates = 45;   // ... a transaction is an update,
   std::uint32_t claims = 3;     // ... a worker takes a claim,
   std::uint32_t undos = 0;      // ... or makes an edit and undoes it, if all share a Grapevine,
+  std::uint32_t shelf = 0;      // ... or uses check-outs, if each process has an account,
   std::uint32_t watches = 2;    // ... or watches for a while,
   std::uint32_t shares = 3;     // ... or shares a snapshot (it joins one twice as often),
   std::uint32_t uploads = 1;    // ... or uploads an object,
   std::uint32_t questions = 5;  // ... or asks about another's transaction;
   std::uint32_t thoughts = 3;   // ... a step is a pause,
+  std::uint32_t totals = 0;     // ... or uses a total,
   std::uint32_t scans = 4;      // ... or a scan,
   std::uint32_t indexed = 12;   // ... or uses the index,
   std::uint32_t named = 30;     // ... or goes through a name;
@@ -38,6 +40,9 @@ struct Layout {
   };
   std::vector<FileId> files;
   std::vector<Fixture> fixtures;
+  std::vector<Fixture> totals;  // Mostly added to. They lie among the fixtures.
+  std::vector<Fixture> shelf;   // To be checked out. They are in a file of their own.
+  Fixture fickle;               // A total that may also be erased or cut short.
 };
 
 // The random steps that transactions are made of.
@@ -55,6 +60,7 @@ class Steps {
   void rewrite(Recording& txn, const Layout::Fixture& fixture);
   [[nodiscard]] const Layout::Fixture& any_fixture();
   [[nodiscard]] const Layout::Fixture& first_fixture() const { return layout_.fixtures.front(); }
+  [[nodiscard]] const Layout& layout() const { return layout_; }
   void think();
   [[nodiscard]] std::vector<std::byte> fresh_bytes(FileId file);
   [[nodiscard]] std::vector<std::byte> fresh_bytes(FileId file, std::size_t size);
@@ -63,6 +69,7 @@ class Steps {
 
  private:
   void read_fixtures(Recording& txn);
+  void use_total(Recording& txn);
   void read_named(Recording& txn);
   void change_named(Recording& txn);
   void add_named(Recording& txn, std::uint64_t name, bool taken);

@@ -71,6 +71,8 @@ void Worker::act() {
   if (dice_.percent(shape_.claims)) {
     return work_under_claim(dice_.percent(60) ? steps_.first_fixture() : steps_.any_fixture());
   }
+  if (shape_.totals > 0 && dice_.percent(shape_.totals / 2)) return use_fickle_total();
+  if (shape_.shelf > 0 && dice_.percent(shape_.shelf)) return work_at_shelf(world_.now());
   if (dice_.percent(shape_.uploads)) return upload();
   if (dice_.percent(shape_.watches)) return watch();
   if (dice_.percent(shape_.shares)) return share_snapshot();
@@ -145,6 +147,27 @@ void Worker::update_once(const Body& body) {
     answer(id, {Outcome::aborted});
     throw;
   }
+}
+
+// An add that commits though it missed leaves a value in the history that no later read finds.
+void Worker::use_fickle_total() {
+  const Layout::Fixture total = steps_.layout().fickle;
+  if (dice_.percent(30)) {
+    return update([&](Recording& txn) {
+      std::vector<std::byte> bytes = total_of(dice_.next(), 0);
+      if (dice_.percent(30)) bytes.pop_back();
+      if (!txn.find(total.id)) return (void)txn.revive({total.id, total.file}, bytes);
+      dice_.percent(30) ? txn.erase(total.id, total.file) : txn.write(total.id, bytes);
+    });
+  }
+  try {
+    update([&](Recording& txn) { txn.add(total.id, dice_.next()); });
+  } catch (const NotFound&) {
+    return;
+  } catch (const Misuse&) {
+    return;
+  }
+  view([&](Recording& txn) { txn.find(total.id); });
 }
 
 // With large enough objects, it takes several commits to stage.

@@ -51,6 +51,12 @@ class Worker {
   bool widen(ObjectId object, ObjectId further, Claim& first, Claim& wider);
   bool is_unchanged(const std::string& draft, const std::string& found);
   void edit_and_undo();
+  void use_fickle_total();
+  void work_at_shelf(Duration begin);
+  void work_under_check_out(const Layout::Fixture& fixture);
+  void clear_check_outs();
+  void break_a_check_out();
+  [[nodiscard]] std::vector<CheckOut> own_check_outs();
   void upload();
   void note_authors(const News& news, Telling& telling);
   void watch();
@@ -66,6 +72,7 @@ class Worker {
   Dice dice_;
   Steps steps_;
   std::optional<TransactionId> offered_;  // Of its last update.
+  std::string keeper_;                    // The label of the check-out that it may have.
 };
 
 // Every id that an attempt asked to commit or that an answer was about.

@@ -50,9 +50,10 @@ void Crew::kill(Workstation& station) {
 void Crew::run_process(Workstation& station) {
   Scheduler& scheduler = world_.scheduler();
   Dice& dice = scheduler.dice();
-  const client::Settings settings{
+  client::Settings settings{
       .cache_bytes = dice.percent(50) ? dice.scale(1, 64 * limits::kib) : 4 * limits::mib,
       .timeout = dice.percent(50) ? dice.scale(300ms, 5s) : 30s};
+  if (plan_.shape.shelf > 0) settings.account = station.machine.name();
   std::shared_ptr<Database> database;
   while (!database && !station.dead && has_work()) {
     try {

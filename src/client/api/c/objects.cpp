@@ -104,6 +104,10 @@ strake_code strake_patch(strake_txn* txn, strake_object_id id, uint64_t offset,
       [&](Call& call) { call.use(txn).update().patch(ObjectId{id}, offset, to_bytes(bytes)); });
 }
 
+strake_code strake_add(strake_txn* txn, strake_object_id id, uint64_t offset, int64_t amount) {
+  return guarded([&](Call& call) { call.use(txn).update().add(ObjectId{id}, offset, amount); });
+}
+
 strake_code strake_erase(strake_txn* txn, strake_object_id id) {
   return guarded([&](Call& call) { call.use(txn).update().erase(ObjectId{id}); });
 }

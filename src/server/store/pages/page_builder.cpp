@@ -289,24 +289,33 @@ bool PageBuilder::refresh_postponed() {
         return false;
       }
     };
-    *pages.at(image.id) = image.page.whole() ? if_whole
-                          : fails_alone()    ? Finding::damaged
-                                             : Finding::disk_failed;
+    PageReport& report = *pages.at(image.id);
+    if (image.page.whole() && !report.asked_about.empty()) {
+      const Page asked = image.page.select(report.asked_about);
+      for (std::size_t index = 0; index < asked.count(); ++index) {
+        const Object object = asked[index];
+        report.shapes[object.serial] = {object.kind, object.bytes.size()};
+      }
+    }
+    report.finding = image.page.whole() ? if_whole
+                     : fails_alone()    ? Finding::damaged
+                                        : Finding::disk_failed;
   }
   orders_.end(batch);
   return true;
 }
 
-Admission PageBuilder::vouch_for(PageId id, Vouchers& vouchers) {
+Admission PageBuilder::vouch_for(const PageRedo& redo, Vouchers& vouchers) {
+  const PageId id = redo.page;
   if (index_.in_memory(id)) return Admission::granted;
   if (vouchers.queue == 0) vouchers.queue = orders_.new_queue();
   Voucher& voucher = vouchers.of_pages[id];
   // A page that has been listed since it was read may have rotted, or only have met an outage.
-  if (!voucher || *voucher == Finding::replaced ||
-      (*voucher == Finding::whole && index_.damage().has(id))) {
-    voucher = orders_.order(id, vouchers.queue);
+  if (!voucher || voucher->finding == Finding::replaced ||
+      (voucher->finding == Finding::whole && index_.damage().has(id))) {
+    voucher = orders_.order(id, vouchers.queue, added_to_by(redo));
   }
-  const Finding finding = *voucher;
+  const Finding finding = voucher->finding;
   if (finding == Finding::none_yet || finding == Finding::replaced) return Admission::page_awaited;
   if (finding == Finding::disk_failed) return Admission::disk_failing;
   return finding == Finding::damaged ? Admission::page_damaged : Admission::granted;

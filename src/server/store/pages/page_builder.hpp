@@ -34,7 +34,7 @@ class PageBuilder {
   bool refresh_postponed();
   // Whether the page's newest version is in memory, or has been read whole for this commit and not
   // found damaged since. The read is left for refresh_postponed().
-  [[nodiscard]] Admission vouch_for(PageId id, Vouchers& vouchers);
+  [[nodiscard]] Admission vouch_for(const PageRedo& redo, Vouchers& vouchers);
 
  private:
   [[nodiscard]] Recipe recipe_in(const Snapshot& state, PageId id, Use use);

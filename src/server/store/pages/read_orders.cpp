@@ -8,11 +8,12 @@ constexpr unsigned batches_per_queue = 4;
 
 }  // namespace
 
-Voucher ReadOrders::order(PageId id, QueueId queue) {
+Voucher ReadOrders::order(PageId id, QueueId queue, const ObjectSet& asked_about) {
   const std::lock_guard lock(mutex_);
   queues_[queue].pages.insert(id);
   Voucher& voucher = waiting_[id];
-  if (!voucher) voucher = std::make_shared<std::atomic<Finding>>(Finding::none_yet);
+  if (!voucher) voucher = std::make_shared<PageReport>();
+  voucher->asked_about.add(asked_about);
   return voucher;
 }
 
@@ -63,7 +64,7 @@ void ReadOrders::end(const Batch& batch) {
   for (const QueueId id : batch.queues) --queues_.at(id).batches;
   for (const auto& [id, voucher] : batch.pages) {
     reading_.erase(id);
-    if (*voucher == Finding::none_yet) *voucher = Finding::replaced;
+    if (voucher->finding == Finding::none_yet) voucher->finding = Finding::replaced;
   }
 }
 

@@ -24,7 +24,7 @@ class ReadOrders {
 
   [[nodiscard]] QueueId new_queue() { return ++last_queue_; }
   // Says what a read that has yet to begin will show.
-  Voucher order(PageId id, QueueId queue);
+  Voucher order(PageId id, QueueId queue, const ObjectSet& asked_about = {});
   // Each batch is to be ended, once it has been read.
   [[nodiscard]] Batch begin();
   void end(const Batch& batch);

@@ -1,0 +1,67 @@
+#pragma once
+#include <variant>
+
+#include <strake/check_out.hpp>
+
+#include "model/address.hpp"
+
+// The messages about check-outs.
+namespace strake::protocol {
+
+// Objects of one page with consecutive serials.
+struct ObjectRun {
+  ObjectId first{};
+  std::uint32_t count = 0;
+
+  [[nodiscard]] ObjectId at(std::uint32_t index) const {
+    return ObjectId{static_cast<std::uint64_t>(first) + index};
+  }
+  [[nodiscard]] ObjectId last() const { return at(count - 1); }
+  [[nodiscard]] bool is_sound() const { return count > 0 && page_of(last()) == page_of(first); }
+};
+
+// The server stores this, so a change to it changes the format.
+struct CheckedOut {
+  CheckOutNumber number = 0;
+  std::string account;
+  std::string label;
+  std::chrono::system_clock::time_point since;
+  std::optional<std::string> broken_by;
+  std::vector<ObjectRun> objects;
+  std::vector<FileId> files;
+};
+
+// Takes all of them for the session's account, or none. Both lists ascend.
+struct TakeCheckOut {
+  CheckOutNumber number = 0;  // The client draws it, and so knows it even if the answer is lost.
+  std::string label;
+  std::vector<ObjectRun> objects;
+  std::vector<FileId> files;
+};
+
+struct CheckIn {
+  CheckOutNumber number = 0;
+};
+
+// From an administrator.
+struct BreakCheckOut {
+  CheckOutNumber number = 0;
+  bool forget = false;  // Its account is not to be told.
+};
+
+// What a commit has to do with check-outs, besides keeping clear of others'.
+struct CheckOutTerms {
+  using Change = std::variant<TakeCheckOut, CheckIn, BreakCheckOut>;
+
+  std::vector<CheckOutNumber> required;  // It fails unless they stand, and are its account's.
+  std::vector<FileId> dropped_files;     // The redo does not show the drop of an empty one.
+  std::optional<Change> change;          // Such a commit has no redo: the server writes that.
+};
+
+struct ListCheckOuts {};  // Answered by CheckOuts.
+
+struct CheckOuts {
+  std::vector<CheckedOut> all;
+};
+
+}  // namespace strake::protocol

@@ -1,0 +1,61 @@
+#pragma once
+#include "core/check_out_table.hpp"
+#include "core/claim_table.hpp"
+#include "core/transaction.hpp"
+
+namespace strake::core {
+
+// Whether a commit may go on towards the log.
+using Ruling = std::variant<Admission, Failure>;
+
+// Throws Violation.
+void require_sound(const protocol::CheckOutTerms& terms, bool has_redo);
+
+// Judges commits' CheckOutTerms as they enter the log, writes the redo of those that change a
+// check-out, and keeps the table the same as the page that stores it.
+//
+// If that page cannot be read at the start, nobody knows what is checked out. Users' objects can
+// then not be written until it can be read, or `strake lost --erase` has given it up.
+class CheckOuts {
+ public:
+  CheckOuts(CheckOutTable& table, Store& store, const Sessions& sessions, const SpaceMap& space,
+            const ClaimTable& claims);
+
+  // Call it anew at each try at the log. Nothing if check-outs do not settle the matter. A change
+  // that is granted has been given its redo, which the store has admitted.
+  [[nodiscard]] std::optional<Ruling> rule_on(Transaction& transaction,
+                                              std::span<const Transaction* const> partly_logged);
+  // The transaction that was just ruled on is entering the log, as `commit` if it has one part.
+  void on_logged(Transaction& transaction, CommitNumber commit);
+  // Why the check-outs are not known. It tries to read them again first.
+  [[nodiscard]] std::optional<Failure> why_unknown();
+
+ private:
+  void load(const Page& page);
+  [[nodiscard]] Ruling try_to_load(Vouchers& vouchers);
+  [[nodiscard]] bool needs_table(const Transaction& transaction) const;
+  [[nodiscard]] std::optional<Failure> unmet(const Session& session,
+                                             const protocol::CheckOutTerms& terms) const;
+  // These set what the check-out becomes, or say why the change is refused.
+  using After = std::optional<CheckedOut>;
+  [[nodiscard]] std::optional<Failure> plan(const Session& session,
+                                            const protocol::TakeCheckOut& take, After& after) const;
+  [[nodiscard]] std::optional<Failure> plan(const Session& session, protocol::CheckIn check_in,
+                                            After& after) const;
+  [[nodiscard]] std::optional<Failure> plan(const Session& session, protocol::BreakCheckOut order,
+                                            After& after) const;
+  [[nodiscard]] std::optional<Failure> obstacle(const Session& session,
+                                                const CheckedOut& wanted) const;
+  [[nodiscard]] Failure no_such(CheckOutNumber number) const;
+  [[nodiscard]] Redo redo_for(CheckOutNumber number, const After& after) const;
+
+  CheckOutTable& table_;
+  Store& store_;
+  const Sessions& sessions_;
+  const SpaceMap& space_;
+  const ClaimTable& claims_;
+  std::optional<std::string> unreadable_;  // Why the page is yet to be loaded.
+  Vouchers listing_vouchers_;
+};
+
+}  // namespace strake::core

@@ -1,0 +1,10 @@
+#pragma once
+#include "cli/client_commands.hpp"
+
+namespace strake::cli {
+
+// Lists every account's, with all that each covers.
+void list_check_outs(const Target& target);
+void break_check_out(const Target& target, std::uint64_t number, bool forget);
+
+}  // namespace strake::cli

@@ -1,0 +1,83 @@
+// Check-outs and adds as an administrator meets them.
+#include "operations/fixture.hpp"
+
+namespace strake::test {
+namespace {
+
+class KeptCheckOuts : public Operations {
+ public:
+  KeptCheckOuts() : Operations(/*archiving=*/true) {}
+
+  [[nodiscard]] std::string url_of_admin() const {
+    const std::string line = run_strake({"url", server.folder()}).out;
+    return line.substr(0, line.find('\n'));
+  }
+
+  Database ana = Database::connect(server.add_user("ana", "read-write"));
+};
+
+TEST_F(KeptCheckOuts, ABackupHasThemAndADumpDoesNot) {
+  const CheckOutNumber all = ana.check_out(parts, "every part");
+  db.break_check_out(ana.check_out(file, "the file"));
+  const std::vector<CheckOut> saved = db.check_outs();
+  ASSERT_THAT(ask({"backup", backup}), succeeds());
+  ana.check_in(all);
+  replace_database({"restore", backup});
+  Database restored = Database::connect(url_of_admin());
+  EXPECT_EQ(restored.check_outs(), saved);
+  EXPECT_THROW(set(restored, parts.back(), "no"), Claimed);
+
+  std::ofstream(target) << run_at(url_of_admin(), {"dump"}).out;
+  replace_database({"load", target});
+  EXPECT_THAT(Database::connect(url_of_admin()).check_outs(), testing::IsEmpty());
+}
+
+TEST_F(KeptCheckOuts, AnArchiveCarriesThemAndAppliesEachAddOnce) {
+  const ObjectId total = parts[1000];
+  const auto add = [&] {
+    return ana.update_numbered([&](Transaction& tx) { tx.add(total, 0, 1); }).commit.value_or(0);
+  };
+  const CheckOutNumber first = ana.check_out(total);
+  add();
+  ASSERT_THAT(ask({"backup", backup}), succeeds());
+  const CheckOutNumber second = ana.check_out(parts[5]);
+  add();
+  server.restart();
+  const std::vector<CheckOut> at_commit = db.check_outs();
+  const CommitNumber commit = add();
+  ana.check_in(second);
+  add();
+  db.break_check_out(first);
+  const std::vector<CheckOut> at_end = db.check_outs();
+
+  const auto expect_restored = [&](const std::vector<CheckOut>& check_outs, const char* sum) {
+    Database restored = Database::connect(url_of_admin());
+    EXPECT_EQ(restored.check_outs(), check_outs);
+    EXPECT_EQ(text(restored, total), sum);
+  };
+  replace_database({"restore", "--archive", archive, backup});
+  expect_restored(at_end, "tart 1000");
+  replace_database({"restore", "--archive", archive, "--until", std::to_string(commit), backup});
+  expect_restored(at_commit, "sart 1000");
+}
+
+TEST_F(KeptCheckOuts, CommandsListBreakAndForgetThem) {
+  const std::string number =
+      std::to_string(ana.check_out(std::span(parts).first(2), std::array{file}, "bilge\x1b[2J"));
+  const std::string listed = ask({"check-out", "list"}).out;
+  EXPECT_THAT(
+      listed,
+      testing::MatchesRegex(
+          number + ": ana since 20.*Z: bilge.*\n  file [0-9]+: parts\n  objects: [0-9]+ [0-9]+\n"));
+  EXPECT_THAT(listed, testing::Not(HasSubstr("\x1b")));
+  EXPECT_THAT(ask({"check-out", "break", "2"}).err, HasSubstr("there is no check-out 2"));
+
+  EXPECT_THAT(ask({"check-out", "break", number}), succeeds());
+  EXPECT_THAT(ask({"check-out", "list"}).out, HasSubstr("broken by admin"));
+  EXPECT_THROW(set(ana, parts[0], "no"), ClaimLost);
+  EXPECT_THAT(ask({"check-out", "forget", number}), succeeds());
+  EXPECT_EQ(ask({"check-out", "list"}).out, "");
+}
+
+}  // namespace
+}  // namespace strake::test

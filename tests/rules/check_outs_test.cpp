@@ -1,0 +1,139 @@
+// Check-outs and adds at the moments that real time seldom hits.
+#include "lost/losses.hpp"
+#include "rules/raw_client.hpp"
+#include "rules/stage.hpp"
+
+namespace strake::sim {
+namespace {
+
+// The actors share one account, and Ana has another.
+class CheckOutRules : public Stage {
+ protected:
+  Database connect(const std::string& account) {
+    return world.connect(world.add_workstation(account),
+                         {.account = account, .cache_bytes = limits::mib, .timeout = 30s});
+  }
+
+  static void save(Database& tool, ObjectId id, const std::string& value = "12345678") {
+    tool.update([&](Transaction& tx) { tx.write(id, bytes_of(value)); });
+  }
+
+  void checkpoint() {
+    const std::uint64_t written = status()["commit"];
+    while (status()["store"]["checkpoint"] < written) c.write({r}, std::string(1500, 'r'));
+  }
+
+  // Damages the stored check-outs, or mends them again.
+  void flip() {
+    auto& images = server.disk().contents("pages/images");
+    images.at(text_of(Bytes(images)).rfind("ilge pump") - 1) ^= std::byte{1};
+  }
+
+  void restart_with_damage() {
+    checkpoint();
+    server.stop(Crash::kill);
+    flip();
+    start_server();
+  }
+
+  Database ana = connect("ana");
+  Database bo = connect("bo");
+  const CheckOutNumber number = ana.check_out(p, "bilge pump");
+};
+
+TEST_F(CheckOutRules, NobodySavesWhileTheyCannotBeRead) {
+  restart_with_damage();
+  EXPECT_THROW(save(bo, p), Corrupt);
+  EXPECT_THROW(std::ignore = bo.check_out(p), Corrupt);
+  EXPECT_THROW(std::ignore = bo.check_outs(), Unavailable);  // That starts another read.
+  pass(1s);
+  EXPECT_THROW(std::ignore = bo.check_outs(), Corrupt);
+  EXPECT_EQ(truth(p), "0");
+  flip();
+  pass(1min);
+  EXPECT_THROW(save(bo, p), Claimed);
+  save(bo, q);
+}
+
+TEST_F(CheckOutRules, AnAdministratorCanGiveUpThoseThatAreLost) {
+  restart_with_damage();
+  client::Client tool(std::make_unique<Link>(scheduler, world.add_workstation("operator")),
+                      {.account = "operator", .cache_bytes = limits::mib, .timeout = 60s});
+  std::vector<std::string> losses;
+  lost::find_losses(
+      tool, /*erase=*/true, [](auto, auto) {}, [&](auto& loss) { losses.push_back(loss); });
+  EXPECT_THAT(losses, testing::ElementsAre(testing::StartsWith("check-outs")));
+  save(bo, p);
+  EXPECT_THROW(ana.update([&](Transaction& tx) { tx.require_check_out(number); }), ClaimLost);
+  std::ignore = ana.check_out(q);
+  restart_server();
+  EXPECT_EQ(bo.check_outs().size(), 1);
+}
+
+TEST_F(CheckOutRules, AServerThatKnowsThemMendsTheirPageWithTheNextChange) {
+  const auto filler = bo.update([&](Transaction& tx) {
+    std::vector<ObjectId> made(6000);
+    for (ObjectId& id : made) id = tx.create(file, bytes_of(std::string(2000, 'x')));
+    return made;
+  });
+  checkpoint();
+  server.options.store.memory_bytes = 64 * limits::kib;
+  restart_server();
+  for (int round = 0; round < 3; ++round) {  // This pushes their page out of the server's cache.
+    connect("reader").view([&](View& view) { view.prefetch(filler); });
+  }
+  flip();
+  client::Client tool(std::make_unique<Link>(scheduler, world.add_workstation("operator")),
+                      {.account = "operator", .cache_bytes = limits::mib, .timeout = 60s});
+  ASSERT_FALSE(client::Work(tool).read_page(check_out_page).whole());
+  std::ignore = bo.check_out(q);
+  checkpoint();
+  restart_server();
+  EXPECT_EQ(bo.check_outs().size(), 2);
+}
+
+TEST_F(CheckOutRules, NoClientWritesTheirPage) {
+  for (const char* name : {"editor", "administrator"}) {
+    RawClient raw(world, name);
+    RedoBuilder redo;
+    redo.clear(check_out_page);
+    EXPECT_EQ(cause_of(raw.ask(protocol::Commit{1, 1, redo.finish()}, {.begun = {{.key = 1}}})),
+              protocol::Cause::denied);
+  }
+  EXPECT_EQ(bo.check_outs().size(), 1);
+}
+
+TEST_F(CheckOutRules, AnOwnerHearsOfABreakOnlyOnceItIsDurable) {
+  Transaction early = ana.begin();
+  early.require_check_out(number);
+  stall_disk();
+  bool broken = false;
+  scheduler.spawn(world.add_workstation("breaker").machine, [&] {
+    bo.break_check_out(number);
+    broken = true;
+  });
+  pass(100ms);
+  EXPECT_THROW(early.commit(), Conflict);
+  resume_disk();
+  ASSERT_TRUE(scheduler.wait_until([&] { return broken; }, 10s));
+  EXPECT_THROW(save(ana, p), ClaimLost);
+}
+
+TEST_F(CheckOutRules, OneIsGrantedOnlyAfterALargeCommitThatIsAlreadyInTheLog) {
+  const std::string large(8 * limits::mib, 'x');
+  server.slowest_disk_operation = 5ms;
+  const std::uint64_t logged = status()["store"]["log_bytes_written"];
+  bool saved = false;
+  scheduler.spawn(world.add_workstation("importer").machine, [&] {
+    save(bo, q, large);
+    saved = true;
+  });
+  while (status()["store"]["log_bytes_written"] < logged + limits::mib) pass(1ms);
+  ASSERT_FALSE(saved);
+  std::ignore = ana.check_out(q);
+  EXPECT_EQ(truth(q).size(), large.size());
+  ASSERT_TRUE(scheduler.wait_until([&] { return saved; }, 1min));
+}
+
+}  // namespace
+}  // namespace strake::sim
