@@ -27,6 +27,8 @@ and a tool that had kept one could then end or rely on another check-out.
 
 - The claim table asks the check-outs first, so every place that respects a claim respects them. With none, that is a test of an empty table.
 - `check_out` reads no object, which keeps it to one round trip. So it accepts an erased or reserved id.
+- A file must exist, and reading the catalogue made a connection's first check-out of one take two or three round trips. The core now looks in the catalogue's pages itself.
+  If they are not in memory, or it does not find the file there, or has logged its drop, the commit gets `Conflict` and the rerun reads as before.
 - The drop of a file is named in its commit. That costs every commit a byte, where 02f84ef spent a round trip on each drop.
 - A check-out waits for a large commit that is partly in the log only if that writes what it covers (A1).
 

@@ -12,7 +12,7 @@ The cache need not keep such pages. The commit was refused at the first that it 
 **Fix.** The store's read notes the kind and size of each object that the commit adds to. The read begins after the commit has its X locks,
 so neither can change. Keeping the pages themselves would be simpler, but 1,024 spilled pages may take 4 GiB. Both updates now run once, in five round trips.
 
-**Test.** `AddsToASmallServer.NeedNoRerunOnMorePagesThanItCaches`, which failed without the fix.
+**Test.** `AddRules.NeedNoRerunOnMorePagesThanTheServerCaches`, which failed without the fix.
 
 **Cost.** None for pages that are in memory. Otherwise a table entry for each object added to, until the commit ends.
 

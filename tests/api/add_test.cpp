@@ -51,17 +51,6 @@ TEST_F(Adds, FromManyClientsAreNeverRerun) {
   EXPECT_EQ(text(db, total), totals({810, 20}));
 }
 
-TEST_F(Adds, TakeOneRoundTrip) {
-  add(db, 1);
-  add(other, 1);
-  const std::uint64_t before = db.counters().round_trips;
-  for (int i = 0; i < 10; ++i) {
-    add(db, 1);
-    add(other, 1);
-  }
-  EXPECT_EQ(db.counters().round_trips - before, 10);
-}
-
 TEST_F(Adds, Wrap) {
   add(db, std::numeric_limits<std::int64_t>::max());
   EXPECT_EQ(text(other, total), totals({std::numeric_limits<std::int64_t>::min() + 9, 20}));
@@ -216,35 +205,6 @@ TEST_F(Adds, ToManyPagesTakeFewRoundTripsAndOneRerunIfSomeAreLarge) {
   EXPECT_LE(db.counters().round_trips - before, 5);
   add_to_all(make(5000));
   EXPECT_EQ(runs, 3);
-}
-
-TEST(AddsToASmallServer, NeedNoRerunOnMorePagesThanItCaches) {
-  ServerProcess server({.memory = "16MiB"});
-  Database db = Database::connect(server.url());
-  const FileId file = db.update([](Transaction& tx) { return tx.create_file("totals"); });
-  std::vector<ObjectId> ids;
-  for (int batch = 0; batch < 10; ++batch) {
-    Transaction tx = db.begin();
-    for (int i = 0; i < 1000; ++i) {
-      const ObjectId id = tx.create(file, bytes_of(totals({0}, 1000)));
-      if (i % 10 == 0) ids.push_back(id);
-    }
-    tx.commit();
-  }
-  const auto add_after_a_restart = [&] {
-    server.stop();
-    server.start();
-    Database adder = Database::connect(server.url());
-    Transaction tx = adder.begin();
-    for (const ObjectId id : ids) tx.add(id, 0, 7);
-    tx.commit();
-  };
-  add_after_a_restart();
-  db.update([&](Transaction& tx) { tx.write(ids[500], bytes_of("short")); });
-  EXPECT_THROW(add_after_a_restart(), Misuse);
-  db.update([&](Transaction& tx) { tx.erase(ids[500]); });
-  EXPECT_THROW(add_after_a_restart(), NotFound);
-  db.view([&](View& view) { EXPECT_EQ(text_of(view.read(ids.back())), totals({7}, 1000)); });
 }
 
 TEST_F(Adds, AreAppliedOnceThroughCrashes) {

@@ -62,14 +62,16 @@ TEST_F(KeptCheckOuts, AnArchiveCarriesThemAndAppliesEachAddOnce) {
 }
 
 TEST_F(KeptCheckOuts, CommandsListBreakAndForgetThem) {
-  const std::string number =
-      std::to_string(ana.check_out(std::span(parts).first(2), std::array{file}, "bilge\x1b[2J"));
+  const std::string right_to_left{'\xE2', '\x80', '\xAE'};
+  const std::string number = std::to_string(ana.check_out(
+      std::span(parts).first(2), std::array{file}, "bilge\x1b[2J" + right_to_left + "…"));
   const std::string listed = ask({"check-out", "list"}).out;
   EXPECT_THAT(
       listed,
       testing::MatchesRegex(
           number + ": ana since 20.*Z: bilge.*\n  file [0-9]+: parts\n  objects: [0-9]+ [0-9]+\n"));
   EXPECT_THAT(listed, testing::Not(HasSubstr("\x1b")));
+  EXPECT_THAT(listed, HasSubstr("[2J\\u202e…\n"));
   EXPECT_THAT(ask({"check-out", "break", "2"}).err, HasSubstr("there is no check-out 2"));
 
   EXPECT_THAT(ask({"check-out", "break", number}), succeeds());

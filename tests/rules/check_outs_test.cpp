@@ -92,6 +92,47 @@ TEST_F(CheckOutRules, AServerThatKnowsThemMendsTheirPageWithTheNextChange) {
   EXPECT_EQ(bo.check_outs().size(), 2);
 }
 
+TEST_F(CheckOutRules, AConnectionsFirstOfAFileTakesOneRoundTrip) {
+  const FileId block = bo.update([](Transaction& tx) {
+    for (int i = 0; i < 1000; ++i) tx.create_file(std::to_string(i));
+    return tx.create_file("block");
+  });
+  pass(10s);  // The catalogue's leaves are split.
+  Database tool = connect("cy");
+  const std::uint64_t before = tool.counters().round_trips;
+  std::ignore = tool.check_out(block);
+  EXPECT_EQ(tool.counters().round_trips - before, 1);
+}
+
+TEST_F(CheckOutRules, AFileWhoseDropIsNotYetForcedIsNotFound) {
+  const FileId block = bo.update([](Transaction& tx) { return tx.create_file("block"); });
+  Transaction dropping = a.db.begin();
+  dropping.drop_file("block");
+  stall_disk();
+  auto drop = a.start_commit(dropping);
+  auto taken = b.start([&] { return b.db.check_out(block); });
+  resume_disk();
+  drop.get();
+  EXPECT_THROW(taken.get(), NotFound);
+}
+
+TEST_F(CheckOutRules, TheStatusListsThem) {
+  bo.break_check_out(number);
+  const nlohmann::json shown = status();
+  ASSERT_EQ(shown.at("check_outs").size(), 1);
+  nlohmann::json row = shown["check_outs"][0];
+  EXPECT_EQ(row.erase("seconds"), 1);
+  EXPECT_EQ(row, (nlohmann::json{{"number", number},
+                                 {"account", "ana"},
+                                 {"label", "bilge pump"},
+                                 {"files", 0},
+                                 {"objects", 1},
+                                 {"broken_by", "bo"}}));
+  EXPECT_GT(counter("check_out_bytes"), 0);
+  ana.check_in(number);
+  EXPECT_EQ(counter("check_out_bytes"), 0);
+}
+
 TEST_F(CheckOutRules, NoClientWritesTheirPage) {
   for (const char* name : {"editor", "administrator"}) {
     RawClient raw(world, name);

@@ -7,9 +7,9 @@
 namespace strake::api {
 
 namespace roots {
-inline constexpr PageId names = 2;       // Name to object.
-inline constexpr PageId files = 4;       // Name to file.
-inline constexpr PageId file_ids = 6;    // The files that exist.
+inline constexpr PageId names = 2;  // Name to object.
+inline constexpr PageId files = 4;  // Name to file.
+inline constexpr PageId file_ids = file_ids_root;
 inline constexpr PageId indexes = 8;     // Name to index.
 inline constexpr PageId uploads = 10;    // The record of an upload to its session.
 inline constexpr PageId index_ids = 12;  // A drawn id of an index to its root.

@@ -61,9 +61,12 @@ CheckOutNumber Database::check_out(std::span<const ObjectId> objects, std::span<
   protocol::TakeCheckOut take = order_for(objects, files, label);
   const auto body = [&](const auto& attempt) {
     api::Attempt::Open& open = attempt->open();
-    for (const FileId file : take.files) api::require_file(open, file);
+    if (take.files_read) {
+      for (const FileId file : take.files) api::require_file(open, file);
+    }
     take.number = draw_number(attempt->id());
     open.work.check_out_terms().change = take;
+    take.files_read = true;  // By any rerun.
   };
   api::run_update(client(), body, {.label = take.label});
   return take.number;

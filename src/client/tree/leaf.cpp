@@ -1,8 +1,5 @@
 #include "tree/leaf.hpp"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include <boost/container/small_vector.hpp>
 #include <strake/errors.hpp>
 #include <strake/text.hpp>
@@ -45,20 +42,8 @@ void Leaf::save(client::Work& work) const {
   work.put(header(), Kind::internal, {bytes.data(), bytes.size()});
 }
 
-Serial Bucket::serial_for(PageId root, Key key) {
-  const auto hash = static_cast<Serial>(XXH3_64bits_withSeed(key.data(), key.size(), root));
-  return std::max(hash, first_bucket_serial);
-}
-
 Bucket::Bucket(client::Work& work, PageId page, Serial serial) : id_(object_id(page, serial)) {
   if (const auto object = work.find(id_)) bytes_ = object->bytes;
-}
-
-std::optional<Value> Bucket::find(Key key) const {
-  for (Bytes rest = bytes_; !rest.empty();) {
-    if (const auto [value, stored] = take<Value>(rest); stored == key) return value;
-  }
-  return std::nullopt;
 }
 
 void Bucket::save(client::Work& work, Key key, std::optional<Value> value) const {

@@ -42,13 +42,13 @@ struct Leaf {
 // The items of a page whose keys have one hash, each as u64 value, u16 length, key.
 class Bucket {
  public:
-  [[nodiscard]] static Serial serial_for(PageId root, Key key);
+  [[nodiscard]] static Serial serial_for(PageId root, Key key) { return bucket_serial(root, key); }
 
   // Reads it, and so locks it, whether or not it exists.
   Bucket(client::Work& work, PageId page, Serial serial);
 
   [[nodiscard]] ObjectId id() const { return id_; }
-  [[nodiscard]] std::optional<Value> find(Key key) const;
+  [[nodiscard]] std::optional<Value> find(Key key) const { return find_in_bucket(bytes_, key); }
   // Sets or removes an item in the transaction, but not in this copy.
   void save(client::Work& work, Key key, std::optional<Value> value) const;
 

@@ -53,6 +53,7 @@ inline constexpr Serial record_serial = 3;  // Of an upload's record, which list
 inline constexpr std::uint32_t system_files = 2;
 inline constexpr std::uint32_t system_pages = 16;
 inline constexpr PageId check_out_page = 1;  // The server keeps the check-outs there.
+inline constexpr PageId file_ids_root = 6;   // Of the tree whose keys are the files that exist.
 
 constexpr bool is_system(FileId file) { return file == tree_file || file == chunk_file; }
 

@@ -3,7 +3,7 @@
 
 #include "model/branch.hpp"
 
-// As much of a leaf's format as it takes to tell which keys a commit adds.
+// As much of a leaf's format as it takes to find a key, and to tell which keys a commit adds.
 namespace strake::tree {
 
 using Value = std::uint64_t;
@@ -27,6 +27,17 @@ std::pair<Number, Key> take(Bytes& from) {
   const std::pair taken(load<Number>(from.data()), text_of(from.subspan(fixed, length)));
   from = from.subspan(fixed + length);
   return taken;
+}
+
+// The serial of the key's bucket, in any leaf of that tree.
+[[nodiscard]] Serial bucket_serial(PageId root, Key key);
+
+// Throws Corrupt.
+[[nodiscard]] inline std::optional<Value> find_in_bucket(Bytes bucket, Key key) {
+  while (!bucket.empty()) {
+    if (const auto [value, stored] = take<Value>(bucket); stored == key) return value;
+  }
+  return std::nullopt;
 }
 
 }  // namespace strake::tree

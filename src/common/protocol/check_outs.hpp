@@ -37,6 +37,9 @@ struct TakeCheckOut {
   std::string label;
   std::vector<ObjectRun> objects;
   std::vector<FileId> files;
+  // The transaction has read that the files exist. Otherwise the server looks, and answers Conflict
+  // unless it can see at once that they do.
+  bool files_read = false;
 };
 
 struct CheckIn {

@@ -51,6 +51,17 @@ std::optional<ObjectShape> shape_in(const PageReport& report, Serial serial) {
 
 }  // namespace
 
+std::optional<Failure> refusal_of_stray_adds(const PageRedo& redo, const SpaceMap& space) {
+  std::optional<Failure> failure;
+  if (!redo.adds) return failure;
+  for_each_adds(redo, [&](ObjectId id, Adds adds) {
+    if (!failure && (!space.issued(id) || is_system(space[extent_of(redo.page)].file))) {
+      failure = explain_miss(id, std::nullopt, adds);
+    }
+  });
+  return failure;
+}
+
 std::optional<Failure> refusal_of_adds(const Transaction& transaction, Store& store) {
   std::optional<Failure> failure;
   std::size_t pages = 0;

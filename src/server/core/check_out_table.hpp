@@ -27,6 +27,7 @@ class CheckOutTable {
       : space_(space), sessions_(sessions), visible_(visible) {}
 
   [[nodiscard]] bool empty() const { return entries_.empty(); }
+  [[nodiscard]] std::size_t bytes() const { return bytes_; }  // As stored.
   [[nodiscard]] const std::map<CheckOutSlot, Entry>& all() const { return entries_; }
   [[nodiscard]] const CheckedOut* find(CheckOutNumber number) const;
   // The one that it has, or else a free one.

@@ -4,6 +4,7 @@
 #include <strake/errors.hpp>
 
 #include "base/codec.hpp"
+#include "model/bucket.hpp"
 
 namespace strake::core {
 namespace {
@@ -60,6 +61,28 @@ std::optional<Failure> unknown_subject(const CheckedOut& wanted, const SpaceMap&
   return std::nullopt;
 }
 
+// Whether the newest forced catalogue lists the file, as far as that shows with no I/O.
+bool is_seen_in_catalogue(Store& store, FileId file) try {
+  constexpr unsigned most_levels = 8;  // A damaged tree might lead in a circle.
+  const std::uint64_t number = fmt::underlying(file);
+  const tree::Key key = text_of(std::as_bytes(std::span(&number, 1)));
+  const Snapshot state = store.newest();
+  PageId id = file_ids_root;
+  for (unsigned level = 0; level < most_levels; ++level) {
+    const std::optional<Page> page = store.try_read(id, state, /*bulk=*/false);
+    if (!page) return false;
+    if (const auto branch = tree::branch_in(id, page->find(tree::branch_serial))) {
+      id = branch->child_for(key);
+      continue;
+    }
+    const auto bucket = page->find(tree::bucket_serial(file_ids_root, key));
+    return bucket && tree::find_in_bucket(bucket->bytes, key);
+  }
+  return false;
+} catch (const Error&) {
+  return false;
+}
+
 // The redo by which `strake lost --erase` gives up what is lost of the page, if there is any.
 const PageRedo* replacement_in(const Transaction& transaction) {
   for (const Redo& part : transaction.parts) {
@@ -105,7 +128,7 @@ void require_sound(const protocol::CheckOutTerms& terms, bool has_redo) {
   require(!has_redo, "it changes both objects and a check-out");
   const auto* take = std::get_if<protocol::TakeCheckOut>(&*terms.change);
   if (take == nullptr) return;
-  const auto& [number, label, objects, files] = *take;
+  const auto& [number, label, objects, files, files_read] = *take;
   std::size_t count = files.size();
   for (const ObjectRun& run : objects) count += run.count;
   require(number != 0 && label.size() <= limits::label && count > 0 &&
@@ -221,6 +244,11 @@ std::optional<Ruling> CheckOuts::rule_on(Transaction& transaction,
 
 void CheckOuts::on_logged(Transaction& transaction, CommitNumber commit) {
   Transaction::CheckOuts* const own = transaction.check_outs.get();
+  if (own != nullptr) {
+    for (const FileId file : own->terms.dropped_files) {
+      if (space_.exists(file)) dropped_files_.insert(file);
+    }
+  }
   if (own != nullptr && own->terms.change) {
     const CheckOutNumber number = number_in(*own->terms.change);
     const CheckOutSlot slot = table_.slot_for(number);
@@ -258,6 +286,9 @@ std::optional<Failure> CheckOuts::plan(const Session& session, const protocol::T
   if (table_.find(take.number) != nullptr) {
     return Failure{Cause::conflict, "another check-out has drawn the same number; run this again"};
   }
+  if (!take.files_read && !surely_exist(take.files)) {
+    return Failure{Cause::conflict, "a file to check out may not exist; run this again"};
+  }
   // The store may measure the redo between two tries, so its date must not move.
   if (!after) {
     after = {.number = take.number,
@@ -268,6 +299,13 @@ std::optional<Failure> CheckOuts::plan(const Session& session, const protocol::T
              .files = take.files};
   }
   return obstacle(session, *after);
+}
+
+bool CheckOuts::surely_exist(std::span<const FileId> files) const {
+  constexpr std::size_t most_looked_up = 1024;
+  return files.size() <= most_looked_up && std::ranges::all_of(files, [&](FileId file) {
+           return !dropped_files_.contains(file) && is_seen_in_catalogue(store_, file);
+         });
 }
 
 std::optional<Failure> CheckOuts::obstacle(const Session& session, const CheckedOut& wanted) const {

@@ -46,6 +46,7 @@ class CheckOuts {
                                             After& after) const;
   [[nodiscard]] std::optional<Failure> obstacle(const Session& session,
                                                 const CheckedOut& wanted) const;
+  [[nodiscard]] bool surely_exist(std::span<const FileId> files) const;
   [[nodiscard]] Failure no_such(CheckOutNumber number) const;
   [[nodiscard]] Redo redo_for(CheckOutNumber number, const After& after) const;
 
@@ -56,6 +57,7 @@ class CheckOuts {
   const ClaimTable& claims_;
   std::optional<std::string> unreadable_;  // Why the page is yet to be loaded.
   Vouchers listing_vouchers_;
+  HashSet<FileId> dropped_files_;  // Since the start. The forced catalogue may still list them.
 };
 
 }  // namespace strake::core

@@ -88,6 +88,9 @@ std::optional<Failure> Committer::refusal(const Transaction& transaction, const 
     return Failure{Cause::limit_exceeded, fmt::format("a transaction may write {} MiB; split it up",
                                                       limits::transaction_redo / limits::mib)};
   }
+  for (const PageRedo& redo : part.pages()) {
+    if (auto refused = refusal_of_stray_adds(redo, space_)) return refused;
+  }
   const bool follows = transaction.parts.empty() || part.size() == 0 ||
                        transaction.parts.back().pages().back().page < part.pages().front().page;
   const bool issued =

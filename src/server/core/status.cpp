@@ -12,6 +12,7 @@ constexpr std::size_t most_hot_pages = 10;
 
 Report::Report(const Parts& core, Time now)
     : state(core.publisher.witness()),
+      time_of_day(core.store.time_of_day()),
       callback_delays(core.callbacks.delays()),
       core_waits(core.traffic.core_waits.sum()),
       fetch_locks(core.traffic.fetch_locks.sum()),
@@ -30,6 +31,7 @@ Report::Report(const Parts& core, Time now)
                {"overrulings", core.transactions.overrulings()},
                {"open_transactions", core.transactions.all().size()},
                {"locked_granules", core.transactions.locks().size()},
+               {"check_out_bytes", core.check_out_table.bytes()},
                {"watches", core.watches.size()},
                {"watch_lapses", core.watches.lapses()},
                {"tracked_runs", core.copies.size()}} {
@@ -37,6 +39,7 @@ Report::Report(const Parts& core, Time now)
   for (const auto& [id, session] : core.sessions.connected()) add_session(*session, now);
   add_waits(core.transactions, core.sessions, now);
   add_claims(core.claims, now);
+  for (const auto& [slot, check_out] : core.check_out_table.all()) check_outs.push_back(check_out);
   for (const HotPages::Page& page : core.publisher.notifier().hottest(most_hot_pages, now)) {
     hot_pages.push_back({page, core.sessions.name(page.last_writer)});
   }
@@ -49,6 +52,7 @@ std::size_t Report::weight() const {
   for (const Wait& row : waits) bytes += sizeof(row) + row.waiter.size() + row.holder.size();
   for (const Reader& row : snapshots) bytes += sizeof(row) + row.holder.size();
   for (const Claim& row : claims) bytes += sizeof(row) + row.holder.size() + row.ranges;
+  bytes += check_outs.size() * sizeof(CheckedOut);
   return bytes;
 }
 

@@ -64,6 +64,8 @@ struct Report {
   std::vector<HotPage> hot_pages;
   std::vector<Reader> snapshots;
   std::vector<Claim> claims;
+  std::vector<CheckOutTable::Entry> check_outs;
+  std::chrono::system_clock::time_point time_of_day;
   Latencies callback_delays;
   Latencies core_waits;
   Latencies fetch_locks;

@@ -67,6 +67,24 @@ Json describe(const Report::Claim& claim) {
           {"seconds", seconds(claim.age)}};
 }
 
+struct AgedCheckOut {
+  const CheckedOut* check_out = nullptr;
+  Duration age{};
+};
+
+Json describe(const AgedCheckOut& row) {
+  const CheckedOut& check_out = *row.check_out;
+  std::uint64_t objects = 0;
+  for (const protocol::ObjectRun& run : check_out.objects) objects += run.count;
+  return {{"number", check_out.number},
+          {"account", check_out.account},
+          {"label", check_out.label},
+          {"files", check_out.files.size()},
+          {"objects", objects},
+          {"broken_by", check_out.broken_by ? Json(*check_out.broken_by) : Json()},
+          {"seconds", seconds(row.age)}};
+}
+
 Json describe(const StoreStatus& store) {
   return {{"log_bytes", store.log_bytes},
           {"checkpoint", store.checkpoint},
@@ -152,6 +170,10 @@ std::string Report::to_json(const StoreStatus& store, const HostReport& host) co
   json["slow_callbacks"] = describe(laggards, &Laggard::delay);
   json["hot_pages"] = describe(hot_pages, [](const HotPage& page) { return page.counts.outdated; });
   json["claims"] = describe(claims, &Claim::age);
+  std::vector<AgedCheckOut> aged;
+  aged.reserve(check_outs.size());
+  for (const auto& one : check_outs) aged.push_back({one.get(), time_of_day - one->since});
+  json["check_outs"] = describe(std::move(aged), &AgedCheckOut::age);
   json["snapshots"] = describe(snapshots, &Reader::age);
   json["sessions"] = describe(clients, busy);
   for (Json& session : json["sessions"]) {

@@ -1,6 +1,7 @@
 #include "cli/streams.hpp"
 
 #include <array>
+#include <optional>
 #include <system_error>
 
 #include <fmt/core.h>
@@ -20,6 +21,19 @@ constexpr std::size_t input_block = std::size_t{256} << 10;
 // UTF-8's form of U+0080 to U+009F, which terminals obey as they do ASCII's controls.
 bool starts_with_wide_control(std::string_view text) {
   return text.size() >= 2 && text[0] == '\xC2' && (static_cast<unsigned char>(text[1]) >> 5) == 4;
+}
+
+// The character that the text starts with, if it breaks the line or reorders what follows it.
+std::optional<unsigned> layout_control(std::string_view text) {
+  if (text.starts_with("\xD8\x9C")) return 0x061C;
+  if (text.size() < 3 || text[0] != '\xE2') return std::nullopt;
+  const unsigned high = static_cast<unsigned char>(text[1]) ^ 0x80U;
+  const unsigned low = static_cast<unsigned char>(text[2]) ^ 0x80U;
+  if (high > 1 || low > 63) return std::nullopt;
+  const unsigned code = 0x2000U | high << 6 | low;
+  const bool controls = code == 0x200E || code == 0x200F || (code >= 0x2028 && code <= 0x202E) ||
+                        (code >= 0x2066 && code <= 0x2069);
+  return controls ? std::optional(code) : std::nullopt;
 }
 
 }  // namespace
@@ -47,6 +61,11 @@ void write_output(std::string_view bytes) {
 std::string printable(std::string_view text) {
   std::string shown;
   for (; !text.empty(); text.remove_prefix(1)) {
+    if (const auto code = layout_control(text)) {
+      shown += fmt::format("\\u{:04x}", *code);
+      text.remove_prefix(*code < 0x800 ? 1 : 2);
+      continue;
+    }
     const bool wide = starts_with_wide_control(text);
     if (wide) text.remove_prefix(1);
     const auto byte = static_cast<unsigned char>(text.front());
