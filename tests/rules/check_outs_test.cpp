@@ -93,6 +93,8 @@ TEST_F(CheckOutRules, AServerThatKnowsThemMendsTheirPageWithTheNextChange) {
 }
 
 TEST_F(CheckOutRules, AConnectionsFirstOfAFileTakesOneRoundTrip) {
+  server.options.store.memory_bytes = 64 * limits::mib;  // It keeps the catalogue.
+  restart_server();
   const FileId block = bo.update([](Transaction& tx) {
     for (int i = 0; i < 1000; ++i) tx.create_file(std::to_string(i));
     return tx.create_file("block");
