@@ -65,8 +65,11 @@ TEST_F(AddRules, OneThatWaitsForAnEraseOfItsUncachedObjectIsRefused) {
   for (const ObjectId id : totals) adding.add(id, 0, 7);
   Transaction erasing = eraser.db.begin();
   erasing.erase(erased);
+  Actor(world, "evicter").db.view([&](View& view) { view.prefetch(totals); });
 
-  stall_disk();
+  stall_disk([](const SimDisk::Operation& operation) {
+    return operation.kind == SimDisk::Operation::Kind::write && operation.name.starts_with("log/");
+  });
   auto erase = eraser.start_commit(erasing);
   auto add = adder.start_commit(adding);
   pass(1s);  // Any read for the adds ends, and shows the object.
