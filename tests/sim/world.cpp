@@ -27,7 +27,7 @@ Workstation& World::add_workstation(std::string name) {
 }
 
 Database World::connect(Workstation& station, client::Settings settings) {
-  settings.account = "engineer";
+  if (settings.account.empty()) settings.account = "engineer";
   settings.label = station.machine.name();
   if (!station.routes.empty()) settings.addresses.clear();
   for (const auto& [address, route] : station.routes) settings.addresses.push_back(address);

@@ -25,6 +25,7 @@ struct Failure {
     not_primary,  // Unavailable: this member of a cluster does not serve.
     leaving,      // Unavailable: the primary is handing over, and awaits the client's Goodbye.
     moving,       // No failure: the session goes on, but the primary is about to hand over.
+    claim_lost,
   };
 
   Cause cause = Cause::misuse;
@@ -42,5 +43,7 @@ using Cause = Failure::Cause;
 inline constexpr std::string_view advice_to_claim = ", or claim the object first";
 
 [[nodiscard]] Failure lost_to_adoption(ObjectId id);
+// The rerun reads the object and writes the sum.
+[[nodiscard]] Failure lost_add(ObjectId id);
 
 }  // namespace strake::protocol
