@@ -98,6 +98,10 @@ void ClaimTable::on_timer(Time now) {
   for (; next_timer() <= now; lapses_.erase(lapses_.begin())) release_all(lapses_.begin()->second);
 }
 
+bool ClaimTable::may_obstruct() const {
+  return !claims_.empty() || (check_outs_ != nullptr && !check_outs_->empty());
+}
+
 std::optional<Failure> ClaimTable::obstacle(SessionId session, PageId page,
                                             const ObjectSet& objects) const {
   if (check_outs_ != nullptr && !check_outs_->empty()) {

@@ -40,6 +40,8 @@ class ClaimTable {
   [[nodiscard]] bool abandoned(SessionId session) const { return abandoned_.contains(session); }
   void on_timer(Time now);
   [[nodiscard]] Time next_timer() const { return lapses_.empty() ? never : lapses_.begin()->first; }
+  // Whether anything is claimed or checked out.
+  [[nodiscard]] bool may_obstruct() const;
   // Why `session` may not write the objects: they are claimed or checked out.
   [[nodiscard]] std::optional<Failure> obstacle(SessionId session, PageId page,
                                                 const ObjectSet& objects) const;

@@ -54,7 +54,7 @@ std::optional<Failure> refusal_of_orders(const PageRedo& redo, Role role, const 
 }
 
 std::optional<Failure> claim_against(const Redo& part, SessionId writer, const ClaimTable& claims) {
-  if (claims.all().empty()) return std::nullopt;
+  if (!claims.may_obstruct()) return std::nullopt;
   const ObjectSet all = ObjectSet::all();
   for (const PageRedo& redo : part.pages()) {
     if (auto claimed = claims.obstacle(writer, redo.page, redo.clears ? all : redo.objects))
