@@ -168,6 +168,7 @@ class Decoder {
       const T bits = byte & 0x7fU;
       if (bits > std::numeric_limits<T>::max() >> shift) break;
       value |= bits << shift;
+      if (byte == 0 && shift > 0) throw Malformed("a number is padded with zeros");
       if (byte < 0x80) return value;
     }
     throw Malformed("a number is too large");
