@@ -91,7 +91,7 @@ bool Search::is_superseded(Attempt attempt) {
 Time Search::on_welcome(Attempt attempt) {
   const Server& chosen = server_of(attempt);
   if (chosen.is_member || generation_) generation_ = chosen.generation;
-  if (!chosen.had_last_session) ++moves_;
+  if (chosen.is_member || !chosen.had_last_session) ++moves_;
   session_ = attempt;
   const Time greeted = chosen.greeted.value_or(Time{});
   for (Server& server : servers_) {

@@ -1,7 +1,6 @@
 #pragma once
 #include <atomic>
 #include <memory>
-#include <shared_mutex>
 
 #include <strake/errors.hpp>
 
@@ -16,7 +15,8 @@ class Loan {
 
   // Throws Unavailable once it has been taken back.
   auto operator->() const {
-    Use use{std::shared_lock(shared_->in_use), shared_->lent};
+    ++shared_->uses;
+    Use use{std::unique_ptr<Shared, EndUse>(shared_.get()), shared_->lent};
     if (use.lent == nullptr) throw Unavailable("this member is no longer the primary");
     return use;
   }
@@ -24,17 +24,22 @@ class Loan {
   // Waits for the calls that are under way.
   void take_back() const {
     shared_->lent = nullptr;
-    const std::scoped_lock lock(shared_->in_use);
+    while (const unsigned uses = shared_->uses) shared_->uses.wait(uses);
   }
 
  private:
   struct Shared {
     explicit Shared(T* object) : lent(object) {}
     std::atomic<T*> lent;
-    std::shared_mutex in_use;
+    std::atomic<unsigned> uses = 0;  // No mutex, since a use may begin under any lock.
+  };
+  struct EndUse {
+    void operator()(Shared* shared) const {
+      if (--shared->uses == 0) shared->uses.notify_all();
+    }
   };
   struct Use {
-    std::shared_lock<std::shared_mutex> lock;
+    std::unique_ptr<Shared, EndUse> counted;
     T* lent;
     T* operator->() const { return lent; }
   };
