@@ -214,8 +214,9 @@ class Cluster:
 
     def await_same_commit(self):
         self.await_status(
-            lambda status: status["primary"]
-            and len({one["commit"] for one in status["members"]}) == 1
+            lambda status: (
+                status["primary"] and len({one["commit"] for one in status["members"]}) == 1
+            )
         )
 
     def await_problem(self, words):
@@ -241,7 +242,9 @@ class Cluster:
             if done.returncode == 0:
                 assert all(one.process.wait(HANG_TIME) == 0 for one in self.others(*absent))
                 return survivor
-            assert re.search("does not serve|neither standby|did not stop as expected", done.stderr), done.stderr
+            assert re.search(
+                "does not serve|neither standby|did not stop as expected", done.stderr
+            ), done.stderr
             for machine in self.others(*absent) if "`retired`" in done.stderr else []:
                 if "is being dissolved" in machine.log().split(" ready on ")[-1]:
                     machine.process.wait(HANG_TIME)

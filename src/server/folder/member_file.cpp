@@ -18,9 +18,9 @@ constexpr const char* retired_file = "retired";  // Empty.
 constexpr const char* clustered_file = "clustered";
 constexpr std::string_view member_prefix = "server-";
 
-Corrupt unusable(const Directory& folder, std::string_view how) {
-  return Corrupt(fmt::format("{} is {}; empty the folder, and run `strake cluster replace`",
-                             (folder.path() / MemberFile::name).string(), how));
+[[noreturn]] void refuse_member_file(const Directory& folder, std::string_view how) {
+  throw Corrupt(fmt::format("{} is {}; empty the folder, and run `strake cluster replace`",
+                            (folder.path() / MemberFile::name).string(), how));
 }
 
 }  // namespace
@@ -81,9 +81,9 @@ MemberFile MemberFile::read(const Directory& folder) {
   try {
     if (auto file = SlotFile::read<MemberFile>(folder, name)) return *std::move(file);
   } catch (const Corrupt&) {
-    throw unusable(folder, "damaged");
+    refuse_member_file(folder, "damaged");
   }
-  if (folder.contains(clustered_file)) throw unusable(folder, "missing");
+  if (folder.contains(clustered_file)) refuse_member_file(folder, "missing");
   throw WrongFolder(
       fmt::format("{} is no member of a cluster; `strake cluster --help` says how to make one",
                   folder.path().string()));
@@ -125,6 +125,7 @@ std::string MemberFile::secret(const Keys& keys) const {
 
 net::Url at_members(net::Url url, const cluster::Membership& membership) {
   std::vector<net::Address> all;
+  all.reserve(membership.members.size());
   for (const cluster::Address& member : membership.members) {
     all.push_back(port_of(member, Port::clients));
   }
