@@ -2,7 +2,7 @@
 
 **Problem.** 02f84ef [compared them](unreleased/39-all-in-sync-or-any-two.md) only in simulated time, and chose all in sync for a power cut that now needs `vouch` either way.
 
-Both are built, and `cluster::Settings::any_two` chooses. With any two, a group is durable once all three have forced it, or once the primary and one standby have forced *and marked* it,
+Both are in 3812f76, where `cluster::Settings::any_two` chooses. 298f80f removed the loser. With any two, a group is durable once all three have forced it, or once the primary and one standby have forced *and marked* it,
 since two are too few to witness a log's end ([34](34-the-cluster-meets-one-servers-rules.md#the-logs-end)). The primary asks for marks when the third is 1 ms late. A takeover needs a second
 trusted member with no better log, or the old primary's word on what was durable. The model has neither the marks nor that word.
 

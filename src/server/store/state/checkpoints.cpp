@@ -27,9 +27,8 @@ std::vector<PageRun> runs_of(std::span<const PageId> pages) {
 
 }  // namespace
 
-Checkpoints::Checkpoints(Disk& disk, const Root& root, PageIndex& index, PageFile& file,
-                         Ledger& ledger)
-    : disk_(disk), index_(index), file_(file), ledger_(ledger), root_(root) {}
+Checkpoints::Checkpoints(Disk& disk, Root root, PageIndex& index, PageFile& file, Ledger& ledger)
+    : disk_(disk), index_(index), file_(file), ledger_(ledger), root_(std::move(root)) {}
 
 Root Checkpoints::root() const {
   const std::lock_guard lock(mutex_);

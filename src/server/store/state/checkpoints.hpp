@@ -17,7 +17,7 @@ namespace strake::storage {
 // One thread at a time may write or reserve; any may call the const functions.
 class Checkpoints {
  public:
-  Checkpoints(Disk& disk, const Root& root, PageIndex& index, PageFile& file, Ledger& ledger);
+  Checkpoints(Disk& disk, Root root, PageIndex& index, PageFile& file, Ledger& ledger);
 
   // Fills the page table, the page file's accounts and the ledger. Returns the newest commit
   // that has left a trace in them. Throws Corrupt.
