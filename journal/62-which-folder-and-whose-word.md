@@ -33,8 +33,8 @@ The first run under `scripts/shake`, nine clusters on three crowded cores, faile
 | Seen | Cure |
 |---|---|
 | etcd took 58% of the CPU. Each request was repeated every 50 ms, on a new TLS connection if the last was unanswered | Each unanswered copy puts off the next by 20 ms |
-| Primaries handed over to each other as unreachable. A probe was begun again each second, and its handshake runs at a low priority | One that has had an answer gets 3 s |
+| Primaries handed over to each other as unreachable. A probe was begun again each second, and its handshake runs at a low priority | One that has connected gets 15 s. An independent test, by a model, saw this too |
 | From reading: `vouch`, `replace`, `force` and `dissolve` took a member that stalled for 0.5 s to be dead, and `switchover` failed if a third took over | They wait 5 s. `force` outwaits a takeover, and `switchover` asks again |
 
-The rest cannot be cured. By default `shake` makes one timer in twenty ring over 200 ms late, and that is what a dead member looks like. So the gate runs these tests with nothing
+`shake` was not run again at its default. There it makes one timer in twenty ring over 200 ms late, and that is what a dead member looks like. So the gate runs these tests with nothing
 computing behind them. They allow for a failover at any moment, but not for one every second.

@@ -1,9 +1,10 @@
 """What one server promises holds when another takes its place."""
 
-import contextlib
 import os
+import re
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 from machines import Cluster, Counting
@@ -127,11 +128,20 @@ def test_a_full_standby_is_named_and_commits_go_on():
     full = cluster.machines[2]
     full.folder = disk / "db"
     db = cluster.form().connect()
+    logged = {machine: len(machine.log()) for machine in cluster.machines}
+    cluster.switch_over("--to", "server-1")
+    cluster.await_whole()
     fill(disk)
     problem = f"{full.name} is out of sync: its disk is full"
+    deadline = time.monotonic() + HANG_TIME
     while problem not in (status := cluster.status())["problems"]:
-        with contextlib.suppress(strake.StorageFull):  # It may be leading just now.
+        assert time.monotonic() < deadline, status
+        try:
             make_objects(db, 1000, os.urandom(7000), file=os.urandom(8).hex())
+        except strake.StorageFull:
+            # That is right only if a stall has left it leading, or as the only standby.
+            since = "".join(machine.log()[length:] for machine, length in logged.items())
+            assert re.search("taking over|dropping server-[12]", since)
     cluster.put("part", "saved")
     assert "commits are refused" not in str(status) + full.fetch("/health")
     prepare_machine("mount", "-o", "remount,size=2g", disk)

@@ -192,7 +192,7 @@ class Cluster:
     def others(self, *machines):
         return [machine for machine in self.machines if machine not in machines]
 
-    def cli(self, *arguments, timeout=HANG_TIME - 10, **options):
+    def cli(self, *arguments, timeout=HANG_TIME / 2, **options):
         return cli(*arguments, "--url", self.url, "--timeout", timeout, **options)
 
     def status(self):
@@ -201,7 +201,7 @@ class Cluster:
         return json.loads(done.stdout) if done.returncode == 0 else silence
 
     def await_status(self, is_wanted):
-        deadline = time.monotonic() + 3 * HANG_TIME  # A busy machine may cause many failovers.
+        deadline = time.monotonic() + HANG_TIME
         while not is_wanted(status := self.status()):
             assert time.monotonic() < deadline, status
             time.sleep(0.2)  # Each look costs every member a handshake.

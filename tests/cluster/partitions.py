@@ -96,7 +96,7 @@ def test_a_member_that_missed_a_revocation_gives_that_administrator_nothing():
     gone.kill()
     other.kill()
     lagging.start()
-    cluster.await_problem("nobody serves")
+    cluster.await_problem("they may be serving")
 
     def expect_refusal(reason):
         for command in (["replace", gone.name, "stolen", "--address", gone.address], ["vouch"]):

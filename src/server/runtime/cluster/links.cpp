@@ -15,8 +15,9 @@ constexpr auto links_patrol = 50ms;
 constexpr Duration longest_link_silence = 1s;
 constexpr Duration rest_after_refusal = 1s;
 constexpr Duration probe_interval = 1s;
-// A crowd of clients may keep a few from being answered.
 constexpr unsigned most_failed_probes = 3;
+// One that has connected may be waiting for its handshake, behind a crowd of clients.
+constexpr unsigned most_queued_probes = 15;
 // Smaller parts of a message are copied, so that none keeps a large frame alive.
 constexpr std::size_t least_shared_part = 64 << 10;
 
@@ -107,11 +108,11 @@ void Links::on_lost(Link& link, Line& line, const std::string& reason, Duration 
 }
 
 void Links::probe(Link& link) {
-  events_.on_probed(link.member.name, link.failed_probes++ <= most_failed_probes);
+  const bool queued = link.failed_probes > 0 && link.probe && link.probe->connected();
+  events_.on_probed(link.member.name,
+                    link.failed_probes++ <= (queued ? most_queued_probes : most_failed_probes));
   link.probe_at = LeaseClock::now() + probe_interval;
-  // A busy machine may be slow to finish, and would be no quicker with another.
-  if (link.probe && link.probe->bytes_read() > 0 && link.failed_probes % most_failed_probes != 1)
-    return;
+  if (queued && link.failed_probes % most_queued_probes != 0) return;
   Wire::Events events{.on_frame = [&link](const Buffer& /*echo*/) { link.failed_probes = 0; },
                       .on_end = [](const std::string& /*why*/) {}};
   link.probe = std::make_shared<Wire>(context_, tls_, most_greeting_bytes, std::move(events));

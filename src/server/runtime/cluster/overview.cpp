@@ -14,8 +14,13 @@ std::optional<cluster::Address> serving_primary(const cluster::Status& status) {
 }
 
 std::string obstacle_in(const cluster::Status& status) {
+  const bool hears_nobody =
+      std::ranges::count(status.members, cluster::Role::unknown, &cluster::MemberStatus::role) >= 2;
   return "nobody serves: the cluster is waiting for " +
-         (status.waiting_for.empty() ? "a takeover" : status.waiting_for);
+         (status.waiting_for.empty() ? "a takeover" : status.waiting_for) +
+         (hears_nobody ? ". But this member hears neither of the others, and they may be serving. "
+                         "Never force it unless you know that they have stopped"
+                       : "");
 }
 
 std::vector<std::string> problems_in(const cluster::Status& status) {

@@ -86,6 +86,7 @@ void Wire::write() {
 }
 
 void Wire::end(const std::string& reason) {
+  ended_ = true;
   ready_ = false;
   events_.on_end(reason);
 }

@@ -25,6 +25,7 @@ class Wire : public std::enable_shared_from_this<Wire> {
   // Sends `greeting` once the other end has proved `key`.
   void dial(const net::Address& address, std::string key, Buffer greeting);
 
+  [[nodiscard]] bool connected() const { return channel_ && !ended_; }
   [[nodiscard]] bool ready() const { return ready_; }
   [[nodiscard]] std::uint64_t bytes_read() const { return channel_ ? channel_->bytes_read() : 0; }
   // Dropped unless it is ready().
@@ -52,6 +53,7 @@ class Wire : public std::enable_shared_from_this<Wire> {
   std::optional<net::Channel> channel_;
   std::string key_;
   std::optional<Buffer> greeting_;
+  bool ended_ = false;
   bool ready_ = false;
   bool write_is_due_ = false;
 };
