@@ -89,6 +89,29 @@ TEST_F(Locks, QueuedWritersGoInRelaysAndThenLetReadersIn) {
   EXPECT_EQ(turns, "rwwwwwrwwwwwrwrw");
 }
 
+TEST_F(Locks, AReaderBehindARelayIsWokenOnceTheCertifierAwaitsIt) {
+  const Granule page = Granule::of(PageId{3});
+  const Granule other = Granule::of(PageId{4});
+  const Lock read = Lock::reading(ObjectSet(1));
+  const Lock write = Lock::writing(ObjectSet(1));
+  std::array later{Locker(10), Locker(11)};
+  ASSERT_TRUE(table.acquire(a, page, write, {}));
+  ASSERT_TRUE(table.acquire(b, other, write, {}));
+  ASSERT_TRUE(table.acquire(c, other, read, {}));
+  ASSERT_FALSE(table.acquire(b, page, write, {}));
+  for (Locker& writer : later) ASSERT_FALSE(table.acquire(writer, page, write, {}));
+  table.await_certification(a);
+  table.release(a);
+  ASSERT_TRUE(table.acquire(b, page, write, {}));
+  ASSERT_FALSE(table.acquire(c, page, read, {}));
+  ASSERT_THAT(LockTable::watch(c), testing::IsEmpty());
+
+  table.await_certification(b);
+  EXPECT_THAT(table.take_woken(), testing::Contains(c.id()));
+  EXPECT_TRUE(table.acquire(c, page, read, {}));
+  for (Locker& writer : later) table.release(writer);
+}
+
 TEST_F(Locks, ANewcomerDoesNotPassAWaiterThatItConflictsWith) {
   ASSERT_TRUE(take(a, Mode::ix));
   ASSERT_FALSE(take(b, Mode::x));

@@ -43,6 +43,58 @@ TEST_F(AwaitedReaders, OpenNoWayForOthers) {
   EXPECT_EQ(later.get(), "1");
 }
 
+class BusyAreas : public Stage {
+ protected:
+  BusyAreas() : Stage({.store = {}}) {}
+
+  // Reads the header and twelve groups, and writes five of those and perhaps the header.
+  void edit(Actor& actor, Dice& dice) {
+    std::vector<ObjectId> used;
+    for (int group = 0; group < 12; ++group) {
+      const auto some = std::span(ids_).subspan(dice.below(groups) * members, members);
+      used.insert(used.end(), some.begin(), some.end());
+    }
+    const bool changes_header = dice.percent(20);
+    actor.db.update([&](Transaction& txn) {
+      txn.read(ids_.back());
+      txn.prefetch(used);
+      for (const ObjectId id : used) txn.read(id);
+      pass(1ms);
+      for (const ObjectId id : std::span(used).first(5 * members)) set(txn, id, "1");
+      if (changes_header) set(txn, ids_.back(), "1");
+    });
+  }
+
+ private:
+  static constexpr std::size_t groups = 48;
+  static constexpr std::size_t members = 4;
+
+  const std::vector<ObjectId> ids_ = c.db.update([&](Transaction& txn) {
+    const FileId area = txn.create_file("area");
+    std::vector<ObjectId> made((groups * members) + 1);
+    for (ObjectId& id : made) id = txn.create(area, bytes_of(std::string(1000, '0')));
+    return made;
+  });
+};
+
+TEST_F(BusyAreas, LetAWholeCrowdFinish) {
+  constexpr int size = 400;
+  std::deque<Actor> crowd;
+  for (int i = 0; i < size; ++i) crowd.emplace_back(world, std::to_string(i));
+  const Duration start = now() + (moment * (size + 1));
+  std::vector<Pending<void>> updates;
+  updates.reserve(size);
+  for (int i = 0; i < size; ++i) {
+    updates.push_back(crowd[i].start([&, i] {
+      pass(start - now());
+      Dice dice(i);
+      for (int round = 0; round < 3; ++round) edit(crowd[i], dice);
+    }));
+  }
+  for (auto& update : updates) EXPECT_FALSE(update.conflicts());
+  EXPECT_LT(now() - start, 3 * size * 3ms);
+}
+
 class Jams : public PopularStage {
  protected:
   static constexpr std::size_t size = 12;

@@ -94,7 +94,6 @@ std::span<LockTable::Hold* const> LockTable::next_holds(Locker& locker, std::siz
   return {locker.pass_.data() + std::exchange(locker.passed_, locker.passed_ + count), count};
 }
 
-// NOLINTNEXTLINE(readability-convert-member-functions-to-static): it changes the table's entries.
 bool LockTable::await_certification(Locker& locker, std::size_t most) {
   if (!locker.certifying_) {
     check(!locker.waiting(), "a locker certifies only once it has all its locks");
@@ -110,7 +109,13 @@ bool LockTable::await_certification(Locker& locker, std::size_t most) {
     Wait& wait = queue_to_certify(*hold);
     if (must_wait(locker, *wait.entry, wait.lock, wait.ticket)) unsettle(wait);
   }
-  return locker.passed_ == locker.pass_.size();
+  if (locker.passed_ < locker.pass_.size()) return false;
+  if (locker.unsettled_.empty()) return true;
+  // By rule 11, a reader that its relay has held back may pass from now on.
+  for (const Wait& wait : locker.waits_) {
+    for (const Wait* reader : wait.entry->readers) woken_.push_back(reader->locker->id());
+  }
+  return true;
 }
 
 LockTable::Wait& LockTable::queue_to_certify(const Hold& hold) {
