@@ -4,6 +4,7 @@
 
 #include "base/codec.hpp"
 #include "base/probe.hpp"
+#include "engine/footprint.hpp"
 
 namespace strake::client {
 namespace {
@@ -35,6 +36,7 @@ PageCache::Copy* PageCache::merge(const protocol::PageReply& reply, const Part& 
   }
   copy.add(reply.content, reply.covers);
   bytes_ += copy.image.size();
+  merged_bytes_ += reply.content.size();
   if (!reply.covers.empty()) copy.page_size = reply.size;
   copy.version = reply.version;
   copy.standing = unseen_release_ != 0 ? Standing::unretained : reply.standing;  // N8
@@ -151,22 +153,75 @@ void PageCache::release_all(protocol::MessageNumber number) {
   advance_generation();
 }
 
+void PageCache::note_uses(const Footprint& footprint) {
+  const auto note = [&](PageId page, const std::optional<Part>& part) {
+    if (Copy* copy = part ? find(page) : nullptr) copy->used.add(part->used);
+  };
+  for (const auto& [page, part] : footprint.seen) note(page, part);
+  for (const auto& [page, hold] : footprint.holds) note(page, hold.part);
+}
+
+void PageCache::shrink(Copy& copy) {
+  ObjectSet kept;
+  std::size_t bytes = 0;
+  for (std::size_t index = 0; index < copy.image.count(); ++index) {
+    const Object object = copy.image[index];
+    const bool is_header = object.kind == Kind::internal && object.serial == tree::header_serial;
+    if (!is_header && !copy.used.may_contain(object.serial)) continue;
+    kept.add(object.serial);
+    bytes += Page::footprint(object.bytes.size()) + sizeof(ObjectSet::Range);
+  }
+  if (4 * bytes >= 3 * copy.image.size()) return;
+  probe<"copy shrunk to what was read">();
+  kept = kept.within(copy.known);
+  Page image = copy.image.select(kept);
+  bytes_ -= copy.image.size() - image.size();
+  copy.image = std::move(image);
+  copy.known = std::move(kept);
+  advance_generation();
+}
+
+void PageCache::evict(PageId page, const Copy& copy) {
+  probe<"page evicted">();
+  if (copy.tracked()) evicted_.push_back(page);
+  bytes_ -= bookkeeping + copy.image.size();
+  copies_.erase(page);
+  advance_generation();
+}
+
 void PageCache::trim() {
-  while (bytes_ > capacity_) {
+  for (; bytes_ > capacity_; clock_.pop_front()) {
     const PageId page = clock_.front();
-    clock_.pop_front();
-    const auto entry = copies_.find(page);
-    Copy& copy = entry->second;
+    Copy& copy = copies_.at(page);
     if (std::exchange(copy.referenced, false)) {
-      clock_.push_back(page);
+      copy.spared = false;
+    } else if (copy.was_whole() && !copy.used.empty() && !std::exchange(copy.spared, true)) {
+      shrink(copy);
+    } else {
+      evict(page, copy);
       continue;
     }
-    probe<"page evicted">();
-    if (copy.tracked()) evicted_.push_back(page);
-    bytes_ -= bookkeeping + copy.image.size();
-    copies_.erase(entry);
-    advance_generation();
+    clock_.push_back(page);
   }
+}
+
+bool PageCache::makes_room_for(const Footprint& view) {
+  const std::size_t eighth = capacity_ / 8;
+  if (bytes_ > 7 * eighth && merged_bytes_ > eighth) {
+    merged_bytes_ = 0;
+    note_uses(view);
+    evicted_.reserve(evicted_.size() + clock_.size());  // So that the clock is never left torn.
+    std::erase_if(clock_, [&](PageId page) {
+      const Copy& copy = copies_.at(page);
+      const bool unread = copy.used.empty();
+      if (unread) evict(page, copy);
+      return unread;
+    });
+    for (auto& [page, copy] : copies_) {
+      if (copy.was_whole() && !copy.referenced) shrink(copy);
+    }
+  }
+  return bytes_ <= 7 * eighth;
 }
 
 std::vector<PageId> PageCache::take_evicted(protocol::MessageNumber number) {

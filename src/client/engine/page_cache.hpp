@@ -12,6 +12,7 @@
 namespace strake::client {
 
 using protocol::Standing;
+struct Footprint;
 
 // The newest that the client has seen of all or part of some pages, within a limit of bytes.
 //
@@ -27,6 +28,7 @@ class PageCache {
   struct Copy : Part {
     Standing standing = Standing::untracked;
     bool referenced = false;
+    bool spared = false;  // By the clock, since it was last referenced.
     CommitNumber version = 0;
     CommitNumber current_through = 0;
     Usage usage;
@@ -75,8 +77,12 @@ class PageCache {
   void release(PageId page, Copy& copy, CommitNumber horizon);
   // Gives them all up, as message `number` tells the server. The copies stay tracked.
   void release_all(protocol::MessageNumber number);
-  // Evicts down to the limit.
+  // The transaction is about to let go of its parts.
+  void note_uses(const Footprint& footprint);
+  // Evicts down to the limit. A whole page is first shrunk to the objects that have been read.
   void trim();
+  // Whether an eighth of it is free, once it has dropped what no transaction has read.
+  [[nodiscard]] bool makes_room_for(const Footprint& view);
 
   // The pages that have stopped being tracked since the last call, for message `number`.
   [[nodiscard]] std::vector<PageId> take_evicted(protocol::MessageNumber number);
@@ -110,6 +116,10 @@ class PageCache {
   Copy& find_or_add(PageId page);
   // Says whether the copy's image must now take the notice's redo.
   [[nodiscard]] bool take_change(Copy& copy, const protocol::Change& change);
+  // To the objects that have been read, if that frees a quarter of it.
+  void shrink(Copy& copy);
+  // The caller takes it off the clock.
+  void evict(PageId page, const Copy& copy);
   void set_image(Copy& copy, Page image);
 
   HashMap<PageId, Copy> copies_;
@@ -122,6 +132,7 @@ class PageCache {
   Guesses guesses_;
   std::size_t capacity_;
   std::size_t bytes_ = 0;
+  std::size_t merged_bytes_ = 0;  // Since it last tried to make room.
   std::uint64_t generation_ = 1;
 };
 

@@ -1,4 +1,6 @@
 #pragma once
+#include <bitset>
+
 #include "model/page.hpp"
 
 namespace strake::client {
@@ -9,6 +11,25 @@ namespace strake::client {
   return count;
 }
 
+// The serials of a page that have been read, and by mistake a few others.
+class UsedSerials {
+ public:
+  void add(Serial serial) { bits_[serial % bits_.size()] = true; }
+  void add(const UsedSerials& others) { bits_ |= others.bits_; }
+  void add(const ObjectSet& serials) {
+    if (count_of(serials) >= bits_.size()) {
+      bits_.set();
+    } else {
+      for_each_id(0, serials, [&](ObjectId id) { add(serial_of(id)); });
+    }
+  }
+  [[nodiscard]] bool empty() const { return bits_.none(); }
+  [[nodiscard]] bool may_contain(Serial serial) const { return bits_[serial % bits_.size()]; }
+
+ private:
+  std::bitset<256> bits_;
+};
+
 // All or some of a page, in one state. Of a serial outside `known` it says nothing, even if the
 // image has such an object (N9). A remnant is always all of its page.
 struct Part {
@@ -17,6 +38,8 @@ struct Part {
   std::uint32_t page_size = 0;  // Of the whole page, roughly.
   // Of a transaction's own part: the program may point into the image.
   mutable bool lent = false;
+  // A transaction marks its own part, and adds that to the cache's copy when it lets go of it.
+  mutable UsedSerials used;
 
   [[nodiscard]] static Part whole(Page page) {
     const auto size = static_cast<std::uint32_t>(page.size());

@@ -84,6 +84,7 @@ std::optional<Object> Reader::find_slowly(ObjectId id, bool for_update) {
   viewed_id_ = page_of(id);
   viewed_ = seen;
   seen->lent = true;
+  seen->used.add(serial_of(id));
   return find_in_page(seen->image, serial_of(id));
 }
 
@@ -103,6 +104,7 @@ std::optional<Object> Reader::find_with_mutex(ObjectId id, bool for_update) {
     if (part != nullptr && (fetched || part->has_sound(serial))) {
       credit_guess();
       part->lent = true;
+      part->used.add(serial);
       return find_in_page(part->image, serial);
     }
     fetch_object(lock, id, for_update);
@@ -217,6 +219,7 @@ void Reader::note_fetched_use(const protocol::PageRequest& request, bool late) {
   PageCache::Copy* copy = client_.cache_.find(request.page);
   if (copy == nullptr) return;
   Upkeep::on_fetched(request, *copy);
+  copy->used.add(request.objects);
   if (!footprint_.has_used(request.page))
     upkeep().on_use(request.page, *copy, footprint_.began, late);
 }
@@ -244,6 +247,7 @@ void Reader::replace(PageId page, std::optional<Part>& part, Part newer, const O
   if (part && part->image.whole() && !newer.known.is_all()) {
     newer.complete_from(part->image, part->known.within(kept));
   }
+  if (part) newer.used.add(part->used);
   if (part && part->image.same_as(newer.image)) {
     newer.lent = part->lent;
   } else if (part) {
@@ -278,6 +282,7 @@ std::optional<Object> Reader::peek(ObjectId id, bool anew) {
     if (footprint_.locking) {
       const Part& part = footprint_.holds.at(page).part.value();
       part.lent = true;
+      part.used.add(serial_of(id));
       return part.image.find(serial_of(id));
     }
   }
@@ -392,7 +397,10 @@ std::uint32_t Reader::most_reach_bytes() const {
 std::vector<protocol::Seek> Reader::seeks() const {
   if (wishes_.seeker == nullptr) return {};
   auto seeks = wishes_.seeker->seeks({footprint_, client_.cache_});
-  for (protocol::Seek& seek : seeks) seek.whole_leaf &= client_.cache_.has_room();
+  for (protocol::Seek& seek : seeks) {
+    seek.whole_leaf = seek.whole_leaf &&
+                      (client_.cache_.has_room() || client_.cache_.guesses().take_whole_page());
+  }
   return seeks;
 }
 
@@ -554,6 +562,7 @@ std::optional<Page> Reader::whole_page(PageId page) {
   }
   if (copy == nullptr || !copy->known.is_all()) return std::nullopt;
   upkeep().on_use(page, *copy, footprint_.began, footprint_.fetched);
+  copy->used.add(ObjectSet::all());
   if (hold == nullptr) {
     viewed_ = nullptr;
     if (!footprint_.snapshot) footprint_.seen.try_emplace(page);
@@ -716,9 +725,9 @@ void Reader::fetch_and_keep_only(Lock& lock, Requests wanted, FetchOptions optio
 
 // A long view may fill the cache, but not empty it.
 bool Reader::would_flush_cache() const {
-  const PageCache& cache = client_.cache_;
+  PageCache& cache = client_.cache_;
   return !footprint_.locking && fetched_bytes_ > cache.capacity() / 4 &&
-         cache.bytes() > cache.capacity() / 8 * 7;
+         !cache.makes_room_for(footprint_);
 }
 
 void Reader::cover(std::span<const PageId> pages) {
@@ -735,6 +744,7 @@ void Reader::release() {
   glanced_.clear();
   siblings_ = {};
   outgrown_ = {};
+  client_.cache_.note_uses(footprint_);
   // Until a view knows its snapshot, it must remember which pages it has read.
   if (footprint_.snapshot) footprint_.seen.clear();
   for (auto& [page, part] : footprint_.seen) part.reset();

@@ -23,6 +23,7 @@ class Reader {
     if (viewed_ == nullptr || viewed_id_ != page_of(id) || !viewed_->has(serial_of(id))) {
       return find_slowly(id, false);
     }
+    viewed_->used.add(serial_of(id));
     return find_in_page(viewed_->image, serial_of(id));
   }
   [[nodiscard]] std::optional<Object> find_for_update(ObjectId id) { return find_slowly(id, true); }

@@ -131,6 +131,7 @@ void Session::attach(Footprint& footprint) {
 
 void Session::detach(Footprint& footprint, bool ended) {
   std::erase(open_, &footprint);
+  cache_.note_uses(footprint);
   const std::size_t pages = footprint.seen.size() + footprint.holds.size();
   usual_pages_ = std::min(std::max(pages, usual_pages_ * 7 / 8), most_usual_pages);
   upkeep_.account().on_transaction(pages > 0 && !footprint.fetched);
