@@ -12,9 +12,16 @@ static_assert(note_serial > tree::branch_serial && note_serial < tree::existence
 
 // The note is made with the root, so any copy of the page that has the root settles it.
 bool has_drawn_id(client::Work& work, PageId root) {
+  if (work.with_known_trees([&](auto& known) { return known.has_own_id(root); })) return false;
   const ObjectId note = object_id(root, note_serial);
-  return (work.peek(object_id(root, tree::branch_serial)) ? work.peek(note) : work.find(note))
-      .has_value();
+  const auto branch = tree::branch_in(root, work.peek(object_id(root, tree::branch_serial)));
+  if (!branch || !branch->root()) {
+    tree::Tree(work, root).require();
+    return work.find(note).has_value();
+  }
+  if (work.peek(note)) return true;
+  work.with_known_trees([&](auto& known) { known.note_own_id(root); });
+  return false;
 }
 
 }  // namespace

@@ -1,22 +1,45 @@
 #pragma once
 #include <string>
 
-#include "model/branch.hpp"
+#include "base/containers.hpp"
+#include "model/bucket.hpp"
 
 namespace strake::client {
 
-// The leaf that a transaction's last descent of a tree led to, since the next key is often near.
-// Like the branches that it comes from, it is only a hint.
-struct Finger {
-  PageId root = 0;  // Zero if there is none.
-  PageId leaf = 0;
-  std::string low;
-  std::string high;  // Empty if there is no bound.
-
-  [[nodiscard]] bool covers(PageId tree, tree::Key key) const {
-    return tree == root && low <= key && (high.empty() || key < high);
+// The leaves that a transaction's last descents of a few trees led to, since the next key is often
+// near. Like the branches that they come from, they are only hints.
+class Fingers {
+ public:
+  [[nodiscard]] std::optional<PageId> leaf_for(PageId root, tree::Key key) const {
+    const auto finger = std::ranges::find(fingers_, root, &Finger::root);
+    if (finger == fingers_.end() || !tree::Bounds{finger->low, finger->high}.covers(key)) return {};
+    return finger->leaf;
   }
-  void lift() { root = 0; }
+  void set(PageId root, PageId leaf, const tree::Bounds& bounds) {
+    auto finger = std::ranges::find(fingers_, root, &Finger::root);
+    if (finger == fingers_.end()) {
+      if (fingers_.size() == most) fingers_.erase(fingers_.begin());
+      finger = fingers_.emplace(fingers_.end());
+    }
+    finger->root = 0;  // Until the copies have been made.
+    finger->low = bounds.low;
+    finger->high = bounds.high;
+    finger->leaf = leaf;
+    finger->root = root;
+  }
+  void lift() { fingers_.clear(); }
+
+ private:
+  static constexpr std::size_t most = 8;
+
+  struct Finger {
+    PageId root = 0;
+    PageId leaf = 0;
+    std::string low;
+    std::string high;
+  };
+
+  SmallVector<Finger, 2> fingers_;
 };
 
 }  // namespace strake::client

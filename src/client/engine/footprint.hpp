@@ -60,6 +60,7 @@ struct Footprint {
   Absences absences;
   std::vector<protocol::Trade> undisclosed_trades;
   std::span<const protocol::PageRequest> fetching;  // Locks that `holds` is yet to show.
+  bool locking_a_leaf = false;                      // Likewise, of a leaf that the server chooses.
 
   [[nodiscard]] bool has_used(PageId page) const {
     const Hold* hold = locking ? find_in(holds, page) : nullptr;

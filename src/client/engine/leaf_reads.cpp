@@ -5,10 +5,12 @@
 
 namespace strake::client {
 
+bool is_tree_node(const Page& image) {
+  return image.count() > 0 && image[0].kind == Kind::internal && !holds_chunk(image);
+}
+
 bool may_be_tree_node(const Part& part) {
-  const Page& image = part.image;
-  if (image.count() == 0) return !part.known.is_all();
-  return image[0].kind == Kind::internal && !holds_chunk(image);
+  return part.image.count() == 0 ? !part.known.is_all() : is_tree_node(part.image);
 }
 
 Unlocked unlocked_reads(const Part& part, bool has_header) {

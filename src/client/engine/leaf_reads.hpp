@@ -12,6 +12,7 @@ enum class Unlocked : std::uint8_t {
   anything,
 };
 
+[[nodiscard]] bool is_tree_node(const Page& image);
 [[nodiscard]] bool may_be_tree_node(const Part& part);
 // For an update that may have locked the node's header.
 [[nodiscard]] Unlocked unlocked_reads(const Part& part, bool has_header);

@@ -37,6 +37,13 @@ class Reader {
   // Fetches the objects and what they refer to, without locks.
   void follow(std::span<const ObjectId> ids, std::uint32_t depth, std::size_t bytes);
   [[nodiscard]] Wishes& wishes() { return wishes_; }
+  // Whether a tree's node changes too often to be cached, and the transaction has none of it.
+  [[nodiscard]] bool is_busy(PageId node);
+  // These two have the server descend from such a node. An update locks the header and the bucket
+  // of the page that it gives, which is likely to be the key's leaf, and the bucket of its donor.
+  [[nodiscard]] std::optional<PageId> lock_in_leaf(PageId from, tree::Key key, Serial bucket);
+  [[nodiscard]] std::optional<protocol::Excerpt> excerpt(PageId from, tree::Key key,
+                                                         bool descending);
   // Whole pages, in one round trip. It keeps nothing of them.
   [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk,
                                              std::size_t page_bytes);

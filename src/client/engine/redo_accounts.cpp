@@ -32,6 +32,10 @@ void RedoAccounts::on_want(PageId page, std::size_t bytes, bool alone) {
   adjust(first, balance, static_cast<std::ptrdiff_t>(bytes) + (alone ? share_of_a_trip : 0));
 }
 
+void RedoAccounts::open(PageId page) {
+  if (!balances_.contains(first_neighbour(page))) on_want(page, -lowest_balance, true);
+}
+
 bool RedoAccounts::is_in_credit(PageId page) const {
   return std::ranges::count(in_credit_, first_neighbour(page)) > 0;
 }

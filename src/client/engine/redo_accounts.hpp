@@ -16,6 +16,8 @@ class RedoAccounts {
   // After its first exchange, a transaction wants this many bytes that have changed since they were
   // last wanted. They would take a round trip `alone`, or else share one that has been credited.
   void on_want(PageId page, std::size_t bytes, bool alone);
+  // Opens the page's account in credit, unless it has one.
+  void open(PageId page);
   // The first pages of the neighbourhoods that are in credit.
   [[nodiscard]] const std::vector<PageId>& in_credit() const { return in_credit_; }
   [[nodiscard]] bool is_in_credit(PageId page) const;

@@ -39,7 +39,7 @@ bool has_settled_lock_on_header(const Footprint& update, PageId leaf, MessageNum
   const auto has_header = [](const ObjectSet& set) { return set.contains(tree::header_serial); };
   const auto* hold = update.locking && !update.failure ? find_in(update.holds, leaf) : nullptr;
   return hold != nullptr && has_header(hold->locked) && !hold->locked.is_all() &&
-         !has_header(hold->undisclosed) && hold->header_disclosed_in <= seen &&
+         !has_header(hold->undisclosed) && hold->header_disclosed_in <= seen && !update.locking_a_leaf &&
          std::ranges::none_of(update.fetching, [&](const PageRequest& request) {
            return request.page == leaf && has_header(request.objects);
          });
@@ -365,6 +365,11 @@ void Session::prepare(Fetch& fetch, Footprint& reader, Call& call, Time now) {
     reader.begin.expected = habits_.expected();
   call.bulk = fetch.bulk;
   call.owed = fetch.pages;
+  call.aimed = fetch.aims_at_leaf();
+  if (call.aimed) {
+    fetch.with_redo = upkeep_.wants_redo_in();
+    return;
+  }
   if (!fetch.bulk) {
     for (PageRequest& request : fetch.pages) {
       request.keep =
@@ -525,6 +530,8 @@ void Session::take_pages(Pages& reply, Call& call, Time now) {
   cache_.warm(reply.followed, &PageReply::page);
   if (reply.pages.size() != call.owed.size())
     throw Malformed("it has other pages than were asked for");
+  if (call.aimed) return call.owed.clear();  // They stay private to the update.
+  if (!call.bulk) note_busy_nodes(reply, now);
   std::vector<PageRequest> withheld;
   for (std::size_t i = 0; i < reply.pages.size(); ++i) {
     PageReply& page = reply.pages[i];
@@ -550,6 +557,16 @@ void Session::take_pages(Pages& reply, Call& call, Time now) {
   if (next != call.bases.end()) throw Malformed("it has fewer pages than were asked for");
   page_limit_ = reply.page_limit;
   take_extras(reply, call.miss, now);
+}
+
+void Session::note_busy_nodes(const Pages& reply, Time now) {
+  for (const auto* pages : {&reply.pages, &reply.reached}) {
+    for (const PageReply& page : *pages) {
+      if (!page.content.whole() || !is_tree_node(page.content)) continue;
+      page.standing == Standing::untracked ? known_trees_.note_busy(page.page, now)
+                                           : known_trees_.note_cached(page.page);
+    }
+  }
 }
 
 void Session::take_extras(const Pages& reply, Miss miss, Time now) {

@@ -5,6 +5,7 @@
 #include "engine/footprint.hpp"
 #include "engine/habits.hpp"
 #include "engine/headway.hpp"
+#include "engine/known_trees.hpp"
 #include "engine/optimism.hpp"
 #include "engine/upkeep.hpp"
 #include "model/limits.hpp"
@@ -30,6 +31,7 @@ struct Call {
   Miss miss = Miss::first;  // That its references are followed from.
   std::size_t gaps = 0;  // This many of its upkeep, from the first, are its transaction's guesses.
   bool bulk = false;
+  bool aimed = false;  // The server chooses its pages.
 
   std::vector<Redo> parts;  // A Commit's.
   // Cached pages before and after those, if they were built while the commit was on its way.
@@ -90,6 +92,7 @@ class Session {
   [[nodiscard]] bool needs_only_an_exchange(const Footprint& reader,
                                             const protocol::PageObjects& wanted, Time now);
   [[nodiscard]] Upkeep& upkeep() { return upkeep_; }
+  [[nodiscard]] KnownTrees& known_trees() { return known_trees_; }
 
   // Whether a request that nobody needs yet may be sent. It leaves room for those that are needed.
   [[nodiscard]] bool may_ask_ahead() const { return calls_.size() < limits::waiting_requests / 4; }
@@ -158,6 +161,7 @@ class Session {
   // K1: has each update that can give up its lock on these leaves' headers do so.
   void trade_headers(std::span<const PageId> leaves, protocol::MessageNumber seen);
   void take_pages(protocol::Pages& reply, Call& call, Time now);
+  void note_busy_nodes(const protocol::Pages& reply, Time now);
   void take_extras(const protocol::Pages& reply, Miss miss, Time now);
   // Gives the copy that the reply went into, if any. Otherwise it leaves the reply in `base`.
   PageCache::Copy* take_page(const protocol::PageReply& reply, Part& base, Time now);
@@ -169,6 +173,7 @@ class Session {
   Contested contested_;
   Habits habits_;
   Optimism optimism_;
+  KnownTrees known_trees_;
   PageId page_limit_ = std::numeric_limits<PageId>::max();
   std::uint64_t id_;
   Duration read_lease_;

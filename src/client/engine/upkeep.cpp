@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/probe.hpp"
+#include "engine/leaf_reads.hpp"
+#include "model/branch.hpp"
 #include "model/limits.hpp"
 
 namespace strake::client {
@@ -155,6 +157,11 @@ void Upkeep::on_change(const protocol::Change& change, Copy& copy, Time now) {
   const bool too_many = count_notice(usage, now);
 
   const bool has_redo = change.redo.size() > 0;
+  // A key's redo is hardly larger than its notice, and each lookup would take its own round trip.
+  if (hit && is_tree_node(copy.image) &&
+      change.objects.ranges().front().first >= tree::first_bucket_serial) {
+    redo_accounts_.open(change.page);
+  }
   redo_accounts_.on_change(change.page, cost_of_redo(change, copy));
   if (hit) usage.changed |= bits_of(change.objects);
   const bool loses = hit && !has_redo;

@@ -17,6 +17,7 @@ using protocol::Cause;
 constexpr std::size_t load_limit = limits::page * 9 / 10;
 constexpr std::size_t near_limit = limits::page * 3 / 2;
 constexpr std::size_t most_adopted_pages = 16384;
+constexpr std::size_t most_remote_descents = 8;
 
 protocol::Begin introduce(const Lineage& lineage, Time now) {
   check_label(lineage.label);
@@ -106,6 +107,11 @@ bool Work::prefetch(std::span<const ObjectId> ids, std::size_t page_bytes) {
   std::ranges::remove_copy_if(ids, std::back_inserter(shared),
                               [&](ObjectId id) { return writes_.covers(page_of(id)); });
   return !shared.empty() && reader_.prefetch({shared.data(), shared.size()}, page_bytes);
+}
+
+bool Work::may_descend_remotely() {
+  return (!is_view() || writes_.empty()) && ++descents_ <= most_remote_descents &&
+         with_known_trees(std::mem_fn(&KnownTrees::may_any_be_busy));
 }
 
 std::vector<Page> Work::read_pages(std::span<const PageId> pages, bool bulk,
@@ -257,7 +263,7 @@ std::optional<FileId> Work::take_reserved(ObjectId id) {
 }
 
 void Work::roll_back(WriteSet::Mark mark) {
-  finger_.lift();
+  fingers_.lift();
   writes_.roll_back(mark);
   while (!taken_.empty() && writes_.find(taken_.back()) == nullptr) taken_.pop_back();
 }

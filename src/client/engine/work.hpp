@@ -61,6 +61,24 @@ class Work {
     reader_.follow(ids, depth, bytes);
   }
   [[nodiscard]] Wishes& wishes() { return reader_.wishes(); }
+  // Whether to look for a busy node on the way to a key. Many keys had better fetch the branches.
+  [[nodiscard]] bool may_descend_remotely();
+  // These three are as in Reader.
+  [[nodiscard]] bool is_busy(PageId node) { return reader_.is_busy(node); }
+  [[nodiscard]] std::optional<PageId> lock_in_leaf(PageId from, tree::Key key, Serial bucket) {
+    if (to_reserve_) take_reservation();
+    return reader_.lock_in_leaf(from, key, bucket);
+  }
+  [[nodiscard]] auto excerpt(PageId from, tree::Key key, bool descending) {
+    return reader_.excerpt(from, key, descending);
+  }
+  // Calls `use(KnownTrees&)` with the session's. Throws if the transaction has failed.
+  template <class Use>
+  auto with_known_trees(Use use) {
+    const Lock lock = participant_.lock();
+    participant_.raise_failure();
+    return use(client_.current_->session.known_trees());
+  }
   // It must not outlive the Work.
   [[nodiscard]] PageStream stream() { return {participant_, reader_}; }
   // Whole pages with this transaction's changes, absences locked too. The caller's copies keep
@@ -145,7 +163,7 @@ class Work {
   [[nodiscard]] Reservation next_reservation() noexcept;
   [[nodiscard]] Participant& participant() { return participant_; }
   [[nodiscard]] SoughtKeys& sought_keys() { return sought_keys_; }
-  [[nodiscard]] Finger& finger() { return finger_; }
+  [[nodiscard]] Fingers& fingers() { return fingers_; }
   [[nodiscard]] bool timed_out() const { return participant_.timed_out(); }
   // Throws if the transaction has failed.
   void verify() { participant_.verify(); }
@@ -202,7 +220,8 @@ class Work {
   SmallVector<ObjectId, 8> taken_;  // For objects of its own making, in order.
   HashSet<ObjectId> adopted_;
   SoughtKeys sought_keys_;
-  Finger finger_;
+  Fingers fingers_;
+  std::size_t descents_ = 0;
 };
 
 }  // namespace strake::client

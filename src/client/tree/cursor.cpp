@@ -52,7 +52,7 @@ const Item* Cursor::next() {
     const bool ascending = order_ == Order::ascending;
     item_ = ascending ? rest_.front() : rest_.back();
     // Whatever changes a key, or moves it, writes to the page where it was.
-    const bool changed = began_.has_changed(pages_[0]) || began_.has_changed(pages_[1]);
+    const bool changed = in_excerpt_ ? began_.has_changed() : began_.has_changed(pages_[0]) || began_.has_changed(pages_[1]);
     if (changed && !tree_.exists()) break;
     std::optional value = item_.value;
     if (changed)
@@ -78,6 +78,10 @@ void Cursor::load() {
     return;
   }
   const std::string start = order_ == Order::ascending ? from_ : last_key_before(before_);
+  if (leaves_ == 0 && tree_.work().is_view() && load_excerpt(start)) return;
+  if (std::exchange(in_excerpt_, false)) {
+    tree_.work().with_known_trees([](client::KnownTrees& known) { known.note_short_excerpt(); });
+  }
   // An update would lock leaves that it may never come to.
   if (ahead_.empty() && leaves_ > 1 && tree_.work().is_view()) {
     ahead_ = tree_.read_leaves(start, order_, {from_, before_}, std::min(leaves_, most_ahead));
@@ -88,15 +92,30 @@ void Cursor::load() {
 
   // Sorting is most of a short scan's cost, so only what is wanted is gathered.
   Leaf wanted = leaf;
-  auto& [low, high] = wanted.bounds;
-  low = std::max<Key>(low, from_);
-  high = high.empty() ? before_ : std::min<Key>(high, before_);
+  const auto [low, high] = wanted.bounds = wanted_of(leaf.bounds);
   contents_ = Contents(tree_.work(), wanted, page);
   // To Bounds, an empty `high` would be no bound at all.
   if (low >= high) contents_ = {};
   rest_ = contents_.take(order_);
   if (gaps != nullptr && rest_.empty() && low < high) gaps->add(tree_.root(), low, high);
   pass(leaf.bounds);
+}
+
+bool Cursor::load_excerpt(Key start) {
+  // An empty range reads a leaf only to show whether the tree exists.
+  const auto excerpt = from_ < before_ ? tree_.excerpt(start, order_) : std::nullopt;
+  if (!excerpt) return false;
+  const Bounds bounds{excerpt->low, excerpt->high};
+  contents_ = Contents(Buffer::copy(bytes_of(excerpt->items)), wanted_of(bounds));
+  rest_ = contents_.take(order_);
+  pass(bounds);
+  ++leaves_;
+  return in_excerpt_ = true;
+}
+
+Bounds Cursor::wanted_of(const Bounds& leaf) const {
+  return {std::max<Key>(leaf.low, from_),
+          leaf.high.empty() ? Key(before_) : std::min<Key>(leaf.high, before_)};
 }
 
 bool Cursor::skip(const Gaps& gaps) {

@@ -24,6 +24,9 @@ class Cursor {
 
  private:
   void load();
+  // In place of the first leaf. Says whether there was one to be had.
+  bool load_excerpt(Key start);
+  [[nodiscard]] Bounds wanted_of(const Bounds& leaf) const;
   // Moves past the keys that are known to be absent. Says whether any range is left.
   bool skip(const Gaps& gaps);
   void pass(const Bounds& leaf);
@@ -36,6 +39,7 @@ class Cursor {
   std::string from_;
   std::string before_;
   bool more_leaves_ = true;
+  bool in_excerpt_ = false;
   std::size_t leaves_ = 0;  // So far. A view reads as many again ahead.
   Tree::Pages ahead_;
   Contents contents_;

@@ -24,6 +24,13 @@ void append(Scratch& to, Number number, Key key) {
   std::ranges::copy(bytes_of(key), to.end() - std::ssize(key));
 }
 
+void collect_items(Bytes rest, const Bounds& bounds, std::vector<Item>& items) {
+  while (!rest.empty()) {
+    const auto [value, key] = take<Value>(rest);
+    if (bounds.covers(key)) items.push_back({key, value});
+  }
+}
+
 }  // namespace
 
 std::size_t Item::footprint() const {
@@ -33,9 +40,8 @@ std::size_t Item::footprint() const {
 std::optional<Leaf> Leaf::parse(PageId page, const std::optional<Object>& header) {
   // A system tree's first leaf has no header until it splits.
   if (!header) return page < system_pages ? std::optional(Leaf{.page = page}) : std::nullopt;
-  Bytes bytes = header->bytes;
-  const auto [donor, low] = take<PageId>(bytes);
-  return Leaf{page, donor, {low, text_of(bytes)}};
+  const auto [donor, bounds] = LeafHeader::parse(header->bytes);
+  return Leaf{page, donor, bounds};
 }
 
 void Leaf::save(client::Work& work) const {
@@ -79,10 +85,7 @@ void Bucket::save(client::Work& work, Key key, std::optional<Value> value) const
 
 void collect(const Page& page, const Bounds& bounds, std::vector<Item>& items) {
   for (std::size_t index = page.lower_bound(first_bucket_serial); index < page.count(); ++index) {
-    for (Bytes rest = page[index].bytes; !rest.empty();) {
-      const auto [value, key] = take<Value>(rest);
-      if (bounds.covers(key)) items.push_back({key, value});
-    }
+    collect_items(page[index].bytes, bounds, items);
   }
 }
 
@@ -91,6 +94,10 @@ Contents::Contents(client::Work& work, const Leaf& leaf, Page page) : own_(std::
   items_.reserve(own_.count());
   collect(own_, leaf.bounds, items_);
   collect(donor_, leaf.bounds, items_);
+}
+
+Contents::Contents(Buffer items, const Bounds& bounds) : excerpt_(std::move(items)) {
+  collect_items(excerpt_.bytes(), bounds, items_);
 }
 
 std::span<const Item> Contents::take(Order order, std::size_t least) {

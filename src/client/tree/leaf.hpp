@@ -17,15 +17,6 @@ struct Item {
   [[nodiscard]] std::size_t footprint() const;
 };
 
-// The keys from `low` up to, but not including, `high`. An empty `high` is no bound at all.
-struct Bounds {
-  Key low;
-  Key high;
-
-  [[nodiscard]] bool covers(Key key) const { return low <= key && (high.empty() || key < high); }
-  bool operator==(const Bounds&) const = default;
-};
-
 // A leaf's header: u32 donor, u16 length of the low bound, the low bound, the high bound.
 struct Leaf {
   PageId page = 0;
@@ -63,6 +54,8 @@ class Contents {
   Contents() = default;
   // `page` is the leaf's. Reads its donor's too.
   Contents(client::Work& work, const Leaf& leaf, Page page);
+  // Those of an excerpt's items that are within `bounds`.
+  Contents(Buffer items, const Bounds& bounds);
 
   [[nodiscard]] bool empty() const { return items_.empty(); }
   [[nodiscard]] std::span<const Item> sorted() { return take(Order::ascending, items_.size()); }
@@ -72,6 +65,7 @@ class Contents {
  private:
   Page own_;
   Page donor_;
+  Buffer excerpt_;
   std::vector<Item> items_;
   std::size_t taken_ = 0;
 };

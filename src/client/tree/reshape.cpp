@@ -52,7 +52,7 @@ void graft(const Tree& tree, std::vector<Child> added) {
 }  // namespace
 
 void save_branch(const Tree& tree, PageId page, unsigned level, std::span<const Child> children) {
-  tree.work().finger().lift();
+  tree.work().fingers().lift();
   tree.work().put(object_id(page, branch_serial), Kind::internal,
                   Branch::build(level, page == tree.root(), children).bytes());
 }
@@ -76,12 +76,17 @@ std::vector<Child> spread(const Tree& tree, PageId page, unsigned level,
 
 std::vector<Key> choose_cuts(std::span<const Item> items, Key newest) {
   if (items.empty()) return {};
-  const bool ascending = newest >= items[items.size() * 7 / 8].key;
-  const auto runs = cut(items, ascending, std::mem_fn(&Item::footprint));
+  const bool rising = newest >= items[items.size() * 7 / 8].key;
+  const bool falling = !rising && newest < items[items.size() / 8].key;
+  const std::vector<Item> reversed(items.rbegin(), falling ? items.rend() : items.rbegin());
+  const auto runs =
+      cut<Item>(falling ? reversed : items, rising || falling, std::mem_fn(&Item::footprint));
   std::vector<Key> cuts;
   for (std::size_t i = 1; i < runs.size(); ++i) {
-    cuts.push_back(between(runs[i - 1].back().key, runs[i].front().key));
+    const auto [low, high] = std::minmax(runs[i - 1].back().key, runs[i].front().key);
+    cuts.push_back(between(low, high));
   }
+  std::ranges::sort(cuts);
   return cuts;
 }
 

@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 #include <strake/errors.hpp>
+#include <strake/limits.hpp>
 
 #include "base/probe.hpp"
 #include "tree/seeking.hpp"
@@ -36,7 +37,7 @@ Tree Tree::create(Work& work, std::optional<PageId> at) {
 }
 
 void Tree::destroy() const {
-  work_->finger().lift();
+  work_->fingers().lift();
   destroy(root_, root_branch(&Work::find_for_update));
   work_->erase(object_id(root_, existence_serial));
 }
@@ -86,17 +87,49 @@ std::optional<Branch> Tree::lowest_branch(Key key, Read read, Bounds& bounds) co
 }
 
 std::optional<PageId> Tree::descend(Key key, Read read) const {
-  client::Finger& finger = work_->finger();
-  if (read == &Work::peek && finger.covers(root_, key)) return finger.leaf;
-  finger.lift();
+  client::Fingers& fingers = work_->fingers();
+  if (read == &Work::peek) {
+    if (const auto leaf = fingers.leaf_for(root_, key)) return leaf;
+  }
   Bounds bounds;
   const auto node = lowest_branch(key, read, bounds);
-  if (!node) return std::nullopt;
-  finger.low = bounds.low;
-  finger.high = bounds.high;
-  finger.leaf = node->child_for(key);
-  finger.root = root_;
-  return finger.leaf;
+  if (!node) {
+    fingers.lift();
+    return std::nullopt;
+  }
+  const PageId leaf = node->child_for(key);
+  fingers.set(root_, leaf, bounds);
+  return leaf;
+}
+
+std::optional<PageId> Tree::busy_node(Key key) const {
+  if (!work_->may_descend_remotely()) return std::nullopt;
+  PageId page = root_;
+  for (std::optional<Branch> upper; !work_->is_busy(page); page = upper->child_for(key)) {
+    if (upper && upper->level() == 1) return std::nullopt;
+    const auto node = branch(page, &Work::peek);
+    if (upper ? !is_child(node, *upper) : !node || !node->root()) return std::nullopt;
+    upper = node;
+  }
+  return page;
+}
+
+std::optional<PageId> Tree::lock_remotely(Key key) const {
+  const auto from = work_->is_view() ? std::nullopt : busy_node(key);
+  const auto page =
+      from ? work_->lock_in_leaf(*from, key, Bucket::serial_for(root_, key)) : std::nullopt;
+  if (!page) return std::nullopt;
+  // A system tree's root would pass for a leaf with no header.
+  const auto header = work_->find(object_id(*page, header_serial));
+  if (!header) return std::nullopt;
+  work_->fingers().set(root_, *page, LeafHeader::parse(header->bytes).bounds);
+  return page;
+}
+
+std::optional<protocol::Excerpt> Tree::excerpt(Key key, Order order) const {
+  const Seeking seeking(*work_, root_, {&key, 1}, Aim::scan);
+  const auto from = key.size() <= max_key ? busy_node(key) : std::nullopt;
+  return from ? work_->excerpt(*from, key, order == Order::descending) : std::nullopt;
 }
 
 Tree::Pages Tree::read_leaves(Key start, Order order, const Bounds& bounds,
@@ -132,7 +165,8 @@ Leaf Tree::leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const {
   // A lock on a branch would be in the way of every split below it, so that is the last resort.
   for (unsigned tries = 0; hint && tries < most_fresh_hints; ++tries) {
     probe<"hint of a leaf out of date">();
-    const auto newer = descend(key, &Work::peek_anew);
+    auto newer = lock_remotely(key);
+    if (!newer) newer = descend(key, &Work::peek_anew);
     if (std::exchange(hint, newer) == newer) break;
     if (const auto hinted = confirm(hint)) return *hinted;
   }
@@ -199,7 +233,9 @@ Tree::Spot Tree::locate(Key key, Intent intent) const {
     work_->prefetch(std::array{object_id(page, header_serial), noted_bucket(page, serial, key)});
   };
   for (;;) {
-    const auto hint = descend(key, &Work::peek);
+    auto hint = work_->fingers().leaf_for(root_, key);
+    if (!hint && likely_absent) hint = lock_remotely(key);
+    if (!hint) hint = descend(key, &Work::peek);
     if (hint) {
       if (likely_absent) lock_both(*hint);
       if (const Spot spot = look_in(*hint); spot.value) return spot;

@@ -60,6 +60,7 @@ class Tree {
 
   // False once this transaction has destroyed it, or rolled back past its creation.
   [[nodiscard]] bool exists() const { return branch(root_, &client::Work::peek).has_value(); }
+  void require() const { std::ignore = root_branch(&client::Work::find); }
   // Locks the key, present or absent.
   [[nodiscard]] Spot locate(Key key, Intent intent = Intent::lookup) const;
   [[nodiscard]] std::optional<Value> find(Key key) const { return locate(key).value; }
@@ -73,6 +74,8 @@ class Tree {
   [[nodiscard]] WholeLeaf whole_leaf(Key key, std::optional<PageId> hint, Pages* read) const;
   // Locks nothing, and so may be out of date.
   [[nodiscard]] std::optional<PageId> likely_leaf(Key key) const;
+  // For a view: the first few keys from this one on, if its leaf cannot be reached from the cache.
+  [[nodiscard]] std::optional<protocol::Excerpt> excerpt(Key key, Order order) const;
   // A few leaves within `bounds`, from the one that covers `start` on, in one round trip.
   [[nodiscard]] Pages read_leaves(Key start, Order order, const Bounds& bounds,
                                   std::size_t most) const;
@@ -87,6 +90,10 @@ class Tree {
   // Narrows `bounds` to those of the key's leaf.
   [[nodiscard]] std::optional<Branch> lowest_branch(Key key, Read read, Bounds& bounds) const;
   [[nodiscard]] std::optional<PageId> descend(Key key, Read read) const;
+  // The first on the way to the key that changes too often to be cached.
+  [[nodiscard]] std::optional<PageId> busy_node(Key key) const;
+  // If there is one, has the server find the likely leaf, and lock what locate() will read there.
+  [[nodiscard]] std::optional<PageId> lock_remotely(Key key) const;
   template <class HeaderOf>
   [[nodiscard]] Leaf leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const;
   // Gives the keys whose hints proved to be out of date, and have been renewed.

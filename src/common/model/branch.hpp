@@ -19,6 +19,8 @@ inline constexpr Serial header_serial = 0;
 inline constexpr Serial first_bucket_serial = 16;
 // A node that is no larger than this is worth merging.
 inline constexpr std::size_t thin_node = limits::page / 4;
+// No tree is so deep. A damaged one might lead in a circle.
+inline constexpr unsigned most_levels = 32;
 
 [[noreturn]] void damaged();  // Throws Corrupt.
 

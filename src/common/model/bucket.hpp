@@ -3,7 +3,7 @@
 
 #include "model/branch.hpp"
 
-// As much of a leaf's format as it takes to tell which keys a commit adds.
+// As much of a leaf's format as the server needs to find keys in it.
 namespace strake::tree {
 
 using Value = std::uint64_t;
@@ -28,5 +28,25 @@ std::pair<Number, Key> take(Bytes& from) {
   from = from.subspan(fixed + length);
   return taken;
 }
+
+// The keys from `low` up to, but not including, `high`. An empty `high` is no bound at all.
+struct Bounds {
+  Key low;
+  Key high;
+
+  [[nodiscard]] bool covers(Key key) const { return low <= key && (high.empty() || key < high); }
+  bool operator==(const Bounds&) const = default;
+};
+
+struct LeafHeader {
+  PageId donor = 0;
+  Bounds bounds;
+
+  // Points into `bytes`. Throws Corrupt.
+  [[nodiscard]] static LeafHeader parse(Bytes bytes) {
+    const auto [donor, low] = take<PageId>(bytes);
+    return {donor, {low, text_of(bytes)}};
+  }
+};
 
 }  // namespace strake::tree

@@ -33,6 +33,7 @@ inline constexpr std::size_t upkeep_per_fetch = 1024;
 inline constexpr std::size_t follow_bytes = 4 * mib;
 inline constexpr std::size_t leads_per_fetch = 65536;
 inline constexpr std::size_t seeks_per_fetch = 1024;
+inline constexpr std::uint32_t excerpt_keys = 256;
 inline constexpr std::uint32_t neighbourhood_pages = 64;
 inline constexpr std::size_t neighbourhoods_per_fetch = 64;
 inline constexpr std::size_t expected_pages = 64;   // That an update says it is likely to read,

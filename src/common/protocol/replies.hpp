@@ -27,6 +27,13 @@ struct PageReply {
   Page content;
 };
 
+// All of a tree's keys within some bounds, which begin at a Descent's key, or end just after it.
+struct Excerpt {
+  std::string low;
+  std::string high;   // Empty if there is no bound.
+  std::string items;  // As in a bucket, and in no order.
+};
+
 struct Pages {
   std::vector<PageReply> pages;     // In the order asked.
   std::vector<PageReply> upkeep;    // Likewise.
@@ -34,6 +41,7 @@ struct Pages {
   std::vector<PageReply> followed;  // The server's guesses.
   bool cut_short = false;           // The leads went on beyond `reach_bytes`.
   PageId page_limit = 0;            // No page from here on has been handed out.
+  std::optional<Excerpt> excerpt;
 };
 
 struct PageList {

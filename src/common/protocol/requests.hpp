@@ -104,6 +104,16 @@ struct Seek {
   bool whole_leaf = false;
 };
 
+// The server is to find the leaf for a key, from one of its tree's nodes on, and send no branch.
+struct Descent {
+  PageId from = 0;
+  std::string key;
+  // A view wants an Excerpt of so many. With none, the fetch has two `pages` whose numbers the
+  // server may replace: with the leaf's, and with its donor's or else the leaf's again.
+  std::uint32_t keys = 0;
+  bool descending = false;
+};
+
 // Pages as transaction `key` must see them. Answered by Pages.
 struct Fetch {
   Key key = 0;
@@ -121,8 +131,11 @@ struct Fetch {
   std::vector<Lead> leads;  // By descending depth.
   std::vector<Seek> seeks;
 
-  // The first pages of neighbourhoods. Their notices are to carry their redo, in this reply.
+  // The first pages of neighbourhoods. Their notices are to carry their redo, from this reply on.
   std::vector<PageId> with_redo;
+  std::optional<Descent> descent;
+
+  [[nodiscard]] bool aims_at_leaf() const { return descent && descent->keys == 0; }
 };
 
 // The pages of a file, which an update transaction thereby locks. Answered by PageList.

@@ -11,27 +11,33 @@ namespace {
 // It delays the pages that the client is waiting for.
 constexpr std::size_t most_attached_bytes = 128 * limits::kib;
 
-bool wants_redo(const coherence::Gathering& gathering, const protocol::Change& change) {
-  // A copy that is newer than a view is of no use to it.
-  if (change.commit > gathering.state.commit() || change.objects.is_all()) return false;
-  const protocol::Fetch& fetch = gathering.fetch;
-  const PageId first = change.page - (change.page % limits::neighbourhood_pages);
+bool is_of_use_beside(const coherence::Gathering& gathering, const protocol::Change& change) {
   const auto brings_it = [&](const protocol::PageRequest& request) {
     return request.page == change.page &&
            (!request.part || request.objects.contains(change.objects));
   };
-  return std::ranges::count(fetch.with_redo, first) > 0 &&
-         std::ranges::none_of(fetch.pages, brings_it);
+  // A copy that is newer than a view is of no use to it.
+  return change.commit <= gathering.state.commit() &&
+         std::ranges::none_of(gathering.fetch.pages, brings_it);
+}
+
+bool wants_redo(std::span<const PageId> with_redo, const protocol::Change& change) {
+  const PageId first = change.page - (change.page % limits::neighbourhood_pages);
+  return !change.objects.is_all() &&
+         std::ranges::count(with_redo, first) > 0;
 }
 
 }  // namespace
 
-void attach_redo(const Store& store, const coherence::Gathering& gathering,
-                 std::span<protocol::Change> changes) {
-  if (gathering.fetch.with_redo.empty()) return;
+void attach_redo(const Store& store, std::span<const PageId> with_redo,
+                 const coherence::Gathering* gathering, std::span<protocol::Change> changes) {
+  if (with_redo.empty()) return;
   SmallVector<std::pair<PageId, protocol::Change*>, 64> wanted;
   for (protocol::Change& change : changes) {
-    if (wants_redo(gathering, change)) wanted.emplace_back(change.page, &change);
+    if (!wants_redo(with_redo, change)) continue;
+    if (gathering == nullptr || is_of_use_beside(*gathering, change)) {
+      wanted.emplace_back(change.page, &change);
+    }
   }
   std::ranges::sort(wanted);  // The store is asked once for each page.
 

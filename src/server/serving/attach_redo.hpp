@@ -1,11 +1,12 @@
 #pragma once
 #include "coherence/errand.hpp"
+#include "store/store.hpp"
 
 namespace strake::serving {
 
-// Gives the notices that go with a fetch's reply their redo, where the fetch asks for that, as far
-// as it is in memory and the reply has room (N16).
-void attach_redo(const Store& store, const coherence::Gathering& gathering,
-                 std::span<protocol::Change> changes);
+// Adds their redo to a message's changes, as far as it is still in memory: in the neighbourhoods
+// `with_redo`. `gathering` is null unless it answers a fetch.
+void attach_redo(const Store& store, std::span<const PageId> with_redo,
+                 const coherence::Gathering* gathering, std::span<protocol::Change> changes);
 
 }  // namespace strake::serving

@@ -2,6 +2,7 @@
 
 #include "base/containers.hpp"
 #include "model/limits.hpp"
+#include "serving/descent.hpp"
 #include "serving/follow.hpp"
 #include "serving/seek.hpp"
 
@@ -182,6 +183,7 @@ std::optional<protocol::Pages> gather(Store& store, const coherence::Gathering& 
   if (!find_images(source, fetch.bulk, items)) return std::nullopt;
   const bool all_fitted = fill(items);
   if (!add_extras(source, fetch, /*may_guess=*/all_fitted, pages)) return std::nullopt;
+  if (fetch.descent && !fetch.aims_at_leaf()) pages.excerpt = excerpt_for(source, *fetch.descent);
   source.require_unexpired();
   return pages;
 }

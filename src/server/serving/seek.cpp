@@ -8,9 +8,6 @@
 namespace strake::serving {
 namespace {
 
-// No tree is so deep. A damaged one might lead in a circle.
-constexpr unsigned most_levels = 32;
-
 class Seeker {
  public:
   explicit Seeker(Extras& extras) : extras_(extras), budget_(extras.fetch().reach_bytes) {}
@@ -73,7 +70,7 @@ void seek(Extras& extras) {
     pages.push_back(seek.from);
   }
   Seeker seeker(extras);
-  for (unsigned level = 0; level < most_levels && !seeks.empty(); ++level) {
+  for (unsigned level = 0; level < tree::most_levels && !seeks.empty(); ++level) {
     extras.load(pages);
     std::size_t left = 0;
     for (std::size_t i = 0; i < seeks.size(); ++i) {

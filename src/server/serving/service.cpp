@@ -2,6 +2,7 @@
 
 #include "core/parts.hpp"
 #include "serving/core_gate.hpp"
+#include "serving/descent.hpp"
 
 namespace strake::serving {
 namespace {
@@ -15,6 +16,8 @@ void check_limits(const protocol::Fetch& fetch) {
                          fetch.leads.size() + fetch.siblings.size() <= limits::leads_per_fetch &&
                          fetch.seeks.size() <= limits::seeks_per_fetch,
                      "a fetch follows too far");
+  coherence::require(fetch.aims_at_leaf() ? fetch.pages.size() == 2 : !fetch.descent || fetch.descent->keys <= limits::excerpt_keys,
+                     "a descent asks for too much or too little");
 }
 
 }  // namespace
@@ -43,6 +46,11 @@ class Service::State {
     if (fetch != nullptr) check_limits(*fetch);
     auto arrival = holder.mailbox.arrive(message, around_.host.now());
     if (!arrival) return false;
+    if (fetch != nullptr && fetch->aims_at_leaf()) {
+      const Snapshot state = visible_.pin();
+      PageSource source(around_.store, state, false, nullptr);
+      aim_at_leaf(source, *fetch);
+    }
     const bool is_ping = std::holds_alternative<protocol::Ping>(message.request);
     const bool is_bare = std::holds_alternative<std::monostate>(message.request);
     if (arrival->for_core || !(arrival->view || is_ping || is_bare)) {

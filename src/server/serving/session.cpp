@@ -14,6 +14,9 @@ using coherence::Gathering;
 using protocol::Cause;
 using protocol::Failure;
 
+// A client that has not fetched for this long may be idle, and would never read the redo.
+constexpr Duration redo_outlasts_a_fetch = std::chrono::seconds(2);
+
 void Session::welcome(std::shared_ptr<coherence::Holder> holder, const protocol::Welcome& welcome) {
   const Latched latched(latch_);
   holder_ = std::move(holder);
@@ -61,6 +64,9 @@ std::optional<Errand> Session::next_errand() {
     ++errands_;
   } else if (auto message = urgent ? mailbox.compose(0) : std::nullopt) {
     if (congested) message->held_back = mailbox.first_waiting();
+    if (!message->notices.changes.empty() && around_.host.now() < redo_until_) {
+      attach_redo(around_.store, with_redo_, nullptr, message->notices.changes);
+    }
     send(std::move(*message));
   }
   return std::move(errand);
@@ -152,7 +158,11 @@ void Session::finish_errand(const Errand& errand, protocol::Reply reply) {
   if (auto* pages = std::get_if<protocol::Pages>(&reply)) {
     const auto& gathering = std::get<Gathering>(errand.work);
     track(gathering, *pages);
-    attach_redo(around_.store, gathering, message->notices.changes);
+    if (!gathering.fetch.bulk) {
+      with_redo_ = gathering.fetch.with_redo;
+      redo_until_ = around_.host.now() + redo_outlasts_a_fetch;
+      attach_redo(around_.store, with_redo_, &gathering, message->notices.changes);
+    }
   }
   message->answers.push_back({errand.request, std::move(reply)});
   send(std::move(*message));

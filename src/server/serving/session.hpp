@@ -74,6 +74,8 @@ class Session final : public core::Responder, public std::enable_shared_from_thi
   std::shared_ptr<Outlet> outlet_ STRAKE_GUARDED_BY(latch_);  // Null once it is closed.
   protocol::MessageNumber seen_ STRAKE_GUARDED_BY(latch_) = 0;
   unsigned errands_ STRAKE_GUARDED_BY(latch_) = 0;
+  std::vector<PageId> with_redo_ STRAKE_GUARDED_BY(latch_);  // As its last fetch said.
+  Time redo_until_ STRAKE_GUARDED_BY(latch_);
 };
 
 }  // namespace strake::serving

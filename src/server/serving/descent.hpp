@@ -1,0 +1,16 @@
+#pragma once
+#include "protocol/replies.hpp"
+#include "serving/page_source.hpp"
+
+// A client does not cache the nodes of a tree that change all the time, so the server finds the
+// leaf for it. Both of these give up at a node that is not sound, or not in memory.
+namespace strake::serving {
+
+// Points an update's two requests at the leaf and at its donor, before they are locked. The leaf is
+// only a hint: the client checks it against the header that it gets under that lock.
+void aim_at_leaf(PageSource& source, protocol::Fetch& fetch);
+
+[[nodiscard]] std::optional<protocol::Excerpt> excerpt_for(PageSource& source,
+                                                           const protocol::Descent& descent);
+
+}  // namespace strake::serving
