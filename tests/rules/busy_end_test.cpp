@@ -1,0 +1,111 @@
+// The end of an index that changes too often to be cached. The server finds the leaf there.
+#include <fmt/format.h>
+
+#include "rules/raw_client.hpp"
+#include "rules/traffic_stage.hpp"
+
+namespace strake::sim {
+namespace {
+
+// The parameter is the order in which the newest key comes first.
+class BusyEnd : public TrafficStage, public testing::WithParamInterface<Order> {
+ protected:
+  BusyEnd() {
+    add(b, 3000);
+    // A table with no room tracks no node, as if each were busy.
+    server.options.core.tracked_runs = 0;
+    restart_server();
+    add(a, 1);
+  }
+
+  static std::string key(int age) {
+    return fmt::format("{:024}", GetParam() == Order::descending ? age : 1'000'000 - age);
+  }
+  void add(Actor& actor, int count) {
+    actor.db.update([&](Transaction& txn) {
+      for (int i = 0; i < count; ++i) txn.bind(index, key(added + i), p);
+    });
+    added += count;
+  }
+  void expect_newest(View& view, int newest, int count) const {
+    auto scan = view.scan(index, {}, GetParam());
+    for (int i = 1; i <= count; ++i) {
+      const auto* binding = scan.next();
+      ASSERT_NE(binding, nullptr);
+      ASSERT_EQ(binding->key, key(newest - i));
+    }
+    EXPECT_EQ(scan.next() == nullptr, count == newest);
+  }
+  Cost cost_of_newest(int count) {
+    return cost_of_view(a.db, [&](View& view) { expect_newest(view, added, count); });
+  }
+
+  const IndexId index = a.db.update([](Transaction& txn) { return txn.create_index("log"); });
+  int added = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(Either, BusyEnd, testing::Values(Order::ascending, Order::descending));
+
+TEST_P(BusyEnd, AnInsertTakesOneSmallExchangeAndItsCommit) {
+  for (int round = 0; round < 3; ++round) {
+    add(b, 400);
+    Transaction txn = a.db.begin();
+    const Cost cost = cost_of(a.db, [&] {
+      txn.bind(index, key(added++), p);
+      txn.commit();
+    });
+    EXPECT_EQ(cost.round_trips, 2);
+    EXPECT_LT(cost.bytes, 600);
+  }
+}
+
+TEST_P(BusyEnd, AShortScanTakesOneSmallExchange) {
+  add(b, 400);
+  add(b, 40);
+  const Cost cost = cost_of_newest(20);
+  EXPECT_EQ(cost.round_trips, 1);
+  EXPECT_LT(cost.bytes, 2500);
+}
+
+TEST_P(BusyEnd, ALongScanGoesOnFromItsExcerpt) { cost_of_newest(added); }
+
+TEST_P(BusyEnd, AnExcerptIsOfTheViewsState) {
+  a.db.view([&](View& view) {
+    const int before = added;
+    get(view, p);
+    add(b, 400);
+    expect_newest(view, before, 50);
+  });
+}
+
+TEST_P(BusyEnd, AKeyIsLockedInTheLeafThatTheServerFound) {
+  Transaction txn = a.db.begin();
+  EXPECT_THROW(txn.bind(index, key(added - 1), q), AlreadyExists);
+  txn.bind(index, key(added + 450), q);
+  add(b, 400);
+  add(b, 100);
+  EXPECT_THROW(txn.commit(), Conflict);
+}
+
+TEST_P(BusyEnd, ADroppedIndexIsNotFound) {
+  Transaction txn = a.db.begin();
+  txn.drop_index("log");
+  txn.release();
+  EXPECT_THROW(txn.bind(index, key(added), p), NotFound);
+  txn.commit();
+  EXPECT_THROW(add(a, 1), NotFound);
+  EXPECT_THROW(cost_of_newest(1), NotFound);
+}
+
+TEST_P(BusyEnd, DescentsThatMakeNoSenseDoNoHarm) {
+  RawClient raw(world, "raw");
+  const protocol::Reply reply =
+      raw.ask(protocol::Fetch{.key = 1, .descent = {{page_of(p), "", 1}}}, {.anchored = {1}});
+  EXPECT_FALSE(std::get<protocol::Pages>(reply).excerpt);
+  raw.ask(protocol::Fetch{.key = 1, .descent = {{page_of(p), ""}}});
+  EXPECT_TRUE(raw.closed());
+  cost_of_newest(20);
+}
+
+}  // namespace
+}  // namespace strake::sim
