@@ -19,6 +19,13 @@ constexpr std::uint32_t most_follow_bytes = 512 * limits::kib;
 // all.
 bool lacks_most(const PageCache::Copy* copy) { return copy == nullptr || !copy->was_whole(); }
 
+bool has_read(const Footprint& footprint, PageId page) {
+  const Footprint::Hold* hold = find_in(footprint.holds, page);
+  const auto* part = hold != nullptr ? &hold->part : find_in(footprint.seen, page);
+  return part == nullptr || !*part ||
+         !(*part)->used.empty();  // One that it has let go may have been.
+}
+
 }  // namespace
 
 protocol::PageRequest FetchPlan::request(protocol::PageObjects wanted,
@@ -121,13 +128,21 @@ void FetchPlan::complete_parts(Requests& pages, PageId missed) {
   }
 }
 
-// They are a guess, so they take only room that the cache has to spare.
+// They are a guess, so they take only room that the cache has to spare. Those that go unread would
+// use it all up before a long transaction had fetched what it needs.
 void FetchPlan::add_neighbours(Requests& pages) {
   if (!cache_.has_room()) return;
   const PageId missed = pages.front().page;
   const PageRun around = read_ahead_.around(missed);
+  const std::size_t most_unread = cache_.capacity() / 32 / limits::page;
+  if (around.count > 0 && unread_neighbours_.size() > most_unread) {
+    std::erase_if(unread_neighbours_, [&](PageId page) { return has_read(footprint_, page); });
+    if (unread_neighbours_.size() > most_unread) return;
+  }
   for (PageId page = around.first; page - around.first < around.count; ++page) {
-    if (page != missed && lacks_most(cache_.find(page))) pages.push_back({page});
+    if (page == missed || !lacks_most(cache_.find(page))) continue;
+    pages.push_back({page});
+    unread_neighbours_.push_back(page);
   }
 }
 

@@ -17,7 +17,8 @@ class FetchPlan {
     Requests gaps;        // The few that the cache lacks of what the object refers to.
   };
 
-  explicit FetchPlan(PageCache& cache) : cache_(cache), guesses_(cache.guesses()) {}
+  FetchPlan(PageCache& cache, const Footprint& footprint)
+      : cache_(cache), footprint_(footprint), guesses_(cache.guesses()) {}
 
   // For an object that the program is waiting to read.
   [[nodiscard]] Planned for_read(ObjectId id, PageId page_limit);
@@ -46,8 +47,10 @@ class FetchPlan {
   [[nodiscard]] std::uint32_t most_to_follow() const;
 
   PageCache& cache_;
+  const Footprint& footprint_;
   Guesses& guesses_;
   ReadAhead read_ahead_;
+  std::vector<PageId> unread_neighbours_;
   SmallVector<PageId, 16> in_part_;  // Some of the pages that it has asked for in part.
   bool has_missed_ = false;
   bool glancing_ = true;         // None of its misses has been at a page that is often used.

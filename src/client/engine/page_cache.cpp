@@ -36,7 +36,6 @@ PageCache::Copy* PageCache::merge(const protocol::PageReply& reply, const Part& 
   }
   copy.add(reply.content, reply.covers);
   bytes_ += copy.image.size();
-  merged_bytes_ += reply.content.size();
   if (!reply.covers.empty()) copy.page_size = reply.size;
   copy.version = reply.version;
   copy.standing = unseen_release_ != 0 ? Standing::unretained : reply.standing;  // N8
@@ -203,25 +202,6 @@ void PageCache::trim() {
     }
     clock_.push_back(page);
   }
-}
-
-bool PageCache::makes_room_for(const Footprint& view) {
-  const std::size_t eighth = capacity_ / 8;
-  if (bytes_ > 7 * eighth && merged_bytes_ > eighth) {
-    merged_bytes_ = 0;
-    note_uses(view);
-    evicted_.reserve(evicted_.size() + clock_.size());  // So that the clock is never left torn.
-    std::erase_if(clock_, [&](PageId page) {
-      const Copy& copy = copies_.at(page);
-      const bool unread = copy.used.empty();
-      if (unread) evict(page, copy);
-      return unread;
-    });
-    for (auto& [page, copy] : copies_) {
-      if (copy.was_whole() && !copy.referenced) shrink(copy);
-    }
-  }
-  return bytes_ <= 7 * eighth;
 }
 
 std::vector<PageId> PageCache::take_evicted(protocol::MessageNumber number) {

@@ -81,8 +81,6 @@ class PageCache {
   void note_uses(const Footprint& footprint);
   // Evicts down to the limit. A whole page is first shrunk to the objects that have been read.
   void trim();
-  // Whether an eighth of it is free, once it has dropped what no transaction has read.
-  [[nodiscard]] bool makes_room_for(const Footprint& view);
 
   // The pages that have stopped being tracked since the last call, for message `number`.
   [[nodiscard]] std::vector<PageId> take_evicted(protocol::MessageNumber number);
@@ -132,7 +130,6 @@ class PageCache {
   Guesses guesses_;
   std::size_t capacity_;
   std::size_t bytes_ = 0;
-  std::size_t merged_bytes_ = 0;  // Since it last tried to make room.
   std::uint64_t generation_ = 1;
 };
 

@@ -74,7 +74,7 @@ Reader::Reader(Client& client, Participant& participant, SerialOrders& orders)
       orders_(orders),
       footprint_(participant.footprint()),
       is_view_(participant.is_view()),
-      plan_(client.cache_) {}
+      plan_(client.cache_, footprint_) {}
 
 std::optional<Object> Reader::find_slowly(ObjectId id, bool for_update) {
   const Part* seen = is_view_ ? part_of(page_of(id)) : nullptr;
@@ -725,9 +725,9 @@ void Reader::fetch_and_keep_only(Lock& lock, Requests wanted, FetchOptions optio
 
 // A long view may fill the cache, but not empty it.
 bool Reader::would_flush_cache() const {
-  PageCache& cache = client_.cache_;
+  const PageCache& cache = client_.cache_;
   return !footprint_.locking && fetched_bytes_ > cache.capacity() / 4 &&
-         !cache.makes_room_for(footprint_);
+         cache.bytes() > cache.capacity() / 8 * 7;
 }
 
 void Reader::cover(std::span<const PageId> pages) {

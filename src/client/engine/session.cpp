@@ -39,7 +39,8 @@ bool has_settled_lock_on_header(const Footprint& update, PageId leaf, MessageNum
   const auto has_header = [](const ObjectSet& set) { return set.contains(tree::header_serial); };
   const auto* hold = update.locking && !update.failure ? find_in(update.holds, leaf) : nullptr;
   return hold != nullptr && has_header(hold->locked) && !hold->locked.is_all() &&
-         !has_header(hold->undisclosed) && hold->header_disclosed_in <= seen && !update.locking_a_leaf &&
+         !has_header(hold->undisclosed) && hold->header_disclosed_in <= seen &&
+         !update.locking_a_leaf &&
          std::ranges::none_of(update.fetching, [&](const PageRequest& request) {
            return request.page == leaf && has_header(request.objects);
          });

@@ -39,7 +39,9 @@ class Upkeep {
   void untrack_idle(CommitNumber horizon);
 
   [[nodiscard]] RetentionAccount& account() { return account_; }
-  [[nodiscard]] const std::vector<PageId>& wants_redo_in() const { return redo_accounts_.in_credit(); }
+  [[nodiscard]] const std::vector<PageId>& wants_redo_in() const {
+    return redo_accounts_.in_credit();
+  }
   [[nodiscard]] bool is_dependable(PageId page) const {
     return neighbourhoods_.is_dependable(page);
   }

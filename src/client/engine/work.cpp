@@ -114,6 +114,13 @@ bool Work::may_descend_remotely() {
          with_known_trees(std::mem_fn(&KnownTrees::may_any_be_busy));
 }
 
+std::optional<PageId> Work::lock_in_leaf(PageId from, tree::Key key, Serial bucket) {
+  if (to_reserve_) take_reservation();
+  const auto leaf = reader_.lock_in_leaf(from, key, bucket);
+  if (leaf) remote_leaves_.push_back(*leaf);
+  return leaf;
+}
+
 std::vector<Page> Work::read_pages(std::span<const PageId> pages, bool bulk,
                                    std::size_t page_bytes) {
   std::vector<PageId> shared(pages.begin(), pages.end());

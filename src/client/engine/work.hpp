@@ -65,12 +65,13 @@ class Work {
   [[nodiscard]] bool may_descend_remotely();
   // These three are as in Reader.
   [[nodiscard]] bool is_busy(PageId node) { return reader_.is_busy(node); }
-  [[nodiscard]] std::optional<PageId> lock_in_leaf(PageId from, tree::Key key, Serial bucket) {
-    if (to_reserve_) take_reservation();
-    return reader_.lock_in_leaf(from, key, bucket);
-  }
+  [[nodiscard]] std::optional<PageId> lock_in_leaf(PageId from, tree::Key key, Serial bucket);
   [[nodiscard]] auto excerpt(PageId from, tree::Key key, bool descending) {
     return reader_.excerpt(from, key, descending);
+  }
+  // Whether lock_in_leaf() has given it.
+  [[nodiscard]] bool has_locked_remotely(PageId leaf) const {
+    return std::ranges::count(remote_leaves_, leaf) > 0;
   }
   // Calls `use(KnownTrees&)` with the session's. Throws if the transaction has failed.
   template <class Use>
@@ -222,6 +223,7 @@ class Work {
   SoughtKeys sought_keys_;
   Fingers fingers_;
   std::size_t descents_ = 0;
+  SmallVector<PageId, 2> remote_leaves_;
 };
 
 }  // namespace strake::client

@@ -52,7 +52,9 @@ const Item* Cursor::next() {
     const bool ascending = order_ == Order::ascending;
     item_ = ascending ? rest_.front() : rest_.back();
     // Whatever changes a key, or moves it, writes to the page where it was.
-    const bool changed = in_excerpt_ ? began_.has_changed() : began_.has_changed(pages_[0]) || began_.has_changed(pages_[1]);
+    const bool changed = in_excerpt_
+                             ? began_.has_changed()
+                             : began_.has_changed(pages_[0]) || began_.has_changed(pages_[1]);
     if (changed && !tree_.exists()) break;
     std::optional value = item_.value;
     if (changed)

@@ -165,9 +165,14 @@ void Editor::put(const Tree& tree, const Tree::Spot& spot, Item item) {
   if (size > spilled_leaf || (full && unshared_.contains(page))) {
     split_now(tree, item.key);
   } else if ((full || spot.draining) && volunteers(serial_of(spot.bucket.id()), item, size)) {
+    const bool busy = tree.work().has_locked_remotely(page);
+    const bool urgent = size > urgent_leaf;
     chores_[page] = {.root = tree.root(),
                      .key = std::string(item.key),
-                     .crowded = size > urgent_leaf ? page : 0};
+                     .is_new = busy,
+                     .crowded = busy || urgent ? page : 0,
+                     .urgent = urgent,
+                     .recurs = busy};
   }
 }
 

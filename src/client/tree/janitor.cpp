@@ -118,8 +118,7 @@ std::vector<std::vector<Chore>> Janitor::next_groups(std::unique_lock<std::mutex
 void delegate(const std::shared_ptr<client::Client>& client, std::vector<Chore> chores) noexcept {
   if (chores.empty()) return;
   Janitor* janitor = Janitor::of(client);
-  if (janitor != nullptr && std::ranges::none_of(chores, &Chore::crowded) &&
-      janitor->take(chores)) {
+  if (janitor != nullptr && std::ranges::none_of(chores, &Chore::urgent) && janitor->take(chores)) {
     return;
   }
   const std::vector<Chore> lost = keep_up(*client, std::move(chores));

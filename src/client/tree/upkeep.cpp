@@ -184,6 +184,7 @@ std::vector<Chore> keep_up(client::Client& client, std::vector<Chore> chores) no
       chores.resize(kept);
       if (next) std::ranges::move(*next, std::back_inserter(chores));
     }
+    std::erase_if(lost, std::mem_fn(&Chore::recurs));
     return lost;
   } catch (const std::exception&) {
     return {};

@@ -10,8 +10,9 @@ struct Chore {
   PageId root = 0;
   std::string key;
   bool is_new = false;  // It has just been split off, and so is not to be merged again.
-  // If not zero, a leaf that has grown so far that whoever adds to it must wait for this chore.
-  PageId crowded = 0;
+  PageId crowded = 0;   // If not zero, a leaf that many may come to split. They take turns.
+  bool urgent = false;  // It has grown so far that whoever adds to it must wait for this chore.
+  bool recurs = false;  // Others add to it all the time, so it is not worth a second try.
   std::span<const Item> coming{};  // Sorted keys, from `key` on, that it is to make room for.
 };
 

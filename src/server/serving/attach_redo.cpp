@@ -23,8 +23,7 @@ bool is_of_use_beside(const coherence::Gathering& gathering, const protocol::Cha
 
 bool wants_redo(std::span<const PageId> with_redo, const protocol::Change& change) {
   const PageId first = change.page - (change.page % limits::neighbourhood_pages);
-  return !change.objects.is_all() &&
-         std::ranges::count(with_redo, first) > 0;
+  return !change.objects.is_all() && std::ranges::count(with_redo, first) > 0;
 }
 
 }  // namespace
