@@ -104,18 +104,20 @@ void Transactions::look_for_deadlock(Transaction& waiter, Time now) {
 
 // Readers gain a certifier nothing by waiting while it awaits someone slow. So it lets them pass
 // until all that it then awaited are done, and only outwaits the few that are left. It does so
-// once, and stops in time for those to have their patience within the longest.
+// once, and stops in time for those to have their patience within the longest. Upkeep does so
+// again and again: all who add keys at one end would otherwise wait for one slow commit there.
 void Transactions::set_bar(Transaction& certifier, bool settled, Time now) {
-  if (certifier.relented && !certifier.lenient()) return;
+  const bool bars = !certifier.lenient();
+  if (certifier.relented && bars && !certifier.yields) return;
   const Time last = certifier.waiting_since + settings_.longest_patience -
                     settings_.first_patience * (2 << quick_retries);
   // Every answer to a callback may wake it, so it does not look at the readers each time.
   const std::vector<Blocker> holders = settled || certifier.search_for_deadlock
                                            ? LockTable::holders_blocking(certifier)
                                            : std::vector<Blocker>();
-  if (!certifier.relented) {
+  if (!certifier.relented || bars) {
     if (now >= last || (settled && holders.empty())) return;
-    const Time due = certifier.waiting_since + settings_.longest_bar;
+    const Time due = certifier.relented.value_or(certifier.waiting_since) + settings_.longest_bar;
     const auto is_slow = [](const Blocker& holder) { return owner(holder).far; };
     if (now < due && std::ranges::none_of(holders, is_slow)) return wake_at(certifier.id(), due);
     certifier.relented = now;
@@ -131,6 +133,9 @@ void Transactions::set_bar(Transaction& certifier, bool settled, Time now) {
   probe<"certifier barred readers again">();
   locks_.set_lenient(certifier, false);
   certifier.search_for_deadlock = true;
+  if (!certifier.yields) return;
+  certifier.relented = now;
+  wake_at(certifier.id(), now + settings_.longest_bar);
 }
 
 bool Transactions::make_way(const Transaction& waiter, const Blocker& blocker,
