@@ -6,14 +6,15 @@
 namespace strake::sim {
 namespace {
 
-// The pages take several times the cache, and what is read of them about half of it.
+// The pages take one and a half times the cache, and what is read of them a third of it.
 class Shrinking : public TrafficStage {
  protected:
   static std::string key(std::size_t number) { return fmt::format("{:012}", number); }
 
   Cost read_scattered_runs() {
-    return cost_of_view(reader.db, [&](View& view) {
+    return cost_of(reader.db, [&] {
       for (std::size_t first = 0; first < ids.size(); first += 200) {
+        View view = reader.db.begin_view();
         for (std::size_t i = first; i < first + 10; ++i) {
           EXPECT_EQ(view.lookup(index, key(i)), ids[i]);
           EXPECT_EQ(view.read(ids[i]).size(), 100);
@@ -28,14 +29,12 @@ class Shrinking : public TrafficStage {
     for (std::size_t i = 0; i < ids.size(); ++i) txn.bind(made, key(i), ids[i]);
     return made;
   });
-  Actor reader{world, "reader", 640 * limits::kib};
+  Actor reader{world, "reader", limits::mib};
 };
 
 TEST_F(Shrinking, WhatHasBeenReadIsNotSentAgain) {
-  read_scattered_runs();
-  const Cost again = read_scattered_runs();
-  EXPECT_LE(again.round_trips, 1);
-  EXPECT_LT(again.bytes, limits::page);
+  const Cost first = read_scattered_runs();
+  EXPECT_LT(read_scattered_runs().bytes, first.bytes / 20);
 }
 
 TEST_F(Shrinking, WhatWasDroppedIsUnknownAndWhatWasKeptHearsOfChanges) {

@@ -134,7 +134,7 @@ void FetchPlan::add_neighbours(Requests& pages) {
   if (!cache_.has_room()) return;
   const PageId missed = pages.front().page;
   const PageRun around = read_ahead_.around(missed);
-  const std::size_t most_unread = cache_.capacity() / 32 / limits::page;
+  const std::size_t most_unread = cache_.capacity() / 8 / limits::page;
   if (around.count > 0 && unread_neighbours_.size() > most_unread) {
     std::erase_if(unread_neighbours_, [&](PageId page) { return has_read(footprint_, page); });
     if (unread_neighbours_.size() > most_unread) return;

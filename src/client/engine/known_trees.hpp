@@ -14,10 +14,10 @@ class KnownTrees {
   // A node is busy if it changes too often to be cached. The server goes past it for the client.
   void note_busy(PageId node, Time now) {
     if (busy_until_.size() >= most) busy_until_.clear();
-    busy_until_[node] = now + std::chrono::seconds(10);
+    any_busy_until_ = busy_until_[node] = now + std::chrono::seconds(10);
   }
   void note_cached(PageId node) { busy_until_.erase(node); }
-  [[nodiscard]] bool may_any_be_busy() const { return !busy_until_.empty(); }
+  [[nodiscard]] bool may_any_be_busy(Time now) const { return now < any_busy_until_; }
   [[nodiscard]] bool is_busy(PageId node, Time now) const {
     const Time* until = find_in(busy_until_, node);
     return until != nullptr && now < *until;
@@ -41,6 +41,7 @@ class KnownTrees {
   static constexpr std::uint32_t least_excerpt_keys = 32;
 
   HashMap<PageId, Time> busy_until_;
+  Time any_busy_until_ = Time::min();
   HashSet<PageId> own_ids_;
   std::uint32_t excerpt_keys_ = least_excerpt_keys;
 };

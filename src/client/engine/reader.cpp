@@ -727,7 +727,7 @@ void Reader::fetch_and_keep_only(Lock& lock, Requests wanted, FetchOptions optio
 bool Reader::would_flush_cache() const {
   const PageCache& cache = client_.cache_;
   return !footprint_.locking && fetched_bytes_ > cache.capacity() / 4 &&
-         cache.bytes() > cache.capacity() / 8 * 7;
+         cache.bytes() > cache.capacity() / 16 * 15;
 }
 
 void Reader::cover(std::span<const PageId> pages) {

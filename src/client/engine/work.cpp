@@ -110,12 +110,13 @@ bool Work::prefetch(std::span<const ObjectId> ids, std::size_t page_bytes) {
 }
 
 bool Work::may_descend_remotely() {
-  return (!is_view() || writes_.empty()) && ++descents_ <= most_remote_descents &&
-         with_known_trees(std::mem_fn(&KnownTrees::may_any_be_busy));
+  return (!is_view() || writes_.empty()) && remote_descents_ < most_remote_descents &&
+         with_known_trees([&](KnownTrees& known) { return known.may_any_be_busy(client_.now()); });
 }
 
 std::optional<PageId> Work::lock_in_leaf(PageId from, tree::Key key, Serial bucket) {
   if (to_reserve_) take_reservation();
+  ++remote_descents_;
   const auto leaf = reader_.lock_in_leaf(from, key, bucket);
   if (leaf) remote_leaves_.push_back(*leaf);
   return leaf;

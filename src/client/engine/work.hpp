@@ -67,6 +67,7 @@ class Work {
   [[nodiscard]] bool is_busy(PageId node) { return reader_.is_busy(node); }
   [[nodiscard]] std::optional<PageId> lock_in_leaf(PageId from, tree::Key key, Serial bucket);
   [[nodiscard]] auto excerpt(PageId from, tree::Key key, bool descending) {
+    ++remote_descents_;
     return reader_.excerpt(from, key, descending);
   }
   // Whether lock_in_leaf() has given it.
@@ -222,7 +223,7 @@ class Work {
   HashSet<ObjectId> adopted_;
   SoughtKeys sought_keys_;
   Fingers fingers_;
-  std::size_t descents_ = 0;
+  std::size_t remote_descents_ = 0;
   SmallVector<PageId, 2> remote_leaves_;
 };
 

@@ -234,7 +234,7 @@ Tree::Spot Tree::locate(Key key, Intent intent) const {
   };
   for (;;) {
     auto hint = work_->fingers().leaf_for(root_, key);
-    if (!hint && likely_absent) hint = lock_remotely(key);
+    if (!hint) hint = lock_remotely(key);
     if (!hint) hint = descend(key, &Work::peek);
     if (hint) {
       if (likely_absent) lock_both(*hint);

@@ -110,6 +110,17 @@ void strain_index(Dice& dice, Plan& plan) {
   plan.transactions = 120;
 }
 
+// So few clients never make a node busy. But to them it is, if the server has no room to track it.
+void make_trees_busy(Dice& dice, Plan& plan) {
+  if (dice.percent(60)) {
+    strain_index(dice, plan);
+  } else {  // Only short keys are enough to cut an excerpt.
+    plan.shape.indexed = dice.between(40, 90);
+    plan.shape.updates = dice.between(30, 70);
+  }
+  plan.server.core.tracked_runs = dice.percent(50) ? 0 : dice.between(4, 24);
+}
+
 }  // namespace
 
 Plan draw_plan(Dice& dice, std::uint64_t seed) {
@@ -147,6 +158,7 @@ Plan draw_plan(Dice& dice, std::uint64_t seed) {
     plan.ending = spare.percent(70) ? Ending::adopted_disk : Ending::old_then_real;
   }
   if (seed >= first_seed_with_long_keys && seed % 4 == 3) strain_index(dice, plan);
+  if (seed >= first_seed_with_long_keys && seed % 8 == 1) make_trees_busy(dice, plan);
   // The shortest round trips are a fraction of the longest, so this makes some clients far.
   Dice spare = dice;
   vary(spare, plan.server.core.longest_bar, 10us, 4ms);
