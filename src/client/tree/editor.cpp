@@ -14,6 +14,14 @@ constexpr std::size_t spilled_leaf = 256 * limits::kib;
 static_assert(spilled_leaf * 8 <= limits::spilled_page, "concurrent inserters need room too");
 // Beyond this, upkeep has fallen behind the inserters, so they wait for it.
 constexpr std::size_t urgent_leaf = spilled_leaf / 4;
+// Beyond this they all do, and not only the volunteers.
+constexpr std::size_t swollen_leaf = limits::spilled_page / 4;
+
+// Whether an update may leave the leaf to upkeep, having added `own` of its bytes. Those who add a
+// few keys come in crowds, and would only defeat one another if they all tried to split it first.
+bool may_spill(std::size_t size, std::size_t own) {
+  return size <= spilled_leaf || (own <= limits::page && size <= 2 * swollen_leaf);
+}
 
 // A key in the draft costs a lock, where one in a leaf of the transaction's own making does not.
 constexpr std::size_t most_drafted = 100'000;
@@ -21,9 +29,10 @@ constexpr std::size_t most_drafted_bytes = 16 * limits::mib;
 static_assert(most_drafted < client::Absences::most_keys);
 
 // Everyone who adds to a full leaf could split it, and would if a slow reader prevented that.
-// The key's hash picks about one of them for each eighth by which it grows.
+// The key's hash picks about one of them for each eighth by which it grows, or each page.
 bool volunteers(Serial hash, const Item& item, std::size_t page_size) {
-  return hash % (std::max(page_size, limits::page) / 8) < item.footprint();
+  return page_size > swollen_leaf ||
+         hash % (std::clamp(page_size, limits::page, urgent_leaf) / 8) < item.footprint();
 }
 
 // Likewise for those who take from a thin leaf, and whoever empties it.
@@ -132,14 +141,15 @@ void Editor::make_room(const Tree& tree, std::span<const Item> items) {
   std::vector<Chore> chores;
   while (!items.empty()) {
     const std::optional<PageId> leaf = tree.likely_leaf(items.front().key);
-    std::size_t size = leaf ? tree.work().page_size(*leaf) : 0;
+    const std::size_t before = leaf ? tree.work().page_size(*leaf) : 0;
+    std::size_t size = before;
     std::size_t count = 0;
     do {
       size += items[count++].footprint();
     } while (count < items.size() && tree.likely_leaf(items[count].key) == leaf);
     const std::span coming = items.first(count);
     items = items.subspan(count);
-    if (size <= spilled_leaf) continue;
+    if (may_spill(size, size - before)) continue;
 
     chores.push_back({.root = tree.root(),
                       .key = std::string(coming.front().key),
@@ -162,7 +172,8 @@ void Editor::put(const Tree& tree, const Tree::Spot& spot, Item item) {
   const PageId page = page_of(spot.bucket.id());
   const std::size_t size = tree.work().page_size(page);
   const bool full = size > limits::page + (limits::page / 16);
-  if (size > spilled_leaf || (full && unshared_.contains(page))) {
+  const std::size_t own = size > spilled_leaf ? tree.work().own_page(page).size() : 0;
+  if (!may_spill(size, own) || (full && unshared_.contains(page))) {
     split_now(tree, item.key);
   } else if ((full || spot.draining) && volunteers(serial_of(spot.bucket.id()), item, size)) {
     const bool busy = tree.work().has_locked_remotely(page);

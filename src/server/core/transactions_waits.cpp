@@ -22,6 +22,31 @@ bool encloses(const Transaction& outer, const Transaction& inner) {
   return outer.session == inner.session && std::ranges::count(inner.outer, outer.key) > 0;
 }
 
+bool has_read(const Transaction& reader, ObjectId object) {
+  const Lock* held = reader.lock_on(Granule::of(page_of(object)));
+  return held != nullptr && held->read.objects.contains(serial_of(object));
+}
+
+// Upkeep awaits a crowd of commits, one of which nearly always awaits a reader that it holds back.
+// If it lost each such deadlock, a busy leaf would never be split. So that reader gets its lock.
+Transaction* let_reader_pass_upkeep(Transactions& transactions, std::span<const Blocker> cycle,
+                                    Time now) {
+  for (std::size_t i = 0; i < cycle.size(); ++i) {
+    const Transaction& upkeep = owner(cycle[i]);
+    Transaction& reader = owner(cycle[(i + 1) % cycle.size()]);  // Each awaits the one before.
+    const ObjectId object = cycle[i].object;
+    if (!upkeep.yields || upkeep.phase != Phase::certifying || reader.phase != Phase::running ||
+        reader.yields || reader.queues_for_turn() || !reader.awaits(Granule::of(page_of(object))) ||
+        has_read(reader, object)) {
+      continue;
+    }
+    std::array read{protocol::PageObjects{page_of(object), ObjectSet(serial_of(object))}};
+    transactions.lock_reads(reader, read, now);
+    if (has_read(reader, object)) return &reader;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 void Transactions::end_wait_within(Transaction& holder, Transaction& waiter, ObjectId object) {
@@ -233,6 +258,11 @@ void Transactions::break_deadlock(Transaction& waiter, std::vector<Blocker> cycl
     probe<"expected read gave way in a deadlock">();
     wake(waiter.id());
     return stop_expecting(owner(member), now);
+  }
+  if (const Transaction* reader = let_reader_pass_upkeep(*this, cycle, now)) {
+    probe<"reader let past upkeep">();
+    wake(reader->id());
+    return wake(waiter.id());
   }
   const auto only_reads = [&](const Transaction& member) {
     return sessions_.find(member.session)->peer.role == Role::read_only;
