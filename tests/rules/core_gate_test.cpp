@@ -123,5 +123,16 @@ TEST_F(CrowdedGate, WhatAVisitorLeavesIsRunByThreadsThatPassWithNoTimer) {
   EXPECT_EQ(parked(), 0);
 }
 
+TEST_F(CrowdedGate, ADurableStateThatIsParkedGoesBeforeAClose) {
+  const Session writer = connect();
+  service.on_message(*writer, {.request = protocol::TakePages{.count = 1}});
+  host.busy = true;
+  service.on_forced(store.flush().value());
+  service.respond(*writer);
+  ASSERT_TRUE(replies->all.empty());
+  service.on_close(*writer);
+  EXPECT_EQ(replies->all.size(), 1U);
+}
+
 }  // namespace
 }  // namespace strake::test

@@ -33,7 +33,18 @@ void CoreGate::submit(Session& session, protocol::MessageNumber number,
     if (visitors_ > 0) return;
     if (!feigned) ++visitors_;
   }
-  feigned ? host_.set_timer(host_.now()) : run_some(&session);
+  feigned ? host_.set_timer(host_.now()) : run_some({.caller = &session});
+}
+
+void CoreGate::submit(Forced forced) {
+  const bool feigned = host_.keeps_core_busy();
+  {
+    const Latched latched(parked_latch_);
+    forced_.push_back(std::move(forced));
+    if (visitors_ > 0) return probe<"durable state parked">();
+    if (!feigned) ++visitors_;
+  }
+  feigned ? host_.set_timer(host_.now()) : run_some({.runs_messages = false});
 }
 
 void CoreGate::help() {
@@ -43,11 +54,10 @@ void CoreGate::help() {
     if (visitors_ > 0 || !deserted_.exchange(false)) return;
     ++visitors_;
   }
-  run_some(nullptr);
+  run_some({});
 }
 
-void CoreGate::run_some(const Session* caller) {
-  Visit visit{.caller = caller};
+void CoreGate::run_some(Visit visit) {
   {
     const Latched latched(latch_);
     end_visit(visit);
@@ -102,12 +112,25 @@ void CoreGate::run(Parked& parked) {
   traffic_.core_waits.add(now - parked.since);
 }
 
-void CoreGate::end_visit(Visit& visit) {
+void CoreGate::run_forced() {
   parked_latch_.lock();
-  while (visitors_ == 1 && visit.run.size() < most_in_a_visit && take_next(visit.run)) {
-    parked_latch_.unlock();
-    run(visit.run.back());
-    parked_latch_.lock();
+  std::vector<Forced> states = std::exchange(forced_, {});
+  parked_latch_.unlock();
+  for (Forced& forced : states) core_.on_forced(std::move(forced), host_.now());
+}
+
+void CoreGate::end_visit(Visit& visit) {
+  for (parked_latch_.lock();; parked_latch_.lock()) {
+    if (!forced_.empty()) {
+      parked_latch_.unlock();
+      run_forced();
+    } else if (visit.runs_messages && visitors_ == 1 && visit.run.size() < most_in_a_visit &&
+               take_next(visit.run)) {
+      parked_latch_.unlock();
+      run(visit.run.back());
+    } else {
+      break;
+    }
   }
   const bool deserted = --visitors_ == 0 && !(continuing_.empty() && opening_.empty());
   if (deserted != deserted_) deserted_ = deserted;

@@ -13,7 +13,8 @@ namespace strake::serving {
 //    busy core stays in one processor's cache.
 // 2. Nobody runs more than a few for others. The rest go to the next thread that has finished with
 //    any message, or to the timer.
-// 3. Other events wait their turn, and have the next.
+// 3. A durable state is parked too, and goes before all else. Its thread runs no message, since
+//    every commit waits for that thread. Other events wait their turn, and have the next.
 // 4. A message that only opens an update gives way to the rest. So an overloaded core finishes what
 //    it has begun, and locks are held no longer than at other times. But once its session has
 //    been sent something that it may have to answer, such as a callback, it gives way no more.
@@ -27,6 +28,9 @@ class CoreGate {
   void submit(Session& session, protocol::MessageNumber number, protocol::ClientMessage message,
               bool awaited);
 
+  // The core takes it in before any later event or message.
+  void submit(Forced forced);
+
   // Runs some of the parked messages, if the last visitor has left any.
   void help();
 
@@ -38,6 +42,7 @@ class CoreGate {
     announce_visit();
     {
       const Latched latched(latch_);
+      run_forced();
       run_callers_message(visit);
       event(core_, host_.now());
       end_visit(visit);
@@ -56,6 +61,7 @@ class CoreGate {
   using Line = std::list<Parked>;
   struct Visit {
     const Session* caller = nullptr;
+    bool runs_messages = true;
     Line run;
     core::Core::Effects effects;
     std::optional<Time> timer;  // If the host must bring it forward.
@@ -63,7 +69,8 @@ class CoreGate {
 
   void announce_visit();
   // For a visitor that has been counted.
-  void run_some(const Session* caller);
+  void run_some(Visit visit);
+  void run_forced() STRAKE_REQUIRES(latch_);
   // If that is parked. All the others go with it.
   void run_callers_message(Visit& visit) STRAKE_REQUIRES(latch_);
   // Runs some parked messages, unless another visitor is coming, and takes the effects.
@@ -84,6 +91,7 @@ class CoreGate {
   Time timer_ STRAKE_GUARDED_BY(latch_) = Time::min();
 
   alignas(64) Latch parked_latch_;  // Taken after the other.
+  std::vector<Forced> forced_ STRAKE_GUARDED_BY(parked_latch_);
   Line continuing_ STRAKE_GUARDED_BY(parked_latch_);
   Line opening_ STRAKE_GUARDED_BY(parked_latch_);
   HashMap<const Session*, Line::iterator> openers_ STRAKE_GUARDED_BY(parked_latch_);

@@ -105,7 +105,8 @@ class Service {
   void respond(Session& session);
   // The connection has ended. This may follow Outlet::close().
   void on_close(Session& session);
-  // From the log's thread. It wakes the sessions that it acknowledges.
+  // From the log's thread. If another is in the core, that one may acknowledge the commits, before
+  // the core hears of anything else.
   void on_forced(Forced forced);
   // Logs a change of the accounts, one at a time. `done` is told once it is durable, or why it was
   // not admitted, and must not call the service. A revocation ends the account's sessions, and the
