@@ -13,16 +13,25 @@ namespace {
 // More would not stay in the nearest cache.
 constexpr std::size_t runs_warmed_at_once = 16;
 // Of a run's entries. The processor brings the rest by itself.
-constexpr std::size_t entry_bytes_warmed = 512;
+constexpr std::size_t entry_bytes_warmed = 1024;
 
 PageId page_in(PageId page) { return page; }
 PageId page_in(const auto& item) { return item.page; }
 
-void warm_no_entries(std::uint32_t /*run*/, Hint /*entries*/) {}
+constexpr auto warm_no_entries = [](auto /*run*/, const auto& /*shortcut*/) {};
 
-void warm_first_entries(std::uint32_t /*run*/, Hint entries) {
+constexpr auto warm_first_entries = [](auto /*run*/, const auto& shortcut) {
+  const Hint cached = shortcut.cached.load(std::memory_order_relaxed);
+  if (cached == 0) return;
   // NOLINTNEXTLINE(performance-no-int-to-ptr): nothing is read there.
-  warm({reinterpret_cast<const std::byte*>(entries), entry_bytes_warmed}, entry_bytes_warmed);
+  warm({reinterpret_cast<const std::byte*>(cached), entry_bytes_warmed}, entry_bytes_warmed);
+};
+
+// A needless store would take the line out of the other processors' caches.
+void update(std::atomic<Hint>& hint, const void* item) {
+  if (hint.load(std::memory_order_relaxed) != hint_of(item)) {
+    hint.store(hint_of(item), std::memory_order_relaxed);
+  }
 }
 
 }  // namespace
@@ -30,6 +39,7 @@ void warm_first_entries(std::uint32_t /*run*/, Hint entries) {
 CopyTable::Place CopyTable::Run::add(Holder& holder) {
   if (vacant.empty()) {
     entries.push_back({&holder});
+    cached.push_back(0);
     return static_cast<Place>(entries.size() - 1);
   }
   const Place place = vacant.back();
@@ -38,19 +48,26 @@ CopyTable::Place CopyTable::Run::add(Holder& holder) {
   return place;
 }
 
-CopyTable::Entry& CopyTable::Run::entry_of(const Holder& holder, Place& place) {
+void CopyTable::Run::find(const Holder& holder, Place& place) const {
   if (place >= entries.size() || entries[place].holder != &holder) {
     place = std::ranges::find(entries, &holder, &Entry::holder) - entries.begin();
   }
-  return entries.at(place);
 }
 
 void CopyTable::Run::remove(Place place) {
   entries[place] = {};
   vacant.push_back(place);
   if (2 * vacant.size() <= entries.size()) return;
-  std::erase_if(entries, [](const Entry& entry) { return entry.holder == nullptr; });
+  std::size_t kept = 0;
+  for (std::size_t from = 0; from < entries.size(); ++from) {
+    if (entries[from].holder == nullptr) continue;
+    entries[kept] = entries[from];
+    cached[kept++] = cached[from];
+  }
+  entries.resize(kept);
+  cached.resize(kept);
   entries.shrink_to_fit();
+  cached.shrink_to_fit();
   vacant = std::vector<Place>();
 }
 
@@ -70,17 +87,20 @@ void CopyTable::for_each_run(std::span<const Item> items, WarmEntries warm_entri
     for (const auto& [index, some] : stretches) {
       const Shortcut& shortcut = shortcut_to(index);
       warm_to_write(hint_of(shortcut.run.load(std::memory_order_relaxed)), sizeof(Run));
-      const Hint entries = shortcut.entries.load(std::memory_order_relaxed);
-      if (entries != 0) warm_entries(index, entries);
+      warm_entries(index, shortcut);
     }
     for (const auto& [index, some] : stretches) each(index, some);
   }
 }
 
-void CopyTable::warm_entry_of(const Holder& holder, RunIndex index, Hint entries) {
-  if (const Place* place = find_in(holder.runs_, index)) {
-    warm_to_write(entries + (*place * sizeof(Entry)), sizeof(Entry));
-  }
+void CopyTable::warm_entry_of(const Holder& holder, RunIndex index, const Shortcut& shortcut) {
+  const Place* place = find_in(holder.runs_, index);
+  if (place == nullptr) return;
+  const auto warm_in = [&](const std::atomic<Hint>& array, std::size_t size) {
+    warm_to_write(array.load(std::memory_order_relaxed) + (*place * size), size);
+  };
+  warm_in(shortcut.entries, sizeof(Entry));
+  warm_in(shortcut.cached, sizeof(std::uint64_t));
 }
 
 CopyTable::Run& CopyTable::run_in(Shard& shard, RunIndex index) {
@@ -95,11 +115,8 @@ CopyTable::Run& CopyTable::run_in(Shard& shard, RunIndex index) {
     run = owned.get();
     shortcut.run.store(run, std::memory_order_relaxed);
   }
-  // A store would take the line out of the other processors' caches.
-  if (const Hint entries = hint_of(run->entries.data());
-      entries != shortcut.entries.load(std::memory_order_relaxed)) {
-    shortcut.entries.store(entries, std::memory_order_relaxed);
-  }
+  update(shortcut.entries, run->entries.data());
+  update(shortcut.cached, run->cached.data());
   return *run;
 }
 
@@ -116,8 +133,8 @@ void CopyTable::track(Holder& holder, std::span<const Wish> wishes, CommitNumber
   if (holder.forgotten_ || holder.mailbox.is_behind()) return;
   for_each_run(
       wishes,
-      [&](RunIndex index, Hint entries)
-          STRAKE_REQUIRES(holder.latch_) { warm_entry_of(holder, index, entries); },
+      [&](RunIndex index, const Shortcut& shortcut)
+          STRAKE_REQUIRES(holder.latch_) { warm_entry_of(holder, index, shortcut); },
       [&](RunIndex /*index*/, std::span<const Wish> some)
           STRAKE_REQUIRES(holder.latch_) { track_in_run(holder, some, state, now); });
 }
@@ -128,14 +145,15 @@ void CopyTable::track_in_run(Holder& holder, std::span<const Wish> wishes, Commi
   Shard& shard = shard_of(index);
   const Latched latched(shard.latch);
   Run& run = run_in(shard, index);
-  Entry* entry = nullptr;
+  std::optional<Place> place;
   for (const Wish& wish : wishes) {
     // N6: a later commit's notices may already have been posted.
     if (store_.head(wish.page) > state) continue;
     if (run.churn.is_busy(bit(wish.page), now) && run.entries.size() > crowd) continue;
-    if (entry == nullptr) entry = entry_for(holder, index, run);
-    if (entry == nullptr) break;
-    entry->cached |= bit(wish.page);
+    if (!place) place = place_for(holder, index, run);
+    if (!place) break;
+    Entry* const entry = &run.entries.at(*place);
+    run.cached[*place] |= bit(wish.page);
     run.ever_cached |= bit(wish.page);
     if (may_retain(holder, run, wish, now)) {
       entry->retained |= bit(wish.page);
@@ -147,16 +165,19 @@ void CopyTable::track_in_run(Holder& holder, std::span<const Wish> wishes, Commi
   drop_if_unused(shard, run);
 }
 
-CopyTable::Entry* CopyTable::entry_for(Holder& holder, RunIndex index, Run& run) {
-  if (Place* place = find_in(holder.runs_, index)) return &run.entry_of(holder, *place);
+std::optional<CopyTable::Place> CopyTable::place_for(Holder& holder, RunIndex index, Run& run) {
+  if (Place* place = find_in(holder.runs_, index)) {
+    run.find(holder, *place);
+    return *place;
+  }
   // No session may take more than an eighth of the table, and the last quarter is for writers.
   const std::size_t room = capacity_ - (holder.role_ == Role::read_only ? capacity_ / 4 : 0);
   if (size_ + run_load * runs_ >= room || holder.runs_.size() > capacity_ / 8) {
     probe<"copy table full">();
-    return nullptr;
+    return std::nullopt;
   }
   ++size_;
-  return &run.entries[holder.runs_[index] = run.add(holder)];
+  return holder.runs_[index] = run.add(holder);
 }
 
 // Retaining saves the holder an exchange at each use, and costs the next writer a callback.
@@ -176,8 +197,8 @@ void CopyTable::evict(Holder& holder, std::span<const PageId> pages) {
   const Latched latched(holder.latch_);
   for_each_run(
       pages,
-      [&](RunIndex index, Hint entries)
-          STRAKE_REQUIRES(holder.latch_) { warm_entry_of(holder, index, entries); },
+      [&](RunIndex index, const Shortcut& shortcut)
+          STRAKE_REQUIRES(holder.latch_) { warm_entry_of(holder, index, shortcut); },
       [&](RunIndex index, std::span<const PageId> some) STRAKE_REQUIRES(holder.latch_) {
         const auto run = holder.runs_.find(index);
         if (run != holder.runs_.end() && remove(holder, index, run->second, bits_of(some))) {
@@ -191,7 +212,9 @@ void CopyTable::demote_all(Holder& holder) {
   for (auto& [index, place] : holder.runs_) {
     Shard& shard = shard_of(index);
     const Latched in_shard(shard.latch);
-    run_in(shard, index).entry_of(holder, place).retained = 0;
+    Run& run = run_in(shard, index);
+    run.find(holder, place);
+    run.entries.at(place).retained = 0;
   }
 }
 
@@ -209,10 +232,10 @@ bool CopyTable::remove(const Holder& holder, RunIndex index, Place& place, std::
   Shard& shard = shard_of(index);
   const Latched latched(shard.latch);
   Run& run = run_in(shard, index);
-  Entry& entry = run.entry_of(holder, place);
-  entry.cached &= ~pages;
-  entry.retained &= ~pages;
-  if (entry.cached != 0) return false;
+  run.find(holder, place);
+  run.entries.at(place).retained &= ~pages;
+  run.cached[place] &= ~pages;
+  if (run.cached[place] != 0) return false;
   run.remove(place);
   --size_;
   drop_if_unused(shard, run);
@@ -306,42 +329,51 @@ class CopyTable::Publication {
   }
 
   void post(CommitNumber commit) {
-    for (Entry* entry : others_) {
+    for (const auto [entry, cached] : others_) {
       check((entry->retained & changed_) == 0, "N4: a page changes under no retained lock");
       Mailbox& mailbox = entry->holder->mailbox;
       std::uint64_t tracked = 0;
-      if (const std::uint64_t pages = entry->cached & named_; pages != 0) {
+      if (const std::uint64_t pages = *cached & named_; pages != 0) {
         if (!std::has_single_bit(pages)) probe<"several notices posted at once">();
         tracked = mailbox.post_notices(notices_, pages, commit);
       }
-      if (const std::uint64_t pages = entry->cached & changed_ & ~named_; pages != 0) {
+      if (const std::uint64_t pages = *cached & changed_ & ~named_; pages != 0) {
         ++steps_taken;
         mailbox.post_changes(first_, pages, commit);
       }
-      if (const std::uint64_t lost = entry->cached & changed_ & ~tracked) entry->cached &= ~lost;
+      if (const std::uint64_t lost = *cached & changed_ & ~tracked) *cached &= ~lost;
     }
   }
 
  private:
+  struct Other {
+    const Entry* entry;
+    std::uint64_t* cached;
+  };
+
   void find_holders(Run& run, SessionId writer) {
-    std::uint64_t cached = 0;
-    for (Entry& entry : run.entries) {
-      cached |= entry.cached;
-      if ((entry.cached & changed_) == 0) continue;
-      entry.holder->mailbox.warm();
-      others_.push_back(&entry);
+    std::uint64_t by_any = 0;
+    const std::uint64_t changed = changed_;
+    for (const Entry* entry = run.entries.data(); std::uint64_t& cached : run.cached) {
+      by_any |= cached;
+      if ((cached & changed) != 0) {
+        warm_one(*entry);
+        others_.push_back({entry, &cached});
+      }
+      ++entry;
     }
-    run.ever_cached = cached;
+    for (const Other& other : others_) other.entry->holder->mailbox.warm();
+    run.ever_cached = by_any;
     steps_taken += run.entries.size() / entries_per_step;
-    const auto own =
-        std::ranges::find(others_, writer, [](Entry* entry) { return entry->holder->id; });
+    const auto own = std::ranges::find(others_, writer,
+                                       [](const Other& other) { return other.entry->holder->id; });
     if (own != others_.end()) others_.erase(own);
-    for (const Entry* entry : others_) entry->holder->mailbox.warm_queue();
+    for (const Other& other : others_) other.entry->holder->mailbox.warm_queue();
   }
 
   void count_holders() {
-    for (const Entry* entry : others_) {
-      for (std::uint64_t pages = entry->cached & changed_; pages != 0; pages &= pages - 1) {
+    for (const auto [entry, cached] : others_) {
+      for (std::uint64_t pages = *cached & changed_; pages != 0; pages &= pages - 1) {
         ++notices_[std::countr_zero(pages)].holders;
       }
     }
@@ -352,7 +384,7 @@ class CopyTable::Publication {
   std::uint64_t changed_ = 0;
   std::uint64_t named_ = 0;
   std::array<Mailbox::Notice, run_pages> notices_;  // By page.
-  SmallVector<Entry*, 128> others_;
+  SmallVector<Other, 128> others_;
 };
 
 CopyTable::OutdatedPages CopyTable::publish(std::span<const PageRedo> redos, CommitNumber commit,

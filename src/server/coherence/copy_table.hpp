@@ -114,7 +114,6 @@ class CopyTable {
 
   struct Entry {
     Holder* holder = nullptr;  // Null if its place is vacant.
-    std::uint64_t cached = 0;
     std::uint64_t retained = 0;
   };
 
@@ -123,6 +122,7 @@ class CopyTable {
   struct Run {
     RunIndex index = 0;
     std::vector<Entry> entries;
+    std::vector<std::uint64_t> cached;  // For each entry. A commit goes through all of these.
     std::vector<Place> vacant;
     PageCounts contests;
     std::uint64_t ever_retained = 0;  // Since the page was last contested.
@@ -134,7 +134,7 @@ class CopyTable {
     [[nodiscard]] bool unused() const { return entries.empty() && contests.above_zero() == 0; }
     [[nodiscard]] Place add(Holder& holder);
     // The holder has an entry. This corrects `place` if that has moved.
-    [[nodiscard]] Entry& entry_of(const Holder& holder, Place& place);
+    void find(const Holder& holder, Place& place) const;
     void remove(Place place);
   };
 
@@ -148,6 +148,7 @@ class CopyTable {
   struct Shortcut {
     std::atomic<Run*> run = nullptr;
     std::atomic<Hint> entries = 0;
+    std::atomic<Hint> cached = 0;
   };
   class Publication;
 
@@ -163,10 +164,10 @@ class CopyTable {
   [[nodiscard]] Shortcut& shortcut_to(RunIndex index) { return shortcuts_[index % shortcut_count]; }
 
   // Calls `each(index, some)` for each stretch of `items` whose pages are in one run. Well before
-  // that it warms the run, and calls `warm_entries(index, hint)`.
+  // that it warms the run, and calls `warm_entries(index, shortcut)`.
   template <class Item, class WarmEntries, class Each>
   void for_each_run(std::span<const Item> items, WarmEntries warm_entries, Each each);
-  static void warm_entry_of(const Holder& holder, RunIndex index, Hint entries)
+  static void warm_entry_of(const Holder& holder, RunIndex index, const Shortcut& shortcut)
       STRAKE_REQUIRES(holder.latch_);
 
   // Makes it if need be.
@@ -176,8 +177,8 @@ class CopyTable {
 
   void track_in_run(Holder& holder, std::span<const Wish> wishes, CommitNumber state, Time now)
       STRAKE_REQUIRES(holder.latch_);
-  // Null if there is no room.
-  [[nodiscard]] Entry* entry_for(Holder& holder, RunIndex index, Run& run)
+  // Nothing if there is no room.
+  [[nodiscard]] std::optional<Place> place_for(Holder& holder, RunIndex index, Run& run)
       STRAKE_REQUIRES(holder.latch_);
   [[nodiscard]] bool may_retain(const Holder& holder, const Run& run, const Wish& wish,
                                 Time now) const;
