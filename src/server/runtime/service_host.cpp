@@ -39,6 +39,8 @@ ServiceHost::ServiceHost(core::Settings settings, std::size_t pool_bytes, Store&
 // NOLINTNEXTLINE(bugprone-exception-escape): failing here is a crash, which recovery handles.
 ServiceHost::~ServiceHost() {
   drain();
+  // The log's last state may still be parked, and this goes after it.
+  use_service([this] { std::ignore = service_.on_timer(); });
   timer_->stop();
   for (const auto& [id, connection] : connections()) {
     connection->dismiss(
