@@ -24,6 +24,12 @@ void Locker::warm() const {
   for (const auto& [granule, hold] : holds_) warm_one(*hold);
 }
 
+void LockTable::warm(Granule granule) const {
+  if (const Slot* slot = find_in(slots_, granule); slot != nullptr && slot->entry) {
+    warm_one(*slot->entry);
+  }
+}
+
 bool LockTable::acquire(Locker& locker, Granule granule, const Lock& lock, Time now) {
   const bool queued = locker.awaits(granule);
   Hold* const held = locker.hold_on(granule);
@@ -249,6 +255,7 @@ bool LockTable::release(Locker& locker, std::size_t most) {
   }
   const auto holds = next_holds(locker, most);
   for (const Hold* hold : holds) warm_one(*hold);
+  for (const Hold* hold : holds) warm(hold->granule);
   for (Hold* hold : holds) {
     ++steps_taken;
     const Granule granule = hold->granule;

@@ -97,6 +97,8 @@ class LockTable {
   // Ending it may close a cycle of waits through the locker.
   void set_lenient(Locker& locker, bool lenient);
   void release_reads(Locker& locker);
+  // Meets the memory misses of a granule. Those of several calls in a row overlap.
+  void warm(Granule granule) const;
   void release_reads(Locker& locker, PageId page, const ObjectSet& objects);
   // Takes one lock from a locker that has not begun to certify.
   void revoke(Locker& locker, Granule granule);

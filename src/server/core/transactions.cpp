@@ -197,6 +197,9 @@ bool Transactions::acquire(Transaction& transaction, Time now) {
   }
   Transaction::Step& step = transaction.steps.front();
   const std::size_t enough = step.granted + settings_.steps_per_turn;
+  if (step.granted == 0 && !transaction.waiting() && step.wanted.size() <= enough) {
+    for (const Transaction::Wanted& wanted : step.wanted) locks_.warm(wanted.granule);
+  }
   for (; step.granted < step.wanted.size(); ++step.granted) {
     if (step.granted == enough) {
       probe<"locking paused">();
