@@ -183,6 +183,10 @@ void LockTable::release_reads(Locker& locker) {
 
 void LockTable::revoke(Locker& locker, Granule granule) {
   Hold& hold = *locker.holds_.at(granule);
+  // A certifier that is between slices must not come to it.
+  auto& pass = locker.pass_;
+  const auto unpassed = pass.begin() + static_cast<std::ptrdiff_t>(locker.passed_);
+  pass.erase(std::remove(unpassed, pass.end(), &hold), pass.end());
   locker.runs_ -= hold.lock.runs();
   locker.weight_ -= hold.lock.weight();
   drop(hold);

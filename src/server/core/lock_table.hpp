@@ -97,10 +97,10 @@ class LockTable {
   // Ending it may close a cycle of waits through the locker.
   void set_lenient(Locker& locker, bool lenient);
   void release_reads(Locker& locker);
+  void release_reads(Locker& locker, PageId page, const ObjectSet& objects);
   // Meets the memory misses of a granule. Those of several calls in a row overlap.
   void warm(Granule granule) const;
-  void release_reads(Locker& locker, PageId page, const ObjectSet& objects);
-  // Takes one lock from a locker that has not begun to certify.
+  // Takes one lock from a locker. One that has begun to certify keeps those on what it writes.
   void revoke(Locker& locker, Granule granule);
   // Likewise leaves it only its read locks on the objects. Says whether it had a write lock too.
   bool demote(Locker& locker, PageId page, const ObjectSet& objects);
