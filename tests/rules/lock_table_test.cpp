@@ -130,5 +130,14 @@ TEST_F(Locks, TwoSixHoldersAreFoundDeadlockedAsTheyCertify) {
   EXPECT_EQ(LockTable::find_deadlock(b).size(), 2U);
 }
 
+TEST_F(Locks, ACertifierThatIsBetweenSlicesDoesNotComeToLocksThatItHasLost) {
+  for (PageId page = 1; page <= 3; ++page) {
+    ASSERT_TRUE(table.acquire(a, Granule::of(page), Lock::of(Mode::s), {}));
+  }
+  ASSERT_FALSE(table.await_certification(a, 1));
+  for (PageId page = 1; page <= 3; ++page) table.revoke(a, Granule::of(page));
+  EXPECT_TRUE(table.await_certification(a, 1));
+}
+
 }  // namespace
 }  // namespace strake::core

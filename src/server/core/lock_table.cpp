@@ -125,8 +125,11 @@ bool LockTable::await_certification(Locker& locker, std::size_t most) {
 }
 
 LockTable::Wait& LockTable::queue_to_certify(const Hold& hold) {
-  Wait& wait = hold.locker->waits_.emplace_back(
-      Wait{hold.locker, hold.entry, {.write = hold.lock.write, .certified = true}});
+  Wait& wait = hold.locker->waits_.emplace_back();
+  wait.locker = hold.locker;
+  wait.entry = hold.entry;
+  wait.lock.write = hold.lock.write;
+  wait.lock.certified = true;
   enqueue(wait);
   return wait;
 }
