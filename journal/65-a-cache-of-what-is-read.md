@@ -28,7 +28,7 @@ The changes of the last row were not measured apart. A transaction marks what it
 
 ## What failed
 
-- Compacting the cache when a long view finds it full (COMPACT). It dropped objects that the view then read from its own parts, and the room that it made went to more guesses.
+- Compacting the cache when a long view finds it full (e4881035). It dropped objects that the view then read from its own parts, and the room that it made went to more guesses.
 - A thirty-second of the cache for unread neighbours, as in the last row. A random walk through 8 MB then took 706 messages, where its test allows 200. It is an eighth, and a long view may fill fifteen sixteenths.
 - Telling a leaf's notice by its serials, in the server, was dropped on paper: after a restore, users' serials look like hashes too.
 

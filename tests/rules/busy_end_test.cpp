@@ -107,5 +107,63 @@ TEST_P(BusyEnd, DescentsThatMakeNoSenseDoNoHarm) {
   cost_of_newest(20);
 }
 
+class FullLeaf : public TrafficStage {
+ protected:
+  static std::string key(int number) { return fmt::format("{:06}{:1000}", number, ""); }
+  void bind_run(Transaction& txn, int first, int count) const {
+    for (int i = 0; i < count; ++i) txn.bind(index, key(first + i), p);
+  }
+  void apply_settings() {
+    restart_server();
+    pass(2s);
+    for (Actor* actor : {&a, &b, &c, &cold}) actor->exchange();
+  }
+  std::uint64_t bytes_of_first_leaf() {
+    return cost_of_view(cold.db, [&](View& view) { std::ignore = view.scan(index); }).bytes;
+  }
+
+  // A commit holds the leaf's header and awaits `reader`, while a split awaits that commit.
+  void while_a_split_waits(const std::function<void(Transaction& reader)>& script) {
+    Transaction reader = c.db.begin();
+    get(reader, q);
+    c.exchange();
+    Transaction writer = a.db.begin();
+    set(writer, q, "1");
+    bind_run(writer, 100, 1);
+    auto writing = a.start_commit(writer);
+    pass(moment);
+    auto splitting = b.start([&] { b.db.update([&](Transaction& txn) { bind_run(txn, 0, 40); }); });
+    ASSERT_FALSE(splitting.done_within(100ms));
+    script(reader);
+    reader.commit();
+    writing.get();
+    splitting.get();
+    EXPECT_LT(bytes_of_first_leaf(), 2 * limits::page);
+  }
+
+  const IndexId index = a.db.update([](Transaction& txn) { return txn.create_index("keys"); });
+};
+
+TEST_F(FullLeaf, ItsSplitLetsPastAnInserterWhomItIndirectlyAwaits) {
+  server.options.core.longest_bar = 500ms;
+  apply_settings();
+  while_a_split_waits([&](Transaction& reader) { bind_run(reader, 200, 1); });
+  EXPECT_EQ(counter("deadlocks"), 0);
+}
+
+TEST_F(FullLeaf, ThoseWhoAddOneKeyDefeatNobodyWhileItCannotBeSplit) {
+  server.options.core.first_patience = 30ms;
+  server.options.core.session_lease = 10min;
+  apply_settings();
+  Transaction silent = c.db.begin();
+  bind_run(silent, 1000, 1);
+  c.exchange();
+  c.hold(to_server);
+  for (int i = 0; i < 300; ++i) b.db.update([&](Transaction& txn) { bind_run(txn, i, 1); });
+  c.rejoin();
+  EXPECT_EQ(counter("overrulings"), 0);
+  EXPECT_NO_THROW(silent.commit());
+}
+
 }  // namespace
 }  // namespace strake::sim
