@@ -12,6 +12,7 @@
 namespace strake::client {
 
 using protocol::Standing;
+struct Footprint;
 
 // The newest that the client has seen of all or part of some pages, within a limit of bytes.
 //
@@ -27,6 +28,7 @@ class PageCache {
   struct Copy : Part {
     Standing standing = Standing::untracked;
     bool referenced = false;
+    bool spared = false;  // By the clock, since it was last referenced.
     CommitNumber version = 0;
     CommitNumber current_through = 0;
     Usage usage;
@@ -75,7 +77,9 @@ class PageCache {
   void release(PageId page, Copy& copy, CommitNumber horizon);
   // Gives them all up, as message `number` tells the server. The copies stay tracked.
   void release_all(protocol::MessageNumber number);
-  // Evicts down to the limit.
+  // The transaction is about to let go of its parts.
+  void note_uses(const Footprint& footprint);
+  // Evicts down to the limit. A whole page is first shrunk to the objects that have been read.
   void trim();
 
   // The pages that have stopped being tracked since the last call, for message `number`.
@@ -110,6 +114,10 @@ class PageCache {
   Copy& find_or_add(PageId page);
   // Says whether the copy's image must now take the notice's redo.
   [[nodiscard]] bool take_change(Copy& copy, const protocol::Change& change);
+  // To the objects that have been read, if that frees a quarter of it.
+  void shrink(Copy& copy);
+  // The caller takes it off the clock.
+  void evict(PageId page, const Copy& copy);
   void set_image(Copy& copy, Page image);
 
   HashMap<PageId, Copy> copies_;

@@ -17,6 +17,7 @@ using protocol::Cause;
 constexpr std::size_t load_limit = limits::page * 9 / 10;
 constexpr std::size_t near_limit = limits::page * 3 / 2;
 constexpr std::size_t most_adopted_pages = 16384;
+constexpr std::size_t most_remote_descents = 8;
 
 protocol::Begin introduce(const Lineage& lineage, Time now) {
   check_label(lineage.label);
@@ -108,6 +109,19 @@ bool Work::prefetch(std::span<const ObjectId> ids, std::size_t page_bytes) {
   std::ranges::remove_copy_if(ids, std::back_inserter(shared),
                               [&](ObjectId id) { return writes_.covers(page_of(id)); });
   return !shared.empty() && reader_.prefetch({shared.data(), shared.size()}, page_bytes);
+}
+
+bool Work::may_descend_remotely() {
+  return (!is_view() || writes_.empty()) && remote_descents_ < most_remote_descents &&
+         with_known_trees([&](KnownTrees& known) { return known.may_any_be_busy(client_.now()); });
+}
+
+std::optional<PageId> Work::lock_in_leaf(PageId from, tree::Key key, Serial bucket) {
+  if (to_reserve_) take_reservation();
+  ++remote_descents_;
+  const auto leaf = reader_.lock_in_leaf(from, key, bucket);
+  if (leaf) remote_leaves_.push_back(*leaf);
+  return leaf;
 }
 
 std::vector<Page> Work::read_pages(std::span<const PageId> pages, bool bulk,
@@ -259,7 +273,7 @@ std::optional<FileId> Work::take_reserved(ObjectId id) {
 }
 
 void Work::roll_back(WriteSet::Mark mark) {
-  finger_.lift();
+  fingers_.lift();
   writes_.roll_back(mark);
   while (!taken_.empty() && writes_.find(taken_.back()) == nullptr) taken_.pop_back();
 }

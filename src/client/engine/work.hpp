@@ -61,6 +61,26 @@ class Work {
     reader_.follow(ids, depth, bytes);
   }
   [[nodiscard]] Wishes& wishes() { return reader_.wishes(); }
+  // Whether to look for a busy node on the way to a key. Many keys had better fetch the branches.
+  [[nodiscard]] bool may_descend_remotely();
+  // These three are as in Reader.
+  [[nodiscard]] bool is_busy(PageId node) { return reader_.is_busy(node); }
+  [[nodiscard]] std::optional<PageId> lock_in_leaf(PageId from, tree::Key key, Serial bucket);
+  [[nodiscard]] auto excerpt(PageId from, tree::Key key, bool descending) {
+    ++remote_descents_;
+    return reader_.excerpt(from, key, descending);
+  }
+  // Whether lock_in_leaf() has given it.
+  [[nodiscard]] bool has_locked_remotely(PageId leaf) const {
+    return std::ranges::count(remote_leaves_, leaf) > 0;
+  }
+  // Calls `use(KnownTrees&)` with the session's. Throws if the transaction has failed.
+  template <class Use>
+  auto with_known_trees(Use use) {
+    const Lock lock = participant_.lock();
+    participant_.raise_failure();
+    return use(client_.current_->session.known_trees());
+  }
   // It must not outlive the Work.
   [[nodiscard]] PageStream stream() { return {participant_, reader_}; }
   // Whole pages with this transaction's changes, absences locked too. The caller's copies keep
@@ -152,7 +172,7 @@ class Work {
   [[nodiscard]] Reservation next_reservation() noexcept;
   [[nodiscard]] Participant& participant() { return participant_; }
   [[nodiscard]] SoughtKeys& sought_keys() { return sought_keys_; }
-  [[nodiscard]] Finger& finger() { return finger_; }
+  [[nodiscard]] Fingers& fingers() { return fingers_; }
   [[nodiscard]] bool timed_out() const { return participant_.timed_out(); }
   // Throws if the transaction has failed.
   void verify() { participant_.verify(); }
@@ -229,7 +249,9 @@ class Work {
   SmallVector<ObjectId, 8> taken_;  // For objects of its own making, in order.
   HashSet<ObjectId> adopted_;
   SoughtKeys sought_keys_;
-  Finger finger_;
+  Fingers fingers_;
+  std::size_t remote_descents_ = 0;
+  SmallVector<PageId, 2> remote_leaves_;
 };
 
 }  // namespace strake::client

@@ -24,6 +24,12 @@ void Locker::warm() const {
   for (const auto& [granule, hold] : holds_) warm_one(*hold);
 }
 
+void LockTable::warm(Granule granule) const {
+  if (const Slot* slot = find_in(slots_, granule); slot != nullptr && slot->entry) {
+    warm_one(*slot->entry);
+  }
+}
+
 bool LockTable::acquire(Locker& locker, Granule granule, const Lock& lock, Time now) {
   const bool queued = locker.awaits(granule);
   Hold* const held = locker.hold_on(granule);
@@ -94,7 +100,6 @@ std::span<LockTable::Hold* const> LockTable::next_holds(Locker& locker, std::siz
   return {locker.pass_.data() + std::exchange(locker.passed_, locker.passed_ + count), count};
 }
 
-// NOLINTNEXTLINE(readability-convert-member-functions-to-static): it changes the table's entries.
 bool LockTable::await_certification(Locker& locker, std::size_t most) {
   if (!locker.certifying_) {
     check(!locker.waiting(), "a locker certifies only once it has all its locks");
@@ -110,7 +115,13 @@ bool LockTable::await_certification(Locker& locker, std::size_t most) {
     Wait& wait = queue_to_certify(*hold);
     if (must_wait(locker, *wait.entry, wait.lock, wait.ticket)) unsettle(wait);
   }
-  return locker.passed_ == locker.pass_.size();
+  if (locker.passed_ < locker.pass_.size()) return false;
+  if (locker.unsettled_.empty()) return true;
+  // By rule 11, a reader that its relay has held back may pass from now on.
+  for (const Wait& wait : locker.waits_) {
+    for (const Wait* reader : wait.entry->readers) woken_.push_back(reader->locker->id());
+  }
+  return true;
 }
 
 LockTable::Wait& LockTable::queue_to_certify(const Hold& hold) {
@@ -176,6 +187,10 @@ void LockTable::release_reads(Locker& locker) {
 
 void LockTable::revoke(Locker& locker, Granule granule) {
   Hold& hold = *locker.holds_.at(granule);
+  // A certifier that is between slices must not come to it.
+  auto& pass = locker.pass_;
+  const auto unpassed = pass.begin() + static_cast<std::ptrdiff_t>(locker.passed_);
+  pass.erase(std::remove(unpassed, pass.end(), &hold), pass.end());
   locker.runs_ -= hold.lock.runs();
   locker.weight_ -= hold.lock.weight();
   drop(hold);
@@ -248,6 +263,7 @@ bool LockTable::release(Locker& locker, std::size_t most) {
   }
   const auto holds = next_holds(locker, most);
   for (const Hold* hold : holds) warm_one(*hold);
+  for (const Hold* hold : holds) warm(hold->granule);
   for (Hold* hold : holds) {
     ++steps_taken;
     const Granule granule = hold->granule;

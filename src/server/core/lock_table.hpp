@@ -98,7 +98,9 @@ class LockTable {
   void set_lenient(Locker& locker, bool lenient);
   void release_reads(Locker& locker);
   void release_reads(Locker& locker, PageId page, const ObjectSet& objects);
-  // Takes one lock from a locker that has not begun to certify.
+  // Meets the memory misses of a granule. Those of several calls in a row overlap.
+  void warm(Granule granule) const;
+  // Takes one lock from a locker. One that has begun to certify keeps those on what it writes.
   void revoke(Locker& locker, Granule granule);
   // Likewise leaves it only its read locks on the objects. Says whether it had a write lock too.
   bool demote(Locker& locker, PageId page, const ObjectSet& objects);

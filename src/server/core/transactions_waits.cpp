@@ -22,6 +22,31 @@ bool encloses(const Transaction& outer, const Transaction& inner) {
   return outer.session == inner.session && std::ranges::count(inner.outer, outer.key) > 0;
 }
 
+bool has_read(const Transaction& reader, ObjectId object) {
+  const Lock* held = reader.lock_on(Granule::of(page_of(object)));
+  return held != nullptr && held->read.objects.contains(serial_of(object));
+}
+
+// Upkeep awaits a crowd of commits, one of which nearly always awaits a reader that it holds back.
+// If it lost each such deadlock, a busy leaf would never be split. So that reader gets its lock.
+Transaction* let_reader_pass_upkeep(Transactions& transactions, std::span<const Blocker> cycle,
+                                    Time now) {
+  for (std::size_t i = 0; i < cycle.size(); ++i) {
+    const Transaction& upkeep = owner(cycle[i]);
+    Transaction& reader = owner(cycle[(i + 1) % cycle.size()]);  // Each awaits the one before.
+    const ObjectId object = cycle[i].object;
+    if (!upkeep.yields || upkeep.phase != Phase::certifying || reader.phase != Phase::running ||
+        reader.yields || reader.queues_for_turn() || !reader.awaits(Granule::of(page_of(object))) ||
+        has_read(reader, object)) {
+      continue;
+    }
+    std::array read{protocol::PageObjects{page_of(object), ObjectSet(serial_of(object))}};
+    transactions.lock_reads(reader, read, now);
+    if (has_read(reader, object)) return &reader;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 void Transactions::end_wait_within(Transaction& holder, Transaction& waiter, ObjectId object) {
@@ -104,18 +129,20 @@ void Transactions::look_for_deadlock(Transaction& waiter, Time now) {
 
 // Readers gain a certifier nothing by waiting while it awaits someone slow. So it lets them pass
 // until all that it then awaited are done, and only outwaits the few that are left. It does so
-// once, and stops in time for those to have their patience within the longest.
+// once, and stops in time for those to have their patience within the longest. Upkeep does so
+// again and again: all who add keys at one end would otherwise wait for one slow commit there.
 void Transactions::set_bar(Transaction& certifier, bool settled, Time now) {
-  if (certifier.relented && !certifier.lenient()) return;
+  const bool bars = !certifier.lenient();
+  if (certifier.relented && bars && !certifier.yields) return;
   const Time last = certifier.waiting_since + settings_.longest_patience -
                     settings_.first_patience * (2 << quick_retries);
   // Every answer to a callback may wake it, so it does not look at the readers each time.
   const std::vector<Blocker> holders = settled || certifier.search_for_deadlock
                                            ? LockTable::holders_blocking(certifier)
                                            : std::vector<Blocker>();
-  if (!certifier.relented) {
+  if (!certifier.relented || bars) {
     if (now >= last || (settled && holders.empty())) return;
-    const Time due = certifier.waiting_since + settings_.longest_bar;
+    const Time due = certifier.relented.value_or(certifier.waiting_since) + settings_.longest_bar;
     const auto is_slow = [](const Blocker& holder) { return owner(holder).far; };
     if (now < due && std::ranges::none_of(holders, is_slow)) return wake_at(certifier.id(), due);
     certifier.relented = now;
@@ -131,6 +158,9 @@ void Transactions::set_bar(Transaction& certifier, bool settled, Time now) {
   probe<"certifier barred readers again">();
   locks_.set_lenient(certifier, false);
   certifier.search_for_deadlock = true;
+  if (!certifier.yields) return;
+  certifier.relented = now;
+  wake_at(certifier.id(), now + settings_.longest_bar);
 }
 
 bool Transactions::make_way(const Transaction& waiter, const Blocker& blocker,
@@ -228,6 +258,11 @@ void Transactions::break_deadlock(Transaction& waiter, std::vector<Blocker> cycl
     probe<"expected read gave way in a deadlock">();
     wake(waiter.id());
     return stop_expecting(owner(member), now);
+  }
+  if (const Transaction* reader = let_reader_pass_upkeep(*this, cycle, now)) {
+    probe<"reader let past upkeep">();
+    wake(reader->id());
+    return wake(waiter.id());
   }
   const auto only_reads = [&](const Transaction& member) {
     return sessions_.find(member.session)->peer.role == Role::read_only;
