@@ -40,7 +40,7 @@ No fault of the product showed. Reading the tests found those of the archive bel
 | `LateAccounts.ALaterHistoryCounts...` | The same 0.8 s; never seen | It waits for the archive |
 | `Program.*`, `ProgramWith.*`, `Floor.*` | No edit ended within a run's 2 s | Such a run is lengthened, unless an edit failed. Every run's answers are checked |
 | `Machine.paused_pages` | After 3 s without commits the cleaner has caught up, and the page file has less in hand. Commits then stopped at 54% of the limit, in 2 of 2 runs | It pauses the disk once that room is there, and fails if it never is |
-| `Machine.memory.large_commits` | A commit that pauses for 1 s loses its turn. With clients stopped for 0.6 s the peak was 121 and 123 MiB; for 1.5 s, 171 and 229 | A failure is a skip if the whole machine stood still for 0.9 s |
+| `Machine.memory.large_commits` | A commit that pauses for 1 s loses its turn. With clients stopped for 0.6 s the peak was 121 and 123 MiB; for 1.5 s, 171 and 229 | Its memory is not judged if the whole machine stood still for 0.9 s at once |
 
 `UnderLoad`'s server died of SIGHUP. It was frozen when the shell that had started the run ended, and a stopped `sleep` dies the same way. Use `setsid` for a run in the background.
 

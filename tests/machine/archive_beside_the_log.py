@@ -111,9 +111,10 @@ def test_power_cuts_under_load():
     parts = make_objects(server.connect(), 4, bytes(8))
     succeed(server.cli("backup", "backup"))
     values = (n.to_bytes(8, "big") + os.urandom(2000) for n in itertools.count(1))
-    turns = [list(itertools.islice(values, 4000)) for _ in range(3)]
 
-    for turn, some in enumerate(turns):
+    turns_in_step = 0
+    for turn in range(12):
+        some = list(itertools.islice(values, 4000))
         writers = [Writer(server, part, some) for part in parts]
         enough = some[20 * (turn + 1)]
         for writer in writers:
@@ -130,4 +131,8 @@ def test_power_cuts_under_load():
         for part, writer in zip(parts, writers, strict=True):
             assert writer.confirmed <= read(db if behind else copy, part)
             assert read(copy, part) <= read(db, part)
+        turns_in_step += not behind
+        if turns_in_step == 3:
+            break
+    assert turns_in_step == 3
     assert not list(archive.glob("*/*.damaged"))

@@ -25,14 +25,14 @@ HARMLESS_STALL = 4  # A client gives up after 7 s of silence, and the slowest re
 
 
 @contextlib.contextmanager
-def unless_the_machine_stalls(seconds=HARMLESS_STALL):
+def unless_the_machine_stalls():
     """A session rightly ends if everything stands still, so a failure then proves nothing."""
     began, watch = time.monotonic(), Stopwatch()
     try:
         yield
     except (AssertionError, strake.Error):
         stalled = time.monotonic() - began - watch.seconds
-        skip_without(stalled < seconds, f"a machine that does not stall for {stalled:.0f} s")
+        skip_without(stalled < HARMLESS_STALL, f"a machine that does not stall for {stalled:.0f} s")
         raise
 
 

@@ -4,19 +4,19 @@ import os
 import zlib
 from pathlib import Path
 
-from leases import unless_the_machine_stalls
-
 from E48_memory_never_returned import growth_over_dropped_files
 from harness import (
     BIN,
     HANG_TIME,
     MIB,
     Server,
+    Stopwatch,
     attempt,
     expect_good_end,
     make_objects,
     read,
     require,
+    skip_without,
     within,
     write,
 )
@@ -33,11 +33,13 @@ def expect_within(server, most):
     assert peak < most, f"{peak:.0f} MiB under a bound of {server.memory}"
 
 
-@unless_the_machine_stalls(0.9)  # A commit that pauses for a second loses its turn to arrive.
 def test_large_commits():
     server = Server(memory="128MiB")
+    watch = Stopwatch()
     for client in [server.python(LARGE_COMMIT, name) for name in range(6)]:
         expect_good_end(client)
+    # A commit that pauses for a second loses its turn to arrive.
+    skip_without(watch.longest_stall < 0.9, "a machine that does not stall for a second")
     expect_within(server, 160)
 
 
