@@ -11,6 +11,7 @@
 #include "store/handover.hpp"
 
 namespace strake::core {
+FILE* tr(); long us(Duration d); long at(); //TR
 namespace {
 
 using Phase = Transaction::Phase;
@@ -309,6 +310,7 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
     return true;
   }
   plan_handover(transaction, now);
+transaction.timeline.enter(Timeline::Stage::log, now); fprintf(tr(),"C %ld %u %ld %ld %ld %zu %u %d\n",at(),transaction.retries,us(now-transaction.born),us(now-transaction.waiting_since),us(transaction.timeline.spent(Timeline::Stage::callbacks)),transactions_.all().size(),transaction.pages.empty()?0:transaction.pages.back(),(int)transaction.relented.has_value()); //TR
   transactions_.locks().certify(transaction);
   transaction.phase = Phase::logged;
   transaction.timeline.enter(Timeline::Stage::log, now);

@@ -15,6 +15,7 @@
 #include "core/status.hpp"
 
 namespace strake::core {
+FILE* tr(); long us(Duration d); long at(); //TR
 namespace {
 
 // The core replaces it while other threads format it. GCC 12's atomic shared_ptr unlocks a load
@@ -339,6 +340,7 @@ std::variant<Core::Admitted, Failure> Core::on_open(Peer peer, const protocol::H
 
 void Core::on_message(SessionId id, MessageNumber number, protocol::ClientMessage& message,
                       Time now) {
+struct M{long a;int k;~M(){fprintf(tr(),"M %ld %d %ld\n",a,k,at()-a);}} m{at(),(int)message.request.index()+(message.disclosure.begun.empty()?0:100)}; //TR
   State& core = *state_;
   Session* session = core.open_session(id);
   if (session == nullptr) return;
@@ -375,6 +377,7 @@ void Core::on_close(SessionId id, Time now) {
 }
 
 void Core::on_forced(Forced forced, Time now) {
+struct M{long a;int k;~M(){fprintf(tr(),"M %ld %d %ld\n",a,k,at()-a);}} m{at(),200}; //TR
   State& core = *state_;
   if (core.halted) return;
   const LogPosition through = forced.through;
@@ -401,6 +404,7 @@ void Core::change_accounts(AccountRecord record, std::function<void(Admission)> 
 }
 
 void Core::on_timer(Time now) {
+struct M{long a;int k;~M(){fprintf(tr(),"M %ld %d %ld\n",a,k,at()-a);}} m{at(),300}; //TR
   State& core = *state_;
   if (core.halted) return;
   core.callbacks.on_timer(now);

@@ -17,12 +17,25 @@ constexpr std::size_t most_locks_searched = 1024;
 
 }  // namespace
 
+bool LockTable::lets_pass(const Locker& writer, const Locker& reader) {
+  if (writer.released_) return false;
+  if (writer.lenient_ && reader.quick_) return true;
+  const auto awaits_reader = [&](const Wait* wait) {
+    const Lock* held = reader.lock_on(wait->entry->granule);
+    return held != nullptr && conflict(wait->lock, *held);
+  };
+  static const bool off = getenv("NOPASS");
+  if (off || !writer.certifying_ || std::ranges::none_of(writer.unsettled_, awaits_reader)) return false;
+  probe<"reader passed a certifier that awaited it">();
+  return true;
+}
+
 bool LockTable::passes(const Locker& locker, const Entry& entry, const Lock& lock,
                        const Lock& other) {
-  if (!locker.quick_ || !lock.write.empty() || entry.granule.level != Level::page) return false;
+  if (!lock.write.empty() || entry.granule.level != Level::page) return false;
   ObjectSet barred = lock.read.objects.within(other.write.objects);
   for (const Hold* hold : entry.writers) {
-    if (hold->locker->lenient_ && !hold->locker->released_)
+    if (barred.overlap(hold->lock.write.objects) && lets_pass(*hold->locker, locker))
       barred = barred.without(hold->lock.write.objects);
   }
   if (barred.empty()) probe<"reader passed a lenient writer">();
@@ -31,16 +44,18 @@ bool LockTable::passes(const Locker& locker, const Entry& entry, const Lock& loc
 
 template <class Visit>
 bool LockTable::any_holder(const Locker& locker, const Entry& entry, const Lock& lock,
-                           Visit visit) {
+                           Visit visit, Scan* scan) {
   ++steps_taken;
   if (entry.explicit_holds == 0 && lock.only_intends()) return false;
   // In a page, readers are in the way of certifiers alone.
   const bool writers_only = entry.granule.level == Level::page && !lock.certified;
   return std::ranges::any_of(writers_only ? entry.writers : entry.holds, [&](const Hold* hold) {
     const auto serial = hold->locker != &locker ? conflict(lock, hold->lock) : std::nullopt;
-    return serial && !hold->locker->released_ &&
-           (hold->lock.certified || !passes(locker, entry, lock, hold->lock)) &&
-           visit(Blocker{hold->locker, object_in(entry.granule, *serial), hold->since});
+    if (!serial || hold->locker->released_) return false;
+    if (hold->lock.certified || !passes(locker, entry, lock, hold->lock))
+      return visit(Blocker{hold->locker, object_in(entry.granule, *serial), hold->since});
+    if (scan != nullptr) scan->passed_over = true;
+    return false;
   });
 }
 
@@ -118,6 +133,16 @@ std::vector<Blocker> LockTable::holders_blocking(const Locker& locker) {
     });
   });
   return holders;
+}
+
+bool LockTable::has_stalled(Granule granule, std::size_t count) const {
+  const Slot* slot = find_in(slots_, granule);
+  if (slot == nullptr || !slot->entry) return false;
+  const Entry& entry = *slot->entry;
+  if (entry.holds.size() + entry.readers.size() < count) return false;
+  steps_taken += entry.holds.size();
+  const auto is_stalled = [](const Hold* hold) { return hold->locker->stalled(); };
+  return entry.readers.size() + std::ranges::count_if(entry.holds, is_stalled) >= count;
 }
 
 const Locker* LockTable::successor(const Locker& locker) {
@@ -206,7 +231,7 @@ std::vector<Blocker> LockTable::find_deadlock(Locker& locker) {
     });
     const bool is_new = like == earlier.end();
     Scan scan{is_new ? 0 : (*like)->ticket};
-    if ((is_new && any_holder(*wait.locker, *wait.entry, wait.lock, reach)) ||
+    if ((is_new && any_holder(*wait.locker, *wait.entry, wait.lock, reach, &scan)) ||
         any_waiter(*wait.locker, *wait.entry, wait.lock, wait.ticket, reach, &scan)) {
       return true;
     }

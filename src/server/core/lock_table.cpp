@@ -37,6 +37,7 @@ bool LockTable::acquire(Locker& locker, Granule granule, const Lock& lock, Time 
     if (!queued) {
       enqueue(locker.waits_.emplace_back(Wait{&locker, &entry, lock}));
       unsettle(locker.waits_.back());
+      if (locker.stalled()) ++stalled_;
     }
     return false;
   }
@@ -61,7 +62,7 @@ std::optional<ObjectId> LockTable::overwritten(const Locker& reader, PageId page
 std::optional<ObjectId> LockTable::being_certified(const Locker& reader, PageId page,
                                                    const ObjectSet& read, Changes changes) const {
   const auto bars = [&](const Locker& writer) {
-    return writer.certifying_ && !(writer.lenient_ && reader.quick_) && changes(writer, page);
+    return writer.certifying_ && !lets_pass(writer, reader) && changes(writer, page);
   };
   const Slot* slot = find_in(slots_, Granule::of(page));
   if (slot == nullptr) return std::nullopt;
@@ -71,8 +72,8 @@ std::optional<ObjectId> LockTable::being_certified(const Locker& reader, PageId 
     return std::nullopt;
   }
   for (const Wait* wait : slot->entry->barring) {
-    if (!bars(*wait->locker)) continue;
-    if (const auto serial = read.overlap(wait->lock.write.objects)) return object_id(page, *serial);
+    const auto serial = read.overlap(wait->lock.write.objects);
+    if (serial && bars(*wait->locker)) return object_id(page, *serial);
   }
   return std::nullopt;
 }
@@ -99,6 +100,7 @@ bool LockTable::await_certification(Locker& locker, std::size_t most) {
     check(!locker.waiting(), "a locker certifies only once it has all its locks");
     locker.waits_.reserve(locker.holds_.size());  // The queues point at them.
     locker.certifying_ = true;
+    ++stalled_;
   }
   for (Hold* hold : next_holds(locker, most)) {
     if (hold->lock.write.empty() || hold->granule.level == Level::neighbourhood) continue;
@@ -381,6 +383,7 @@ void LockTable::insert(Queue& queue, Wait& wait) {
 
 void LockTable::stop_waiting(Locker& locker) {
   if (!locker.waiting()) return;
+  if (locker.stalled()) --stalled_;
   for (const Wait& wait : locker.waits_) {
     for (Queue* queue : {&wait.entry->queue, &wait.entry->barring, &wait.entry->readers}) {
       const auto place = std::ranges::lower_bound(*queue, wait.ticket, {}, &Wait::ticket);

@@ -63,6 +63,7 @@ struct Blocker {
 // 9. Most granules only ever have one holder. So an entry, with its queues, is made only when a
 //    second locker comes. Until then the holder changes its hold without a look at the table.
 // 10. While an object's writer is lenient, neither it nor its relay holds back a quick reader.
+// 11. Nor does a certifier hold back a reader that it already awaits, which would be a deadlock.
 class LockTable {
  public:
   static constexpr std::size_t unlimited = std::numeric_limits<std::size_t>::max();
@@ -120,6 +121,11 @@ class LockTable {
   [[nodiscard]] static std::vector<Blocker> find_deadlock(Locker& locker);
   // The ids of waiters that may have become unblocked.
   [[nodiscard]] std::vector<std::uint64_t> take_woken() { return std::exchange(woken_, {}); }
+
+  // The lockers that wait to read or to certify. One that queues to write has a turn coming.
+  [[nodiscard]] std::size_t stalled() const { return stalled_; }
+  // Whether `count` of those hold or await the granule.
+  [[nodiscard]] bool has_stalled(Granule granule, std::size_t count) const;
 
   [[nodiscard]] std::size_t size() const { return slots_.size(); }
   [[nodiscard]] std::uint64_t grants() const { return grants_; }
@@ -212,7 +218,9 @@ class LockTable {
   // The rest are in lock_search.cpp.
   [[nodiscard]] static bool must_wait(const Locker& locker, const Entry& entry, const Lock& lock,
                                       std::uint64_t ticket);
-  // Whether rule 10 lets `lock` pass `other`, with which it conflicts.
+  // By rules 10 and 11.
+  [[nodiscard]] static bool lets_pass(const Locker& writer, const Locker& reader);
+  // Whether those let `lock` pass `other`, with which it conflicts.
   [[nodiscard]] static bool passes(const Locker& locker, const Entry& entry, const Lock& lock,
                                    const Lock& other);
   [[nodiscard]] static bool may_be_in_cycle(const Locker& locker);
@@ -221,7 +229,8 @@ class LockTable {
   // These call `visit(Blocker)` until it returns true, and say whether it did. Waiters are visited
   // from the nearest to the front of the queue. One that is not queued has ticket 0.
   template <class Visit>
-  static bool any_holder(const Locker& locker, const Entry& entry, const Lock& lock, Visit visit);
+  static bool any_holder(const Locker& locker, const Entry& entry, const Lock& lock, Visit visit,
+ Scan* scan = nullptr);
   template <class Visit>
   static bool any_waiter(const Locker& locker, const Entry& entry, const Lock& lock,
                          std::uint64_t ticket, Visit visit, Scan* scan = nullptr);
@@ -233,6 +242,7 @@ class LockTable {
   HashMap<Granule, Slot> slots_;
   std::vector<std::uint64_t> woken_;
   std::uint64_t grants_ = 0;
+  std::size_t stalled_ = 0;
 };
 
 // A transaction, as the lock table knows it. Release it before destroying it.
@@ -271,6 +281,10 @@ class Locker {
   [[nodiscard]] LockTable::Hold* hold_on(Granule granule) const {
     const auto* hold = find_in(holds_, granule);
     return hold != nullptr ? hold->get() : nullptr;
+  }
+
+  [[nodiscard]] bool stalled() const {
+    return certifying_ || (!waits_.empty() && waits_[0].lock.write.empty());
   }
 
   std::uint64_t id_;

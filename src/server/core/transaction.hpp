@@ -82,6 +82,8 @@ struct Transaction : Locker {
   bool wrote = false;               // An X lock alone does not say so.
   std::size_t late_tree_pages = 0;  // Since it has had enough locks to take whole files.
   bool runnable = false;
+  bool has_asked = false;  // For a lock.
+  bool started = false;  // It has read under a lock, or been granted one to read under.
   bool search_for_deadlock = false;
   Time waiting_since;
   Granule awaited;               // The last that it queued for,
@@ -116,6 +118,12 @@ struct Transaction : Locker {
   [[nodiscard]] bool queues_for_turn() const {
     return phase == Phase::running && !yields &&
            !steps.front().wanted[steps.front().granted].lock.write.empty();
+  }
+
+  // Whether it waits to read, and its client has yet to be given anything to work on.
+  [[nodiscard]] bool waits_to_start() const {
+    return !started && phase == Phase::running && waiting() &&
+           steps.front().wanted[steps.front().granted].lock.write.empty();
   }
 
   template <class Each>

@@ -8,9 +8,14 @@
 #include "base/steps.hpp"
 
 namespace strake::core {
+FILE* tr(){static FILE*f=[]{auto*p=getenv("TR");FILE*f=fopen(p?p:"/dev/null","w");setvbuf(f,(char*)malloc(1<<20),_IOFBF,1<<20);return f;}();return f;} //TR
+double ms(Duration d){return std::chrono::duration<double,std::milli>(d).count();} //TR
+long us(Duration d){return d.count()/1000;} long at(){return us(LeaseClock::now().time_since_epoch());} //TR
 namespace {
 
 using Phase = Transaction::Phase;
+
+const unsigned restarts_to_wait_unlocked = knob("BARE", 4);
 
 std::size_t weight_of(const protocol::PageRequest& request) {
   const std::size_t known = request.base ? request.base->known.ranges().size() : 0;
@@ -120,6 +125,8 @@ void Transactions::lock_reads(Transaction& transaction, std::span<protocol::Page
     locks_.impose(transaction, page, lock, now);
     escalate(transaction, page, transaction.lock_count() > before);
   }
+  if (!reads.empty() && !std::exchange(transaction.started, true) && transaction.has_asked)
+    wake(transaction.id());  // Load control may be holding it back.
   // The locks that its step has taken may now stand for these reads.
   if (!reads.empty() && !transaction.steps.empty() && transaction.steps.front().granted > 0)
     transaction.steps.front().may_restart = false;
@@ -182,6 +189,10 @@ void Transactions::recount(Transaction& transaction) {
 }
 
 bool Transactions::acquire(Transaction& transaction, Time now) {
+  if (load_control_.holds_back(transaction)) {
+    transaction.timeline.enter(Timeline::Stage::locks, now);
+    return false;
+  }
   Transaction::Step& step = transaction.steps.front();
   const std::size_t enough = step.granted + settings_.steps_per_turn;
   for (; step.granted < step.wanted.size(); ++step.granted) {
@@ -197,6 +208,7 @@ bool Transactions::acquire(Transaction& transaction, Time now) {
         !transaction.waiting() && covered_from_above(transaction, wanted.granule, wanted.lock);
     wanted.first = transaction.lock_on(wanted.granule) == nullptr;
     if (!covered && !acquire_one(transaction, wanted, now)) {
+      if (wait_unlocked(transaction, now)) return false;
       recount(transaction);
       review(transaction, now);
       return false;
@@ -239,7 +251,23 @@ bool Transactions::restart_step(Transaction& holder, std::optional<ObjectId> hel
   return true;
 }
 
+// A crowd that waited for one writer with its other locks in hand would be in every other writer's
+// way. It asks first for the lock that it lacked, so that it has the next turn there.
+bool Transactions::wait_unlocked(Transaction& waiter, Time now) {
+  Transaction::Step& step = waiter.steps.front();
+  const auto lacked = step.wanted.begin() + static_cast<std::ptrdiff_t>(step.granted);
+  if (step.granted == 0 || !waiter.waits_to_start() ||
+      !restart_step(waiter, std::nullopt, restarts_to_wait_unlocked, now)) {
+    return false;
+  }
+  probe<"reader waited with no locks">();
+  std::rotate(step.wanted.begin(), lacked, lacked + 1);
+  wake(waiter.id());
+  return true;
+}
+
 void Transactions::note_wait(Transaction& waiter, Time now) const {
+fprintf(tr(),"W %ld %u %d %ld %u %d\n",at(),waiter.retries,(int)waiter.phase,us(now-waiter.waiting_since),waiter.awaited.id,(int)waiter.awaited.level*10+!waiter.steps.front().wanted[waiter.steps.front().granted].lock.write.empty()); //TR
   waiter.delays.add(waiter.waiting_since, now - waiter.waiting_since, settings_.longest_patience);
 }
 
@@ -328,6 +356,7 @@ void Transactions::abort(Transaction& transaction, const Failure& failure) {
 }
 
 void Transactions::withdraw(Transaction& transaction, const Failure& failure) {
+fprintf(tr(),"A %ld %u %d %ld %u %u %zu %s\n",at(),transaction.retries,(int)transaction.phase,us(LeaseClock::now()-transaction.born),page_of(failure.object),serial_of(failure.object),transactions_.size(),failure.message.find("too long")!=std::string::npos?(transaction.waiting()?"overruled-waiting":"overruled"):failure.message.find("deadl")!=std::string::npos?"deadlock":failure.message.find("changed after")!=std::string::npos?"stale":"ended"); //TR
   check(transaction.phase != Phase::logged, "C11: a transaction in the log cannot lose");
   if (transaction.aborted) *transaction.aborted = true;
   const Session& session = *sessions_.find(transaction.session);
@@ -344,6 +373,7 @@ void Transactions::withdraw(Transaction& transaction, const Failure& failure) {
 
 void Transactions::end(Transaction& transaction) {
   forget_absences(transaction);
+  load_control_.release(transaction);
   const bool cleared = clear_away(transaction);
   redo_bytes_ -= transaction.redo_bytes;
   if (Session* session = sessions_.find(transaction.session)) {
@@ -399,6 +429,9 @@ Transaction* Transactions::next_runnable() {
 
 void Transactions::on_timer(Time now) {
   std::erase_if(ended_, [&](const auto& transaction) { return clear_away(*transaction); });
+  for (std::size_t i = 0; i < settings_.starts_per_turn; ++i) {
+    if (const Transaction* next = load_control_.take_next(now)) wake(next->id());
+  }
   if (now < next_review_) return;
   next_review_ = never;
   std::erase_if(reviews_, [&](const auto& review) {

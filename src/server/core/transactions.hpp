@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "core/callbacks.hpp"
+#include "core/load_control.hpp"
 #include "core/space_map.hpp"
 #include "core/transaction.hpp"
 
@@ -68,7 +69,7 @@ class Transactions {
   // A transaction that may be able to go on.
   [[nodiscard]] Transaction* next_runnable();
   void on_timer(Time now);
-  [[nodiscard]] Time next_timer() const { return ended_.empty() ? next_review_ : Time{}; }
+  [[nodiscard]] Time next_timer() const { return ended_.empty() ? std::min(next_review_, load_control_.next_timer()) : Time{}; }
 
   [[nodiscard]] LockTable& locks() { return locks_; }
   [[nodiscard]] const LockTable& locks() const { return locks_; }
@@ -105,6 +106,8 @@ class Transactions {
   // whether it did: not after `most` times, nor if it would keep what is `held`.
   [[nodiscard]] bool restart_step(Transaction& holder, std::optional<ObjectId> held, unsigned most,
                                   Time now);
+  // Likewise for one that must wait to read before it has started.
+  [[nodiscard]] bool wait_unlocked(Transaction& waiter, Time now);
   // As it leaves a queue.
   void note_wait(Transaction& waiter, Time now) const;
   // Brings its session's totals up to date.
@@ -145,6 +148,7 @@ class Transactions {
   const SpaceMap& space_;
   Callbacks& callbacks_;
   LockTable locks_{settings_.longest_patience};
+  LoadControl load_control_{settings_, locks_};
   HashMap<std::uint64_t, std::unique_ptr<Transaction>> transactions_;
   std::vector<std::unique_ptr<Transaction>> ended_;  // And not yet cleared away.
   HashMap<tree::KeyPrint, SmallVector<Transaction*, 1>> absences_;

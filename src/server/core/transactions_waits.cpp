@@ -46,6 +46,7 @@ void Transactions::end_wait_within(Transaction& holder, Transaction& waiter, Obj
 void Transactions::review(Transaction& waiter, Time now) {
   waiter.timeline.enter(Timeline::Stage::locks, now);
   Time next = never;
+  bool made_way = false;
   std::vector<std::pair<std::uint64_t, ObjectId>> overruled;
   for (const Blocker& blocker : LockTable::watch(waiter)) {
     Transaction& holder = owner(blocker);
@@ -68,12 +69,12 @@ void Transactions::review(Transaction& waiter, Time now) {
     }
     if (encloses(holder, waiter)) return end_wait_within(holder, waiter, blocker.object);
     // One that is ready to commit does not wait for one that is waiting to begin.
-    if (waiter.phase != Phase::running && make_way(waiter, blocker, restarts_for_others, now))
-      return;
-    if (const Time safe = safe_until(holder, *blocker.held_since, waiter, now); now < safe) {
+    if (waiter.phase != Phase::running && make_way(waiter, blocker, restarts_for_others, now)) {
+      made_way = true;
+    } else if (const Time safe = safe_until(holder, *blocker.held_since, waiter, now); now < safe) {
       next = std::min(next, safe);
     } else if (make_way(waiter, blocker, restarts_for_itself, now)) {
-      return;
+      made_way = true;
     } else if (waiter.yields) {
       return abort(waiter, {Cause::conflict, "it gave way to another transaction", blocker.object});
     } else {
@@ -81,7 +82,7 @@ void Transactions::review(Transaction& waiter, Time now) {
     }
   }
   for (const auto& [id, object] : overruled) overrule(id, waiter, object, now);
-  if (!overruled.empty()) return wake(waiter.id());
+  if (made_way || !overruled.empty()) return wake(waiter.id());
   if (next != never) wake_at(waiter.id(), next);
   if (waiter.search_for_deadlock) look_for_deadlock(waiter, now);
 }

@@ -1,0 +1,46 @@
+#pragma once
+#include <list>
+
+#include "core/settings.hpp"
+#include "core/transaction.hpp"
+
+namespace strake::core {
+
+// Keeps a backlog of updates out of the lock table. Were they all to start, each write of an object
+// that most of them read would wait for them all, and have most of them run again. That work would
+// keep the backlog up for good. This steers waits, never answers.
+//
+// 1. A page is jammed when a crowd of updates that hold or await it are all stalled.
+// 2. An update that holds nothing, and asks for a jammed page, waits in one line. The page counts
+//    as jammed for as long as any waits there for it.
+// 3. The line moves a little in each turn of the timer, so no faster than the server serves those
+//    that have started. While many are stalled it only creeps.
+class LoadControl {
+ public:
+  LoadControl(const Settings& settings, const LockTable& locks)
+      : settings_(settings), locks_(locks) {}
+
+  // For a transaction that has a step to take. Says whether it waits in the line.
+  [[nodiscard]] bool holds_back(Transaction& transaction);
+  // Takes it out of the line, if it is there.
+  void release(Transaction& transaction);
+  // The one that may start in this turn of the timer, or null.
+  [[nodiscard]] Transaction* take_next(Time now);
+  [[nodiscard]] Time next_timer() const;
+
+ private:
+  [[nodiscard]] std::optional<PageId> jammed_page_for(const Transaction& transaction) const;
+
+  const Settings& settings_;
+  const LockTable& locks_;
+  std::list<Transaction*> line_;
+  struct Place {
+    std::list<Transaction*>::iterator in_line;
+    PageId page = 0;
+  };
+  HashMap<std::uint64_t, Place> places_;
+  HashMap<PageId, std::size_t> jammed_;  // How many wait for each.
+  Time last_start_;
+};
+
+}  // namespace strake::core
