@@ -7,6 +7,7 @@ db=os.environ.get('DB',S+'/data/db')
 def run(case,n):
     words=shlex.split(case); env=dict(os.environ)
     while '=' in words[0]: k,v=words.pop(0).split('='); env[k]=v
+    if env.get('NEW'): subprocess.run(['rm','-rf',db])
     if not os.path.exists(db): os.makedirs(os.path.dirname(db),exist_ok=True); subprocess.run([B+'/strake','init',db],capture_output=True)
     senv=dict(env)
     if env.get('F','250')!='0': senv|={'LD_PRELOAD':B+'/strake_slow_force.so','STRAKE_FORCE_US':env.get('F','250')}
@@ -18,6 +19,7 @@ def run(case,n):
         env['STRAKE_URL']=subprocess.check_output([B+'/strake','url',db,'--address',m[1]],text=True).strip()
         print('==',case,flush=True)
         if words[0]=='load': subprocess.run(['taskset','-c',CC,B+'/strake-bench',*words],env=env); return
+        if env.get('NEW'): subprocess.run(['taskset','-c',CC,B+'/strake-bench','load',words[0],'--objects','20000000'],env=env,capture_output=True)
         b=subprocess.Popen(['taskset','-c',CC,B+'/strake-bench','run',*words,'--json','--server-pid',str(sv.pid)],env=env,stdout=open(f'{S}/{tag}{n}.json','w'),stderr=subprocess.PIPE,text=True)
         st0=int(open('/proc/stat').readline().split()[8]); last=None; i=0; perf=None
         for line in b.stderr:

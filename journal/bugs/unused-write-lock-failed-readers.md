@@ -19,7 +19,8 @@ All three failures that were traced were of a header under a certified lock. The
 **Test.** `UnusedWriteLock.FailsNoReaderOfARetainedCopyWhileItsCommitIsForced` failed without the fix.
 
 **Left.** Upkeep can still fail an update if it really moves a key whose read from a tracked leaf is yet to
-be disclosed. That is known from reading the code, and was not seen.
+be disclosed. A later script showed that: an update looked a key up, another client bound twelve keys of 1 KB into that leaf,
+and the split cost the update its commit.
 
 The same test also got "the commit was not answered" twice in 64 runs, on builds that lacked 568acac, whose bug ended sessions in just that way.
 With both fixes it passed 120 runs of 120 under load.

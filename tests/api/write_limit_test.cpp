@@ -41,6 +41,26 @@ TEST_F(WriteLimit, R3NorDoSmallOnes) {
   EXPECT_THROW(tx.create(file, bytes_of(std::string(1 << 20, 'w'))), LimitExceeded);
 }
 
+TEST_F(WriteLimit, KeysThatWereBoundWithinItAreCommitted) {
+  for (const int count : {1, 600}) {
+    const auto key = [](int number) { return std::to_string(number) + std::string(1000, 'k'); };
+    const ObjectId id = create("part");
+    const IndexId index =
+        db.update([&](Transaction& tx) { return tx.create_index(std::to_string(count)); });
+    Transaction tx = db.begin();
+    for (int i = 0; i < count; ++i) tx.bind(index, key(i), id);
+    for (std::size_t size = 64 << 20; size > 0;) {
+      try {
+        tx.create(file, bytes_of(std::string(size, 'w')));
+      } catch (const LimitExceeded&) {
+        size /= 2;
+      }
+    }
+    ASSERT_NO_THROW(tx.commit());
+    EXPECT_EQ(other.view([&](View& view) { return view.lookup(index, key(0)); }), id);
+  }
+}
+
 TEST_F(WriteLimit, R3OneClaimMayTakeAllThatAConnectionMay) {
   std::vector<ObjectId> ids(200'001);
   db.update([&](Transaction& tx) {

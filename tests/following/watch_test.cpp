@@ -115,8 +115,9 @@ TEST_F(Watching, OneThatIsNotAskedFallsBehindAndLeavesTheServer) {
 TEST_F(Watching, ACommitPastTheBacklogIsAReread) {
   Watch watch = reader.watch(file);
   create_many(2 * limits::watch_backlog + 2);
-  EXPECT_EQ(status()["counters"]["watch_lapses"], 1);
   expect_reread_and_then_changes(watch);
+  // The server gives a watch up when its news is due, which may be after the commit has returned.
+  EXPECT_EQ(status()["counters"]["watch_lapses"], 1);
 }
 
 TEST_F(Watching, ARestartIsAReread) {

@@ -28,10 +28,13 @@ namespace strake::test {
 class Faults {
  public:
   [[nodiscard]] Command wrapper() const {
-    const char* asan = std::getenv("ASAN_OPTIONS");  // NOLINT(concurrency-mt-unsafe)
-    return {"env", std::string("LD_PRELOAD=") + STRAKE_FAULTS,
+    const auto prepend = [](const std::string& variable, const char* item) {
+      const char* rest = std::getenv(variable.c_str());  // NOLINT(concurrency-mt-unsafe)
+      return variable + '=' + item + ':' + (rest != nullptr ? rest : "");
+    };
+    return {"env", prepend("LD_PRELOAD", STRAKE_FAULTS),
             "STRAKE_TEST_FAULTS=" + folder_.path().string(),
-            std::string("ASAN_OPTIONS=verify_asan_link_order=0:") + (asan != nullptr ? asan : "")};
+            prepend("ASAN_OPTIONS", "verify_asan_link_order=0")};
   }
 
   void turn_on(const char* fault, std::int64_t value = 1) const {

@@ -62,18 +62,17 @@ TEST_F(CacheUpkeep, AsksLessAndLessOftenWhileItIsRefused) {
 }
 
 TEST_F(CacheUpkeep, GivesUpAllThatItRetainsAfterManyCallbacks) {
+  std::vector<int> released_after;
+  for (int callbacks = 1; callbacks <= 16; ++callbacks) {
+    upkeep.on_callback();
+    if (upkeep.take_wish_to_release_all()) released_after.push_back(callbacks);
+  }
+  EXPECT_THAT(released_after, testing::ElementsAre(5, 12, 16));
   copy.standing = Standing::retained;
-  const auto call_back = [&](int times) {
-    for (int i = 0; i < times; ++i) upkeep.on_callback();
-    upkeep.untrack_idle(commit);
-  };
-  call_back(6);
-  EXPECT_EQ(copy.standing, Standing::retained);
-  call_back(6);
-  EXPECT_THAT(cache.take_evicted(1), testing::ElementsAre(page));
-  const auto requests = take_requests();
-  ASSERT_EQ(requests.size(), 1U);
-  EXPECT_EQ(requests[0].keep, Keep::tracked);
+  cache.release_all(1);
+  EXPECT_EQ(copy.standing, Standing::unretained);
+  EXPECT_THAT(cache.take_evicted(1), testing::IsEmpty());
+  EXPECT_THAT(take_requests(), testing::IsEmpty());
 }
 
 TEST_F(CacheUpkeep, RetainsNothingAmidChangesUntilTheyStop) {

@@ -276,7 +276,8 @@ TEST_F(Gathering, ANoticeOfManyScatteredObjectsToManyHoldersNamesTheWholePage) {
   coherence::Mailbox mailbox(visible, {.unseen_changes = 8}, {});
   PageRedo redo{.page = page_of(p)};
   for (Serial serial = 0; serial < 1000; ++serial) redo.objects.add(2 * serial);
-  EXPECT_FALSE(mailbox.post_change(redo, newest(), /*holders=*/1000));
+  const coherence::Mailbox::Notice notice{.redo = &redo, .holders = 1000};
+  EXPECT_EQ(mailbox.post_notices({&notice, 1}, 1, newest()), 0U);
   EXPECT_TRUE(mailbox.compose(0).value().notices.changes.at(0).objects.is_all());
 }
 

@@ -87,6 +87,63 @@ TEST_F(OwnWaits, T17AFarReaderFinishesAndHoldsUpNoNearOne) {
   writer.get();
 }
 
+// A far update reads p, on a page that keeps changing, and a near one writes p meanwhile.
+class FarReaders : public OwnWaits {
+ protected:
+  FarReaders() {
+    for (int round = 0; round < 3; ++round) {
+      for (int change = 0; change < 2; ++change) b.increment(p2);
+      far.update([&](Transaction& txn) { set(txn, r, get(txn, p)); });
+    }
+  }
+
+  // How long the near one took.
+  Duration write_during(const Action& distant_update) {
+    auto distant = a.start(distant_update);
+    pass(25ms);
+    const Duration took = timed([&] { b.increment(p); });
+    distant.get();
+    return took;
+  }
+
+  Database far = connect_from_afar();
+};
+
+TEST_F(FarReaders, T17HoldUpNoNearWriterInTheirFirstRun) {
+  int runs = 0;
+  const auto copy_p = [&](Transaction& txn) {
+    ++runs;
+    set(txn, r, get(txn, p));
+  };
+  EXPECT_LT(write_during([&] { far.update(copy_p); }), moment);
+  EXPECT_EQ(runs, 2);
+  EXPECT_EQ(truth(r), "1");
+}
+
+TEST_F(FarReaders, LockIfNobodyWouldRunThemAgain) {
+  write_during([&] {
+    Transaction txn = far.begin();
+    set(txn, r, get(txn, p) + " seen");
+    txn.commit();
+  });
+  EXPECT_EQ(truth(r), "0 seen");
+}
+
+TEST_F(FarReaders, GoBackToLockingIfTheyKeepLosing) {
+  constexpr int edits = 12;
+  int runs = 0;
+  for (int edit = 0; edit < edits; ++edit) {
+    for (int change = 0; change < 2; ++change) b.increment(p2);
+    write_during([&] {
+      far.update([&](Transaction& txn) {
+        ++runs;
+        set(txn, r, get(txn, p));
+      });
+    });
+  }
+  EXPECT_LE(runs, edits + 5);
+}
+
 TEST_F(OwnWaits, T26AQueueDoesNotOverruleAHolderThatIsQueuingItself) {
   constexpr std::size_t size = 16;
   std::deque<Actor> crowd;

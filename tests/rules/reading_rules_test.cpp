@@ -1,4 +1,6 @@
 // The rules for caches that a client keeps.
+#include <ranges>
+
 #include "engine/page_cache.hpp"
 #include "engine/session.hpp"
 #include "rules/cache_stage.hpp"
@@ -54,6 +56,26 @@ TEST_F(N8, APartIsNotCachedUntilTheServerHasSeenItsPagesEviction) {
   EXPECT_EQ(cache.merge(tracked_part(p), {}), nullptr);
   cache.note_seen(5);
   EXPECT_NE(cache.merge(tracked_part(p), {}), nullptr);
+}
+
+TEST_F(N8, APartIsNotRetainedUntilTheServerHasSeenThatAllWereGivenUp) {
+  client::PageCache cache(limits::mib);
+  protocol::PageReply part = tracked_part(p);
+  part.standing = protocol::Standing::retained;
+  cache.release_all(5);
+  cache.note_seen(4);
+  EXPECT_EQ(cache.merge(part, {})->standing, protocol::Standing::unretained);
+  cache.note_seen(5);
+  EXPECT_EQ(cache.merge(part, {})->standing, protocol::Standing::retained);
+}
+
+TEST_F(N8, AClientThatHasGivenUpAllItRetainedIsToldOfChangesAndNotCalledBack) {
+  const std::vector ids(objects.many.begin(), objects.many.begin() + 10);
+  a.retain(ids);
+  const std::uint64_t before = counter("callbacks");
+  for (const ObjectId id : ids) b.write({id}, "1");
+  EXPECT_EQ(counter("callbacks"), before + 5);
+  for (const ObjectId id : ids | std::views::reverse) EXPECT_EQ(a.read(id), "1");
 }
 
 using N9 = RaceStage;

@@ -103,6 +103,44 @@ TEST_F(Reservations, ThatStillWaitKeepNoCommitWaiting) {
   EXPECT_EQ(truth(p), "3");
 }
 
+TEST_F(Reservations, ThatKeepMakingWayStillReachTheHeadOfALongQueue) {
+  constexpr int size = 12;
+  bool busy = true;
+  std::deque<Actor> crowd;
+  std::vector<Pending<void>> loops;
+  const auto keep_on = [&](Actor& actor, std::function<void()> edit) {
+    loops.push_back(actor.start([&, edit = std::move(edit)] {
+      while (busy) edit();
+    }));
+  };
+  bool ready = false;
+  auto rerun = start_losing(a, {p, q}, [&](Transaction& txn) {
+    std::ignore = scheduler.wait_until([&] { return ready; }, 1min);
+    raise_all(txn, std::array{p, q});
+  });
+  await_rerun();
+  for (int i = 0; i < size; ++i) {
+    Actor& actor = crowd.emplace_back(world, std::to_string(i));
+    keep_on(actor, [&] {
+      actor.db.update([&](Transaction& txn) {
+        txn.read_for_update(q);
+        pass(5 * moment);
+        set(txn, q, "1");
+      });
+    });
+  }
+  keep_on(b, [&] {
+    b.increment(p);
+    pass(moment);
+  });
+  ready = true;
+  const Duration took = timed([&] { std::ignore = rerun.done_within(1min); });
+  busy = false;
+  for (auto& loop : loops) loop.get();
+  rerun.get();
+  EXPECT_LT(took / 1ms, 1000);  // The queue takes a quarter of that.
+}
+
 TEST_F(Reservations, AreNotMadeForWorkThatTakesLong) {
   auto rerun = start_losing(
       a, {p, q},
@@ -119,6 +157,18 @@ TEST_F(Reservations, AreNotMadeForWorkThatTakesLong) {
   EXPECT_EQ(truth(q), "6");
 }
 
+TEST_F(Reservations, DefeatNoReaderOfWhatTheRerunLeavesAlone) {
+  auto rerun = start_losing(a, {p, p2, q}, [&](Transaction& txn) {
+    raise_all(txn, std::array{p});
+    pass(4 * moment);
+  });
+  await_rerun();
+  Transaction reader = b.db.begin();
+  set(reader, r, get(reader, p2) + get(reader, q));
+  rerun.get();
+  EXPECT_NO_THROW(reader.commit());
+}
+
 TEST_F(Reservations, NeverMakeANestedUpdateAMisuse) {
   start_losing(a, {p, q}, [&](Transaction& txn) {
     set(txn, r, get(txn, r) + "1");
@@ -126,6 +176,21 @@ TEST_F(Reservations, NeverMakeANestedUpdateAMisuse) {
   }).get();
   EXPECT_EQ(truth(q), "inner");
   EXPECT_EQ(truth(r), "01");
+}
+
+TEST_F(Reservations, AreNotTakenAgainByTheCommitOfAnOverruledReader) {
+  auto rerun = start_losing(a, {p, q}, [&](Transaction& txn) {
+    txn.read(p);
+    pass(2s);
+  });
+  await_rerun();
+  b.write({p}, "5");
+  Transaction writer = b.db.begin();
+  set(writer, q, "5");
+  b.exchange();
+  rerun.get();
+  EXPECT_EQ(runs, 2);
+  EXPECT_NO_THROW(writer.commit());
 }
 
 TEST_F(Reservations, OfACrowdInDifferentOrdersAllWin) {

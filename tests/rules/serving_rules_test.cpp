@@ -205,7 +205,9 @@ TEST_F(N5, AMessageCarriesTheNoticesUpToItsStateAndNoneLater) {
   const auto commit = [&](ObjectId id) {
     b.write({id}, "1");
     Snapshot state = server.store().newest();
-    EXPECT_TRUE(mailbox.post_change({.page = page_of(id)}, state.commit()));
+    const PageRedo redo{.page = page_of(id)};
+    const coherence::Mailbox::Notice notice{.redo = &redo, .holders = 1};
+    EXPECT_EQ(mailbox.post_notices({&notice, 1}, 1, state.commit()), 1U);
     return state;
   };
   const Snapshot first = commit(p);

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "coherence/copy_table.hpp"
+#include "model/branch.hpp"
 #include "rules/raw_client.hpp"
 #include "rules/stage.hpp"
 
@@ -49,6 +50,28 @@ TEST_F(Guests, E20CannotPassAWriterWithReadsOfPagesThatTheyNeverHad) {
     claim_to_have_read();
   }
   EXPECT_TRUE(write.done());
+}
+
+TEST_F(Guests, CannotPassAWriterByTrades) {
+  const IndexId index = a.db.update([](Transaction& txn) { return txn.create_index("keys"); });
+  const PageId leaf = page_of(q);
+  protocol::Key key = 0;
+  const auto trade = [&] {
+    guest.ask(protocol::Ping{});
+    ++key;
+    guest.ask(protocol::Ping{},
+              {.begun = {{.key = key, .retries = 5}},
+               .progress = {{.key = key,
+                             .read = {{leaf, ObjectSet(tree::header_serial)}},
+                             .trades = {{leaf, static_cast<PageId>(index), {1}}}}}});
+  };
+  trade();
+  auto drop = a.start([&] { a.db.update([](Transaction& txn) { txn.drop_index("keys"); }); });
+  for (int i = 0; i < 8; ++i) {
+    pass(settings.longest_patience / 4);
+    trade();
+  }
+  EXPECT_TRUE(drop.done());
 }
 
 TEST_F(Guests, E20CannotWinDeadlocksByTheAgeThatTheyState) {

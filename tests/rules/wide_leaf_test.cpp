@@ -21,6 +21,16 @@ class WideLeaf : public Stage {
       for (int i = 0; i < 5000; ++i) txn.bind(index, key(i), p);
     });
   }
+  void import_with_no_split() {
+    Transaction in_the_way = c.db.begin();
+    std::ignore = in_the_way.lookup(index, "absent");
+    c.exchange();
+    c.isolate();  // So it makes no trade.
+    import();
+    c.rejoin();
+    in_the_way.abort();
+    c.exchange();
+  }
   // Says whether a scan of one key, which it rebinds, loses to `change`.
   bool scan_loses(int scanned, const std::function<void(Transaction&)>& change) {
     Transaction edit = a.db.begin();
@@ -38,14 +48,21 @@ class WideLeaf : public Stage {
 };
 
 TEST_F(WideLeaf, E40AScanLocksFewKeysThoughASplitGaveWay) {
-  Transaction in_the_way = c.db.begin();
-  std::ignore = in_the_way.lookup(index, "absent");
-  import();
-  in_the_way.abort();
+  import_with_no_split();
   EXPECT_FALSE(scan_loses(2500, [&](Transaction& txn) {
     for (const int far : {3, 4993}) txn.bind(index, key(far) + "a", p);
   }));
   EXPECT_TRUE(scan_loses(7, [&](Transaction& txn) { txn.bind(index, key(7) + "a", p); }));
+}
+
+TEST_F(WideLeaf, AScanLocksFewKeysThoughItsUpdateHasLookedOneUpThere) {
+  import_with_no_split();
+  Transaction edit = a.db.begin();
+  EXPECT_EQ(edit.lookup(index, key(0)), p);
+  EXPECT_EQ(std::ranges::distance(edit.scan(index, KeyRange::prefix(key(1)))), 1);
+  set(edit, q, "1");
+  b.db.update([&](Transaction& txn) { txn.bind(index, key(4993) + "a", p); });
+  EXPECT_NO_THROW(edit.commit());
 }
 
 TEST_F(WideLeaf, E40OrThoughASplitWasLeftHalfDone) {

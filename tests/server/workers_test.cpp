@@ -133,6 +133,23 @@ TEST_F(Turns, InFrontGoBeforeThoseBehind) {
   EXPECT_EQ(order, "cfhs");
 }
 
+TEST_F(Turns, OfWorkThatHasBegunAlternateWithTheBacklog) {
+  start(1);
+  std::vector<std::shared_ptr<Errand>> tasks;
+  for (const char letter : std::string("ffffbb")) {
+    tasks.push_back(add([this, letter](Errand& /*task*/, Reasons /*reasons*/) {
+      order += letter;
+      ++turns;
+    }));
+  }
+  add([tasks](Errand& /*task*/, Reasons /*reasons*/) {
+    for (std::size_t i = 0; i < tasks.size(); ++i)
+      tasks[i]->continue_later(i < 4 ? Errand::Work::fresh : Errand::Work::begun);
+  })->wake();
+  ASSERT_TRUE(eventually([&] { return turns == 6; }));
+  EXPECT_THAT(order, testing::AnyOf("bfbfff", "fbfbff"));
+}
+
 TEST_F(Turns, BehindGoOnThoughThereIsAlwaysNews) {
   start(1);
   add([](Errand& self, Reasons /*reasons*/) { eventfd_write(self.descriptor(), 1); })->wake();

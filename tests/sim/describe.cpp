@@ -99,7 +99,8 @@ std::string describe(const ClientMessage& message) {
                      message.renew ? " renew" : "") +
          unless_empty("anchored", news.anchored) + unless_empty("begun", news.begun) +
          unless_empty("progress", news.progress) + unless_empty("ended", news.ended) +
-         unless_empty("evicted", news.evicted) + ' ' + Show{}(message.request);
+         unless_empty("evicted", news.evicted) +
+         (news.retains_nothing ? " retains-nothing " : " ") + Show{}(message.request);
 }
 
 std::string describe(const ServerMessage& message) {

@@ -24,6 +24,10 @@ class Absences {
   // With no key, it pins the header.
   [[nodiscard]] HeaderLock note(PageId leaf, PageId root, std::optional<tree::KeyPrint> key);
   [[nodiscard]] bool has_any_in(PageId leaf) const { return leaves_.contains(leaf); }
+  [[nodiscard]] bool is_pinned(PageId leaf) const {
+    const Leaf* noted = find_in(leaves_, leaf);
+    return !allowed_ || (noted != nullptr && noted->header == HeaderLock::pinned);
+  }
   // Nothing if the header is pinned, or there are more keys than `most`.
   [[nodiscard]] std::optional<protocol::Trade> trade(PageId leaf, std::size_t most);
 

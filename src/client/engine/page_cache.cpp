@@ -37,7 +37,7 @@ PageCache::Copy* PageCache::merge(const protocol::PageReply& reply, const Part& 
   bytes_ += copy.image.size();
   if (!reply.covers.empty()) copy.page_size = reply.size;
   copy.version = reply.version;
-  copy.standing = reply.standing;
+  copy.standing = unseen_release_ != 0 ? Standing::unretained : reply.standing;  // N8
   advance_generation();
   return &copy;
 }
@@ -140,13 +140,15 @@ void PageCache::release(PageId page, Copy& copy, CommitNumber horizon) {
   unconfirmed_.push_back(page);
 }
 
-void PageCache::release_all(CommitNumber horizon) {
+void PageCache::release_all(protocol::MessageNumber number) {
   for (auto& [page, copy] : copies_) {
     if (copy.standing != Standing::retained) continue;
     probe<"all retained locks given up">();
-    release(page, copy, horizon);
+    copy.standing = Standing::unretained;
+    copy.usage.quiet_uses = 0;
   }
-  std::ranges::sort(unconfirmed_);  // The server tracks neighbours together.
+  unseen_release_ = number;
+  advance_generation();
 }
 
 void PageCache::trim() {
@@ -176,6 +178,7 @@ std::vector<PageId> PageCache::take_evicted(protocol::MessageNumber number) {
 
 void PageCache::note_seen(protocol::MessageNumber seen) {
   std::erase_if(unseen_evictions_, [&](const Eviction& sent) { return sent.sent_in <= seen; });
+  if (seen >= unseen_release_) unseen_release_ = 0;
   uncachable_ = evicted_;
   for (const Eviction& sent : unseen_evictions_) {
     uncachable_.insert(uncachable_.end(), sent.pages.begin(), sent.pages.end());
@@ -196,6 +199,7 @@ void PageCache::untrack_all(CommitNumber horizon) {
   unconfirmed_.erase(std::ranges::unique(unconfirmed_).begin(), unconfirmed_.end());
   evicted_.clear();
   unseen_evictions_.clear();
+  unseen_release_ = 0;
   advance_generation();
 }
 

@@ -73,7 +73,8 @@ class PageCache {
   void untrack(PageId page, Copy& copy, CommitNumber current_through);
   // Gives up a retained lock, by untracking the copy until the next fetch confirms it.
   void release(PageId page, Copy& copy, CommitNumber horizon);
-  void release_all(CommitNumber horizon);
+  // Gives them all up, as message `number` tells the server. The copies stay tracked.
+  void release_all(protocol::MessageNumber number);
   // Evicts down to the limit.
   void trim();
 
@@ -117,6 +118,7 @@ class PageCache {
   std::vector<Eviction> unseen_evictions_;
   std::vector<PageId> uncachable_;  // Sorted: the pages in both of those, as of note_seen().
   std::vector<PageId> unconfirmed_;
+  protocol::MessageNumber unseen_release_ = 0;  // Of all retained locks. Zero if there is none.
   Guesses guesses_;
   std::size_t capacity_;
   std::size_t bytes_ = 0;

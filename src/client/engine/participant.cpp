@@ -62,6 +62,9 @@ void Participant::start_afresh() {
   footprint_.locking = true;
   footprint_.known = false;
   footprint_.commit_sent = false;
+  footprint_.begin.reserved.clear();
+  footprint_.begin.expected.clear();
+  footprint_.begin.last_loss = {};
   footprint_.overruled.reset();
   footprint_.undisclosed_pages.clear();
 }

@@ -12,11 +12,12 @@ class RetentionAccount {
     balance_ = std::min(balance_ + (spared_an_exchange ? for_an_exchange : 1), most);
     if (spared_an_exchange && !has_settled()) ++spared_;
   }
-  // Says whether callbacks have so outweighed the gains that all that is retained should be given
-  // up, before the rest is called back too. That writes most of the debt off.
+  // Says whether all that is retained should be given up, before the rest is called back too. That
+  // is when the account goes into debt, and whenever half of the debt must be written off.
   bool on_callback() {
+    const bool was_in_debt = in_debt();
     balance_ -= for_a_callback;
-    if (balance_ > -most) return false;
+    if (balance_ > -most) return in_debt() && !was_in_debt;
     balance_ = -most / 2;
     return true;
   }

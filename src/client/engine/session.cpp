@@ -134,6 +134,7 @@ void Session::detach(Footprint& footprint, bool ended) {
   const std::size_t pages = footprint.seen.size() + footprint.holds.size();
   usual_pages_ = std::min(std::max(pages, usual_pages_ * 7 / 8), most_usual_pages);
   upkeep_.account().on_transaction(pages > 0 && !footprint.fetched);
+  if (!footprint.holds.empty()) optimism_.on_end(footprint);
   if (footprint.known && ended) announce_end(footprint.key);
 }
 
@@ -224,6 +225,28 @@ bool Session::needs_only_an_exchange(const Footprint& reader, const PageObjects&
          !(reader.locking && may_be_tree_node(*copy));
 }
 
+std::optional<std::vector<PageRequest>> Session::unlocked(Footprint& update,
+                                                          std::span<const PageRequest> wanted,
+                                                          Time now) {
+  { static const bool off = getenv("NOOPT"); if (off) return std::nullopt; }
+  if (!optimism_.suits(update)) return std::nullopt;
+  std::vector requests(wanted.begin(), wanted.end());
+  for (PageRequest& request : requests) {
+    PageCache::Copy* copy = cache_.find(request.page);
+    if (copy == nullptr || request.objects.empty() || !copy->usage.is_changing(now) ||
+        copy->page_size > 2 * limits::page || may_be_tree_node(*copy) || copy->image.has_stubs() ||
+        contested_.in(request.page, now).overlap(request.objects)) {
+      continue;
+    }
+    if (std::exchange(update.holds[request.page].fetched_unlocked, true)) continue;
+    probe<"far update fetched with no lock">();
+    update.optimistic = true;
+    Upkeep::keep_tracking(*copy);
+    request = {request.page};
+  }
+  return requests;
+}
+
 std::optional<Failure> Session::refusal(const Request& request, std::size_t size) const {
   // Only one page's redo cannot be split. The margin is for the rest of a message with no news.
   if (size > limits::client_frame - limits::kib) {
@@ -272,9 +295,10 @@ ClientMessage Session::tell(Request request, Time now) {
 }
 
 std::optional<ClientMessage> Session::tick(Time now) {
-  // An update that queues for a lock will need its cache as soon as its turn comes.
-  used_lease_ |= !calls_.empty() && now - asked_ > read_lease_ / 2 &&
-                 std::ranges::any_of(open_, &Footprint::locking);
+  // An update that queues for a lock will need its cache as soon as its turn comes, unless it has
+  // given up retaining. Then pings would only load a busy server, and bring notices with no redo.
+  used_lease_ |= !calls_.empty() && !upkeep_.account().in_debt() &&
+                 now - asked_ > read_lease_ / 2 && std::ranges::any_of(open_, &Footprint::locking);
   if (now > next_ping()) return ask(Ping{}, std::make_shared<Call>(), nullptr, now);
   const bool news = std::ranges::any_of(open_, [&](const Footprint* footprint) {
     return footprint->has_news() && now - footprint->began > read_lease_ / 16;
@@ -300,6 +324,8 @@ ClientMessage Session::compose(Request request, Footprint* asker, Time now) {
     if (footprint == asker || footprint->has_news()) disclose(*footprint, message.disclosure, now);
   }
   message.disclosure.ended = std::exchange(ended_, {});
+  message.disclosure.retains_nothing = upkeep_.take_wish_to_release_all();
+  if (message.disclosure.retains_nothing) cache_.release_all(sent_);
   message.disclosure.evicted = cache_.take_evicted(sent_);
   // It does no harm if the server thinks that the rest are still cached.
   if (message.disclosure.evicted.size() > most_news) message.disclosure.evicted.resize(most_news);
@@ -335,6 +361,8 @@ void Session::disclose(Footprint& footprint, Disclosure& disclosure, Time now) c
 
 void Session::prepare(Fetch& fetch, Footprint& reader, Call& call, Time now) {
   reader.fetched = true;
+  if (reader.locking && !reader.known && reader.begin.reserved.empty())
+    reader.begin.expected = habits_.expected();
   call.bulk = fetch.bulk;
   call.owed = fetch.pages;
   if (!fetch.bulk) {

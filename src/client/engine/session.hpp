@@ -3,7 +3,9 @@
 
 #include "engine/contested.hpp"
 #include "engine/footprint.hpp"
+#include "engine/habits.hpp"
 #include "engine/headway.hpp"
+#include "engine/optimism.hpp"
 #include "engine/upkeep.hpp"
 #include "model/limits.hpp"
 
@@ -124,6 +126,10 @@ class Session {
   [[nodiscard]] std::uint64_t id() const { return id_; }
   [[nodiscard]] Duration lease() const { return session_lease_; }
   [[nodiscard]] const Contested& contested() const { return contested_; }
+  [[nodiscard]] Habits& habits() { return habits_; }
+  // The requests with fewer locks, if Optimism would have the update do without some.
+  [[nodiscard]] std::optional<std::vector<protocol::PageRequest>> unlocked(
+      Footprint& update, std::span<const protocol::PageRequest> wanted, Time now);
   // As of the last pages that came, so nothing in the cache refers to a page from here on.
   [[nodiscard]] PageId page_limit() const { return page_limit_; }
 
@@ -161,6 +167,8 @@ class Session {
   PageCache& cache_;
   Upkeep upkeep_{cache_};
   Contested contested_;
+  Habits habits_;
+  Optimism optimism_;
   PageId page_limit_ = std::numeric_limits<PageId>::max();
   std::uint64_t id_;
   Duration read_lease_;

@@ -178,6 +178,11 @@ void Upkeep::on_change(const protocol::Change& change, Copy& copy, Time now) {
   if (was_retained && account_.thrives()) consider_retaining(change.page, usage, quiet_uses, now);
 }
 
+void Upkeep::keep_tracking(Copy& copy) {
+  copy.usage.paid_notices = most_paid_notices;
+  copy.usage.busy_until = Time::min();
+}
+
 void Upkeep::on_merge(Copy& copy, Time now) {
   if (copy.standing == Standing::retained) copy.usage.refusals = 0;
   if (now >= copy.usage.busy_until) copy.usage.to_untrack = false;
@@ -193,7 +198,6 @@ void Upkeep::untrack_idle(CommitNumber horizon) {
     refreshes_.cancel(page);
   }
   to_untrack_.clear();
-  if (std::exchange(to_release_all_, false)) cache_.release_all(horizon);
   for (const PageId first : std::exchange(to_release_, {})) {
     for (PageId page = first; page - first < neighbours; ++page) {
       Copy* copy = cache_.find(page);

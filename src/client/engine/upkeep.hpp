@@ -29,8 +29,11 @@ class Upkeep {
   static void on_fetched(const protocol::PageRequest& request, Copy& copy);
   void on_recall(PageId page, Time now);
   void on_callback() { to_release_all_ |= account_.on_callback(); }
+  [[nodiscard]] bool take_wish_to_release_all() { return std::exchange(to_release_all_, false); }
   // Before the copy is outdated, or takes the change's redo.
   void on_change(const protocol::Change& change, Copy& copy, Time now);
+  // An update is about to read it with no lock, so it must be tracked however busy it is.
+  static void keep_tracking(Copy& copy);
   static void on_merge(Copy& copy, Time now);
   // Once a message has taken effect.
   void untrack_idle(CommitNumber horizon);

@@ -26,6 +26,14 @@ struct Usage {
   bool to_retain = false;
   bool to_untrack = false;
   std::optional<Miss> guessed;  // Until it is first used.
+
+  [[nodiscard]] bool has_lately_changed(Time now) const {
+    return counting_since >= now - std::chrono::seconds(3);
+  }
+  // Whether others change it at least twice a second.
+  [[nodiscard]] bool is_changing(Time now) const {
+    return now < busy_until || (has_lately_changed(now) && recent_changes >= 2);
+  }
 };
 
 }  // namespace strake::client

@@ -207,6 +207,14 @@ HeaderLock Work::note_absence(PageId leaf, PageId root, std::optional<tree::KeyP
                                  hold != nullptr && hold->locked.is_all() ? std::nullopt : key);
 }
 
+bool Work::may_trade(PageId leaf) {
+  const Lock lock = participant_.lock();
+  const Footprint& footprint = participant_.footprint();
+  const Footprint::Hold* hold = find_in(footprint.holds, leaf);
+  return hold != nullptr && !hold->locked.is_all() && !footprint.absences.is_pinned(leaf) &&
+         !writes_.covers(leaf);
+}
+
 void Work::check_writable() {
   const Lock lock = participant_.lock();
   std::ignore = writable();

@@ -52,6 +52,8 @@ class Work {
   // Call once a leaf's header and buckets have shown a key to be absent, as Absences::note() says.
   [[nodiscard]] HeaderLock note_absence(PageId leaf, PageId root,
                                         std::optional<tree::KeyPrint> key);
+  // For a leaf whose header it has locked: whether it would let a split have that.
+  [[nodiscard]] bool may_trade(PageId leaf);
   // Says whether any of the objects may be a stub.
   bool prefetch(std::span<const ObjectId> ids, std::size_t page_bytes = limits::page);
   // These two are as in Reader.
@@ -176,6 +178,7 @@ class Work {
   void check_lost_claims(Lock& lock, std::span<const Redo> parts, ClaimedObjects::Moment began);
   [[nodiscard]] bool send_commit(Lock& lock, protocol::Commit request,
                                  const std::shared_ptr<Call>& call) noexcept;
+  void learn_habits(const Call& commit);
   void foresee(Lock& lock, Call& commit);
   void upload(Lock& lock, std::span<const Redo> parts);
 

@@ -60,6 +60,17 @@ void Work::foresee(Lock& lock, Call& commit) {
   commit.foreseen = std::move(pages);
 }
 
+void Work::learn_habits(const Call& commit) {
+  const Footprint& footprint = participant_.footprint();
+  Client::Current* current = participant_.current();
+  if (current == nullptr || footprint.begin.yields) return;
+  try {
+    current->session.habits().learn(footprint, commit.parts, client_.cache_, client_.now());
+  } catch (const std::bad_alloc&) {
+    current->session.habits() = {};
+  }
+}
+
 // The transaction locks what it compares, so nobody can change that before it commits.
 void Work::check_lost_claims(Lock& lock, std::span<const Redo> parts,
                              ClaimedObjects::Moment began) {
@@ -100,6 +111,7 @@ bool Work::send_commit(Lock& lock, protocol::Commit request,
       });
     }
     client_.ask(std::move(request), call, &participant_.footprint());
+    learn_habits(*call);
     foresee(lock, *call);
     std::ignore = participant_.answered(lock, *call);
   });

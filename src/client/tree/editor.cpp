@@ -119,11 +119,12 @@ void Editor::place(const Tree& tree, const Bounds& bounds) {
       std::ranges::transform(std::span(items).subspan(done, keys.size()), keys.begin(), &Item::key);
       tree.prefetch(keys);
     }
-    const Item& item = items[done];
+    const std::string key(items[done].key);  // It outlives its place in the draft.
+    const Item item{key, items[done].value};
     const Tree::Spot spot = tree.locate(item.key, Tree::Intent::place);
     if (spot.value) damaged();  // It has been locked as absent ever since it was added.
+    draft_.set(tree, item.key, std::nullopt);  // First, or it would count twice against the limit.
     put(tree, spot, item);
-    draft_.set(tree, item.key, std::nullopt);
   }
 }
 

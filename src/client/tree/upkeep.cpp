@@ -207,7 +207,10 @@ std::optional<PageId> tidy_leaf(const Tree& tree, Key key) {
   const std::optional<PageId> hint = tree.likely_leaf(key);
   if (!hint || work.is_view()) return hint;
   const ObjectId header = object_id(*hint, header_serial);
-  if (work.has_locked(header)) return hint;  // A split would have to give way to this update.
+  // With the header locked, it knows the leaf's size, and a split may have to give way to it.
+  if (work.has_locked(header) &&
+      (work.page_size(*hint) <= widest_scanned || !work.may_trade(*hint)))
+    return hint;
   try {
     if (!is_wide(work.client(), *hint)) return hint;
     keep_up(work.client(), {{tree.root(), std::string(key)}});

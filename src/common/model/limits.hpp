@@ -35,6 +35,8 @@ inline constexpr std::size_t leads_per_fetch = 65536;
 inline constexpr std::size_t seeks_per_fetch = 1024;
 inline constexpr std::uint32_t neighbourhood_pages = 64;
 inline constexpr std::size_t neighbourhoods_per_fetch = 64;
+inline constexpr std::size_t expected_pages = 64;   // That an update says it is likely to read,
+inline constexpr std::size_t expected_ranges = 16;  // and the runs of objects on each.
 inline constexpr std::size_t reserved_ranges =
     16384;  // Of serials, that one rerun locks in advance.
 inline constexpr std::size_t enclosing_updates = 128;

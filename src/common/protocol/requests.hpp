@@ -38,6 +38,7 @@ struct Begin {
   bool queues = false;             // Behind others that have lost twice in that neighbourhood.
   std::vector<Reserved> reserved;  // To lock in this order, before any request is answered.
   Duration round_trip = Duration::max();  // The shortest that its client has seen.
+  std::vector<PageObjects> expected;      // What it is likely to read from the cache.
 };
 
 // An update gives up its lock on a leaf's header. In its place the server keeps absent the keys
@@ -63,7 +64,8 @@ struct Disclosure {
   std::vector<Begin> begun;
   std::vector<Progress> progress;
   std::vector<Key> ended;
-  std::vector<PageId> evicted;  // Or kept, but no longer to be tracked.
+  std::vector<PageId> evicted;   // Or kept, but no longer to be tracked.
+  bool retains_nothing = false;  // It has given up every retained lock. The copies stay tracked.
 };
 
 // The most that a client wants promised of its copy of a page.

@@ -1,6 +1,7 @@
 #include "coherence/copy_table.hpp"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/check.hpp"
 #include "base/probe.hpp"
@@ -9,14 +10,19 @@
 namespace strake::coherence {
 namespace {
 
-// Takes from the front of `items`, which is not empty, the stretch that has the same `key`.
-template <class Item, class KeyOf>
-std::span<const Item> take_stretch(std::span<const Item>& items, KeyOf key) {
-  const auto first = items.begin();
-  const auto end =
-      std::ranges::find_if(items, [&](const Item& item) { return key(item) != key(*first); });
-  items = {end, items.end()};
-  return {first, end};
+// More would not stay in the nearest cache.
+constexpr std::size_t runs_warmed_at_once = 16;
+// Of a run's entries. The processor brings the rest by itself.
+constexpr std::size_t entry_bytes_warmed = 512;
+
+PageId page_in(PageId page) { return page; }
+PageId page_in(const auto& item) { return item.page; }
+
+void warm_no_entries(std::uint32_t /*run*/, Hint /*entries*/) {}
+
+void warm_first_entries(std::uint32_t /*run*/, Hint entries) {
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): nothing is read there.
+  warm({reinterpret_cast<const std::byte*>(entries), entry_bytes_warmed}, entry_bytes_warmed);
 }
 
 }  // namespace
@@ -48,14 +54,59 @@ void CopyTable::Run::remove(Place place) {
   vacant = std::vector<Place>();
 }
 
-CopyTable::Run& CopyTable::run_in(Shard& shard, RunIndex index) {
-  const auto [run, fresh] = shard.runs.try_emplace(index);
-  if (fresh) ++runs_;
-  return run->second;
+template <class Item, class WarmEntries, class Each>
+void CopyTable::for_each_run(std::span<const Item> items, WarmEntries warm_entries, Each each) {
+  while (!items.empty()) {
+    SmallVector<std::pair<RunIndex, std::span<const Item>>, runs_warmed_at_once> stretches;
+    while (!items.empty() && stretches.size() < runs_warmed_at_once) {
+      const RunIndex index = run_of(page_in(items.front()));
+      const auto end = std::ranges::find_if(
+          items, [&](const Item& item) { return run_of(page_in(item)) != index; });
+      stretches.emplace_back(index, std::span(items.begin(), end));
+      items = {end, items.end()};
+      warm_one(shortcut_to(index));
+      warm_to_write(hint_of(&shard_of(index)), sizeof(Latch));
+    }
+    for (const auto& [index, some] : stretches) {
+      const Shortcut& shortcut = shortcut_to(index);
+      warm_to_write(hint_of(shortcut.run.load(std::memory_order_relaxed)), sizeof(Run));
+      const Hint entries = shortcut.entries.load(std::memory_order_relaxed);
+      if (entries != 0) warm_entries(index, entries);
+    }
+    for (const auto& [index, some] : stretches) each(index, some);
+  }
 }
 
-void CopyTable::drop_if_unused(Shard& shard, RunIndex index, const Run& run) {
+void CopyTable::warm_entry_of(const Holder& holder, RunIndex index, Hint entries) {
+  if (const Place* place = find_in(holder.runs_, index)) {
+    warm_to_write(entries + (*place * sizeof(Entry)), sizeof(Entry));
+  }
+}
+
+CopyTable::Run& CopyTable::run_in(Shard& shard, RunIndex index) {
+  Shortcut& shortcut = shortcut_to(index);
+  Run* run = shortcut.run.load(std::memory_order_relaxed);
+  if (run == nullptr || run->index != index) {
+    std::unique_ptr<Run>& owned = shard.runs[index];
+    if (!owned) {
+      owned = std::make_unique<Run>(Run{.index = index});
+      ++runs_;
+    }
+    run = owned.get();
+    shortcut.run.store(run, std::memory_order_relaxed);
+  }
+  // A store would take the line out of the other processors' caches.
+  if (const Hint entries = hint_of(run->entries.data());
+      entries != shortcut.entries.load(std::memory_order_relaxed)) {
+    shortcut.entries.store(entries, std::memory_order_relaxed);
+  }
+  return *run;
+}
+
+void CopyTable::drop_if_unused(Shard& shard, const Run& run) {
   if (!run.unused()) return;
+  const RunIndex index = run.index;
+  shortcut_to(index).run.store(nullptr, std::memory_order_relaxed);
   shard.runs.erase(index);
   --runs_;
 }
@@ -63,9 +114,12 @@ void CopyTable::drop_if_unused(Shard& shard, RunIndex index, const Run& run) {
 void CopyTable::track(Holder& holder, std::span<const Wish> wishes, CommitNumber state, Time now) {
   const Latched latched(holder.latch_);
   if (holder.forgotten_ || holder.mailbox.is_behind()) return;
-  for (const Wish& wish : wishes) warm_one(shard_of(run_of(wish.page)));
-  const auto run = [](const Wish& wish) { return run_of(wish.page); };
-  while (!wishes.empty()) track_in_run(holder, take_stretch(wishes, run), state, now);
+  for_each_run(
+      wishes,
+      [&](RunIndex index, Hint entries)
+          STRAKE_REQUIRES(holder.latch_) { warm_entry_of(holder, index, entries); },
+      [&](RunIndex /*index*/, std::span<const Wish> some)
+          STRAKE_REQUIRES(holder.latch_) { track_in_run(holder, some, state, now); });
 }
 
 void CopyTable::track_in_run(Holder& holder, std::span<const Wish> wishes, CommitNumber state,
@@ -90,7 +144,7 @@ void CopyTable::track_in_run(Holder& holder, std::span<const Wish> wishes, Commi
     const bool retained = (entry->retained & bit(wish.page)) != 0;
     *wish.standing = retained ? Standing::retained : Standing::unretained;
   }
-  drop_if_unused(shard, index, run);
+  drop_if_unused(shard, run);
 }
 
 CopyTable::Entry* CopyTable::entry_for(Holder& holder, RunIndex index, Run& run) {
@@ -108,7 +162,7 @@ CopyTable::Entry* CopyTable::entry_for(Holder& holder, RunIndex index, Run& run)
 // Retaining saves the holder an exchange at each use, and costs the next writer a callback.
 bool CopyTable::may_retain(const Holder& holder, const Run& run, const Wish& wish, Time now) const {
   if (wish.keep < protocol::Keep::retained_if_quiet) return false;
-  if ((run.contested & bit(wish.page)) != 0) return false;
+  if ((run.contests.above_zero() & bit(wish.page)) != 0) return false;
   const auto quiet_for = [&](Duration time) {
     return run.writer == 0 || run.writer == holder.id || now - run.written >= time;
   };
@@ -120,15 +174,24 @@ bool CopyTable::may_retain(const Holder& holder, const Run& run, const Wish& wis
 
 void CopyTable::evict(Holder& holder, std::span<const PageId> pages) {
   const Latched latched(holder.latch_);
-  for (const PageId page : pages) warm_one(shard_of(run_of(page)));
-  while (!pages.empty()) {
-    const auto some = take_stretch(pages, run_of);
-    std::uint64_t bits = 0;
-    for (const PageId page : some) bits |= bit(page);
-    const auto run = holder.runs_.find(run_of(some.front()));
-    if (run != holder.runs_.end() && remove(holder, run->first, run->second, bits)) {
-      holder.runs_.erase(run);
-    }
+  for_each_run(
+      pages,
+      [&](RunIndex index, Hint entries)
+          STRAKE_REQUIRES(holder.latch_) { warm_entry_of(holder, index, entries); },
+      [&](RunIndex index, std::span<const PageId> some) STRAKE_REQUIRES(holder.latch_) {
+        const auto run = holder.runs_.find(index);
+        if (run != holder.runs_.end() && remove(holder, index, run->second, bits_of(some))) {
+          holder.runs_.erase(run);
+        }
+      });
+}
+
+void CopyTable::demote_all(Holder& holder) {
+  const Latched latched(holder.latch_);
+  for (auto& [index, place] : holder.runs_) {
+    Shard& shard = shard_of(index);
+    const Latched in_shard(shard.latch);
+    run_in(shard, index).entry_of(holder, place).retained = 0;
   }
 }
 
@@ -145,24 +208,40 @@ bool CopyTable::forget(Holder& holder, std::size_t& budget) {
 bool CopyTable::remove(const Holder& holder, RunIndex index, Place& place, std::uint64_t pages) {
   Shard& shard = shard_of(index);
   const Latched latched(shard.latch);
-  Run& run = shard.runs.at(index);
+  Run& run = run_in(shard, index);
   Entry& entry = run.entry_of(holder, place);
   entry.cached &= ~pages;
   entry.retained &= ~pages;
   if (entry.cached != 0) return false;
   run.remove(place);
   --size_;
-  drop_if_unused(shard, index, run);
+  drop_if_unused(shard, run);
   return true;
 }
 
-CopyTable::Sessions CopyTable::contest(PageId page, SessionId writer) {
-  Shard& shard = shard_of(run_of(page));
-  const Latched latched(shard.latch);
-  Run& run = run_in(shard, run_of(page));
-  run.contested |= bit(page);
-  Sessions demoted;
-  if ((run.ever_retained & bit(page)) == 0) return demoted;
+CopyTable::Contest CopyTable::contest(std::span<const PageId> pages, SessionId writer,
+                                      std::size_t most) {
+  Contest contest;
+  const auto has_room = [&] { return contest.pages + contest.demoted.size() < most; };
+  pages = pages.first(std::min(pages.size(), most));
+  for_each_run(pages, warm_no_entries, [&](RunIndex index, std::span<const PageId> some) {
+    if (!has_room()) return;
+    Shard& shard = shard_of(index);
+    const Latched latched(shard.latch);
+    Run& run = run_in(shard, index);
+    std::size_t taken = 0;
+    for (; taken < some.size() && has_room(); ++taken, ++contest.pages) {
+      demote(run, some[taken], writer, contest);
+    }
+    const std::uint64_t bits = bits_of(some.first(taken));
+    if ((run.contests.above_zero() & bits) != 0) probe<"page contested twice at once">();
+    run.contests.add(bits);
+  });
+  return contest;
+}
+
+void CopyTable::demote(Run& run, PageId page, SessionId writer, Contest& contest) {
+  if ((run.ever_retained & bit(page)) == 0) return;
   run.ever_retained &= ~bit(page);
   for (Entry& entry : run.entries) {
     if ((entry.retained & bit(page)) == 0) continue;
@@ -170,68 +249,129 @@ CopyTable::Sessions CopyTable::contest(PageId page, SessionId writer) {
       run.ever_retained |= bit(page);
     } else {
       entry.retained &= ~bit(page);
-      demoted.push_back(entry.holder->id);
+      contest.demoted.push_back({page, entry.holder->id});
     }
   }
-  return demoted;
 }
 
-void CopyTable::settle(PageId page) {
+void CopyTable::prolong_contest(PageId page) {
   Shard& shard = shard_of(run_of(page));
   const Latched latched(shard.latch);
-  Run& run = shard.runs.at(run_of(page));
-  run.contested &= ~bit(page);
-  drop_if_unused(shard, run_of(page), run);
+  run_in(shard, run_of(page)).contests.add(bit(page));
 }
 
-std::size_t CopyTable::publish(const PageRedo& redo, CommitNumber commit, SessionId writer,
-                               Time now) {
-  Shard& shard = shard_of(run_of(redo.page));
-  const Latched latched(shard.latch);
-  Run& run = shard.runs.at(run_of(redo.page));
-  if (redo.writes_tree() && run.writer != writer) run.churn.note_change(bit(redo.page), now);
-  run.writer = writer;
-  run.written = now;
-  if ((run.ever_cached & bit(redo.page)) == 0) return 0;
-  SmallVector<Entry*, 128> others;
-  for (Entry& entry : run.entries) {
-    if ((entry.cached & bit(redo.page)) == 0) continue;
-    warm(std::as_bytes(std::span(entry.holder, 1)), 128);
-    others.push_back(&entry);
-  }
-  if (others.empty()) run.ever_cached &= ~bit(redo.page);
-  steps_taken += others.size() + run.entries.size() / entries_per_step;
-  const auto own =
-      std::ranges::find(others, writer, [](Entry* entry) { return entry->holder->id; });
-  if (own != others.end()) others.erase(own);
-  for (Entry* entry : others) {
-    check((entry->retained & bit(redo.page)) == 0, "N4: a page changes under no retained lock");
-    if (!entry->holder->mailbox.post_change(redo, commit, others.size()))
-      entry->cached &= ~bit(redo.page);
-  }
-  return others.size();
-}
-
-void CopyTable::publish_coarsely(std::span<const PageRedo> redos, CommitNumber commit,
-                                 SessionId writer, Time now) {
-  while (!redos.empty()) {
-    const auto some = take_stretch(redos, [](const PageRedo& redo) { return run_of(redo.page); });
-    std::uint64_t pages = 0;
-    for (const PageRedo& redo : some) pages |= bit(redo.page);
-    const RunIndex index = run_of(some.front().page);
+void CopyTable::settle(std::span<const PageId> pages) {
+  for_each_run(pages, warm_no_entries, [&](RunIndex index, std::span<const PageId> some) {
     Shard& shard = shard_of(index);
     const Latched latched(shard.latch);
-    Run& run = shard.runs.at(index);
-    run.writer = writer;
-    run.written = now;
-    for (Entry& entry : run.entries) {
-      if ((entry.cached & pages) == 0 || entry.holder->id == writer) continue;
-      ++steps_taken;
-      check((entry.retained & pages) == 0, "N4: a page changes under no retained lock");
-      entry.holder->mailbox.post_changes(index * run_pages, entry.cached & pages, commit);
-      entry.cached &= ~pages;
+    Run& run = run_in(shard, index);
+    run.contests.subtract(bits_of(some));
+    drop_if_unused(shard, run);
+  });
+}
+
+bool CopyTable::is_contested(PageId page) {
+  Shard& shard = shard_of(run_of(page));
+  const Latched latched(shard.latch);
+  const auto* run = find_in(shard.runs, run_of(page));
+  return run != nullptr && ((*run)->contests.above_zero() & bit(page)) != 0;
+}
+
+// One commit's notices in one run, under its shard's latch. Each holder gets all of its own at
+// once.
+class CopyTable::Publication {
+ public:
+  Publication(Run& run, std::span<const PageRedo> redos, SessionId writer)
+      : first_(run.index * run_pages), redos_(redos) {
+    for (const PageRedo& redo : redos) {
+      changed_ |= bit(redo.page);
+      notices_[redo.page % run_pages] = {&redo};
+    }
+    if ((run.ever_cached & changed_) != 0) find_holders(run, writer);
+  }
+
+  // Chooses the pages whose notices name objects.
+  void spend(std::size_t& budget, OutdatedPages& outdated) {
+    if (budget > 0) count_holders();
+    for (const PageRedo& redo : redos_) {
+      if (budget == 0) return probe<"notices posted by the run">();
+      named_ |= bit(redo.page);
+      const std::size_t holders = notices_[redo.page % run_pages].holders;
+      if (holders == 0) continue;
+      outdated.push_back({redo.page, holders});
+      steps_taken += holders;
+      budget -=
+          std::min(budget, holders * (1 + (redo.objects.ranges().size() / Mailbox::few_ranges)));
     }
   }
+
+  void post(CommitNumber commit) {
+    for (Entry* entry : others_) {
+      check((entry->retained & changed_) == 0, "N4: a page changes under no retained lock");
+      Mailbox& mailbox = entry->holder->mailbox;
+      std::uint64_t tracked = 0;
+      if (const std::uint64_t pages = entry->cached & named_; pages != 0) {
+        if (!std::has_single_bit(pages)) probe<"several notices posted at once">();
+        tracked = mailbox.post_notices(notices_, pages, commit);
+      }
+      if (const std::uint64_t pages = entry->cached & changed_ & ~named_; pages != 0) {
+        ++steps_taken;
+        mailbox.post_changes(first_, pages, commit);
+      }
+      if (const std::uint64_t lost = entry->cached & changed_ & ~tracked) entry->cached &= ~lost;
+    }
+  }
+
+ private:
+  void find_holders(Run& run, SessionId writer) {
+    std::uint64_t cached = 0;
+    for (Entry& entry : run.entries) {
+      cached |= entry.cached;
+      if ((entry.cached & changed_) == 0) continue;
+      entry.holder->mailbox.warm();
+      others_.push_back(&entry);
+    }
+    run.ever_cached = cached;
+    steps_taken += run.entries.size() / entries_per_step;
+    const auto own =
+        std::ranges::find(others_, writer, [](Entry* entry) { return entry->holder->id; });
+    if (own != others_.end()) others_.erase(own);
+    for (const Entry* entry : others_) entry->holder->mailbox.warm_queue();
+  }
+
+  void count_holders() {
+    for (const Entry* entry : others_) {
+      for (std::uint64_t pages = entry->cached & changed_; pages != 0; pages &= pages - 1) {
+        ++notices_[std::countr_zero(pages)].holders;
+      }
+    }
+  }
+
+  PageId first_;
+  std::span<const PageRedo> redos_;
+  std::uint64_t changed_ = 0;
+  std::uint64_t named_ = 0;
+  std::array<Mailbox::Notice, run_pages> notices_;  // By page.
+  SmallVector<Entry*, 128> others_;
+};
+
+CopyTable::OutdatedPages CopyTable::publish(std::span<const PageRedo> redos, CommitNumber commit,
+                                            SessionId writer, std::size_t& budget, Time now) {
+  OutdatedPages outdated;
+  for_each_run(redos, warm_first_entries, [&](RunIndex index, std::span<const PageRedo> some) {
+    Shard& shard = shard_of(index);
+    const Latched latched(shard.latch);
+    Run& run = run_in(shard, index);
+    if (some.front().writes_tree() && run.writer != writer) {
+      run.churn.note_change(bit(some.front().page), now);
+    }
+    run.writer = writer;
+    run.written = now;
+    Publication publication(run, some, writer);
+    publication.spend(budget, outdated);
+    publication.post(commit);
+  });
+  return outdated;
 }
 
 }  // namespace strake::coherence

@@ -1,9 +1,11 @@
 #pragma once
 #include <array>
 #include <atomic>
+#include <memory>
 
 #include "coherence/churn.hpp"
 #include "coherence/mailbox.hpp"
+#include "coherence/page_counts.hpp"
 #include "model/role.hpp"
 
 namespace strake::coherence {
@@ -50,7 +52,20 @@ class CopyTable {
     protocol::Keep keep = protocol::Keep::no;
     Standing* standing = nullptr;  // Where the answer goes.
   };
-  using Sessions = SmallVector<SessionId, 8>;
+  struct Copy {
+    PageId page = 0;
+    SessionId holder = 0;
+  };
+  struct Contest {
+    std::size_t pages = 0;
+    SmallVector<Copy, 8> demoted;  // By page.
+  };
+  // So many other sessions had a copy of a page that has changed.
+  struct Outdated {
+    PageId page = 0;
+    std::size_t copies = 0;
+  };
+  using OutdatedPages = SmallVector<Outdated, 128>;
 
   // `unrest` is how long another session's write counts against retaining its page's neighbours.
   CopyTable(const Store& store, std::size_t capacity, Duration unrest)
@@ -59,18 +74,25 @@ class CopyTable {
   // For copies that were gathered at `state`. It never lowers a standing.
   void track(Holder& holder, std::span<const Wish> wishes, CommitNumber state, Time now);
   void evict(Holder& holder, std::span<const PageId> pages);
+  // Its retained copies become merely tracked.
+  void demote_all(Holder& holder);
   // Forgets up to `budget` of a holder's runs, deducting them. Says whether all are gone.
   bool forget(Holder& holder, std::size_t& budget);
 
-  // Bars new retained copies until settle(). Demotes other sessions' copies, and says whose.
-  [[nodiscard]] Sessions contest(PageId page, SessionId writer);
-  void settle(PageId page);
-  // Posts a notice to every other session with a copy, and says how many there were.
-  std::size_t publish(const PageRedo& redo, CommitNumber commit, SessionId writer, Time now);
-  // The same for some of a wide commit's pages, in ascending order, at a step for each run and
-  // holder. The notices name no objects, so the copies are tracked no more.
-  void publish_coarsely(std::span<const PageRedo> redos, CommitNumber commit, SessionId writer,
-                        Time now);
+  // Bars new retained copies of the first of `pages`, which ascend, and demotes other sessions'.
+  // It goes on until pages and demoted copies come to `most`.
+  [[nodiscard]] Contest contest(std::span<const PageId> pages, SessionId writer, std::size_t most);
+  // For a page that is contested: it takes one more settle().
+  void prolong_contest(PageId page);
+  // Ends one contest of each. A page is barred until all of its contests have ended.
+  void settle(std::span<const PageId> pages);
+  [[nodiscard]] bool is_contested(PageId page);
+
+  // Posts notices to every other session with a copy of those pages, which ascend and are
+  // contested, and deducts them from `budget`. Once that is spent it takes only a step for each
+  // run and holder: the notices name no objects, so the copies are tracked no more.
+  [[nodiscard]] OutdatedPages publish(std::span<const PageRedo> redos, CommitNumber commit,
+                                      SessionId writer, std::size_t& budget, Time now);
 
   [[nodiscard]] std::size_t size() const { return size_; }
 
@@ -80,6 +102,8 @@ class CopyTable {
   using Place = std::uint32_t;
 
   static constexpr PageId run_pages = 64;
+  static constexpr std::size_t shard_count = 1024;
+  static constexpr std::size_t shortcut_count = 16 * shard_count;
   // With more holders than this, a busy node's notices cost more than sending it whole does.
   static constexpr std::size_t crowd = 16;
   // A run takes about three times the memory of one of its entries.
@@ -97,16 +121,17 @@ class CopyTable {
   // Entries keep their places, so that a holder finds its own among hundreds at once, until most
   // of the places are vacant.
   struct Run {
+    RunIndex index = 0;
     std::vector<Entry> entries;
     std::vector<Place> vacant;
-    std::uint64_t contested = 0;
+    PageCounts contests;
     std::uint64_t ever_retained = 0;  // Since the page was last contested.
     std::uint64_t ever_cached = 0;    // Since a commit last found that nobody had the page.
     SessionId writer = 0;             // Who last committed to any of its pages, and when.
     Time written;
     Churn churn;  // Of the nodes of trees, as one session after another writes them.
 
-    [[nodiscard]] bool unused() const { return entries.empty() && contested == 0; }
+    [[nodiscard]] bool unused() const { return entries.empty() && contests.above_zero() == 0; }
     [[nodiscard]] Place add(Holder& holder);
     // The holder has an entry. This corrects `place` if that has moved.
     [[nodiscard]] Entry& entry_of(const Holder& holder, Place& place);
@@ -115,16 +140,39 @@ class CopyTable {
 
   struct alignas(64) Shard {
     Latch latch;
-    HashMap<RunIndex, Run> runs STRAKE_GUARDED_BY(latch);
+    HashMap<RunIndex, std::unique_ptr<Run>> runs STRAKE_GUARDED_BY(latch);
   };
+
+  // The way to the last used of the runs that share it, which are all in one shard. It changes
+  // under that latch. It is read without, so that the memory misses of many runs overlap.
+  struct Shortcut {
+    std::atomic<Run*> run = nullptr;
+    std::atomic<Hint> entries = 0;
+  };
+  class Publication;
 
   static constexpr RunIndex run_of(PageId page) { return page / run_pages; }
   static constexpr std::uint64_t bit(PageId page) { return std::uint64_t{1} << page % run_pages; }
+  static constexpr std::uint64_t bits_of(std::span<const PageId> pages) {
+    std::uint64_t bits = 0;
+    for (const PageId page : pages) bits |= bit(page);
+    return bits;
+  }
   [[nodiscard]] Shard& shard_of(RunIndex index) { return shards_[index % shards_.size()]; }
+
+  [[nodiscard]] Shortcut& shortcut_to(RunIndex index) { return shortcuts_[index % shortcut_count]; }
+
+  // Calls `each(index, some)` for each stretch of `items` whose pages are in one run. Well before
+  // that it warms the run, and calls `warm_entries(index, hint)`.
+  template <class Item, class WarmEntries, class Each>
+  void for_each_run(std::span<const Item> items, WarmEntries warm_entries, Each each);
+  static void warm_entry_of(const Holder& holder, RunIndex index, Hint entries)
+      STRAKE_REQUIRES(holder.latch_);
 
   // Makes it if need be.
   [[nodiscard]] Run& run_in(Shard& shard, RunIndex index) STRAKE_REQUIRES(shard.latch);
-  void drop_if_unused(Shard& shard, RunIndex index, const Run& run) STRAKE_REQUIRES(shard.latch);
+  void drop_if_unused(Shard& shard, const Run& run) STRAKE_REQUIRES(shard.latch);
+  static void demote(Run& run, PageId page, SessionId writer, Contest& contest);
 
   void track_in_run(Holder& holder, std::span<const Wish> wishes, CommitNumber state, Time now)
       STRAKE_REQUIRES(holder.latch_);
@@ -139,7 +187,8 @@ class CopyTable {
   const Store& store_;
   const std::size_t capacity_;
   const Duration unrest_;
-  std::array<Shard, 1024> shards_;
+  std::array<Shard, shard_count> shards_;
+  std::vector<Shortcut> shortcuts_{shortcut_count};
   alignas(64) std::atomic<std::size_t> size_ = 0;  // Entries.
   std::atomic<std::size_t> runs_ = 0;
 };

@@ -1,6 +1,7 @@
 #include "coherence/mailbox.hpp"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/probe.hpp"
 #include "model/limits.hpp"
@@ -17,11 +18,6 @@ constexpr std::size_t most_ranges_for_all = 1 << 16;
 bool is_ready(const protocol::Answer& answer, CommitNumber visible) {
   const auto* committed = std::get_if<protocol::Committed>(&answer.reply);
   return committed == nullptr || committed->commit <= visible;
-}
-
-auto first_after(auto& changes, CommitNumber commit) {
-  return std::ranges::upper_bound(changes, commit, {},
-                                  [](const auto& some) { return some.commit; });
 }
 
 }  // namespace
@@ -67,10 +63,7 @@ void Mailbox::note_receipt(const protocol::ClientMessage& message, Time now) {
     renewed_ = message.renew;
     read_lease_end_ = now + limits_.read_lease;
   }
-  const std::size_t seen = std::min<std::size_t>(
-      first_after(changes_, message.horizon) - changes_.begin(), changes_sent_);
-  changes_.erase(changes_.begin(), changes_.begin() + static_cast<std::ptrdiff_t>(seen));
-  changes_sent_ -= seen;
+  changes_.drop_through(message.horizon);
 }
 
 void Mailbox::note_heartbeat(Time heard) {
@@ -111,12 +104,7 @@ protocol::ServerMessage Mailbox::next_message(std::size_t errands) {
                                   .attested = attested,
                                   .renewed = renewed_,
                                   .notices = std::exchange(notices_, {})};
-  for (; changes_sent_ < changes_.size(); ++changes_sent_) {
-    const Changes& some = changes_[changes_sent_];
-    if (some.commit > visible) break;
-    some.for_each_page(
-        [&](PageId page) { message.notices.changes.push_back({page, some.commit, some.objects}); });
-  }
+  message.notices.changes = changes_.send_through(visible);
   std::erase_if(answers_, [&](protocol::Answer& answer) {
     if (!is_ready(answer, message.visible)) return false;
     message.answers.push_back(std::move(answer));
@@ -179,21 +167,30 @@ MessageNumber Mailbox::post_adoption(protocol::PageObjects adopted) {
   return awaited_ = sent_ + 1;
 }
 
-bool Mailbox::post_change(const PageRedo& redo, CommitNumber commit, std::size_t holders) {
+std::uint64_t Mailbox::post_notices(std::span<const Notice> notices, std::uint64_t chosen,
+                                    CommitNumber commit) {
   const Latched latched(latch_);
-  if (!open_) return false;
-  const bool behind = changes_.size() >= limits_.unseen_changes;
-  if (behind) probe<"copy dropped for a client that is behind">();
-  const std::size_t ranges = redo.objects.ranges().size();
-  const bool whole = behind || (ranges > few_ranges && ranges * holders > most_ranges_for_all);
-  changes_.push_back(
-      {.first = redo.page, .commit = commit, .objects = whole ? ObjectSet::all() : redo.changed()});
-  return !changes_.back().objects.is_all();
+  std::uint64_t tracked = 0;
+  for (; open_ && chosen != 0; chosen &= chosen - 1) {
+    const int index = std::countr_zero(chosen);
+    const auto& [redo, holders] = notices[index];
+    const bool behind = changes_.size() >= limits_.unseen_changes;
+    if (behind) probe<"copy dropped for a client that is behind">();
+    const std::size_t ranges = redo->objects.ranges().size();
+    if (behind || redo->clears || redo->objects.is_all() ||
+        (ranges > few_ranges && ranges * holders > most_ranges_for_all)) {
+      changes_.add_whole(redo->page, 1, commit);
+    } else {
+      changes_.add(redo->page, commit, redo->objects);
+      tracked |= std::uint64_t{1} << index;
+    }
+  }
+  return tracked;
 }
 
 void Mailbox::post_changes(PageId first, std::uint64_t pages, CommitNumber commit) {
   const Latched latched(latch_);
-  if (open_) changes_.push_back({first, pages, commit, ObjectSet::all()});
+  if (open_) changes_.add_whole(first, pages, commit);
 }
 
 bool Mailbox::ask_for_answer(Time now) {
@@ -223,16 +220,7 @@ void Mailbox::overrule(Key key, protocol::Failure failure, Time now) {
 
 std::optional<ObjectId> Mailbox::overwritten(std::span<const protocol::PageObjects> reads) const {
   const Latched latched(latch_);
-  std::optional<ObjectId> found;
-  for (auto some = changes_.begin(); some != changes_.end() && !found; ++some) {
-    some->for_each_page([&](PageId page) {
-      const auto read = std::ranges::lower_bound(reads, page, {}, &protocol::PageObjects::page);
-      if (read == reads.end() || read->page != page) return;
-      if (const auto serial = some->objects.overlap(read->objects))
-        found = object_id(page, *serial);
-    });
-  }
-  return found;
+  return changes_.overwritten(reads);
 }
 
 bool Mailbox::is_behind() const {
@@ -321,8 +309,7 @@ void Mailbox::drop_all() {
   if (!answers_.empty()) parting_.message = next_message(0);
   open_ = false;
   notices_ = {};
-  changes_ = std::vector<Changes>();
-  changes_sent_ = 0;
+  changes_.clear();
   answers_.clear();
   errands_.clear();
   views_.clear();

@@ -1,8 +1,8 @@
 #pragma once
-#include <bit>
 #include <stdexcept>
 
 #include "base/containers.hpp"
+#include "coherence/change_queue.hpp"
 #include "coherence/errand_queue.hpp"
 #include "coherence/round_trip.hpp"
 #include "coherence/visible_state.hpp"
@@ -69,6 +69,11 @@ class Mailbox {
     std::optional<protocol::ServerMessage> message;  // With the answers that were ready.
     std::optional<protocol::Failure> farewell;
   };
+  // A commit's change to a page, of which `holders` are told.
+  struct Notice {
+    const PageRedo* redo = nullptr;
+    std::size_t holders = 0;
+  };
   struct Outlook {
     bool closed = false;
     bool urgent = false;  // Whether a message is due even without pages.
@@ -101,9 +106,12 @@ class Mailbox {
   MessageNumber post_adoption(protocol::PageObjects adopted);
   // A notice with up to this many ranges costs about as little as any.
   static constexpr std::size_t few_ranges = 64;
-  // This is one of `holders` that are told. Says whether the page is still tracked.
-  [[nodiscard]] bool post_change(const PageRedo& redo, CommitNumber commit,
-                                 std::size_t holders = 1);
+  // Posts `notices[i]` for each bit `i` of `chosen`. Gives those whose pages are still tracked.
+  [[nodiscard]] std::uint64_t post_notices(std::span<const Notice> notices, std::uint64_t chosen,
+                                           CommitNumber commit);
+  // Each starts the memory misses of that. The second needs what the first brings.
+  void warm() const { warm_to_write(hint_of(this), hint_of(&notices_) - hint_of(this)); }
+  void warm_queue() const STRAKE_THREAD_SAFETY(no_thread_safety_analysis) { changes_.warm(); }
   // Page `first + i` has changed entirely, for each bit `i` of `pages`. None is tracked any more.
   void post_changes(PageId first, std::uint64_t pages, CommitNumber commit);
   // Has the client answer at once, which measures its round trip. Says whether that is news: it is
@@ -142,19 +150,6 @@ class Mailbox {
   [[nodiscard]] Parting take_parting();
 
  private:
-  // The same objects have changed in page `first + i`, for each bit `i` of `pages`.
-  struct Changes {
-    PageId first = 0;
-    std::uint64_t pages = 1;
-    CommitNumber commit = 0;
-    ObjectSet objects;
-
-    template <class Each>
-    void for_each_page(Each each) const {
-      for (auto rest = pages; rest != 0; rest &= rest - 1) each(first + std::countr_zero(rest));
-    }
-  };
-
   void add_view(Key key, Snapshot snapshot, Time now) STRAKE_REQUIRES(latch_);
   [[nodiscard]] protocol::ServerMessage next_message(std::size_t errands) STRAKE_REQUIRES(latch_);
   void drop_all() STRAKE_REQUIRES(latch_);
@@ -169,9 +164,7 @@ class Mailbox {
   mutable Latch latch_;
   bool open_ STRAKE_GUARDED_BY(latch_) = true;
   bool closed_ STRAKE_GUARDED_BY(latch_) = false;  // If neither, it is silenced.
-  // In commit order. The first `changes_sent_` are on their way.
-  std::vector<Changes> changes_ STRAKE_GUARDED_BY(latch_);
-  std::size_t changes_sent_ STRAKE_GUARDED_BY(latch_) = 0;
+  ChangeQueue changes_ STRAKE_GUARDED_BY(latch_);
   protocol::Notices notices_ STRAKE_GUARDED_BY(latch_);  // But for changes.
   std::vector<protocol::Answer> answers_ STRAKE_GUARDED_BY(latch_);
   ErrandQueue errands_ STRAKE_GUARDED_BY(latch_);

@@ -5,54 +5,54 @@
 
 namespace strake::core {
 
-void Callbacks::start(PageId page, SessionId writer, Time now) {
-  Contested& contested = pages_[page];
-  ++steps_taken;
-  ++contested.certifiers;
+std::size_t Callbacks::start(std::span<const PageId> pages, SessionId writer, Time now) {
+  const auto contest = copies_.contest(pages, writer, settings_.steps_per_turn);
+  steps_taken += contest.pages + contest.demoted.size();
   std::size_t called = 0;
-  for (const SessionId id : copies_.contest(page, writer)) {
-    ++steps_taken;
-    Session& holder = *sessions_.find(id);
-    const auto recall = holder.mailbox().post_recall(page, now);
-    if (!recall) {
-      probe<"lock broken after its lease">();
-      continue;
-    }
-    // C13: a later renewal does not move the deadline.
-    if (holder.callbacks.empty() || holder.callbacks.back().deadline != recall->lease_end) {
-      deadlines_.emplace(recall->lease_end, id);
-    }
-    holder.callbacks.push_back({page, recall->sent_in, recall->lease_end, now});
-    ++contested.unanswered;
-    ++sent_;
-    if (++called <= settings_.callback_burst) {
-      sessions_.wake(holder);
-    } else if (!recall->was_due) {
-      probe<"callback paced">();
-      if (paced_.empty()) next_burst_ = now + settings_.callback_interval;
-      paced_.push_back(id);
-    }
+  for (PageId previous = 0; const auto& [page, holder] : contest.demoted) {
+    if (std::exchange(previous, page) != page) called = 0;
+    if (call(*sessions_.find(holder), page, called < settings_.callback_burst, now)) ++called;
   }
+  return contest.pages;
 }
 
-void Callbacks::finish(PageId page) {
-  Contested& contested = pages_.at(page);
-  --contested.certifiers;
-  settle_if_done(page, contested);
+bool Callbacks::call(Session& holder, PageId page, bool at_once, Time now) {
+  const auto recall = holder.mailbox().post_recall(page, now);
+  if (!recall) {
+    probe<"lock broken after its lease">();
+    return false;
+  }
+  // C13: a later renewal does not move the deadline.
+  if (holder.callbacks.empty() || holder.callbacks.back().deadline != recall->lease_end) {
+    deadlines_.emplace(recall->lease_end, holder.id);
+  }
+  holder.callbacks.push_back({page, recall->sent_in, recall->lease_end, now});
+  if (pages_[page].unanswered++ == 0) copies_.prolong_contest(page);
+  ++sent_;
+  if (at_once) {
+    sessions_.wake(holder);
+  } else if (!recall->was_due) {
+    probe<"callback paced">();
+    if (paced_.empty()) next_burst_ = now + settings_.callback_interval;
+    paced_.push_back(holder.id);
+  }
+  return true;
 }
 
-void Callbacks::settle_if_done(PageId page, const Contested& contested) {
-  if (contested.certifiers > 0 || contested.unanswered > 0) return;
-  copies_.settle(page);
-  pages_.erase(page);
+void Callbacks::finish(std::span<const PageId> pages) {
+  copies_.settle(pages);
+  if (pages_.empty()) return;
+  for (const PageId page : pages) {
+    if (pages_.contains(page) && !copies_.is_contested(page)) pages_.erase(page);
+  }
   shrink_if_sparse(pages_);
 }
 
 bool Callbacks::settled(PageId page, std::uint64_t transaction) {
   ++steps_taken;
-  Contested& contested = pages_.at(page);
-  if (contested.unanswered == 0) return true;
-  auto& waiters = contested.waiters;
+  Called* called = pages_.empty() ? nullptr : find_in(pages_, page);
+  if (called == nullptr || called->unanswered == 0) return true;
+  auto& waiters = called->waiters;
   if (std::ranges::find(waiters, transaction) == waiters.end()) waiters.push_back(transaction);
   return false;
 }
@@ -100,12 +100,12 @@ void Callbacks::settle_oldest(Session& session, Time now) {
   if (delay >= settings_.slow_answer || std::min(delay, session.round_trip) >= settings_.far)
     session.holder->distrust(page, now + Session::SlowCallback::memory);
   session.callbacks.pop_front();
-  Contested& contested = pages_.at(page);
-  contested.last_to_answer = session.id;
-  if (--contested.unanswered > 0) return;
-  woken_.insert(woken_.end(), contested.waiters.begin(), contested.waiters.end());
-  contested.waiters.clear();
-  settle_if_done(page, contested);
+  Called& called = pages_.at(page);
+  called.last_to_answer = session.id;
+  if (--called.unanswered > 0) return;
+  woken_.insert(woken_.end(), called.waiters.begin(), called.waiters.end());
+  called.waiters.clear();
+  finish({&page, 1});
 }
 
 }  // namespace strake::core

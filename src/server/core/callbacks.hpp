@@ -19,18 +19,19 @@ class Callbacks {
   Callbacks(const Settings& settings, Sessions& sessions, coherence::CopyTable& copies)
       : settings_(settings), sessions_(sessions), copies_(copies) {}
 
-  // Calls back every other session's lock on the page, and bars new ones until finish().
-  void start(PageId page, SessionId writer, Time now);
-  void finish(PageId page);
+  // Calls back every other session's lock on the first of `pages`, which ascend, and bars new ones
+  // until finish(). Says how many pages it came to in one turn.
+  [[nodiscard]] std::size_t start(std::span<const PageId> pages, SessionId writer, Time now);
+  void finish(std::span<const PageId> pages);
   // If not, take_woken() gives `transaction` when it is.
   [[nodiscard]] bool settled(PageId page, std::uint64_t transaction);
   [[nodiscard]] std::vector<std::uint64_t> take_woken() { return std::exchange(woken_, {}); }
   // Whether the page has been called back, and nobody may still have reads of it to disclose.
   [[nodiscard]] bool all_answered(PageId page) const {
-    const Contested* contested = find_in(pages_, page);
-    return contested != nullptr && contested->unanswered == 0;
+    const Called* called = find_in(pages_, page);
+    return called != nullptr ? called->unanswered == 0 : copies_.is_contested(page);
   }
-  // The holder that has kept the page's certifiers waiting longest so far, or zero.
+  // The holder that has kept the page's certifiers waiting longest so far. They have had to wait.
   [[nodiscard]] SessionId last_to_answer(PageId page) const {
     return pages_.at(page).last_to_answer;
   }
@@ -43,21 +44,23 @@ class Callbacks {
   [[nodiscard]] const Latencies& delays() const { return delays_; }
 
  private:
-  struct Contested {
-    std::size_t certifiers = 0;
+  // A page for which callbacks have gone out, for as long as it is contested. Together they count
+  // as one contest until the last is answered.
+  struct Called {
     std::size_t unanswered = 0;
     SessionId last_to_answer = 0;
     std::vector<std::uint64_t> waiters;
   };
   using Deadline = std::pair<Time, SessionId>;
 
-  void settle_if_done(PageId page, const Contested& contested);
+  // Says whether an answer is awaited.
+  bool call(Session& holder, PageId page, bool at_once, Time now);
   void settle_oldest(Session& session, Time now);
 
   const Settings& settings_;
   Sessions& sessions_;
   coherence::CopyTable& copies_;
-  HashMap<PageId, Contested> pages_;
+  HashMap<PageId, Called> pages_;
   std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>> deadlines_;
   std::deque<SessionId> paced_;
   Time next_burst_;

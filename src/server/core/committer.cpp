@@ -7,7 +7,6 @@
 
 #include "base/check.hpp"
 #include "base/probe.hpp"
-#include "base/steps.hpp"
 #include "store/handover.hpp"
 
 namespace strake::core {
@@ -50,6 +49,16 @@ std::optional<Failure> refusal_of_orders(const PageRedo& redo, Role role, const 
         return Failure{Cause::misuse, "only pages that were handed out can be set aside"};
       }
     }
+  }
+  return std::nullopt;
+}
+
+std::optional<Failure> claim_against(const Redo& part, SessionId writer, const ClaimTable& claims) {
+  if (claims.all().empty()) return std::nullopt;
+  const ObjectSet all = ObjectSet::all();
+  for (const PageRedo& redo : part.pages()) {
+    if (auto claimed = claims.obstacle(writer, redo.page, redo.clears ? all : redo.objects))
+      return claimed;
   }
   return std::nullopt;
 }
@@ -98,10 +107,8 @@ std::optional<Failure> Committer::refusal(const Transaction& transaction, const 
   for (const PageRedo& redo : part.pages()) {
     if (auto refused = refusal_of_orders(redo, role, space_)) return refused;
   }
-  for (const PageRedo& redo : part.pages()) {  // Before its locks can overrule the holder.
-    if (auto claimed = claims_.obstacle(transaction.session, redo.page, redo.changed()))
-      return claimed;
-  }
+  // Before its locks can overrule the holder.
+  if (auto claimed = claim_against(part, transaction.session, claims_)) return claimed;
   const Queue& queue = store_.is_large(leading_bytes(transaction, part.size())) ? large_ : small_;
   if (!queue.empty() && now - queue.front().since > settings_.longest_throttle) {
     probe<"commit refused under load">();
@@ -191,13 +198,12 @@ void Committer::certify(Transaction& transaction, Time now) {
     probe<"certification paused">();
     return transactions_.wake_at(transaction.id(), now);
   }
-  const std::uint64_t enough = steps_taken + settings_.steps_per_turn;
-  while (transaction.called_back < transaction.pages.size()) {
-    if (steps_taken >= enough) {
-      probe<"callbacks paused">();
-      return transactions_.wake_at(transaction.id(), now);
-    }
-    callbacks_.start(transaction.pages[transaction.called_back++], transaction.session, now);
+  const std::span pages(transaction.pages.data(), transaction.pages.size());
+  transaction.called_back +=
+      callbacks_.start(pages.subspan(transaction.called_back), transaction.session, now);
+  if (transaction.called_back < pages.size()) {
+    probe<"callbacks paused">();
+    return transactions_.wake_at(transaction.id(), now);
   }
   if (!ready(transaction, now) || transaction.throttled) return;
   const bool large = store_.is_large(transaction.redo_bytes - transaction.parts.back().size());
@@ -292,9 +298,9 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
   } else if (session.fenced.contains(sequence)) {
     failure = settled_as_aborted();
   }
-  transaction.for_each_page([&](const PageRedo& redo) {
-    if (!failure) failure = claims_.obstacle(session.id, redo.page, redo.changed());
-  });
+  for (const Redo& part : transaction.parts) {
+    if (!failure) failure = claim_against(part, session.id, claims_);
+  }
   if (!failure) {
     const Admission admission = now < opens_at_ ? Admission::later : admit(transaction);
     if (admission == Admission::later) return false;
@@ -449,8 +455,7 @@ void Committer::announce(Transaction& transaction, CommitNumber commit, Time now
 
 void Committer::finish(Transaction& transaction) {
   publisher_.send_news(transaction.session);
-  if (transaction.parts.size() > 1)
-    std::ranges::move(transaction.parts, std::back_inserter(spent_));
+  std::ranges::move(transaction.parts, std::back_inserter(spent_));
   transactions_.end(transaction);
   ++commits_;
 }

@@ -52,7 +52,7 @@ class Committer {
   [[nodiscard]] bool take_appended() {
     return std::exchange(reported_, deferred_.appended()) != deferred_.appended();
   }
-  // The redo of large commits that have become visible since the last call.
+  // The redo of the commits that have become visible since the last call.
   [[nodiscard]] std::vector<Redo> take_spent() { return std::exchange(spent_, {}); }
 
   void on_forced(Forced forced, Time now);

@@ -36,7 +36,7 @@ class Core {
     Time timer = never;                      // When on_timer() is next due.
     std::optional<std::string> slow_commit;  // A line for the log.
     std::vector<Ousted> ousted;              // Likewise.
-    std::vector<Redo> spent;                 // Of large commits, which take long to free.
+    std::vector<Redo> spent;                 // To be freed, which takes a while.
   };
 
   Core(Settings settings, Store& store, coherence::VisibleState& visible,

@@ -16,6 +16,11 @@ void start(const Exchange& exchange, protocol::Begin& begin, bool enclosed) {
   if (begin.last_loss != ObjectId{}) core.contested.note_loss(session.id, begin.last_loss, now);
   // An update within another must not come to wait for it.
   if (enclosed) return;
+  require(begin.expected.size() <= limits::expected_pages, "it expects to read too many pages");
+  require_distinct(begin.expected, &PageObjects::page);
+  for (const PageObjects& read : begin.expected)
+    require(read.objects.ranges().size() <= limits::expected_ranges, "it expects too many reads");
+  core.transactions.expect(transaction, std::move(begin.expected));
   if (begin.queues) queue_rerun(core, transaction, begin.last_loss);
   reserve(exchange, transaction, std::move(begin.reserved));
 }

@@ -125,6 +125,7 @@ class Dispatcher : private Exchange {
     if (!core.committer.commit(*transaction, asker.request, std::move(commit), now)) return;
     if (!core.adoptions.vet(session, *transaction)) return;
     learn_from_end(core, *transaction, now);
+    give_up_unused_writes(core, *transaction);
     weigh_(session, now);  // Once it is in the log, only its session's end could make room.
     transaction = core.transactions.find(id);
     if (transaction == nullptr) return;
@@ -133,6 +134,7 @@ class Dispatcher : private Exchange {
     transaction = core.transactions.find(id);
     if (transaction != nullptr && transaction->phase != Phase::logged) {
       core.transactions.lock_reads(*transaction, last_reads_, now);
+      if (!transaction->expected.empty()) core.transactions.stop_expecting(*transaction, now);
     }
   }
 

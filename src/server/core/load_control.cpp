@@ -1,10 +1,16 @@
 #include "core/load_control.hpp"
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/probe.hpp"
 
 namespace strake::core {
 
 bool LoadControl::holds_back(Transaction& transaction) {
+  [[maybe_unused]] static const bool once = [&] { auto& s = const_cast<Settings&>(settings_);
+    auto k = [](const char* n, auto& v, auto unit) { if (getenv(n)) v = unit * atoi(getenv(n)); };
+    k("JAM", s.jam, 1); k("FLOW", s.flowing, 1); k("TURN", s.starts_per_turn, 1); k("SOFT", s.patience_for_expected, 1ms); k("BAR", s.longest_bar, 1ms); return true; }();
   const bool is_new = !std::exchange(transaction.has_asked, true);
   // Nobody may come to wait for the line: neither for its locks, nor as the update around it.
   if (transaction.phase != Transaction::Phase::running || transaction.lock_count() > 0 ||
@@ -17,14 +23,19 @@ bool LoadControl::holds_back(Transaction& transaction) {
   if (!page) return false;
   probe<"update held back from a jam">();
   ++jammed_[*page];
-  places_[transaction.id()] = {line_.insert(line_.end(), &transaction), *page};
+  // A rerun has stood in the line once already.
+  const auto is_first_run = [](const Transaction* other) { return other->retries == 0; };
+  const auto place =
+      transaction.retries > 0 ? std::ranges::find_if(line_, is_first_run) : line_.end();
+  places_[transaction.id()] = {line_.insert(place, &transaction), *page};
   return true;
 }
 
 std::optional<PageId> LoadControl::jammed_page_for(const Transaction& transaction) const {
   const bool may_jam = locks_.stalled() >= settings_.jam;
   if (!may_jam && jammed_.empty()) return std::nullopt;
-  for (const auto& [granule, lock, first] : transaction.steps.front().wanted) {
+  const auto wanted = transaction.steps | std::views::transform(&Transaction::Step::wanted);
+  for (const auto& [granule, lock, first] : std::views::join(wanted)) {
     if (granule.level != Level::page) continue;
     if (jammed_.contains(granule.id) || (may_jam && locks_.has_stalled(granule, settings_.jam)))
       return granule.id;
@@ -32,14 +43,14 @@ std::optional<PageId> LoadControl::jammed_page_for(const Transaction& transactio
   return std::nullopt;
 }
 
-void LoadControl::release(Transaction& transaction) {
-  if (places_.empty()) return;
+bool LoadControl::release(Transaction& transaction) {
   const auto place = places_.find(transaction.id());
-  if (place == places_.end()) return;
+  if (place == places_.end()) return false;
   const auto [in_line, page] = place->second;
   line_.erase(in_line);
   if (--jammed_.at(page) == 0) jammed_.erase(page);
   places_.erase(place);
+  return true;
 }
 
 Transaction* LoadControl::take_next(Time now) {
@@ -48,6 +59,7 @@ Transaction* LoadControl::take_next(Time now) {
   last_start_ = now;
   Transaction* next = line_.front();
   release(*next);
+  next->began = now;
   return next;
 }
 

@@ -22,8 +22,8 @@ class LoadControl {
 
   // For a transaction that has a step to take. Says whether it waits in the line.
   [[nodiscard]] bool holds_back(Transaction& transaction);
-  // Takes it out of the line, if it is there.
-  void release(Transaction& transaction);
+  // Takes it out of the line, and says whether it was there.
+  bool release(Transaction& transaction);
   // The one that may start in this turn of the timer, or null.
   [[nodiscard]] Transaction* take_next(Time now);
   [[nodiscard]] Time next_timer() const;

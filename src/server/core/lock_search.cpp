@@ -24,8 +24,7 @@ bool LockTable::lets_pass(const Locker& writer, const Locker& reader) {
     const Lock* held = reader.lock_on(wait->entry->granule);
     return held != nullptr && conflict(wait->lock, *held);
   };
-  static const bool off = getenv("NOPASS");
-  if (off || !writer.certifying_ || std::ranges::none_of(writer.unsettled_, awaits_reader)) return false;
+  if (!writer.certifying_ || std::ranges::none_of(writer.unsettled_, awaits_reader)) return false;
   probe<"reader passed a certifier that awaited it">();
   return true;
 }
@@ -43,8 +42,8 @@ bool LockTable::passes(const Locker& locker, const Entry& entry, const Lock& loc
 }
 
 template <class Visit>
-bool LockTable::any_holder(const Locker& locker, const Entry& entry, const Lock& lock,
-                           Visit visit, Scan* scan) {
+bool LockTable::any_holder(const Locker& locker, const Entry& entry, const Lock& lock, Visit visit,
+                           Scan* scan) {
   ++steps_taken;
   if (entry.explicit_holds == 0 && lock.only_intends()) return false;
   // In a page, readers are in the way of certifiers alone.

@@ -186,13 +186,13 @@ bool LockTable::admit_readers(Locker& locker, PageId page) {
   return true;
 }
 
-bool LockTable::demote(Locker& locker, ObjectId object) {
-  Hold& hold = *locker.holds_.at(Granule::of(page_of(object)));
+bool LockTable::demote(Locker& locker, PageId page, const ObjectSet& objects) {
+  Hold& hold = *locker.holds_.at(Granule::of(page));
   ObjectSet& written = hold.lock.write.objects;
-  if (!written.contains(serial_of(object))) return false;
+  if (!written.overlap(objects)) return false;
   locker.runs_ -= hold.lock.runs();
   locker.weight_ -= hold.lock.weight();
-  written = written.without(ObjectSet(serial_of(object)));
+  written = written.without(objects);
   locker.runs_ += hold.lock.runs();
   locker.weight_ += hold.lock.weight();
   if (written.empty()) {
@@ -205,30 +205,31 @@ bool LockTable::demote(Locker& locker, ObjectId object) {
 }
 
 Locker* LockTable::release_read(Locker& locker, ObjectId object) {
-  const Granule page = Granule::of(page_of(object));
   const Serial serial = serial_of(object);
-  Hold& hold = *locker.holds_.at(page);
   Locker* writer = nullptr;
-  for (const Hold* other : slots_.at(page).writers()) {
+  for (const Hold* other : slots_.at(Granule::of(page_of(object))).writers()) {
     if (other->lock.write.objects.contains(serial) && !other->locker->released_)
       writer = other->locker;
   }
-  if (hold.lock.write.empty() && hold.lock.read.objects == ObjectSet(serial)) {
-    revoke(locker, page);
-    return writer;
-  }
-  locker.runs_ -= hold.lock.runs();
-  locker.weight_ -= hold.lock.weight();
-  hold.lock.read.objects.remove({serial, serial});
-  locker.runs_ += hold.lock.runs();
-  locker.weight_ += hold.lock.weight();
-  for (Grant& grant : hold.grants) {  // If it takes the lock again, that has a new date.
-    locker.weight_ -= grant.lock.weight();
-    grant.lock.read.objects.remove({serial, serial});
-    locker.weight_ += grant.lock.weight();
-  }
-  wake_watchers(locker);
+  release_reads(locker, page_of(object), ObjectSet(serial));
   return writer;
+}
+
+void LockTable::release_reads(Locker& locker, PageId page, const ObjectSet& objects) {
+  Hold& hold = *locker.holds_.at(Granule::of(page));
+  if (hold.lock.write.empty() && objects.contains(hold.lock.read.objects))
+    return revoke(locker, hold.granule);
+  const auto narrow = [&](Lock& lock) {
+    locker.weight_ -= lock.weight();
+    for (const ObjectSet::Range range : objects.ranges()) lock.read.objects.remove(range);
+    locker.weight_ += lock.weight();
+  };
+  locker.runs_ -= hold.lock.runs();
+  narrow(hold.lock);
+  locker.runs_ += hold.lock.runs();
+  // If it takes the lock again, that has a new date.
+  for (Grant& grant : hold.grants) narrow(grant.lock);
+  wake_watchers(locker);
 }
 
 bool LockTable::release(Locker& locker, std::size_t most) {

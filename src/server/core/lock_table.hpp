@@ -97,10 +97,11 @@ class LockTable {
   // Ending it may close a cycle of waits through the locker.
   void set_lenient(Locker& locker, bool lenient);
   void release_reads(Locker& locker);
+  void release_reads(Locker& locker, PageId page, const ObjectSet& objects);
   // Takes one lock from a locker that has not begun to certify.
   void revoke(Locker& locker, Granule granule);
-  // Likewise leaves it only its read lock on the object. Says whether it had the write lock too.
-  bool demote(Locker& locker, ObjectId object);
+  // Likewise leaves it only its read locks on the objects. Says whether it had a write lock too.
+  bool demote(Locker& locker, PageId page, const ObjectSet& objects);
   // Has its lock on the page hold no readers back. Says whether that did.
   bool admit_readers(Locker& locker, PageId page);
   // Takes away its read lock on the object. Gives whoever has the write lock, if anyone has.
@@ -230,7 +231,7 @@ class LockTable {
   // from the nearest to the front of the queue. One that is not queued has ticket 0.
   template <class Visit>
   static bool any_holder(const Locker& locker, const Entry& entry, const Lock& lock, Visit visit,
- Scan* scan = nullptr);
+                         Scan* scan = nullptr);
   template <class Visit>
   static bool any_waiter(const Locker& locker, const Entry& entry, const Lock& lock,
                          std::uint64_t ticket, Visit visit, Scan* scan = nullptr);

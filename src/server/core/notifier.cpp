@@ -1,7 +1,5 @@
 #include "core/notifier.hpp"
 
-#include "base/probe.hpp"
-
 namespace strake::core {
 
 void Notifier::expect(CommitNumber commit, SessionId writer, std::span<const Redo> parts) {
@@ -24,20 +22,12 @@ void Notifier::post_through(CommitNumber durable, Time now) {
 
 void Notifier::post(const Expected& expected, Time now) {
   const auto& [commit, writer, parts] = expected;
-  std::size_t notices = 0;
+  std::size_t budget = most_notices_;
   for (const Redo& part : parts) {
-    std::span<const PageRedo> rest = part.pages();
-    for (; !rest.empty() && notices < most_notices_; rest = rest.subspan(1)) {
-      const std::size_t told = copies_.publish(rest.front(), commit, writer, now);
-      if (told == 0) continue;
-      notices +=
-          told * (1 + (rest.front().objects.ranges().size() / coherence::Mailbox::few_ranges));
-      const Latched latched(hot_latch_);
-      hot_pages_.note(rest.front().page, writer, told, now);
-    }
-    if (rest.empty()) continue;
-    probe<"notices posted by the run">();
-    copies_.publish_coarsely(rest, commit, writer, now);
+    const auto outdated = copies_.publish(part.pages(), commit, writer, budget, now);
+    if (outdated.empty()) continue;
+    const Latched latched(hot_latch_);
+    for (const auto& [page, copies] : outdated) hot_pages_.note(page, writer, copies, now);
   }
 }
 

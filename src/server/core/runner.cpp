@@ -8,7 +8,6 @@ void run_transaction(Parts& core, Transaction& transaction, Time now) {
     const Duration waited = transaction.timeline.enter(Timeline::Stage::none, now);
     Transaction::Step step = std::move(transaction.steps.front());
     transaction.steps.pop_front();
-    transaction.started |= step.request != 0;
     const Asker asker{transaction.session, step.request};
     if (auto* fetch = std::get_if<protocol::Fetch>(&step.then)) {
       core.traffic.fetch_locks.add(waited);

@@ -10,8 +10,6 @@ namespace strake::core {
 
 using namespace std::chrono_literals;
 
-inline std::size_t knob(const char* n, std::size_t d) { return getenv(n) ? atoi(getenv(n)) : d; }
-
 struct Settings {
   std::string signing_key;  // Secret, and the same in every epoch.
 
@@ -26,13 +24,17 @@ struct Settings {
   Duration far = 10ms;
   // A certifier that has waited this long lets new readers pass, until those that it awaits are
   // done.
-  Duration longest_bar = 1ms * knob("BAR", 4);
+  Duration longest_bar = 4ms;
+
+  // How long a writer waits for an update that only expects to read the object, beyond a round
+  // trip.
+  Duration patience_for_expected = 4ms;
 
   // So many stalled updates jam a page, and new ones then wait in line. While fewer than `flowing`
   // are stalled, a few start in each turn of the timer. Otherwise one does after each `creep`.
-  std::size_t jam = knob("JAM", 64);
-  std::size_t flowing = knob("FLOW", 32);
-  std::size_t starts_per_turn = knob("TURN", 2);
+  std::size_t jam = 64;
+  std::size_t flowing = 32;
+  std::size_t starts_per_turn = 4;
   Duration creep = 2ms;
 
   // How long another session's write counts against retaining its page's neighbours.
@@ -42,7 +44,7 @@ struct Settings {
   Duration slow_answer = 50ms;
 
   // Callbacks for a page in more than `callback_burst` caches go out in bursts of that size.
-  std::size_t callback_burst = knob("BURST", 24);
+  std::size_t callback_burst = 24;
   Duration callback_interval = 1ms;
 
   // A transaction with this many locks goes on to lock whole files, and then the database.

@@ -37,6 +37,7 @@ struct Transaction : Locker {
     // up to another and begin again.
     bool may_restart = true;
     unsigned restarts = 0;
+    bool expects = false;  // Its locks are those of `expected`.
   };
 
   using Locker::Locker;
@@ -44,6 +45,7 @@ struct Transaction : Locker {
   SessionId session = 0;
   Key key = 0;
   std::string label;
+  Time began;
   Time born;  // Retries keep it, so the same transaction does not lose for ever.
   std::uint32_t retries = 0;
   bool yields = false;
@@ -52,6 +54,9 @@ struct Transaction : Locker {
   std::vector<Key> outer;  // Its session's updates that cannot go on until it has ended.
 
   std::vector<ObjectId> contested;  // What it has fetched of the objects that others have lost.
+  HashMap<PageId, ObjectSet> reserved_writes;
+  // What it locks only because it is likely to read it. Its client relies on none of these locks.
+  std::vector<protocol::PageObjects> expected;
 
   // When it was first asked to trade a leaf's header, and is next to be.
   struct Asking {
@@ -83,7 +88,6 @@ struct Transaction : Locker {
   std::size_t late_tree_pages = 0;  // Since it has had enough locks to take whole files.
   bool runnable = false;
   bool has_asked = false;  // For a lock.
-  bool started = false;  // It has read under a lock, or been granted one to read under.
   bool search_for_deadlock = false;
   Time waiting_since;
   Granule awaited;               // The last that it queued for,
@@ -114,16 +118,17 @@ struct Transaction : Locker {
     return awaited.level == Level::neighbourhood && awaits(awaited);
   }
 
+  // Whether it has yet to be granted all of `expected`.
+  [[nodiscard]] bool is_expecting() const { return !steps.empty() && steps.front().expects; }
+  [[nodiscard]] bool only_expects(ObjectId object) const {
+    const auto some = std::ranges::find(expected, page_of(object), &protocol::PageObjects::page);
+    return some != expected.end() && some->objects.contains(serial_of(object));
+  }
+
   // For a waiter: whether it wants a write lock, and has yet to do its work under it.
   [[nodiscard]] bool queues_for_turn() const {
     return phase == Phase::running && !yields &&
            !steps.front().wanted[steps.front().granted].lock.write.empty();
-  }
-
-  // Whether it waits to read, and its client has yet to be given anything to work on.
-  [[nodiscard]] bool waits_to_start() const {
-    return !started && phase == Phase::running && waiting() &&
-           steps.front().wanted[steps.front().granted].lock.write.empty();
   }
 
   template <class Each>

@@ -15,7 +15,8 @@ namespace {
 
 using Phase = Transaction::Phase;
 
-const unsigned restarts_to_wait_unlocked = knob("BARE", 4);
+// After more, a request that begins again takes first the lock that it is waiting for.
+constexpr unsigned restarts_in_order = 8;
 
 std::size_t weight_of(const protocol::PageRequest& request) {
   const std::size_t known = request.base ? request.base->known.ranges().size() : 0;
@@ -46,6 +47,7 @@ Transaction& Transactions::begin(Session& session, const protocol::Begin& begin,
   transaction->session = session.id;
   transaction->key = begin.key;
   transaction->label = begin.label;
+  transaction->began = now;
   transaction->born = now - std::clamp<Duration>(begin.age, 0s, 24h);
   transaction->retries = begin.retries;
   transaction->yields = begin.yields;
@@ -90,9 +92,10 @@ bool Transactions::verify_reads(Transaction& transaction,
   std::optional<ObjectId> lost = sessions_.find(transaction.session)->mailbox().overwritten(reads);
   for (const auto& [page, objects] : reads) {
     if (!lost) lost = locks_.overwritten(transaction, page, objects, changes);
-    // Its client has no lock there that the writer must still wait for.
-    if (!lost && callbacks_.all_answered(page))
-      lost = locks_.being_certified(transaction, page, objects, changes);
+    if (lost) break;
+    lost = locks_.being_certified(transaction, page, objects, changes);
+    // Its client may have a lock there that the writer must still wait for.
+    if (lost && !callbacks_.all_answered(page)) lost.reset();
   }
   if (!lost) return true;
   probe<"cached read overwritten">();
@@ -110,6 +113,7 @@ void Transactions::lock_reads(Transaction& transaction, std::span<protocol::Page
   for (protocol::PageObjects& read : reads) {
     const Granule page = Granule::of(read.page);
     Lock lock = Lock::reading(std::move(read.objects));
+    confirm(transaction, page, lock);
     if (lock.read.empty() || covered_from_above(transaction, page, lock)) continue;
     // It is too late to refuse these reads, but the whole page is only one run.
     if (others + transaction.runs() + lock.runs() > settings_.locked_ranges &&
@@ -125,8 +129,7 @@ void Transactions::lock_reads(Transaction& transaction, std::span<protocol::Page
     locks_.impose(transaction, page, lock, now);
     escalate(transaction, page, transaction.lock_count() > before);
   }
-  if (!reads.empty() && !std::exchange(transaction.started, true) && transaction.has_asked)
-    wake(transaction.id());  // Load control may be holding it back.
+  if (!reads.empty() && load_control_.release(transaction)) wake(transaction.id());
   // The locks that its step has taken may now stand for these reads.
   if (!reads.empty() && !transaction.steps.empty() && transaction.steps.front().granted > 0)
     transaction.steps.front().may_restart = false;
@@ -140,7 +143,9 @@ void Transactions::lock_reads(Transaction& transaction, std::span<protocol::Page
 bool Transactions::add_step(Transaction& transaction, Transaction::Step step) {
   std::erase_if(step.wanted, [&](const Transaction::Wanted& wanted) {
     const Lock* held = transaction.lock_on(wanted.granule);
-    return held != nullptr && held->covers(wanted.lock);
+    if (held == nullptr || !held->covers(wanted.lock)) return false;
+    confirm(transaction, wanted.granule, wanted.lock);
+    return true;
   });
   if (!fits(transaction, step)) return false;
   queue_step(transaction, std::move(step));
@@ -171,7 +176,7 @@ void Transactions::queue_step(Transaction& transaction, Transaction::Step step) 
     transaction.pending.weight += wanted.lock.weight();
   }
   auto& steps = transaction.steps;
-  if (step.request == 0 && !steps.empty() && steps.back().request == 0) {
+  if (step.request == 0 && !steps.empty() && steps.back().request == 0 && !steps.back().expects) {
     std::ranges::move(step.wanted, std::back_inserter(steps.back().wanted));
   } else {
     steps.push_back(std::move(step));
@@ -208,11 +213,11 @@ bool Transactions::acquire(Transaction& transaction, Time now) {
         !transaction.waiting() && covered_from_above(transaction, wanted.granule, wanted.lock);
     wanted.first = transaction.lock_on(wanted.granule) == nullptr;
     if (!covered && !acquire_one(transaction, wanted, now)) {
-      if (wait_unlocked(transaction, now)) return false;
       recount(transaction);
       review(transaction, now);
       return false;
     }
+    if (!step.expects) confirm(transaction, wanted.granule, wanted.lock);
     transaction.pending.runs -= wanted.lock.runs();
     transaction.pending.weight -= wanted.lock.weight();
     if (!covered && wanted.lock.write.empty()) escalate(transaction, wanted.granule, wanted.first);
@@ -236,10 +241,14 @@ bool Transactions::restart_step(Transaction& holder, std::optional<ObjectId> hel
     return false;
   }
   probe<"unanswered request gave up its locks">();
+  // If it always went to the back, it might never reach the head of a long queue.
+  const bool keeps_place = held && step.restarts >= restarts_in_order;
   ++step.restarts;
   step.granted = 0;
-  note_wait(holder, now);
-  locks_.stop_waiting(holder);
+  if (!keeps_place) {
+    note_wait(holder, now);
+    locks_.stop_waiting(holder);
+  }
   for (const auto& [granule, lock, first] : taken) {
     ++steps_taken;
     holder.pending.runs += lock.runs();
@@ -247,22 +256,13 @@ bool Transactions::restart_step(Transaction& holder, std::optional<ObjectId> hel
     if (first && granule.level == Level::page && holder.lock_on(granule) != nullptr)
       locks_.revoke(holder, granule);
   }
-  recount(holder);
-  return true;
-}
-
-// A crowd that waited for one writer with its other locks in hand would be in every other writer's
-// way. It asks first for the lock that it lacked, so that it has the next turn there.
-bool Transactions::wait_unlocked(Transaction& waiter, Time now) {
-  Transaction::Step& step = waiter.steps.front();
-  const auto lacked = step.wanted.begin() + static_cast<std::ptrdiff_t>(step.granted);
-  if (step.granted == 0 || !waiter.waits_to_start() ||
-      !restart_step(waiter, std::nullopt, restarts_to_wait_unlocked, now)) {
-    return false;
+  if (keeps_place) {
+    const auto awaited = step.wanted.begin() + std::ssize(taken);
+    std::rotate(step.wanted.begin(), awaited, awaited + 1);
+    holder.overruled_at = never;
+    holder.search_for_deadlock = true;
   }
-  probe<"reader waited with no locks">();
-  std::rotate(step.wanted.begin(), lacked, lacked + 1);
-  wake(waiter.id());
+  recount(holder);
   return true;
 }
 
@@ -392,9 +392,9 @@ void Transactions::end(Transaction& transaction) {
 // Until then its pages are not retained, and that is all that anyone can notice.
 bool Transactions::clear_away(Transaction& transaction) {
   const std::size_t most = settings_.steps_per_turn;
-  for (std::size_t i = 0; i < most && transaction.called_back > 0; ++i) {
-    callbacks_.finish(transaction.pages[--transaction.called_back]);
-  }
+  const std::size_t pages = std::min(most, transaction.called_back);
+  transaction.called_back -= pages;
+  callbacks_.finish({transaction.pages.data() + transaction.called_back, pages});
   return locks_.release(transaction, most) && transaction.called_back == 0;
 }
 

@@ -46,6 +46,11 @@ class Transactions {
   // Says whether nothing blocks a certifier.
   [[nodiscard]] bool outwait(Transaction& transaction, Time now);
 
+  // These two are in transactions_expected.cpp. Call the first before adding any step.
+  void expect(Transaction& transaction, std::vector<protocol::PageObjects> reads);
+  // Takes back the locks of what it has only expected to read.
+  void stop_expecting(Transaction& transaction, Time now);
+
   // These two are in transactions_absences.cpp.
   void trade(Transaction& transaction, const protocol::Trade& trade, Time now);
   // K2: gives whoever needs a key absent that the certifier adds a lock in its way. False if the
@@ -69,7 +74,9 @@ class Transactions {
   // A transaction that may be able to go on.
   [[nodiscard]] Transaction* next_runnable();
   void on_timer(Time now);
-  [[nodiscard]] Time next_timer() const { return ended_.empty() ? std::min(next_review_, load_control_.next_timer()) : Time{}; }
+  [[nodiscard]] Time next_timer() const {
+    return ended_.empty() ? std::min(next_review_, load_control_.next_timer()) : Time{};
+  }
 
   [[nodiscard]] LockTable& locks() { return locks_; }
   [[nodiscard]] const LockTable& locks() const { return locks_; }
@@ -102,12 +109,10 @@ class Transactions {
                                  Time now);
   [[nodiscard]] bool fits(const Transaction& transaction, const Transaction::Step& step) const;
   void queue_step(Transaction& transaction, Transaction::Step step);
-  // Has a waiter give up its place and what its first step has taken, and begin that again. Says
+  // Has a waiter give up what its first step has taken, and begin that again. Says
   // whether it did: not after `most` times, nor if it would keep what is `held`.
   [[nodiscard]] bool restart_step(Transaction& holder, std::optional<ObjectId> held, unsigned most,
                                   Time now);
-  // Likewise for one that must wait to read before it has started.
-  [[nodiscard]] bool wait_unlocked(Transaction& waiter, Time now);
   // As it leaves a queue.
   void note_wait(Transaction& waiter, Time now) const;
   // Brings its session's totals up to date.
@@ -118,6 +123,11 @@ class Transactions {
 
   // These are in transactions_waits.cpp.
   void review(Transaction& waiter, Time now);
+  // These two give the time to look again, which is `now` if the holder has just let go. Nothing
+  // means that one of the two must lose.
+  [[nodiscard]] std::optional<Time> outwait_holder(const Transaction& waiter,
+                                                   const Blocker& blocker, Time now);
+  [[nodiscard]] Time outwait_rerun(Transaction& holder, Time since, Granule queue, Time now);
   // For a waiter that runs within the holder.
   void end_wait_within(Transaction& holder, Transaction& waiter, ObjectId object);
   void look_for_deadlock(Transaction& waiter, Time now);
@@ -134,6 +144,13 @@ class Transactions {
   [[nodiscard]] Duration round_trip_allowance(const Transaction& transaction) const;
   [[nodiscard]] bool is_doomed(const Transaction& waiter, Granule granule, Time now) const;
   void ask_for_answer(Session& session, Time now);
+
+  // These are in transactions_expected.cpp.
+  // N17: its client may now rely on the lock.
+  static void confirm(Transaction& transaction, Granule granule, const Lock& lock);
+  void review_expecting(Transaction& waiter, Time now);
+  // For a holder that only expects to read what another wants. Gives the time to look again.
+  [[nodiscard]] Time outwait_expected(Transaction& holder, Time since, Time now);
 
   // These are in transactions_absences.cpp.
   // While the holder may yet trade the lock that is in the way, gives the time to look again.

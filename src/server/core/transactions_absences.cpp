@@ -53,6 +53,9 @@ void Transactions::trade(Transaction& transaction, const protocol::Trade& trade,
   // A lock on the whole file may stand in for it, which keeps the keys absent too.
   const Lock* held = transaction.lock_on(Granule::of(trade.leaf));
   if (held == nullptr || !held->read.objects.contains(tree::header_serial)) return;
+  std::array existence{protocol::PageObjects{trade.root, ObjectSet(tree::existence_serial)}};
+  // N13: a trade must not take it past a certifier. It keeps the header, which does as well.
+  if (locks_.being_certified(transaction, trade.root, existence[0].objects)) return;
   probe<"header traded">();
   for (const tree::KeyPrint key : trade.absent) {
     auto& holders = absences_[key];
@@ -61,7 +64,6 @@ void Transactions::trade(Transaction& transaction, const protocol::Trade& trade,
     transaction.absences.push_back(key);
     transaction.pending.weight += absence_weight;
   }
-  std::array existence{protocol::PageObjects{trade.root, ObjectSet(tree::existence_serial)}};
   // Whoever destroys the tree writes this header too, but a damaged root may be cleared alone.
   if (!trade.absent.empty() && !locks_.overwritten(transaction, trade.root, existence[0].objects)) {
     lock_reads(transaction, existence, now);

@@ -28,7 +28,8 @@ void Transactions::end_wait_within(Transaction& holder, Transaction& waiter, Obj
   // A relay holds readers back only to spare its writers, so that is no conflict.
   if (locks_.admit_readers(holder, page_of(object))) return wake(waiter.id());
   // A turn's write lock was only a guess. If it does write, its commit asks for that again.
-  if (std::ranges::count(holder.contested, object) > 0 && locks_.demote(holder, object)) {
+  if (std::ranges::count(holder.contested, object) > 0 &&
+      locks_.demote(holder, page_of(object), ObjectSet(serial_of(object)))) {
     recount(holder);
     return wake(waiter.id());
   }
@@ -43,38 +44,46 @@ void Transactions::end_wait_within(Transaction& holder, Transaction& waiter, Obj
                         object});
 }
 
+// They may have nothing in common, so one that takes long loses only its turn.
+Time Transactions::outwait_rerun(Transaction& holder, Time since, Granule queue, Time now) {
+  const Time spent = patience_spent(holder, since) + round_trip_allowance(holder);
+  if (now < spent) return spent;
+  locks_.revoke(holder, queue);
+  recount(holder);
+  return now;
+}
+
+std::optional<Time> Transactions::outwait_holder(const Transaction& waiter, const Blocker& blocker,
+                                                 Time now) {
+  Transaction& holder = owner(blocker);
+  const Time since = *blocker.held_since;
+  if (waiter.queues_to_rerun()) return outwait_rerun(holder, since, waiter.awaited, now);
+  if (holder.only_expects(blocker.object)) return outwait_expected(holder, since, now);
+  if (const auto again = ask_to_trade(blocker, waiter, now)) return again;
+  if (encloses(holder, waiter)) return std::nullopt;
+  // One that is ready to commit does not wait for one that is waiting to begin.
+  if (waiter.phase != Phase::running && make_way(waiter, blocker, restarts_for_others, now))
+    return now;
+  if (const Time safe = safe_until(holder, since, waiter, now); now < safe) return safe;
+  if (make_way(waiter, blocker, restarts_for_itself, now)) return now;
+  return std::nullopt;
+}
+
 void Transactions::review(Transaction& waiter, Time now) {
   waiter.timeline.enter(Timeline::Stage::locks, now);
+  if (waiter.is_expecting()) return review_expecting(waiter, now);
   Time next = never;
-  bool made_way = false;
+  HashSet<std::uint64_t> moved;  // These have let something go, and perhaps more with it.
   std::vector<std::pair<std::uint64_t, ObjectId>> overruled;
   for (const Blocker& blocker : LockTable::watch(waiter)) {
     Transaction& holder = owner(blocker);
     waiter.timeline.blame({holder.session, holder.label});
-    if (holder.phase != Phase::running) continue;
-    if (waiter.queues_to_rerun()) {
-      // They may have nothing in common, so one that takes long loses only its turn.
-      const Time spent = patience_spent(holder, *blocker.held_since) + round_trip_allowance(holder);
-      if (now < spent) {
-        next = spent;
-        continue;
-      }
-      locks_.revoke(holder, waiter.awaited);
-      recount(holder);
-      return wake(waiter.id());
-    }
-    if (const auto again = ask_to_trade(blocker, waiter, now)) {
+    if (holder.phase != Phase::running || moved.contains(holder.id())) continue;
+    if (const auto again = outwait_holder(waiter, blocker, now)) {
       next = std::min(next, *again);
-      continue;
-    }
-    if (encloses(holder, waiter)) return end_wait_within(holder, waiter, blocker.object);
-    // One that is ready to commit does not wait for one that is waiting to begin.
-    if (waiter.phase != Phase::running && make_way(waiter, blocker, restarts_for_others, now)) {
-      made_way = true;
-    } else if (const Time safe = safe_until(holder, *blocker.held_since, waiter, now); now < safe) {
-      next = std::min(next, safe);
-    } else if (make_way(waiter, blocker, restarts_for_itself, now)) {
-      made_way = true;
+      if (*again == now) moved.insert(holder.id());
+    } else if (encloses(holder, waiter)) {
+      return end_wait_within(holder, waiter, blocker.object);
     } else if (waiter.yields) {
       return abort(waiter, {Cause::conflict, "it gave way to another transaction", blocker.object});
     } else {
@@ -82,7 +91,7 @@ void Transactions::review(Transaction& waiter, Time now) {
     }
   }
   for (const auto& [id, object] : overruled) overrule(id, waiter, object, now);
-  if (made_way || !overruled.empty()) return wake(waiter.id());
+  if (!moved.empty() || !overruled.empty()) return wake(waiter.id());
   if (next != never) wake_at(waiter.id(), next);
   if (waiter.search_for_deadlock) look_for_deadlock(waiter, now);
 }
@@ -214,6 +223,12 @@ void Transactions::on_answer(Session& session, Time now) {
 
 // A client states its own age, so one that may not write is not let make a writer lose by it.
 void Transactions::break_deadlock(Transaction& waiter, std::vector<Blocker> cycle, Time now) {
+  for (const Blocker& member : cycle) {
+    if (!owner(member).is_expecting() && !owner(member).only_expects(member.object)) continue;
+    probe<"expected read gave way in a deadlock">();
+    wake(waiter.id());
+    return stop_expecting(owner(member), now);
+  }
   const auto only_reads = [&](const Transaction& member) {
     return sessions_.find(member.session)->peer.role == Role::read_only;
   };

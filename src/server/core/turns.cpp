@@ -42,9 +42,23 @@ void reserve(const Exchange& exchange, Transaction& transaction,
     // An X lock that could never be used must not overrule a claim's holder.
     if (!exchange.core.claims.obstacle(transaction.session, page, written))
       lock.write.objects = std::move(written);
+    if (!lock.write.empty()) transaction.reserved_writes[page] = lock.write.objects;
     step.wanted.push_back({Granule::of(page), std::move(lock)});
   }
   transaction.reserved = exchange.core.transactions.add_step(transaction, std::move(step));
+}
+
+void give_up_unused_writes(Parts& core, Transaction& transaction) {
+  if (transaction.reserved_writes.empty()) return;
+  auto unused = std::exchange(transaction.reserved_writes, {});
+  transaction.for_each_page([&](const PageRedo& redo) {
+    if (ObjectSet* objects = find_in(unused, redo.page))
+      *objects = objects->without(redo.changed());
+  });
+  for (const auto& [page, objects] : unused) {
+    if (transaction.lock_on(Granule::of(page)) != nullptr)
+      core.transactions.locks().demote(transaction, page, objects);
+  }
 }
 
 void learn_from_end(Parts& core, const Transaction& transaction, Time now) {

@@ -17,6 +17,9 @@ void queue_rerun(Parts& core, Transaction& transaction, ObjectId last_loss);
 void reserve(const Exchange& exchange, Transaction& transaction,
              std::vector<protocol::Reserved> reserved);
 
+// For a rerun whose commit has come. What it reserved and has not changed must overrule no reader.
+void give_up_unused_writes(Parts& core, Transaction& transaction);
+
 // The transaction's client has asked to commit it, or has given it up.
 void learn_from_end(Parts& core, const Transaction& transaction, Time now);
 

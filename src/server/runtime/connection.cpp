@@ -198,9 +198,10 @@ void Connection::read(Reasons reasons) {
 void Connection::serve_messages(bool behind, bool crowded) {
   for (std::size_t served = 0; !ending_ && host_.may_serve() && has_next(); ++served) {
     if (!host_.service_.is_ready_for(*session_)) return;
-    const bool long_one = gives_way(*next_) || (crowded && begins_work(*next_));
+    const bool fresh = crowded && begins_work(*next_);
+    const bool long_one = fresh || gives_way(*next_);
     if (served == messages_per_turn || (long_one && (!behind || served > 0))) {
-      return postpone_reading();
+      return postpone_reading(fresh ? Work::fresh : Work::begun);
     }
     host_.use_service([this] { host_.service_.on_message(*session_, std::move(*next_)); });
     next_.reset();
@@ -277,9 +278,10 @@ bool Connection::read_frame() {
   return false;
 }
 
-void Connection::postpone_reading() {
+void Connection::postpone_reading(Work work) {
+  { static const bool off = getenv("ONELINE"); if (off) work = Work::begun; }
   postponed_ = true;
-  continue_later();
+  continue_later(work);
 }
 
 void Connection::finish() {

@@ -53,7 +53,7 @@ class Connection final : public Task, public serving::Outlet {
   [[nodiscard]] bool may_take_in();
   void take_in();
   void exchange_heartbeats();
-  void postpone_reading();
+  void postpone_reading(Work work = Work::begun);
   void finish();
 
   // Passes a frame from the socket to the intake, and says whether there was one.

@@ -64,7 +64,7 @@ Descriptor own_descriptor(int number, const char* failure) {
 // in line at both of its workers. Whichever comes to it first takes its reasons.
 class Worker {
  public:
-  enum class Place : std::uint8_t { front, behind };
+  enum class Place : std::uint8_t { front, behind, backlog };
 
   Worker(SharedLatencies& waits, Alarm& alarm) : waits_(waits), alarm_(alarm) {
     add_to(epoll_, doorbell_.get(), EPOLLIN | EPOLLET, doorbell_number);
@@ -122,7 +122,7 @@ class Worker {
       Time now = LeaseClock::now();
       owed = *in_front == 0 ? Duration(1) : owed + (now - began) / front_weight;
       while (owed > Duration::zero()) {
-        if (!give_turn(Place::behind)) owed = {};
+        if (!give_spare_turn()) owed = {};
         const Time before = std::exchange(now, LeaseClock::now());
         owed -= now - before;
       }
@@ -150,13 +150,14 @@ class Worker {
   }
 
   std::deque<Waiting>& line(Place place) STRAKE_REQUIRES(latch_) {
+    if (place == Place::backlog) return backlog_;
     return place == Place::front ? front_ : behind_;
   }
 
   // Says how many tasks wait in front, or nothing if the worker must stop.
   std::optional<std::size_t> take_news() {
     latch_.lock();
-    const bool sleeps = front_.empty() && behind_.empty() && !stopping_;
+    const bool sleeps = front_.empty() && behind_.empty() && backlog_.empty() && !stopping_;
     asleep_ = sleeps;
     latch_.unlock();
 
@@ -171,7 +172,7 @@ class Worker {
     last_look_ = now;
     note(news, came);
     const bool was_full = std::exchange(full_, news.size() == most_events);
-    crowded_ = (was_full && full_) || behind_.size() >= crowd;
+    crowded_ = (was_full && full_) || behind_.size() + backlog_.size() >= crowd;
     return stopping_ ? std::nullopt : std::optional(front_.size());
   }
 
@@ -185,6 +186,12 @@ class Worker {
           front_.push_back({*task, came});
       }
     }
+  }
+
+  // The two lines behind alternate, so the rest of a long reply does not wait out the backlog.
+  bool give_spare_turn() {
+    std::swap(spare_order_[0], spare_order_[1]);
+    return give_turn(spare_order_[0]) || give_turn(spare_order_[1]);
   }
 
   // Says whether any task waited there.
@@ -212,8 +219,8 @@ class Worker {
   // then give it another turn.
   static Reasons begin_turn(Task& task, Place place) {
     for (std::uint8_t was = task.state_;;) {
-      if (place == Place::behind && (was & waits_behind) == 0) return 0;
-      const std::uint8_t now = place == Place::behind ? (was & ~waits_behind) | reason::spare : was;
+      if (place != Place::front && (was & waits_behind) == 0) return 0;
+      const std::uint8_t now = place != Place::front ? (was & ~waits_behind) | reason::spare : was;
       const Reasons reasons = (now & (running | absent)) == 0 ? now & any_reason : 0;
       const std::uint8_t next = reasons != 0 ? (now & ~reasons) | running : now;
       if (task.state_.compare_exchange_weak(was, next)) return reasons;
@@ -231,15 +238,17 @@ class Worker {
   const Descriptor hang_ups_ =
       own_descriptor(epoll_create1(EPOLL_CLOEXEC), "cannot start a worker");
   const Descriptor doorbell_ = own_descriptor(eventfd(0, EFD_CLOEXEC), "cannot start a worker");
-  Time last_look_ = LeaseClock::now();  // Belongs to its thread, as do the next two.
+  Time last_look_ = LeaseClock::now();  // Belongs to its thread, as do the next three.
   bool full_ = false;                   // That look may have left some news.
   bool crowded_ = false;
+  std::array<Place, 2> spare_order_{Place::behind, Place::backlog};
 
   alignas(64) Latch latch_;
   std::atomic<bool> asleep_ = false;  // Changes under the latch.
   bool stopping_ STRAKE_GUARDED_BY(latch_) = false;
   std::deque<Waiting> front_ STRAKE_GUARDED_BY(latch_);
   std::deque<Waiting> behind_ STRAKE_GUARDED_BY(latch_);
+  std::deque<Waiting> backlog_ STRAKE_GUARDED_BY(latch_);
   HashMap<std::uint64_t, std::shared_ptr<Task>> tasks_ STRAKE_GUARDED_BY(latch_);
 };
 
@@ -250,9 +259,9 @@ void Task::wake() {
   Worker::line_up(*this, Worker::Place::front);
 }
 
-void Task::continue_later() {
+void Task::continue_later(Work work) {
   if ((state_ & absent) != 0 || (state_.fetch_or(waits_behind) & waits_behind) != 0) return;
-  Worker::line_up(*this, Worker::Place::behind);
+  Worker::line_up(*this, work == Work::begun ? Worker::Place::behind : Worker::Place::backlog);
 }
 
 bool Task::worker_is_crowded() { return Worker::is_crowded(); }

@@ -34,8 +34,10 @@ class Task : public std::enable_shared_from_this<Task> {
   // These two may be called from any thread. They do nothing unless the task has been added to the
   // workers, and has not left.
   void wake();
-  // Asks for a turn behind the tasks that have been woken or have news of their socket.
-  void continue_later();
+  // Asks for a turn behind the tasks that have been woken or have news of their socket. Work that
+  // has begun may hold locks, so it has a line apart from the backlog of fresh work.
+  enum class Work : std::uint8_t { begun, fresh };
+  void continue_later(Work work = Work::begun);
   // During a turn: whether work is arriving faster than this worker can do it.
   [[nodiscard]] static bool worker_is_crowded();
   // Has the workers give it turns for its one descriptor too. It must have been added, and must not

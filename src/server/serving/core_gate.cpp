@@ -100,7 +100,7 @@ void CoreGate::carry_out(const Visit& visit) {
   for (const auto& [peer, reason] : effects.ousted) host_.note_ousted(peer, reason);
   if (effects.flush) host_.flush();
   for (const auto& parked : visit.run) {
-    parked->session->finish_message(parked->number, parked->message.disclosure.evicted);
+    parked->session->finish_message(parked->number, parked->message.disclosure);
   }
   for (const auto& woken : effects.woken) {
     if (const auto responder = woken.lock(); responder && responder.get() != visit.caller) {

@@ -54,7 +54,7 @@ class Service::State {
     } else if (is_ping) {
       holder.mailbox.post(arrival->number, protocol::Done{});
     }
-    session.finish_message(arrival->number, message.disclosure.evicted);
+    session.finish_message(arrival->number, message.disclosure);
   }
 
  private:

@@ -26,10 +26,12 @@ bool Session::is_ready() {
   return was == Intake::ready;
 }
 
-void Session::finish_message(protocol::MessageNumber number, std::span<const PageId> evicted) {
+void Session::finish_message(protocol::MessageNumber number,
+                             const protocol::Disclosure& disclosure) {
   {
     const Latched latched(latch_);
-    if (!evicted.empty()) around_.copies.evict(*holder_, evicted);
+    if (!disclosure.evicted.empty()) around_.copies.evict(*holder_, disclosure.evicted);
+    if (disclosure.retains_nothing) around_.copies.demote_all(*holder_);
     seen_ = number;
   }
   if (intake_.exchange(Intake::ready) != Intake::awaited) return;

@@ -43,7 +43,7 @@ class Session final : public core::Responder, public std::enable_shared_from_thi
   // If not, it tells its outlet when it is.
   [[nodiscard]] bool is_ready();
   // The core has done with the message.
-  void finish_message(protocol::MessageNumber number, std::span<const PageId> evicted);
+  void finish_message(protocol::MessageNumber number, const protocol::Disclosure& disclosure);
   void respond();
   void wake() override;
 

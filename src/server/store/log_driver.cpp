@@ -11,7 +11,7 @@ Time LogDriver::write() {
     if (now < due) return due;
     force();
     // The disk should not stand idle for the indexing, nor a lone commit wait for a wake-up.
-    if (store_.has_unforced()) {
+    if (store_.has_unforced() || is_indexing_) {
       host_.wake_indexer();
     } else {
       index();
@@ -39,7 +39,9 @@ void LogDriver::force() {
 
 void LogDriver::index() {
   const std::scoped_lock lock(indexing_);
+  is_indexing_ = true;
   if (auto forced = store_.index()) host_.publish(std::move(*forced));
+  is_indexing_ = false;
 }
 
 void LogDriver::flush() {

@@ -52,6 +52,7 @@ class LogDriver {
   FlushPace pace_;  // The writer's, as is the next.
   Time cap_at_ = never;
   std::mutex indexing_;  // Keeps the visible states in order on their way to the host.
+  std::atomic<bool> is_indexing_ = false;
 };
 
 }  // namespace strake

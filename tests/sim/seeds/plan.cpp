@@ -151,6 +151,11 @@ Plan draw_plan(Dice& dice, std::uint64_t seed) {
   Dice spare = dice;
   vary(spare, plan.server.core.longest_bar, 10us, 4ms);
   vary(spare, plan.server.core.far, 50us, plan.slowest_route, 60);
+  vary(spare, plan.server.core.patience_for_expected, 10us, 100ms);
+  if (spare.percent(40)) {  // A seed has few updates, so few must make a jam.
+    plan.server.core.jam = spare.between(1, 3);
+    plan.server.core.flowing = spare.between(1, plan.server.core.jam);
+  }
   return plan;
 }
 

@@ -1,0 +1,203 @@
+// Objects that nearly every update reads, and few write.
+#include <deque>
+
+#include "rules/raw_client.hpp"
+#include "rules/stage.hpp"
+
+namespace strake::sim {
+namespace {
+
+// No wait here ends because a certifier relents, or a holder is overruled.
+class PopularStage : public PatientStage {
+ protected:
+  PopularStage()
+      : PatientStage({.core = {.longest_bar = 1h,
+                               .patience_for_expected = 10 * moment,
+                               .jam = 4,
+                               .flowing = 2,
+                               .creep = 300ms},
+                      .store = {}}) {}
+};
+
+using AwaitedReaders = PopularStage;
+
+TEST_F(AwaitedReaders, ReadOnAmongWhatTheirCertifierWrites) {
+  Transaction reader = a.db.begin();
+  reader.read(p);
+  auto write = b.start([&] { b.write({p, q}, "1"); });
+  set(reader, r, get(reader, q) + " seen");
+  reader.commit();
+  EXPECT_TRUE(write.done_within(moment));
+  EXPECT_EQ(truth(r), "0 seen");
+  EXPECT_EQ(counter("deadlocks"), 0U);
+}
+
+TEST_F(AwaitedReaders, OpenNoWayForOthers) {
+  Transaction reader = a.db.begin();
+  reader.read(p);
+  auto write = b.start([&] { b.write({p, q}, "1"); });
+  reader.read(q);
+  auto later = c.start([&] { return c.db.update([&](Transaction& txn) { return get(txn, q); }); });
+  EXPECT_FALSE(later.done());
+  reader.commit();
+  EXPECT_EQ(later.get(), "1");
+}
+
+class Jams : public PopularStage {
+ protected:
+  static constexpr std::size_t size = 12;
+
+  // A crowd comes to read p while a change to it cannot be forced.
+  Jams() {
+    for (std::size_t i = 0; i < size; ++i) crowd.emplace_back(world, std::to_string(i));
+    stall_disk();
+    updates.push_back(b.start_write(p, "1"));
+    for (std::size_t i = 0; i < size; ++i) {
+      updates.push_back(crowd[i].start([this, i] {
+        crowd[i].db.update([&](Transaction& txn) { set(txn, objects.many[i], get(txn, p)); });
+      }));
+    }
+  }
+
+  void TearDown() override {
+    resume_disk();
+    for (auto& update : updates) update.get();
+    for (std::size_t i = 0; i < size; ++i) EXPECT_EQ(truth(objects.many[i]), "1");
+    Transaction later = a.db.begin();
+    EXPECT_LT(timed([&] { later.read_for_update(p); }), moment);
+  }
+
+  std::deque<Actor> crowd;
+  std::vector<Pending<void>> updates;
+};
+
+TEST_F(Jams, KeepTheirBacklogOutOfTheLockTable) {
+  EXPECT_LE(status().at("lock_waits").size(), settings.jam + 1);
+}
+
+TEST_F(Jams, EndAsSoonAsTheirCauseDoes) {
+  resume_disk();
+  EXPECT_TRUE(updates.back().done_within(2 * moment));
+}
+
+TEST_F(Jams, HoldBackNoUpdateOfOtherPagesAndNoView) {
+  Transaction other = a.db.begin();
+  EXPECT_LT(timed([&] { other.read(q); }), moment);
+  EXPECT_LT(timed([&] { c.read(p); }), moment);
+}
+
+TEST_F(Jams, HoldBackNoUpdateThatHasLocks) {
+  Transaction started = a.db.begin();
+  started.read(q);
+  EXPECT_LT(timed([&] { started.read(p2); }), moment);
+}
+
+TEST_F(Jams, StarveNobodyHoweverLongTheyLast) {
+  auto neighbour = a.start([&] {
+    Transaction txn = a.db.begin();
+    return get(txn, p2);
+  });
+  EXPECT_FALSE(neighbour.done());
+  EXPECT_TRUE(neighbour.done_within(static_cast<int>(size) * settings.creep));
+}
+
+TEST_F(Jams, OutliveASessionThatLeavesTheLine) {
+  crowd[size - 2].reset(Direction::to_server);
+  pass(moment);
+}
+
+class ExpectedReads : public PopularStage {
+ protected:
+  // It begins an update that fetches q, and expects to read p.
+  protocol::Reply begin() {
+    return raw.ask(fetch_of(q), {.begun = {{.key = 1, .round_trip = {}, .expected = just(p)}}});
+  }
+  static protocol::Fetch fetch_of(ObjectId id) {
+    return {.key = 1, .pages = {{page_of(id), ObjectSet(serial_of(id)), true, protocol::Keep::no}}};
+  }
+  static std::vector<protocol::PageObjects> just(ObjectId id) {
+    return {{page_of(id), ObjectSet(serial_of(id))}};
+  }
+
+  RawClient raw{world, "raw"};
+};
+
+TEST_F(ExpectedReads, DelayAWriterBrieflyAndCostTheirUpdateNothing) {
+  begin();
+  auto write = b.start_write(p, "1");
+  EXPECT_FALSE(write.done());
+  EXPECT_TRUE(write.done_within(settings.patience_for_expected + moment));
+  EXPECT_EQ(cause_of(raw.ask(fetch_of(r))), std::nullopt);
+  EXPECT_EQ(counter("overrulings"), 0U);
+}
+
+TEST_F(ExpectedReads, N17KeepTheirLocksOnceFetched) {
+  begin();
+  raw.ask(fetch_of(p));
+  EXPECT_FALSE(b.start_write(p, "1").done_within(settings.first_patience / 2));
+}
+
+TEST_F(ExpectedReads, N17KeepTheirLocksIfTheFirstFetchNamesThem) {
+  raw.ask(fetch_of(p), {.begun = {{.key = 1, .round_trip = {}, .expected = just(p)}}});
+  EXPECT_FALSE(b.start_write(p, "1").done_within(settings.first_patience / 2));
+}
+
+TEST_F(ExpectedReads, N17KeepTheirLocksOnceDisclosed) {
+  begin();
+  raw.ask(protocol::Ping{}, {.progress = {{.key = 1, .read = just(p)}}});
+  EXPECT_FALSE(b.start_write(p, "1").done_within(settings.first_patience / 2));
+}
+
+TEST_F(ExpectedReads, WaitOnlySoLongForASlowCommit) {
+  stall_disk();
+  auto write = b.start_write(p, "1");
+  const Duration waited = timed([&] { EXPECT_EQ(cause_of(begin()), std::nullopt); });
+  EXPECT_GE(waited, settings.first_patience);
+  EXPECT_LT(waited, settings.first_patience + moment);
+  resume_disk();
+}
+
+TEST_F(ExpectedReads, CauseNoDeadlock) {
+  Transaction writer = b.db.begin();
+  writer.read_for_update(r);
+  set(writer, r, "1");
+  set(writer, p, "1");
+  begin();
+  auto for_update = fetch_of(r);
+  for_update.for_update = true;
+  raw.send(for_update);
+  pass(moment);
+  EXPECT_LT(timed([&] { writer.commit(); }), moment);
+  EXPECT_EQ(counter("deadlocks"), 0U);
+}
+
+TEST_F(ExpectedReads, PastTheirLimitEndTheSession) {
+  protocol::Begin greedy{.key = 1};
+  for (PageId page = 0; page <= limits::expected_pages; ++page)
+    greedy.expected.push_back({page_of(p) + page, ObjectSet(1)});
+  raw.ask(fetch_of(q), {.begun = {greedy}});
+  EXPECT_TRUE(scheduler.wait_until([&] { return raw.closed(); }, 1s));
+}
+
+TEST_F(ExpectedReads, SpareAnUpdateThatReadsFromItsCacheWhatItsLastOnesRead) {
+  const auto work = [&](Transaction& txn) {
+    txn.read_for_update(q);
+    set(txn, q, get(txn, p));
+  };
+  for (int round = 0; round < 6; ++round) {
+    b.increment(p2);
+    for (int edit = 0; edit < 2; ++edit) a.db.update(work);
+  }
+  const auto trips = a.db.counters().round_trips;
+  Transaction edit = a.db.begin();
+  work(edit);
+  ASSERT_EQ(a.db.counters().round_trips, trips + 1);
+  const std::uint64_t callbacks = counter("callbacks");
+  auto write = b.start_write(p, "1");
+  ASSERT_EQ(counter("callbacks"), callbacks);
+  EXPECT_FALSE(a.start_commit(edit).conflicts());
+  EXPECT_TRUE(write.done());
+}
+
+}  // namespace
+}  // namespace strake::sim
