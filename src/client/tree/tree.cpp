@@ -21,6 +21,15 @@ bool is_child(const std::optional<Branch>& lower, const Branch& upper) {
   return lower && lower->level() + 1 == upper.level();
 }
 
+Aim aim_for(Tree::Intent intent) {
+  return intent == Tree::Intent::lookup ? Aim::lookup : Aim::lock;
+}
+
+// What the header's lock may be traded for. Nothing if it is to be pinned.
+std::optional<KeyPrint> absence_to_trade(Tree::Intent intent, Serial bucket, Key key) {
+  return intent == Tree::Intent::place ? std::nullopt : std::optional(print_of(bucket, key));
+}
+
 }  // namespace
 
 void no_such_tree(PageId root) {
@@ -222,7 +231,7 @@ std::vector<Key> Tree::prefetch_as_hinted(std::span<const Key> keys) const {
 
 Tree::Spot Tree::locate(Key key, Intent intent) const {
   const bool likely_absent = intent != Intent::lookup;
-  const Seeking seeking(*work_, root_, {&key, 1}, likely_absent ? Aim::lock : Aim::lookup);
+  const Seeking seeking(*work_, root_, {&key, 1}, aim_for(intent));
   const Serial serial = Bucket::serial_for(root_, key);
   const auto look_in = [&](PageId page) {
     noted_bucket(page, serial, key);
@@ -250,9 +259,8 @@ Tree::Spot Tree::locate(Key key, Intent intent) const {
       if (const Spot left = look_in(found.donor); left.value) return left;
       spot.draining = true;
     }
-    const client::HeaderLock header = work_->note_absence(
-        found.page, root_,
-        intent == Intent::place ? std::nullopt : std::optional(print_of(serial, key)));
+    const client::HeaderLock header =
+        work_->note_absence(found.page, root_, absence_to_trade(intent, serial, key));
     spot.pinned = header == client::HeaderLock::pinned;
     if (header != client::HeaderLock::traded) return spot;
   }
