@@ -38,3 +38,11 @@ The first run under `scripts/shake`, nine clusters on three crowded cores, faile
 
 `shake` was not run again at its default. There it makes one timer in twenty ring over 200 ms late, and that is what a dead member looks like. So the gate runs these tests with nothing
 computing behind them. They allow for a failover at any moment, but not for one every second.
+
+| Run of `tests/cluster`, on three cores that other work crowded | Passed |
+|---|---|
+| A member frozen for 0.25 to 2 s, about every 5 s | 37 of 37 |
+| That about every 10 s, and `shake` with stalls of up to 100 ms | 87 of 87 |
+| Servers under ThreadSanitizer | 31 of 37, with no report. Five ran out of time, and in one of those no log says why. One had a program older than its test |
+
+An earlier run under ThreadSanitizer found the lock of the archiver's loan in a cycle with the archive's. The loan now counts its uses, and has no lock.
