@@ -1,4 +1,6 @@
 // The end of an index that changes too often to be cached. The server finds the leaf there.
+#include <deque>
+
 #include <fmt/format.h>
 
 #include "rules/raw_client.hpp"
@@ -118,6 +120,9 @@ class FullLeaf : public TrafficStage {
     pass(2s);
     for (Actor* actor : {&a, &b, &c, &cold}) actor->exchange();
   }
+  std::ptrdiff_t count_keys() {
+    return a.db.view([&](View& view) { return std::ranges::distance(view.scan(index)); });
+  }
   std::uint64_t bytes_of_first_leaf() {
     return cost_of_view(cold.db, [&](View& view) { std::ignore = view.scan(index); }).bytes;
   }
@@ -163,6 +168,28 @@ TEST_F(FullLeaf, ThoseWhoAddOneKeyDefeatNobodyWhileItCannotBeSplit) {
   c.rejoin();
   EXPECT_EQ(counter("overrulings"), 0);
   EXPECT_NO_THROW(silent.commit());
+}
+
+TEST_F(FullLeaf, ThoseWhomOthersLeaveNoRoomMayRunAgain) {
+  constexpr int crowd = 20;
+  constexpr int batch = 230;
+  std::deque<Transaction> updates;
+  for (int i = 0; i < crowd; ++i) bind_run(updates.emplace_back(b.db.begin()), i * batch, batch);
+  b.hold(to_server);
+  std::deque<Pending<CommitNumber>> commits;
+  for (Transaction& txn : updates) commits.push_back(b.start_commit(txn));
+  b.rejoin();
+
+  std::vector<int> refused;
+  for (int i = 0; i < crowd; ++i) ASSERT_TRUE(commits[i].done_within(1min));
+  for (int i = 0; i < crowd; ++i) {
+    if (commits[i].conflicts()) refused.push_back(i);
+  }
+  EXPECT_FALSE(refused.empty());
+  for (const int i : refused) {
+    b.db.update([&](Transaction& txn) { bind_run(txn, i * batch, batch); });
+  }
+  EXPECT_EQ(count_keys(), crowd * batch);
 }
 
 }  // namespace

@@ -68,6 +68,21 @@ std::size_t leading_bytes(const Transaction& transaction, std::size_t bytes) {
   return transaction.redo_bytes + (transaction.phase == Phase::running ? bytes : 0);
 }
 
+// One update adds far less than the limit to a leaf, so others' keys have filled it. The next run
+// finds it split, or splits it.
+Failure failure_for_full_page(std::span<const Redo> parts, Store& store, const SpaceMap& space) {
+  std::vector<PageId> full;
+  for (const Redo& part : parts)
+    std::ranges::copy(store.unmeasured(part), std::back_inserter(full));
+  const auto is_leaf = [&](PageId page) {
+    return page != check_out_page && space[extent_of(page)].file == tree_file;
+  };
+  if (!full.empty() && std::ranges::none_of(full, is_leaf)) {
+    return failure_for(Admission::page_too_large);
+  }
+  return {Cause::conflict, "others were adding too many keys beside its own; run it again"};
+}
+
 }  // namespace
 
 Committer::Committer(const Settings& settings, Store& store, Sessions& sessions,
@@ -329,7 +344,11 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
       aside_.add(transaction, pause_for(transaction), now);
       return true;
     }
-    if (*admission != Admission::granted) failure = failure_for(*admission);
+    if (*admission == Admission::page_too_large) {
+      failure = failure_for_full_page(transaction.parts, store_, space_);
+    } else if (*admission != Admission::granted) {
+      failure = failure_for(*admission);
+    }
   } else {
     failure = std::get<Failure>(ruling);
   }
