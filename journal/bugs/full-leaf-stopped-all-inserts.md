@@ -12,4 +12,4 @@ That build could also leave a reader asleep (459eb793), which may have had a par
 
 **Tests.** `FullLeaf.*`.
 
-**Left.** At 2 MiB inserters would still all split by themselves.
+**Left.** At 2 MiB inserters would still all split by themselves, and [they did](batches-of-keys-starved-at-a-full-leaf.md).

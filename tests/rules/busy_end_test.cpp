@@ -192,5 +192,43 @@ TEST_F(FullLeaf, ThoseWhomOthersLeaveNoRoomMayRunAgain) {
   EXPECT_EQ(count_keys(), crowd * batch);
 }
 
+// Upkeep gives way to the silent one, so an inserter has to split the leaf.
+TEST_F(FullLeaf, ACrowdWaitsWhileOneOfThemSplitsIt) {
+  constexpr int crowd = 60;
+  constexpr int batch = 7;
+  constexpr int batches = 360;
+  server.options.core.first_patience = 30ms;
+  server.options.core.session_lease = 10min;
+  apply_settings();
+  Transaction silent = c.db.begin();
+  bind_run(silent, batches * batch, 1);
+  c.exchange();
+  c.hold(to_server);
+
+  int begun = 0;
+  int runs = 0;
+  const auto insert = [&](Database& db) {
+    while (begun < batches) {
+      db.update([&, first = batch * begun++](Transaction& txn) {
+        ++runs;
+        bind_run(txn, first, batch);
+      });
+    }
+  };
+  std::deque<Actor> actors;
+  std::deque<Pending<void>> inserters;
+  for (int i = 0; i < crowd; ++i) {
+    Actor& actor = actors.emplace_back(world, fmt::format("inserter{}", i));
+    actor.hold(to_server);
+    inserters.push_back(actor.start([&, db = &actor.db] { insert(*db); }));
+  }
+  for (Actor& actor : actors) actor.rejoin();
+  for (auto& inserter : inserters) EXPECT_FALSE(inserter.conflicts());
+  c.rejoin();
+  EXPECT_EQ(runs, batches);
+  EXPECT_EQ(count_keys(), batches * batch);
+  EXPECT_LT(bytes_of_first_leaf(), 3 * limits::page);
+}
+
 }  // namespace
 }  // namespace strake::sim

@@ -9,9 +9,6 @@
 namespace strake::tree {
 namespace {
 
-// Beyond this, a leaf is split before the commit, whoever else is using it.
-constexpr std::size_t spilled_leaf = 256 * limits::kib;
-static_assert(spilled_leaf * 8 <= limits::spilled_page, "concurrent inserters need room too");
 // Beyond this, upkeep has fallen behind the inserters, so they wait for it.
 constexpr std::size_t urgent_leaf = spilled_leaf / 4;
 // Beyond this they all do, and not only the volunteers.
@@ -121,7 +118,7 @@ void Editor::place(client::Work& work) {
 
 void Editor::place(const Tree& tree, const Bounds& bounds) {
   const std::vector<Item> items = draft_.items(tree.root(), bounds);
-  if (!reshaped_.contains(tree.root())) make_room(tree, items);
+  const bool room_made = !reshaped_.contains(tree.root()) && make_room(tree, items);
   for (std::size_t done = 0; done < items.size(); ++done) {
     if (done % limits::seeks_per_fetch == 0 && done + 1 < items.size()) {
       std::vector<Key> keys(std::min(items.size() - done, limits::seeks_per_fetch));
@@ -133,11 +130,11 @@ void Editor::place(const Tree& tree, const Bounds& bounds) {
     const Tree::Spot spot = tree.locate(item.key, Tree::Intent::place);
     if (spot.value) damaged();  // It has been locked as absent ever since it was added.
     draft_.set(tree, item.key, std::nullopt);  // First, or it would count twice against the limit.
-    put(tree, spot, item);
+    put(tree, spot, item, room_made);
   }
 }
 
-void Editor::make_room(const Tree& tree, std::span<const Item> items) {
+bool Editor::make_room(const Tree& tree, std::span<const Item> items) {
   std::vector<Chore> chores;
   while (!items.empty()) {
     const std::optional<PageId> leaf = tree.likely_leaf(items.front().key);
@@ -149,7 +146,8 @@ void Editor::make_room(const Tree& tree, std::span<const Item> items) {
     } while (count < items.size() && tree.likely_leaf(items[count].key) == leaf);
     const std::span coming = items.first(count);
     items = items.subspan(count);
-    if (may_spill(size, size - before)) continue;
+    // Batches fill a leaf faster than upkeep can empty it, so they wait sooner than single keys.
+    if (count == 1 ? may_spill(size, size - before) : size <= spilled_leaf) continue;
 
     chores.push_back({.root = tree.root(),
                       .key = std::string(coming.front().key),
@@ -163,17 +161,21 @@ void Editor::make_room(const Tree& tree, std::span<const Item> items) {
       passed = 0;
     }
   }
-  if (!chores.empty()) split_ahead(tree.work().client(), std::move(chores));
+  if (chores.empty()) return true;
+  turn_.reset();  // Or it might wait for itself.
+  turn_ = split_ahead(tree.work().client(), std::move(chores));
+  return !turn_.has_value();
 }
 
-void Editor::put(const Tree& tree, const Tree::Spot& spot, Item item) {
+void Editor::put(const Tree& tree, const Tree::Spot& spot, Item item, bool room_made) {
   gaps_.fill(tree.root(), item.key);
   spot.bucket.save(tree.work(), item.key, item.value);
   const PageId page = page_of(spot.bucket.id());
   const std::size_t size = tree.work().page_size(page);
   const bool full = size > limits::page + (limits::page / 16);
-  const std::size_t own = size > spilled_leaf ? tree.work().own_page(page).size() : 0;
-  if (!may_spill(size, own) || (full && unshared_.contains(page))) {
+  const std::size_t own = added_[page] += item.footprint();
+  if (!may_spill(room_made ? std::min(own, size) : size, own) ||
+      (full && unshared_.contains(page))) {
     split_now(tree, item.key);
   } else if ((full || spot.draining) && volunteers(serial_of(spot.bucket.id()), item, size)) {
     const bool busy = tree.work().has_locked_remotely(page);

@@ -41,10 +41,11 @@ class Editor {
  private:
   // The key is absent, at `spot`.
   void add(const Tree& tree, const Tree::Spot& spot, Item item);
-  // Likewise, and the spot is pinned.
-  void put(const Tree& tree, const Tree::Spot& spot, Item item);
+  // Likewise, and the spot is pinned. With `room_made`, what others add does not make it split.
+  void put(const Tree& tree, const Tree::Spot& spot, Item item, bool room_made = false);
   // Has the leaves that could not take these sorted items split first, by other transactions.
-  void make_room(const Tree& tree, std::span<const Item> items);
+  // False if it must split them itself.
+  [[nodiscard]] bool make_room(const Tree& tree, std::span<const Item> items);
   // Locks the whole leaf, and moves all of its items.
   void split_now(const Tree& tree, Key key);
 
@@ -52,8 +53,10 @@ class Editor {
   Draft draft_;
   boost::unordered_flat_set<PageId> unshared_;  // Leaves that it has made, or split.
   boost::unordered_flat_set<PageId> reshaped_;  // The roots of trees whose branches it has locked.
+  HashMap<PageId, std::size_t> added_;          // The bytes that it has put in each leaf.
   std::map<PageId, Chore> chores_;
   std::vector<Chore> chores_if_aborted_;
+  std::optional<Turn> turn_;
   Gaps gaps_;
 };
 

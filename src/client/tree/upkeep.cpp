@@ -1,5 +1,7 @@
 #include "tree/upkeep.hpp"
 
+#include <array>
+
 #include <strake/errors.hpp>
 
 #include "base/probe.hpp"
@@ -16,6 +18,7 @@ constexpr std::size_t chores_per_commit = 64;
 constexpr std::ptrdiff_t many_chores = 8;
 // Enough for another import to write its keys and commit.
 constexpr Duration longest_splitting_ahead = std::chrono::milliseconds(500);
+constexpr std::uint32_t retries_for_most_patience = 20;
 constexpr std::size_t merges_per_commit = 256;
 // Some 500 short keys.
 constexpr std::size_t widest_scanned = limits::page * 3 / 2;
@@ -154,6 +157,24 @@ bool is_wide(client::Client& client, PageId id) {
   return leaf && (leaf->donor != 0 || page.size() > widest_scanned);
 }
 
+// The server's queue for a lock that nothing else needs. One who keeps it for longer than the
+// server's longest patience loses only the turn.
+Turn take_turn(client::Client& client, PageId root) {
+  auto turn = std::make_unique<Work>(
+      client, client::Lineage{.label = "index upkeep", .retries = retries_for_most_patience});
+  std::ignore = turn->find_for_update(object_id(root, first_bucket_serial));
+  return Turn(turn.release());
+}
+
+// Whether the leaves of the first and last keys to come can each take `bytes` more by now.
+bool has_room(client::Client& client, const Chore& chore, std::size_t bytes) {
+  if (bytes > spilled_leaf) return false;
+  Work view(client);
+  return std::ranges::all_of(std::array{chore.coming.back(), chore.coming.front()}, [&](Item item) {
+    return Tree(view, chore.root).whole_leaf(item.key).page.size() + bytes <= spilled_leaf;
+  });
+}
+
 // Returns the chores that follow from these, or nothing if someone is using one of their leaves.
 std::optional<std::vector<Chore>> perform(client::Client& client, std::span<const Chore> chores) {
   try {
@@ -191,16 +212,39 @@ std::vector<Chore> keep_up(client::Client& client, std::vector<Chore> chores) no
   }
 }
 
-void split_ahead(client::Client& client, std::vector<Chore> chores) {
+void EndTurn::operator()(Work* turn) const {
+  const client::WaitRecord::Hidden hidden;
+  std::default_delete<Work>()(turn);
+}
+
+std::optional<Turn> split_ahead(client::Client& client, std::vector<Chore> chores) try {
   probe<"leaf split ahead of an import">();
+  const client::WaitRecord::Hidden hidden;
+  Turn turn = take_turn(client, chores.front().root);
+  std::erase_if(chores, [&](const Chore& chore) {
+    std::size_t bytes = 0;
+    for (const Item& item : chore.coming) bytes += item.footprint();
+    return has_room(client, chore, bytes);
+  });
+
+  std::vector<Chore> left = chores;
   Time until = never;
   for (unsigned tries = 0;; ++tries) {
-    chores = keep_up(client, std::move(chores));
-    std::erase_if(chores, [](const Chore& chore) { return chore.coming.empty(); });
+    left = keep_up(client, std::move(left));
+    std::erase_if(left, [](const Chore& chore) { return chore.coming.empty(); });
+    if (left.empty()) break;
     until = std::min(until, client.now() + longest_splitting_ahead);
-    if (chores.empty() || client.over(until)) return;
+    if (client.over(until)) return turn;
     client.back_off(tries);
   }
+  if (client.timed_out()) return turn;
+  // A leaf that has been divided may still have its heirs' items.
+  if (std::ranges::all_of(chores, [&](const Chore& chore) { return has_room(client, chore, 0); })) {
+    return std::nullopt;
+  }
+  return turn;
+} catch (const Error&) {
+  return Turn();  // The caller meets the error itself, if it lasts.
 }
 
 std::optional<PageId> tidy_leaf(const Tree& tree, Key key) {

@@ -1,9 +1,15 @@
 #pragma once
+#include <memory>
 #include <string>
 
+#include "model/limits.hpp"
 #include "tree/tree.hpp"
 
 namespace strake::tree {
+
+// Beyond this, a leaf is split before the commit, whoever else is using it.
+inline constexpr std::size_t spilled_leaf = 256 * limits::kib;
+static_assert(spilled_leaf * 8 <= limits::spilled_page, "concurrent inserters need room too");
 
 // The leaf that covers `key` may be too full, too thin, or waiting for its items.
 struct Chore {
@@ -21,8 +27,16 @@ struct Chore {
 // back. Returns the chores that gave way.
 std::vector<Chore> keep_up(client::Client& client, std::vector<Chore> chores) noexcept;
 
-// Likewise for chores with keys coming, which it tries again for a while.
-void split_ahead(client::Client& client, std::vector<Chore> chores);
+struct EndTurn {
+  void operator()(client::Work* turn) const;  // Leaves last_waits() as it is.
+};
+// The right to split a tree's overfull leaves, while others who need room there wait.
+using Turn = std::unique_ptr<client::Work, EndTurn>;
+
+// Like keep_up(), for one tree's chores with keys coming. It awaits its turn, and then tries for a
+// while those that are still needed. If that makes no room, the caller is to split the leaves
+// itself, and gets the turn to keep until it has committed.
+[[nodiscard]] std::optional<Turn> split_ahead(client::Client& client, std::vector<Chore> chores);
 
 // The likely leaf for a key, for a transaction that is about to lock all of it. If an earlier split
 // has left it holding too many keys, an update has it split first.
