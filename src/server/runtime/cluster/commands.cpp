@@ -41,6 +41,8 @@ void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& r
     attend();
   };
   const auto admit = [this, greeting, reply, attend, inquire] {
+    // Only its store can tell who the administrators are.
+    if (!greeting.account.empty()) store_.await_first_opening();
     const bool served = holds();
     const bool settled = store_.revocations_are_settled();
     if (const auto refusal = refusal_of(greeting)) return reply(*refusal);

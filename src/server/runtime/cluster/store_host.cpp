@@ -17,6 +17,7 @@ using protocol::Cause;
 constexpr Duration time_for_each_warning = 500us;
 constexpr Duration longest_warning = 1s;
 constexpr Duration time_for_a_handshake = 100ms;
+constexpr Duration usual_recovery = 5s;
 
 // A full disk refuses commits only on the primary. The cluster's status names a standby's.
 StoreStatus as_standby(StoreStatus status) {
@@ -57,6 +58,17 @@ void StoreHost::open(AsMember how) {
     owner_.tell(
         [&store = open_->store()](Member& member, Time now) { member.on_opened(store, now); });
   });
+  in_turn([this] {
+    const std::scoped_lock lock(mutex_);
+    tried_to_open_ = true;
+    tried_.notify_all();
+  });
+}
+
+void StoreHost::await_first_opening() {
+  std::unique_lock lock(mutex_);
+  tried_.wait_for(lock, started_ + usual_recovery - LeaseClock::now(),
+                  [this] { return tried_to_open_; });
 }
 
 void StoreHost::close() {

@@ -1,4 +1,5 @@
 #pragma once
+#include <condition_variable>
 #include "cluster/member.hpp"
 #include "runtime/cluster/member_store.hpp"
 #include "runtime/door.hpp"
@@ -33,7 +34,9 @@ class StoreHost {
   void list_members(protocol::Members members);
   void excuse(protocol::Failure excuse);
 
-  // These are for any thread that may wait. The accounts are the newest that it has had.
+  // These are for any thread that may wait. The first gives up a few seconds after the start.
+  void await_first_opening();
+  // The newest that it has had.
   [[nodiscard]] std::optional<Accounts> accounts();
   // Whether its store is open, and those show every revocation in its log.
   [[nodiscard]] bool revocations_are_settled();
@@ -59,11 +62,14 @@ class StoreHost {
   Door& door_;
   Owner& owner_;
 
-  // Guards the next two. Only steps change them, so they read them without it. So does the member's
-  // thread, while it knows the store to be open.
+  // Guards the next three. Only steps change them, so they read them without it. So does the
+  // member's thread, while it knows the store to be open.
   std::mutex mutex_;
   std::unique_ptr<MemberStore> open_;
   std::optional<Accounts> last_accounts_;  // When it was last closed.
+  bool tried_to_open_ = false;
+  std::condition_variable tried_;
+  const Time started_ = LeaseClock::now();
 
   JobPool steps_{{"strake-store"}};
   // Clients are sent on even while a step waits for a frozen disk.
