@@ -10,7 +10,9 @@ So did any that saw the leaf pass the mark only as it wrote its keys. They defea
 **Fix.** Those who need room queue for a lock on the root's page, and look again when they have it. Only its holder splits, by itself if upkeep gives way, and it then keeps the lock until it commits.
 Batches queue from 256 KB again. What others add after that look makes nobody split: [the server refuses](others-keys-gave-limit-exceeded.md) what does not fit.
 
-Both crowds then had no error and no rerun, nor had 400 connections with seven keys of 1,000 bytes. The slowest updates took 4 to 8 s, in two runs of each on eight cores of an overloaded machine.
+In a first version (67bdd6f9) a holder with a small batch still left the leaf alone below 2 MiB, so each in the queue spent its half second in vain. One run stalled for 15 s, and the test took 116 simulated seconds.
+
+Both crowds now have no error, nor have 400 connections with seven keys of 1,000 bytes. In five rough runs on eight shared cores, the slowest update took 2.7 s, and no run had more than two reruns.
 
 **Test.** `FullLeaf.ACrowdWaitsWhileOneOfThemSplitsIt`, in which 360 updates took 385 runs before. A first version, with one batch from each of 20 clients, passed without the fix.
 

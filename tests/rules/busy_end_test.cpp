@@ -223,7 +223,9 @@ TEST_F(FullLeaf, ACrowdWaitsWhileOneOfThemSplitsIt) {
     inserters.push_back(actor.start([&, db = &actor.db] { insert(*db); }));
   }
   for (Actor& actor : actors) actor.rejoin();
+  const Duration began = now();
   for (auto& inserter : inserters) EXPECT_FALSE(inserter.conflicts());
+  EXPECT_LT(now() - began, 5s);  // Only the first tries for half a second.
   c.rejoin();
   EXPECT_EQ(runs, batches);
   EXPECT_EQ(count_keys(), batches * batch);

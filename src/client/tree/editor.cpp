@@ -174,8 +174,10 @@ void Editor::put(const Tree& tree, const Tree::Spot& spot, Item item, bool room_
   const std::size_t size = tree.work().page_size(page);
   const bool full = size > limits::page + (limits::page / 16);
   const std::size_t own = added_[page] += item.footprint();
-  if (!may_spill(room_made ? std::min(own, size) : size, own) ||
-      (full && unshared_.contains(page))) {
+  // With the turn, others are waiting for it to split the leaf.
+  const bool spills =
+      turn_ ? size <= spilled_leaf : may_spill(room_made ? std::min(own, size) : size, own);
+  if (!spills || (full && unshared_.contains(page))) {
     split_now(tree, item.key);
   } else if ((full || spot.draining) && volunteers(serial_of(spot.bucket.id()), item, size)) {
     const bool busy = tree.work().has_locked_remotely(page);
