@@ -39,6 +39,18 @@ bool begins_work(const protocol::ClientMessage& message) {
          (news.begun.empty() ? !news.anchored.empty() : news.begun.front().retries == 0);
 }
 
+// The key of the housekeeping that is under way once the message has been taken, or zero.
+protocol::Key housekeeping_after(const protocol::ClientMessage& message, protocol::Key before) {
+  protocol::Key key = before;
+  for (const protocol::Begin& begin : message.disclosure.begun) {
+    if (begin.yields) key = begin.key;
+  }
+  const auto* commit = std::get_if<protocol::Commit>(&message.request);
+  const bool ends = (commit != nullptr && commit->key == key) ||
+                    std::ranges::count(message.disclosure.ended, key) > 0;
+  return ends ? 0 : key;
+}
+
 }  // namespace
 
 Connection::Connection(std::uint64_t id, Guest guest, ServiceHost& host)
@@ -198,7 +210,9 @@ void Connection::read(Reasons reasons) {
 void Connection::serve_messages(bool behind, bool crowded) {
   for (std::size_t served = 0; !ending_ && has_next() && host_.may_serve(); ++served) {
     if (!host_.service_.is_ready_for(*session_)) return;
-    const bool fresh = crowded && begins_work(*next_);
+    // A split that waited in the backlog would let its leaf swell, and so slow everyone further.
+    housekeeping_ = housekeeping_after(*next_, housekeeping_);
+    const bool fresh = crowded && housekeeping_ == 0 && begins_work(*next_);
     const bool long_one = fresh || gives_way(*next_);
     if (served == messages_per_turn || (long_one && (!behind || served > 0))) {
       return postpone_reading(fresh ? Work::fresh : Work::begun);

@@ -76,8 +76,9 @@ class Connection final : public Task, public serving::Outlet {
   bool hung_up_ = false;
   bool recalled_ = false;
   bool said_goodbye_ = false;
-  bool disconnected_ = false;  // Only what waits in `intake_` is left.
-  bool postponed_ = false;     // It reads no more until its turn behind the others.
+  bool disconnected_ = false;       // Only what waits in `intake_` is left.
+  bool postponed_ = false;          // It reads no more until its turn behind the others.
+  protocol::Key housekeeping_ = 0;  // An open update that yields, such as a split.
 
   std::atomic<bool> ousted_ = false;     // By the pool.
   std::atomic<bool> ending_ = false;     // Changes under the latch.
