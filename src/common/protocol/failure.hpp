@@ -23,6 +23,7 @@ struct Failure {
     misuse,
     settled,  // Unavailable, and the transaction id can never commit.
     claim_lost,
+    already_exists,
   };
 
   Cause cause = Cause::misuse;
