@@ -63,6 +63,7 @@ void time_commits_beside_them(Lab& lab) {
   };
   time_commits(0);
   std::vector<CheckOutNumber> taken;
+  taken.reserve(count);
   for (std::size_t i = 0; i < count; ++i) taken.push_back(lab.database().check_out(ids[40 * i]));
   time_commits(count);
   lab.time(fmt::format("list {} check-outs", count), "check-out",
