@@ -39,7 +39,7 @@ One account could take all 1,024, or all the bytes, and then only an administrat
 ## Checks
 
 400 random walks of the store against a model, with power cuts and full disks, and 1,800 fresh seeds, of which about a third use revisions, found nothing in the store.
-The first run of seeds failed 72 of 200, because the client did not expect the new replies. A backup of 400 revisions, with one dropped and the server killed three times meanwhile, restored all that remained.
+The first run of seeds failed 72 of 200, because the client did not expect the new replies. A backup of 400 revisions, with one dropped and the server killed three times meanwhile, restored all that remained, and the 39 that were read were right.
 
 ## Left
 
