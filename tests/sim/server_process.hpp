@@ -37,10 +37,10 @@ struct Killed {};
 
 // One run of the server: the real service, log driver and store, with simulated threads and
 // sockets.
-class ServerProcess final : private serving::Host,
-                            private ClientSocket::Owner,
-                            private LogDriver::Host,
-                            public std::enable_shared_from_this<ServerProcess> {
+class ServerProcess : private serving::Host,
+                      private ClientSocket::Owner,
+                      private LogDriver::Host,
+                      public std::enable_shared_from_this<ServerProcess> {
  public:
   enum class Exit : std::uint8_t { killed, disk_error, refused_to_start, halted };
   using OnExit = std::function<void(Exit, const std::string& reason)>;
@@ -59,6 +59,7 @@ class ServerProcess final : private serving::Host,
   // Whether every maintainer has finished a step that it began at true time `time` or later.
   [[nodiscard]] bool maintained_since(Duration time) const;
   [[nodiscard]] Store& store() { return *store_; }
+  [[nodiscard]] Machine& machine() const { return machine_; }
   // The most steps that the service has taken for one event, since the last call.
   std::uint64_t take_longest_turn() { return std::exchange(longest_turn_, 0); }
 
@@ -71,8 +72,23 @@ class ServerProcess final : private serving::Host,
   // For such a thread. Throws Killed.
   void rest(Duration span);
 
- private:
+ protected:
+  // Opens the store, and then calls the next two.
+  virtual void recover(Disk& disk);
+  void serve();
+  void run_store();
   void flush() override;
+  void wake_indexer() override;
+  void publish(Forced forced) override;
+  // Both may wait.
+  void start_follower();
+  void await_followers(CommitNumber forced) override {
+    if (follower_) follower_->await(forced);
+  }
+
+  std::optional<Store> store_;
+
+ private:
   void set_timer(Time due) override;
   void defer(serving::Job job) override;
   void halt(const std::string& reason) override { end(Exit::halted, reason); }
@@ -80,11 +96,6 @@ class ServerProcess final : private serving::Host,
     return options_.congestion > 0 && scheduler_.dice().percent(options_.congestion);
   }
   Time now() override { return machine_.now(); }
-  void wake_indexer() override;
-  void publish(Forced forced) override;
-  void await_followers(CommitNumber forced) override {
-    if (follower_) follower_->await(forced);
-  }
   serving::Service& service() override { return *service_; }
   void hand_over(Action body) override { later(latency(), std::move(body)); }
 
@@ -93,7 +104,6 @@ class ServerProcess final : private serving::Host,
   [[nodiscard]] Duration latency() { return scheduler_.dice().scale(1us, options_.thread_latency); }
   [[nodiscard]] Duration indexing_latency();
 
-  void recover(Disk& disk);
   void write_log();
   void index();
   void tell_of_forces();
@@ -104,7 +114,6 @@ class ServerProcess final : private serving::Host,
   Machine& machine_;
   ServerOptions options_;
   OnExit on_exit_;
-  std::optional<Store> store_;
   std::unique_ptr<Follower> follower_;
   std::optional<LogDriver> driver_;
   std::optional<serving::Service> service_;
@@ -115,6 +124,7 @@ class ServerProcess final : private serving::Host,
   bool flush_wanted_ = false;
   Signal index_signal_;
   bool index_wanted_ = false;
+  std::uint64_t run_id_ = 0;  // A single server's epoch.
   std::uint64_t longest_turn_ = 0;
   Time timer_ = never;
   unsigned threads_ = 0;

@@ -4,6 +4,7 @@
 
 #include "base/codec.hpp"
 #include "base/probe.hpp"
+#include "engine/footprint.hpp"
 
 namespace strake::client {
 namespace {
@@ -37,7 +38,7 @@ PageCache::Copy* PageCache::merge(const protocol::PageReply& reply, const Part& 
   bytes_ += copy.image.size();
   if (!reply.covers.empty()) copy.page_size = reply.size;
   copy.version = reply.version;
-  copy.standing = reply.standing;
+  copy.standing = unseen_release_ != 0 ? Standing::unretained : reply.standing;  // N8
   advance_generation();
   return &copy;
 }
@@ -142,30 +143,66 @@ void PageCache::release(PageId page, Copy& copy, CommitNumber horizon) {
   unconfirmed_.push_back(page);
 }
 
-void PageCache::release_all(CommitNumber horizon) {
+void PageCache::release_all(protocol::MessageNumber number) {
   for (auto& [page, copy] : copies_) {
     if (copy.standing != Standing::retained) continue;
     probe<"all retained locks given up">();
-    release(page, copy, horizon);
+    copy.standing = Standing::unretained;
+    copy.usage.quiet_uses = 0;
   }
-  std::ranges::sort(unconfirmed_);  // The server tracks neighbours together.
+  unseen_release_ = number;
+  advance_generation();
+}
+
+void PageCache::note_uses(const Footprint& footprint) {
+  const auto note = [&](PageId page, const std::optional<Part>& part) {
+    if (Copy* copy = part ? find(page) : nullptr) copy->used.add(part->used);
+  };
+  for (const auto& [page, part] : footprint.seen) note(page, part);
+  for (const auto& [page, hold] : footprint.holds) note(page, hold.part);
+}
+
+void PageCache::shrink(Copy& copy) {
+  ObjectSet kept;
+  std::size_t bytes = 0;
+  for (std::size_t index = 0; index < copy.image.count(); ++index) {
+    const Object object = copy.image[index];
+    const bool is_header = object.kind == Kind::internal && object.serial == tree::header_serial;
+    if (!is_header && !copy.used.may_contain(object.serial)) continue;
+    kept.add(object.serial);
+    bytes += Page::footprint(object.bytes.size()) + sizeof(ObjectSet::Range);
+  }
+  if (4 * bytes >= 3 * copy.image.size()) return;
+  probe<"copy shrunk to what was read">();
+  kept = kept.within(copy.known);
+  Page image = copy.image.select(kept);
+  bytes_ -= copy.image.size() - image.size();
+  copy.image = std::move(image);
+  copy.known = std::move(kept);
+  advance_generation();
+}
+
+void PageCache::evict(PageId page, const Copy& copy) {
+  probe<"page evicted">();
+  if (copy.tracked()) evicted_.push_back(page);
+  bytes_ -= bookkeeping + copy.image.size();
+  copies_.erase(page);
+  advance_generation();
 }
 
 void PageCache::trim() {
-  while (bytes_ > capacity_) {
+  for (; bytes_ > capacity_; clock_.pop_front()) {
     const PageId page = clock_.front();
-    clock_.pop_front();
-    const auto entry = copies_.find(page);
-    Copy& copy = entry->second;
+    Copy& copy = copies_.at(page);
     if (std::exchange(copy.referenced, false)) {
-      clock_.push_back(page);
+      copy.spared = false;
+    } else if (copy.was_whole() && !copy.used.empty() && !std::exchange(copy.spared, true)) {
+      shrink(copy);
+    } else {
+      evict(page, copy);
       continue;
     }
-    probe<"page evicted">();
-    if (copy.tracked()) evicted_.push_back(page);
-    bytes_ -= bookkeeping + copy.image.size();
-    copies_.erase(entry);
-    advance_generation();
+    clock_.push_back(page);
   }
 }
 
@@ -178,6 +215,7 @@ std::vector<PageId> PageCache::take_evicted(protocol::MessageNumber number) {
 
 void PageCache::note_seen(protocol::MessageNumber seen) {
   std::erase_if(unseen_evictions_, [&](const Eviction& sent) { return sent.sent_in <= seen; });
+  if (seen >= unseen_release_) unseen_release_ = 0;
   uncachable_ = evicted_;
   for (const Eviction& sent : unseen_evictions_) {
     uncachable_.insert(uncachable_.end(), sent.pages.begin(), sent.pages.end());
@@ -198,6 +236,7 @@ void PageCache::untrack_all(CommitNumber horizon) {
   unconfirmed_.erase(std::ranges::unique(unconfirmed_).begin(), unconfirmed_.end());
   evicted_.clear();
   unseen_evictions_.clear();
+  unseen_release_ = 0;
   advance_generation();
 }
 

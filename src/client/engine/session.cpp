@@ -40,6 +40,7 @@ bool has_settled_lock_on_header(const Footprint& update, PageId leaf, MessageNum
   const auto* hold = update.locking && !update.failure ? find_in(update.holds, leaf) : nullptr;
   return hold != nullptr && has_header(hold->locked) && !hold->locked.is_all() &&
          !has_header(hold->undisclosed) && hold->header_disclosed_in <= seen &&
+         !update.locking_a_leaf &&
          std::ranges::none_of(update.fetching, [&](const PageRequest& request) {
            return request.page == leaf && has_header(request.objects);
          });
@@ -136,9 +137,11 @@ void Session::attach(Footprint& footprint) {
 
 void Session::detach(Footprint& footprint, bool ended) {
   std::erase(open_, &footprint);
+  cache_.note_uses(footprint);
   const std::size_t pages = footprint.seen.size() + footprint.holds.size();
   usual_pages_ = std::min(std::max(pages, usual_pages_ * 7 / 8), most_usual_pages);
   upkeep_.account().on_transaction(pages > 0 && !footprint.fetched);
+  if (!footprint.holds.empty()) optimism_.on_end(footprint);
   if (footprint.known && ended) announce_end(footprint.key);
 }
 
@@ -229,6 +232,27 @@ bool Session::needs_only_an_exchange(const Footprint& reader, const PageObjects&
          !(reader.locking && may_be_tree_node(*copy));
 }
 
+std::optional<std::vector<PageRequest>> Session::unlocked(Footprint& update,
+                                                          std::span<const PageRequest> wanted,
+                                                          Time now) {
+  if (!optimism_.suits(update)) return std::nullopt;
+  std::vector requests(wanted.begin(), wanted.end());
+  for (PageRequest& request : requests) {
+    PageCache::Copy* copy = cache_.find(request.page);
+    if (copy == nullptr || request.objects.empty() || !copy->usage.is_changing(now) ||
+        copy->page_size > 2 * limits::page || may_be_tree_node(*copy) || copy->image.has_stubs() ||
+        contested_.in(request.page, now).overlap(request.objects)) {
+      continue;
+    }
+    if (std::exchange(update.holds[request.page].fetched_unlocked, true)) continue;
+    probe<"far update fetched with no lock">();
+    update.optimistic = true;
+    Upkeep::keep_tracking(*copy);
+    request = {request.page};
+  }
+  return requests;
+}
+
 std::optional<Failure> Session::refusal(const Request& request, std::size_t size) const {
   // Only one page's redo cannot be split. The margin is for the rest of a message with no news.
   if (size > limits::client_frame - limits::kib) {
@@ -277,9 +301,10 @@ ClientMessage Session::tell(Request request, Time now) {
 }
 
 std::optional<ClientMessage> Session::tick(Time now) {
-  // An update that queues for a lock will need its cache as soon as its turn comes.
-  used_lease_ |= !calls_.empty() && now - asked_ > read_lease_ / 2 &&
-                 std::ranges::any_of(open_, &Footprint::locking);
+  // An update that queues for a lock will need its cache as soon as its turn comes, unless it has
+  // given up retaining. Then pings would only load a busy server, and bring notices with no redo.
+  used_lease_ |= !calls_.empty() && !upkeep_.account().in_debt() &&
+                 now - asked_ > read_lease_ / 2 && std::ranges::any_of(open_, &Footprint::locking);
   if (now > next_ping()) return ask(Ping{}, std::make_shared<Call>(), nullptr, now);
   const bool news = std::ranges::any_of(open_, [&](const Footprint* footprint) {
     return footprint->has_news() && now - footprint->began > read_lease_ / 16;
@@ -305,6 +330,8 @@ ClientMessage Session::compose(Request request, Footprint* asker, Time now) {
     if (footprint == asker || footprint->has_news()) disclose(*footprint, message.disclosure, now);
   }
   message.disclosure.ended = std::exchange(ended_, {});
+  message.disclosure.retains_nothing = upkeep_.take_wish_to_release_all();
+  if (message.disclosure.retains_nothing) cache_.release_all(sent_);
   message.disclosure.evicted = cache_.take_evicted(sent_);
   // It does no harm if the server thinks that the rest are still cached.
   if (message.disclosure.evicted.size() > most_news) message.disclosure.evicted.resize(most_news);
@@ -340,8 +367,15 @@ void Session::disclose(Footprint& footprint, Disclosure& disclosure, Time now) c
 
 void Session::prepare(Fetch& fetch, Footprint& reader, Call& call, Time now) {
   reader.fetched = true;
+  if (reader.locking && !reader.known && reader.begin.reserved.empty())
+    reader.begin.expected = habits_.expected();
   call.bulk = fetch.bulk;
   call.owed = fetch.pages;
+  call.aimed = fetch.aims_at_leaf();
+  if (call.aimed) {
+    fetch.with_redo = upkeep_.wants_redo_in();
+    return;
+  }
   if (!fetch.bulk) {
     for (PageRequest& request : fetch.pages) {
       request.keep =
@@ -502,6 +536,8 @@ void Session::take_pages(Pages& reply, Call& call, Time now) {
   cache_.warm(reply.followed, &PageReply::page);
   if (reply.pages.size() != call.owed.size())
     throw Malformed("it has other pages than were asked for");
+  if (call.aimed) return call.owed.clear();  // They stay private to the update.
+  if (!call.bulk) note_busy_nodes(reply, now);
   std::vector<PageRequest> withheld;
   for (std::size_t i = 0; i < reply.pages.size(); ++i) {
     PageReply& page = reply.pages[i];
@@ -527,6 +563,16 @@ void Session::take_pages(Pages& reply, Call& call, Time now) {
   if (next != call.bases.end()) throw Malformed("it has fewer pages than were asked for");
   page_limit_ = reply.page_limit;
   take_extras(reply, call.miss, now);
+}
+
+void Session::note_busy_nodes(const Pages& reply, Time now) {
+  for (const auto* pages : {&reply.pages, &reply.reached}) {
+    for (const PageReply& page : *pages) {
+      if (!page.content.whole() || !is_tree_node(page.content)) continue;
+      page.standing == Standing::untracked ? known_trees_.note_busy(page.page, now)
+                                           : known_trees_.note_cached(page.page);
+    }
+  }
 }
 
 void Session::take_extras(const Pages& reply, Miss miss, Time now) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/probe.hpp"
+#include "engine/leaf_reads.hpp"
+#include "model/branch.hpp"
 #include "model/limits.hpp"
 
 namespace strake::client {
@@ -155,6 +157,11 @@ void Upkeep::on_change(const protocol::Change& change, Copy& copy, Time now) {
   const bool too_many = count_notice(usage, now);
 
   const bool has_redo = change.redo.size() > 0;
+  // A key's redo is hardly larger than its notice, and each lookup would take its own round trip.
+  if (hit && is_tree_node(copy.image) &&
+      change.objects.ranges().front().first >= tree::first_bucket_serial) {
+    redo_accounts_.open(change.page);
+  }
   redo_accounts_.on_change(change.page, cost_of_redo(change, copy));
   if (hit) usage.changed |= bits_of(change.objects);
   const bool loses = hit && !has_redo;
@@ -178,6 +185,11 @@ void Upkeep::on_change(const protocol::Change& change, Copy& copy, Time now) {
   if (was_retained && account_.thrives()) consider_retaining(change.page, usage, quiet_uses, now);
 }
 
+void Upkeep::keep_tracking(Copy& copy) {
+  copy.usage.paid_notices = most_paid_notices;
+  copy.usage.busy_until = Time::min();
+}
+
 void Upkeep::on_merge(Copy& copy, Time now) {
   if (copy.standing == Standing::retained) copy.usage.refusals = 0;
   if (now >= copy.usage.busy_until) copy.usage.to_untrack = false;
@@ -193,7 +205,6 @@ void Upkeep::untrack_idle(CommitNumber horizon) {
     refreshes_.cancel(page);
   }
   to_untrack_.clear();
-  if (std::exchange(to_release_all_, false)) cache_.release_all(horizon);
   for (const PageId first : std::exchange(to_release_, {})) {
     for (PageId page = first; page - first < neighbours; ++page) {
       Copy* copy = cache_.find(page);

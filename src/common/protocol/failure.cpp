@@ -11,6 +11,9 @@ void Failure::raise() const {
     case Cause::claimed: throw Claimed(message, object, holder);
     case Cause::claim_lost: throw ClaimLost(message, object);
     case Cause::settled:
+    case Cause::not_primary:
+    case Cause::leaving:
+    case Cause::moving:
     case Cause::unavailable: throw Unavailable(message);
     case Cause::snapshot_expired: throw SnapshotExpired(message);
     case Cause::not_found: throw NotFound(message, object);

@@ -40,6 +40,7 @@ struct Begin {
   bool queues = false;             // Behind others that have lost twice in that neighbourhood.
   std::vector<Reserved> reserved;  // To lock in this order, before any request is answered.
   Duration round_trip = Duration::max();  // The shortest that its client has seen.
+  std::vector<PageObjects> expected;      // What it is likely to read from the cache.
 };
 
 // An update gives up its lock on a leaf's header. In its place the server keeps absent the keys
@@ -65,7 +66,8 @@ struct Disclosure {
   std::vector<Begin> begun;
   std::vector<Progress> progress;
   std::vector<Key> ended;
-  std::vector<PageId> evicted;  // Or kept, but no longer to be tracked.
+  std::vector<PageId> evicted;   // Or kept, but no longer to be tracked.
+  bool retains_nothing = false;  // It has given up every retained lock. The copies stay tracked.
 };
 
 // The most that a client wants promised of its copy of a page.
@@ -104,6 +106,16 @@ struct Seek {
   bool whole_leaf = false;
 };
 
+// The server is to find the leaf for a key, from one of its tree's nodes on, and send no branch.
+struct Descent {
+  PageId from = 0;
+  std::string key;
+  // A view wants an Excerpt of so many. With none, the fetch has two `pages` whose numbers the
+  // server may replace: with the leaf's, and with its donor's or else the leaf's again.
+  std::uint32_t keys = 0;
+  bool descending = false;
+};
+
 // Pages as transaction `key` must see them. Answered by Pages.
 struct Fetch {
   Key key = 0;
@@ -121,8 +133,11 @@ struct Fetch {
   std::vector<Lead> leads;  // By descending depth.
   std::vector<Seek> seeks;
 
-  // The first pages of neighbourhoods. Their notices are to carry their redo, in this reply.
+  // The first pages of neighbourhoods. Their notices are to carry their redo, from this reply on.
   std::vector<PageId> with_redo;
+  std::optional<Descent> descent;
+
+  [[nodiscard]] bool aims_at_leaf() const { return descent && descent->keys == 0; }
 };
 
 // The pages of a file, which an update transaction thereby locks. Answered by PageList.

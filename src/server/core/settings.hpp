@@ -15,6 +15,9 @@ struct Settings {
 
   Duration read_lease = 500ms;
   Duration session_lease = 8s;
+  // Whether the read leases of earlier epochs are known to have ended. If not, commits outwait
+  // them.
+  bool old_leases_ended = false;
 
   // How long a lock is safe from being overruled. It doubles with each retry of its holder.
   Duration first_patience = 30ms;
@@ -25,6 +28,17 @@ struct Settings {
   // A certifier that has waited this long lets new readers pass, until those that it awaits are
   // done.
   Duration longest_bar = 4ms;
+
+  // How long a writer waits for an update that only expects to read the object, beyond a round
+  // trip.
+  Duration patience_for_expected = 4ms;
+
+  // So many stalled updates jam a page, and new ones then wait in line. While fewer than `flowing`
+  // are stalled, a few start in each turn of the timer. Otherwise one does after each `creep`.
+  std::size_t jam = 64;
+  std::size_t flowing = 32;
+  std::size_t starts_per_turn = 4;
+  Duration creep = 2ms;
 
   // How long another session's write counts against retaining its page's neighbours.
   Duration neighbourhood_unrest = 10s;

@@ -44,6 +44,7 @@ Transaction& Transactions::begin(Session& session, const protocol::Begin& begin,
   transaction->session = session.id;
   transaction->key = begin.key;
   transaction->label = begin.label;
+  transaction->began = now;
   transaction->born = now - std::clamp<Duration>(begin.age, 0s, 24h);
   transaction->retries = begin.retries;
   transaction->yields = begin.yields;
@@ -88,9 +89,10 @@ bool Transactions::verify_reads(Transaction& transaction,
   std::optional<ObjectId> lost = sessions_.find(transaction.session)->mailbox().overwritten(reads);
   for (const auto& [page, objects] : reads) {
     if (!lost) lost = locks_.overwritten(transaction, page, objects, changes);
-    // Its client has no lock there that the writer must still wait for.
-    if (!lost && callbacks_.all_answered(page))
-      lost = locks_.being_certified(transaction, page, objects, changes);
+    if (lost) break;
+    lost = locks_.being_certified(transaction, page, objects, changes);
+    // Its client may have a lock there that the writer must still wait for.
+    if (lost && !callbacks_.all_answered(page)) lost.reset();
   }
   if (!lost) return true;
   probe<"cached read overwritten">();
@@ -108,6 +110,7 @@ void Transactions::lock_reads(Transaction& transaction, std::span<protocol::Page
   for (protocol::PageObjects& read : reads) {
     const Granule page = Granule::of(read.page);
     Lock lock = Lock::reading(std::move(read.objects));
+    confirm(transaction, page, lock);
     if (lock.read.empty() || covered_from_above(transaction, page, lock)) continue;
     // It is too late to refuse these reads, but the whole page is only one run.
     if (others + transaction.runs() + lock.runs() > settings_.locked_ranges &&
@@ -123,6 +126,7 @@ void Transactions::lock_reads(Transaction& transaction, std::span<protocol::Page
     locks_.impose(transaction, page, lock, now);
     escalate(transaction, page, transaction.lock_count() > before);
   }
+  if (!reads.empty() && load_control_.release(transaction)) wake(transaction.id());
   // The locks that its step has taken may now stand for these reads.
   if (!reads.empty() && !transaction.steps.empty() && transaction.steps.front().granted > 0)
     transaction.steps.front().may_restart = false;
@@ -136,7 +140,9 @@ void Transactions::lock_reads(Transaction& transaction, std::span<protocol::Page
 bool Transactions::add_step(Transaction& transaction, Transaction::Step step) {
   std::erase_if(step.wanted, [&](const Transaction::Wanted& wanted) {
     const Lock* held = transaction.lock_on(wanted.granule);
-    return held != nullptr && held->covers(wanted.lock);
+    if (held == nullptr || !held->covers(wanted.lock)) return false;
+    confirm(transaction, wanted.granule, wanted.lock);
+    return true;
   });
   if (!fits(transaction, step)) return false;
   queue_step(transaction, std::move(step));
@@ -167,7 +173,7 @@ void Transactions::queue_step(Transaction& transaction, Transaction::Step step) 
     transaction.pending.weight += wanted.lock.weight();
   }
   auto& steps = transaction.steps;
-  if (step.request == 0 && !steps.empty() && steps.back().request == 0) {
+  if (step.request == 0 && !steps.empty() && steps.back().request == 0 && !steps.back().expects) {
     std::ranges::move(step.wanted, std::back_inserter(steps.back().wanted));
   } else {
     steps.push_back(std::move(step));
@@ -185,8 +191,15 @@ void Transactions::recount(Transaction& transaction) {
 }
 
 bool Transactions::acquire(Transaction& transaction, Time now) {
+  if (load_control_.holds_back(transaction)) {
+    transaction.timeline.enter(Timeline::Stage::locks, now);
+    return false;
+  }
   Transaction::Step& step = transaction.steps.front();
   const std::size_t enough = step.granted + settings_.steps_per_turn;
+  if (step.granted == 0 && !transaction.waiting() && step.wanted.size() <= enough) {
+    for (const Transaction::Wanted& wanted : step.wanted) locks_.warm(wanted.granule);
+  }
   for (; step.granted < step.wanted.size(); ++step.granted) {
     if (step.granted == enough) {
       probe<"locking paused">();
@@ -204,6 +217,7 @@ bool Transactions::acquire(Transaction& transaction, Time now) {
       review(transaction, now);
       return false;
     }
+    if (!step.expects) confirm(transaction, wanted.granule, wanted.lock);
     transaction.pending.runs -= wanted.lock.runs();
     transaction.pending.weight -= wanted.lock.weight();
     if (!covered && wanted.lock.write.empty()) escalate(transaction, wanted.granule, wanted.first);
@@ -357,6 +371,7 @@ void Transactions::withdraw(Transaction& transaction, const Failure& failure) {
 
 void Transactions::end(Transaction& transaction) {
   forget_absences(transaction);
+  load_control_.release(transaction);
   const bool cleared = clear_away(transaction);
   redo_bytes_ -= transaction.redo_bytes;
   if (Session* session = sessions_.find(transaction.session)) {
@@ -375,9 +390,9 @@ void Transactions::end(Transaction& transaction) {
 // Until then its pages are not retained, and that is all that anyone can notice.
 bool Transactions::clear_away(Transaction& transaction) {
   const std::size_t most = settings_.steps_per_turn;
-  for (std::size_t i = 0; i < most && transaction.called_back > 0; ++i) {
-    callbacks_.finish(transaction.pages[--transaction.called_back]);
-  }
+  const std::size_t pages = std::min(most, transaction.called_back);
+  transaction.called_back -= pages;
+  callbacks_.finish({transaction.pages.data() + transaction.called_back, pages});
   return locks_.release(transaction, most) && transaction.called_back == 0;
 }
 
@@ -412,6 +427,9 @@ Transaction* Transactions::next_runnable() {
 
 void Transactions::on_timer(Time now) {
   std::erase_if(ended_, [&](const auto& transaction) { return clear_away(*transaction); });
+  for (std::size_t i = 0; i < settings_.starts_per_turn; ++i) {
+    if (const Transaction* next = load_control_.take_next(now)) wake(next->id());
+  }
   if (now < next_review_) return;
   next_review_ = never;
   std::erase_if(reviews_, [&](const auto& review) {

@@ -7,8 +7,10 @@
 
 #include "base/priority.hpp"
 #include "folder/archive_link.hpp"
+#include "folder/archive_reign.hpp"
 #include "folder/errors.hpp"
 #include "net/threads.hpp"
+#include "store/replica/replica.hpp"
 
 namespace strake::server {
 namespace {
@@ -26,24 +28,27 @@ constexpr Duration quick_write = ArchiveGate::longest_wait / 4;
 
 }  // namespace
 
-Archiver::Archiver(Setup setup, Store& store, ArchiveGate& gate, Alarm& alarm)
+Archiver::Archiver(Setup setup, Loan<Store> store, ArchiveGate& gate, Alarm& alarm)
     : setup_(std::move(setup)),
-      store_(store),
+      store_(std::move(store)),
       gate_(gate),
       alarm_(alarm),
-      source_{.history = store.history(),
-              .epochs = store.epochs(),
-              .extents = store.recovered_extents(),
-              .read_before = std::bind_front(&storage::LogTail::read_before, &store.tail())},
-      newest_accounts_(mark_of(store.accounts())) {}
+      source_{.history = store_->history(),
+              .epochs = store_->epochs(),
+              .extents = store_->recovered_extents(),
+              .read_before = [this](const auto& entry,
+                                    const auto& each) { store_->tail().read_before(entry, each); },
+              .replicated = setup_.reign.has_value()},
+      newest_accounts_(mark_of(store_->accounts())) {}
 
 void Archiver::open_gate() {
-  gate_.open(store_.epochs().back().after, recovered_revision_);
-  store_.tail().feed(&gate_);
+  gate_.open(store_->epochs().back().after, recovered_revision_,
+             /*clients_wait=*/setup_.reign.has_value());
+  store_->tail().feed(&gate_);
 }
 
 void Archiver::close_gate() {
-  store_.tail().feed(nullptr);
+  store_->tail().feed(nullptr);
   gate_.close();
 }
 
@@ -179,7 +184,7 @@ void Archiver::open() {
   // Not the folders above, whose absence may mean that a disk is not mounted.
   if (fs::create_directory(setup_.archive)) Directory(setup_.archive / "..").force();
   const Directory folder = Directory(setup_.archive).make_child(name);
-  writer_.emplace(folder, source_, setup_.file_bytes,
+  writer_.emplace(setup_.reign ? take_over(folder) : folder, source_, setup_.file_bytes,
                   /*for_backup=*/gate_.announced() > afresh_for_);
   survey_.emplace(folder, source_.history);
   if (const auto files = archived_files(folder); !state_->needed_from && !files.empty()) {
@@ -192,9 +197,21 @@ void Archiver::open() {
   survey_due_ = {};
 }
 
+// A predecessor that is healthy leaves in a moment, which saves copying its files.
+Directory Archiver::take_over(const Directory& folder) {
+  constexpr int most_looks = 20;
+  await_log();
+  for (int look = 0; look < most_looks && has_writer(folder); ++look) {
+    std::ignore = gate_.wait_for_work(interval / most_looks, /*eager=*/false);
+  }
+  Directory claimed = claim_archive(folder, *setup_.reign);
+  if (has_writer(claimed)) evict_writer(claimed);
+  return claimed;
+}
+
 // It must be recorded before this run writes to the archive, which then no longer shows it.
 void Archiver::look_for_a_later_history() {
-  const auto accounts = store_.accounts();
+  const auto accounts = store_->accounts();
   if (!accounts) return;
   const auto later = later_history(Directory(setup_.archive), source_.history,
                                    accounts->server.origin, source_.epochs);
@@ -204,9 +221,9 @@ void Archiver::look_for_a_later_history() {
 }
 
 LogExcerpt Archiver::read_log() {
-  LogExcerpt excerpt = store_.tail().read();
+  LogExcerpt excerpt = store_->tail().read();
   if (excerpt.skipped) {
-    for (ExtentIndex index = 0; const Extent& extent : store_.recovered_extents()) {
+    for (ExtentIndex index = 0; const Extent& extent : store_->recovered_extents()) {
       merge_grant(source_.extents, {index++, extent});
     }
   }
@@ -219,11 +236,12 @@ LogExcerpt Archiver::read_log() {
 }
 
 void Archiver::await_log() {
-  gate_.await_log([this] { return store_.tail().is_confirmed(); });
+  gate_.await_log([this] { return store_->tail().is_confirmed(); });
 }
 
 void Archiver::write(const LogExcerpt& excerpt) {
-  if (const auto had = writer_->through(); had && *had < excerpt.after) {
+  if (const auto had = writer_->through();
+      (had || excerpt.skipped) && had.value_or(0) < excerpt.after) {
     gate_.on_gap(excerpt.after);
   }
   // The excerpt was read before any later backup chose its state, however slow this write is.
@@ -294,13 +312,16 @@ std::optional<std::string> Archiver::try_to_save() {
   }
 }
 
-ArchiverThread::ArchiverThread(const fs::path& archive, const Folder& folder, Store& store,
-                               ArchiveGate& gate, Alarm& alarm, Use use)
-    : archiver_({.archive = fs::absolute(archive),
-                 .database = folder.directory(),
-                 .is_inherited = [&folder] { return folder.is_inherited(); },
-                 .tail_bytes = use == Use::serving ? ArchiveTail::usual_bytes : 0},
-                store, gate, alarm),
+ArchiverThread::ArchiverThread(const fs::path& archive, const Folder& folder,
+                               const Loan<Store>& store, ArchiveGate& gate, Alarm& alarm, Use use)
+    : archiver_(
+          {.archive = fs::absolute(archive),
+           .database = folder.directory(),
+           .is_inherited = [&folder] { return folder.is_inherited(); },
+           .tail_bytes = use == Use::catching_up ? 0 : ArchiveTail::usual_bytes,
+           .reign = use == Use::succeeding ? std::optional(store->replica().log().progress().term)
+                                           : std::nullopt},
+          store, gate, alarm),
       thread_(net::start_thread("strake-archive", [this] {
         set_priority(Priority::urgent);  // Commits wait for it, as for the log's thread.
         archiver_.run();

@@ -2,6 +2,7 @@
 
 #include "core/parts.hpp"
 #include "serving/core_gate.hpp"
+#include "serving/descent.hpp"
 
 namespace strake::serving {
 namespace {
@@ -15,6 +16,10 @@ void check_limits(const protocol::Fetch& fetch) {
                          fetch.leads.size() + fetch.siblings.size() <= limits::leads_per_fetch &&
                          fetch.seeks.size() <= limits::seeks_per_fetch,
                      "a fetch follows too far");
+  coherence::require(fetch.aims_at_leaf()
+                         ? fetch.pages.size() == 2
+                         : !fetch.descent || fetch.descent->keys <= limits::excerpt_keys,
+                     "a descent asks for too much or too little");
 }
 
 }  // namespace
@@ -36,17 +41,23 @@ class Service::State {
     core_.notifier().post_through(durable.commit(), around_.host.now());
   }
 
-  // N7: anchors, then the core, then evictions. Throws Violation.
-  void take(Session& session, protocol::ClientMessage& message) {
+  // N7: anchors, then the core, then evictions. Says whether it needs the core. Throws Violation.
+  bool take(Session& session, protocol::ClientMessage& message) {
     coherence::Holder& holder = session.holder();
     auto* fetch = std::get_if<protocol::Fetch>(&message.request);
     if (fetch != nullptr) check_limits(*fetch);
     auto arrival = holder.mailbox.arrive(message, around_.host.now());
-    if (!arrival) return;
+    if (!arrival) return false;
+    if (fetch != nullptr && fetch->aims_at_leaf()) {
+      const Snapshot state = visible_.pin();
+      PageSource source(around_.store, state, false, nullptr);
+      aim_at_leaf(source, *fetch);
+    }
     const bool is_ping = std::holds_alternative<protocol::Ping>(message.request);
     const bool is_bare = std::holds_alternative<std::monostate>(message.request);
     if (arrival->for_core || !(arrival->view || is_ping || is_bare)) {
-      return gate_.submit(session, arrival->number, std::move(message), arrival->awaited);
+      gate_.submit(session, arrival->number, std::move(message), arrival->awaited);
+      return true;
     }
     if (auto& view = arrival->view) {
       holder.mailbox.post(
@@ -54,7 +65,8 @@ class Service::State {
     } else if (is_ping) {
       holder.mailbox.post(arrival->number, protocol::Done{});
     }
-    session.finish_message(arrival->number, message.disclosure.evicted);
+    session.finish_message(arrival->number, message.disclosure);
+    return false;
   }
 
  private:
@@ -93,14 +105,16 @@ std::shared_ptr<Session> Service::on_open(std::shared_ptr<Outlet> outlet, core::
 
 void Service::on_message(Session& session, protocol::ClientMessage message) {
   state_->around().traffic.messages_received.fetch_add(1, std::memory_order_relaxed);
+  bool for_core = false;
   try {
-    state_->take(session, message);
+    for_core = state_->take(session, message);
   } catch (const coherence::Violation& violation) {
     state_->gate().visit(
         [&](core::Core& core, Time now) { core.on_violation(session.holder().id, violation, now); },
         &session);
   }
   session.respond();
+  if (!for_core) state_->gate().help();
 }
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): a session is opaque to the host.
@@ -127,6 +141,8 @@ std::size_t Service::waiting_bytes(Session& session) {
 
 void Service::on_forced(Forced forced) {
   state_->post_notices(forced.state);
+  if (forced.leading_parts.empty()) return state_->gate().submit(std::move(forced));
+  // A log that is being flushed must find the next parts there when this returns.
   state_->gate().visit([&](core::Core& core, Time now) { core.on_forced(std::move(forced), now); });
 }
 

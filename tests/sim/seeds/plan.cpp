@@ -110,6 +110,17 @@ void strain_index(Dice& dice, Plan& plan) {
   plan.transactions = 120;
 }
 
+// So few clients never make a node busy. But to them it is, if the server has no room to track it.
+void make_trees_busy(Dice& dice, Plan& plan) {
+  if (dice.percent(60)) {
+    strain_index(dice, plan);
+  } else {  // Only short keys are enough to cut an excerpt.
+    plan.shape.indexed = dice.between(40, 90);
+    plan.shape.updates = dice.between(30, 70);
+  }
+  plan.server.core.tracked_runs = dice.percent(50) ? 0 : dice.between(4, 24);
+}
+
 }  // namespace
 
 Plan draw_plan(Dice& dice, std::uint64_t seed) {
@@ -151,10 +162,16 @@ Plan draw_plan(Dice& dice, std::uint64_t seed) {
   if (calls.percent(25)) plan.shape.shelf = calls.scale(10, 70);
   if (calls.percent(35)) plan.shape.revisions = calls.scale(5, 50);
   if (seed >= first_seed_with_long_keys && seed % 4 == 3) strain_index(dice, plan);
+  if (seed >= first_seed_with_long_keys && seed % 8 == 1) make_trees_busy(dice, plan);
   // The shortest round trips are a fraction of the longest, so this makes some clients far.
   Dice spare = dice;
   vary(spare, plan.server.core.longest_bar, 10us, 4ms);
   vary(spare, plan.server.core.far, 50us, plan.slowest_route, 60);
+  vary(spare, plan.server.core.patience_for_expected, 10us, 100ms);
+  if (spare.percent(40)) {  // A seed has few updates, so few must make a jam.
+    plan.server.core.jam = spare.between(1, 3);
+    plan.server.core.flowing = spare.between(1, plan.server.core.jam);
+  }
   return plan;
 }
 

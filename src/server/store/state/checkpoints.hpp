@@ -17,14 +17,14 @@ namespace strake::storage {
 // One thread at a time may write or reserve; any may call the const functions.
 class Checkpoints {
  public:
-  Checkpoints(Disk& disk, const Root& root, PageIndex& index, PageFile& file, Ledger& ledger);
+  Checkpoints(Disk& disk, Root root, PageIndex& index, PageFile& file, Ledger& ledger);
 
   // Fills the page table, the page file's accounts and the ledger. Returns the newest commit
   // that has left a trace in them. Throws Corrupt.
   [[nodiscard]] CommitNumber load();
   // Makes sure of the root that was loaded, with what recovery adds to it, and removes what a crash
   // left outside of it.
-  void confirm(std::uint64_t log_end, bool parts_marked);
+  void confirm(std::uint64_t log_end, bool parts_marked, bool member);
   // Notes in the root how far the log is forced. It needs no room.
   void record_log_end(std::uint64_t log_end, std::uint64_t followed);
   // Durably replaces the root.

@@ -1,0 +1,122 @@
+#include "runtime/cluster/links.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/codec.hpp"
+#include "runtime/reception.hpp"
+
+namespace strake::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto links_patrol = 50ms;
+// Every member sends heartbeats, and TCP's retries grow far apart.
+constexpr Duration longest_link_silence = 1s;
+constexpr Duration rest_after_refusal = 1s;
+constexpr Duration probe_interval = 1s;
+constexpr unsigned most_failed_probes = 3;
+// One that has connected may be waiting for its handshake, behind a crowd of clients.
+constexpr unsigned most_queued_probes = 15;
+// Smaller parts of a message are copied, so that none keeps a large frame alive.
+constexpr std::size_t least_shared_part = 64 << 10;
+
+}  // namespace
+
+Links::Links(net::asio::io_context& context, cluster::Address self, std::string key,
+             std::string secret, Events events)
+    : context_(context),
+      self_(std::move(self)),
+      key_(std::move(key)),
+      secret_(std::move(secret)),
+      events_(std::move(events)) {
+  patrol();
+}
+
+void Links::set_members(const std::vector<cluster::Address>& members) {
+  for (auto& [name, link] : links_) link.listed = false;
+  for (const cluster::Address& member : members) {
+    if (member.name == self_.name) continue;
+    Link& link = links_[member.name];
+    link.listed = true;
+    if (std::exchange(link.member, member) == member) continue;
+    for (Line& line : link.lines) dial(link, line);
+  }
+}
+
+void Links::on_called_by(const cluster::Address& member) {
+  if (member.name == self_.name) return;
+  Link& link = links_.try_emplace(member.name, Link{member}).first->second;
+  for (Line& line : link.lines) {
+    if (!line.wire) dial(link, line);
+  }
+}
+
+void Links::patrol() {
+  const Time now = LeaseClock::now();
+  for (auto& [name, link] : links_) {
+    for (Line& line : link.lines) {
+      const std::uint64_t bytes = line.wire ? line.wire->bytes_read() : line.bytes_read;
+      if (std::exchange(line.bytes_read, bytes) != bytes)
+        line.redial_at = now + longest_link_silence;
+      if (now >= line.redial_at) on_lost(link, line, "it does not answer", {});
+      if (link.listed && now >= line.redial_at) dial(link, line);
+    }
+    if (link.listed && now >= link.probe_at) probe(link);
+  }
+  std::erase_if(links_, [](const auto& entry) {
+    return !entry.second.listed && !entry.second.lines.front().wire;
+  });
+  patrol_timer_.expires_after(links_patrol);
+  patrol_timer_.async_wait([this](boost::system::error_code /*error*/) { patrol(); });
+}
+
+void Links::dial(Link& link, Line& line) {
+  Wire::Events events{.on_frame = [&](const Buffer& frame) { on_frame(link, line, frame); },
+                      .on_end = [&](const std::string& why) { on_lost(link, line, why, {}); }};
+  line.redial_at = LeaseClock::now() + longest_link_silence;
+  line.bytes_read = 0;
+  line.wire =
+      std::make_shared<Wire>(context_, tls_, cluster::most_message_bytes + 1, std::move(events));
+  const OpenLink request{self_, link.member.name, line.lane};
+  line.wire->dial(port_of(link.member, Port::members), key_,
+                  encode(Greeting{.secret = secret_, .request = request}));
+}
+
+void Links::on_frame(Link& link, Line& line, const Buffer& frame) {
+  const cluster::Name from = link.member.name;
+  auto post = decode<Post>(Decoder(frame, least_shared_part));
+  if (const auto* refusal = std::get_if<protocol::Failure>(&post)) {
+    return on_lost(link, line, refusal->message, rest_after_refusal);
+  }
+  if (line.lane == cluster::Lane::prompt && !std::exchange(link.last_problem, {}).empty()) {
+    spdlog::info("{} is heard", from);
+  }
+  if (!std::holds_alternative<Idle>(post)) events_.on_post(from, std::move(post));
+}
+
+void Links::on_lost(Link& link, Line& line, const std::string& reason, Duration rest) const {
+  if (std::exchange(line.wire, nullptr) == nullptr) return;
+  line.redial_at = LeaseClock::now() + rest;
+  if (line.lane != cluster::Lane::prompt) return;
+  const cluster::Name& name = link.member.name;
+  events_.on_lost(name);
+  link.failed_probes = 0;  // They say nothing of its port while the machine is out of reach.
+  if (std::exchange(link.last_problem, reason) != reason) {
+    spdlog::warn("no link to {} at {}: {}", name, link.member.for_members, reason);
+  }
+}
+
+void Links::probe(Link& link) {
+  const bool queued = link.failed_probes > 0 && link.probe && link.probe->connected();
+  events_.on_probed(link.member.name,
+                    link.failed_probes++ <= (queued ? most_queued_probes : most_failed_probes));
+  link.probe_at = LeaseClock::now() + probe_interval;
+  if (queued && link.failed_probes % most_queued_probes != 0) return;
+  Wire::Events events{.on_frame = [&link](const Buffer& /*echo*/) { link.failed_probes = 0; },
+                      .on_end = [](const std::string& /*why*/) {}};
+  link.probe = std::make_shared<Wire>(context_, tls_, most_greeting_bytes, std::move(events));
+  link.probe->dial(port_of(link.member, Port::clients), key_, encode(probe_hello));
+}
+
+}  // namespace strake::server

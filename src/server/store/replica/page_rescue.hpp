@@ -1,0 +1,32 @@
+#pragma once
+#include "store/replica/awaited.hpp"
+#include "store/replica/page_version.hpp"
+#include "store/replica/parts.hpp"
+
+namespace strake::storage {
+
+// Replaces a member's damaged pages with other members' copies. Whoever reads such a page waits for
+// that, and sees the damage only if no copy can be had. Thread-safe.
+class PageRescue {
+ public:
+  explicit PageRescue(const ReplicaParts& parts);
+
+  // As in Awaited.
+  void listen(std::function<void()> on_wanted) { awaited_.listen(std::move(on_wanted)); }
+  // What readers wait for, and then some of the other damaged pages, in turn. No I/O.
+  [[nodiscard]] std::vector<PageVersion> wanted(std::size_t most, bool only_awaited);
+  // Whether the page has anything, and could be read without the disk.
+  [[nodiscard]] bool is_cached(PageId page) const;
+
+  // These two wait for the disk. The second stores the copy if it is whole, and ends the wait for
+  // it.
+  [[nodiscard]] PageCopy read(const PageVersion& version) const;
+  void take(const PageCopy& copy);
+
+ private:
+  const ReplicaParts& parts_;
+  Awaited<PageVersion, PageCopy> awaited_{parts_.disk};
+  PageId last_listed_ = 0;  // The member's.
+};
+
+}  // namespace strake::storage
