@@ -1,7 +1,7 @@
 # Revisions on today's store
 
 **Problem.** Each design freeze took a restored copy and a second server. [02f84ef's revisions](unreleased/65-revisions.md) cured that, on a page store that was left behind.
-Its main choice stands: a replaced image stays where it is, and is listed. The rest was decided again, for a store that has remnants, shelves and, soon, standbys.
+Its main choice stands: a replaced image stays where it is, and is listed. The rest was decided again, for a store that has remnants, shelves and standbys.
 The losers below were weighed on paper, but for 02f84ef's own.
 
 ## How one is made
@@ -40,9 +40,11 @@ One account could take all 1,024, or all the bytes, and then only an administrat
 
 400 random walks of the store against a model, with power cuts and full disks, and 1,800 fresh seeds, of which about a third use revisions, found nothing in the store.
 The first run of seeds failed 72 of 200, because the client did not expect the new replies. A backup of 400 revisions, with one dropped and the server killed three times meanwhile, restored all that remained, and the 39 that were read were right.
+The cluster needed no code for revisions, and 510 of its seeds passed with them in the workload.
 
 ## Left
 
 - Room for the images that a commit leaves behind is reserved when it is admitted. One that is admitted between a revision's entering the log and its indexing is counted only when it is indexed.
+- A standby counts that room only as it indexes a group, so its disk may fill with more admitted than it can fold.
 - Kept images are not cached. Their damage shows only to a reader, `strake verify` and backups.
 - What revisions cost `yard` has not been measured here.
