@@ -44,6 +44,7 @@ void BackupReader::read_pages(const std::function<void(const PageRecord&)>& each
   for (std::size_t number = manifest_.page_files.size(); number-- > 0;) {
     const RecordPoint end = manifest_.page_files[number];
     RecordReader file(folder_, page_file_name(number), pages_kind);
+    file.read_ahead();
     while (const auto record = file.next<PageRecord>()) {
       if (record->page >= seen.size()) file.report_damage("it has a page that was never given out");
       if (!seen[record->page] && record->image.count() > 0) each(*record);
