@@ -25,7 +25,8 @@ void fill_cold_page(Transaction& transaction, FileId file) {
   }
 }
 
-// Says whether the file was missing. One transaction makes it, so a load can be stopped and resumed.
+// Says whether the file was missing. One transaction makes it, so a load can be stopped and
+// resumed.
 bool load_cold_file(Database& database, const std::string& name) {
   if (database.view([&](View& view) { return view.file(name); })) return false;
   database.update([&](Transaction& transaction) {

@@ -35,7 +35,7 @@ def serving(command, cores, log, ready, stop=signal.SIGTERM, **popen):
             time.sleep(0.05)
         yield found, server.pid
     finally:
-        if server.poll() is not None:
+        if server.poll() not in (None, -stop):
             print(f"{command[0]} ended with {server.returncode}:\n{log.read_text()[-2000:]}")
         server.send_signal(stop)
         try:
