@@ -77,6 +77,7 @@ Json describe(const StoreStatus& store) {
           {"live_bytes", store.live_bytes},
           {"disk_bytes", store.disk_bytes},
           {"old_version_bytes", store.old_version_bytes},
+          {"scrubbed_pages", store.scrubbed_pages},
           {"cleaner_lag_bytes", store.backlog_bytes},
           {"cleaner_lag_limit_bytes", store.backlog_limit}};
 }

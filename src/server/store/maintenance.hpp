@@ -5,6 +5,7 @@
 #include "store/cleaner.hpp"
 #include "store/log_tail.hpp"
 #include "store/pacer.hpp"
+#include "store/scrub.hpp"
 #include "store/space.hpp"
 #include "store/state/checkpoints.hpp"
 
@@ -23,6 +24,9 @@ class Maintenance {
   bool step_without_pages();
   // Notes in the root how far the log is forced, unless a checkpoint is under way.
   [[nodiscard]] bool try_record_log_end();
+  // Writes a checkpoint. It is no progress if another is under way.
+  [[nodiscard]] Progress checkpoint_now();
+  [[nodiscard]] std::uint64_t scrubbed_pages() const { return scrub_.pages_checked(); }
   // Grows the page file towards the room that it should keep.
   Progress reserve_pages();
   void note_disk(DiskState state) { pacer_.note_disk(state); }
@@ -74,6 +78,8 @@ class Maintenance {
   bool lend_log_to(const std::string& folder);
   [[nodiscard]] bool slabs_awaited() const;
   Progress checkpoint(bool eager);
+  Progress draft_checkpoint();
+  Progress scrub();
   Progress record_log_end();
 
   Disk& disk_;
@@ -91,6 +97,9 @@ class Maintenance {
   Time log_end_recorded_ = disk_.steady_now();
   Time refusals_aged_ = disk_.steady_now();
   Time checkpointed_ = disk_.steady_now();
+  Time drafted_;
+  Scrub scrub_{disk_, contents_, options_.scrub_period};
+  bool checkpoint_wanted_ = false;
   std::atomic<bool> checkpoint_failed_ = false;
   std::atomic<unsigned> stepping_ = 0;  // How many threads are in step().
   std::atomic<std::uint64_t> steps_since_mending_ = 0;
@@ -107,6 +116,7 @@ class Maintenance {
   Turn compacting_;
   Turn mending_;
   Turn warming_;
+  Turn scrubbing_;
 };
 
 }  // namespace strake::storage

@@ -1,5 +1,7 @@
 #include "backup/new_database.hpp"
 
+#include <future>
+
 #include <fmt/core.h>
 
 #include "folder/archive_link.hpp"
@@ -12,10 +14,17 @@ namespace {
 
 constexpr int maintainers = 3;
 constexpr auto rest = std::chrono::milliseconds(1);
+constexpr std::size_t bytes_per_import = 4 << 20;
+// The store lists the pages that no checkpoint has yet.
+constexpr std::size_t pages_per_checkpoint = 4 << 20;
 
 // Most pages are written once, so a long tail of log would save nothing, and slow the first start.
-constexpr StoreOptions options{
-    .memory_bytes = std::size_t{1} << 30, .importing = true, .max_tail_bytes = 256 << 20};
+StoreOptions options_for(std::size_t extents) {
+  constexpr std::size_t row_bytes = 16;
+  return {.memory_bytes = (std::size_t{1} << 30) + extents * extent_pages * row_bytes,
+          .importing = true,
+          .max_tail_bytes = 256 << 20};
+}
 
 Disk& with_empty_store(Disk& disk) {
   Store::create(disk, net::random_number());
@@ -24,10 +33,10 @@ Disk& with_empty_store(Disk& disk) {
 
 }  // namespace
 
-NewDatabase::NewDatabase(const std::filesystem::path& path)
+NewDatabase::NewDatabase(const std::filesystem::path& path, std::size_t extents)
     : folder_(path),
       disk_(folder_),
-      store_(with_empty_store(disk_), options, net::random_number()),
+      store_(with_empty_store(disk_), options_for(extents), net::random_number()),
       forced_{0, store_.newest()} {
   keep_doing("strake-log", [this] { return write_log(); });
   for (int i = 0; i < maintainers; ++i) {
@@ -76,6 +85,37 @@ void NewDatabase::commit(std::span<const Redo> parts) {
   const TransactionId id{store_.history(), store_.epochs().back().id, 0, ++last_commit_};
   for (const Redo& part : parts.first(parts.size() - 1)) store_.append_part(id, part);
   store_.append_commit(id, last_commit_, parts.back());
+}
+
+void NewDatabase::import_pages(const std::function<void(const TakePage&)>& give) {
+  commit(std::array{RedoBuilder().finish()});
+  flush();
+
+  using Batch = std::vector<std::pair<PageId, Page>>;
+  std::size_t unlisted = 0;
+  const auto write = [&](const Batch& pages, bool last) {
+    if (!pages.empty()) await([&] { return store_.import_pages(pages); });
+    unlisted += pages.size();
+    if (!last && unlisted < pages_per_checkpoint) return;
+    await([&] { return store_.checkpoint(); });
+    unlisted = 0;
+  };
+  // One batch is written while the next is gathered.
+  Batch batch;
+  std::size_t bytes = 0;
+  std::future<void> writing;
+  give([&](PageId id, const Page& page) {
+    batch.emplace_back(id, page);
+    bytes += page.size();
+    if (bytes < bytes_per_import) return;
+    if (writing.valid()) writing.get();
+    writing = std::async(std::launch::async, write, std::exchange(batch, {}), false);
+    bytes = 0;
+  });
+  if (writing.valid()) writing.get();
+  write(batch, true);
+  // The checkpoint has passed the first commit, and an archive dates a history by one in its log.
+  commit(std::array{RedoBuilder().finish()});
 }
 
 bool NewDatabase::write_log() {

@@ -9,19 +9,24 @@
 
 namespace strake::backup {
 
-// A database with a new history that is being filled, through the store's ordinary calls. It has
+// A database with a new history that is being filled. It has
 // no keys until finish(), so a crash leaves nothing that can be served, and a failure nothing at
 // all. For one thread. Calls throw DiskError or StorageFull.
 class NewDatabase final : private LogDriver::Host {
  public:
-  // Throws WrongFolder unless the folder is new or empty.
-  explicit NewDatabase(const std::filesystem::path& path);
+  // Throws WrongFolder unless the folder is new or empty. It takes memory for the rows of
+  // `extents`.
+  explicit NewDatabase(const std::filesystem::path& path, std::size_t extents = 0);
   NewDatabase(const NewDatabase&) = delete;
   NewDatabase& operator=(const NewDatabase&) = delete;
   ~NewDatabase() override { stop(); }
 
   void append(const ExtentRecord& record);
   void commit(std::span<const Redo> parts);
+  // Writes, as one commit, each page that `give` passes to its argument. None may have been written
+  // before. They bypass the log, and so are written only once.
+  using TakePage = std::function<void(PageId, const Page&)>;
+  void import_pages(const std::function<void(const TakePage&)>& give);
   // Forces all that has been appended.
   Forced flush();
   // For a core to take over from the calls above, all but flush().

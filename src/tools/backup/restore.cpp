@@ -6,12 +6,9 @@
 #include "backup/new_database.hpp"
 #include "folder/accounts.hpp"
 #include "folder/errors.hpp"
-#include "model/limits.hpp"
 
 namespace strake::backup {
 namespace {
-
-constexpr std::size_t commit_bytes = limits::mib;
 
 class Restorer {
  public:
@@ -21,27 +18,15 @@ class Restorer {
         backup_(manifest),
         reached_{manifest.inventory.commit, manifest.taken},
         replay_(manifest.inventory.credentials.value()),
-        database_(folder) {
+        database_(folder, manifest.inventory.extents.size()) {
     take(manifest.inventory.extents);
   }
 
   void copy_pages(const BackupReader& backup, const OnProgress& progress) {
-    RedoBuilder redo;
-    const auto commit = [&] {
-      database_.commit(std::array{redo.finish()});
-      redo.reserve(2 * commit_bytes);
-    };
-    PageId previous = 0;
-    const auto copy = [&](const PageRecord& record) {
-      if (std::exchange(previous, record.page) > record.page) commit();  // Redo's pages ascend.
-      for (std::size_t i = 0; i < record.image.count(); ++i) {
-        const Object object = record.image[i];
-        redo.put(object_id(record.page, object.serial), object.kind, object.bytes);
-      }
-      if (redo.size() >= commit_bytes) commit();
-    };
-    backup.read_pages(copy, progress);
-    commit();
+    database_.import_pages([&](const NewDatabase::TakePage& take) {
+      backup.read_pages([&](const PageRecord& record) { take(record.page, record.image); },
+                        progress);
+    });
   }
 
   // It reads on to the commit after the last one wanted, for the changes to the accounts between

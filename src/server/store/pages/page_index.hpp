@@ -94,6 +94,8 @@ class PageIndex {
   void copy_rows(PageId first, std::span<PageRow> rows);
   // During recovery, before any other call.
   void restore(PageId id, PageRow row);
+  // Likewise, at any time, for a page that has never been written. Only the appending thread may.
+  void import(PageId id, PageRow row);
   [[nodiscard]] Location restored_location(PageId id) const { return table_.location(id); }
 
   [[nodiscard]] Footprint footprint() const { return {old_memory_, old_disk_}; }
