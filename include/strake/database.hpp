@@ -86,6 +86,13 @@ class Database {
     return api::last_result<View>(f, [&](const auto& body) { run_view(body, token); });
   }
 
+  // The same, on a revision. Throws NotFound if that has been dropped.
+  template <class F>
+    requires OutlivesItsTransaction<api::Result<F, View>>
+  auto view(F&& f, const Revision& revision) {
+    return api::last_result<View>(f, [&](const auto& body) { run_view(body, revision); });
+  }
+
   // Runs f(Transaction&), commits, and returns the result. It reruns `f` as view() does, and
   // settles a lost acknowledgement, so `f` takes effect once. If it throws, nothing was committed,
   // unless the error is OutcomeUnknown: the server stayed out of reach for the whole timeout, or
@@ -121,6 +128,7 @@ class Database {
   // Single attempts, which the caller reruns.
   [[nodiscard]] View begin_view();
   [[nodiscard]] View begin_view(std::string_view token);
+  [[nodiscard]] View begin_view(const Revision& revision);
   [[nodiscard]] Transaction begin();
 
   // To write down before an update. Good for one commit, on this connection.
@@ -132,6 +140,39 @@ class Database {
   // Claims all of the objects or none. Throws Claimed or NotFound.
   [[nodiscard]] Claim claim(std::span<const ObjectId> objects, std::string_view label = {});
   [[nodiscard]] Claim claim(ObjectId object, std::string_view label = {});
+
+  // Keeps other accounts from writing, claiming or checking out the objects and files until
+  // check_in(), whatever becomes of this connection or the server. It takes all or none, and reads
+  // none, so an object may be one that is erased or only reserved. One account's may overlap.
+  //
+  // Throws Claimed; ClaimLost if the account has yet to check in a broken check-out of any of them;
+  // NotFound for a file, or an id that was never handed out; Denied or LimitExceeded. Like the next
+  // three calls it is an update, and may throw OutcomeUnknown.
+  [[nodiscard]] CheckOutNumber check_out(std::span<const ObjectId> objects,
+                                         std::span<const FileId> files,
+                                         std::string_view label = {});
+  [[nodiscard]] CheckOutNumber check_out(std::span<const ObjectId> objects,
+                                         std::string_view label = {});
+  [[nodiscard]] CheckOutNumber check_out(ObjectId object, std::string_view label = {});
+  [[nodiscard]] CheckOutNumber check_out(FileId file, std::string_view label = {});
+  // Ends it, broken or not. Throws NotFound, or Denied if it is another account's.
+  void check_in(CheckOutNumber number);
+  // For administrators. The first lets others in, and fails its owner's saves until they check it
+  // in. The second removes it, as for an owner who has left. Both throw NotFound or Denied.
+  void break_check_out(CheckOutNumber number);
+  void forget_check_out(CheckOutNumber number);
+  // Every account's, oldest first.
+  [[nodiscard]] std::vector<CheckOut> check_outs();
+
+  // Names the present state, which has every commit acknowledged so far. It copies nothing, and is
+  // as durable as a commit. Throws AlreadyExists; Denied for a read-only account; Misuse for an
+  // empty name; LimitExceeded for one of over 200 bytes, or if the account has its share; and what
+  // update() does.
+  Revision create_revision(std::string_view name);
+  // For administrators. Its open views get SnapshotExpired. Throws NotFound or Denied.
+  void drop_revision(const Revision& revision);
+  // Oldest first.
+  [[nodiscard]] std::vector<RevisionInfo> revisions();
 
   // Tells of changes to the objects, which need not exist yet, and to any object in the files.
   // Throws NotFound for a file, or LimitExceeded.
@@ -149,6 +190,7 @@ class Database {
 
  private:
   void run_view(const std::function<void(View&)>& body, std::optional<std::string_view> token = {});
+  void run_view(const std::function<void(View&)>& body, const Revision& revision);
   std::optional<CommitNumber> run_update(const std::function<void(Transaction&)>& body,
                                          UpdateOptions options);
   [[nodiscard]] const std::shared_ptr<client::Client>& client() const;

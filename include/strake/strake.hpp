@@ -1,12 +1,14 @@
 #pragma once
 
 // The Strake client library. Start at Database.
+#include <strake/check_out.hpp>
 #include <strake/claim.hpp>
 #include <strake/database.hpp>
 #include <strake/errors.hpp>
 #include <strake/ids.hpp>
 #include <strake/index.hpp>
 #include <strake/limits.hpp>
+#include <strake/revision.hpp>
 #include <strake/scan.hpp>
 #include <strake/text.hpp>
 #include <strake/transaction.hpp>

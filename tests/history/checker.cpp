@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "history/revisions.hpp"
 #include "history/states.hpp"
 #include "history/tellings.hpp"
 
@@ -212,6 +213,8 @@ class Checker {
     if (report_.breaches.size() != earlier_breaches) return false;
     check_refusals();
     check_saves();
+    check_tenures();
+    check_revisions();
     each<Telling>([&](const Telling& telling) {
       if (const auto fault = fault_in(telling, writers_, options_.clock_error)) {
         breach(Anomaly::mistold, "a watch of process {} from {:.6f} s {}", telling.process,
@@ -221,12 +224,64 @@ class Checker {
     return true;
   }
 
-  void check_refusals() {
+  [[nodiscard]] boost::unordered_flat_map<TransactionId, Duration, IdHash> first_answers() const {
     boost::unordered_flat_map<TransactionId, Duration, IdHash> first_known;
     each<Answer>([&](const Answer& answer) {
       Duration& first = first_known.emplace(answer.id, answer.at).first->second;
       first = std::min(first, answer.at);
     });
+    return first_known;
+  }
+
+  void check_tenures() {
+    const auto first_known = first_answers();
+    each<Tenure>([&](const Tenure& tenure) {
+      const Key key{Key::Space::object, fmt::underlying(tenure.object)};
+      const auto changes_it = [&](const Operation& it) { return it.key == key && !is_read(it); };
+      for (const auto& [commit, other] : writers_) {
+        const Duration error = other->machine == tenure.machine ? Duration{} : options_.clock_error;
+        if (other->process != tenure.process && other->end - error > tenure.from &&
+            first_known.at(*other->id) + error < tenure.until &&
+            std::ranges::any_of(other->operations, changes_it)) {
+          breach(Anomaly::trespass, "{} wrote o{:x}, which process {} had checked out",
+                 describe(*other), key.index, tenure.process);
+        }
+      }
+    });
+  }
+
+  void check_revisions() {
+    const auto report = [&](const std::optional<std::string>& fault) {
+      if (fault) breach(Anomaly::misrevised, "{}", *fault);
+    };
+    each<Retrospect>([&](const Retrospect& view) { report(fault_in(view, states_)); });
+    each<Comparison>([&](const Comparison& changes) { report(fault_in(changes, states_)); });
+    std::vector<RevisionCall> calls;
+    each<RevisionCall>([&](const RevisionCall& call) { calls.push_back(call); });
+    for (const RevisionCall& call : calls) {
+      if (call.kind == RevisionCall::Kind::list) {
+        report(fault_in_listing(call, calls, options_.clock_error));
+      } else if (call.commit != 0) {
+        check_new_revision(call);
+      }
+    }
+  }
+
+  // It has every commit that was acknowledged before it was asked for, and none asked for later.
+  void check_new_revision(const RevisionCall& call) {
+    for (const auto& [commit, writer] : writers_) {
+      const Answer& answer = *fates_.at(*writer->id).answer;
+      const bool one_clock = answer.machine == call.machine && writer->machine == call.machine;
+      const Duration error = one_clock ? Duration{} : options_.clock_error;
+      if (commit >= call.commit ? answer.at + error < call.begin : call.end + error < writer->end) {
+        return breach(Anomaly::misrevised, "the revision at commit {} is out of order with {}",
+                      call.commit, describe(*writer));
+      }
+    }
+  }
+
+  void check_refusals() {
+    const auto first_known = first_answers();
     each<Refusal>([&](const Refusal& refusal) {
       Duration claimed = Duration::min();
       each<Holding>([&](const Holding& it) {

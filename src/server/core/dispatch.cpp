@@ -10,6 +10,7 @@
 #include "core/disclosure.hpp"
 #include "core/premises.hpp"
 #include "core/resumption.hpp"
+#include "core/revision_requests.hpp"
 #include "core/runner.hpp"
 #include "core/turns.hpp"
 
@@ -120,6 +121,17 @@ class Dispatcher : private Exchange {
             "a transaction id is out of range");
     Transaction* transaction = running_or_reply(commit.key);
     if (transaction == nullptr) return;
+    if (commit.check_outs) {
+      require_sound(*commit.check_outs, transaction->redo_bytes + commit.last_part.size() > 0);
+    }
+    if (commit.revision) {
+      const auto& [revision, drops] = *commit.revision;
+      require(!commit.check_outs && transaction->redo_bytes + commit.last_part.size() == 0,
+              "it changes both a revision and something else");
+      require(!revision.name.empty() && revision.name.size() <= limits::revision_name &&
+                  (drops || revision.id != 0),
+              "a revision's name or id is out of range");
+    }
     const std::uint64_t id = transaction->id();
     core.uploads.release(*transaction, now);
     if (!core.committer.commit(*transaction, asker.request, std::move(commit), now)) return;
@@ -182,6 +194,23 @@ class Dispatcher : private Exchange {
       });
     });
   }
+
+  void operator()(ListCheckOuts /*list*/) {
+    if (const auto failure = core.check_outs.why_unknown()) return reply(*failure);
+    std::vector<CheckOutTable::Entry> entries;
+    for (const auto& [slot, entry] : core.check_out_table.all()) entries.push_back(entry);
+    auto copy = [entries = std::move(entries)](Store& /*unused*/, Premises* /*unused*/) {
+      protocol::CheckOuts list;
+      for (const auto& entry : entries) list.all.push_back(*entry);
+      return list;
+    };
+    core.committer.when_forced(
+        [&sessions = core.sessions, to = asker, copy = std::move(copy)]() mutable {
+          sessions.reply_to_inquiry(to, std::move(copy));
+        });
+  }
+
+  void operator()(const RevisionRequest& request) { core::answer(*this, request); }
 
   void operator()(Identify identify) {
     require(!session.identity, "it names itself twice");

@@ -67,6 +67,24 @@ Json describe(const Report::Claim& claim) {
           {"seconds", seconds(claim.age)}};
 }
 
+struct AgedCheckOut {
+  const CheckedOut* check_out = nullptr;
+  Duration age{};
+};
+
+Json describe(const AgedCheckOut& row) {
+  const CheckedOut& check_out = *row.check_out;
+  std::uint64_t objects = 0;
+  for (const protocol::ObjectRun& run : check_out.objects) objects += run.count;
+  return {{"number", check_out.number},
+          {"account", check_out.account},
+          {"label", check_out.label},
+          {"files", check_out.files.size()},
+          {"objects", objects},
+          {"broken_by", check_out.broken_by ? Json(*check_out.broken_by) : Json()},
+          {"seconds", seconds(row.age)}};
+}
+
 Json describe(const StoreStatus& store) {
   return {{"log_bytes", store.log_bytes},
           {"checkpoint", store.checkpoint},
@@ -78,6 +96,9 @@ Json describe(const StoreStatus& store) {
           {"disk_bytes", store.disk_bytes},
           {"old_version_bytes", store.old_version_bytes},
           {"scrubbed_pages", store.scrubbed_pages},
+          {"revisions", store.revisions},
+          {"revision_bytes", store.revision_bytes},
+          {"revision_limit_bytes", store.revision_limit},
           {"cleaner_lag_bytes", store.backlog_bytes},
           {"cleaner_lag_limit_bytes", store.backlog_limit}};
 }
@@ -111,6 +132,10 @@ Json problems(const StoreStatus& store, const HostReport& host) {
   Json list = host.problems;
   if (!store.damage.empty()) list.push_back(store.damage);
   if (store.disk_full) list.push_back("the disk is full, so commits are refused; free some space");
+  if (store.revision_bytes > store.revision_limit / 5 * 4) {
+    list.push_back(
+        "revisions keep over 80% of `revision-limit`, or of what the disk has room for; drop one");
+  }
   return list;
 }
 
@@ -153,6 +178,10 @@ std::string Report::to_json(const StoreStatus& store, const HostReport& host) co
   json["slow_callbacks"] = describe(laggards, &Laggard::delay);
   json["hot_pages"] = describe(hot_pages, [](const HotPage& page) { return page.counts.outdated; });
   json["claims"] = describe(claims, &Claim::age);
+  std::vector<AgedCheckOut> aged;
+  aged.reserve(check_outs.size());
+  for (const auto& one : check_outs) aged.push_back({one.get(), time_of_day - one->since});
+  json["check_outs"] = describe(std::move(aged), &AgedCheckOut::age);
   json["snapshots"] = describe(snapshots, &Reader::age);
   json["sessions"] = describe(clients, busy);
   for (Json& session : json["sessions"]) {

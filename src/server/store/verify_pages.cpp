@@ -8,15 +8,19 @@ namespace strake::storage {
 namespace {
 
 void verify_extent(Contents& contents, ExtentIndex extent) {
+  const auto read = [&](std::vector<Recipe> recipes, const char* advice) {
+    for (const Image& image : contents.builder.build(std::move(recipes))) {
+      if (const auto left = Remnant::of(image.page)) throw Corrupt(left->loss.cause + advice);
+    }
+  };
   std::vector<Recipe> recipes;
   recipes.reserve(extent_pages);
   for (PageId page = 0; page < extent_pages; ++page) {
     const PageId id = extent * extent_pages + page;
     recipes.push_back(contents.index.recipe(id, contents.last_commit(), Use::no).value());
+    read(contents.index.kept_recipes(id), ". That version is kept for a revision");
   }
-  for (const Image& image : contents.builder.build(std::move(recipes))) {
-    if (const auto left = Remnant::of(image.page)) throw Corrupt(left->loss.cause);
-  }
+  read(std::move(recipes), "");
 }
 
 }  // namespace

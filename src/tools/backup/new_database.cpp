@@ -1,7 +1,5 @@
 #include "backup/new_database.hpp"
 
-#include <future>
-
 #include <fmt/core.h>
 
 #include "folder/archive_link.hpp"
@@ -14,9 +12,6 @@ namespace {
 
 constexpr int maintainers = 3;
 constexpr auto rest = std::chrono::milliseconds(1);
-constexpr std::size_t bytes_per_import = 4 << 20;
-// The store lists the pages that no checkpoint has yet.
-constexpr std::size_t pages_per_checkpoint = 4 << 20;
 
 // Most pages are written once, so a long tail of log would save nothing, and slow the first start.
 StoreOptions options_for(std::size_t extents) {
@@ -85,37 +80,6 @@ void NewDatabase::commit(std::span<const Redo> parts) {
   const TransactionId id{store_.history(), store_.epochs().back().id, 0, ++last_commit_};
   for (const Redo& part : parts.first(parts.size() - 1)) store_.append_part(id, part);
   store_.append_commit(id, last_commit_, parts.back());
-}
-
-void NewDatabase::import_pages(const std::function<void(const TakePage&)>& give) {
-  commit(std::array{RedoBuilder().finish()});
-  flush();
-
-  using Batch = std::vector<std::pair<PageId, Page>>;
-  std::size_t unlisted = 0;
-  const auto write = [&](const Batch& pages, bool last) {
-    if (!pages.empty()) await([&] { return store_.import_pages(pages); });
-    unlisted += pages.size();
-    if (!last && unlisted < pages_per_checkpoint) return;
-    await([&] { return store_.checkpoint(); });
-    unlisted = 0;
-  };
-  // One batch is written while the next is gathered.
-  Batch batch;
-  std::size_t bytes = 0;
-  std::future<void> writing;
-  give([&](PageId id, const Page& page) {
-    batch.emplace_back(id, page);
-    bytes += page.size();
-    if (bytes < bytes_per_import) return;
-    if (writing.valid()) writing.get();
-    writing = std::async(std::launch::async, write, std::exchange(batch, {}), false);
-    bytes = 0;
-  });
-  if (writing.valid()) writing.get();
-  write(batch, true);
-  // The checkpoint has passed the first commit, and an archive dates a history by one in its log.
-  commit(std::array{RedoBuilder().finish()});
 }
 
 bool NewDatabase::write_log() {

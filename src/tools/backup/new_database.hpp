@@ -23,10 +23,8 @@ class NewDatabase final : private LogDriver::Host {
 
   void append(const ExtentRecord& record);
   void commit(std::span<const Redo> parts);
-  // Writes, as one commit, each page that `give` passes to its argument. None may have been written
-  // before. They bypass the log, and so are written only once.
-  using TakePage = std::function<void(PageId, const Page&)>;
-  void import_pages(const std::function<void(const TakePage&)>& give);
+  // Asks until the store grants it.
+  void await(const std::function<Admission()>& ask);
   // Forces all that has been appended.
   Forced flush();
   // For a core to take over from the calls above, all but flush().
@@ -44,8 +42,6 @@ class NewDatabase final : private LogDriver::Host {
   void publish(Forced forced) override { forced_ = std::move(forced); }
 
   void admit(std::span<const Redo> parts);
-  // Asks until the store grants it.
-  void await(const std::function<Admission()>& ask);
   void keep_doing(const char* name, std::function<bool()> job);
   bool write_log();
   void stop();

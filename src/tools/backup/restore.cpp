@@ -4,11 +4,15 @@
 
 #include "backup/later_changes.hpp"
 #include "backup/new_database.hpp"
+#include "backup/page_importer.hpp"
 #include "folder/accounts.hpp"
 #include "folder/errors.hpp"
+#include "model/limits.hpp"
 
 namespace strake::backup {
 namespace {
+
+constexpr std::size_t commit_bytes = limits::mib;
 
 class Restorer {
  public:
@@ -23,10 +27,34 @@ class Restorer {
   }
 
   void copy_pages(const BackupReader& backup, const OnProgress& progress) {
-    database_.import_pages([&](const NewDatabase::TakePage& take) {
-      backup.read_pages([&](const PageRecord& record) { take(record.page, record.image); },
-                        progress);
-    });
+    RedoBuilder redo;
+    const auto commit = [&] {
+      database_.commit(std::array{redo.finish()});
+      redo.reserve(2 * commit_bytes);
+    };
+    PageId previous = 0;
+    // Only the oldest state can bypass the log. The pages of each later one replace others.
+    std::optional<PageImporter> importer(database_);
+    const auto end_state = [&] {
+      importer ? importer->finish() : commit();
+      importer.reset();
+    };
+    const auto copy = [&](const PageRecord& record) {
+      if (importer) return importer->add(record.page, record.image);
+      if (std::exchange(previous, record.page) > record.page) commit();  // Redo's pages ascend.
+      redo.clear(record.page);
+      for (std::size_t i = 0; i < record.image.count(); ++i) {
+        const Object object = record.image[i];
+        redo.put(object_id(record.page, object.serial), object.kind, object.bytes);
+      }
+      if (redo.size() >= commit_bytes) commit();
+    };
+    const auto make_revision = [&](const RevisionRecord& record) {
+      end_state();
+      database_.commit(std::array{redo_of(record)});
+    };
+    backup.read_pages(copy, make_revision, progress);
+    end_state();
   }
 
   // It reads on to the commit after the last one wanted, for the changes to the accounts between

@@ -63,14 +63,18 @@ void Worker::audit(std::span<const TransactionId> ids) {
     steps_.load_layout(txn);
     steps_.read_everything(txn);
   });
+  if (shape_.revisions > 0) audit_revisions();
 }
 
 void Worker::act() {
   if (!steps_.has_layout()) return view([&](Recording& txn) { steps_.load_layout(txn); });
+  if (shape_.revisions > 0 && dice_.percent(shape_.revisions)) return use_revisions(world_.now());
   if (shape_.undos > 0 && dice_.percent(shape_.undos)) return edit_and_undo();
   if (dice_.percent(shape_.claims)) {
     return work_under_claim(dice_.percent(60) ? steps_.first_fixture() : steps_.any_fixture());
   }
+  if (shape_.totals > 0 && dice_.percent(shape_.totals / 2)) return use_fickle_total();
+  if (shape_.shelf > 0 && dice_.percent(shape_.shelf)) return work_at_shelf(world_.now());
   if (dice_.percent(shape_.uploads)) return upload();
   if (dice_.percent(shape_.watches)) return watch();
   if (dice_.percent(shape_.shares)) return share_snapshot();
@@ -147,6 +151,27 @@ void Worker::update_once(const Body& body) {
   }
 }
 
+// An add that commits though it missed leaves a value in the history that no later read finds.
+void Worker::use_fickle_total() {
+  const Layout::Fixture total = steps_.layout().fickle;
+  if (dice_.percent(30)) {
+    return update([&](Recording& txn) {
+      std::vector<std::byte> bytes = total_of(dice_.next(), 0);
+      if (dice_.percent(30)) bytes.pop_back();
+      if (!txn.find(total.id)) return (void)txn.revive({total.id, total.file}, bytes);
+      dice_.percent(30) ? txn.erase(total.id, total.file) : txn.write(total.id, bytes);
+    });
+  }
+  try {
+    update([&](Recording& txn) { txn.add(total.id, dice_.next()); });
+  } catch (const NotFound&) {
+    return;
+  } catch (const Misuse&) {
+    return;
+  }
+  view([&](Recording& txn) { txn.find(total.id); });
+}
+
 // With large enough objects, it takes several commits to stage.
 void Worker::upload() {
   const Layout::Fixture fixture = steps_.any_fixture();
@@ -169,6 +194,11 @@ void Worker::upload() {
   });
   view([&](Recording& txn) { txn.read_in_pieces(fixture.id, dice_.scale(10'000, 1'000'000)); });
   update([&](Recording& txn) { txn.write(fixture.id, steps_.fresh_bytes(fixture.file)); });
+}
+
+void Worker::note_doubt(const OutcomeUnknown& doubt, Duration begin) {
+  world_.record(Attempt{world_.machine, world_.process, begin, world_.now(), doubt.id()});
+  grapevine_.transactions.tell(doubt.id());
 }
 
 void Worker::ask(const TransactionId& id) { answer(id, database_.outcome(id)); }

@@ -51,6 +51,24 @@ class Worker {
   bool widen(ObjectId object, ObjectId further, Claim& first, Claim& wider);
   bool is_unchanged(const std::string& draft, const std::string& found);
   void edit_and_undo();
+  void use_fickle_total();
+  void work_at_shelf(Duration begin);
+  void work_under_check_out(const Layout::Fixture& fixture);
+  void clear_check_outs();
+  void break_a_check_out();
+  [[nodiscard]] std::vector<CheckOut> own_check_outs();
+  void use_revisions(Duration begin);
+  std::vector<RevisionInfo> list_revisions();
+  void create_revision();
+  void drop_revision(const Revision& revision);
+  void read_revision(const RevisionInfo& info, const Body& body);
+  void compare_revisions(const RevisionInfo& from, const RevisionInfo& to);
+  void compare_with_present(const RevisionInfo& from);
+  void change_spare_file();
+  void revert_spare_file(const RevisionInfo& to);
+  void audit_revisions();
+  // For an update that the library made itself, which no Recording has noted.
+  void note_doubt(const OutcomeUnknown& doubt, Duration begin);
   void upload();
   void note_authors(const News& news, Telling& telling);
   void watch();
@@ -66,6 +84,7 @@ class Worker {
   Dice dice_;
   Steps steps_;
   std::optional<TransactionId> offered_;  // Of its last update.
+  std::string keeper_;                    // The label of the check-out that it may have.
 };
 
 // Every id that an attempt asked to commit or that an answer was about.
