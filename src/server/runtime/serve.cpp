@@ -69,6 +69,8 @@ std::size_t pool_bytes(const StoreOptions& options) {
 StoreOptions fitted(StoreOptions options) {
   const std::uint64_t affordable = std::max<std::uint64_t>(options.memory_bytes / 2048, 1 << 16);
   options.receipts_per_file = std::min(options.receipts_per_file, affordable);
+  if (getenv("PERIOD")) options.scrub_period = std::chrono::seconds(atoi(getenv("PERIOD")));
+  if (getenv("AT_ONCE")) options.extents_per_draft = 1 << 30;
   return options;
 }
 
