@@ -108,6 +108,15 @@ class SickLink : public UnderLoad {
   }
 };
 
+TEST_F(SickLink, AStandbyThatDelaysEveryCommitByTwoHeartbeatsIsDroppedAndNamed) {
+  stutter(80ms, 1us, 3s);
+  longest_gap = {};
+  stutter(80ms, 1us, 10s);
+  EXPECT_EQ(trouble(a, c), Trouble::slow);
+  EXPECT_LT(longest_gap, 50ms);
+  EXPECT_TRUE(soon([&] { return cluster.whole(); }));
+}
+
 TEST_F(SickLink, AStandbyThatDelaysEveryCommitIsDroppedAndNamed) {
   stutter(30ms, 1us, 3s);
   longest_gap = {};

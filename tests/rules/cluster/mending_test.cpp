@@ -143,11 +143,16 @@ TEST_F(RottedLog, AtItsEndIsSentAgain) {
 
 class Copies : public UnderLoad {};
 
-TEST_F(Copies, NoneIsNeededForDamageToLogThatTheCheckpointRestsOn) {
+// The others hold all the log that is written while a member is being mended.
+class CopiesWithAmpleLog : public UnderLoad {
+ protected:
+  CopiesWithAmpleLog() : UnderLoad(64 * limits::mib) {}
+};
+
+TEST_F(CopiesWithAmpleLog, NoneIsNeededForDamageToLogThatTheCheckpointRestsOn) {
   const auto root = [&] { return storage::read_root(*c.image().disk); };
   while (root().log_end < root().replay.resume.address + 8 * block_size) pass(1ms);
   c.stop(Crash::kill);
-  stop_load();
   const std::uint64_t size = cluster.options.store.segment_bytes;
   const std::uint64_t address = root().replay.resume.address;
   auto& segment = c.disk().contents(fmt::format("log/segment-{:016x}", address / size));

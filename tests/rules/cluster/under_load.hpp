@@ -15,7 +15,7 @@ class UnderLoad : public ClusterStage {
  protected:
   static constexpr std::uint64_t held_log = 256 * limits::kib;
 
-  UnderLoad() : ClusterStage(options()) {
+  explicit UnderLoad(std::uint64_t held = held_log) : ClusterStage(options(held)) {
     writer_.db.update([&](Transaction& txn) {
       objects_.clear();
       file_ = txn.create_file("load");
@@ -57,9 +57,9 @@ class UnderLoad : public ClusterStage {
   Duration longest_gap{};
 
  private:
-  static ServerOptions options() {
+  static ServerOptions options(std::uint64_t held) {
     ServerOptions options;
-    options.store.held_log_bytes = held_log;
+    options.store.held_log_bytes = held;
     options.maintenance_interval = 5ms;
     return options;
   }
