@@ -70,6 +70,8 @@ void StoreKeeper::want_copy(bool wanted, const std::optional<Name>& primary, Tim
     return std::pair(name == failed_source_, name == primary);
   };
   copy_.emplace(parts_, disk_, std::ranges::min(sources, {}, cost), now);
+  // Should this copy fail, a standby is passed over once, and a primary gives way to any standby.
+  failed_source_ = copy_->from() == primary ? Name() : copy_->from();
 }
 
 bool StoreKeeper::must_make_way() const {
@@ -84,7 +86,6 @@ void StoreKeeper::end_copy_if_failed(Time now) {
   constexpr int longer_without_room = 10;
   if (!copy_ || copy_->stage() < CopyReceiver::Stage::failed) return;
   lacked_room_ = copy_->stage() == CopyReceiver::Stage::no_room;
-  failed_source_ = copy_->from();
   next_copy_ = now + parts_.settings.copy_retry * (lacked_room_ ? longer_without_room : 1);
   copy_.reset();
 }
@@ -117,6 +118,7 @@ bool StoreKeeper::on_opened(Store& store) {
   check(phase_ == Phase::opening, "a store is opened when asked for");
   phase_ = Phase::open;
   how_ = {};
+  failed_source_.clear();
   lacked_room_ = false;
   open_.emplace(parts_, disk_, store);
   return store.replica().log().progress().forced.address >= last_forced_.address;
