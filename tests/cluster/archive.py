@@ -1,6 +1,5 @@
 """One archive that all members share."""
 
-import contextlib
 import ctypes
 import os
 from pathlib import Path
@@ -58,16 +57,18 @@ def test_a_commit_that_no_standby_got_is_not_archived():
         cluster.put("part", "first")
         cluster.await_whole()
         primary, db = cluster.primary(), cluster.connect()
-        with (
-            contextlib.suppress(strake.OutcomeUnknown, strake.Unavailable, strake.Conflict),
-            db.begin() as tx,
-        ):
-            tx.write(tx.lookup("part"), b"void")
-            cluster.cut_off(primary)
-            tx.commit()
+        failure = None
+        try:
+            with db.begin() as tx:
+                tx.write(tx.lookup("part"), b"void")
+                cluster.cut_off(primary)
+                tx.commit()
+        except (strake.OutcomeUnknown, strake.Unavailable, strake.Conflict) as error:
+            failure = error
         value = cluster.get("part")
+        assert failure or value == "void"
         cluster.heal()
-        return value == "first"
+        return isinstance(failure, strake.OutcomeUnknown) and value == "first"
 
     # Another member may take over just before the cut, and then has the commit.
     assert any(is_left_void() for _ in range(5))
@@ -85,17 +86,24 @@ def test_the_archive_has_each_commit_by_the_time_that_it_is_confirmed():
         return sum(one.log().count("the archive has caught up") for one in cluster.machines)
 
     def reported_since(before):
-        def reported():
-            problems = cluster.status()["problems"]
-            return any("archive" in one for one in problems) or recoveries() > before
-
-        return within(HANG_TIME, reported)
+        problems = cluster.status()["problems"]
+        reported = any("archive" in one for one in problems)
+        return reported or within(HANG_TIME, lambda: recoveries() > before)
 
     for number in range(200):
         value, before = b"revision %03d" % number, recoveries()
         write(db, part, value)
         files = Path("share/archive").glob("*/*.log")
         assert any(value in file.read_bytes() for file in files) or reported_since(before)
+
+
+def test_a_member_without_the_archive_is_reported():
+    cluster = archived_cluster()
+    forgetful = cluster.machines[-1]
+    forgetful.stop()
+    forgetful.flags = []
+    forgetful.start()
+    cluster.await_problem(f"{forgetful.name} has no archive")
 
 
 def test_standbys_keep_only_the_log_that_the_archive_lacks():

@@ -23,6 +23,7 @@ protocol::Failure unconfirmed(const cluster::Name& member) {
 void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& reply) {
   const auto attend = [this, greeting, reply] {
     Overview overview{.name = self_.name, .own_problems = store_.problems()};
+    note_lack_of_archive(overview.own_problems);
     if (std::holds_alternative<AskInvitation>(greeting.request)) {
       overview.invitation = {grounds_.folder.keys(), file()};
     }

@@ -22,6 +22,7 @@ constexpr Duration reach_counts_for = 1s;
 constexpr Duration longest_handover = 4s;
 constexpr Duration usual_takeover = 2s;
 constexpr Duration sharing_interval = 250ms;
+constexpr Duration archive_remembered_for = 60s;
 
 std::optional<CommitNumber> newest_commit_of(const cluster::Address& member,
                                              const cluster::Status& status) {
@@ -139,6 +140,17 @@ void MemberHost::add_to(core::HostReport& report) {
   const std::scoped_lock lock(mutex_);
   report.metrics_address = metrics_address_;
   std::ranges::move(problems_in(status_), std::back_inserter(report.problems));
+  note_lack_of_archive(report.problems);
+}
+
+void MemberHost::note_lack_of_archive(std::vector<std::string>& problems) const {
+  if (grounds_.options.archive ||
+      LeaseClock::now() >= heard_of_archive_.load() + archive_remembered_for) {
+    return;
+  }
+  problems.push_back(self_.name +
+                     " has no archive, though another member has, so nothing is archived while it "
+                     "is the primary; give every member the same `archive`");
 }
 
 std::uint64_t MemberHost::random() { return net::random_number(); }
@@ -216,6 +228,7 @@ void MemberHost::on_post(const cluster::Name& from, Post post) {
   } else if (const auto* reach = std::get_if<Reach>(&post)) {
     heard_[from].reaches_door = reach->reached;
   } else {
+    heard_of_archive_ = LeaseClock::now();
     chores_.post(
         std::bind_front(&MemberHost::take_archive_state, this, from, std::get<ArchiveState>(post)));
   }

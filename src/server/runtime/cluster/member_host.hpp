@@ -72,6 +72,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void judge_reach(Time now);
   void log_obstacle(const cluster::Status& status, Time now);
   void share_archive_state();
+  void note_lack_of_archive(std::vector<std::string>& problems) const;
   void take_archive_state(const cluster::Name& from, const ArchiveState& state);
 
   // These are in commands.cpp.
@@ -94,7 +95,8 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
 
   mutable std::mutex mutex_;  // Guards the next two.
   MemberFile file_;
-  cluster::Status status_;  // As of the last heartbeat.
+  cluster::Status status_;                            // As of the last heartbeat.
+  std::atomic<Time> heard_of_archive_ = Time::min();  // From a member that has one.
 
   net::asio::io_context context_{1};
   net::asio::steady_timer timer_{context_};
