@@ -195,6 +195,23 @@ TEST_F(Copies, OneGoesOnThroughAFailover) {
   heal();
 }
 
+TEST_F(P7, ACopyThatEndsWithItsPrimarysTermIsNextTakenFromAStandby) {
+  c.stop(Crash::kill);
+  c.empty_disk();
+  intercept<cluster::Copy>(
+      b, c, [&](const auto& /*copy*/) { return term() == 1 ? Fate::lose : Fate::pass; });
+  intercept<cluster::Copy>(a, c, [&](const cluster::Copy& copy) {
+    return term() == 1 && copy.number >= 2 ? Fate::lose : Fate::pass;
+  });
+  c.start();
+  ASSERT_TRUE(soon([&] { return copies(c) == 1; }, 10s));
+  const auto from_b = notes(c, "database from b");
+  ASSERT_EQ(a.switch_over("b"), std::nullopt);
+  EXPECT_TRUE(soon([&] { return cluster.whole(); }, 10s));
+  EXPECT_EQ(copies(c), 2);
+  EXPECT_EQ(notes(c, "database from b"), from_b);
+}
+
 TEST_F(P7, TwoMembersThatAreSlowToRecoverDoNotUnseatEachOtherForEver) {
   drop(c);
   for (Node* node : {&a, &b}) {
