@@ -39,9 +39,15 @@ class Turns : public testing::Test {
  protected:
   void start(std::size_t threads) { workers.emplace(threads, alarm); }
 
-  std::shared_ptr<Errand> add(Errand::Step step) {
+  // It has no turn until it asks for one.
+  std::shared_ptr<Errand> add_unwatched(Errand::Step step) {
     auto task = std::make_shared<Errand>(std::move(step));
     workers->add(task);
+    return task;
+  }
+
+  std::shared_ptr<Errand> add(Errand::Step step) {
+    auto task = add_unwatched(std::move(step));
     task->watch(task->descriptor());
     return task;
   }
@@ -148,6 +154,30 @@ TEST_F(Turns, OfWorkThatHasBegunAlternateWithTheBacklog) {
   })->wake();
   ASSERT_TRUE(eventually([&] { return turns == 6; }));
   EXPECT_THAT(order, testing::AnyOf("bfbfff", "fbfbff"));
+}
+
+TEST_F(Turns, OfTheBacklogGoToAnyWorker) {
+  std::latch released(1);
+  std::atomic<int> held = 0;
+  start(3);
+  std::vector<std::shared_ptr<Errand>> fresh(6);  // With every pair of a home and a deputy.
+  for (auto& task : fresh) {
+    task = add_unwatched([this](Errand& /*task*/, Reasons reasons) {
+      if ((reasons & reason::spare) != 0) ++turns;
+    });
+  }
+  for (int i = 0; i < 2; ++i) {
+    add_unwatched([&](Errand& /*task*/, Reasons reasons) {
+      if ((reasons & reason::spare) == 0) return;
+      ++held;
+      released.wait();
+    })->continue_later(Errand::Work::fresh);
+  }
+  EXPECT_TRUE(eventually([&] { return held == 2; }));
+  for (const auto& task : fresh) task->continue_later(Errand::Work::fresh);
+  EXPECT_TRUE(eventually([&] { return turns == 6; }));
+  released.count_down();
+  workers.reset();
 }
 
 TEST_F(Turns, BehindGoOnThoughThereIsAlwaysNews) {

@@ -53,6 +53,19 @@ void add_to(const Descriptor& epoll, int descriptor, std::uint32_t events, std::
   }
 }
 
+struct WaitingTask {
+  std::shared_ptr<Task> task;
+  Time since;
+};
+
+// It has no task if none waits.
+WaitingTask pop_first(std::deque<WaitingTask>& line) {
+  if (line.empty()) return {};
+  WaitingTask first = std::move(line.front());
+  line.pop_front();
+  return first;
+}
+
 }  // namespace
 
 Descriptor own_descriptor(int number, const char* failure) {
@@ -60,13 +73,40 @@ Descriptor own_descriptor(int number, const char* failure) {
   return Descriptor(number);
 }
 
+// The tasks whose work has yet to begin. All workers serve this one line: a busy worker finds news
+// before a sleeping one has woken, so it would hoard them in a line of its own (journal/84).
+class FreshWork {
+ public:
+  void push(WaitingTask waiting) {
+    const Latched hold(latch_);
+    line_.push_back(std::move(waiting));
+    size_ = line_.size();
+  }
+
+  [[nodiscard]] WaitingTask pop() {
+    if (size_ == 0) return {};
+    const Latched hold(latch_);
+    WaitingTask first = pop_first(line_);
+    size_ = line_.size();
+    return first;
+  }
+
+  [[nodiscard]] std::size_t size() const { return size_; }
+
+ private:
+  Latch latch_;
+  std::deque<WaitingTask> line_ STRAKE_GUARDED_BY(latch_);
+  std::atomic<std::size_t> size_ = 0;
+};
+
 // One thread, the tasks that it watches, and the order in which it gives them turns. A task may be
 // in line at both of its workers. Whichever comes to it first takes its reasons.
 class Worker {
  public:
   enum class Place : std::uint8_t { front, behind, backlog };
 
-  Worker(SharedLatencies& waits, Alarm& alarm) : waits_(waits), alarm_(alarm) {
+  Worker(FreshWork& backlog, SharedLatencies& waits, Alarm& alarm)
+      : backlog_(backlog), waits_(waits), alarm_(alarm) {
     add_to(epoll_, doorbell_.get(), EPOLLIN | EPOLLET, doorbell_number);
     add_to(epoll_, hang_ups_.get(), EPOLLIN, hang_ups_number);
   }
@@ -110,6 +150,16 @@ class Worker {
     if (was_asleep) ring();
   }
 
+  // Says whether it was asleep.
+  bool rouse() {
+    if (!asleep_) return false;
+    latch_.lock();
+    const bool was_asleep = asleep_.exchange(false);
+    latch_.unlock();
+    if (was_asleep) ring();
+    return was_asleep;
+  }
+
   [[nodiscard]] static bool is_crowded() { return on_this_thread->crowded_; }
 
   // The thread's life.
@@ -138,10 +188,6 @@ class Worker {
   }
 
  private:
-  struct Waiting {
-    std::shared_ptr<Task> task;
-    Time since;
-  };
   using Events = std::array<epoll_event, most_events>;
 
   static std::span<const epoll_event> wait(const Descriptor& epoll, Events& events, bool sleeps) {
@@ -149,16 +195,17 @@ class Worker {
     return std::span(events).first(std::max(count, 0));
   }
 
-  std::deque<Waiting>& line(Place place) STRAKE_REQUIRES(latch_) {
-    if (place == Place::backlog) return backlog_;
+  std::deque<WaitingTask>& line(Place place) STRAKE_REQUIRES(latch_) {
     return place == Place::front ? front_ : behind_;
   }
 
   // Says how many tasks wait in front, or nothing if the worker must stop.
   std::optional<std::size_t> take_news() {
     latch_.lock();
-    const bool sleeps = front_.empty() && behind_.empty() && backlog_.empty() && !stopping_;
-    asleep_ = sleeps;
+    // In this order, either it sees a task join the backlog, or that task sees it asleep.
+    asleep_ = front_.empty() && behind_.empty() && !stopping_;
+    if (backlog_.size() > 0) asleep_ = false;
+    const bool sleeps = asleep_;
     latch_.unlock();
 
     Events events;  // NOLINT(*-member-init): the kernel fills it.
@@ -194,17 +241,16 @@ class Worker {
     return give_turn(spare_order_[0]) || give_turn(spare_order_[1]);
   }
 
+  WaitingTask take_first(Place place) {
+    if (place == Place::backlog) return backlog_.pop();
+    const Latched hold(latch_);
+    return pop_first(line(place));
+  }
+
   // Says whether any task waited there.
   bool give_turn(Place place) {
-    latch_.lock();
-    if (line(place).empty()) {
-      latch_.unlock();
-      return false;
-    }
-    const auto [task, since] = std::move(line(place).front());
-    line(place).pop_front();
-    latch_.unlock();
-
+    const auto [task, since] = take_first(place);
+    if (!task) return false;
     const Reasons reasons = begin_turn(*task, place);
     if (reasons == 0) return true;
     if (place == Place::front) waits_.add(LeaseClock::now() - since);
@@ -232,6 +278,7 @@ class Worker {
   static inline thread_local Worker* on_this_thread = nullptr;
   static inline thread_local const Task* running_here = nullptr;
 
+  FreshWork& backlog_;
   SharedLatencies& waits_;
   Alarm& alarm_;
   const Descriptor epoll_ = own_descriptor(epoll_create1(EPOLL_CLOEXEC), "cannot start a worker");
@@ -246,9 +293,8 @@ class Worker {
   alignas(64) Latch latch_;
   std::atomic<bool> asleep_ = false;  // Changes under the latch.
   bool stopping_ STRAKE_GUARDED_BY(latch_) = false;
-  std::deque<Waiting> front_ STRAKE_GUARDED_BY(latch_);
-  std::deque<Waiting> behind_ STRAKE_GUARDED_BY(latch_);
-  std::deque<Waiting> backlog_ STRAKE_GUARDED_BY(latch_);
+  std::deque<WaitingTask> front_ STRAKE_GUARDED_BY(latch_);
+  std::deque<WaitingTask> behind_ STRAKE_GUARDED_BY(latch_);
   HashMap<std::uint64_t, std::shared_ptr<Task>> tasks_ STRAKE_GUARDED_BY(latch_);
 };
 
@@ -261,7 +307,7 @@ void Task::wake() {
 
 void Task::continue_later(Work work) {
   if ((state_ & absent) != 0 || (state_.fetch_or(waits_behind) & waits_behind) != 0) return;
-  Worker::line_up(*this, work == Work::begun ? Worker::Place::behind : Worker::Place::backlog);
+  work == Work::begun ? Worker::line_up(*this, Worker::Place::behind) : workers_->postpone(*this);
 }
 
 bool Task::worker_is_crowded() { return Worker::is_crowded(); }
@@ -278,10 +324,10 @@ void Task::leave() {
   if (deputy_ != home_) deputy_->remove(*this);
 }
 
-Workers::Workers(std::size_t count, Alarm& alarm) {
+Workers::Workers(std::size_t count, Alarm& alarm) : backlog_(std::make_unique<FreshWork>()) {
   try {
     while (workers_.size() < count) {
-      Worker& worker = *workers_.emplace_back(std::make_unique<Worker>(waits_, alarm));
+      Worker& worker = *workers_.emplace_back(std::make_unique<Worker>(*backlog_, waits_, alarm));
       threads_.push_back(net::start_thread(
           "strake-net", [&worker, &alarm] { alarm.guard([&] { worker.serve(); }); }));
     }
@@ -298,9 +344,17 @@ void Workers::stop() {
   threads_.clear();
 }
 
+void Workers::postpone(Task& task) {
+  backlog_->push({task.shared_from_this(), LeaseClock::now()});
+  for (const auto& worker : workers_) {
+    if (worker->rouse()) return;
+  }
+}
+
 void Workers::add(const std::shared_ptr<Task>& task) {
   const std::size_t turn = added_++;
   const std::size_t count = workers_.size();
+  task->workers_ = this;
   task->number_ = first_task_number + turn;
   task->home_ = workers_[turn % count].get();
   // One worker's tasks have all the others as deputies, in turn.

@@ -9,7 +9,9 @@
 
 namespace strake::server {
 
+class FreshWork;
 class Worker;
+class Workers;
 
 // Takes the result of a call that makes a descriptor. Throws std::system_error if that failed.
 [[nodiscard]] Descriptor own_descriptor(int number, const char* failure);
@@ -57,6 +59,7 @@ class Task : public std::enable_shared_from_this<Task> {
 
   std::atomic<std::uint8_t> state_;
   // Set before it is first present.
+  Workers* workers_ = nullptr;
   Worker* home_ = nullptr;
   Worker* deputy_ = nullptr;
   std::uint64_t number_ = 0;
@@ -71,7 +74,7 @@ class Task : public std::enable_shared_from_this<Task> {
 // 1. Tasks with news go in the order that it came.
 // 2. Tasks that continue later take turns, and go when there is no news, or for a fifth of the time
 //    if there always is.
-// 3. A worker sleeps only when no task waits for it.
+// 3. A worker sleeps only when no task waits for it. Fresh work waits for any worker.
 class Workers {
  public:
   // A task that throws sounds the alarm.
@@ -86,8 +89,12 @@ class Workers {
   [[nodiscard]] Latencies waits() const { return waits_.sum(); }
 
  private:
+  friend Task;
+
+  void postpone(Task& task);
   void stop();
 
+  const std::unique_ptr<FreshWork> backlog_;
   SharedLatencies waits_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::atomic<std::size_t> added_ = 0;
