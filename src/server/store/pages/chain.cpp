@@ -38,7 +38,11 @@ ImageCache::Tier Chain::tier_of(const Version& version) const {
   using enum ImageCache::Tier;
   const std::size_t index = index_of(version);
   if (index < base_) return version.stored() ? old : derived;
-  return (index - base_) % milestone_interval == 0 ? current : derived;
+  if (index > base_) {
+    return version.in_demand || (index - base_) % milestone_interval == 0 ? current : derived;
+  }
+  const auto stands_in = [](const Version& later) { return later.in_demand && later.cached; };
+  return std::ranges::any_of(unfolded(), stands_in) ? derived : current;
 }
 
 Recipe Chain::recipe(PageId id, const Version& version, Use use) const {
@@ -54,10 +58,11 @@ Recipe Chain::recipe(PageId id, const Version& version, Use use) const {
   } else {
     recipe.source = {id, start->commit, start->location};
   }
+  const bool start_in_demand = start->in_demand;
   recipe.changes.reserve(&version - start);
   while (start != &version) recipe.changes.push_back((++start)->change);
   if (use == Use::yes || (use == Use::if_in_memory && recipe.in_memory())) {
-    recipe.used_before = std::exchange(version.used, true);
+    recipe.in_demand = std::exchange(version.used, true) || start_in_demand;
   }
   return recipe;
 }
@@ -109,11 +114,27 @@ void Chain::note_size(CommitNumber commit, std::size_t size) {
   growth_ = 0;
 }
 
-void Chain::drop_image_before(const Version& version) {
+bool Chain::leads_images(const Version& version) const {
+  const auto cached = [](const Version& later) { return later.cached != nullptr; };
+  return index_of(version) > base_ &&
+         std::ranges::none_of(std::span(versions_).subspan(index_of(version) + 1), cached);
+}
+
+void Chain::retire_images_before(const Version& version) {
+  using enum ImageCache::Tier;
+  const auto& of_base = base().cached;
+  if (version.in_demand && index_of(version) > base_ && of_base && of_base->tier() == current) {
+    of_base->move_to(derived);
+  }
   for (std::size_t index = index_of(version); index > base_ + 1;) {
-    auto& cached = versions_[--index].cached;
-    if (!cached) continue;
-    if (cached->tier() == ImageCache::Tier::derived) cached.reset();
+    Version& earlier = versions_[--index];
+    if (!earlier.cached) continue;
+    const bool replaced = earlier.in_demand && version.cached->tier() == current &&
+                          (index - base_) % milestone_interval != 0;
+    if (!replaced && earlier.cached->tier() != derived) return;
+    // Without the base's image, views that have just begun would have to go to the disk.
+    of_base ? earlier.cached.reset() : earlier.cached->move_to(derived);
+    earlier.in_demand = false;
     return;
   }
 }

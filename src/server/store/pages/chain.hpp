@@ -24,7 +24,7 @@ struct Recipe {
   ImageAddress source;
   std::vector<Change> changes;  // To apply to it, oldest first.
   bool stored = false;          // Whether this very version is in the page file.
-  bool used_before = false;
+  bool in_demand = false;       // Whether readers are likely to come back for it.
 
   [[nodiscard]] bool in_memory() const {
     return start && std::ranges::none_of(changes, &Change::only_in_log);
@@ -43,6 +43,7 @@ struct Version {
   std::unique_ptr<ImageCache::Entry> cached;
   CommitNumber keeper = nobody;  // The snapshot whose end will have this version looked at again.
   mutable bool used = false;
+  bool in_demand = false;  // Readers came back for it, so its image is kept in place of the base's.
 
   [[nodiscard]] bool stored() const { return change.place.size == 0; }
 };
@@ -116,8 +117,10 @@ class Chain {
   // Says whether the new version should be built at once, as a milestone or to measure it.
   bool append(CommitNumber commit, Change change, std::size_t growth);
   void note_size(CommitNumber commit, std::size_t size);
-  // For a version that has just been cached: the derived image that it was built from is spent.
-  void drop_image_before(const Version& version);
+  // Whether the version is unfolded, and no later one has an image.
+  [[nodiscard]] bool leads_images(const Version& version) const;
+  // For a version that has just been cached: the image that it was built from is spent.
+  void retire_images_before(const Version& version);
   // Records where a version is now stored. Returns where it was before.
   Location store(Version& version, Location location);
   // Has the redo of the old versions after `commit` let go of the log in memory. It is copied, or

@@ -24,8 +24,8 @@ class ImageCache {
   // In the order of eviction.
   enum class Tier : std::uint8_t {
     old,      // Only snapshots can see it.
-    current,  // A base image, or a milestone that spares a hot page's readers most of its redo.
-    derived,  // Cheap to build again, so beyond a small allowance it has only spare room.
+    current,  // A page's main image, or a milestone that spares readers most of its redo.
+    derived,  // Any other of a page. Beyond a small allowance it has only spare room.
   };
 
   class Entry : public boost::intrusive::list_base_hook<> {

@@ -75,7 +75,8 @@ Recipe PageBuilder::recipe_in(const Snapshot& state, PageId id, Use use) {
 Page PageBuilder::serve(Recipe recipe) {
   if (recipe.changes.empty()) return std::move(*recipe.start);
   Image image = cook(recipe);
-  if (recipe.used_before) index_.remember(image);  // Most versions are read once or never.
+  // Most versions are read once or never.
+  if (recipe.in_demand) index_.remember_for_readers(image);
   return std::move(image.page);
 }
 

@@ -59,7 +59,7 @@ class PageIndex::Access {
     if (version.cached || !image.page.whole() || version.commit == 0) return;
     version.cached = std::make_unique<ImageCache::Entry>(shard_.cache, chain().tier_of(version),
                                                          id_, version.commit, image.page);
-    chain().drop_image_before(version);
+    chain().retire_images_before(version);
     cache_grew_ = true;
   }
 
@@ -268,6 +268,17 @@ void PageIndex::remember(const Image& image) {
   Access access(*this, image.id);
   access.chain().note_size(image.commit, image.page.size());
   if (Version* version = access.chain().exactly(image.commit)) access.cache(*version, image);
+}
+
+void PageIndex::remember_for_readers(const Image& image) {
+  Access access(*this, image.id);
+  Chain& chain = access.chain();
+  chain.note_size(image.commit, image.page.size());
+  Version* version = chain.exactly(image.commit);
+  if (version == nullptr) return;
+  if (!version->cached) version->in_demand = chain.leads_images(*version);
+  access.cache(*version, image);
+  if (version == &chain.newest() && version->cached) version->cached->list_in(newest_);
 }
 
 bool PageIndex::place(const Image& image, Location location, bool cache, std::uint64_t mends,

@@ -71,6 +71,9 @@ class PageIndex {
 
   // Offers a built image to the cache.
   void remember(const Image& image);
+  // Likewise, for one that readers come back for. If memory is short it takes the base image's
+  // place, so that a page is built once for each change, and not for each reader (journal/83).
+  void remember_for_readers(const Image& image);
   // Takes over a stored copy of a version. If that is unfolded, it becomes the base.
   // `mends` is the damage's count from before the image was built. If that has changed, a remnant
   // is refused, since it could take the place of the page that was mended. The `layers` that a
