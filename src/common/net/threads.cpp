@@ -21,6 +21,8 @@ constexpr std::size_t fewest_cpus_to_spare_one = 8;
 
 std::atomic<void (*)()> beginning = nullptr;
 std::atomic<int> cpu_set_aside = -1;
+CpuSet other_cpus;  // Set before that, and never again.
+thread_local bool is_aside = false;
 
 CpuSet usable_cpus() {
   CpuSet usable{};
@@ -86,11 +88,16 @@ void set_cpu_aside() {
   const int cpu = sched_getcpu();  // So two servers choose the same one only by chance.
   if (cpu < 0 || cpu_share() < std::max(count_cpus(rest), fewest_cpus_to_spare_one)) return;
   CPU_CLR_S(cpu, sizeof rest, rest.data());
-  if (sched_setaffinity(0, sizeof rest, rest.data()) == 0) cpu_set_aside = cpu;
+  if (sched_setaffinity(0, sizeof rest, rest.data()) != 0) return;
+  other_cpus = rest;
+  cpu_set_aside = cpu;
 }
+
+bool has_cpu_set_aside() { return cpu_set_aside >= 0; }
 
 void move_to_cpu_set_aside() {
   if (cpu_set_aside < 0) return;
+  is_aside = true;
   CpuSet one{};
   CPU_SET_S(cpu_set_aside.load(), sizeof one, one.data());
   sched_setaffinity(0, sizeof one, one.data());  // If it is refused, the thread shares the others'.
@@ -100,7 +107,8 @@ void begin_threads_with(void (*first)()) { beginning = first; }
 
 std::jthread start_thread(const char* name, std::function<void()> body) {
   const SignalsBlocked blocked;
-  return std::jthread([name, body = std::move(body)] {
+  return std::jthread([name, body = std::move(body), born_aside = is_aside] {
+    if (born_aside) sched_setaffinity(0, sizeof other_cpus, other_cpus.data());
     pthread_setname_np(pthread_self(), name);
     if (const auto first = beginning.load()) first();
     body();

@@ -57,7 +57,8 @@ std::size_t workers_within(std::size_t file_limit) {
   // Each keeps three files open. They get a quarter of what a modest limit has to spare.
   constexpr std::size_t modest_limit = 256;
   const std::size_t affordable = (file_limit - std::min(file_limit, modest_limit)) / 4 / 3;
-  return std::clamp(std::min(net::cpu_share(), affordable), fewest, most);
+  const std::size_t cpus = net::cpu_share() + (net::has_cpu_set_aside() ? 1 : 0);
+  return std::clamp(std::min(cpus, affordable), fewest, most);
 }
 
 // The size of each pool that connections share.

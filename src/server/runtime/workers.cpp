@@ -269,12 +269,16 @@ void Task::leave() {
   if (deputy_ != home_) deputy_->remove(*this);
 }
 
-Workers::Workers(std::size_t count, Alarm& alarm) {
+Workers::Workers(std::size_t count, Alarm& alarm)
+    : homes_(net::has_cpu_set_aside() && count > 2 ? count - 1 : count) {
   try {
     while (workers_.size() < count) {
       Worker& worker = *workers_.emplace_back(std::make_unique<Worker>(waits_, alarm));
-      threads_.push_back(net::start_thread(
-          "strake-net", [&worker, &alarm] { alarm.guard([&] { worker.serve(); }); }));
+      const bool aside = workers_.size() > homes_;
+      threads_.push_back(net::start_thread("strake-net", [&worker, &alarm, aside] {
+        if (aside) net::move_to_cpu_set_aside();
+        alarm.guard([&] { worker.serve(); });
+      }));
     }
   } catch (...) {
     stop();
@@ -293,10 +297,10 @@ void Workers::add(const std::shared_ptr<Task>& task) {
   const std::size_t turn = added_++;
   const std::size_t count = workers_.size();
   task->number_ = first_task_number + turn;
-  task->home_ = workers_[turn % count].get();
+  task->home_ = workers_[turn % homes_].get();
   // One worker's tasks have all the others as deputies, in turn.
-  const std::size_t apart = count > 1 ? 1 + turn / count % (count - 1) : 0;
-  task->deputy_ = workers_[(turn + apart) % count].get();
+  const std::size_t apart = count > 1 ? 1 + turn / homes_ % (count - 1) : 0;
+  task->deputy_ = workers_[(turn % homes_ + apart) % count].get();
   task->home_->add(task);
   task->deputy_->add(task);
   task->state_ = 0;

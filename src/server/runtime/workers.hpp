@@ -72,7 +72,8 @@ class Task : public std::enable_shared_from_this<Task> {
 // 3. A worker sleeps only when no task waits for it.
 class Workers {
  public:
-  // A task that throws sounds the alarm.
+  // A task that throws sounds the alarm. If a CPU is set aside, the last worker shares it. That one
+  // is no task's home, so it leaves the CPU alone while the others keep up.
   Workers(std::size_t count, Alarm& alarm);
   Workers(const Workers&) = delete;
   Workers& operator=(const Workers&) = delete;
@@ -88,6 +89,7 @@ class Workers {
 
   SharedLatencies waits_;
   std::vector<std::unique_ptr<Worker>> workers_;
+  const std::size_t homes_;  // The first so many.
   std::atomic<std::size_t> added_ = 0;
   std::vector<std::jthread> threads_;
 };
