@@ -9,16 +9,19 @@ namespace strake::server {
 
 JobPool::JobPool(Settings settings) : settings_(settings) {
   const std::scoped_lock lock(mutex_);
+  sleepers_.reserve(settings.most_threads);
   start_thread(settings.priority);
 }
 
 void JobPool::post(Job job) {
-  {
-    const std::scoped_lock lock(mutex_);
-    if (stopping_) return;
-    jobs_.push_back(std::move(job));
-  }
-  posted_.notify_one();
+  std::unique_lock lock(mutex_);
+  if (stopping_) return;
+  jobs_.push_back(std::move(job));
+  if (sleepers_.empty()) return;
+  const auto sleeper = std::move(sleepers_.back());  // The latest, so that the rest can end.
+  sleepers_.pop_back();
+  lock.unlock();
+  sleeper->raise();
 }
 
 void JobPool::stop() {
@@ -27,8 +30,8 @@ void JobPool::stop() {
   const std::deque<Job> dropped = std::exchange(jobs_, {});
   const Threads threads = std::exchange(threads_, {});
   const std::jthread retired = std::move(retired_);
+  for (const auto& sleeper : std::exchange(sleepers_, {})) sleeper->close();
   lock.unlock();
-  posted_.notify_all();
 }
 
 std::size_t JobPool::threads() {
@@ -48,17 +51,22 @@ void JobPool::start_thread(Priority priority) {
 }
 
 void JobPool::work(Threads::iterator self) {
+  const auto posted = std::make_shared<Signal>();
   std::unique_lock lock(mutex_);
   while (!stopping_) {
-    if (!posted_.wait_for(lock, settings_.longest_idle,
-                          [this] { return stopping_ || !jobs_.empty(); })) {
-      if (idle_ == 1) continue;
+    if (jobs_.empty()) {
+      const Time due = LeaseClock::now() + settings_.longest_idle;
+      sleepers_.push_back(posted);
+      lock.unlock();
+      std::ignore = posted->wait_until(due);
+      lock.lock();
+      std::erase(sleepers_, posted);
+      if (stopping_ || !jobs_.empty() || idle_ == 1 || LeaseClock::now() < due) continue;
       --idle_;
       retired_ = std::move(*self);
       threads_.erase(self);
       return;
     }
-    if (stopping_) return;
     Job job = std::move(jobs_.front());
     jobs_.pop_front();
     try {

@@ -1,12 +1,14 @@
 #pragma once
-#include <condition_variable>
 #include <deque>
 #include <functional>
 #include <list>
+#include <memory>
 #include <mutex>
 #include <thread>
+#include <vector>
 
 #include "base/priority.hpp"
+#include "runtime/signal.hpp"
 
 namespace strake::server {
 
@@ -41,7 +43,9 @@ class JobPool {
 
   const Settings settings_;
   std::mutex mutex_;  // Guards the rest.
-  std::condition_variable posted_;
+  // Each thread has its own. Signalling a shared condition variable can wait until the threads that
+  // it woke before have run, and those of low priority take milliseconds (journal/83).
+  std::vector<std::shared_ptr<Signal>> sleepers_;
   std::deque<Job> jobs_;
   std::size_t idle_ = 0;
   bool stopping_ = false;
