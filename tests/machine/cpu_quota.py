@@ -1,6 +1,7 @@
 """How many threads a server starts, and on which CPUs."""
 
 import os
+from contextlib import suppress
 from pathlib import Path
 
 from harness import HANG_TIME, Server, mount, skip_without, within
@@ -10,19 +11,23 @@ def threads_of(server):
     return len(os.listdir(f"/proc/{server.process.pid}/task"))
 
 
-def test_the_log_has_a_cpu_to_itself():
+def test_the_log_shares_its_cpu_only_with_a_spare_worker():
     cpus = os.sched_getaffinity(0)
     skip_without(len(cpus) >= 8, "8 CPUs")
     mount("/sys/fs/cgroup", "-t", "tmpfs", "groups")  # No quota.
     server = Server()
 
-    def cpus_of(log):
-        tasks = Path(f"/proc/{server.process.pid}/task").iterdir()
-        chosen = (task for task in tasks if ((task / "comm").read_text() == "strake-log\n") == log)
-        return set().union(*(os.sched_getaffinity(int(task.name)) for task in chosen))
+    def threads():
+        for task in Path(f"/proc/{server.process.pid}/task").iterdir():
+            with suppress(FileNotFoundError, ProcessLookupError):  # It has just ended.
+                yield (task / "comm").read_text().strip(), os.sched_getaffinity(int(task.name))
 
-    assert within(HANG_TIME, lambda: len(cpus_of(log=True)) == 1)
-    assert cpus_of(log=False) == cpus - cpus_of(log=True)
+    def beside_the_log():
+        found = list(threads())
+        own = dict(found).get("strake-log", cpus)
+        return sorted((name, len(some)) for name, some in found if some != cpus - own)
+
+    assert within(HANG_TIME, lambda: beside_the_log() == [("strake-log", 1), ("strake-net", 1)])
 
 
 def test_threads():
