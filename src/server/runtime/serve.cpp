@@ -18,7 +18,13 @@
 #include "runtime/store_threads.hpp"
 #include "store/posix_disk.hpp"
 
+#include "runtime/workers.hpp"
+#include "base/priority.hpp"
+#include <cstdlib>
+#include <cstring>
+#define V(c) (std::getenv("V") && std::strchr(std::getenv("V"), c))
 namespace strake::server {
+extern Workers* all_workers;
 namespace {
 
 namespace asio = net::asio;
@@ -57,7 +63,7 @@ std::size_t workers_within(std::size_t file_limit) {
   // Each keeps three files open. They get a quarter of what a modest limit has to spare.
   constexpr std::size_t modest_limit = 256;
   const std::size_t affordable = (file_limit - std::min(file_limit, modest_limit)) / 4 / 3;
-  const std::size_t cpus = net::cpu_share() + (net::has_cpu_set_aside() ? 1 : 0);
+  const std::size_t cpus = net::cpu_share() + (net::has_cpu_set_aside() && !V('n') ? 1 : 0);
   return std::clamp(std::min(cpus, affordable), fewest, most);
 }
 

@@ -5,7 +5,13 @@
 #include "base/priority.hpp"
 #include "net/threads.hpp"
 
+#include "runtime/workers.hpp"
+#include "base/priority.hpp"
+#include <cstdlib>
+#include <cstring>
+#define V(c) (std::getenv("V") && std::strchr(std::getenv("V"), c))
 namespace strake::server {
+extern Workers* all_workers;
 namespace {
 
 // Each waits for the disk about half of the time, and a checkpoint or a prune keeps one for long.
@@ -52,7 +58,19 @@ void StoreThreads::write() {
   if (!alarm_.sounded()) driver_.finish();
 }
 
+void StoreThreads::wake_indexer() {
+  static const bool as_task = V('w');
+  if (!as_task) return index_wanted_.raise();
+  struct Indexer : Task {
+    LogDriver* driver = nullptr;
+    void run(Reasons) override { driver->index(); }
+  };
+  static const auto task = [&] { auto t = std::make_shared<Indexer>(); t->driver = &driver_; all_workers->add(t); return t; }();
+  task->wake();
+}
+
 void StoreThreads::index() {
+  if (V('i')) { net::move_to_cpu_set_aside(); while (index_wanted_.wait()) driver_.index(); return; }
   set_priority(Priority::urgent);
   while (index_wanted_.wait()) driver_.index();
 }

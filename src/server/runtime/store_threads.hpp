@@ -23,7 +23,7 @@ class StoreThreads final : private LogDriver::Host {
 
  private:
   Time now() override { return LeaseClock::now(); }
-  void wake_indexer() override { index_wanted_.raise(); }
+  void wake_indexer() override;
   void publish(Forced forced) override { publish_(std::move(forced)); }
   void note_force(Duration took) override { vitals_.on_flush(took); }
   void await_followers(CommitNumber forced) override { vitals_.archive().let_through(forced); }

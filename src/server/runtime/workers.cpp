@@ -14,7 +14,13 @@
 #include "base/time.hpp"
 #include "net/threads.hpp"
 
+#include "runtime/workers.hpp"
+#include "base/priority.hpp"
+#include <cstdlib>
+#include <cstring>
+#define V(c) (std::getenv("V") && std::strchr(std::getenv("V"), c))
 namespace strake::server {
+extern Workers* all_workers;
 namespace {
 
 // What a worker's epoll tells of, besides tasks.
@@ -243,6 +249,7 @@ class Worker {
   HashMap<std::uint64_t, std::shared_ptr<Task>> tasks_ STRAKE_GUARDED_BY(latch_);
 };
 
+Workers* all_workers = nullptr;
 Task::Task() : state_(absent) {}
 
 void Task::wake() {
@@ -270,13 +277,15 @@ void Task::leave() {
 }
 
 Workers::Workers(std::size_t count, Alarm& alarm)
-    : homes_(net::has_cpu_set_aside() && count > 2 ? count - 1 : count) {
+    : homes_(net::has_cpu_set_aside() && !V('n') && count > 2 ? count - 1 : count) {
   try {
+    all_workers = this;
     while (workers_.size() < count) {
       Worker& worker = *workers_.emplace_back(std::make_unique<Worker>(waits_, alarm));
       const bool aside = workers_.size() > homes_;
       threads_.push_back(net::start_thread("strake-net", [&worker, &alarm, aside] {
         if (aside) net::move_to_cpu_set_aside();
+ if (aside && V('b')) set_priority(Priority::background);
         alarm.guard([&] { worker.serve(); });
       }));
     }

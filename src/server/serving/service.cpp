@@ -130,7 +130,9 @@ std::size_t Service::waiting_bytes(Session& session) {
 }
 
 void Service::on_forced(Forced forced) {
+  const Time began = LeaseClock::now();
   state_->post_notices(forced.state);
+  state_->around().traffic.fetch_scan.add(LeaseClock::now() - began);
   state_->gate().visit([&](core::Core& core, Time now) { core.on_forced(std::move(forced), now); });
 }
 
