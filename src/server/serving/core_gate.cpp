@@ -60,6 +60,7 @@ void CoreGate::help() {
 void CoreGate::run_some(Visit visit) {
   {
     const Latched latched(latch_);
+    entered_ = host_.now();
     end_visit(visit);
   }
   carry_out(visit);
@@ -136,6 +137,7 @@ void CoreGate::end_visit(Visit& visit) {
   if (deserted != deserted_) deserted_ = deserted;
   parked_latch_.unlock();
   visit.effects = core_.take_effects();
+  traffic_.fetch_disk.add(host_.now() - entered_);
   const Time due = visit.effects.timer;
   if (due < std::exchange(timer_, due)) visit.timer = due;
   if (deserted) visit.timer = host_.now();

@@ -42,6 +42,7 @@ class CoreGate {
     announce_visit();
     {
       const Latched latched(latch_);
+      entered_ = host_.now();
       run_forced();
       run_callers_message(visit);
       event(core_, host_.now());
@@ -88,6 +89,7 @@ class CoreGate {
   core::Traffic& traffic_;
 
   alignas(64) Latch latch_;
+  Time entered_;
   Time timer_ STRAKE_GUARDED_BY(latch_) = Time::min();
 
   alignas(64) Latch parked_latch_;  // Taken after the other.

@@ -140,7 +140,9 @@ std::size_t Service::waiting_bytes(Session& session) {
 }
 
 void Service::on_forced(Forced forced) {
+  const Time began = LeaseClock::now();
   state_->post_notices(forced.state);
+  state_->around().traffic.fetch_scan.add(LeaseClock::now() - began);
   if (forced.leading_parts.empty()) return state_->gate().submit(std::move(forced));
   // A log that is being flushed must find the next parts there when this returns.
   state_->gate().visit([&](core::Core& core, Time now) { core.on_forced(std::move(forced), now); });

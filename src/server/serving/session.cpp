@@ -114,7 +114,7 @@ bool Session::try_finish(const Errand& errand, Time began) {
   });
   if (!reply) return false;
   core::Traffic& traffic = around_.traffic;
-  (gathering.fetch.bulk ? traffic.fetch_scan : traffic.fetch_memory)
+  if (!gathering.fetch.bulk) traffic.fetch_memory
       .add(around_.host.now() - began);
   finish_errand(errand, std::move(*reply));
   return true;
@@ -146,7 +146,7 @@ void Session::finish_on_disk(const Errand& errand, const Job::Turn& turn, Time b
     turn([&] { make_reply(Job::at_once); }, to_check.size());
   }
   core::Traffic& traffic = around_.traffic;
-  (bulk ? traffic.fetch_scan : traffic.fetch_disk).add(around_.host.now() - began);
+  if (false) (bulk ? traffic.fetch_scan : traffic.fetch_disk).add(around_.host.now() - began);
   finish_errand(errand, std::move(reply));
 }
 
