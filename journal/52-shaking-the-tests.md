@@ -79,3 +79,9 @@ Each of the 77 was compared with what the journal names as its successor: [the a
 | `CpuPlans.LetThreadsShareAFewCpus`, which also guarded a server that may not ask for its CPUs | It had no successor. Now `Machine.cpu_quota.programs_that_may_not_ask_for_their_cpus` |
 | `C7.APageIsNotEvictedWhile...` | Renamed, with the same body: `N8.APageThatIsEvictedWhileItIsAskedForIsNotTrustedAfterwards` |
 | `Known.BC3*.bf2_file_that_was_being_begun` | `Machine.unreadable_archive_file.file_that_was_being_begun`, which also restores |
+
+## A standby with one page less of room
+
+`Warmth.AStandbyReadsThePagesThatThePrimaryOnlyReads` failed twice, on different code, with objects of 3,000 bytes. Their stubs fill seven pages, all in one shard of a 1 MiB cache.
+A trace showed the primary holding six of those, and the standby five, every one of which the primary had too. So the standby had no room for the page that the test waited for.
+The test uses objects of 1,500 bytes again, which an independent check, by a model, had judged as strict. The product is unchanged: a standby with less room keeps only some of the primary's pages.

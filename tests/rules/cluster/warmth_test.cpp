@@ -28,7 +28,7 @@ TEST_F(Warmth, AStandbyReadsThePagesThatThePrimaryOnlyReads) {
   loader.db.update([&](Transaction& txn) { file = txn.create_file("cold"); });
   while (objects.size() < 1500) {
     loader.db.update([&](Transaction& txn) {
-      objects.push_back(txn.create(file, bytes_of(std::string(3000, 'x'))));
+      objects.push_back(txn.create(file, bytes_of(std::string(1500, 'x'))));
     });
   }
   pass(10s);
