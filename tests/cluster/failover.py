@@ -128,9 +128,9 @@ def test_a_full_standby_is_named_and_commits_go_on():
     full = cluster.machines[2]
     full.folder = disk / "db"
     db = cluster.form().connect()
-    logged = {machine: len(machine.log()) for machine in cluster.machines}
     cluster.switch_over("--to", "server-1")
     cluster.await_whole()
+    logged = {machine: len(machine.log()) for machine in cluster.machines}
     fill(disk)
     problem = f"{full.name} is out of sync: its disk is full"
     deadline = time.monotonic() + HANG_TIME

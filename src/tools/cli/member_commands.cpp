@@ -25,7 +25,7 @@ using server::serving_primary;
 
 constexpr Duration time_to_answer = 10s;
 constexpr Duration time_to_take_over = 10s;
-constexpr Duration time_to_stop = 60s;
+constexpr Duration time_to_retire = 60s;
 
 // Gives the folder's turn.
 Descriptor require_stopped(const Folder& database) {
@@ -279,7 +279,7 @@ std::string dissolve_cluster(const fs::path& folder) {
   if (last_word.term != status.term || (last_word.members.size() > 1 && standbys.empty())) {
     give_up_dissolving(self.name);
   }
-  for (const Time deadline = LeaseClock::now() + time_to_stop;
+  for (const Time deadline = LeaseClock::now() + time_to_retire;
        database.announced() && LeaseClock::now() < deadline;) {
     std::this_thread::sleep_for(20ms);
   }
