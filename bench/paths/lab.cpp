@@ -19,6 +19,7 @@ constexpr std::array groups{PathGroup{"sessions", time_sessions},
                             PathGroup{"large", time_large_objects},
                             PathGroup{"names", time_names},
                             PathGroup{"editing", time_editing},
+                            PathGroup{"revisions", time_revisions},
 
                             PathGroup{"indexes", time_indexes},
                             PathGroup{"bulk", time_bulk},

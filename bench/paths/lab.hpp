@@ -82,6 +82,7 @@ void time_objects(Lab& lab);
 void time_large_objects(Lab& lab);
 void time_names(Lab& lab);
 void time_editing(Lab& lab);
+void time_revisions(Lab& lab);
 void time_indexes(Lab& lab);
 void time_bulk(Lab& lab);
 void time_oo7(Lab& lab);

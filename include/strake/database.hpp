@@ -86,6 +86,13 @@ class Database {
     return api::last_result<View>(f, [&](const auto& body) { run_view(body, token); });
   }
 
+  // The same, on a revision. Throws NotFound if that has been dropped.
+  template <class F>
+    requires OutlivesItsTransaction<api::Result<F, View>>
+  auto view(F&& f, const Revision& revision) {
+    return api::last_result<View>(f, [&](const auto& body) { run_view(body, revision); });
+  }
+
   // Runs f(Transaction&), commits, and returns the result. It reruns `f` as view() does, and
   // settles a lost acknowledgement, so `f` takes effect once. If it throws, nothing was committed,
   // unless the error is OutcomeUnknown: the server stayed out of reach for the whole timeout, or
@@ -121,6 +128,7 @@ class Database {
   // Single attempts, which the caller reruns.
   [[nodiscard]] View begin_view();
   [[nodiscard]] View begin_view(std::string_view token);
+  [[nodiscard]] View begin_view(const Revision& revision);
   [[nodiscard]] Transaction begin();
 
   // To write down before an update. Good for one commit, on this connection.
@@ -156,6 +164,16 @@ class Database {
   // Every account's, oldest first.
   [[nodiscard]] std::vector<CheckOut> check_outs();
 
+  // Names the present state, which has every commit acknowledged so far. It copies nothing, and is
+  // as durable as a commit. Throws AlreadyExists; Denied for a read-only account; Misuse for an
+  // empty name; LimitExceeded for one of over 200 bytes, or if the account has its share; and what
+  // update() does.
+  Revision create_revision(std::string_view name);
+  // For administrators. Its open views get SnapshotExpired. Throws NotFound or Denied.
+  void drop_revision(const Revision& revision);
+  // Oldest first.
+  [[nodiscard]] std::vector<RevisionInfo> revisions();
+
   // Tells of changes to the objects, which need not exist yet, and to any object in the files.
   // Throws NotFound for a file, or LimitExceeded.
   [[nodiscard]] Watch watch(std::span<const ObjectId> objects, std::span<const FileId> files = {},
@@ -172,6 +190,7 @@ class Database {
 
  private:
   void run_view(const std::function<void(View&)>& body, std::optional<std::string_view> token = {});
+  void run_view(const std::function<void(View&)>& body, const Revision& revision);
   std::optional<CommitNumber> run_update(const std::function<void(Transaction&)>& body,
                                          UpdateOptions options);
   [[nodiscard]] const std::shared_ptr<client::Client>& client() const;

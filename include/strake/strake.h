@@ -104,6 +104,7 @@ typedef struct strake_scan strake_scan;
 typedef struct strake_upload strake_upload;
 typedef struct strake_claim strake_claim;
 typedef struct strake_check_out_list strake_check_out_list;
+typedef struct strake_revision_list strake_revision_list;
 typedef struct strake_watch strake_watch;
 typedef struct strake_cancellation strake_cancellation;
 
@@ -164,9 +165,15 @@ strake_code strake_status_json(strake_db* db, char** json);
  * of its own. It must return: no longjmp, exception or panic may leave it. */
 typedef strake_code (*strake_body)(strake_txn* txn, void* context);
 
+typedef struct strake_revision {
+  strake_bytes name;
+  uint32_t id; /* Zero for whichever has the name. */
+} strake_revision;
+
 typedef struct strake_view_options {
   size_t size;
-  const char* token; /* From strake_share(), to read that state. */
+  const char* token;               /* From strake_share(), to read that state. */
+  const strake_revision* revision; /* To read that instead. */
 } strake_view_options;
 
 typedef struct strake_update_options {
@@ -361,6 +368,56 @@ typedef struct strake_check_out_info {
 strake_code strake_check_outs(strake_db* db, strake_check_out_list** list);
 /* Null at the end. It and all that it points to last until the next step, or the list is closed. */
 strake_code strake_check_outs_next(strake_check_out_list* list, const strake_check_out_info** info);
+
+/* Revisions */
+
+/* `id` may be null. */
+strake_code strake_create_revision(strake_db* db, strake_bytes name, uint32_t* id);
+strake_code strake_drop_revision(strake_db* db, const strake_revision* revision);
+
+typedef struct strake_revision_info {
+  strake_revision revision;
+  strake_commit_number commit;
+  int64_t created_ns; /* From 1970, by the server's clock. */
+  const char* account;
+  uint64_t bytes;
+  uint64_t own_bytes;
+} strake_revision_info;
+
+strake_code strake_revisions(strake_db* db, strake_revision_list** list);
+/* Null at the end. It and all that it points to last until the next step, or the list is closed. */
+strake_code strake_revisions_next(strake_revision_list* list, const strake_revision_info** info);
+
+enum { STRAKE_CREATED = 0, STRAKE_CHANGED = 1, STRAKE_ERASED = 2 };
+
+typedef struct strake_difference {
+  int32_t kind;
+  strake_file_id file; /* These two are zero for a key or name, */
+  strake_object_id object;
+  strake_bytes key; /* and these three for an object. */
+  strake_object_id before;
+  strake_object_id after;
+} strake_difference;
+
+/* With `file` zero, those of all files. */
+strake_code strake_changes(strake_txn* view, const strake_revision* from, strake_file_id file,
+                           strake_scan** scan);
+strake_code strake_changed_keys(strake_txn* view, const strake_revision* from,
+                                strake_index_id index, strake_scan** scan);
+strake_code strake_changed_names(strake_txn* view, const strake_revision* from, strake_scan** scan);
+/* For those three scans, in place of strake_scan_next(). */
+strake_code strake_scan_next_difference(strake_scan* scan, const strake_difference** difference);
+
+typedef struct strake_reverted {
+  uint64_t revived;
+  uint64_t rewritten;
+  uint64_t erased;
+  strake_object_id stopped_after; /* Zero once it has finished. */
+} strake_reverted;
+
+/* `part_after` is null for the whole file, and `done` may be. */
+strake_code strake_revert(strake_txn* txn, strake_bytes file, const strake_revision* to,
+                          const strake_object_id* part_after, strake_reverted* done);
 
 /* Watches */
 

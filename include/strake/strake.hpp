@@ -8,6 +8,7 @@
 #include <strake/ids.hpp>
 #include <strake/index.hpp>
 #include <strake/limits.hpp>
+#include <strake/revision.hpp>
 #include <strake/scan.hpp>
 #include <strake/text.hpp>
 #include <strake/transaction.hpp>

@@ -32,6 +32,17 @@ class Transaction : public View {
   FileId create_file(std::string_view name);
   // Erases the file and all its objects. Throws NotFound.
   void drop_file(std::string_view name);
+  // Makes the objects of the file that had this name in the revision what they were there, under
+  // their old ids, and erases its others. A dropped file comes back under its old id. Names and
+  // keys stay as they are. It locks the file as a scan does, and reads only what differs.
+  //
+  // With `part_after`, it reverts only objects above that id, and stops after about 32 MiB. Begin
+  // with ObjectId{}, and give `stopped_after` to the next transaction.
+  //
+  // Throws NotFound for the revision or the file; AlreadyExists if a new file has taken the name;
+  // and LimitExceeded.
+  Reverted revert(std::string_view file, const Revision& to,
+                  std::optional<ObjectId> part_after = std::nullopt) &;
 
   // Objects that are created one after another share pages. Throws NotFound for the file.
   ObjectId create(FileId file, Bytes bytes) &;

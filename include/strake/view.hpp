@@ -9,6 +9,7 @@
 
 #include <strake/ids.hpp>
 #include <strake/index.hpp>
+#include <strake/revision.hpp>
 #include <strake/scan.hpp>
 
 namespace strake {
@@ -101,6 +102,16 @@ class View {
   [[nodiscard]] Scan<Binding<FileId>> files(KeyRange range = {}, Order order = Order::ascending) &;
   [[nodiscard]] Scan<Binding<IndexId>> indexes(KeyRange range = {},
                                                Order order = Order::ascending) &;
+
+  // The objects that differ between a revision and this view, by ascending id. Either may be the
+  // older. One that was changed and changed back is left out, unless it is large. These and their
+  // steps throw NotFound once the revision has been dropped. In a Transaction they throw Misuse.
+  [[nodiscard]] Scan<Difference> changes(const Revision& from) &;
+  // The file or index may be missing from one of the two. Throws NotFound if it is from both.
+  [[nodiscard]] Scan<Difference> changes(const Revision& from, FileId file) &;
+  // In order of key. They hold all their entries in memory.
+  [[nodiscard]] Scan<KeyDifference> changed_keys(const Revision& from, IndexId index) &;
+  [[nodiscard]] Scan<KeyDifference> changed_names(const Revision& from) &;
 
  private:
   friend class Database;

@@ -11,6 +11,7 @@
 #include "native/check_outs.hpp"
 #include "native/errors.hpp"
 #include "native/plain_method.hpp"
+#include "native/revisions.hpp"
 #include "native/transactions.hpp"
 #include "native/watch.hpp"
 
@@ -197,10 +198,21 @@ std::shared_ptr<PyDatabase> connect(py::handle url, py::handle cache_bytes, py::
       [&] { return handle(Database(api::connect(text, options, for_python)), "connection"); });
 }
 
-std::shared_ptr<PyView> begin_view(PyDatabase& self, const std::optional<Text>& token) {
+std::optional<Revision> revision_to_view(const std::optional<Text>& token, py::handle revision) {
+  if (revision.is_none()) return std::nullopt;
+  if (token) throw py::type_error("a view takes a token or a revision, not both");
+  return to_revision(revision);
+}
+
+std::shared_ptr<PyView> begin_view(PyDatabase& self, const std::optional<Text>& token,
+                                   py::handle of) {
+  const auto revision = revision_to_view(token, of);
   return self.adopt(self.share([&](Database& database) {
-    return std::make_shared<PyView>(
-        std::make_shared<View>(token ? database.begin_view(token->text) : database.begin_view()));
+    const auto begin = [&] {
+      if (revision) return database.begin_view(*revision);
+      return token ? database.begin_view(token->text) : database.begin_view();
+    };
+    return std::make_shared<PyView>(std::make_shared<View>(begin()));
   }));
 }
 
@@ -208,10 +220,14 @@ PyObject* view(PyObject* object, PyObject* arguments, PyObject* keywords) {
   return plainly<PyDatabase>(object, [&](PyDatabase& self) {
     py::handle function = Py_None;
     py::handle given = Py_None;
-    parse_arguments<3>(arguments, keywords, "|O$O:view", {"function", "token"}, function, given);
+    py::handle of = Py_None;
+    parse_arguments<4>(arguments, keywords, "|O$OO:view", {"function", "token", "revision"},
+                       function, given, of);
     const auto token = given.cast<std::optional<Text>>();
-    if (function.is_none()) return py::cast(begin_view(self, token));
+    if (function.is_none()) return py::cast(begin_view(self, token, of));
+    const auto revision = revision_to_view(token, of);
     return Body<PyView, View>(self, function).run([&](Database& database, auto& body) {
+      if (revision) return database.view(body, *revision);
       return token ? database.view(body, token->text) : database.view(body);
     });
   });
@@ -322,7 +338,8 @@ void define_database(py::module_& module) {
   auto type = closable<PyDatabase>(module, "Database");
   define_plainly<view>(type, "view", METH_VARARGS | METH_KEYWORDS);
   define_plainly<update>(type, "update", METH_VARARGS | METH_KEYWORDS);
-  type.def("begin_view", begin_view, "token"_a = py::none())
+  type.def("begin_view", begin_view, "token"_a = py::none(), py::kw_only(),
+           "revision"_a = py::none())
       .def("begin", begin)
       .def("new_transaction_id",
            [](PyDatabase& self) { return self.share(std::mem_fn(&Database::new_transaction_id)); })
@@ -339,6 +356,7 @@ void define_database(py::module_& module) {
       .def("status_json",
            [](PyDatabase& self) { return self.share(std::mem_fn(&Database::status_json)); });
   define_check_outs(type);
+  define_revisions(type);
   module.def("connect", connect);
   module.def("last_waits", waits_of_last);
   module.def("parse_transaction_id", [](TransactionId id) { return id; });

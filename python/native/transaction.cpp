@@ -1,5 +1,6 @@
 #include <deque>
 
+#include "native/revisions.hpp"
 #include "native/transactions.hpp"
 
 namespace strake::python {
@@ -29,6 +30,15 @@ auto with_content(PyTransaction& self, py::handle data, F f) {
   owner.lead();
   const auto upload = owner.hold();
   return writing(self, [&](Transaction& tx) { return f(tx, *upload.value); });
+}
+
+py::object revert(PyTransaction& self, const Text& file, py::handle to,
+                  std::optional<ObjectId> part_after) {
+  const Revision revision = to_revision(to);
+  const Reverted done =
+      writing(self, [&](Transaction& tx) { return tx.revert(file.text, revision, part_after); });
+  return invoke(value_class("Reverted"), done.revived, done.rewritten, done.erased,
+                done.stopped_after);
 }
 
 py::object read_for_update(PyTransaction& self, ObjectId id) {
@@ -187,6 +197,7 @@ void define_transaction(py::module_& module) {
 
   type.def("create_file", by_name<&Transaction::create_file>, "name"_a);
   type.def("drop_file", by_name<&Transaction::drop_file>, "name"_a);
+  type.def("revert", revert, "file"_a, "to"_a, py::kw_only(), "part_after"_a = py::none());
   type.def("create_index", by_name<&Transaction::create_index>, "name"_a);
   type.def("drop_index", by_name<&Transaction::drop_index>, "name"_a);
   type.def("bind", bind<false>);

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "native/plain_method.hpp"
+#include "native/revisions.hpp"
 #include "native/transactions.hpp"
 
 namespace strake::python {
@@ -167,6 +168,42 @@ std::shared_ptr<PyScan> named(PyView& self, const std::optional<Text>& start,
       });
 }
 
+std::shared_ptr<PyScan> changes(PyView& self, py::handle revision, std::optional<FileId> file) {
+  const Revision from = to_revision(revision);
+  const std::array kinds{to_str("created"), to_str("changed"), to_str("erased")};
+  return iterate(
+      self, "Difference",
+      [&](View& view) { return file ? view.changes(from, *file) : view.changes(from); },
+      [kinds](py::handle type, const Difference& change) {
+        return invoke(type, change.object, change.file, kinds.at(fmt::underlying(change.kind)));
+      });
+}
+
+py::object to_key_difference(py::handle type, const py::object& key, const KeyDifference& change) {
+  const auto bound = [](ObjectId id) {
+    return id != ObjectId{} ? std::optional(id) : std::nullopt;
+  };
+  return invoke(type, key, bound(change.before), bound(change.after));
+}
+
+std::shared_ptr<PyScan> changed_keys(PyView& self, py::handle revision, IndexId index) {
+  const Revision from = to_revision(revision);
+  return iterate(
+      self, "KeyDifference", [&](View& view) { return view.changed_keys(from, index); },
+      [](py::handle type, const KeyDifference& change) {
+        return to_key_difference(type, to_bytes(bytes_of(change.key)), change);
+      });
+}
+
+std::shared_ptr<PyScan> changed_names(PyView& self, py::handle revision) {
+  const Revision from = to_revision(revision);
+  return iterate(
+      self, "KeyDifference", [&](View& view) { return view.changed_names(from); },
+      [](py::handle type, const KeyDifference& change) {
+        return to_key_difference(type, to_str(change.key), change);
+      });
+}
+
 std::optional<ObjectId> lookup(PyView& self, py::handle where, const std::optional<Text>& key) {
   if (key) {
     const auto index = to_id<IndexId>(where);
@@ -250,6 +287,9 @@ void define_view(py::module_& module) {
   const py::arg_v reverse = "reverse"_a = false;
   view.def("scan", scan, "source"_a, py::kw_only(), start, before, prefix, reverse,
            "after"_a = py::none())
+      .def("changes", changes, "revision"_a, "file"_a = py::none())
+      .def("changed_keys", changed_keys, "revision"_a, "index"_a)
+      .def("changed_names", changed_names, "revision"_a)
       .def("names", named<&View::names>, py::kw_only(), start, before, prefix, reverse)
       .def("files", named<&View::files>, py::kw_only(), start, before, prefix, reverse)
       .def("indexes", named<&View::indexes>, py::kw_only(), start, before, prefix, reverse);

@@ -9,13 +9,18 @@ from strake.values import (
     CheckOut,
     CommitNumber,
     Counters,
+    Difference,
     Entry,
     FileId,
     Follow,
     IndexId,
+    KeyDifference,
     Named,
     News,
     ObjectId,
+    Reverted,
+    Revision,
+    RevisionInfo,
     Savepoint,
     TransactionId,
     Verdict,
@@ -118,6 +123,10 @@ class View(_Closable):
         prefix: _Key | None = None,
         reverse: bool = False,
     ) -> Scan[Named]: ...
+    def changes(self, revision: Revision | _Key, file: FileId | None = None) -> Scan[Difference]:
+        """The objects that differ between the revision and this view, in order of id."""
+    def changed_keys(self, revision: Revision | _Key, index: IndexId) -> Scan[KeyDifference]: ...
+    def changed_names(self, revision: Revision | _Key) -> Scan[KeyDifference]: ...
 
 class Transaction(View):
     """An update. A `with` block commits it, unless the block raises."""
@@ -135,6 +144,10 @@ class Transaction(View):
     def add(self, id: ObjectId, offset: int, amount: int) -> None:
         """Adds to a little-endian 64-bit integer in the object, without reading it."""
     def erase(self, id: ObjectId) -> None: ...
+    def revert(
+        self, file: _Key, to: Revision | _Key, *, part_after: ObjectId | None = None
+    ) -> Reverted:
+        """Puts the file of that name back as it was in the revision, dropped or not."""
     def require_check_out(self, number: int) -> None:
         """Makes the commit raise ClaimLost unless that check-out still stands."""
     def create_file(self, name: _Key) -> FileId: ...
@@ -193,16 +206,24 @@ class Database(_Closable):
     """One connection and one cache, shared by threads. It reconnects by itself."""
 
     @overload
-    def view(self, *, token: str | None = None) -> View:
+    def view(self, *, token: str | None = None, revision: Revision | _Key | None = None) -> View:
         """One attempt, for a `with` block."""
     @overload
-    def view(self, function: Callable[[View], _T], *, token: str | None = None) -> _T:
+    def view(
+        self,
+        function: Callable[[View], _T],
+        *,
+        token: str | None = None,
+        revision: Revision | _Key | None = None,
+    ) -> _T:
         """Runs the function, again if its transaction fails, and returns its result."""
     def update(
         self, function: Callable[[Transaction], _T], *, id: str | None = None, label: str = ""
     ) -> _T:
         """Runs the function and commits, rerunning it as needed. It takes effect once."""
-    def begin_view(self, token: str | None = None) -> View: ...
+    def begin_view(
+        self, token: str | None = None, *, revision: Revision | _Key | None = None
+    ) -> View: ...
     def begin(self) -> Transaction: ...
     def new_transaction_id(self) -> TransactionId: ...
     def outcome(self, id: str) -> Verdict:
@@ -220,6 +241,10 @@ class Database(_Closable):
     def check_outs(self) -> list[CheckOut]: ...
     def break_check_out(self, number: int) -> None: ...
     def forget_check_out(self, number: int) -> None: ...
+    def create_revision(self, name: _Key) -> Revision:
+        """Names the present state, which is then kept until an administrator drops it."""
+    def drop_revision(self, revision: Revision | _Key) -> None: ...
+    def revisions(self) -> list[RevisionInfo]: ...
     def watch(
         self,
         objects: ObjectId | Iterable[ObjectId] = (),

@@ -2,7 +2,7 @@
 
 import dataclasses
 import enum
-from typing import NamedTuple, TypeAlias
+from typing import Literal, NamedTuple, TypeAlias
 
 from strake import _native
 
@@ -47,6 +47,45 @@ class Verdict(NamedTuple):
 
     outcome: Outcome
     commit: CommitNumber | None  # Known for at least a day after the commit.
+
+
+class Revision(NamedTuple):
+    """A named state. Wherever one is wanted, a name alone means whichever has it."""
+
+    name: str
+    id: int = 0  # Tells it from any earlier or later revision of that name.
+
+
+class RevisionInfo(NamedTuple):
+    revision: Revision
+    commit: CommitNumber  # A restore numbers them afresh.
+    created: float  # As time.time(), by the server's clock.
+    account: str
+    bytes: int  # About what the server keeps for it.
+    own_bytes: int  # What dropping it would free.
+
+
+class Difference(NamedTuple):
+    """What happens to an object on the way from a revision to a view."""
+
+    object: ObjectId
+    file: FileId
+    kind: Literal["created", "changed", "erased"]
+
+
+class KeyDifference(NamedTuple):
+    key: str | bytes  # A name is text.
+    before: ObjectId | None  # In the revision.
+    after: ObjectId | None  # In the view.
+
+
+class Reverted(NamedTuple):
+    """What Transaction.revert() did to a file's objects."""
+
+    revived: int
+    rewritten: int
+    erased: int
+    stopped_after: ObjectId | None  # Of a part that is not the last.
 
 
 class CheckOut(NamedTuple):

@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "history/revisions.hpp"
 #include "history/states.hpp"
 #include "history/tellings.hpp"
 
@@ -213,6 +214,7 @@ class Checker {
     check_refusals();
     check_saves();
     check_tenures();
+    check_revisions();
     each<Telling>([&](const Telling& telling) {
       if (const auto fault = fault_in(telling, writers_, options_.clock_error)) {
         breach(Anomaly::mistold, "a watch of process {} from {:.6f} s {}", telling.process,
@@ -246,6 +248,36 @@ class Checker {
         }
       }
     });
+  }
+
+  void check_revisions() {
+    const auto report = [&](const std::optional<std::string>& fault) {
+      if (fault) breach(Anomaly::misrevised, "{}", *fault);
+    };
+    each<Retrospect>([&](const Retrospect& view) { report(fault_in(view, states_)); });
+    each<Comparison>([&](const Comparison& changes) { report(fault_in(changes, states_)); });
+    std::vector<RevisionCall> calls;
+    each<RevisionCall>([&](const RevisionCall& call) { calls.push_back(call); });
+    for (const RevisionCall& call : calls) {
+      if (call.kind == RevisionCall::Kind::list) {
+        report(fault_in_listing(call, calls, options_.clock_error));
+      } else if (call.commit != 0) {
+        check_new_revision(call);
+      }
+    }
+  }
+
+  // It has every commit that was acknowledged before it was asked for, and none asked for later.
+  void check_new_revision(const RevisionCall& call) {
+    for (const auto& [commit, writer] : writers_) {
+      const Answer& answer = *fates_.at(*writer->id).answer;
+      const bool one_clock = answer.machine == call.machine && writer->machine == call.machine;
+      const Duration error = one_clock ? Duration{} : options_.clock_error;
+      if (commit >= call.commit ? answer.at + error < call.begin : call.end + error < writer->end) {
+        return breach(Anomaly::misrevised, "the revision at commit {} is out of order with {}",
+                      call.commit, describe(*writer));
+      }
+    }
   }
 
   void check_refusals() {

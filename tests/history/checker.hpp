@@ -21,6 +21,7 @@ enum class Anomaly : std::uint8_t {
   overwritten,    // A save under a claim replaced another process's edit that its draft lacked.
   trespass,       // A write committed within another account's check-out.
   mistold,        // A watch missed, invented or misordered a change.
+  misrevised,     // A revision was lost, or is not the state of its commit.
   complaint,
 };
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include <strake/ids.hpp>
+#include <strake/revision.hpp>
 
 #include "base/time.hpp"
 
@@ -135,13 +136,45 @@ struct Tenure {
   Duration until{};
 };
 
+// A call that concerns whole revisions, each of which is known by its id.
+struct RevisionCall {
+  enum class Kind : char {
+    create = 'c',  // Only once it has succeeded.
+    drop = 'd',    // First with no end, before it is sent.
+    list = 'l',
+  };
+  Kind kind = Kind::list;
+  Machine machine = 0;
+  Process process = 0;
+  Duration begin{};
+  Duration end{};
+  CommitNumber commit = 0;  // Of a new one, if a listing has shown that.
+  std::vector<std::uint32_t> revisions;
+};
+
+// A view of a revision.
+struct Retrospect {
+  Process process = 0;
+  CommitNumber revision = 0;
+  std::vector<Operation> reads;
+};
+
+// All the changes between two revisions: of objects, or else of names or the index's keys.
+struct Comparison {
+  Process process = 0;
+  CommitNumber from = 0;
+  CommitNumber to = 0;
+  Key::Space space = Key::Space::object;
+  std::vector<std::pair<std::uint64_t, Difference::Kind>> listed;
+};
+
 // A wrong answer that a client could see on its own.
 struct Complaint {
   std::string text;
 };
 
 using Event = std::variant<Attempt, Answer, Silence, Obstruction, Holding, Refusal, Save, Telling,
-                           Tenure, Complaint>;
+                           Tenure, RevisionCall, Retrospect, Comparison, Complaint>;
 // In any order, so histories merge by concatenation.
 using History = std::vector<Event>;
 

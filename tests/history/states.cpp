@@ -26,6 +26,22 @@ std::optional<CommitNumber> States::next_match(const Operation& read, CommitNumb
   return match->commit;
 }
 
+Value States::value_at(Key key, CommitNumber state) const {
+  const auto found = versions_.find(key);
+  if (found == versions_.end()) return absent;
+  const auto later = std::ranges::upper_bound(found->second, state, {}, &Version::commit);
+  return later == found->second.begin() ? absent : later[-1].value;
+}
+
+std::vector<Key> States::written_between(CommitNumber from, CommitNumber to) const {
+  std::vector<Key> keys;
+  for (const auto& [key, versions] : versions_) {
+    const auto later = std::ranges::upper_bound(versions, from, {}, &Version::commit);
+    if (later != versions.end() && later->commit <= to) keys.push_back(key);
+  }
+  return keys;
+}
+
 States::Fit States::fit(std::span<const Operation> operations, CommitNumber from) const {
   Fit fit{.state = from};
   for (bool moved = true; moved;) {

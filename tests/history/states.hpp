@@ -22,6 +22,10 @@ class States {
   [[nodiscard]] std::optional<CommitNumber> next_match(const Operation& read,
                                                        CommitNumber from) const;
 
+  [[nodiscard]] Value value_at(Key key, CommitNumber state) const;
+  // The keys that the commits after `from`, up to `to`, wrote.
+  [[nodiscard]] std::vector<Key> written_between(CommitNumber from, CommitNumber to) const;
+
   struct Fit {
     CommitNumber state = 0;
     const Operation* misfit = nullptr;  // A read that fits no state from `state` on.

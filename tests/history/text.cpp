@@ -13,15 +13,19 @@ namespace {
 
 constexpr std::string_view format_line = "strake-history 1";
 
-std::string line_of(const Attempt& attempt) {
-  std::string line =
-      fmt::format("attempt {} {} {} {} {}", attempt.machine, attempt.process, attempt.begin.count(),
-                  attempt.end.count(), attempt.id ? attempt.id->to_string() : "-");
-  for (const auto& [kind, key, value] : attempt.operations) {
+std::string followed_by(std::string line, const std::vector<Operation>& operations) {
+  for (const auto& [kind, key, value] : operations) {
     fmt::format_to(std::back_inserter(line), " {}{}{:x}={:x}", static_cast<char>(kind),
                    static_cast<char>(key.space), key.index, value);
   }
   return line;
+}
+
+std::string line_of(const Attempt& attempt) {
+  return followed_by(
+      fmt::format("attempt {} {} {} {} {}", attempt.machine, attempt.process, attempt.begin.count(),
+                  attempt.end.count(), attempt.id ? attempt.id->to_string() : "-"),
+      attempt.operations);
 }
 
 std::string line_of(const Answer& answer) {
@@ -75,6 +79,27 @@ std::string line_of(const Telling& telling) {
   return line;
 }
 
+std::string line_of(const RevisionCall& call) {
+  std::string line =
+      fmt::format("revision {} {} {} {} {} {}", static_cast<char>(call.kind), call.machine,
+                  call.process, call.begin.count(), call.end.count(), call.commit);
+  for (const std::uint32_t id : call.revisions) line += fmt::format(" {}", id);
+  return line;
+}
+
+std::string line_of(const Retrospect& view) {
+  return followed_by(fmt::format("retrospect {} {}", view.process, view.revision), view.reads);
+}
+
+std::string line_of(const Comparison& comparison) {
+  std::string line = fmt::format("comparison {} {} {} {}", comparison.process, comparison.from,
+                                 comparison.to, static_cast<char>(comparison.space));
+  for (const auto& [id, kind] : comparison.listed) {
+    line += fmt::format(" {:x}:{}", id, fmt::underlying(kind));
+  }
+  return line;
+}
+
 std::string line_of(const Complaint& complaint) {
   std::string line = "complaint " + complaint.text;
   std::ranges::replace_if(line, [](unsigned char letter) { return letter < ' '; }, '?');
@@ -104,6 +129,7 @@ class Words {
     return word;
   }
   std::uint32_t number() { return to_number<std::uint32_t>(next()); }
+  CommitNumber commit() { return to_number<CommitNumber>(next()); }
   Duration time() { return Duration(to_number<Duration::rep>(next())); }
 
  private:
@@ -156,6 +182,38 @@ Telling parse_telling(Words& words) {
   return telling;
 }
 
+RevisionCall parse_revision_call(Words& words) {
+  const std::string_view kind = words.next();
+  require(kind == "c" || kind == "d" || kind == "l", "a call");
+  RevisionCall call{RevisionCall::Kind{kind[0]},
+                    words.number(),
+                    words.number(),
+                    words.time(),
+                    words.time(),
+                    words.commit()};
+  while (!words.rest().empty()) call.revisions.push_back(words.number());
+  require(kind == "l" || call.revisions.size() == 1, "one revision");
+  return call;
+}
+
+Retrospect parse_retrospect(Words& words) {
+  Retrospect view{words.number(), words.commit()};
+  while (!words.rest().empty()) view.reads.push_back(parse_operation(words));
+  return view;
+}
+
+Comparison parse_comparison(Words& words) {
+  Comparison comparison{words.number(), words.commit(), words.commit()};
+  const std::string_view space = words.next();
+  require(space == "o" || space == "n" || space == "k", "a space");
+  comparison.space = Key::Space{space[0]};
+  while (!words.rest().empty()) {
+    const auto id = to_number<std::uint64_t>(words.next(':'), 16);
+    comparison.listed.emplace_back(id, Difference::Kind{to_number<std::uint8_t>(words.next())});
+  }
+  return comparison;
+}
+
 Answer parse_answer(Words& words) {
   Answer answer{words.number(), words.time(), parse_id(words.next())};
   const std::string_view outcome = words.next();
@@ -179,6 +237,9 @@ Event parse_line(std::string_view line) {
   if (type == "attempt") return parse_attempt(words);
   if (type == "answer") return parse_answer(words);
   if (type == "telling") return parse_telling(words);
+  if (type == "revision") return parse_revision_call(words);
+  if (type == "retrospect") return parse_retrospect(words);
+  if (type == "comparison") return parse_comparison(words);
   if (type == "silence") return Silence{words.number(), words.number(), words.time(), words.time()};
   if (type == "obstruction")
     return Obstruction{words.number(), words.number(), words.time(), words.time()};

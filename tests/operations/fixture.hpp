@@ -16,24 +16,27 @@ using testing::StartsWith;
 // All that a user can see of a database.
 using Contents = std::map<std::string, std::string>;
 
-inline Contents contents_of(Database& db) {
+// Of the present, or of a revision.
+Contents contents_of(Database& db, const auto&... revision) {
   const auto number = [](auto id) { return std::to_string(static_cast<std::uint64_t>(id)); };
-  return db.view([&](View& view) {
-    Contents all;
-    for (const auto& [name, id] : view.names()) all["name " + std::string(name)] = number(id);
-    for (const auto& [name, file] : view.files()) {
-      all["file " + std::string(name)] = number(file);
-      for (const auto& [id, bytes] : view.scan(file))
-        all[number(file) + number(id)] = text_of(bytes);
-    }
-    for (const auto& [name, index] : view.indexes()) {
-      all["index " + std::string(name)] = number(index);
-      for (const auto& [key, id] : view.scan(index)) {
-        all["key " + number(index) + std::string(key)] = number(id);
-      }
-    }
-    return all;
-  });
+  return db.view(
+      [&](View& view) {
+        Contents all;
+        for (const auto& [name, id] : view.names()) all["name " + std::string(name)] = number(id);
+        for (const auto& [name, file] : view.files()) {
+          all["file " + std::string(name)] = number(file);
+          for (const auto& [id, bytes] : view.scan(file))
+            all[number(file) + number(id)] = text_of(bytes);
+        }
+        for (const auto& [name, index] : view.indexes()) {
+          all["index " + std::string(name)] = number(index);
+          for (const auto& [key, id] : view.scan(index)) {
+            all["key " + number(index) + std::string(key)] = number(id);
+          }
+        }
+        return all;
+      },
+      revision...);
 }
 
 // In place, so that a server which is using the file sees no other change.

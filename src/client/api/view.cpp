@@ -4,6 +4,7 @@
 #include "api/catalogue.hpp"
 #include "api/file_cursor.hpp"
 #include "api/index_ids.hpp"
+#include "api/stream.hpp"
 #include "api/token.hpp"
 #include "tree/cursor.hpp"
 
@@ -11,39 +12,7 @@ namespace strake {
 namespace {
 
 using api::Attempt;
-
-// A scan's cursor, which belongs to the attempt so that it never outlives the transaction.
-template <class T, class Cursor>
-class Stream final : public Scan<T>::Source {
- public:
-  Stream(std::shared_ptr<Attempt> attempt, std::shared_ptr<Cursor> cursor)
-      : attempt_(std::move(attempt)), cursor_(cursor.get()) {
-    auto& cursors = attempt_->open().cursors;
-    place_ = cursors.insert(cursors.end(), std::move(cursor));
-  }
-  Stream(const Stream&) = delete;
-  Stream& operator=(const Stream&) = delete;
-  ~Stream() override {
-    if (attempt_->is_open()) attempt_->open().cursors.erase(place_);
-  }
-
-  const T* next() override {
-    std::ignore = attempt_->open();
-    if (lost_place_) throw Misuse("this scan lost its place when memory ran out: begin another");
-    try {
-      return cursor_->next();
-    } catch (const std::bad_alloc&) {
-      lost_place_ = true;
-      throw;
-    }
-  }
-
- private:
-  std::shared_ptr<Attempt> attempt_;
-  Cursor* cursor_;
-  std::list<std::shared_ptr<void>>::iterator place_;
-  bool lost_place_ = false;
-};
+using api::Stream;
 
 template <class Id>
 class BindingCursor {

@@ -111,6 +111,12 @@ protocol::CheckOuts Client::check_outs() {
   return insist<protocol::CheckOuts>(lock, protocol::ListCheckOuts{});
 }
 
+std::vector<RevisionInfo> Client::revisions() {
+  Lock lock(mutex_);
+  return insist<protocol::Revisions>(lock, protocol::RevisionRequest(protocol::ListRevisions{}))
+      .all;
+}
+
 void Client::note_finished(protocol::BackupFinished backup) {
   Lock lock(mutex_);
   std::ignore = insist<protocol::Done>(lock, backup);

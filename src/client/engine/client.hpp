@@ -50,6 +50,7 @@ class Client final : private Link::Listener {
   [[nodiscard]] Verdict outcome(const TransactionId& id);
   [[nodiscard]] std::string status_json();
   [[nodiscard]] protocol::CheckOuts check_outs();
+  [[nodiscard]] std::vector<RevisionInfo> revisions();
   // For an administrator. It waits out a restart of the server.
   void note_finished(protocol::BackupFinished backup);
   // For an administrator. Throws Denied or NotFound.

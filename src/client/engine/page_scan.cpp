@@ -17,14 +17,16 @@ protocol::PageList list_pages(Participant& participant, FileId file) {
   }
 }
 
+bool has_page(std::span<const PageRun> runs, PageId page) {
+  const auto after = std::ranges::upper_bound(runs, page, {}, &PageRun::first);
+  return after != runs.begin() && page - after[-1].first < after[-1].count;
+}
+
 // An empty page may have the transaction's own objects.
 std::vector<PageRun> pages_to_visit(protocol::PageList list, const WriteSet& writes) {
   if (list.empty.empty()) return std::move(list.runs);
   for (const PageId page : writes.pages()) {
-    const auto after = std::ranges::upper_bound(list.empty, page, {}, &PageRun::first);
-    if (after != list.empty.begin() && page - after[-1].first < after[-1].count) {
-      list.runs.push_back({page, 1});
-    }
+    if (has_page(list.empty, page)) list.runs.push_back({page, 1});
   }
   std::ranges::sort(list.runs, {}, &PageRun::first);
   return std::move(list.runs);
@@ -43,6 +45,15 @@ PageScan::PageScan(Work& work, FileId file, PageId first) : work_(work) {
     const PageId skipped = std::min(first - std::min(first, run.first), run.count);
     stream_.push({run.first + skipped, run.count - skipped}, limits::page);
   }
+}
+
+std::vector<ObjectId> PageScan::lock(Work& update, FileId file) {
+  const auto runs = pages_to_visit(list_pages(update.participant_, file), update.writes_);
+  std::vector<ObjectId> written;
+  for (const PageId page : update.writes_.pages()) {
+    if (has_page(runs, page)) update.writes_.list_written(page, written);
+  }
+  return written;
 }
 
 std::optional<PageScan::Step> PageScan::next() {

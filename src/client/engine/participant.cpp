@@ -143,6 +143,27 @@ void Participant::join(const protocol::SnapshotName& name) {
   std::ignore = expect<protocol::Done>(await(lock, *call));
 }
 
+std::uint32_t Participant::join(const Revision& revision) {
+  Lock lock(client_.mutex_);
+  raise_failure();
+  footprint_.known = true;
+  const auto call =
+      ask(protocol::RevisionRequest(protocol::JoinRevision{footprint_.key, revision}));
+  const auto [commit, id] = expect<protocol::Joined>(await(lock, *call));
+  footprint_.snapshot = commit;
+  return id;
+}
+
+protocol::Differences Participant::compare(Participant& from, protocol::Compare request) {
+  Lock lock(client_.mutex_);
+  if (from.footprint_.failure) footprint_.fail(*from.footprint_.failure);
+  raise_failure();
+  request.from = from.footprint_.key;
+  request.to = footprint_.key;
+  const auto call = ask(protocol::RevisionRequest(request));
+  return std::move(expect<protocol::Differences>(await(lock, *call)));
+}
+
 std::shared_ptr<Call> Participant::ask(protocol::Request request) {
   return client_.ask(std::move(request), &footprint_);
 }

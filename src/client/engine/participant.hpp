@@ -41,6 +41,11 @@ class Participant {
   // For views. share() anchors it, and join() anchors one that has read nothing at another's state.
   [[nodiscard]] protocol::SnapshotName share();
   void join(const protocol::SnapshotName& name);
+  // Likewise at a revision, whose id it returns. Throws NotFound.
+  std::uint32_t join(const Revision& revision);
+  // What differs between two views of one connection. This one is `request.to`, and
+  // `from` has been anchored.
+  [[nodiscard]] protocol::Differences compare(Participant& from, protocol::Compare request);
 
   // The rest need this lock.
   [[nodiscard]] Lock lock() { return Lock(client_.mutex_); }

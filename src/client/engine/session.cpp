@@ -97,6 +97,10 @@ struct ExpectedReply {
   Reply operator()(const NoteBackup& /*request*/) const { return BackupDate{}; }
   Reply operator()(const AskAside& /*request*/) const { return AsidePages{}; }
   Reply operator()(const ListCheckOuts& /*request*/) const { return CheckOuts{}; }
+  Reply operator()(const RevisionRequest& request) const { return std::visit(*this, request); }
+  Reply operator()(const ListRevisions& /*request*/) const { return Revisions{}; }
+  Reply operator()(const JoinRevision& /*request*/) const { return Joined{}; }
+  Reply operator()(const Compare& /*request*/) const { return Differences{}; }
   Reply operator()(const auto& /*request*/) const { return Done{}; }
 };
 

@@ -159,6 +159,7 @@ class Work {
   [[nodiscard]] protocol::CheckOutTerms& check_out_terms() {
     return check_out_terms_ ? *check_out_terms_ : check_out_terms_.emplace();
   }
+  void change_revision(protocol::RevisionChange change) { revision_change_ = std::move(change); }
   [[nodiscard]] TransactionId id() const { return id_; }
   // Throws OutcomeUnknown if the commit may have been sent, and was not answered. After any other
   // exception, it has not committed.
@@ -245,6 +246,7 @@ class Work {
   HashSet<PageId> pages_added_to_;
   HashMap<ObjectId, Sum> sums_;
   std::optional<protocol::CheckOutTerms> check_out_terms_;
+  std::optional<protocol::RevisionChange> revision_change_;
   HashMap<FileId, OpenPage> open_pages_;
   SmallVector<ObjectId, 8> taken_;  // For objects of its own making, in order.
   HashSet<ObjectId> adopted_;

@@ -132,7 +132,8 @@ CommitNumber Work::commit(std::optional<ClaimedObjects::Moment> began) {
   check_taken_ids();
   check_adds(parts);
 
-  protocol::Commit request{footprint.key, id_.sequence, parts.back(), check_out_terms_};
+  protocol::Commit request{footprint.key, id_.sequence, parts.back(), check_out_terms_,
+                           revision_change_};
   const auto call = std::make_shared<Call>(Call{.parts = std::move(parts)});
   // An id is in one commit at a time, so a verdict on it is a verdict on this one.
   if (id_given_) {

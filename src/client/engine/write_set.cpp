@@ -237,6 +237,10 @@ std::vector<PageId> WriteSet::pages() const {
   return order;
 }
 
+void WriteSet::list_written(PageId page, std::vector<ObjectId>& ids) const {
+  for (const Write& write : pages_.at(page).writes) ids.push_back(object_id(page, write.serial));
+}
+
 std::vector<Redo> WriteSet::redo() const {
   std::vector<Redo> parts;
   RedoBuilder builder;

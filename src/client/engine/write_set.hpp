@@ -78,6 +78,8 @@ class WriteSet {
   [[nodiscard]] bool empty() const { return pages_.empty() && !reading_at_; }
   // Those that it has changed, ascending.
   [[nodiscard]] std::vector<PageId> pages() const;
+  // Adds to `ids` the objects that it has written on one of those, ascending.
+  void list_written(PageId page, std::vector<ObjectId>& ids) const;
   // What the writes add to the page's size.
   [[nodiscard]] std::ptrdiff_t growth(PageId page) const;
   [[nodiscard]] Page overlay(PageId page, Page committed) const;

@@ -59,4 +59,7 @@ inline constexpr std::size_t required_check_outs = 1024;  // By one transaction.
 // All check-outs, as stored. The rest of their page is room to rewrite the largest.
 inline constexpr std::size_t check_out_bytes = spilled_page - mib;
 
+inline constexpr std::size_t revisions = 1024;
+inline constexpr std::size_t revision_name = 200;
+
 }  // namespace strake::limits

@@ -17,6 +17,7 @@ void Failure::raise() const {
     case Cause::unavailable: throw Unavailable(message);
     case Cause::snapshot_expired: throw SnapshotExpired(message);
     case Cause::not_found: throw NotFound(message, object);
+    case Cause::already_exists: throw AlreadyExists(message);
     case Cause::limit_exceeded: throw LimitExceeded(message);
     case Cause::storage_full: throw StorageFull(message);
     case Cause::corrupt: throw Corrupt(message);

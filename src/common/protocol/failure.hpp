@@ -26,6 +26,7 @@ struct Failure {
     leaving,      // Unavailable: the primary is handing over, and awaits the client's Goodbye.
     moving,       // No failure: the session goes on, but the primary is about to hand over.
     claim_lost,
+    already_exists,
   };
 
   Cause cause = Cause::misuse;

@@ -110,8 +110,9 @@ struct BackupDate {
 
 struct Done {};
 
-using Reply = std::variant<Done, Failure, Pages, PageList, Serials, Committed, Verdict, Status,
-                           Inventory, BackupDate, FreshPages, AsidePages, CheckOuts>;
+using Reply =
+    std::variant<Done, Failure, Pages, PageList, Serials, Committed, Verdict, Status, Inventory,
+                 BackupDate, FreshPages, AsidePages, CheckOuts, Revisions, Joined, Differences>;
 
 struct Anchor {
   Key key = 0;

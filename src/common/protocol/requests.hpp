@@ -7,6 +7,7 @@
 #include "base/time.hpp"
 #include "model/redo.hpp"
 #include "protocol/check_outs.hpp"
+#include "protocol/revisions.hpp"
 
 // What a client sends after its Hello. docs/protocol.md tells how the pieces work together.
 namespace strake::protocol {
@@ -168,6 +169,7 @@ struct Commit {
   std::uint64_t sequence = 0;  // Of its TransactionId.
   Redo last_part;
   std::optional<CheckOutTerms> check_outs{};
+  std::optional<RevisionChange> revision{};
 };
 
 // Aborts the transaction unless it is in the log. Answered by a Verdict.
@@ -272,7 +274,7 @@ struct Goodbye {};    // The client no longer trusts its cache. Not answered.
 using Request = std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, Upload,
                              Commit, AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch,
                              JoinSnapshot, AskInventory, End, Identify, Enclose, NoteBackup,
-                             CheckChunks, BackupFinished, AskAside, ListCheckOuts>;
+                             CheckChunks, BackupFinished, AskAside, ListCheckOuts, RevisionRequest>;
 
 struct ClientMessage {
   MessageNumber seen = 0;     // Answers the callbacks in the server's messages up to this one.

@@ -8,6 +8,7 @@
 #include "base/check.hpp"
 #include "base/probe.hpp"
 #include "core/add_check.hpp"
+#include "model/revision.hpp"
 #include "store/handover.hpp"
 
 namespace strake::core {
@@ -40,6 +41,8 @@ Failure failure_for(Admission admission) {
 
 // What is set aside stays in memory and in every checkpoint, and giving it up is final.
 std::optional<Failure> refusal_of_orders(const PageRedo& redo, Role role, const SpaceMap& space) {
+  if (redo.page == revision_orders)
+    return Failure{Cause::denied, "only the server writes revisions"};
   if (redo.page != set_aside_orders && redo.page != give_up_orders) return std::nullopt;
   if (role != Role::administrator) return only_administrators();
   if (redo.page == give_up_orders) return std::nullopt;
@@ -202,6 +205,10 @@ bool Committer::commit(Transaction& transaction, MessageNumber request, protocol
     transaction.check_outs =
         std::make_unique<Transaction::CheckOuts>(std::move(*commit.check_outs));
   }
+  if (commit.revision) {
+    transaction.pages.push_back(revision_orders);
+    transaction.revision = std::make_unique<protocol::RevisionChange>(std::move(*commit.revision));
+  }
   if (!upload(transaction, std::move(commit.last_part), now)) return false;
   if (transaction.parts.empty()) transaction.parts.emplace_back();
 
@@ -305,6 +312,10 @@ bool Committer::is_batch_of_upload(const Transaction& transaction) const {
 }
 
 Ruling Committer::admit(Transaction& transaction) {
+  if (transaction.revision) {
+    return revisions_.rule_on(transaction, sessions_.find(transaction.session)->peer,
+                              last_commit_ + 1);
+  }
   Admission admission = Admission::granted;
   for (const Redo& part : transaction.parts) {
     admission = std::max(admission, store_.vouch_for(part, transaction.vouchers));

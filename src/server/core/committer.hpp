@@ -8,6 +8,7 @@
 #include "core/deferred_replies.hpp"
 #include "core/polling.hpp"
 #include "core/publisher.hpp"
+#include "core/revision_rules.hpp"
 #include "core/transactions.hpp"
 
 namespace strake::core {
@@ -115,6 +116,7 @@ class Committer {
   const ClaimTable& claims_;
   CheckOuts& check_outs_;
   const SpaceMap& space_;
+  RevisionRules revisions_{store_};
 
   Time opens_at_;  // By then, every read lease of an earlier epoch has ended.
   CommitNumber last_commit_;

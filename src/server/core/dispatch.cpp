@@ -10,6 +10,7 @@
 #include "core/disclosure.hpp"
 #include "core/premises.hpp"
 #include "core/resumption.hpp"
+#include "core/revision_requests.hpp"
 #include "core/runner.hpp"
 #include "core/turns.hpp"
 
@@ -123,6 +124,14 @@ class Dispatcher : private Exchange {
     if (commit.check_outs) {
       require_sound(*commit.check_outs, transaction->redo_bytes + commit.last_part.size() > 0);
     }
+    if (commit.revision) {
+      const auto& [revision, drops] = *commit.revision;
+      require(!commit.check_outs && transaction->redo_bytes + commit.last_part.size() == 0,
+              "it changes both a revision and something else");
+      require(!revision.name.empty() && revision.name.size() <= limits::revision_name &&
+                  (drops || revision.id != 0),
+              "a revision's name or id is out of range");
+    }
     const std::uint64_t id = transaction->id();
     core.uploads.release(*transaction, now);
     if (!core.committer.commit(*transaction, asker.request, std::move(commit), now)) return;
@@ -200,6 +209,8 @@ class Dispatcher : private Exchange {
           sessions.reply_to_inquiry(to, std::move(copy));
         });
   }
+
+  void operator()(const RevisionRequest& request) { core::answer(*this, request); }
 
   void operator()(Identify identify) {
     require(!session.identity, "it names itself twice");

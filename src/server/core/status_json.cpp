@@ -95,6 +95,9 @@ Json describe(const StoreStatus& store) {
           {"live_bytes", store.live_bytes},
           {"disk_bytes", store.disk_bytes},
           {"old_version_bytes", store.old_version_bytes},
+          {"revisions", store.revisions},
+          {"revision_bytes", store.revision_bytes},
+          {"revision_limit_bytes", store.revision_limit},
           {"cleaner_lag_bytes", store.backlog_bytes},
           {"cleaner_lag_limit_bytes", store.backlog_limit}};
 }
@@ -128,6 +131,10 @@ Json problems(const StoreStatus& store, const HostReport& host) {
   Json list = host.problems;
   if (!store.damage.empty()) list.push_back(store.damage);
   if (store.disk_full) list.push_back("the disk is full, so commits are refused; free some space");
+  if (store.revision_bytes > store.revision_limit / 5 * 4) {
+    list.push_back(
+        "revisions keep over 80% of `revision-limit`, or of what the disk has room for; drop one");
+  }
   return list;
 }
 

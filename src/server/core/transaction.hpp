@@ -117,7 +117,8 @@ struct Transaction : Locker {
     protocol::CheckOutTerms terms;
     std::optional<protocol::CheckedOut> after;  // What their change makes of the check-out.
   };
-  std::unique_ptr<CheckOuts> check_outs;  // If its commit has such terms.
+  std::unique_ptr<CheckOuts> check_outs;               // If its commit has such terms.
+  std::unique_ptr<protocol::RevisionChange> revision;  // Likewise.
 
   [[nodiscard]] bool queues_to_rerun() const {
     return awaited.level == Level::neighbourhood && awaits(awaited);

@@ -5,10 +5,11 @@ namespace strake::storage {
 void Backlog::add(const Entry& entry) {
   const std::lock_guard lock(mutex_);
   changes_.insert(changes_.end(), entry.changes.begin(), entry.changes.end());
+  const std::uint64_t growth = entry.growth + entry.left_behind;
   marks_.push_back(
-      {entry.after, front_ + changes_.size(), entry.weight, entry.growth, entry.large_weight});
+      {entry.after, front_ + changes_.size(), entry.weight, growth, entry.large_weight});
   weight_ += entry.weight;
-  growth_ += entry.growth;
+  growth_ += growth;
   large_weight_ += entry.large_weight;
   total_weight_ += entry.weight;
   advance();

@@ -29,6 +29,7 @@ class Backlog {
     std::uint64_t weight = 0;        // The memory that it takes: its log, and the index to that.
     std::uint64_t growth = 0;        // The most that it adds to the live pages.
     std::uint64_t large_weight = 0;  // The part of `weight` that is large commits.
+    std::uint64_t left_behind = 0;   // For revisions. It counts as growth.
   };
   struct Batch {
     std::uint64_t first = 0;

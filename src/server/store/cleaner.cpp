@@ -25,16 +25,17 @@ CommitNumber Cleaner::horizon(CommitNumber oldest_unfolded) const {
 }
 
 void Cleaner::add_recipes(PageId page, CommitNumber as_of, std::vector<Recipe>& recipes) {
-  const auto unfolded = [&](CommitNumber commit) {
-    auto recipe = contents_.index.recipe(page, commit, Use::no);
-    return recipe && !recipe->stored ? std::move(recipe) : std::nullopt;
-  };
-  auto last = unfolded(as_of);
-  if (!last) return;
-  for (const CommitNumber commit : contents_.index.to_store_before(page, last->commit)) {
-    if (auto recipe = unfolded(commit)) recipes.push_back(std::move(*recipe));
-  }
+  auto last = contents_.index.recipe(page, as_of, Use::no);
+  if (!last || last->stored) return;
+  add_recipes_before(page, last->commit, recipes);
   recipes.push_back(std::move(*last));
+}
+
+void Cleaner::add_recipes_before(PageId page, CommitNumber version, std::vector<Recipe>& recipes) {
+  for (const CommitNumber commit : contents_.index.to_store_before(page, version)) {
+    auto recipe = contents_.index.recipe(page, commit, Use::no);
+    if (recipe && !recipe->stored) recipes.push_back(std::move(*recipe));
+  }
 }
 
 std::vector<Recipe> Cleaner::recipes_for(const Backlog::Batch& batch, CommitNumber as_of) {
@@ -256,7 +257,10 @@ Progress Cleaner::move_out(std::vector<Image> images, bool eager, std::uint64_t 
 }
 
 std::optional<Image> Cleaner::successor(const Image& image) {
-  const auto as_of = contents_.snapshots->oldest_from(image.commit);
+  auto as_of = contents_.snapshots->oldest_from(image.commit);
+  if (const auto revision = contents_.index.revisions().oldest_from(image.commit)) {
+    as_of = std::min(as_of, revision);
+  }
   auto recipe = as_of ? contents_.index.recipe(image.id, *as_of, Use::no) : std::nullopt;
   if (!recipe || recipe->stored) return std::nullopt;
   if (!recipe->start && recipe->source.commit == image.commit) recipe->start = image.page;
@@ -283,6 +287,7 @@ std::vector<Image> Cleaner::scan(Slabs::Index slab, std::uint64_t bytes_per_read
 }
 
 Progress Cleaner::tend_old_versions(bool folding, bool disk_short) {
+  if (contents_.index.sweep_kept()) return Progress::some;
   const std::uint64_t limit =
       disk_short ? options_.old_version_bytes_when_short() : options_.old_version_bytes;
   // A view can run again, but a backup that did would meet the same limits.
@@ -315,8 +320,12 @@ Progress Cleaner::mend() {
     confirm_damage(images.front());
     return Progress::none;
   }
-  return write(Stream::cleaned, images, options_.batch_bytes, output) ? Progress::some
-                                                                      : output.last_write;
+  std::vector<Recipe> earlier;
+  if (!contents_.index.revisions().empty())
+    add_recipes_before(*page, images.front().commit, earlier);
+  const bool written = build_and_write(std::move(earlier), output) &&
+                       write(Stream::cleaned, images, options_.batch_bytes, output);
+  return written ? Progress::some : output.last_write;
 }
 
 void Cleaner::confirm_damage(const Image& remnant) {

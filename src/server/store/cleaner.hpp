@@ -27,7 +27,8 @@ class Cleaner {
   Progress fold_without_room();
   // Tries again to empty a slab that had unreadable images. It is no progress if they still are.
   Progress compact_set_aside(bool eager);
-  // Drops the old versions that ended snapshots kept, and holds the rest within their limits.
+  // Drops the old versions that ended snapshots and dropped revisions kept, and holds
+  // snapshots within their limits.
   Progress tend_old_versions(bool folding, bool disk_short);
   // Tries the next damaged page again, and stores it anew if it is whole.
   Progress mend();
@@ -36,8 +37,10 @@ class Cleaner {
 
  private:
   [[nodiscard]] CommitNumber horizon(CommitNumber oldest_unfolded) const;
-  // For the page as of a commit, and first for any earlier version that snapshots need stored.
+  // For the page as of a commit, and first for any earlier version that snapshots or
+  // revisions need stored. The second adds only those.
   void add_recipes(PageId page, CommitNumber as_of, std::vector<Recipe>& recipes);
+  void add_recipes_before(PageId page, CommitNumber version, std::vector<Recipe>& recipes);
   [[nodiscard]] std::vector<Recipe> recipes_for(const Backlog::Batch& batch, CommitNumber as_of);
   [[nodiscard]] Backlog::Batch peek(std::uint64_t from) const;
   [[nodiscard]] Progress empty_slab(Slabs::Index slab, bool eager, std::uint64_t bytes_per_write);

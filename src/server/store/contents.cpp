@@ -67,6 +67,7 @@ void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serv
   SmallVector<const Redo*, 4> redos;
   for (const auto& part : parts) redos.push_back(&part.redo);
   index.aside().note(number, {redos.data(), redos.size()});
+  if (const auto order = revision_order_in(*redos.back())) index.revisions().obey(*order, number);
 
   for (const auto& [part, logged, address] : parts) {
     SmallVector<PageId, 16> ids;
@@ -76,6 +77,7 @@ void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serv
       const std::uint64_t offset = page.records.data() - part.encoded().data();
       const auto size = static_cast<std::uint32_t>(page.records.size());
       Change change{logged.part(offset, size), {address + offset, size}};
+      entry.left_behind += index.left_by_change(page.page);
       if (index.append(page.page, number, std::move(change), page.growth) && serving) {
         builder.refresh(page.page);
       }

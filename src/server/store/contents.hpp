@@ -30,7 +30,8 @@ class Contents {
   }
   // The most that all admitted and unfolded redo adds to the live pages.
   [[nodiscard]] std::uint64_t promised_growth() const {
-    const std::uint64_t admitted = admitted_growth;  // First, as apply() releases it last.
+    // First, as apply() releases it last.
+    const std::uint64_t admitted = admitted_growth + index.revisions().promised_bytes();
     return admitted + backlog.growth();
   }
   // What snapshots keep, in memory and on disk.

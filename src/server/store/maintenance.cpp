@@ -81,8 +81,9 @@ bool Maintenance::step_without_pages() {
 
 void Maintenance::survey() {
   const std::uint64_t old = contents_.snapshots->can_release() ? contents_.old_version_bytes() : 0;
-  space_.survey(excess(old, options_.old_version_bytes_when_short()),
-                [&] { return stepping_ == 1; });
+  space_.survey(
+      excess(old, options_.old_version_bytes_when_short()) + contents_.index.unswept_bytes(),
+      [&] { return stepping_ == 1; });
   space_.note_follower(tail_.held_bytes() > log_.forced() % segments_.size());
   share_memory();
 }

@@ -23,6 +23,8 @@ struct StoreOptions {
   std::uint64_t held_log_bytes = std::uint64_t{16} << 30;
   // Past this much kept for snapshots, in memory and on disk, the oldest snapshot expires.
   std::uint64_t old_version_bytes = std::uint64_t{64} << 30;
+  // Past this much kept for revisions, no more can be made.
+  std::uint64_t revision_bytes = std::uint64_t{64} << 30;
   // For a restore or a load, which takes any page that can be stored. Release 0.2.0 let a mended
   // page pass limits::spilled_page, and a load may keep more of a page's objects on it.
   bool importing = false;

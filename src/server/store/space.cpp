@@ -34,7 +34,8 @@ Space::Space(Disk& disk, const StoreOptions& options, const Contents& contents,
 
 std::uint64_t Space::state_bytes(const Demand& demand) {
   constexpr std::uint64_t per_commit = 128;  // A receipt, and a verdict of a new session.
-  return per_commit + demand.accounts + demand.new_extents * Checkpoints::extent_bytes * 65 / 64;
+  return per_commit + demand.accounts + demand.kept_images * RevisionTable::row_bytes +
+         demand.new_extents * Checkpoints::extent_bytes * 65 / 64;
 }
 
 Admission Space::check(const Demand& demand) {

@@ -54,8 +54,9 @@ class Space {
     std::uint64_t pages = 0;
     std::uint64_t new_extents = 0;  // That the page table has no rows for.
     bool empties = false;
-    std::uint64_t accounts = 0;  // What it adds to those in a checkpoint.
-    bool provisional = false;    // It is not worth the log that is kept for the follower.
+    std::uint64_t accounts = 0;     // What it adds to those in a checkpoint.
+    bool provisional = false;       // It is not worth the log that is kept for the follower.
+    std::uint64_t kept_images = 0;  // That it leaves behind for revisions. `pages` has their bytes.
 
     [[nodiscard]] Effect effect() const {
       if (pages > 0) return Effect::grows;
@@ -137,6 +138,10 @@ class Space {
   // If commits wait for the log or the journal, and those for the disk: how many free slabs the
   // pages need themselves.
   [[nodiscard]] std::optional<std::size_t> slabs_to_keep() const;
+  // About how much more the pages' disk could take.
+  [[nodiscard]] std::uint64_t room_for_pages() const {
+    return excess(attainable(), page_room_needed(0));
+  }
   // Whether there is no room for a page, or was none for the last commit and is little more now.
   [[nodiscard]] bool full() const;
 

@@ -30,6 +30,30 @@ constexpr Duration queueing_read = std::chrono::milliseconds(20);
   throw StorageFull(fmt::format("{} has no room. Free some space", disk.path(folder)));
 }
 
+// Adds the room for the images that the transaction will leave behind for revisions. That depends
+// on this store's pages, and not only on the redo.
+Space::Demand with_kept_images(Space::Demand demand, std::span<const Redo> parts,
+                               const PageIndex& index) {
+  if (index.revisions().empty()) return demand;
+  for (const Redo& part : parts) {
+    for (const PageRedo& redo : part.pages()) {
+      const std::uint64_t left = index.left_by_change(redo.page);
+      demand.pages += left;
+      demand.kept_images += left > 0 ? 1 : 0;
+    }
+  }
+  return demand;
+}
+
+void promise_to_revisions(std::span<const Redo> parts, PageIndex& index) {
+  for (const Redo& part : parts) {
+    for (const PageRedo& redo : part.pages()) {
+      const std::uint64_t left = index.left_by_change(redo.page);
+      if (left > 0) index.revisions().promise(redo.page, left);
+    }
+  }
+}
+
 }  // namespace
 
 struct Store::State {
@@ -355,16 +379,24 @@ CommitNumber Store::verify(Disk& disk, const OnProgress& progress) {
   replay_all(disk, root, segments, checkpoints, contents);
   contents.ledger.receipts().verify_blocks();
 
+  while (contents.index.sweep_kept()) {
+  }
+
+  const auto read = [&](std::vector<Recipe> recipes, std::string_view advice) {
+    for (const Image& image : contents.builder.build(std::move(recipes))) {
+      if (const auto left = Remnant::of(image.page))
+        throw Corrupt(fmt::format("{}{}", left->loss.cause, advice));
+    }
+  };
   const auto extents = contents.index.written_extents();
   for (std::size_t done = 0; done < extents.size(); progress(++done, extents.size())) {
     std::vector<Recipe> recipes;
     for (PageId page = 0; page < extent_pages; ++page) {
       const PageId id = (extents[done] * extent_pages) + page;
       recipes.push_back(contents.index.recipe(id, contents.last_commit(), Use::no).value());
+      read(contents.index.kept_recipes(id), ". That version is kept for a revision");
     }
-    for (const Image& image : contents.builder.build(std::move(recipes))) {
-      if (const auto left = Remnant::of(image.page)) throw Corrupt(left->loss.cause);
-    }
+    read(std::move(recipes), "");
   }
   return contents.last_commit();
 }
@@ -382,6 +414,16 @@ std::optional<Accounts> Store::accounts() const {
 
 std::optional<Accounts> Store::accounts_at(const Snapshot& state) const {
   return state_->contents.ledger.accounts().at(state.commit());
+}
+
+RevisionList Store::revisions() const {
+  RevisionList list = state_->contents.index.revisions().list();
+  list.limit = state_->options.revision_bytes;
+  return list;
+}
+
+std::optional<OpenRevision> Store::open_revision(const Revision& wanted) const {
+  return state_->contents.index.revisions().open(wanted);
 }
 
 Admission Store::admit(std::span<const Redo> parts, bool provisional) {
@@ -404,21 +446,27 @@ Admission Store::admit(std::span<const Redo> parts, bool provisional) {
       admission = std::max(admission, state.contents.page_limit.check(redo));
     }
   }
+  if (const auto order = revision_order_in(parts.back())) {
+    demand.empties = std::holds_alternative<RevisionDrop>(*order);  // Like the drop of a file.
+    if (!demand.empties && state.space.full()) return Admission::disk_full;
+  }
+  const Space::Demand own = with_kept_images(demand, parts, state.contents.index);
   std::uint64_t leading = 0;
   for (const Redo& part : parts.first(parts.size() - 1)) leading += part.size_for_log();
   const std::lock_guard lock(state.space.admitting);
-  if (admission == Admission::granted) admission = state.space.check(demand);
+  if (admission == Admission::granted) admission = state.space.check(own);
   if (admission == Admission::granted) {
     admission =
-        state.throttle(is_large(leading), leading + parts.back().size_for_log(), demand.effect());
+        state.throttle(is_large(leading), leading + parts.back().size_for_log(), own.effect());
   }
   if (state.replica) admission = state.replica->log().admit(demand, admission);
   if (admission != Admission::granted) return admission;
 
-  state.space.admit(demand);
+  state.space.admit(own);
   state.log.reserve(demand.log);
   for (const Redo& part : parts) state.contents.page_limit.admit(part);
   state.contents.admitted_growth += demand.pages;
+  if (own.kept_images > 0) promise_to_revisions(parts, state.contents.index);
   if (!is_large(leading)) state.contents.small_leading_bytes += leading;
   return Admission::granted;
 }
@@ -658,20 +706,25 @@ StoreStatus Store::status() const {
   const Root root = state.checkpoints.root();
   const Slabs::Usage slabs = state.contents.file.slabs().usage();
   const Footprint kept = state.contents.index.footprint();
+  const RevisionList revised = revisions();
   return {.log_bytes = state.log.forced() - root.replay.resume.address,
           .checkpoint = root.replay.commit,
           .checkpoints = root.checkpoints,
           .flushes = state.flushes,
           .log_bytes_written = state.log.forced() - state.log_begin,
           .page_bytes_written = state.contents.file.bytes_written(),
-          .live_bytes = excess(slabs.live, kept.old_disk),
+          .live_bytes = excess(slabs.live, kept.old_disk + state.contents.index.kept_bytes()),
           .disk_bytes = slabs.file + root.journal_bytes,
           .old_version_bytes = state.contents.old_version_bytes(),
           .backlog_bytes = state.contents.backlog.weight(),
           .backlog_limit = state.maintenance.backlog_limit(),
           .kept_log_bytes = state.tail.held_bytes(),
           .disk_full = state.space.full(),
-          .damage = state.contents.index.damage().summary()};
+          .damage = state.contents.index.damage().summary(),
+          .revisions = revised.all.size(),
+          .revision_bytes = revised.bytes,
+          .revision_limit = std::min(revised.limit, revised.bytes + state.space.room_for_pages()),
+          .kept_image_bytes = state.contents.index.kept_bytes()};
 }
 
 }  // namespace strake

@@ -6,6 +6,8 @@
 #include <optional>
 #include <vector>
 
+#include <strake/revision.hpp>
+
 #include "base/time.hpp"
 #include "model/aside.hpp"
 #include "model/redo.hpp"
@@ -23,6 +25,7 @@ class Disk;
 class Replica;
 namespace storage {
 class LogTail;
+class Snapshots;
 }  // namespace storage
 
 struct ExtentRecord {
@@ -49,8 +52,21 @@ class Snapshot {
   void note_viewers(std::vector<std::vector<CommitNumber>> users) const;
 
  private:
+  friend storage::Snapshots;
+
   CommitNumber commit_ = 0;
   std::shared_ptr<Pin> pin_;
+};
+
+struct OpenRevision {
+  std::uint32_t id = 0;
+  Snapshot state;  // It expires when the revision is dropped.
+};
+
+struct RevisionList {
+  std::vector<RevisionInfo> all;  // Oldest first.
+  std::uint64_t bytes = 0;        // Of all, counting each page that they share once.
+  std::uint64_t limit = 0;        // StoreOptions::revision_bytes.
 };
 
 // One run of the server. The id is random, so that two runs from one old disk differ.
@@ -100,6 +116,10 @@ struct StoreStatus {
   std::uint64_t kept_log_bytes = 0;  // For the follower.
   bool disk_full = false;
   std::string damage;  // Says which pages have been found damaged, if any.
+  std::uint64_t revisions = 0;
+  std::uint64_t revision_bytes = 0;
+  std::uint64_t revision_limit = 0;    // Or what the disk has room for, if that is less.
+  std::uint64_t kept_image_bytes = 0;  // What they take of the page file so far.
 };
 
 // Told how far a long job has come, in any unit.
@@ -143,6 +163,10 @@ class Store {
   // next commit. Nothing if the store has never been given any. From any thread.
   [[nodiscard]] std::optional<Accounts> accounts() const;
   [[nodiscard]] std::optional<Accounts> accounts_at(const Snapshot& state) const;
+
+  // The forced revisions: see model/revision.hpp. From any thread. No I/O.
+  [[nodiscard]] RevisionList revisions() const;
+  [[nodiscard]] std::optional<OpenRevision> open_revision(const Revision& wanted) const;
 
   // Appending never waits for the disk. A transaction is admitted whole, then appended as any
   // number of leading parts, between other records, and a last part that commits it. Its parts

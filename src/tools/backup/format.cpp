@@ -28,31 +28,46 @@ BackupReader::BackupReader(const std::filesystem::path& folder) : folder_(open_b
   auto manifest = file.next<Manifest>();
   const bool has_epoch = file.format() != first_record_format;
   if (has_epoch) epoch_ = file.next<std::uint64_t>();
+  if (auto listed = file.next<std::vector<SavedRevision>>()) revisions_ = std::move(*listed);
   if (!manifest || !manifest->inventory.credentials || has_epoch != epoch_.has_value() ||
-      file.next<Manifest>()) {
+      file.next<Manifest>() ||
+      !std::ranges::is_sorted(revisions_, {}, &SavedRevision::page_files) ||
+      (!revisions_.empty() && revisions_.back().page_files > manifest->page_files.size())) {
     file.report_damage("it is not one manifest");
   }
   manifest_ = std::move(*manifest);
 }
 
 void BackupReader::read_pages(const std::function<void(const PageRecord&)>& each,
+                              const std::function<void(const RevisionRecord&)>& reached,
                               const OnProgress& progress) const {
   std::uint64_t total = 0;
   for (const RecordPoint& end : manifest_.page_files) total += end.offset;
   std::uint64_t done = 0;
-  std::vector<bool> seen(manifest_.inventory.extents.size() * extent_pages);
-  for (std::size_t number = manifest_.page_files.size(); number-- > 0;) {
-    const RecordPoint end = manifest_.page_files[number];
-    RecordReader file(folder_, page_file_name(number), pages_kind);
-    while (const auto record = file.next<PageRecord>()) {
-      if (record->page >= seen.size()) file.report_damage("it has a page that was never given out");
-      if (!seen[record->page] && record->image.count() > 0) each(*record);
-      seen[record->page] = true;
-      progress(done + file.end().offset, total);
+  std::size_t first = 0;
+  // A later file's copy replaces an earlier one's.
+  const auto read_up_to = [&](std::size_t count) {
+    std::vector<bool> seen(manifest_.inventory.extents.size() * extent_pages);
+    for (std::size_t number = count; number-- > first;) {
+      const RecordPoint end = manifest_.page_files[number];
+      RecordReader file(folder_, page_file_name(number), pages_kind);
+      while (const auto record = file.next<PageRecord>()) {
+        if (record->page >= seen.size())
+          file.report_damage("it has a page that was never given out");
+        if (!seen[record->page] && (record->image.count() > 0 || first > 0)) each(*record);
+        seen[record->page] = true;
+        progress(done + file.end().offset, total);
+      }
+      if (file.end() != end) file.report_damage("it is not the file that the manifest lists");
+      done += end.offset;
     }
-    if (file.end() != end) file.report_damage("it is not the file that the manifest lists");
-    done += end.offset;
+    first = count;
+  };
+  for (const SavedRevision& revision : revisions_) {
+    read_up_to(revision.page_files);
+    reached(revision.record);
   }
+  read_up_to(manifest_.page_files.size());
 }
 
 }  // namespace strake::backup

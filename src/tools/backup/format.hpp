@@ -3,11 +3,13 @@
 
 #include "folder/archive.hpp"
 #include "folder/kinds.hpp"
+#include "model/revision.hpp"
 #include "protocol/replies.hpp"
 #include "store/store.hpp"
 
 // A backup is a folder of record files: the pages of one committed state, and a manifest. That is
-// written last, and vouches for every other file.
+// written last, and vouches for every other file. With revisions, the pages are those of the
+// oldest, and then those that each later revision changes, and last those that the state does.
 namespace strake::backup {
 
 using WallTime = std::chrono::system_clock::time_point;
@@ -17,11 +19,17 @@ struct PageRecord {
   Page image;
 };
 
-// Except in format 1, a second record follows: the epoch that made the commit.
+// Except in format 1, a second record follows: the epoch that made the commit. If there are
+// revisions, a third lists them, oldest first.
 struct Manifest {
   protocol::Inventory inventory;
   WallTime taken;                       // Just after the state was chosen.
   std::vector<RecordPoint> page_files;  // Where each one ends.
+};
+
+struct SavedRevision {
+  RevisionRecord record;
+  std::uint64_t page_files = 0;  // Its state is that of this many.
 };
 
 inline constexpr FileKind manifest_kind = {'S', 'T', 'R', 'A', 'K', 'M', 'A', 'N'};
@@ -37,14 +45,18 @@ class BackupReader {
   [[nodiscard]] CommitId commit() const { return {manifest_.inventory.commit, epoch_.value_or(0)}; }
   // In format 1 the time is that of the machine that took the backup.
   [[nodiscard]] bool dated_by_server() const { return epoch_.has_value(); }
-  // Gives each page that is not empty, once. A later file's copy replaces an earlier one's.
+  // Gives the pages of each revision in turn, followed by its record, and then those of the
+  // backup's state. For the first of these it gives all that are not empty, and for the others
+  // those that replace earlier ones.
   void read_pages(const std::function<void(const PageRecord&)>& each,
+                  const std::function<void(const RevisionRecord&)>& reached,
                   const OnProgress& progress) const;
 
  private:
   Directory folder_;
   Manifest manifest_;
   std::optional<std::uint64_t> epoch_;
+  std::vector<SavedRevision> revisions_;
 };
 
 }  // namespace strake::backup

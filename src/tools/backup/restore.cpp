@@ -32,15 +32,22 @@ class Restorer {
       redo.reserve(2 * commit_bytes);
     };
     PageId previous = 0;
+    bool replacing = false;
     const auto copy = [&](const PageRecord& record) {
       if (std::exchange(previous, record.page) > record.page) commit();  // Redo's pages ascend.
+      if (replacing) redo.clear(record.page);
       for (std::size_t i = 0; i < record.image.count(); ++i) {
         const Object object = record.image[i];
         redo.put(object_id(record.page, object.serial), object.kind, object.bytes);
       }
       if (redo.size() >= commit_bytes) commit();
     };
-    backup.read_pages(copy, progress);
+    const auto make_revision = [&](const RevisionRecord& record) {
+      commit();
+      database_.commit(std::array{redo_of(record)});
+      replacing = true;
+    };
+    backup.read_pages(copy, make_revision, progress);
     commit();
   }
 

@@ -3,6 +3,8 @@
 #include <deque>
 #include <thread>
 
+#include <fmt/format.h>
+
 #include "backup/new_folder.hpp"
 #include "engine/page_scan.hpp"
 #include "folder/accounts.hpp"
@@ -54,6 +56,8 @@ class PageFiles {
     begin();
   }
 
+  [[nodiscard]] std::size_t ended() const { return ends_.size(); }
+
   void add(const PageRecord& record) {
     if (file_->end().offset >= page_file_bytes) begin_next();
     file_->add(record);
@@ -83,8 +87,9 @@ class Copier {
   Copier(client::Client& client, NewFolder& folder, const OnProgress& progress)
       : pacer_(std::in_place, client), files_(folder), progress_(progress) {}
 
-  // Brings every page up to the view's state, or as many as it can before it throws.
-  void copy(client::Work& view, const protocol::Inventory& state) {
+  // Brings every page up to the view's state, or as many as it can before it throws. Views come in
+  // the order of their states.
+  void copy(client::Work& view, const protocol::Inventory& state, bool of_revision = false) {
     if (std::exchange(history_, state.history).value_or(state.history) != state.history) {
       throw HistoryDiscarded("the database was replaced during the backup; take it again");
     }
@@ -94,12 +99,32 @@ class Copier {
     for (std::size_t left = stretches_.size(); left > 0; --left) {
       Stretch& from = stretches_.front();
       Stretch& to = stretches_.emplace_back(Stretch{from.begin, from.begin, state.commit});
-      copy_stretch(view, state, from, to);
+      copy_stretch(view, of_revision && from.commit ? changed_in(view, from) : all_in(state, from),
+                   from, to);
       to.end = from.end;
       laps_ += from.end == all_pages ? 1 : 0;
       stretches_.pop_front();
     }
   }
+
+  // Passes through each revision up to `state` that it has yet to. It leaves out those that are
+  // dropped before it has them.
+  void copy_revisions(client::Client& client, CommitNumber state) {
+    for (const RevisionInfo& info : client.revisions()) {
+      if (info.commit <= revised_through_ || info.commit > state) continue;
+      try {
+        copy_revision(client, info);
+      } catch (const NotFound&) {
+        continue;
+      } catch (const Corrupt& error) {
+        throw Corrupt(
+            fmt::format("revision {:?} cannot be read, and no backup can be taken until it can or "
+                        "is dropped: {}",
+                        info.revision.name, error.what()));
+      }
+    }
+  }
+  [[nodiscard]] const std::vector<SavedRevision>& revisions() const { return revisions_; }
 
   // After a view was lost. Says whether another is worth trying.
   [[nodiscard]] bool try_again() {
@@ -120,8 +145,33 @@ class Copier {
     std::optional<CommitNumber> commit;  // Nothing if it has none of them.
   };
 
-  void copy_stretch(client::Work& view, const protocol::Inventory& state, Stretch& from,
-                    Stretch& to) {
+  void copy_revision(client::Client& client, const RevisionInfo& info) {
+    client::Work view(client);
+    view.participant().join(info.revision);
+    copy(view, view.inventory(/*credentials=*/false), /*of_revision=*/true);
+    revisions_.push_back(
+        {{info.revision, info.account, info.created}, files_.ended() + (copied_ ? 1 : 0)});
+    revised_through_ = info.commit;
+    laps_ = fruitless_ = 0;
+  }
+
+  // There may be a thousand revisions, which must not each take a request for every page.
+  static std::vector<PageRun> changed_in(client::Work& view, const Stretch& from) {
+    std::vector<PageRun> runs;
+    client::Participant& state = view.participant();
+    for (std::uint64_t next = from.begin; next < from.end;) {
+      const auto some =
+          state.compare(state, {.what = protocol::Compare::Pages{from.commit.value_or(0)},
+                                .first = static_cast<PageId>(next)});
+      for (const PageId page : some.pages) {
+        if (page < from.end) runs.push_back({page, 1});
+      }
+      next = some.next ? *some.next : all_pages;
+    }
+    return runs;
+  }
+
+  static std::vector<PageRun> all_in(const protocol::Inventory& state, const Stretch& from) {
     std::vector<PageRun> runs;
     for (std::uint64_t first = 0; const Extent& extent : state.extents) {
       const std::uint64_t begin = std::max(first, from.begin);
@@ -130,6 +180,10 @@ class Copier {
         runs.push_back({static_cast<PageId>(begin), static_cast<PageId>(end - begin)});
       first += extent_pages;
     }
+    return runs;
+  }
+
+  void copy_stretch(client::Work& view, std::span<const PageRun> runs, Stretch& from, Stretch& to) {
     client::PageScan scan(view, runs, from.commit);
     scan.allow_queueing(std::chrono::milliseconds(500));
     while (auto step = scan.next()) {
@@ -151,7 +205,9 @@ class Copier {
   const OnProgress& progress_;
   std::deque<Stretch> stretches_{{0, all_pages}};  // They cover every page, the stalest first.
   std::optional<std::uint64_t> history_;
-  bool copied_ = false;  // Into the present file.
+  std::vector<SavedRevision> revisions_;
+  CommitNumber revised_through_ = 0;  // The last of those.
+  bool copied_ = false;               // Into the present file.
   std::uint64_t done_ = 0;
   std::uint64_t total_ = 0;
   int laps_ = 0;
@@ -177,12 +233,14 @@ Taken take_in(client::Client& client, Copier& copier, NewFolder& folder) {
   Manifest manifest{view.inventory(/*credentials=*/true)};
   const protocol::BackupDate date = view.note_backup(protocol::BackupStage::begun);
   manifest.taken = date.time;
+  copier.copy_revisions(client, manifest.inventory.commit);
   copier.copy(view, manifest.inventory);
   manifest.page_files = copier.finish();
 
   RecordWriter file = folder.make_file(draft_of(manifest_name), manifest_kind);
   file.add(manifest);
   file.add(date.epoch);
+  if (!copier.revisions().empty()) file.add(copier.revisions());
   file.seal();
   // The name marks a whole backup, which no later one clears away.
   folder.expect({manifest_name});

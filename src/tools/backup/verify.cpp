@@ -15,7 +15,8 @@ namespace fs = std::filesystem;
 std::string verify_backup(const fs::path& path, const OnProgress& progress) {
   const BackupReader backup(path);
   std::uint64_t pages = 0;
-  backup.read_pages([&](const PageRecord& /*record*/) { ++pages; }, progress);
+  backup.read_pages([&](const PageRecord& /*record*/) { ++pages; },
+                    [](const RevisionRecord& /*record*/) {}, progress);
   const Manifest& manifest = backup.manifest();
   return fmt::format("ok: a backup of history {:016x} at commit {}, taken {}, with {} pages\n",
                      manifest.inventory.history, manifest.inventory.commit,

@@ -164,8 +164,9 @@ void give_losses_up(const Target& target) {
   write_output("Nothing is set aside\n");
 }
 
-void dump(const Target& target) {
-  dump::write_dump(open_client(target, "strake dump"), write_output,
+void dump(const Target& target, const std::optional<std::string>& revision) {
+  dump::write_dump(open_client(target, "strake dump"),
+                   revision ? std::optional(Revision{*revision}) : std::nullopt, write_output,
                    ProgressBar("Dumping").listener());
 }
 

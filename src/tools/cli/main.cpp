@@ -12,6 +12,7 @@
 #include "cli/literal_arguments.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/member_commands.hpp"
+#include "cli/revision_commands.hpp"
 #include "cli/streams.hpp"
 #include "cli/watch_commands.hpp"
 #include "folder/accounts.hpp"
@@ -55,6 +56,10 @@ struct Arguments {
   std::uint64_t session = 0;
   std::uint64_t check_out = 0;
   std::optional<std::uint64_t> snapshot;
+
+  std::optional<std::string> revision;
+  ChangesWanted changes;
+  bool in_parts = false;
 };
 
 CLI::App& folder_command(CLI::App& parent, const char* name, const char* help, Arguments& args) {
@@ -119,6 +124,8 @@ void add_serve_command(CLI::App& app, Arguments& args) {
       ->option_text("FOLDER");
   add_size_option(serving, "--archive-limit", args.archive_limit,
                   "The most log to keep for an archive that is stuck");
+  add_size_option(serving, "--revision-limit", options.store.revision_bytes,
+                  "What revisions may keep before new ones are refused");
   serving.add_option("--config", args.config, "A TOML file of these settings; flags override it")
       ->option_text("FILE")
       ->configurable(false);
@@ -316,6 +323,44 @@ void add_check_out_commands(CLI::App& app, Arguments& args) {
   add_ending("forget", "Remove it and tell nobody, as for an owner who has left", /*forget=*/true);
 }
 
+void add_revision_commands(CLI::App& app, Arguments& args) {
+  auto& parent =
+      *app.add_subcommand("revision", "Name, list, compare and drop states of the database");
+  parent.require_subcommand(1);
+  auto& creating = client_command(parent, "create", "Name the present state, and keep it", args);
+  creating.add_option("NAME", args.name, "The revision")->required();
+  creating.callback([&] { create_revision(args.target, args.name); });
+
+  auto& listing = client_command(parent, "list", "Show each, with what it keeps", args);
+  listing.add_flag("--json", args.json, "Print it as JSON");
+  listing.callback([&] { list_revisions(args.target, args.json); });
+
+  auto& comparing = client_command(parent, "changes", "List the objects or keys that differ", args);
+  ChangesWanted& wanted = args.changes;
+  comparing.add_option("FROM", wanted.from, "A revision")->required();
+  comparing.add_option("TO", wanted.to, "Another; by default, the present");
+  auto* file =
+      comparing.add_option("--file", wanted.file, "Only this file's objects")->option_text("NAME");
+  auto* index = comparing.add_option("--index", wanted.index, "This index's keys instead")
+                    ->option_text("NAME");
+  comparing.add_flag("--names", wanted.names, "Objects' names instead")
+      ->excludes(file, index->excludes(file));
+  comparing.callback([&] { list_changes(args.target, wanted); });
+
+  auto& dropping = client_command(parent, "drop", "Give a revision up for good", args);
+  dropping.add_option("NAME", args.name, "The revision")->required();
+  dropping.callback([&] { drop_revision(args.target, args.name); });
+
+  auto& reverting = client_command(app, "revert",
+                                   "Put a file back as it was in a revision, dropped or not", args);
+  reverting.add_option("FILE", args.name, "Its name in the revision")->required();
+  reverting.add_option("--to", args.revision, "The revision")->option_text("REVISION")->required();
+  reverting.add_flag("--in-parts", args.in_parts,
+                     "Take several commits, for more than one can write");
+  reverting.callback(
+      [&] { revert(args.target, args.name, args.revision.value_or(""), args.in_parts); });
+}
+
 void add_backup_commands(CLI::App& app, Arguments& args) {
   auto& saving = client_command(app, "backup", "Copy one state of a running server", args);
   saving.add_option("DEST", args.path, "A new or empty folder")->required();
@@ -347,8 +392,11 @@ void add_backup_commands(CLI::App& app, Arguments& args) {
     args.give_up ? give_losses_up(args.target) : list_losses(args.target, args.erase);
   });
 
-  client_command(app, "dump", "Write one state to standard output, as JSON Lines", args)
-      .callback([&] { dump(args.target); });
+  auto& dumping =
+      client_command(app, "dump", "Write one state to standard output, as JSON Lines", args);
+  dumping.add_option("--revision", args.revision, "This state, and not the present one")
+      ->option_text("NAME");
+  dumping.callback([&] { dump(args.target, args.revision); });
 
   auto& loading = *app.add_subcommand("load", "Make a database from a dump");
   loading.add_option("FILE", args.path, "The dump, or - for standard input")->required();
@@ -367,6 +415,7 @@ void run(int argc, char** argv) {
   add_client_commands(app, args);
   add_watch_commands(app, args);
   add_check_out_commands(app, args);
+  add_revision_commands(app, args);
   add_backup_commands(app, args);
   app.footer(describe_exit_codes());
   try {

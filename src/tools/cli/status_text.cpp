@@ -99,6 +99,11 @@ class Summary {
                                     size("cleaner_lag_limit_bytes"))},
         {"pages", fmt::format("{} live in {} of disk, {} of old versions", size("live_bytes"),
                               size("disk_bytes"), size("old_version_bytes"))}};
+    if (now("/store/revisions") > 0) {
+      rows.push_back(
+          {"revisions", fmt::format("{}, keeping {} of {}", now("/store/revisions"),
+                                    size("revision_bytes"), size("revision_limit_bytes"))});
+    }
     if (status_.contains("archive")) {
       rows.push_back({"archive", fmt::format("at commit {}, {} behind", now("/archive/commit"),
                                              size_text(now("/archive/lag_bytes")))});

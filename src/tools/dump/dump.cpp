@@ -2,6 +2,7 @@
 
 #include "api/catalogue.hpp"
 #include "api/index_ids.hpp"
+#include "api/revisions.hpp"
 #include "dump/lines.hpp"
 #include "engine/page_scan.hpp"
 #include "tree/cursor.hpp"
@@ -19,7 +20,8 @@ class Dumper {
          const OnProgress& progress)
       : client_(std::move(client)), view_(*client_), write_(write), progress_(progress) {}
 
-  void run() {
+  void run(const std::optional<Revision>& revision) {
+    if (revision) api::join(view_, *revision);
     add(HeaderLine{});
     const protocol::Inventory inventory = view_.inventory(/*credentials=*/false);
     for (ExtentIndex index = 0; const Extent& extent : inventory.extents) {
@@ -101,9 +103,9 @@ class Dumper {
 
 }  // namespace
 
-void write_dump(std::shared_ptr<client::Client> client,
+void write_dump(std::shared_ptr<client::Client> client, const std::optional<Revision>& revision,
                 const std::function<void(std::string_view)>& write, const OnProgress& progress) {
-  Dumper(std::move(client), write, progress).run();
+  Dumper(std::move(client), write, progress).run(revision);
 }
 
 }  // namespace strake::dump

@@ -25,9 +25,7 @@ void Worker::work_at_shelf(Duration begin) try {
   }
 } catch (const OutcomeUnknown& doubt) {
   if (doubt.id() == offered_) throw;
-  // The library made this update itself, so no Recording has noted it.
-  world_.record(Attempt{world_.machine, world_.process, begin, world_.now(), doubt.id()});
-  grapevine_.transactions.tell(doubt.id());
+  note_doubt(doubt, begin);
 }
 
 void Worker::work_under_check_out(const Layout::Fixture& fixture) {

@@ -195,6 +195,29 @@ void Recording::drop_file(std::uint64_t name, FileId file) {
   set({Key::Space::file_name, name}, absent);
 }
 
+void Recording::revert(std::uint64_t name, FileId file, const Revision& to,
+                       const std::map<ObjectId, Value>& objects) {
+  const std::optional<FileId> named = this->file(name);
+  std::map<ObjectId, std::pair<Value, Value>> changes;
+  if (named == file) {
+    for (const ObjectId id : scan(file)) changes[id].first = value_of(find(id));
+  }
+  for (const auto& [id, value] : objects) changes[id].second = value;
+  std::erase_if(changes, [](const auto& it) { return it.second.first == it.second.second; });
+  try {
+    const Reverted done = transaction_->revert(name_of(name), to);
+    if (named.value_or(file) != file) complain("a revert took another file's name");
+    if (done.revived + done.rewritten + done.erased != changes.size())
+      complain("a revert miscounted");
+  } catch (const AlreadyExists&) {
+    if (named.value_or(file) == file) complain("a revert found its own name taken");
+    return;
+  }
+  for (const auto& [id, values] : changes) set(key_of(id), values.second);
+  if (!named) set({Key::Space::file_name, name}, value_of(file));
+  if (!named || !changes.empty()) set(key_of(file), objects.size());
+}
+
 ObjectId Recording::create(FileId file, Bytes bytes, std::optional<ObjectId> neighbour) {
   const ObjectId id =
       neighbour ? transaction_->create_near(*neighbour, bytes) : transaction_->create(file, bytes);

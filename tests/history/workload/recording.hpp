@@ -58,6 +58,9 @@ class Recording {
 
   std::optional<FileId> create_file(std::uint64_t name);  // Nothing if the name is taken.
   void drop_file(std::uint64_t name, FileId file);
+  // `objects` are those that the file has in the revision.
+  void revert(std::uint64_t name, FileId file, const Revision& to,
+              const std::map<ObjectId, Value>& objects);
   ObjectId create(FileId file, Bytes bytes, std::optional<ObjectId> neighbour = {});
   ObjectId reserve_and_create(FileId file, Bytes bytes);
   bool revive(const Grave& grave, Bytes bytes);  // False if the object exists.

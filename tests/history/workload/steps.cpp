@@ -184,8 +184,10 @@ ObjectId Steps::new_object(Recording& txn) {
   return txn.create(near.file, bytes, dice_.percent(50) ? std::optional(near.id) : std::nullopt);
 }
 
+std::uint64_t Steps::any_spare_name() { return shape_.files + 1 + dice_.below(spare_file_names); }
+
 void Steps::use_spare_file(Recording& txn) {
-  const std::uint64_t name = shape_.files + 1 + dice_.below(spare_file_names);
+  const std::uint64_t name = any_spare_name();
   if (txn.updating() && dice_.percent(30)) txn.create_file(name);
   const std::optional<FileId> file = txn.file(name);
   if (!file) return;

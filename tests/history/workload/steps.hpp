@@ -20,6 +20,7 @@ struct Shape {
   std::uint32_t claims = 3;     // ... a worker takes a claim,
   std::uint32_t undos = 0;      // ... or makes an edit and undoes it, if all share a Grapevine,
   std::uint32_t shelf = 0;      // ... or uses check-outs, if each process has an account,
+  std::uint32_t revisions = 0;  // ... or revisions, if all are administrators,
   std::uint32_t watches = 2;    // ... or watches for a while,
   std::uint32_t shares = 3;     // ... or shares a snapshot (it joins one twice as often),
   std::uint32_t uploads = 1;    // ... or uploads an object,
@@ -62,6 +63,8 @@ class Steps {
   [[nodiscard]] const Layout::Fixture& first_fixture() const { return layout_.fixtures.front(); }
   [[nodiscard]] const Layout& layout() const { return layout_; }
   void think();
+  // Of a file that comes and goes, and whose objects nothing else refers to.
+  [[nodiscard]] std::uint64_t any_spare_name();
   [[nodiscard]] std::vector<std::byte> fresh_bytes(FileId file);
   [[nodiscard]] std::vector<std::byte> fresh_bytes(FileId file, std::size_t size);
   // The process whose transaction wrote `object`, unless the object is too small to say.

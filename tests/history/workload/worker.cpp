@@ -63,10 +63,12 @@ void Worker::audit(std::span<const TransactionId> ids) {
     steps_.load_layout(txn);
     steps_.read_everything(txn);
   });
+  if (shape_.revisions > 0) audit_revisions();
 }
 
 void Worker::act() {
   if (!steps_.has_layout()) return view([&](Recording& txn) { steps_.load_layout(txn); });
+  if (shape_.revisions > 0 && dice_.percent(shape_.revisions)) return use_revisions(world_.now());
   if (shape_.undos > 0 && dice_.percent(shape_.undos)) return edit_and_undo();
   if (dice_.percent(shape_.claims)) {
     return work_under_claim(dice_.percent(60) ? steps_.first_fixture() : steps_.any_fixture());
@@ -192,6 +194,11 @@ void Worker::upload() {
   });
   view([&](Recording& txn) { txn.read_in_pieces(fixture.id, dice_.scale(10'000, 1'000'000)); });
   update([&](Recording& txn) { txn.write(fixture.id, steps_.fresh_bytes(fixture.file)); });
+}
+
+void Worker::note_doubt(const OutcomeUnknown& doubt, Duration begin) {
+  world_.record(Attempt{world_.machine, world_.process, begin, world_.now(), doubt.id()});
+  grapevine_.transactions.tell(doubt.id());
 }
 
 void Worker::ask(const TransactionId& id) { answer(id, database_.outcome(id)); }

@@ -57,6 +57,18 @@ class Worker {
   void clear_check_outs();
   void break_a_check_out();
   [[nodiscard]] std::vector<CheckOut> own_check_outs();
+  void use_revisions(Duration begin);
+  std::vector<RevisionInfo> list_revisions();
+  void create_revision();
+  void drop_revision(const Revision& revision);
+  void read_revision(const RevisionInfo& info, const Body& body);
+  void compare_revisions(const RevisionInfo& from, const RevisionInfo& to);
+  void compare_with_present(const RevisionInfo& from);
+  void change_spare_file();
+  void revert_spare_file(const RevisionInfo& to);
+  void audit_revisions();
+  // For an update that the library made itself, which no Recording has noted.
+  void note_doubt(const OutcomeUnknown& doubt, Duration begin);
   void upload();
   void note_authors(const News& news, Telling& telling);
   void watch();

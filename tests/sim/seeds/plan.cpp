@@ -160,6 +160,7 @@ Plan draw_plan(Dice& dice, std::uint64_t seed) {
   Dice calls(~Dice(dice).next());  // Seeds that do not use these calls run as they would without.
   if (calls.percent(35)) plan.shape.totals = calls.scale(5, 80);
   if (calls.percent(25)) plan.shape.shelf = calls.scale(10, 70);
+  if (calls.percent(35)) plan.shape.revisions = calls.scale(5, 50);
   if (seed >= first_seed_with_long_keys && seed % 4 == 3) strain_index(dice, plan);
   if (seed >= first_seed_with_long_keys && seed % 8 == 1) make_trees_busy(dice, plan);
   // The shortest round trips are a fraction of the longest, so this makes some clients far.

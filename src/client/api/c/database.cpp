@@ -18,6 +18,15 @@ auto as_body(Call& call, const strake_db& source, strake_body body, void* contex
   };
 }
 
+// Calls `begin` with the token or the revision, if the options have either.
+template <class Begin>
+auto with_state(const strake_view_options* options, Begin begin) {
+  const strake_view_options given = to_options(options);
+  if (given.revision == nullptr) return given.token != nullptr ? begin(given.token) : begin();
+  if (given.token != nullptr) throw Misuse("a view takes a token or a revision, not both");
+  return begin(to_revision(given.revision));
+}
+
 }  // namespace
 
 const char* strake_version() { return STRAKE_VERSION; }
@@ -57,10 +66,9 @@ strake_code strake_status_json(strake_db* db, char** json) {
 strake_code strake_view(strake_db* db, const strake_view_options* options, strake_body body,
                         void* context) {
   return guarded([&](Call& call) {
-    const char* token = to_options(options).token;
     strake_db& source = call.use(db);
     const auto run = as_body(call, source, body, context);
-    return token != nullptr ? source.value.view(run, token) : source.value.view(run);
+    with_state(options, [&](const auto&... state) { source.value.view(run, state...); });
   });
 }
 
@@ -78,9 +86,9 @@ strake_code strake_update(strake_db* db, const strake_update_options* options, s
 
 strake_code strake_begin_view(strake_db* db, const strake_view_options* options, strake_txn** txn) {
   return give(txn, [&](Call& call) {
-    const char* token = to_options(options).token;
     strake_db& source = call.use(db);
-    View view = token != nullptr ? source.value.begin_view(token) : source.value.begin_view();
+    View view = with_state(options,
+                           [&](const auto&... state) { return source.value.begin_view(state...); });
     return open_handle(std::make_unique<strake_txn>(std::move(view)), &source);
   });
 }

@@ -16,6 +16,9 @@ struct Holder : Resource {
   T value;
 };
 
+// Throws Misuse.
+[[nodiscard]] Revision to_revision(const strake_revision* given);
+
 struct Cursor;
 
 // The scans of one transaction, which end no later than it does.

@@ -10,9 +10,9 @@ struct strake::c::Cursor {
   const strake_txn* txn = nullptr;  // These two are handles.
   const strake_scan* handle = nullptr;
   using Entries = std::variant<Scan<Entry>, Scan<Binding<ObjectId>>, Scan<Binding<FileId>>,
-                               Scan<Binding<IndexId>>>;
+                               Scan<Binding<IndexId>>, Scan<Difference>, Scan<KeyDifference>>;
   std::optional<Entries> entries;  // Until the transaction ends.
-  strake_entry entry{};
+  std::variant<strake_entry, strake_difference> entry{};
 };
 
 struct strake_scan : Holder<std::shared_ptr<Cursor>> {
@@ -42,6 +42,35 @@ strake_entry to_entry(const Entry& entry) { return {to_c(entry.id), to_c(entry.b
 template <class Id>
 strake_entry to_entry(const Binding<Id>& binding) {
   return {to_c(binding.id), to_c(bytes_of(binding.key))};
+}
+
+strake_difference to_entry(const Difference& change) {
+  return {.kind = to_c(change.kind), .file = to_c(change.file), .object = to_c(change.object)};
+}
+
+strake_difference to_entry(const KeyDifference& change) {
+  const std::int32_t if_bound_before = change.after != ObjectId{} ? STRAKE_CHANGED : STRAKE_ERASED;
+  return {.kind = change.before != ObjectId{} ? if_bound_before : std::int32_t{STRAKE_CREATED},
+          .key = to_c(bytes_of(change.key)),
+          .before = to_c(change.before),
+          .after = to_c(change.after)};
+}
+
+template <class Wanted>
+strake_code step(strake_scan* scan, const Wanted** entry) {
+  return give(entry, [&](Call& call) {
+    Cursor& cursor = *call.use_even_if_cancelled(scan).value;
+    std::ignore = call.use(cursor.txn);
+    const auto take = [&](auto& entries) -> const Wanted* {
+      if constexpr (std::is_same_v<decltype(to_entry(*entries.next())), Wanted>) {
+        const auto* next = entries.next();
+        return next != nullptr ? &cursor.entry.emplace<Wanted>(to_entry(*next)) : nullptr;
+      } else {
+        throw Misuse("a scan of changes takes strake_scan_next_difference(), and no other does");
+      }
+    };
+    return std::visit(take, cursor.entries.value());
+  });
 }
 
 // `begin` makes a Scan from a View.
@@ -106,13 +135,27 @@ strake_code strake_scan_indexes(strake_txn* txn, const strake_range* range, stra
 }
 
 strake_code strake_scan_next(strake_scan* scan, const strake_entry** entry) {
-  return give(entry, [&](Call& call) {
-    Cursor& cursor = *call.use_even_if_cancelled(scan).value;
-    std::ignore = call.use(cursor.txn);
-    const auto step = [&](auto& entries) {
-      const auto* next = entries.next();
-      return next != nullptr ? &(cursor.entry = to_entry(*next)) : nullptr;
-    };
-    return std::visit(step, cursor.entries.value());
+  return step(scan, entry);
+}
+
+strake_code strake_changes(strake_txn* view, const strake_revision* from, strake_file_id file,
+                           strake_scan** scan) {
+  return open_scan(view, scan, [&](View& to) {
+    return file == 0 ? to.changes(to_revision(from)) : to.changes(to_revision(from), FileId{file});
   });
+}
+
+strake_code strake_changed_keys(strake_txn* view, const strake_revision* from,
+                                strake_index_id index, strake_scan** scan) {
+  return open_scan(view, scan,
+                   [&](View& to) { return to.changed_keys(to_revision(from), IndexId{index}); });
+}
+
+strake_code strake_changed_names(strake_txn* view, const strake_revision* from,
+                                 strake_scan** scan) {
+  return open_scan(view, scan, [&](View& to) { return to.changed_names(to_revision(from)); });
+}
+
+strake_code strake_scan_next_difference(strake_scan* scan, const strake_difference** difference) {
+  return step(scan, difference);
 }

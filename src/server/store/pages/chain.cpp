@@ -83,7 +83,8 @@ std::optional<ObjectSet> Chain::changed_between(CommitNumber after, CommitNumber
   return changed;
 }
 
-std::vector<CommitNumber> Chain::to_store_before(CommitNumber commit, const Snapshots& snapshots) {
+std::vector<CommitNumber> Chain::to_store_before(CommitNumber commit, const Snapshots& snapshots,
+                                                 const RevisionTable& revisions) {
   std::vector<CommitNumber> commits;
   for (std::size_t stored = base_; stored + longest_replay + 1 < versions_.size();) {
     const auto snapshot = snapshots.oldest_from(versions_[stored + longest_replay + 1].commit);
@@ -91,11 +92,16 @@ std::vector<CommitNumber> Chain::to_store_before(CommitNumber commit, const Snap
     stored = index_of(*as_of(*snapshot));
     commits.push_back(versions_[stored].commit);
   }
-  for (const CommitNumber backup : snapshots.backups()) {
-    const Version* seen = backup < commit ? as_of(backup) : nullptr;
-    if (seen == nullptr || seen->stored()) continue;
+  const auto add_seen_by = [&](CommitNumber state) {
+    const Version* seen = state < commit ? as_of(state) : nullptr;
+    if (seen == nullptr || seen->stored()) return;
     const auto place = std::ranges::lower_bound(commits, seen->commit);
     if (place == commits.end() || *place != seen->commit) commits.insert(place, seen->commit);
+  };
+  for (const CommitNumber backup : snapshots.backups()) add_seen_by(backup);
+  for (auto revision = dirty() ? revisions.oldest_from(unfolded().front().commit) : std::nullopt;
+       revision && *revision < commit; revision = revisions.oldest_from(*revision + 1)) {
+    add_seen_by(*revision);
   }
   return commits;
 }
@@ -214,11 +220,16 @@ void Chain::put_back(Version version) {
   recount();
 }
 
+void Chain::take_over(Version& version) {
+  version.kept = false;
+  recount();
+}
+
 void Chain::recount() {
   footprint_ = {};
   for (const Version& version : std::span(versions_).first(base_)) {
     footprint_.old_memory += memory_of(version);
-    footprint_.old_disk += version.location.size();
+    footprint_.old_disk += version.own_location().size();
   }
 }
 

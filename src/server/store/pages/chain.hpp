@@ -4,6 +4,7 @@
 #include "store/log/kept_log.hpp"
 #include "store/pages/image_cache.hpp"
 #include "store/pages/page_file.hpp"
+#include "store/pages/revision_table.hpp"
 #include "store/pages/snapshots.hpp"
 
 namespace strake::storage {
@@ -44,8 +45,10 @@ struct Version {
   CommitNumber keeper = nobody;  // The snapshot whose end will have this version looked at again.
   mutable bool used = false;
   bool in_demand = false;  // Readers came back for it, so its image is kept in place of the base's.
+  bool kept = false;       // KeptImages has this image too, and owns its space.
 
   [[nodiscard]] bool stored() const { return change.place.size == 0; }
+  [[nodiscard]] Location own_location() const { return kept ? Location() : location; }
 };
 
 // What old versions occupy, cached images aside.
@@ -110,9 +113,11 @@ class Chain {
   [[nodiscard]] std::optional<ObjectSet> changed_between(CommitNumber after,
                                                          CommitNumber through) const;
   // The versions that snapshots would be too far from, if the one at `commit` became the base.
-  // A backup's is always too far, since only a stored one can be shelved. Ascending.
+  // A backup's is always too far, since only a stored one can be shelved, and so is a revision's.
+  // Ascending.
   [[nodiscard]] std::vector<CommitNumber> to_store_before(CommitNumber commit,
-                                                          const Snapshots& snapshots);
+                                                          const Snapshots& snapshots,
+                                                          const RevisionTable& revisions);
 
   // Says whether the new version should be built at once, as a milestone or to measure it.
   bool append(CommitNumber commit, Change change, std::size_t growth);
@@ -133,6 +138,8 @@ class Chain {
   // ones.
   [[nodiscard]] std::vector<Version> take_kept_by(std::span<const CommitNumber> keepers);
   void put_back(Version version);
+  // For an old version that was kept: the chain owns its space again.
+  void take_over(Version& version);
 
  private:
   [[nodiscard]] std::size_t index_of(const Version& version) const {

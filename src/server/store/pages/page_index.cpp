@@ -3,12 +3,26 @@
 #include <numeric>
 
 #include "base/containers.hpp"
+#include "base/probe.hpp"
 
 namespace strake::storage {
 namespace {
 
 void adjust(std::atomic<std::uint64_t>& total, std::uint64_t before, std::uint64_t after) {
   if (before != after) total += after - before;
+}
+
+// Calls `each(image, until)` for a page's kept images. No revision from `until` on sees that image.
+template <class Each>
+void for_each_span(const std::vector<KeptImage>& images, CommitNumber base, Each each) {
+  for (std::size_t i = 0; i < images.size(); ++i) {
+    each(images[i], i + 1 < images.size() ? images[i + 1].commit : base);
+  }
+}
+
+Recipe recipe_of(const KeptImage& image) {
+  const Chain alone(image.commit, Location(image.location));
+  return alone.recipe(image.page, alone.base(), Use::no);
 }
 
 }  // namespace
@@ -47,8 +61,9 @@ class PageIndex::Access {
     if (cache_grew_) index_.trim(shard_);
 
     lock_.unlock();
+    for (const std::uint64_t place : unkept_) index_.slabs_.release(Location(place));
     for (const Version& version : dropped_) {
-      index_.slabs_.release(version.location);
+      index_.slabs_.release(version.own_location());
       if (version.change.only_in_log()) index_.log_.release(version.change.place);
     }
   }
@@ -84,6 +99,77 @@ class PageIndex::Access {
     shard_.changed.push_back(id_);
   }
 
+  [[nodiscard]] std::optional<KeptImage> kept(CommitNumber commit) const {
+    auto image = shard_.kept.as_of(id_, commit);
+    return image && image->commit == commit ? std::move(image) : std::nullopt;
+  }
+
+  // Where the version is stored, be it only for a revision.
+  [[nodiscard]] std::optional<Location> location_of(CommitNumber commit) const {
+    if (const Version* version = chain().exactly(commit)) return version->location;
+    const auto image = kept(commit);
+    return image ? std::optional(Location(image->location)) : std::nullopt;
+  }
+
+  // Whether a revision sees a version between the base and the one that `commit` made.
+  [[nodiscard]] bool would_skip_revision(CommitNumber commit) const {
+    return chain().dirty() && index_.revisions_.sees(chain().unfolded().front().commit, commit);
+  }
+
+  // The base is about to give way to the version that `commit` made.
+  void keep_base_if_seen(CommitNumber commit) {
+    Version& base = *chain().exactly(chain().base().commit);
+    if (base.commit == 0 || !index_.revisions_.sees(base.commit, commit)) return;
+    probe<"image kept for a revision">();
+    KeptImage image{id_, base.commit, base.location.bits(), index_.damage_.locations(id_)};
+    std::erase(image.beneath, image.location);
+    for (const std::uint64_t place : image.beneath) index_.slabs_.retain(Location(place));
+    base.kept = true;
+    index_.kept_disk_ += base.location.size();
+    shard_.kept.put(std::move(image));
+  }
+
+  // A kept image has been stored anew. Returns where it was.
+  Location move_kept(KeptImage image, Location to, bool whole, std::span<const Location> layers) {
+    probe<"revision's image moved">();
+    const Location from(std::exchange(image.location, to.bits()));
+    index_.kept_disk_ += to.size() - from.size();
+    if (whole) unkept_ = std::exchange(image.beneath, {});
+    for (const Location layer : layers) {
+      index_.slabs_.retain(layer);
+      image.beneath.push_back(layer.bits());
+    }
+    shard_.kept.put(std::move(image));
+    shard_.changed.push_back(id_);
+    return from;
+  }
+
+  // The image has failed to read. So compaction may store a remnant for it, which rests on its
+  // place.
+  void keep_beneath(KeptImage image) {
+    if (std::ranges::count(image.beneath, image.location) > 0) return;
+    index_.slabs_.retain(Location(image.location));
+    image.beneath.push_back(image.location);
+    shard_.kept.put(std::move(image));
+  }
+
+  void prune_kept() {
+    for_each_span(shard_.kept.of(id_), chain().base().commit,
+                  [&](const KeptImage& image, CommitNumber until) {
+                    if (index_.revisions_.sees(image.commit, until)) return;
+                    probe<"revision's image released">();
+                    shard_.kept.erase(image);
+                    shard_.changed.push_back(id_);
+                    index_.kept_disk_ -= Location(image.location).size();
+                    unkept_.insert(unkept_.end(), image.beneath.begin(), image.beneath.end());
+                    if (Version* version = chain().exactly(image.commit)) {
+                      chain().take_over(*version);
+                    } else {
+                      unkept_.push_back(image.location);
+                    }
+                  });
+  }
+
  private:
   // Returns the memory of the shard's shelves, and the disk of this page's versions there.
   Footprint shelve() {
@@ -91,7 +177,7 @@ class PageIndex::Access {
     if (chain().up_to_base().size() > 1 && index_.snapshots_.has_backups()) {
       for (const Version& version : chain().take_kept_by(index_.snapshots_.backups())) {
         shard_.shelves.put(id_, version);
-        disk += version.location.size();
+        disk += version.own_location().size();
       }
     }
     shard_.shelves.tidy(id_);
@@ -106,6 +192,7 @@ class PageIndex::Access {
   Footprint before_;
   Footprint shelved_before_;
   std::vector<Version> dropped_;
+  std::vector<std::uint64_t> unkept_;  // Places to release.
   bool cache_grew_ = false;
 };
 
@@ -134,12 +221,31 @@ void PageIndex::warm(std::span<const PageId> ids) {
 
 bool PageIndex::append(PageId id, CommitNumber commit, Change change, std::size_t growth) {
   if (commit <= head(id).newest) return false;
+  revisions_.note_change(id, head(id).newest, commit, left_by_change(id));
   return Access(*this, id).chain().append(commit, std::move(change), growth);
+}
+
+std::uint64_t PageIndex::left_by_change(PageId id) const {
+  if (revisions_.empty() || id == revision_orders) return 0;
+  const PageTable::Head known = head(id);
+  return revisions_.sees_head(known.newest) ? known.size_bound() : 0;
+}
+
+// Both have only versions that the page really had, so the later of their answers is right.
+std::optional<KeptImage> PageIndex::kept_instead_of(Chain& chain, PageId id, CommitNumber as_of) {
+  if (as_of >= chain.base().commit) return std::nullopt;
+  const Version* version = chain.as_of(as_of);
+  if (auto image = shard_of(id).kept.as_of(id, as_of)) {
+    return version == nullptr || version->commit < image->commit ? std::move(image) : std::nullopt;
+  }
+  const bool unwritten = version == nullptr && revisions_.oldest_from(as_of) == as_of;
+  return unwritten ? std::optional(KeptImage{id}) : std::nullopt;
 }
 
 CommitNumber PageIndex::version(PageId id, CommitNumber as_of) {
   if (const CommitNumber newest = head(id).newest; newest <= as_of) return newest;
   const Access access(*this, id);
+  if (const auto kept = kept_instead_of(access.chain(), id, as_of)) return kept->commit;
   const Version* version = access.chain().as_of(as_of);
   return version ? version->commit : std::numeric_limits<CommitNumber>::max();
 }
@@ -198,6 +304,7 @@ std::optional<Recipe> PageIndex::recipe(PageId id, CommitNumber as_of, Use use) 
   Shard& shard = shard_of(id);
   std::unique_lock lock(shard.mutex);
   const auto from = [&](Chain& chain) {
+    if (const auto kept = kept_instead_of(chain, id, as_of)) return std::optional(recipe_of(*kept));
     const Version* version = chain.as_of(as_of);
     if (use != Use::no && version == &chain.newest() && version->cached) {
       version->cached->list_in(newest_);
@@ -216,38 +323,44 @@ std::optional<Recipe> PageIndex::recipe(PageId id, CommitNumber as_of, Use use) 
 }
 
 std::vector<CommitNumber> PageIndex::to_store_before(PageId id, CommitNumber commit) {
-  return Access(*this, id).chain().to_store_before(commit, snapshots_);
+  return Access(*this, id).chain().to_store_before(commit, snapshots_, revisions_);
 }
 
 std::vector<Recipe> PageIndex::recipes_in(Slabs::Index slab, std::span<const PageId> ids) {
   std::vector<Recipe> recipes;
+  const auto is_there = [&](Location at) {
+    return at.size() > 0 && at.offset() / slabs_.slab_bytes() == slab;
+  };
   for (const PageId id : ids) {
     const Access access(*this, id);
     for (const Version& version : access.chain().up_to_base()) {
-      const Location at = version.location;
-      if (at.size() > 0 && at.offset() / slabs_.slab_bytes() == slab) {
+      if (is_there(version.own_location())) {
         recipes.push_back(access.chain().recipe(id, version, Use::no));
       }
+    }
+    for (const KeptImage& image : shard_of(id).kept.of(id)) {
+      if (is_there(Location(image.location))) recipes.push_back(recipe_of(image));
     }
   }
   return recipes;
 }
 
 bool PageIndex::holds(const ImageAddress& address) {
-  const Access access(*this, address.id);
-  const Version* version = access.chain().exactly(address.commit);
-  return version != nullptr && version->location == address.location;
+  return Access(*this, address.id).location_of(address.commit) == address.location;
 }
 
 bool PageIndex::in_memory(PageId id) { return Access(*this, id).chain().in_memory(); }
 
 bool PageIndex::note_damage(const Recipe& recipe, const std::string& cause) {
   Access access(*this, recipe.id);
-  const Version* source = access.chain().exactly(recipe.source.commit);
-  if (source == nullptr || source->location != recipe.source.location) return false;
+  const ImageAddress& source = recipe.source;
+  if (access.location_of(source.commit) != source.location) return false;
   const CommitNumber base = access.chain().base().commit;
-  if (source->commit < base && recipe.commit >= base) return false;
-  access.keep_under_remnant(recipe.commit, source->location, cause);
+  if (source.commit < base && recipe.commit >= base) return false;
+  if (access.chain().exactly(source.commit) != nullptr) {
+    access.keep_under_remnant(recipe.commit, source.location, cause);
+  }
+  if (auto kept = access.kept(source.commit)) access.keep_beneath(std::move(*kept));
   return true;
 }
 
@@ -287,12 +400,18 @@ bool PageIndex::place(const Image& image, Location location, bool cache, std::ui
   {
     Access access(*this, image.id);
     Chain& chain = access.chain();
-    accepted = image.page.whole() || mends == damage_.mends();
+    accepted = (image.page.whole() || mends == damage_.mends()) &&
+               !access.would_skip_revision(image.commit);
+    const Location fresh = location;
+    if (auto kept = accepted ? access.kept(image.commit) : std::nullopt) {
+      location = access.move_kept(std::move(*kept), fresh, image.page.whole(), layers);
+    }
     if (Version* version = accepted ? chain.exactly(image.commit) : nullptr) {
+      access.keep_base_if_seen(image.commit);
       for (const Location layer : layers) access.keep_under_remnant(image.commit, layer, {});
       const CommitNumber former_base = chain.base().commit;
       if (version->change.only_in_log()) log_.release(version->change.place);
-      location = chain.store(*version, location);
+      location = chain.store(*version, fresh);
       chain.note_size(image.commit, image.page.size());
       if (version == &chain.base()) {
         access.publish_base();
@@ -309,6 +428,24 @@ bool PageIndex::place(const Image& image, Location location, bool cache, std::ui
 }
 
 void PageIndex::prune(PageId id) { Access(*this, id).prune(); }
+
+bool PageIndex::sweep_kept() {
+  if (revisions_.has_drops()) {
+    unswept_shards_ = shard_count;
+    revisions_.forget_drops();
+  }
+  for (; unswept_shards_ > 0; --unswept_shards_) {
+    Shard& shard = shards_[unswept_shards_ - 1];
+    std::unique_lock lock(shard.mutex);
+    const std::vector<PageId> pages = shard.kept.pages();
+    lock.unlock();
+    if (pages.empty()) continue;
+    for (const PageId id : pages) Access(*this, id).prune_kept();
+    --unswept_shards_;
+    return true;
+  }
+  return false;
+}
 
 std::uint64_t PageIndex::cache_allowance() const {
   return budget_.for_cache(backlog_room_ + old_memory_);
@@ -375,17 +512,49 @@ PageRow PageIndex::row(Shard& shard, PageId id) const {
           table_.location(id).bits()};
 }
 
-void PageIndex::copy_rows(PageId first, std::span<PageRow> rows) {
+void PageIndex::copy_rows(PageId first, std::span<PageRow> rows, std::vector<KeptImage>& kept) {
   Shard& shard = shard_of(first);
   const std::lock_guard lock(shard.mutex);
-  for (PageRow& copy : rows) copy = row(shard, first++);
+  for (PageRow& copy : rows) {
+    if (!shard.kept.empty()) std::ranges::move(shard.kept.of(first), std::back_inserter(kept));
+    copy = row(shard, first++);
+  }
 }
 
 void PageIndex::restore(PageId id, PageRow row) {
   if (row.commit == 0) return;
+  if (KeptImages& kept = shard_of(id).kept; !kept.empty()) {
+    for (const KeptImage& image : kept.of(id)) kept.erase(image);
+  }
   const Location location(row.location);
   table_.set_head(id, PageTable::Head::of(row.commit, false, location.size()));
   table_.set_location(id, location);
+}
+
+// A checkpoint takes the revisions after the rows, so those may have what only a dropped one saw.
+void PageIndex::settle_kept(const std::function<void(Location)>& count) {
+  for (Shard& shard : shards_) {
+    const auto settle = [&](const KeptImage& image, CommitNumber until) {
+      const Location location(image.location);
+      if (!revisions_.note_change(image.page, image.commit, until, location.size())) {
+        shard.kept.erase(image);
+        shard.changed.push_back(image.page);
+        return;
+      }
+      kept_disk_ += location.size();
+      count(location);
+      for (const std::uint64_t place : image.beneath) count(Location(place));
+    };
+    for (const PageId id : shard.kept.pages())
+      for_each_span(shard.kept.of(id), head(id).newest, settle);
+  }
+}
+
+std::vector<Recipe> PageIndex::kept_recipes(PageId id) {
+  std::vector<Recipe> recipes;
+  const std::lock_guard lock(shard_of(id).mutex);
+  for (const KeptImage& image : shard_of(id).kept.of(id)) recipes.push_back(recipe_of(image));
+  return recipes;
 }
 
 }  // namespace strake::storage

@@ -4,6 +4,7 @@
 #include "store/pages/aside.hpp"
 #include "store/pages/chain.hpp"
 #include "store/pages/damage.hpp"
+#include "store/pages/kept_images.hpp"
 #include "store/pages/memory_budget.hpp"
 #include "store/pages/page_table.hpp"
 #include "store/pages/shelves.hpp"
@@ -57,6 +58,8 @@ class PageIndex {
   [[nodiscard]] std::vector<CommitNumber> to_store_before(PageId id, CommitNumber commit);
   // For the versions of these pages that are stored in a slab.
   [[nodiscard]] std::vector<Recipe> recipes_in(Slabs::Index slab, std::span<const PageId> ids);
+  // For the images that the page keeps for revisions.
+  [[nodiscard]] std::vector<Recipe> kept_recipes(PageId id);
   // Whether a version is stored at this address.
   [[nodiscard]] bool holds(const ImageAddress& address);
 
@@ -65,6 +68,10 @@ class PageIndex {
   [[nodiscard]] Damage& damage() { return damage_; }
   [[nodiscard]] const Damage& damage() const { return damage_; }
   [[nodiscard]] Aside& aside() { return aside_; }
+  [[nodiscard]] RevisionTable& revisions() { return revisions_; }
+  [[nodiscard]] const RevisionTable& revisions() const { return revisions_; }
+  // About what a change to the page would now leave behind for revisions. It takes no mutex.
+  [[nodiscard]] std::uint64_t left_by_change(PageId id) const;
   // Keeps the place of the recipe's source, and adds it to the damage unless only snapshots see it.
   // Fails if it has moved.
   [[nodiscard]] bool note_damage(const Recipe& recipe, const std::string& cause);
@@ -77,11 +84,20 @@ class PageIndex {
   // Takes over a stored copy of a version. If that is unfolded, it becomes the base.
   // `mends` is the damage's count from before the image was built. If that has changed, a remnant
   // is refused, since it could take the place of the page that was mended. The `layers` that a
-  // remnant rests on are kept as a damaged image is, and the caller still releases them.
+  // remnant rests on are kept as a damaged image is, and the caller still releases them. It is also
+  // refused if the base would skip a version that a revision sees: see to_store_before().
   [[nodiscard]] bool place(const Image& image, Location location, bool cache, std::uint64_t mends,
                            std::span<const Location> layers);
   // Drops the page's old versions that no snapshot needs any more.
   void prune(PageId id);
+  // Lets go of some of the images that only dropped revisions saw, and says whether there were any
+  // to look at. For one thread at a time.
+  bool sweep_kept();
+  // The most that this may yet free.
+  [[nodiscard]] std::uint64_t unswept_bytes() const {
+    return revisions_.has_drops() || unswept_shards_ > 0 ? kept_disk_.load() : 0;
+  }
+  [[nodiscard]] std::uint64_t kept_bytes() const { return kept_disk_; }
   // Shares memory out anew, given the heap's size if that is known, and trims the cache to suit.
   // The cache keeps out of the room that the backlog has or may take.
   void balance_memory(std::uint64_t backlog_bytes, std::uint64_t backlog_limit,
@@ -90,10 +106,13 @@ class PageIndex {
   // The pages whose rows have changed since the last call, in no order.
   [[nodiscard]] std::vector<PageId> take_changed();
   [[nodiscard]] std::vector<ExtentIndex> written_extents() const;
-  // Fills `rows` for consecutive pages of one extent.
-  void copy_rows(PageId first, std::span<PageRow> rows);
-  // During recovery, before any other call.
+  // Fills `rows` for consecutive pages of one extent, and adds their kept images to `kept`.
+  void copy_rows(PageId first, std::span<PageRow> rows, std::vector<KeptImage>& kept);
+  // During recovery, before any other call. A page's kept images follow each of its rows.
   void restore(PageId id, PageRow row);
+  void restore(KeptImage image) { shard_of(image.page).kept.put(std::move(image)); }
+  // Once those and the revisions are restored. Calls `count` for each place that is still kept.
+  void settle_kept(const std::function<void(Location)>& count);
   [[nodiscard]] Location restored_location(PageId id) const { return table_.location(id); }
 
   [[nodiscard]] Footprint footprint() const { return {old_memory_, old_disk_}; }
@@ -113,6 +132,7 @@ class PageIndex {
     ImageCache cache;  // Outlives the chains, which own its entries.
     boost::unordered_flat_map<PageId, Chain> chains;
     Shelves shelves;  // What a chain has there is in it only during an Access.
+    KeptImages kept;
     std::vector<PageId> changed;
     std::int64_t extra_allowance = 0;  // Beyond an equal share. They sum to zero.
   };
@@ -123,6 +143,9 @@ class PageIndex {
   [[nodiscard]] std::int64_t shards_in_use() const;
   void trim(Shard& shard);
   [[nodiscard]] KeptVersion keep_newest(PageId id);
+  // What the state at `as_of` sees, if that is a revision's and the chain lacks it.
+  [[nodiscard]] std::optional<KeptImage> kept_instead_of(Chain& chain, PageId id,
+                                                         CommitNumber as_of);
 
   MemoryBudget budget_;
   Snapshots& snapshots_;
@@ -130,6 +153,7 @@ class PageIndex {
   KeptLog& log_;
   Damage damage_{slabs_};
   Aside aside_{slabs_, [this](PageId id) { return keep_newest(id); }};
+  RevisionTable revisions_;
   PageTable table_;
   NewestImages newest_;  // Outlives the shards.
   std::array<Shard, shard_count> shards_;
@@ -138,6 +162,8 @@ class PageIndex {
   std::atomic<std::uint64_t> old_disk_ = 0;
   std::atomic<std::uint64_t> shelved_memory_ = 0;
   std::atomic<std::uint64_t> shelved_disk_ = 0;
+  std::atomic<std::uint64_t> kept_disk_ = 0;
+  std::atomic<std::size_t> unswept_shards_ = 0;
 };
 
 }  // namespace strake::storage

@@ -18,7 +18,7 @@ void Shelves::put(PageId id, const Version& version) {
   Shelf& shelf = found->second;
   check(!shelf.taken[id % extent_pages], "a snapshot sees one version of a page");
   shelf.taken.set(id % extent_pages);
-  shelf.rows[id % extent_pages] = {version.commit, version.location};
+  shelf.rows[id % extent_pages] = {version.commit, version.kept, version.location};
 }
 
 std::uint64_t Shelves::take(PageId id, Chain& chain) {
@@ -26,10 +26,12 @@ std::uint64_t Shelves::take(PageId id, Chain& chain) {
   for (auto [next, end] = shelves_.equal_range(extent_of(id)); next != end; ++next) {
     Shelf& shelf = next->second;
     if (!shelf.taken[id % extent_pages]) continue;
-    const auto [commit, location] = shelf.rows[id % extent_pages];
-    chain.put_back({.commit = commit, .location = location, .keeper = shelf.keeper});
+    const Shelf::Row row = shelf.rows[id % extent_pages];
+    Version version{
+        .commit = row.commit, .location = row.location, .keeper = shelf.keeper, .kept = row.kept};
+    disk += version.own_location().size();
+    chain.put_back(std::move(version));
     shelf.taken.reset(id % extent_pages);
-    disk += location.size();
   }
   return disk;
 }

@@ -24,7 +24,8 @@ class Shelves {
  private:
   struct Shelf {
     struct Row {
-      CommitNumber commit = 0;
+      CommitNumber commit : 63 = 0;
+      bool kept : 1 = false;
       Location location;
     };
 

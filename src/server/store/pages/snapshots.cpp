@@ -14,9 +14,11 @@ struct Snapshot::Pin : std::enable_shared_from_this<Pin> {
       : owner(std::move(snapshots)), commit(pinned) {}
   Pin(const Pin&) = delete;
   Pin& operator=(const Pin&) = delete;
-  ~Pin() { owner->unpin(commit); }
+  ~Pin() {
+    if (owner) owner->unpin(commit);
+  }
 
-  const std::shared_ptr<storage::Snapshots> owner;
+  const std::shared_ptr<storage::Snapshots> owner;  // Null for a revision.
   const CommitNumber commit;
   std::atomic<bool> expired = false;
 };
@@ -46,6 +48,7 @@ class storage::Snapshots::BackupHold {
 };
 
 Snapshot Snapshot::for_backup() const {
+  if (!pin_->owner) return *this;
   const auto hold = std::make_shared<storage::Snapshots::BackupHold>(pin_->shared_from_this());
   return {commit_, {hold, pin_.get()}};
 }
@@ -67,6 +70,12 @@ Snapshot Snapshots::pin(CommitNumber commit) {
   live_.emplace_hint(live_.end(), commit, Live{pin.get()});
   return {commit, std::move(pin)};
 }
+
+Snapshot Snapshots::of_revision(CommitNumber commit) {
+  return {commit, std::make_shared<Snapshot::Pin>(nullptr, commit)};
+}
+
+void Snapshots::end_revision(const Snapshot& state) { state.pin_->expired = true; }
 
 std::optional<CommitNumber> Snapshots::newest_before(CommitNumber commit) const {
   const std::lock_guard lock(mutex_);

@@ -15,6 +15,10 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
  public:
   // Pins a state that is later than all before it.
   [[nodiscard]] Snapshot pin(CommitNumber commit);
+  // A revision's state is not listed here, since KeptImages has its versions. It expires only when
+  // the second is called.
+  [[nodiscard]] static Snapshot of_revision(CommitNumber commit);
+  static void end_revision(const Snapshot& state);
 
   [[nodiscard]] std::optional<CommitNumber> newest_before(CommitNumber commit) const;
   [[nodiscard]] std::optional<CommitNumber> oldest_from(CommitNumber commit) const;

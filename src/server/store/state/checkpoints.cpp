@@ -50,6 +50,10 @@ CommitNumber Checkpoints::load() {
         for (const SharedAccountRecord& record : records) ledger_.accounts().restore(*record);
       },
       [&](const AsideImages& list) { index_.aside().restore(list); },
+      [&](std::vector<KeptImage> images) {
+        for (KeptImage& image : images) index_.restore(std::move(image));
+      },
+      [&](SavedRevisions saved) { index_.revisions().restore(std::move(saved)); },
       [&]<class Record>(const std::vector<Record>& records) {
         for (const Record& record : records) ledger_.add(record);
       }};
@@ -75,6 +79,7 @@ CommitNumber Checkpoints::load() {
   for (const AsideImage& image : index_.aside().list().images) {
     for (const std::uint64_t place : image.version.places) file_.restore(Location(place));
   }
+  index_.settle_kept([&](Location place) { file_.restore(place); });
   file_.slabs().finish_restoring();
   return newest;
 }
@@ -229,7 +234,8 @@ bool Checkpoints::lodge_receipts(std::uint64_t least, std::uint64_t most, const 
 
 std::uint64_t Checkpoints::whole_size() const {
   const std::uint64_t entries = index_.table_extents() * extent_bytes + ledger_.encoded_bytes() +
-                                index_.damage().encoded_bytes() + index_.aside().encoded_bytes();
+                                index_.damage().encoded_bytes() + index_.aside().encoded_bytes() +
+                                index_.revisions().encoded_bytes();
   return round_up(entries + entries / 128) + block_size;  // With the frames' headers and padding.
 }
 
@@ -302,14 +308,17 @@ void Checkpoints::add_pages(JournalWriter& journal, std::span<const PageRun> run
   std::vector<std::byte> bytes;
   const auto append = [&](Bytes more) { bytes.insert(bytes.end(), more.begin(), more.end()); };
   std::array<PageRow, extent_pages> all_rows;
+  std::vector<KeptImage> kept;
   for (const PageRun& run : runs) {
     const auto rows = std::span(all_rows).first(run.count);
-    index_.copy_rows(run.first, rows);
+    index_.copy_rows(run.first, rows, kept);
     append(std::as_bytes(std::span(&run, 1)));
     append(std::as_bytes(rows));
-    if (bytes.size() >= rows_per_entry * sizeof(PageRow) || &run == &runs.back()) {
+    if (bytes.size() >= rows_per_entry * sizeof(PageRow) || kept.size() >= rows_per_entry ||
+        &run == &runs.back()) {
       journal.add(PageRuns{Buffer::copy(bytes)});
       bytes.clear();
+      if (!kept.empty()) journal.add(std::exchange(kept, {}));
     }
   }
 }
@@ -324,6 +333,10 @@ bool Checkpoints::finish(JournalWriter& journal, Root& root, CommitNumber receip
 
   journal.add(index_.damage().for_checkpoint());
   if (AsideImages aside = index_.aside().list(); aside.through != 0) journal.add(std::move(aside));
+  SavedRevisions revisions = index_.revisions().save();
+  const CommitNumber revised = revisions.through;
+  if (revised != (root.journal_bytes == 0 ? 0 : revisions_through_))
+    journal.add(std::move(revisions));
 
   const Receipts& receipts = ledger_.receipts();
   journal.add(ReceiptFiles{receipts.files(), receipts.filed_through()});
@@ -338,6 +351,7 @@ bool Checkpoints::finish(JournalWriter& journal, Root& root, CommitNumber receip
   if (!length) return false;
   root.journal_bytes = *length;
   receipts_through_ = through;
+  revisions_through_ = revised;
   epochs_ = epochs.size();
   return true;
 }

@@ -86,6 +86,7 @@ class Checkpoints {
   std::map<ExtentIndex, Extent> changed_extents_;
   std::vector<Slabs::Index> dead_slabs_;
   CommitNumber receipts_through_ = 0;
+  CommitNumber revisions_through_ = 0;
   std::size_t epochs_ = 0;
 
   std::atomic<bool> lodges_ = false;

@@ -19,12 +19,12 @@ struct ReceiptFiles {
   CommitNumber through = 0;
 };
 
-// Type 7 is for a cluster's term, and 9 to 11 are for later uses.
+// Type 7 is for a cluster's term, and 9 is for a later use.
 using JournalEntry =
     std::variant<PageRuns, std::vector<ExtentRecord>, std::vector<EpochRecord>,
                  std::vector<SessionRecord>, std::vector<Receipt>, ReceiptFiles,
                  std::vector<DamagedImage>, ReservedType, std::vector<SharedAccountRecord>,
-                 ReservedType, ReservedType, ReservedType, AsideImages>;
+                 ReservedType, std::vector<KeptImage>, SavedRevisions, AsideImages>;
 
 [[nodiscard]] std::string journal_name(std::uint64_t number);
 // Keeps room for the next journal. What it holds is of no account.

@@ -1,0 +1,52 @@
+#include "native/revisions.hpp"
+
+#include "native/convert.hpp"
+
+namespace strake::python {
+namespace {
+
+py::object from_revision(const Revision& revision) {
+  return invoke(value_class("Revision"), to_str(revision.name), revision.id);
+}
+
+py::object create_revision(Handle<Database>& self, const Text& name) {
+  return from_revision(
+      self.share([&](Database& database) { return database.create_revision(name.text); }));
+}
+
+void drop_revision(Handle<Database>& self, py::handle which) {
+  const Revision revision = to_revision(which);
+  self.share([&](Database& database) { database.drop_revision(revision); });
+}
+
+py::list list_revisions(Handle<Database>& self) {
+  const py::object type = value_class("RevisionInfo");
+  py::list all;
+  for (const RevisionInfo& it : self.share(std::mem_fn(&Database::revisions))) {
+    all.append(invoke(type, from_revision(it.revision), it.commit,
+                      std::chrono::duration<double>(it.created.time_since_epoch()).count(),
+                      to_str(it.account, "replace"), it.bytes, it.own_bytes));
+  }
+  return all;
+}
+
+}  // namespace
+
+Revision to_revision(py::handle value) {
+  const py::object type = value_class("Revision");
+  if (PyObject_TypeCheck(value.ptr(), reinterpret_cast<PyTypeObject*>(type.ptr())) == 0) {
+    return {to_text(value)};
+  }
+  const auto fields = to_items(value);
+  return {to_text(fields[0]),
+          static_cast<std::uint32_t>(to_number(fields[1], UINT32_MAX, "a revision's id"))};
+}
+
+void define_revisions(py::class_<Handle<Database>, std::shared_ptr<Handle<Database>>>& type) {
+  using namespace py::literals;
+  type.def("create_revision", create_revision, "name"_a)
+      .def("drop_revision", drop_revision, "revision"_a)
+      .def("revisions", list_revisions);
+}
+
+}  // namespace strake::python

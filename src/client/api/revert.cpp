@@ -1,0 +1,165 @@
+// Transaction::revert().
+#include <fmt/format.h>
+#include <strake/transaction.hpp>
+
+#include "api/catalogue.hpp"
+#include "api/revisions.hpp"
+#include "api/staging.hpp"
+#include "engine/page_scan.hpp"
+
+namespace strake {
+namespace {
+
+constexpr std::uint64_t reverted_part_bytes = 32 * limits::mib;
+constexpr std::size_t reverted_piece_bytes = 4 * limits::mib;
+// It keeps the chunks of this many bytes of large objects at once.
+constexpr std::uint64_t most_prefetched_bytes = 16 * limits::mib;
+
+// Writes into an update what differs between a revision and the present. It reads the present
+// through a view, which begins once the update has locked the file, and so shows what that must
+// see.
+class Reverter {
+ public:
+  Reverter(api::Attempt::Open& update, client::Work& old, client::Work& now,
+           std::optional<ObjectId> part_after)
+      : update_(update), old_(old), now_(now), part_after_(part_after) {}
+
+  // The views know nothing of `own`, which the update has written itself.
+  Reverted run(FileId file, std::vector<ObjectId> own) {
+    const ObjectId after = part_after_.value_or(ObjectId{});
+    api::DifferenceStream stream(old_, now_, file, page_of(after));
+    for (bool more = true; more && !done_.stopped_after;) {
+      std::vector<ObjectId> ids;
+      for (const Difference& difference : stream.next_batch()) ids.push_back(difference.object);
+      more = !ids.empty();
+      const auto later = more ? std::ranges::upper_bound(own, ids.back()) : own.end();
+      std::vector<ObjectId> all;
+      std::set_union(ids.begin(), ids.end(), own.begin(), later, std::back_inserter(all));
+      own.erase(own.begin(), later);
+      revert_batch({std::ranges::upper_bound(all, after), all.end()});
+    }
+    return done_;
+  }
+
+ private:
+  void revert_batch(std::span<const ObjectId> ids) {
+    if (ids.empty()) return;
+    update_.work.prefetch(ids);
+    while (!ids.empty()) {
+      const std::size_t count = prefetch_some(ids);
+      for (const ObjectId id : ids.first(count)) {
+        revert(id);
+        if (!part_after_ || bytes_ < reverted_part_bytes) continue;
+        done_.stopped_after = id;
+        return;
+      }
+      ids = ids.subspan(count);
+      old_.release();
+    }
+  }
+
+  // Fetches the old bytes of the first few, and says of how many.
+  std::size_t prefetch_some(std::span<const ObjectId> ids) {
+    old_.prefetch(ids);
+    std::vector<ObjectId> to_compare;
+    std::size_t count = 0;
+    for (std::uint64_t bytes = 0; count < ids.size() && bytes < most_prefetched_bytes; ++count) {
+      const auto object = old_.find(ids[count]);
+      if (!object || object->kind != Kind::stub) continue;
+      const std::uint64_t size = api::Chunks::size_of(object->bytes);
+      bytes += size;
+      if (update_.objects.find(ids[count]) && update_.objects.size(ids[count]) == size) {
+        to_compare.push_back(ids[count]);
+      }
+    }
+    api::Objects(old_).prefetch(ids.first(count));
+    update_.objects.prefetch(to_compare);
+    return count;
+  }
+
+  void revert(ObjectId id) {
+    const std::optional<Object> was = old_.find(id);
+    const std::optional<Object> is = update_.objects.find(id);
+    bytes_ += limits::page / 64;  // Even an erase takes a lock, and some memory.
+    if (!was) {
+      if (is) update_.objects.erase(id, *is);
+      done_.erased += is ? 1 : 0;
+      return;
+    }
+    if (is && has_same_bytes(id)) return;
+    ++(is ? done_.rewritten : done_.revived);
+    if (!is) update_.work.adopt(id);
+    if (was->kind == Kind::plain) {
+      bytes_ += was->bytes.size();
+      return update_.objects.put(id, is, was->bytes);
+    }
+    const api::Chunks chunks(old_, was->bytes);
+    const auto upload = std::make_shared<api::Staging>(update_.client);
+    for (std::vector<std::byte> piece; upload->size() < chunks.size(); upload->append(piece)) {
+      piece.resize(std::min<std::uint64_t>(chunks.size() - upload->size(), reverted_piece_bytes));
+      chunks.read(upload->size(), piece);
+    }
+    bytes_ += chunks.size();
+    upload->publish(update_, id, is);
+  }
+
+  // A large object may have been written and still be the same, as after an earlier revert.
+  bool has_same_bytes(ObjectId id) {
+    api::Objects old(old_);
+    const std::uint64_t size = old.size(id);
+    if (update_.objects.size(id) != size) return false;
+    for (std::uint64_t at = 0; at < size; at += one_.size()) {
+      one_.resize(std::min<std::uint64_t>(size - at, reverted_piece_bytes));
+      other_.resize(one_.size());
+      std::ignore = old.read_range(id, at, one_);
+      std::ignore = update_.objects.read_range(id, at, other_);
+      if (one_ != other_) return false;
+    }
+    return true;
+  }
+
+  api::Attempt::Open& update_;
+  client::Work& old_;
+  client::Work& now_;
+  std::optional<ObjectId> part_after_;
+  Reverted done_;
+  std::uint64_t bytes_ = 0;
+  std::vector<std::byte> one_;
+  std::vector<std::byte> other_;
+};
+
+void bring_file_back(api::Attempt::Open& update, std::string_view name, tree::Value file) {
+  const auto present = api::find_key(update, api::roots::files, name);
+  if (present == file) return;
+  if (present) {
+    throw AlreadyExists(fmt::format(
+        "the file {} was dropped, and a new one has its name: drop that first", api::quoted(name)));
+  }
+  api::assign_key(update, api::roots::files, name, file);
+  api::assign_key(update, api::roots::file_ids, api::key_of(file), 0);
+}
+
+}  // namespace
+
+Reverted Transaction::revert(std::string_view file, const Revision& to,
+                             std::optional<ObjectId> part_after) & {
+  api::check_key(file);
+  return attempt().change([&](api::Attempt::Open& update) {
+    client::Work old(*update.client);
+    api::join(old, to);
+    const auto number = tree::Tree(old, api::roots::files).find(file);
+    if (!number) {
+      throw NotFound(
+          fmt::format("revision {} has no file {}", api::quoted(to.name), api::quoted(file)), {});
+    }
+    bring_file_back(update, file, *number);
+    const auto id = static_cast<FileId>(*number);
+    std::vector<ObjectId> own = client::PageScan::lock(update.work, id);
+    client::Work now(*update.client);
+    const Reverted done = Reverter(update, old, now, part_after).run(id, std::move(own));
+    update.work.check_writable();  // Otherwise it has lost the lock, and `now` was another state.
+    return done;
+  });
+}
+
+}  // namespace strake

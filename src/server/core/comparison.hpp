@@ -1,0 +1,25 @@
+#pragma once
+#include "protocol/revisions.hpp"
+#include "store/store.hpp"
+
+namespace strake::core {
+
+// One step of comparing two states.
+struct Comparison {
+  struct Stretch {
+    PageRun pages;
+    FileId file{};
+  };
+
+  Snapshot from;
+  Snapshot to;
+  decltype(protocol::Compare::what) what;
+  std::vector<Stretch> stretches;  // Ascending.
+  std::optional<PageId> next;      // Where any others begin.
+};
+
+// It reads only the pages that were written between the two, and stops early if there is much to
+// read or to tell. It waits for the disk, so it is for a Chore. Throws as Store::read() does.
+[[nodiscard]] protocol::Differences compare(Store& store, const Comparison& comparison);
+
+}  // namespace strake::core

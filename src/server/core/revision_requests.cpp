@@ -1,0 +1,85 @@
+#include "core/revision_requests.hpp"
+
+#include <ranges>
+
+#include "core/comparison.hpp"
+
+namespace strake::core {
+namespace {
+
+// How many extents one request looks at.
+constexpr std::size_t extents_per_comparison = 4096;
+
+class RevisionRequests : private Exchange {
+ public:
+  explicit RevisionRequests(const Exchange& exchange) : Exchange(exchange) {}
+
+  void operator()(protocol::ListRevisions /*list*/) {
+    core.sessions.reply_to_inquiry(
+        asker, [visible = visible()](Store& store, Premises* /*unused*/) {
+          protocol::Revisions list{store.revisions().all};
+          std::erase_if(list.all, [&](const RevisionInfo& info) { return info.commit > visible; });
+          return list;
+        });
+  }
+
+  void operator()(const protocol::JoinRevision& join) {
+    require_new(join.key);
+    require(join.revision.name.size() <= limits::revision_name, "a revision's name is too long");
+    const auto revision = core.store.open_revision(join.revision);
+    if (!revision || revision->state.commit() > visible())
+      return reply(no_such_revision(join.revision));
+    session.mailbox().open_view(join.key, revision->state, now);
+    reply(protocol::Joined{revision->state.commit(), revision->id});
+  }
+
+  void operator()(const protocol::Compare& request) {
+    const auto from = session.mailbox().view(request.from);
+    const auto to = session.mailbox().view(request.to);
+    if (!from || !to) {
+      return reply(Failure{Cause::snapshot_expired, "a view that was being compared has ended"});
+    }
+    Comparison comparison{*from, *to, request.what};
+    const auto* objects = std::get_if<protocol::Compare::Objects>(&request.what);
+    std::optional<FileId> file = objects != nullptr ? objects->file : std::nullopt;
+    require(!file || !is_system(*file), "it compares the library's own objects");
+    if (std::holds_alternative<protocol::Compare::Keys>(request.what)) file = tree_file;
+    if (!file) {
+      const auto count = static_cast<ExtentIndex>(core.space.all().size());
+      add_stretches(std::views::iota(ExtentIndex{0}, count), request.first, comparison);
+    } else if (core.space.exists(*file)) {
+      add_stretches(core.space.extents_of(*file), request.first, comparison);
+    }
+    core.sessions.reply_with(
+        asker, [comparison = std::move(comparison)](Store& store, Premises* /*unused*/) {
+          return compare(store, comparison);
+        });
+  }
+
+ private:
+  // The store has a new revision a little before clients may hear of its commit (N1).
+  [[nodiscard]] CommitNumber visible() const { return core.publisher.witness().commit; }
+
+  template <class Extents>
+  void add_stretches(const Extents& extents, PageId first, Comparison& comparison) const {
+    const bool only_users = std::holds_alternative<protocol::Compare::Objects>(comparison.what);
+    auto next = std::ranges::lower_bound(extents, extent_of(first));
+    for (std::size_t left = extents_per_comparison; next != extents.end() && left > 0;
+         ++next, --left) {
+      const Extent& extent = core.space[*next];
+      const PageId begin = std::max(first, *next * extent_pages);
+      const PageId skipped = begin % extent_pages;
+      if (skipped >= extent.pages || (only_users && is_system(extent.file))) continue;
+      comparison.stretches.push_back({{begin, extent.pages - skipped}, extent.file});
+    }
+    if (next != extents.end()) comparison.next = *next * extent_pages;
+  }
+};
+
+}  // namespace
+
+void answer(const Exchange& exchange, const protocol::RevisionRequest& request) {
+  std::visit(RevisionRequests(exchange), request);
+}
+
+}  // namespace strake::core
