@@ -14,6 +14,7 @@
 #include "bench/check/ship.hpp"
 #include "bench/floor/floor.hpp"
 #include "bench/hot/hot.hpp"
+#include "bench/library/cold.hpp"
 #include "bench/library/ship_target.hpp"
 #include "bench/library/vessel.hpp"
 #include "bench/library/vessel_target.hpp"
@@ -60,6 +61,12 @@ void print_timing(const Timing& timing, bool json) {
     for (const auto& [figure, value] : figures) fmt::print("    {:<44}{:>11.6g}\n", figure, value);
   }
   std::fflush(stdout);
+}
+
+void print_loaded(std::uint64_t objects, const char* what, Clock::time_point began) {
+  const double seconds = seconds_in(Clock::now() - began);
+  fmt::print("loaded {} {} in {:.2f} s ({:.0f} objects/s)\n", objects, what, seconds,
+             static_cast<double>(objects) / seconds);
 }
 
 class Program {
@@ -116,17 +123,25 @@ class Program {
     add_objects(command);
     command.add_option("--connections", connections_, "How many load at once")
         ->check(CLI::Range(1, 256));
-    command.callback([this] {
-      const Shape shape(objects_);
-      const auto began = Clock::now();
-      if (!system().load(placement_.url, model_of(workload_.profile), shape, connections_)) {
-        fmt::print("the model of {} objects is already loaded\n", shape.objects());
-        return;
-      }
-      const double seconds = seconds_in(Clock::now() - began);
-      fmt::print("loaded {} objects in {:.2f} s ({:.0f} objects/s)\n", shape.objects(), seconds,
-                 static_cast<double>(shape.objects()) / seconds);
-    });
+    command.add_option("--cold", cold_objects_, "Empty objects to keep beside it, 40 to a page")
+        ->check(CLI::Range(std::uint64_t{0}, 10 * largest_model));
+    command.callback([this] { load(); });
+  }
+
+  void load() {
+    if (cold_objects_ > 0 && &system() != &systems_.back()) {
+      throw CLI::ValidationError("--cold", "it is only for Strake");
+    }
+    const Shape shape(objects_);
+    auto began = Clock::now();
+    if (system().load(placement_.url, model_of(workload_.profile), shape, connections_)) {
+      print_loaded(shape.objects(), "objects", began);
+    } else {
+      fmt::print("the model of {} objects is already loaded\n", shape.objects());
+    }
+    if (cold_objects_ == 0) return;
+    began = Clock::now();
+    print_loaded(load_cold(placement_.url, cold_objects_, connections_), "cold objects", began);
   }
 
   void add_run() {
@@ -321,6 +336,7 @@ class Program {
   Placement placement_;
   std::pair<std::uint32_t, std::uint32_t> part_{0, 1};
   std::uint64_t objects_ = standard_model;
+  std::uint64_t cold_objects_ = 0;
   std::size_t connections_ = 8;
   HotOptions hot_;
   PathOptions paths_;

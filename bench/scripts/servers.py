@@ -35,7 +35,7 @@ def serving(command, cores, log, ready, stop=signal.SIGTERM, **popen):
             time.sleep(0.05)
         yield found, server.pid
     finally:
-        if server.poll() is not None:
+        if server.poll() not in (None, -stop):
             print(f"{command[0]} ended with {server.returncode}:\n{log.read_text()[-2000:]}")
         server.send_signal(stop)
         try:
@@ -46,13 +46,13 @@ def serving(command, cores, log, ready, stop=signal.SIGTERM, **popen):
 
 
 @contextlib.contextmanager
-def strake(options, folder, **popen):
+def strake(options, folder, port=0, **popen):
     program = options.build / "bin/strake"
     database = folder / "database"
     if not database.exists():
         subprocess.run([program, "init", database], check=True, capture_output=True)
-    command = [program, "serve", database, "--listen", "127.0.0.1:0", "--memory", options.memory]
-    command += options.serve_options.split()
+    command = [program, "serve", database, "--listen", f"127.0.0.1:{port}"]
+    command += ["--memory", options.memory, *options.serve_options.split()]
     ready = r"ready.*?(127\.0\.0\.1:\d+)"
     with serving(command, options.server_cores, folder / "log", ready, **popen) as (found, pid):
         url = [program, "url", database, "--address", found[1]]

@@ -140,6 +140,22 @@ TEST_F(Program, LoadsOnlyOnce) {
   EXPECT_THAT(other.err, HasSubstr("already has a model of 20000"));
 }
 
+TEST_F(Program, LoadsColdObjectsFortyToAPageAndOnlyThoseThatAreMissing) {
+  for (const std::string objects : {"80000", "160000"}) {
+    EXPECT_THAT(test::run(command("load --objects 20000 --cold " + objects)).out,
+                HasSubstr("loaded 80000 cold objects"));
+  }
+  const auto pages = Database::connect(server.url()).view([](View& view) {
+    std::map<std::uint64_t, int> objects;
+    for (const Entry& entry : view.scan(view.file("cold/1").value())) {
+      ++objects[static_cast<std::uint64_t>(entry.id) >> 32];
+    }
+    return objects;
+  });
+  EXPECT_EQ(pages.size(), 2000);
+  EXPECT_THAT(pages, testing::Each(testing::Pair(testing::_, 40)));
+}
+
 TEST_F(Program, GetsTheRightAnswersOnEveryPath) {
   // The thread sanitizer makes this 25 s of work for the processor, which other tests share.
   const test::Process paths(command("paths --quick"));

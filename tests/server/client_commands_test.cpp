@@ -158,6 +158,10 @@ TEST(Usage, MistakesAreNamed) {
     EXPECT_THAT(run_strake({"serve", folder.path(), "--memory", memory}),
                 fails(misuse, "--memory"));
   }
+  for (const char* days : {"often", "0", "nan", "366"}) {
+    EXPECT_THAT(run_strake({"serve", folder.path(), "--scrub-days", days}),
+                fails(misuse, "--scrub-days"));
+  }
   EXPECT_THAT(run_strake({"serve", folder.path(), "--listen", "127.0.0.1:70000"}),
               fails(misuse, "port"));
 }

@@ -95,6 +95,7 @@ Json describe(const StoreStatus& store) {
           {"live_bytes", store.live_bytes},
           {"disk_bytes", store.disk_bytes},
           {"old_version_bytes", store.old_version_bytes},
+          {"scrubbed_pages", store.scrubbed_pages},
           {"revisions", store.revisions},
           {"revision_bytes", store.revision_bytes},
           {"revision_limit_bytes", store.revision_limit},

@@ -216,13 +216,22 @@ bool RecordReader::skip_damage() {
 
 std::optional<Bytes> RecordReader::bytes_at(std::uint64_t offset, std::size_t size) {
   if (offset + size <= size_) {
-    buffer_.resize(std::max(buffer_.size(), size));
-    const auto into = std::span(buffer_).first(size);
-    file_.read_exactly(into, offset);
-    return into;
+    if (!reads_ahead_ || offset < buffered_from_ || offset + size > buffered_to_) {
+      fill_buffer(offset, size);
+    }
+    return std::span(buffer_).subspan(offset - buffered_from_, size);
   }
   if (!unsealed_) report_damage("it ends too soon");
   return std::nullopt;
+}
+
+void RecordReader::fill_buffer(std::uint64_t offset, std::size_t least) {
+  constexpr std::uint64_t ahead = 256 << 10;
+  const std::size_t size = reads_ahead_ ? std::max(least, std::min(ahead, size_ - offset)) : least;
+  buffer_.resize(std::max(buffer_.size(), size));
+  buffered_from_ = buffered_to_ = offset;
+  file_.read_exactly(std::span(buffer_).first(size), offset);
+  buffered_to_ += size;
 }
 
 void RecordReader::report_damage(std::string_view what) const {

@@ -134,6 +134,9 @@ class RecordReader {
   // It turns to these for any frame that the file lacks or has wrong.
   void fall_back_on(SpareFrames spare) { spare_ = std::move(spare); }
 
+  // For a file that no longer changes: it then reads many small records at a time.
+  void read_ahead() { reads_ahead_ = true; }
+
   // Nothing at the end.
   template <class T>
   [[nodiscard]] std::optional<T> next() {
@@ -163,6 +166,7 @@ class RecordReader {
   [[nodiscard]] std::optional<Bytes> next_own_frame();
   [[nodiscard]] std::optional<Bytes> next_spare_frame();
   [[nodiscard]] std::optional<Bytes> bytes_at(std::uint64_t offset, std::size_t size);
+  void fill_buffer(std::uint64_t offset, std::size_t least);
 
   PrivateFile file_;
   std::uint64_t size_;
@@ -173,7 +177,10 @@ class RecordReader {
   RecordPoint frame_;
   std::optional<RecordPoint> past_frame_;
   SpareFrames spare_;
+  bool reads_ahead_ = false;
   std::vector<std::byte> buffer_;
+  std::uint64_t buffered_from_ = 0;  // The part of the file that it holds.
+  std::uint64_t buffered_to_ = 0;
 };
 
 }  // namespace strake

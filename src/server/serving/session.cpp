@@ -123,7 +123,7 @@ bool Session::try_finish(const Errand& errand, Time began) {
 void Session::finish_on_disk(const Errand& errand, const Job::Turn& turn, Time began) {
   const auto& gathering = std::get<Gathering>(errand.work);
   const bool bulk = gathering.fetch.bulk;
-  // A backup is the only check of a running server's disk.
+  // A backup also checks the stored images of pages that are in memory.
   std::vector<PageId> to_check;
   if (gathering.checks_images) {
     for (const protocol::PageRequest& request : gathering.fetch.pages) {

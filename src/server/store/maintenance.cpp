@@ -113,6 +113,10 @@ bool Maintenance::do_jobs(bool eager) {
   tally.note(mending_.take([&] { return mend(); }));
   tally.note(compacting_.take([&] { return compact_set_aside(cramped); }));
   tally.note(warming_.take([&] { return cleaner_.warm(); }));
+  if (!eager) {
+    tally.note(checkpointing_.take([&] { return draft_checkpoint(); }));
+    scrubbing_.take([&] { return scrub(); });
+  }
 
   const auto [progressed, out_of_room] = tally;
   if (!progressed) note_idle_step();
@@ -280,6 +284,12 @@ Progress Maintenance::mend() {
   return progress;
 }
 
+// It never ends, so it must not keep the store from counting as idle.
+Progress Maintenance::scrub() {
+  scrub_.step();
+  return Progress::none;
+}
+
 Progress Maintenance::compact_set_aside(bool eager) {
   const std::uint64_t spells = eager ? 1 : quiet_spells_per_retry;
   if (steps_since_retrying_ < spells * options_.quiet_steps) return Progress::none;
@@ -377,6 +387,22 @@ bool Maintenance::lend_log_to(const std::string& folder) {
   return true;
 }
 
+Progress Maintenance::draft_checkpoint() {
+  if (disk_.steady_now() - drafted_ < options_.rest_between_drafts ||
+      !checkpoints_.draft(options_.extents_per_draft, options_.scrub_period)) {
+    return Progress::none;
+  }
+  drafted_ = disk_.steady_now();
+  return Progress::some;
+}
+
+Progress Maintenance::checkpoint_now() {
+  return checkpointing_.take([&] {
+    checkpoint_wanted_ = true;
+    return checkpoint(false);
+  });
+}
+
 // Whether the file is growing past its bound for want of a checkpoint.
 bool Maintenance::slabs_awaited() const {
   const Slabs& slabs = contents_.file.slabs();
@@ -394,7 +420,9 @@ Progress Maintenance::checkpoint(bool eager) {
   const std::uint64_t advanced = replay.resume.address - checkpoints_.root().replay.resume.address;
 
   const std::uint64_t distance = std::min(options_.checkpoint_bytes, backlog_limit_ / 4);
+  const bool renews = checkpoints_.draft_is_ready() && checkpoints_.age() >= options_.scrub_period;
   const bool due =
+      std::exchange(checkpoint_wanted_, false) || renews ||
       std::max(advanced, cleaned.resume.address - cleaned_at_checkpoint_) >= distance ||
       dead >= 2 * distance || slabs_awaited() || contents_.index.damage().changed();
   const bool frees_space = dead > 0 || (advanced > 0 && freed >= segments_.size());

@@ -6,6 +6,7 @@
 #include "store/log_tail.hpp"
 #include "store/pacer.hpp"
 #include "store/replica/holds.hpp"
+#include "store/scrub.hpp"
 #include "store/space.hpp"
 #include "store/state/checkpoints.hpp"
 
@@ -24,6 +25,9 @@ class Maintenance {
   bool step_without_pages();
   // Notes in the root how far the log is forced, unless a checkpoint is under way.
   [[nodiscard]] bool try_record_log_end();
+  // Writes a checkpoint. It is no progress if another is under way.
+  [[nodiscard]] Progress checkpoint_now();
+  [[nodiscard]] std::uint64_t scrubbed_pages() const { return scrub_.pages_checked(); }
   // Grows the page file towards the room that it should keep.
   Progress reserve_pages();
   void note_disk(DiskState state) { pacer_.note_disk(state); }
@@ -81,6 +85,8 @@ class Maintenance {
   bool lend_log_to(const std::string& folder);
   [[nodiscard]] bool slabs_awaited() const;
   Progress checkpoint(bool eager);
+  Progress draft_checkpoint();
+  Progress scrub();
   Progress record_log_end();
 
   Disk& disk_;
@@ -99,6 +105,9 @@ class Maintenance {
   Time log_end_recorded_ = disk_.steady_now();
   Time refusals_aged_ = disk_.steady_now();
   Time checkpointed_ = disk_.steady_now();
+  Time drafted_;
+  Scrub scrub_{disk_, contents_, options_.scrub_period};
+  bool checkpoint_wanted_ = false;
   std::atomic<bool> checkpoint_failed_ = false;
   std::atomic<unsigned> stepping_ = 0;  // How many threads are in step().
   std::atomic<std::uint64_t> steps_since_mending_ = 0;
@@ -115,6 +124,7 @@ class Maintenance {
   Turn compacting_;
   Turn mending_;
   Turn warming_;
+  Turn scrubbing_;
 };
 
 }  // namespace strake::storage

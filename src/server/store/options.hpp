@@ -28,6 +28,8 @@ struct StoreOptions {
   // For a restore or a load, which takes any page that can be stored. Release 0.2.0 let a mended
   // page pass limits::spilled_page, and a load may keep more of a page's objects on it.
   bool importing = false;
+  // So that rot is found, every page is read this often, and the checkpoint is written anew.
+  std::chrono::nanoseconds scrub_period = std::chrono::days(7);
 
   // Both are fixed when the database is created, and are multiples of four blocks.
   std::uint64_t segment_bytes = 8 << 20;  // One file of the log.
@@ -45,6 +47,9 @@ struct StoreOptions {
   std::uint64_t state_room_bytes = 2 << 20;
   // The most log that is cleaned between two checkpoints.
   std::uint64_t checkpoint_bytes = 128 << 20;
+  // A whole checkpoint is drafted this many extents at a time, with rests between: 50 MB/s at most.
+  std::size_t extents_per_draft = 256;
+  std::chrono::nanoseconds rest_between_drafts = std::chrono::milliseconds(20);
   // The most for one write of the log, unless a single record is larger.
   std::uint64_t group_bytes = 4 << 20;
   // One write of the cleaner to a slow disk. Otherwise it writes less, which stays in the
@@ -75,6 +80,8 @@ struct StoreOptions {
             .erase_log_bytes = 16 << 10,
             .state_room_bytes = 24 << 10,
             .checkpoint_bytes = 16 << 10,
+            .extents_per_draft = 1,
+            .rest_between_drafts = {},
             .group_bytes = 16 << 10,
             .batch_bytes = 16 << 10,
             .quiet_steps = 10,

@@ -9,11 +9,13 @@
 #include "store/brake.hpp"
 #include "store/handover.hpp"
 #include "store/id_draw.hpp"
+#include "store/import_pages.hpp"
 #include "store/log/reader.hpp"
 #include "store/maintenance.hpp"
 #include "store/ownership.hpp"
 #include "store/recovery.hpp"
 #include "store/replica/replica.hpp"
+#include "store/verify_pages.hpp"
 
 namespace strake {
 
@@ -371,33 +373,14 @@ void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
   report_no_room(disk, state_folder);
 }
 
-CommitNumber Store::verify(Disk& disk, const OnProgress& progress) {
+CommitNumber Store::verify(Disk& disk, const OnProgress& progress, std::size_t threads) {
   const Root root = read_root(disk);
   Segments segments(disk, root.identity, root.replay.resume.address);
   Contents contents(disk, root, segments, StoreOptions{}.memory_bytes);
   Checkpoints checkpoints(disk, root, contents.index, contents.file, contents.ledger);
   replay_all(disk, root, segments, checkpoints, contents);
   contents.ledger.receipts().verify_blocks();
-
-  while (contents.index.sweep_kept()) {
-  }
-
-  const auto read = [&](std::vector<Recipe> recipes, std::string_view advice) {
-    for (const Image& image : contents.builder.build(std::move(recipes))) {
-      if (const auto left = Remnant::of(image.page))
-        throw Corrupt(fmt::format("{}{}", left->loss.cause, advice));
-    }
-  };
-  const auto extents = contents.index.written_extents();
-  for (std::size_t done = 0; done < extents.size(); progress(++done, extents.size())) {
-    std::vector<Recipe> recipes;
-    for (PageId page = 0; page < extent_pages; ++page) {
-      const PageId id = (extents[done] * extent_pages) + page;
-      recipes.push_back(contents.index.recipe(id, contents.last_commit(), Use::no).value());
-      read(contents.index.kept_recipes(id), ". That version is kept for a revision");
-    }
-    read(std::move(recipes), "");
-  }
+  verify_pages(contents, threads, progress);
   return contents.last_commit();
 }
 
@@ -617,6 +600,15 @@ void Store::close() {
   });
 }
 
+Admission Store::import_pages(std::span<const std::pair<PageId, Page>> pages) {
+  return state_->unless_failed(
+      [&] { return storage::import_pages(pages, state_->contents, state_->space); });
+}
+
+Admission Store::checkpoint() {
+  return state_->unless_failed([&] { return as_admission(state_->maintenance.checkpoint_now()); });
+}
+
 bool Store::read_for_commits() {
   return state_->unless_failed([&] {
     const bool refreshed = state_->contents.builder.refresh_postponed();
@@ -674,7 +666,10 @@ std::optional<Page> Store::try_read(PageId page, const Snapshot& state, bool bul
 }
 
 void Store::check_images(std::span<const PageId> pages) {
-  state_->contents.builder.check_images(pages);
+  std::vector<PageId> cached;
+  std::ranges::copy_if(pages, std::back_inserter(cached),
+                       [&](PageId page) { return state_->contents.index.in_memory(page); });
+  state_->contents.builder.check_images(cached);
 }
 
 AsidePages Store::read_aside(std::optional<PageId> page) {
@@ -719,6 +714,7 @@ StoreStatus Store::status() const {
           .backlog_bytes = state.contents.backlog.weight(),
           .backlog_limit = state.maintenance.backlog_limit(),
           .kept_log_bytes = state.tail.held_bytes(),
+          .scrubbed_pages = state.maintenance.scrubbed_pages(),
           .disk_full = state.space.full(),
           .damage = state.contents.index.damage().summary(),
           .revisions = revised.all.size(),

@@ -114,6 +114,7 @@ struct StoreStatus {
   std::uint64_t backlog_bytes = 0;   // What the cleaner has yet to fold into pages.
   std::uint64_t backlog_limit = 0;   // Commits wait at this much.
   std::uint64_t kept_log_bytes = 0;  // For the follower.
+  std::uint64_t scrubbed_pages = 0;
   bool disk_full = false;
   std::string damage;  // Says which pages have been found damaged, if any.
   std::uint64_t revisions = 0;
@@ -149,7 +150,7 @@ class Store {
   static void adopt(Disk& disk, std::optional<std::uint64_t> new_history);
   // Reads all of a database that is not open, changing nothing, and returns its newest commit.
   // Throws Corrupt, naming the place.
-  static CommitNumber verify(Disk& disk, const OnProgress& progress);
+  static CommitNumber verify(Disk& disk, const OnProgress& progress, std::size_t threads = 1);
 
   // What recovery found. The last epoch is this one. Extents are by index, and include the two
   // that begin the system files.
@@ -192,6 +193,12 @@ class Store {
   LogPosition append_accounts(AccountRecord record);
   // Both of those and, if it is admitted, flush(). Only while no other thread writes.
   [[nodiscard]] Admission write_accounts(AccountRecord record);
+
+  // For a restore: writes whole pages straight to the page file, as part of the newest commit. Any
+  // that have been written before are left as they are. Only while nobody reads, and once every
+  // commit is indexed. The log lacks them, so they are durable only after checkpoint().
+  [[nodiscard]] Admission import_pages(std::span<const std::pair<PageId, Page>> pages);
+  [[nodiscard]] Admission checkpoint();
 
   // Forces one group of appended records and then the log's new end, and says whether there were
   // any. The group is durable, and so can be indexed, once `await_followers` has returned too. That

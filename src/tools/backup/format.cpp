@@ -51,6 +51,7 @@ void BackupReader::read_pages(const std::function<void(const PageRecord&)>& each
     for (std::size_t number = count; number-- > first;) {
       const RecordPoint end = manifest_.page_files[number];
       RecordReader file(folder_, page_file_name(number), pages_kind);
+      file.read_ahead();
       while (const auto record = file.next<PageRecord>()) {
         if (record->page >= seen.size())
           file.report_damage("it has a page that was never given out");

@@ -15,8 +15,12 @@ constexpr int maintainers = 3;
 constexpr auto rest = std::chrono::milliseconds(1);
 
 // Most pages are written once, so a long tail of log would save nothing, and slow the first start.
-constexpr StoreOptions options{
-    .memory_bytes = std::size_t{1} << 30, .importing = true, .max_tail_bytes = 256 << 20};
+StoreOptions options_for(std::size_t extents) {
+  constexpr std::size_t row_bytes = 16;
+  return {.memory_bytes = (std::size_t{1} << 30) + extents * extent_pages * row_bytes,
+          .importing = true,
+          .max_tail_bytes = 256 << 20};
+}
 
 Disk& with_empty_store(Disk& disk) {
   Store::create(disk, net::random_number());
@@ -25,10 +29,10 @@ Disk& with_empty_store(Disk& disk) {
 
 }  // namespace
 
-NewDatabase::NewDatabase(const std::filesystem::path& path)
+NewDatabase::NewDatabase(const std::filesystem::path& path, std::size_t extents)
     : folder_(path),
       disk_(folder_),
-      store_(with_empty_store(disk_), options, net::random_number()),
+      store_(with_empty_store(disk_), options_for(extents), net::random_number()),
       forced_{0, store_.newest()} {
   keep_doing("strake-log", [this] { return write_log(); });
   for (int i = 0; i < maintainers; ++i) {

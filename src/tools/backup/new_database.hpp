@@ -9,19 +9,22 @@
 
 namespace strake::backup {
 
-// A database with a new history that is being filled, through the store's ordinary calls. It has
+// A database with a new history that is being filled. It has
 // no keys until finish(), so a crash leaves nothing that can be served, and a failure nothing at
 // all. For one thread. Calls throw DiskError or StorageFull.
 class NewDatabase final : private LogDriver::Host {
  public:
-  // Throws WrongFolder unless the folder is new or empty.
-  explicit NewDatabase(const std::filesystem::path& path);
+  // Throws WrongFolder unless the folder is new or empty. It takes memory for the rows of
+  // `extents`.
+  explicit NewDatabase(const std::filesystem::path& path, std::size_t extents = 0);
   NewDatabase(const NewDatabase&) = delete;
   NewDatabase& operator=(const NewDatabase&) = delete;
   ~NewDatabase() override { stop(); }
 
   void append(const ExtentRecord& record);
   void commit(std::span<const Redo> parts);
+  // Asks until the store grants it.
+  void await(const std::function<Admission()>& ask);
   // Forces all that has been appended.
   Forced flush();
   // For a core to take over from the calls above, all but flush().
@@ -39,8 +42,6 @@ class NewDatabase final : private LogDriver::Host {
   void publish(Forced forced) override { forced_ = std::move(forced); }
 
   void admit(std::span<const Redo> parts);
-  // Asks until the store grants it.
-  void await(const std::function<Admission()>& ask);
   void keep_doing(const char* name, std::function<bool()> job);
   bool write_log();
   void stop();

@@ -4,6 +4,7 @@
 
 #include "backup/later_changes.hpp"
 #include "backup/new_database.hpp"
+#include "backup/page_importer.hpp"
 #include "folder/accounts.hpp"
 #include "folder/errors.hpp"
 #include "model/limits.hpp"
@@ -21,7 +22,7 @@ class Restorer {
         backup_(manifest),
         reached_{manifest.inventory.commit, manifest.taken},
         replay_(manifest.inventory.credentials.value()),
-        database_(folder) {
+        database_(folder, manifest.inventory.extents.size()) {
     take(manifest.inventory.extents);
   }
 
@@ -32,10 +33,16 @@ class Restorer {
       redo.reserve(2 * commit_bytes);
     };
     PageId previous = 0;
-    bool replacing = false;
+    // Only the oldest state can bypass the log. The pages of each later one replace others.
+    std::optional<PageImporter> importer(database_);
+    const auto end_state = [&] {
+      importer ? importer->finish() : commit();
+      importer.reset();
+    };
     const auto copy = [&](const PageRecord& record) {
+      if (importer) return importer->add(record.page, record.image);
       if (std::exchange(previous, record.page) > record.page) commit();  // Redo's pages ascend.
-      if (replacing) redo.clear(record.page);
+      redo.clear(record.page);
       for (std::size_t i = 0; i < record.image.count(); ++i) {
         const Object object = record.image[i];
         redo.put(object_id(record.page, object.serial), object.kind, object.bytes);
@@ -43,12 +50,11 @@ class Restorer {
       if (redo.size() >= commit_bytes) commit();
     };
     const auto make_revision = [&](const RevisionRecord& record) {
-      commit();
+      end_state();
       database_.commit(std::array{redo_of(record)});
-      replacing = true;
     };
     backup.read_pages(copy, make_revision, progress);
-    commit();
+    end_state();
   }
 
   // It reads on to the commit after the last one wanted, for the changes to the accounts between

@@ -12,6 +12,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// They take turns to wait for the disk and to compute checksums.
+constexpr std::size_t threads = 8;
+
 std::string verify_backup(const fs::path& path, const OnProgress& progress) {
   const BackupReader backup(path);
   std::uint64_t pages = 0;
@@ -41,7 +44,7 @@ std::string verify_database(const fs::path& path, const OnProgress& progress) {
   }
   folder.check_files();
   PosixDisk disk(folder.directory(), PosixDisk::Access::read);
-  return fmt::format("ok: a database at commit {}\n", Store::verify(disk, progress));
+  return fmt::format("ok: a database at commit {}\n", Store::verify(disk, progress, threads));
 }
 
 }  // namespace

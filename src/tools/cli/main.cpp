@@ -107,6 +107,18 @@ void add_size_option(CLI::App& command, const std::string& name, std::size_t& si
       ->transform(in_decimal());
 }
 
+void add_scrub_option(CLI::App& command, Duration& period) {
+  using Days = std::chrono::duration<double, std::chrono::days::period>;
+  const auto set = [&period](double days) {
+    const bool sound = days >= 0.001 && days <= 365;
+    if (!sound) throw Misuse("--scrub-days must be from 0.001 to 365");
+    period = std::chrono::duration_cast<Duration>(Days(days));
+  };
+  command
+      .add_option_function<double>("--scrub-days", set, "How often to read every page, to find rot")
+      ->option_text(fmt::format("DAYS={:g}", Days(period).count()));
+}
+
 template <class Address>
 void add_port_option(CLI::App& command, const char* name, Address& address, const char* help) {
   const auto set = [&address](const std::string& given) { address = net::Address::parse(given); };
@@ -126,6 +138,7 @@ void add_serve_command(CLI::App& app, Arguments& args) {
                   "The most log to keep for an archive that is stuck");
   add_size_option(serving, "--revision-limit", options.store.revision_bytes,
                   "What revisions may keep before new ones are refused");
+  add_scrub_option(serving, options.store.scrub_period);
   serving.add_option("--config", args.config, "A TOML file of these settings; flags override it")
       ->option_text("FILE")
       ->configurable(false);

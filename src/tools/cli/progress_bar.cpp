@@ -1,7 +1,5 @@
 #include "cli/progress_bar.hpp"
 
-#include <unistd.h>
-
 #include <iostream>
 
 #include <fmt/chrono.h>
@@ -11,7 +9,8 @@
 namespace strake::cli {
 namespace {
 
-constexpr auto interval = std::chrono::milliseconds(200);
+constexpr std::chrono::milliseconds between_draws{200};
+constexpr std::chrono::milliseconds between_lines = std::chrono::minutes(1);
 constexpr int width = 30;
 constexpr const char* erase_line = "\r\x1b[K";
 
@@ -24,16 +23,15 @@ ProgressBar::~ProgressBar() {
 }
 
 OnProgress ProgressBar::listener() {
-  if (isatty(STDERR_FILENO) == 0) return [](std::uint64_t, std::uint64_t) {};
   return [this](std::uint64_t done, std::uint64_t total) { draw(done, total); };
 }
 
 void ProgressBar::draw(std::uint64_t done, std::uint64_t total) {
   const Clock::time_point now = Clock::now();
   if (std::exchange(total_, total) != total) began_ = now;  // The work has entered a new stage.
-  if (now - drawn_ < interval) return;
+  if (now - drawn_ < (on_terminal_ ? between_draws : between_lines)) return;
   drawn_ = now;
-  visible_ = true;
+  visible_ = on_terminal_;
   std::string line = size_text(done);
   if (total > 0) {
     const double part =
@@ -43,7 +41,8 @@ void ProgressBar::draw(std::uint64_t done, std::uint64_t total) {
                        std::string(static_cast<std::size_t>(part * width), '#'), width, 100 * part,
                        left / std::chrono::hours(1), left);
   }
-  std::cerr << fmt::format("{}{} {}", erase_line, title_, line);
+  std::cerr << (on_terminal_ ? fmt::format("{}{} {}", erase_line, title_, line)
+                             : fmt::format("{} {}\n", title_, line));
 }
 
 }  // namespace strake::cli

@@ -1,4 +1,6 @@
 #pragma once
+#include <unistd.h>
+
 #include <chrono>
 #include <cstdint>
 #include <string>
@@ -7,7 +9,8 @@
 
 namespace strake::cli {
 
-// Draws on standard error, if that is a terminal and the work takes a while. Erases itself.
+// Draws on standard error if the work takes a while, and erases itself. If that is no terminal, it
+// writes a line each minute.
 class ProgressBar {
  public:
   explicit ProgressBar(std::string title);
@@ -23,6 +26,7 @@ class ProgressBar {
   void draw(std::uint64_t done, std::uint64_t total);
 
   std::string title_;
+  bool on_terminal_ = isatty(STDERR_FILENO) != 0;
   std::uint64_t total_ = 0;
   Clock::time_point began_ = Clock::now();
   Clock::time_point drawn_ = began_;

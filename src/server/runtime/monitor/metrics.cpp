@@ -43,6 +43,7 @@ constexpr auto metrics = std::to_array<Metric>({
     {"checkpoints_total", "/store/checkpoints", "Checkpoints written."},
     {"log_written_bytes_total", "/store/log_bytes_written", "Bytes written to the log."},
     {"page_written_bytes_total", "/store/page_bytes_written", "Bytes written to the page file."},
+    {"scrubbed_pages_total", "/store/scrubbed_pages", "Pages read in search of rot."},
     {"log_bytes", "/store/log_bytes", "The log that a restart would read."},
     {"live_bytes", "/store/live_bytes", "The newest images of all pages."},
     {"disk_bytes", "/store/disk_bytes", "The page file and the checkpoint."},

@@ -219,7 +219,7 @@ void PageBuilder::check_images(std::span<const PageId> ids) {
   std::vector<ImageAddress> addresses;
   for (const PageId id : ids) {
     const ImageAddress base = index_.base_address(id);
-    if (base.location.size() > 0 && index_.in_memory(id)) addresses.push_back(base);
+    if (base.location.size() > 0) addresses.push_back(base);
   }
   if (addresses.empty()) return;
   const auto pages = file_.read(addresses, Retry::yes);
@@ -227,7 +227,7 @@ void PageBuilder::check_images(std::span<const PageId> ids) {
     try {
       if (*page++ || file_.read_again(base)) continue;
     } catch (const DiskError&) {
-      return;  // An outage says nothing of these images, and the backup has them from memory.
+      return;  // An outage says nothing of these images.
     }
     // One that has moved meanwhile is not noted.
     std::ignore =

@@ -28,7 +28,7 @@ class PageBuilder {
   [[nodiscard]] std::vector<Image> build(std::vector<Recipe> recipes, Retry retry = Retry::yes);
   // For a remnant that build() has given. Throws DiskError if the whole disk fails.
   [[nodiscard]] bool is_damaged(const Image& image);
-  // As in Store.
+  // Reads the pages' stored images, whatever memory has, and lists those that are damaged.
   void check_images(std::span<const PageId> ids);
   [[nodiscard]] AsidePages read_aside(std::optional<PageId> id);
 

@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 
 #include "base/probe.hpp"
+#include "store/pages/joined_reads.hpp"
 
 namespace strake::storage {
 namespace {
@@ -40,10 +41,6 @@ std::optional<StoredImage> decode_image(Bytes frame, std::uint64_t salt) {
                      payload->subspan(image_header)};
 }
 
-std::uint64_t blocks_spanned(Location location) {
-  return round_up(location.end()) - round_down(location.offset());
-}
-
 }  // namespace
 
 PageFile::PageFile(Disk& disk, const Identity& identity, std::uint64_t memory_bytes)
@@ -63,38 +60,41 @@ void PageFile::restore(Location location) {
 
 std::vector<std::optional<Page>> PageFile::read(std::span<const ImageAddress> addresses,
                                                 Retry retry, Untried* untried) {
-  std::uint64_t total = 0;
-  for (const ImageAddress& address : addresses) total += blocks_spanned(address.location);
-  Blocks memory;
-  auto rest = memory.get(total);
-  std::vector<File::Read> reads;
+  std::vector<Location> locations;
   std::vector<std::size_t> asked;  // For each of those, its address and its turn.
   std::deque<SlowFailures::Turn> turns;
   for (const auto& [id, commit, location] : addresses) {
-    if (!turns.emplace_back(slow_failures_, std::pair(location.bits(), commit), retry).granted()) {
-      if (untried != nullptr) untried->insert(id);
-      continue;
+    if (turns.emplace_back(slow_failures_, std::pair(location.bits(), commit), retry).granted()) {
+      locations.push_back(location);
+      asked.push_back(turns.size() - 1);
+    } else if (untried != nullptr) {
+      untried->insert(id);
     }
-    const std::uint64_t size = blocks_spanned(location);
-    reads.push_back({round_down(location.offset()), rest.first(size)});
-    asked.push_back(turns.size() - 1);
-    rest = rest.subspan(size);
   }
-  if (reads.empty()) return std::vector<std::optional<Page>>(addresses.size());
-  const Time began = disk_.steady_now();
-  read_or_zero(reads, [&](const File::Read& read, Duration took) {
-    if (took < SlowFailures::slow) return;
-    turns[asked[static_cast<std::size_t>(&read - reads.data())]].failed_slowly(disk_works());
-  });
-  read_delay_.note(disk_.steady_now() - began, reads.size());
-
   std::vector<std::optional<Page>> pages(addresses.size());
-  for (std::size_t i = 0; i < reads.size(); ++i) {
+  if (asked.empty()) return pages;
+
+  const JoinedReads reads(locations);
+  const auto decode = [&](std::size_t i) {
     const auto& [id, commit, location] = addresses[asked[i]];
-    const auto frame = reads[i].into.subspan(location.offset() % block_size, location.size());
+    const auto frame =
+        reads.each()[i].into.subspan(location.offset() % block_size, location.size());
     const auto image = decode_image(frame, identity_.salt);
     if (image && image->id == id && image->commit == commit) pages[asked[i]] = image->page();
+  };
+  const Time began = disk_.steady_now();
+  const bool read_together = asked.size() > 1 && try_read(reads.joined());
+  // Neighbours share memory, so each is decoded before a read that fails can spoil it.
+  for (std::size_t i = 0; !read_together && i < asked.size(); ++i) {
+    const Time tried = disk_.steady_now();
+    if (try_read(reads.each().subspan(i, 1))) {
+      decode(i);
+    } else if (disk_.steady_now() - tried >= SlowFailures::slow) {
+      turns[asked[i]].failed_slowly(disk_works());
+    }
   }
+  read_delay_.note(disk_.steady_now() - began, asked.size());
+  for (std::size_t i = 0; read_together && i < asked.size(); ++i) decode(i);
   return pages;
 }
 
@@ -111,18 +111,13 @@ std::optional<Page> PageFile::read_again(const ImageAddress& address) {
   return page;
 }
 
-void PageFile::read_or_zero(std::span<const File::Read> reads,
-                            const std::function<void(const File::Read&, Duration)>& failed) {
-  const Time began = disk_.steady_now();
+bool PageFile::try_read(std::span<const File::Read> reads) {
   try {
     file_->read(reads);
+    return true;
   } catch (const DiskError&) {
     probe<"page file unreadable">();
-    if (reads.size() == 1) {
-      if (failed) failed(reads.front(), disk_.steady_now() - began);
-      return void(std::ranges::fill(reads.front().into, std::byte{}));
-    }
-    for (const File::Read& one : reads) read_or_zero({&one, 1}, failed);
+    return false;
   }
 }
 
@@ -176,7 +171,8 @@ std::vector<Image> PageFile::scan(Slabs::Index slab, std::uint64_t bytes_per_rea
   const auto bytes = memory.get(identity_.slab_bytes);
   for (std::uint64_t done = 0; done < bytes.size(); done += bytes_per_read) {
     const auto piece = bytes.subspan(done, std::min(bytes_per_read, bytes.size() - done));
-    read_or_zero(std::array{File::Read{begin + done, piece}});
+    if (!try_read(std::array{File::Read{begin + done, piece}}))
+      std::ranges::fill(piece, std::byte{});
   }
 
   std::vector<Image> images;

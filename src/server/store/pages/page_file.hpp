@@ -74,9 +74,8 @@ class PageFile {
   [[nodiscard]] std::uint64_t bytes_written() const { return bytes_written_; }
 
  private:
-  // Leaves zeros for each read that fails, and tells `failed` of it, and of how long it took.
-  void read_or_zero(std::span<const File::Read> reads,
-                    const std::function<void(const File::Read&, Duration)>& failed = {});
+  // Says whether they all worked.
+  [[nodiscard]] bool try_read(std::span<const File::Read> reads);
   // Throws DiskError if the disk fails to read each written block that is tried, and so presumably
   // all of them. False if there was none to try.
   bool require_working_disk();

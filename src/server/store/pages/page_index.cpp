@@ -513,6 +513,8 @@ PageRow PageIndex::row(Shard& shard, PageId id) const {
 }
 
 void PageIndex::copy_rows(PageId first, std::span<PageRow> rows, std::vector<KeptImage>& kept) {
+  // Workers wait for this mutex, so the memory misses come before it.
+  for (PageId i = 0; i < rows.size(); i += 4) table_.warm_head(first + i);
   Shard& shard = shard_of(first);
   const std::lock_guard lock(shard.mutex);
   for (PageRow& copy : rows) {
@@ -529,6 +531,13 @@ void PageIndex::restore(PageId id, PageRow row) {
   const Location location(row.location);
   table_.set_head(id, PageTable::Head::of(row.commit, false, location.size()));
   table_.set_location(id, location);
+}
+
+void PageIndex::import(PageId id, PageRow row) {
+  Shard& shard = shard_of(id);
+  const std::lock_guard lock(shard.mutex);
+  restore(id, row);
+  shard.changed.push_back(id);
 }
 
 // A checkpoint takes the revisions after the rows, so those may have what only a dropped one saw.

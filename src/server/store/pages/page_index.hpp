@@ -110,6 +110,8 @@ class PageIndex {
   void copy_rows(PageId first, std::span<PageRow> rows, std::vector<KeptImage>& kept);
   // During recovery, before any other call. A page's kept images follow each of its rows.
   void restore(PageId id, PageRow row);
+  // Likewise, at any time, for a page that has never been written. Only the appending thread may.
+  void import(PageId id, PageRow row);
   void restore(KeptImage image) { shard_of(image.page).kept.put(std::move(image)); }
   // Once those and the revisions are restored. Calls `count` for each place that is still kept.
   void settle_kept(const std::function<void(Location)>& count);

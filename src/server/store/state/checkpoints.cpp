@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::size_t rows_per_entry = 16384;
 constexpr std::size_t whole_journal_slack = 16 * block_size;
+constexpr std::uint64_t eighths_when_drafting = 3;
+constexpr std::uint64_t eighths_when_overgrown = 4;
 
 template <class... Handlers>
 struct Overloaded : Handlers... {
@@ -23,6 +25,12 @@ std::vector<PageRun> runs_of(std::span<const PageId> pages) {
     ++runs.back().count;
   }
   return runs;
+}
+
+Root with_next_journal(Root root) {
+  ++root.journal;
+  root.journal_bytes = 0;
+  return root;
 }
 
 }  // namespace
@@ -131,8 +139,39 @@ bool Checkpoints::write(const ReplayPoint& replay, const LogWriter& log,
   while (ledger_.receipts().file(receipts_per_file, receipts_through_, lodges_,
                                  from_free_space(disk_))) {
   }
-  const bool overgrown = root().journal_bytes > whole_bytes_ * 3 / 2 + whole_journal_slack;
-  return write_either(replay, log, overgrown);
+  return write_either(replay, log, draft_is_ready() || has_grown(eighths_when_overgrown));
+}
+
+bool Checkpoints::has_grown(std::uint64_t eighths) const {
+  return root().journal_bytes > whole_bytes_ * (8 + eighths) / 8 + whole_journal_slack;
+}
+
+bool Checkpoints::draft(std::size_t extents, Duration most_age) {
+  const bool takes_long = index_.table_extents() > extents;
+  const bool due = (takes_long && has_grown(eighths_when_drafting)) || age() >= most_age;
+  if (due && !drafted_ && room_ >= whole_size()) {
+    drafted_ = true;
+    draft_ = begin_draft(disk_.open(present_name(disk_, spare_journal)));
+  }
+  if (!draft_ || draft_is_ready()) return false;
+  add_extents(*draft_, extents);
+  return true;
+}
+
+std::unique_ptr<Checkpoints::Draft> Checkpoints::begin_draft(std::unique_ptr<File> file) const {
+  if (!file) return nullptr;
+  JournalWriter journal(*file, with_next_journal(root()));
+  const auto extents = index_.written_extents();
+  return std::make_unique<Draft>(
+      Draft{std::move(file), std::move(journal), {extents.begin(), extents.end()}});
+}
+
+void Checkpoints::add_extents(Draft& draft, std::size_t most) {
+  std::vector<PageRun> runs;
+  for (; !draft.left.empty() && runs.size() < most; draft.left.pop_front()) {
+    runs.push_back({draft.left.front() * extent_pages, extent_pages});
+  }
+  add_pages(draft.journal, runs);
 }
 
 bool Checkpoints::write_either(const ReplayPoint& replay, const LogWriter& log, bool whole_first) {
@@ -203,6 +242,7 @@ bool Checkpoints::move(bool lodge, std::uint64_t bytes, const RoomMaker& make,
     const std::string former = present_name(disk_, spare_journal);
     const std::string spare = lodge ? lodged_name(spare_journal) : spare_journal;
     if (suits(former)) return true;
+    draft_.reset();
     if (!make(spare, bytes)) return false;
     if (former != spare && disk_.open(former)) {
       disk_.remove(former);
@@ -247,6 +287,7 @@ void Checkpoints::gather_changes() {
   const auto pages = index_.take_changed();
   changed_pages_.insert(changed_pages_.end(), pages.begin(), pages.end());
   sort_unique(changed_pages_);
+  if (draft_) draft_->changed.insert(draft_->changed.end(), pages.begin(), pages.end());
 
   auto extents = ledger_.take_changed_extents();
   extents.merge(changed_extents_);
@@ -254,22 +295,26 @@ void Checkpoints::gather_changes() {
 }
 
 bool Checkpoints::write_whole(Root& root, const ReplayPoint& replay) {
-  Root fresh = root;
-  ++fresh.journal;
-  fresh.journal_bytes = 0;
+  // Only a checkpoint that has each row once is sure to fit.
+  return (draft_ && write_whole_from(std::move(draft_), root, replay)) ||
+         write_whole_from(nullptr, root, replay);
+}
+
+bool Checkpoints::write_whole_from(std::unique_ptr<Draft> draft, Root& root,
+                                   const ReplayPoint& replay) {
+  Root fresh = with_next_journal(root);
   const std::string spare = present_name(disk_, spare_journal);
   const std::string home = journal_name(fresh.journal);
   const std::string name = is_lodged(spare) ? lodged_name(home) : home;
   const bool reused = disk_.open(spare) && disk_.rename(spare, name);
-  const auto file = reused ? disk_.open(name) : disk_.create(name);
-  if (!file) return false;
-  JournalWriter journal(*file, fresh);
+  if (!draft || !reused) draft = begin_draft(reused ? disk_.open(name) : disk_.create(name));
+  if (!draft) return false;
+  JournalWriter& journal = draft->journal;
 
-  std::vector<PageRun> runs;
-  for (const ExtentIndex extent : index_.written_extents()) {
-    runs.push_back({extent * extent_pages, extent_pages});
-  }
-  add_pages(journal, runs);
+  add_extents(*draft, draft->left.size());
+  if (!draft->changed.empty()) probe<"rows changed during a draft">();
+  sort_unique(draft->changed);
+  add_pages(journal, runs_of(draft->changed));
   std::vector<ExtentRecord> extents;
   for (const Extent& extent : ledger_.extents()) {
     extents.push_back({static_cast<ExtentIndex>(extents.size()), extent});
@@ -288,6 +333,8 @@ bool Checkpoints::write_whole(Root& root, const ReplayPoint& replay) {
   if (is_lodged(name)) force_folder_of(disk_, name);
   probe<"whole checkpoint">();
   whole_bytes_ = fresh.journal_bytes;
+  whole_at_ = disk_.steady_now();
+  drafted_ = false;
   root = fresh;
   return true;
 }

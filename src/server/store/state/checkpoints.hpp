@@ -14,7 +14,11 @@ namespace strake::storage {
 // The journal and a spare file each keep room for a whole checkpoint. So on a full disk the two
 // take turns, and there is always room for the checkpoint that frees log and slabs.
 //
-// One thread at a time may write or reserve; any may call the const functions.
+// A whole checkpoint of a large table is a gigabyte. So its rows are drafted into the spare ahead
+// of time, a few at a time, while checkpoints of changes go on in the journal. The checkpoint that
+// completes the draft adds the rows that have changed since it began.
+//
+// One thread at a time may draft, write or reserve; any may call the const functions.
 class Checkpoints {
  public:
   Checkpoints(Disk& disk, Root root, PageIndex& index, PageFile& file, Ledger& ledger);
@@ -32,6 +36,14 @@ class Checkpoints {
   // The pages must already be clean up to `replay`. Fails if the disk has no room.
   [[nodiscard]] bool write(const ReplayPoint& replay, const LogWriter& log,
                            std::size_t receipts_per_file);
+
+  // Adds that many extents' rows to the draft. It begins one if a large journal is nearly
+  // overgrown, or has reached `most_age`. Says whether it did anything.
+  bool draft(std::size_t extents, Duration most_age);
+  // Whether only write() is needed to complete it.
+  [[nodiscard]] bool draft_is_ready() { return draft_ && draft_->left.empty(); }
+  // How long ago the journal was last read or written whole.
+  [[nodiscard]] Duration age() { return disk_.steady_now() - whole_at_; }
 
   // Grows both files to `bytes`, or says that there is no room.
   bool reserve(std::uint64_t bytes);
@@ -62,6 +74,18 @@ class Checkpoints {
   static constexpr std::uint64_t extent_bytes = sizeof(PageRun) + extent_pages * sizeof(PageRow);
 
  private:
+  // The next journal, until it is whole.
+  struct Draft {
+    std::unique_ptr<File> file;
+    JournalWriter journal;
+    std::deque<ExtentIndex> left;  // Of those that had rows when it began.
+    std::vector<PageId> changed;   // Since then.
+  };
+
+  [[nodiscard]] std::unique_ptr<Draft> begin_draft(std::unique_ptr<File> file) const;
+  void add_extents(Draft& draft, std::size_t most);
+  // Whether the journal has grown by more than this many eighths.
+  [[nodiscard]] bool has_grown(std::uint64_t eighths) const;
   void load_pages(Bytes runs);
   [[nodiscard]] std::string journal_file() const;
   [[nodiscard]] bool write_either(const ReplayPoint& replay, const LogWriter& log,
@@ -69,6 +93,8 @@ class Checkpoints {
   void gather_changes();
   // Both advance `root`, and fail if the disk has no room.
   [[nodiscard]] bool write_whole(Root& root, const ReplayPoint& replay);
+  [[nodiscard]] bool write_whole_from(std::unique_ptr<Draft> draft, Root& root,
+                                      const ReplayPoint& replay);
   [[nodiscard]] bool write_changes(Root& root, const ReplayPoint& replay);
   void add_pages(JournalWriter& journal, std::span<const PageRun> runs);
   [[nodiscard]] bool finish(JournalWriter& journal, Root& root, CommitNumber receipts_after,
@@ -93,6 +119,9 @@ class Checkpoints {
   std::atomic<std::uint64_t> room_ = 0;
   std::atomic<std::uint64_t> journal_size_ = 0;
   std::uint64_t whole_bytes_ = 0;  // About the size of the journal's first checkpoint.
+  Time whole_at_ = disk_.steady_now();
+  std::unique_ptr<Draft> draft_;
+  bool drafted_ = false;  // A draft that has come to nothing would do so again.
 };
 
 }  // namespace strake::storage

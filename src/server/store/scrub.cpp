@@ -1,0 +1,61 @@
+#include "store/scrub.hpp"
+
+namespace strake::storage {
+namespace {
+
+constexpr PageId pages_per_scrub = 32;
+constexpr PageId scrubs_per_extent = extent_pages / pages_per_scrub;
+constexpr Duration least_between_scrubs = std::chrono::milliseconds(25);
+constexpr Duration most_between_scrubs = std::chrono::minutes(1);
+constexpr int rest_per_scrub = 20;
+
+}  // namespace
+
+// It begins where a scrub that had always been running would be by now. So a server that is often
+// restarted still gets round, with nothing to store.
+Scrub::Scrub(const Disk& disk, Contents& contents, Duration period)
+    : disk_(disk),
+      contents_(contents),
+      period_(period),
+      lap_(contents.index.written_extents()),
+      steps_taken_(disk.now().time_since_epoch() % period / between_steps() % steps_per_lap()),
+      due_(disk.steady_now() + between_steps()) {}
+
+std::int64_t Scrub::steps_per_lap() const {
+  return std::max<std::int64_t>(std::ssize(lap_) * scrubs_per_extent, 1);
+}
+
+Duration Scrub::between_steps() const {
+  return std::clamp(period_ / steps_per_lap(), least_between_scrubs, most_between_scrubs);
+}
+
+void Scrub::step() {
+  const Time began = disk_.steady_now();
+  if (began < std::max(due_, rested_)) return;
+  const std::vector<PageId> pages = take_pages();
+  contents_.builder.check_images(pages);
+  pages_checked_ += pages.size();
+  const Time ended = disk_.steady_now();
+  rested_ = ended + std::max(rest_per_scrub * (ended - began), least_between_scrubs / 2);
+  due_ += between_steps();  // It makes up for a busy spell afterwards.
+}
+
+std::vector<PageId> Scrub::take_pages() {
+  const PageIndex& index = contents_.index;
+  if (steps_taken_ >= lap_.size() * scrubs_per_extent) {
+    lap_ = index.written_extents();
+    steps_taken_ = 0;
+  }
+  if (lap_.empty()) return {};
+  const std::size_t step = steps_taken_++;
+  const PageId first =
+      lap_[step / scrubs_per_extent] * extent_pages + step % scrubs_per_extent * pages_per_scrub;
+  std::vector<PageId> pages;
+  for (PageId id = first; id - first < pages_per_scrub; ++id) {
+    // The cleaner keeps trying those that are known to be damaged.
+    if (index.head(id).newest != 0 && !index.damage().has(id)) pages.push_back(id);
+  }
+  return pages;
+}
+
+}  // namespace strake::storage

@@ -1,0 +1,32 @@
+#pragma once
+#include "store/contents.hpp"
+
+namespace strake::storage {
+
+// Reads every page's stored image over and over, slowly, so that rot in a page that nobody uses is
+// found while a backup still has it. One thread at a time may step.
+class Scrub {
+ public:
+  // It goes round at least once in each `period`, unless that would keep the disk busy.
+  Scrub(const Disk& disk, Contents& contents, Duration period);
+
+  // Checks the next few pages, if they are due.
+  void step();
+  [[nodiscard]] std::uint64_t pages_checked() const { return pages_checked_; }
+
+ private:
+  [[nodiscard]] std::int64_t steps_per_lap() const;
+  [[nodiscard]] Duration between_steps() const;
+  [[nodiscard]] std::vector<PageId> take_pages();
+
+  const Disk& disk_;
+  Contents& contents_;
+  const Duration period_;
+  std::vector<ExtentIndex> lap_;
+  std::size_t steps_taken_ = 0;  // In this lap.
+  Time due_;
+  Time rested_;
+  std::atomic<std::uint64_t> pages_checked_ = 0;
+};
+
+}  // namespace strake::storage
