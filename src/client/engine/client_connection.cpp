@@ -1,0 +1,234 @@
+// How a Client gains and loses sessions: the link's events, and the search for a server.
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "base/codec.hpp"
+#include "base/probe.hpp"
+#include "engine/client.hpp"
+#include "engine/watcher.hpp"
+
+namespace strake::client {
+
+using protocol::Cause;
+using protocol::Failure;
+
+void Client::on_connected(Link::Attempt attempt) {
+  const Lock lock(mutex_);
+  if (!heeds(attempt)) return;
+  search_.on_greeted(attempt, now());
+  contain([&] {
+    link_->send(attempt, encode(protocol::Hello{
+                             protocol::version, settings_.account, settings_.secret,
+                             settings_.label, current_ ? current_->session.witness() : witness_}));
+  });
+}
+
+void Client::on_frame(Link::Attempt attempt, Bytes frame) {
+  Lock lock(mutex_, std::defer_lock);
+  try {
+    auto decoded = decode<protocol::ServerFrame>(frame);
+    lock.lock();
+    if (!heeds(attempt) || broken_) return;
+    ++counters_.messages_received;
+    counters_.bytes_received += frame.size();
+    take(attempt, std::move(decoded));
+    if (is_session(attempt) || !search_.has_alternatives()) timed_out_ = false;
+    mind_bells();
+  } catch (const std::exception& error) {
+    if (!lock) lock.lock();
+    if (!heeds(attempt) && !broken_) return;
+    broken_ = true;
+    cache_.clear();  // The message may have taken effect in part.
+    const char* const fault = dynamic_cast<const Malformed*>(&error) != nullptr
+                                  ? "it sent a bad message"
+                                  : "this process could not take in a message";
+    contain([&] { drop({Cause::unavailable, fmt::format("{}: {}", fault, error.what())}); });
+  }
+  lock.unlock();
+  link_->wake();
+}
+
+void Client::take(Link::Attempt attempt, protocol::ServerFrame frame) {
+  if (const auto* failure = std::get_if<Failure>(&frame)) {
+    return failure->cause == Cause::moving && is_session(attempt)
+               ? search_.anticipate(failure->holder, now())
+               : end_attempt(attempt, *failure);
+  }
+  if (const auto* members = std::get_if<protocol::Members>(&frame)) {
+    return search_.on_members(attempt, *members, now());
+  }
+  if (const auto* welcomed = std::get_if<protocol::Welcome>(&frame)) {
+    return welcome(attempt, *welcomed);
+  }
+  if (!is_session(attempt)) throw Malformed("no welcome");
+  take(std::get<protocol::ServerMessage>(std::move(frame)));
+  note_sign_of_life();
+}
+
+void Client::welcome(Link::Attempt attempt, const protocol::Welcome& welcome) {
+  if (is_session(attempt)) throw Malformed("a second welcome");
+  const auto pass_over = [&](const char* why) { end_attempt(attempt, {Cause::unavailable, why}); };
+  const bool discarded = left_histories_.contains(welcome.state.history);
+  if (search_.is_superseded(attempt)) {
+    return pass_over("it serves a folder from before the cluster was made, or last replaced");
+  }
+  if (current_) {
+    if (discarded || current_->session.witness().epoch == welcome.state.epoch) {
+      return pass_over("it has not taken over");
+    }
+    drop({Cause::unavailable, "another member of the cluster has taken over"});
+  }
+  if (discarded) {
+    went_back_ = true;
+    return drop({Cause::history_discarded, {}});
+  }
+  if (witness_ && witness_->history != welcome.state.history) {
+    left_histories_.insert(witness_->history);
+    probe<"cache dropped for a new history">();
+    ++counters_.restores;
+    cache_.clear();
+  }
+  const Time greeted = search_.on_welcome(attempt);
+  // Sequences start at random, so that nobody can abort a transaction by guessing its id.
+  current_.emplace(
+      Current{.session = {cache_, welcome, greeted}, .next_sequence = link_->random() >> 24});
+  pace_.note_handshake(now() - greeted);
+  ++counters_.sessions;
+  identify();
+}
+
+void Client::take(protocol::ServerMessage message) {
+  Session& session = current_->session;
+  current_->ids.note_adopted(message.notices.adopted);
+  for (const protocol::Key watch : current_->feeds.take(message, session.id())) {
+    session.announce_end(watch);
+  }
+  for (const protocol::Answer& answer : message.answers) {
+    const auto* pages = claimed_.empty() ? nullptr : std::get_if<protocol::Pages>(&answer.reply);
+    if (pages != nullptr)
+      claimed_.note_pages(*pages, counters_.restores, session.witness().history);
+  }
+  // Claims judge bytes that come as objects, so a claimed page's must not come as redo.
+  for (protocol::Change& change : message.notices.changes) {
+    if (change.redo.size() > 0 && claimed_.has_any_on(change.page)) change.redo = {};
+  }
+  const bool called_back = session.receive(std::move(message), now());
+  claimed_.take_replies();
+  if (called_back) {
+    ++counters_.callbacks;
+    tell();
+  }
+}
+
+void Client::mind_bells() {
+  for (Watcher* watcher : watchers_with_bells_) watcher->mind_bell();
+}
+
+void Client::on_closed(Link::Attempt attempt, const Failure& why) {
+  const Lock lock(mutex_);
+  if (heeds(attempt)) contain([&] { end_attempt(attempt, why); });
+}
+
+void Client::on_heard(Link::Attempt attempt, Time when) {
+  const Lock lock(mutex_);
+  if (is_session(attempt)) current_->session.hear(when);
+}
+
+void Client::on_sending(Link::Attempt attempt, std::uint64_t message, Time when) {
+  const Lock lock(mutex_);
+  if (is_session(attempt)) current_->session.note_sending(message, when);
+}
+
+void Client::on_waiting(Link::Attempt attempt, std::uint64_t message, Time when) {
+  const Lock lock(mutex_);
+  if (is_session(attempt)) current_->session.note_waiting(message, when);
+}
+
+void Client::on_receiving(Link::Attempt attempt, Time when) {
+  const Lock lock(mutex_);
+  if (!is_session(attempt)) return;
+  current_->session.note_receiving(when);
+  note_sign_of_life();
+}
+
+void Client::on_tick() {
+  const Lock lock(mutex_);
+  if (closing_) return;
+  drop_if_broken();
+  if (broken_) return;
+  contain([&] {
+    const Time time = now();
+    if (current_ && current_->session.silent(time)) {
+      drop({Cause::unavailable, "it has stopped answering"});
+    } else if (current_) {
+      if (const auto message = current_->session.tick(time)) send(*message);
+    }
+    search();
+    plan_ticks();
+  });
+}
+
+void Client::plan_ticks() {
+  const Time next = current_
+                        ? std::min(current_->session.next_tick(), current_->suspicion.next_tick())
+                        : Time::min();
+  if (std::exchange(next_tick_, next) != next) link_->rest_until(next);
+}
+
+void Client::note_sign_of_life() {
+  if (!search_.has_alternatives()) return;
+  const Time time = now();
+  current_->suspicion.on_heard(current_->session.awaits_answers(), time);
+  search_.suspend(time);
+}
+
+void Client::search() {
+  if (went_back_ || (current_ && !search_.has_alternatives())) return;
+  const Time time = now();
+  if (current_ && current_->suspicion.take_ping(time)) std::ignore = ask(protocol::Ping{});
+  if (!current_ || current_->suspicion.aroused(time)) search_.advance(time);
+  if (!current_) trouble_ = search_.trouble();
+}
+
+void Client::end_attempt(Link::Attempt attempt, const Failure& why) {
+  if (attempt != search_.session()) {
+    search_.on_failure(attempt, why, now());
+    if (current_) return;
+    trouble_ = search_.trouble();
+    if (barred()) return drop(Failure(trouble_));
+  } else {
+    // The successor need not outwait the read lease of a client that has said so.
+    if (why.cause == Cause::leaving) tell(protocol::Goodbye{});
+    drop(why);
+  }
+  if (search_.has_alternatives() && !barred()) search();
+}
+
+// If it throws, the connection stays broken, and it is called again.
+void Client::drop(const Failure& why) {
+  broken_ = true;
+  search_.give_up(why, now());
+  trouble_ = why;
+  if (current_) {
+    witness_ = current_->session.witness();
+    current_->session.end(
+        why.cause == Cause::denied
+            ? why
+            : Failure{Cause::unavailable,
+                      fmt::format(
+                          "the connection to the server was lost ({}); run the transaction again",
+                          why.message)});
+    current_.reset();
+  }
+  plan_ticks();
+  broken_ = false;
+  mind_bells();
+  link_->wake();
+}
+
+void Client::drop_if_broken() noexcept {
+  if (broken_) contain([&] { drop({Cause::unavailable, "this process failed to use it"}); });
+}
+
+}  // namespace strake::client
