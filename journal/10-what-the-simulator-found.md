@@ -4,7 +4,7 @@
 
 The promises fail only in orders of events that real tests seldom meet: a lease that lapses while a
 commit is in flight, a power loss two restarts after a kill. So the production code runs under a
-seeded simulator, and a checker judges what the clients saw. [Testing](../docs/testing.md) describes
+seeded simulator, and a checker judges what the clients saw. [Testing](../docs/internals/testing.md) describes
 both.
 
 ## Choices

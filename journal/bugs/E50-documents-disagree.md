@@ -42,7 +42,7 @@ server, is in the README's limits. P1 to P6 are word for word as they were.
 | Bugs of their own | A small `--memory` (U4), verdicts (E48), splits (U5) |
 | Beyond one server, and in the README | A lost disk with no sound archive (E51). Damage that looks like a tear (W6). A disk that is rolled back (W7). What a restore discards (W4). A disk that stays full (E22). A link that collapses (E26) |
 | Features or speed, and in the README | A standby. Overruling. Scale. Stalls at four times peak. Distant clients. Rights for single objects. Encryption on disk and of the metrics. Abandoned uploads |
-| Of clocks, disks and networks | In `docs/testing.md`. Nothing can hold without them |
+| Of clocks, disks and networks | In `docs/internals/testing.md`. Nothing can hold without them |
 | The rest | Documented behaviour, such as reruns, `reread` and dangling names. Asking for an outcome aborts an undecided transaction, but its id has 40 random bits |
 
 **Tests.** None: this is prose, and it was checked by reading it against the code and the other files here. The known

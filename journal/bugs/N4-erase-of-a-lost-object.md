@@ -10,7 +10,7 @@ that take a job by erasing it, both would win. Erasing a large object there left
 **Fix.** It throws `Corrupt`, as a read does. `drop_file` and `strake lost --erase` are the ways to give up, and their
 result does not depend on what the page held. Two tests that used such an erase to set the scene now use a cached copy.
 
-**Left.** Those two still cannot free the chunks of a large object whose stub is lost, as `docs/storage.md` says. A sweep
+**Left.** Those two still cannot free the chunks of a large object whose stub is lost, as `docs/internals/storage.md` says. A sweep
 for chunks that no stub lists would free them, and would destroy live data if it overlooked one holder.
 
 **Test.** `W5.N4AnObjectThatMayBeGoneIsNotErasedAgain`, which fails without the fix.

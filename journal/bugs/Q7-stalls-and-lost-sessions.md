@@ -44,5 +44,5 @@ The first run was slow for longer than these, with a median of 38, so this is it
 Eight clients patched random objects among 1.14 GB, with `--memory 256MiB`, on a busy machine. The cleaner's lag stayed over 90% of its limit, and it wrote 30-45 GB in each run.
 In two alternate runs of 4 minutes, the file was level at 1.460 times its live bytes in `1af5ea3`, and at **1.508** in `40e2654`. Runs of 6 minutes, with `6ced341`, were level too.
 
-So it does not grow, but it passes the documented 1.5 by 9 MB at this size. That is less than the 24 MiB now [kept for a full disk](../../docs/storage.md#what-is-kept-for-a-full-disk).
+So it does not grow, but it passes the documented 1.5 by 9 MB at this size. That is less than the 24 MiB now [kept for a full disk](../../docs/internals/storage.md#what-is-kept-for-a-full-disk).
 The rest of the 52 MiB between the versions was not traced, and no other size was run.

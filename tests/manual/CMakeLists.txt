@@ -5,3 +5,4 @@ endforeach()
 add_test(NAME Manual.cluster
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_cluster_page ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} docs/cluster.md)
 set_tests_properties(Manual.cluster PROPERTIES LABELS cluster PROCESSORS 6)
+add_test(NAME Manual.links COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_links.py)
