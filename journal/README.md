@@ -1,0 +1,127 @@
+# Journal
+
+Each entry records one design decision or measurement: the problem, the options tried with their
+numbers, and the wrong guesses. Entries are numbered roughly in the order written, and describe the
+code as it was then. The [manual](../README.md#manual) describes it as it is now.
+
+Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
+[rules](../docs/internals/rules.md), and T1 is a [target](../docs/performance.md).
+
+[bugs](bugs) has a file for each bug that was fixed, with its cause and its test.
+[unreleased](unreleased) has the entries of earlier work that was never released.
+
+## Where it began
+
+- 01 [The main job, one server, and what Strake takes from EOS](01-the-job-and-the-lineage.md)
+- 14 [The baseline](14-the-baseline.md)
+- 15 [Certification stalls](15-certification-stalls.md)
+- 16 [Lock and callback storms](16-callback-storms.md)
+- 17 [Commit log pressure](17-commit-log-pressure.md)
+- 18 [The bottleneck, as it moved](18-the-bottleneck.md)
+
+## Caches and reading
+
+- 02 [Every message discloses everything](02-disclose-everything.md)
+- 37 [Merging the read path](37-merging-the-read-path.md)
+- 38 [Keys on the read path](38-keys-on-the-read-path.md)
+- 39 [The read path, measured](39-the-read-path-measured.md)
+- 41 [A short cut to the newest image](41-a-short-cut-to-the-newest-image.md)
+- 42 [Notices with their redo](42-notices-with-their-redo.md)
+- 65 [A cache of what is read](65-a-cache-of-what-is-read.md)
+- 70 [Giving up retention cheaply](70-giving-up-retention-cheaply.md)
+
+## Locks and contention
+
+- 03 [Object locks at the price of page locks, and ids that are never reused](03-locks-and-ids.md)
+- 23 [Relays of writers](23-relays-of-writers.md)
+- 45 [A rerun wins](45-a-rerun-wins.md)
+- 46 [A writer's wait stays its own](46-a-writers-wait-stays-its-own.md)
+- 47 [Locks that nobody else wants](47-locks-that-nobody-else-wants.md)
+- 48 [Overload is a plateau](48-overload-is-a-plateau.md)
+- 49 [Holding a group open](49-holding-a-group-open.md)
+- 68 [A backlog waits outside](68-a-backlog-waits-outside.md)
+- 69 [Reads that are expected](69-reads-that-are-expected.md)
+- 71 [Far first runs take no lock](71-far-first-runs-take-no-lock.md)
+- 84 [One backlog for all workers](84-one-backlog-for-all-workers.md)
+
+## Indexes and large objects
+
+- 04 [A tree whose splits abort nobody](04-a-tree-whose-splits-abort-nobody.md)
+- 05 [Large objects in small commits, and calls that undo themselves](05-large-objects-and-whole-calls.md)
+- 50 [Absences that outlast a split](50-absences-that-outlast-a-split.md)
+- 51 [What binds `keys`](51-what-binds-keys.md)
+- 66 [The busy end of an index](66-the-busy-end-of-an-index.md)
+
+## The library's calls
+
+- 12 [Telling 2,000 watchers without making a writer wait](12-telling-watchers.md)
+- 13 [Python waits in the link](13-python-waits-in-the-link.md)
+- 35 [Cancelling in C](35-cancelling-in-c.md)
+- 55 [A commit that waits for no receipt: built, and undone](55-no-round-trips-for-the-window.md)
+- 63 [Adds that cannot miss](63-adds-that-cannot-miss.md)
+- 64 [Check-outs as commits](64-check-outs-as-commits.md)
+- 80 [Revisions on today's store](80-revisions-on-chains.md)
+- 81 [Revert as an ordinary write](81-revert-as-a-write.md)
+
+## The server's threads
+
+- 08 [The threads of the server](08-threads-of-the-server.md)
+- 25 [A CPU for each thread](25-a-cpu-for-each-thread.md)
+- 27 [Any network thread may send](27-any-thread-sends.md)
+- 73 [A run of pages at a time, and an indexer that does not wait](73-a-run-at-a-time.md)
+
+## Log, pages and memory
+
+- 06 [When to write a page, and where old versions live](06-cleaning-pages.md)
+- 07 [Telling a torn log from a damaged one](07-telling-a-torn-log-from-a-damaged-one.md)
+- 20 [Old redo stays in the log](20-old-redo-stays-in-the-log.md)
+- 21 [Memory that stays put](21-memory-that-stays-put.md)
+- 22 [A disk with a ration](22-a-disk-with-a-ration.md)
+- 26 [The cleaner was the limit](26-the-cleaner-was-the-limit.md)
+- 28 [An even cleaner](28-an-even-cleaner.md)
+- 30 [Accounts in the log](30-accounts-in-the-log.md)
+- 36 [Setting pages aside](36-setting-pages-aside.md)
+- 56 [Slack between the cleaner and the commits](56-slack-for-the-cleaner.md)
+- 86 [Whole checkpoints in steps, and a scrub](86-whole-checkpoints-and-the-scrub.md)
+
+## Backups and the archive
+
+- 09 [A backup is a view](09-backup-as-a-view.md)
+- 40 [Two rounds of forces, with an archive too](40-one-log.md)
+- 53 [The archive takes the log's groups](53-the-archive-takes-groups.md)
+- 54 [Where the archive's time went](54-where-the-archives-time-went.md)
+- 87 [Backup, restore and verify at size](87-copies-at-the-disks-speed.md)
+
+## The cluster
+
+- 33 [Old disks and the register](33-old-disks-and-the-register.md)
+- 34 [The cluster meets one server's rules](34-the-cluster-meets-one-servers-rules.md)
+- 57 [A store that follows](57-a-store-that-follows.md)
+- 58 [The cluster under the simulator](58-the-cluster-under-the-simulator.md)
+- 59 [All in sync, or any two, again](59-all-in-sync-or-any-two-again.md)
+- 60 [Hosting a member](60-hosting-a-member.md)
+- 61 [The grant and dissolving, modelled](61-the-grant-and-dissolving-modelled.md)
+- 62 [Which folder is current, and whose word counts](62-which-folder-and-whose-word.md)
+- 76 [The archive across a failover](76-the-archive-across-a-failover.md)
+- 77 [Full links and copies](77-full-links-and-copies.md)
+- 78 [The cluster on five machines](78-the-cluster-on-five-machines.md)
+- 79 [Failovers at peak](79-failovers-at-peak.md)
+
+## Measurements
+
+- 11 [A benchmark that checks its answers](11-a-benchmark-that-checks.md)
+- 24 [Many machines](24-many-machines.md)
+- 29 [What the fixes cost](29-what-the-fixes-cost.md)
+- 32 [Six kinds of day](32-six-kinds-of-day.md)
+- 43 [`share`, `spatial` and `roam` at peak](43-share-spatial-and-roam-at-peak.md)
+- 44 [The six kinds of day, with the read path and the work on contention](44-six-kinds-of-day-again.md)
+- 72 [What binds `tangle`](72-what-binds-tangle.md)
+- 83 [A ledger of the server in `roam`](83-a-ledger-of-roam.md)
+- 85 [Three billion objects, for the first time](85-three-billion-objects.md)
+
+## Testing
+
+- 10 [What the simulator found](10-what-the-simulator-found.md)
+- 19 [The promises under real faults](19-the-promises-under-real-faults.md)
+- 31 [The gate](31-the-gate.md)
+- 52 [Shaking the tests](52-shaking-the-tests.md)
