@@ -37,7 +37,7 @@ void PageMender::ask(Time now) {
   if (wanted.versions.empty()) return;
 
   const Names others = sources(now);
-  if (others.empty()) {
+  if (others.empty() && parts_.alone()) {
     std::vector<PageCopy> none;
     none.reserve(wanted.versions.size());
     for (const PageVersion& version : wanted.versions) none.push_back({version});

@@ -11,6 +11,17 @@ constexpr int rest_per_scrub = 20;
 
 }  // namespace
 
+std::size_t scrub_pages(Contents& contents, PageId first, PageId count) {
+  const PageIndex& index = contents.index;
+  std::vector<PageId> pages;
+  for (PageId id = first; id - first < count; ++id) {
+    // The cleaner keeps trying those that are known to be damaged.
+    if (index.head(id).newest != 0 && !index.damage().has(id)) pages.push_back(id);
+  }
+  contents.builder.check_images(pages);
+  return pages.size();
+}
+
 // It begins where a scrub that had always been running would be by now. So a server that is often
 // restarted still gets round, with nothing to store.
 Scrub::Scrub(const Disk& disk, Contents& contents, Duration period)
@@ -32,30 +43,23 @@ Duration Scrub::between_steps() const {
 void Scrub::step() {
   const Time began = disk_.steady_now();
   if (began < std::max(due_, rested_)) return;
-  const std::vector<PageId> pages = take_pages();
-  contents_.builder.check_images(pages);
-  pages_checked_ += pages.size();
+  check_next();
   const Time ended = disk_.steady_now();
   rested_ = ended + std::max(rest_per_scrub * (ended - began), least_between_scrubs / 2);
   due_ += between_steps();  // It makes up for a busy spell afterwards.
 }
 
-std::vector<PageId> Scrub::take_pages() {
+void Scrub::check_next() {
   const PageIndex& index = contents_.index;
   if (steps_taken_ >= lap_.size() * scrubs_per_extent) {
     lap_ = index.written_extents();
     steps_taken_ = 0;
   }
-  if (lap_.empty()) return {};
+  if (lap_.empty()) return;
   const std::size_t step = steps_taken_++;
   const PageId first =
       lap_[step / scrubs_per_extent] * extent_pages + step % scrubs_per_extent * pages_per_scrub;
-  std::vector<PageId> pages;
-  for (PageId id = first; id - first < pages_per_scrub; ++id) {
-    // The cleaner keeps trying those that are known to be damaged.
-    if (index.head(id).newest != 0 && !index.damage().has(id)) pages.push_back(id);
-  }
-  return pages;
+  pages_checked_ += scrub_pages(contents_, first, pages_per_scrub);
 }
 
 }  // namespace strake::storage

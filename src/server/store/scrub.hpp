@@ -3,6 +3,9 @@
 
 namespace strake::storage {
 
+// Reads the stored images of these pages, and lists the damaged. Says how many pages had any.
+[[nodiscard]] std::size_t scrub_pages(Contents& contents, PageId first, PageId count);
+
 // Reads every page's stored image over and over, slowly, so that rot in a page that nobody uses is
 // found while a backup still has it. One thread at a time may step.
 class Scrub {
@@ -17,7 +20,7 @@ class Scrub {
  private:
   [[nodiscard]] std::int64_t steps_per_lap() const;
   [[nodiscard]] Duration between_steps() const;
-  [[nodiscard]] std::vector<PageId> take_pages();
+  void check_next();
 
   const Disk& disk_;
   Contents& contents_;

@@ -121,6 +121,8 @@ struct Surroundings {
   std::function<Duration()> now;
   std::function<void(Duration)> sleep;
   std::function<void(Event)> record;  // Must survive a kill of the process once it returns.
+  // A simulated process runs on for a while after its death, but nobody may hear from it.
+  std::function<bool()> alive = [] { return true; };
 };
 
 }  // namespace strake::history

@@ -198,7 +198,7 @@ void Worker::upload() {
 
 void Worker::note_doubt(const OutcomeUnknown& doubt, Duration begin) {
   world_.record(Attempt{world_.machine, world_.process, begin, world_.now(), doubt.id()});
-  grapevine_.transactions.tell(doubt.id());
+  if (world_.alive()) grapevine_.transactions.tell(doubt.id());
 }
 
 void Worker::ask(const TransactionId& id) { answer(id, database_.outcome(id)); }

@@ -48,6 +48,60 @@ TEST_F(RottedPages, AreMendedFromTheOneStandbyThatHasThem) {
   EXPECT_EQ(truth(p), "1");
 }
 
+TEST_F(RottedPages, AreOnlyUnavailableWhileNoOtherMemberAnswers) {
+  for (const Node* from : {&b, &c}) {
+    intercept<cluster::PageCopies>(*from, a, [](const auto& /*copies*/) { return Fate::lose; });
+  }
+  auto read = client().start_read(p);
+  pass(3s);
+  heal();
+  EXPECT_EQ(read.get(), "1");
+}
+
+// Nobody reads what has rotted on `b`, which is then the source of both other members' copies.
+class UnnoticedRot : public ClusterStage {
+ protected:
+  void rot_and_replace_the_others(const std::string& file) {
+    pass(10s);
+    b.stop(Crash::kill);
+    std::ranges::fill(b.disk().contents(file), std::byte{1});
+    b.start();
+    ASSERT_TRUE(soon([&] { return cluster.whole(); }));
+    replace(c);
+    ASSERT_EQ(a.switch_over("c"), std::nullopt);
+    ASSERT_TRUE(soon([&] { return serves(c) && cluster.whole(); }));
+    replace(a);
+    ASSERT_EQ(notes(a, "database from b"), 1);
+  }
+  void replace(Node& node) {
+    drop(node);
+    node.empty_disk();
+    node.start();
+    ASSERT_TRUE(soon([&] { return cluster.whole(); }, 20s));
+  }
+};
+
+TEST_F(UnnoticedRot, InPagesIsNotSpreadByCopies) {
+  write(p, "1");
+  for (int i = 0; i < 60; ++i) write(q, std::string(1500, 'q'));
+  rot_and_replace_the_others("pages/images");
+  EXPECT_EQ(truth(p), "1");
+}
+
+TEST_F(UnnoticedRot, InReceiptsIsNotSpreadByCopies) {
+  cluster.options.store.receipts_per_file = 50;
+  restart(b);
+  ASSERT_TRUE(soon([&] { return cluster.whole(); }));
+  Actor& writer = client();
+  Transaction txn = writer.db.begin();
+  set(txn, p, "1");
+  const TransactionId id = txn.id();
+  const CommitNumber commit = txn.commit();
+  for (int i = 0; i < 100; ++i) write(q, std::string(1500, 'q'));
+  rot_and_replace_the_others("state/receipts-0000000000000001");
+  EXPECT_EQ(writer.db.outcome(id).commit, commit);
+}
+
 TEST_F(RottedPages, AreReportedAtOnceIfNoMemberHasThem) {
   for (const Node& from : members()) {
     for (const Node& to : members()) {

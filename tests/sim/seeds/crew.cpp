@@ -22,7 +22,8 @@ history::Surroundings Crew::surroundings(Workstation& station) {
                   scheduler.trace("{} {}", station.machine.name(), history::to_line(event));
                 }
                 history_.push_back(std::move(event));
-              }};
+              },
+          .alive = [&] { return !station.dead; }};
 }
 
 void Crew::hire() {

@@ -49,16 +49,21 @@ std::vector<Page> PageBuilder::read(std::span<const PageId> ids, const Snapshot&
     }
     recipe.start = for_a_reader(std::move(*recipe.start), untried.contains(recipe.id));
     const PageVersion version{recipe.id, recipe.commit};
-    if (!rescue(version, pages.emplace_back(serve(std::move(recipe))))) report_expiry();
+    const auto rescued = rescue(version, pages.emplace_back(serve(std::move(recipe))));
+    if (rescued == PageCopy::Result::replaced) report_expiry();
+    if (rescued == PageCopy::Result::not_yet) {
+      throw DiskError("a page is damaged here, and no other member has sent it yet; try again");
+    }
   }
   return pages;
 }
 
-bool PageBuilder::rescue(const PageVersion& version, Page& page) {
-  if (page.whole() || !rescue_) return true;
+PageCopy::Result PageBuilder::rescue(const PageVersion& version, Page& page) {
+  if (page.whole()) return PageCopy::Result::whole;
+  if (!rescue_) return PageCopy::Result::damaged;
   const PageCopy copy = rescue_(version);
   if (copy.result == PageCopy::Result::whole) page = copy.page;
-  return copy.result != PageCopy::Result::replaced;
+  return copy.result;
 }
 
 std::optional<Page> PageBuilder::try_read(PageId id, const Snapshot& state, bool bulk) {
@@ -284,9 +289,13 @@ bool PageBuilder::refresh_postponed() {
     recipes.push_back(*newest_recipe(id));
   }
   std::vector<Image> images = build(std::move(recipes));
-  for (Image& image : images) rescue({image.id, image.commit}, image.page);
+  bool unanswered = false;  // Then the damage may yet be mended, as an outage may pass.
+  for (Image& image : images) {
+    unanswered =
+        unanswered || rescue({image.id, image.commit}, image.page) == PageCopy::Result::not_yet;
+  }
   const bool all_whole = std::ranges::all_of(images, [](const Image& i) { return i.page.whole(); });
-  bool disk_works = all_whole || file_.disk_works();
+  bool disk_works = all_whole || (!unanswered && file_.disk_works());
   for (const Image& image : images) {
     index_.remember(image);
     const Finding if_whole = listed.contains(image.id) ? Finding::healed : Finding::whole;

@@ -45,8 +45,8 @@ class PageBuilder {
  private:
   [[nodiscard]] Recipe recipe_in(const Snapshot& state, PageId id, Use use);
   [[nodiscard]] Page serve(Recipe recipe);
-  // Makes the page whole, if it is not and can be. Fails if only later versions are to be had.
-  bool rescue(const PageVersion& version, Page& page);
+  // Makes the page whole, if it is not and can be.
+  [[nodiscard]] PageCopy::Result rescue(const PageVersion& version, Page& page);
   // Tries, in one batch, to read the starts that the recipes lack.
   void fetch_starts(std::span<Recipe> recipes, bool for_reader, Retry retry,
                     Untried* untried = nullptr);

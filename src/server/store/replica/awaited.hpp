@@ -20,6 +20,11 @@ class Awaited {
     on_wanted_ = std::move(on_wanted);
   }
 
+  [[nodiscard]] bool has_listener() {
+    const std::lock_guard lock(mutex_);
+    return on_wanted_ != nullptr;
+  }
+
   // Gives up after about two seconds.
   [[nodiscard]] std::optional<Copy> await(const Key& key) {
     constexpr int most_polls = 2000;

@@ -1,7 +1,5 @@
 #include "store/replica/live_copy.hpp"
 
-#include "store/log/reader.hpp"
-
 namespace strake::storage {
 namespace {
 
@@ -29,40 +27,6 @@ Buffer read_or_zero(File& file, std::uint64_t offset, std::uint64_t size) {
 }
 
 }  // namespace
-
-bool LiveCopy::check_some() {
-  if (!check_until_) {
-    check_journal();
-    check_until_ = parts_.writer.durable();
-  }
-  // Damage that a checkpoint has passed is of no account.
-  const auto skip_ahead = [&] {
-    const LogPoint resume = parts_.checkpoints.root().replay.resume;
-    return resume.address > checked_.address && std::exchange(checked_, resume) != resume;
-  };
-  skip_ahead();
-  const std::uint64_t enough = std::min(*check_until_, checked_.address + 16 * piece_bytes_);
-  try {
-    LogReader reader(parts_.segments, parts_.identity, checked_, check_until_);
-    for (; checked_.address < enough; checked_ = reader.point()) {
-      if (!reader.next()) parts_.segments.report_damage(checked_.address, "a group is unreadable");
-    }
-  } catch (const Error& error) {
-    if (!skip_ahead()) throw DamagedLog(error.what(), checked_);
-  }
-  return checked_.address >= *check_until_;
-}
-
-void LiveCopy::check_journal() const {
-  for (;;) {
-    const Root root = parts_.checkpoints.root();
-    try {
-      return read_journal(parts_.disk, root, [](const JournalEntry& /*entry*/) {});
-    } catch (const Corrupt&) {
-      if (parts_.checkpoints.root().journal == root.journal) throw;
-    }
-  }
-}
 
 StorePiece LiveCopy::next() {
   for (;;) {

@@ -1,7 +1,7 @@
 #pragma once
 #include <deque>
 
-#include "store/replica/parts.hpp"
+#include "store/replica/source_check.hpp"
 #include "store/replica/store_copy.hpp"
 
 namespace strake::storage {
@@ -21,7 +21,7 @@ class LiveCopy final : public CopySource {
   LiveCopy(const ReplicaParts& parts, std::uint64_t piece_bytes)
       : parts_(parts), piece_bytes_(round_up(piece_bytes)) {}
 
-  [[nodiscard]] bool check_some() override;
+  [[nodiscard]] bool check_some() override { return check_.step(); }
   [[nodiscard]] StorePiece next() override;
 
  private:
@@ -35,7 +35,6 @@ class LiveCopy final : public CopySource {
     std::optional<std::uint64_t> last_write;  // Of a slab.
   };
 
-  void check_journal() const;
   void plan_round();
   // Says how many there are.
   std::size_t plan_slabs();
@@ -46,9 +45,7 @@ class LiveCopy final : public CopySource {
 
   const ReplicaParts& parts_;
   const std::uint64_t piece_bytes_;
-
-  std::optional<std::uint64_t> check_until_;
-  LogPoint checked_;
+  SourceCheck check_{parts_, 16 * piece_bytes_};
 
   Phase phase_ = Phase::rounds;
   std::deque<Stretch> stretches_;

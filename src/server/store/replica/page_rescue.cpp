@@ -4,7 +4,8 @@ namespace strake::storage {
 
 PageRescue::PageRescue(const ReplicaParts& parts) : parts_(parts) {
   parts.contents.builder.rescue_with([this](const PageVersion& version) {
-    return awaited_.await(version).value_or(PageCopy{version});
+    if (!awaited_.has_listener()) return PageCopy{version};
+    return awaited_.await(version).value_or(PageCopy{version, PageCopy::Result::not_yet});
   });
 }
 

@@ -25,8 +25,8 @@ struct StorePiece {
 class CopySource {
  public:
   virtual ~CopySource() = default;
-  // Reads a little more of all that a start would read, and says whether that was the last. Throws
-  // DamagedLog, Corrupt or DiskError if the copy would not open.
+  // Reads a little more of the store, as SourceCheck says, and says whether that was the last.
+  // Throws DamagedLog, Corrupt or DiskError if the copy would not open.
   [[nodiscard]] virtual bool check_some() = 0;
   // Once all is checked, and not after the last piece.
   [[nodiscard]] virtual StorePiece next() = 0;

@@ -139,6 +139,32 @@ std::vector<Receipt> Receipts::read_or_mend(File& opened, const ReceiptFile& fil
   return *std::move(copy);
 }
 
+bool Receipts::mend(const ReceiptFile& file) const try {
+  constexpr std::uint64_t blocks_per_read = 256;
+  const auto opened = disk_.open(find_name(file));  // It may have been retired.
+  Blocks memory;
+  const auto are_sound = [&](std::uint64_t first, std::uint64_t count) {
+    try {
+      const Bytes bytes = memory.read(*opened, first * block_size, count * block_size);
+      for (std::uint64_t at = 0; at < bytes.size(); at += block_size) {
+        const std::uint64_t salt = (salt_ ^ file.first) + (first * block_size) + at;
+        if (!unseal(bytes.subspan(at, block_size), salt)) return false;
+      }
+      return true;
+    } catch (const Error&) {
+      return false;
+    }
+  };
+  for (std::uint64_t first = 0; opened && first < blocks_in(file); first += blocks_per_read) {
+    const std::uint64_t count = std::min(blocks_per_read, blocks_in(file) - first);
+    if (are_sound(first, count)) continue;
+    for (std::uint64_t i = 0; i < count; ++i) std::ignore = read_or_mend(*opened, file, first + i);
+  }
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
 std::vector<Receipt> Receipts::make_block(const ReceiptBlock& wanted) const {
   std::vector<Receipt> all;
   CommitNumber last = wanted.last;  // Of those that are yet to be found.

@@ -57,6 +57,8 @@ class Receipts {
   // A search asks this for a block that is damaged, and mends the file. Set it before any search.
   using Rescue = std::function<std::optional<std::vector<Receipt>>(const ReceiptBlock&)>;
   void rescue_with(Rescue rescue) { rescue_ = std::move(rescue); }
+  // Reads all of a file, and mends it likewise. False if some of it could not be mended.
+  [[nodiscard]] bool mend(const ReceiptFile& file) const;
   // What that block of another store's file has, though the files here may be cut differently.
   // Empty unless all those commits' receipts can be read.
   [[nodiscard]] std::vector<Receipt> make_block(const ReceiptBlock& wanted) const;

@@ -1,0 +1,40 @@
+#pragma once
+#include "store/replica/parts.hpp"
+
+namespace strake::storage {
+
+// Reads all of a store before it is copied. A copy is made byte for byte, and replaces its
+// receiver's files, so unnoticed rot on one disk would otherwise spread to every member.
+//
+// 1. Damage to the journal or the log fails the check, since the copy would not open.
+// 2. Damaged pages and receipts are mended from the other members first, the receiver included.
+// 3. What cannot be mended now is copied as it is, or one bad page would keep a cluster from ever
+//    becoming whole.
+class SourceCheck {
+ public:
+  SourceCheck(const ReplicaParts& parts, std::uint64_t step_bytes)
+      : parts_(parts), step_bytes_(step_bytes) {}
+
+  // As CopySource::check_some().
+  [[nodiscard]] bool step();
+
+ private:
+  void begin();
+  void check_journal() const;
+  void check_extent(ExtentIndex extent);
+  // These two say whether they are done.
+  [[nodiscard]] bool await_mending();
+  [[nodiscard]] bool check_some_log();
+
+  const ReplicaParts& parts_;
+  const std::uint64_t step_bytes_;
+  bool begun_ = false;
+  std::vector<ExtentIndex> extents_;  // Still to be read, from the back.
+  std::vector<ReceiptFile> receipts_;
+  std::uint64_t mends_ = 0;
+  std::optional<Time> mending_ends_;
+  std::optional<std::uint64_t> log_end_;
+  LogPoint checked_;
+};
+
+}  // namespace strake::storage
