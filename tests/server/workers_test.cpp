@@ -255,6 +255,28 @@ TEST(JobPools, GrowWhileJobsWaitAndThenShrink) {
   EXPECT_TRUE(eventually([&] { return begun == 10; }));
 }
 
+TEST(JobPools, TakeJobsWhileIdleThreadsAreSlowToEnd) {
+  constexpr int threads = 4;
+  std::latch all_busy(threads);
+  std::latch may_end(1);
+  std::atomic<bool> ran = false;
+  server::JobPool pool({.name = "pool", .most_threads = threads, .longest_idle = 20ms});
+  for (int i = 0; i < threads; ++i) {
+    pool.post([&] {
+      thread_local const std::shared_ptr<std::latch> waits_at_exit(&may_end,
+                                                                   std::mem_fn(&std::latch::wait));
+      all_busy.arrive_and_wait();
+    });
+  }
+  all_busy.wait();
+  const std::jthread poster([&] {
+    EXPECT_TRUE(eventually([&] { return pool.threads() == 1; }));
+    pool.post([&] { ran = true; });
+  });
+  EXPECT_TRUE(eventually([&] { return ran.load(); }));
+  may_end.count_down();
+}
+
 TEST(JobPools, DropWhatHasNotBegunWhenTheyStop) {
   server::JobPool pool({.name = "pool"});
   auto kept = std::make_shared<int>();

@@ -63,8 +63,10 @@ void JobPool::work(Threads::iterator self) {
       std::erase(sleepers_, posted);
       if (stopping_ || !jobs_.empty() || idle_ == 1 || LeaseClock::now() < due) continue;
       --idle_;
-      retired_ = std::move(*self);
+      // Joined without the mutex: a thread that has read pages takes tens of milliseconds to end.
+      const std::jthread previous = std::exchange(retired_, std::move(*self));
       threads_.erase(self);
+      lock.unlock();
       return;
     }
     Job job = std::move(jobs_.front());
