@@ -226,9 +226,9 @@ INSTANTIATE_TEST_SUITE_P(Store, EveryOperation, testing::Bool(),
                          [](const auto& kill) { return kill.param ? "Killed" : "Failed"; });
 
 // Adds pages until the store refuses, and returns how many went in.
-PageId fill_disk(Rig& rig) {
+PageId fill_disk(Rig& rig, std::size_t size = 8000) {
   for (PageId page = 0;; ++page) {
-    const Admission admission = rig.commit(Rig::put(object_id(page, 99), std::string(8000, 'x')));
+    const Admission admission = rig.commit(Rig::put(object_id(page, 99), std::string(size, 'x')));
     if (admission == Admission::granted) continue;
     EXPECT_EQ(admission, Admission::disk_full);
     return page;
@@ -281,21 +281,28 @@ TEST(StoreFullDisk, H13ErasingMakesRoom) {
 }
 
 TEST(StoreFullDisk, StopsHurryingOnceThereIsRoomThoughCommitsNeverPause) {
-  Rig rig(1);
-  rig.disk.set_capacity(2'000'000);
-  fill_disk(rig);
-  rig.disk.set_capacity(1 << 30);
-  rig.store->maintain();
-  rig.churn(20);
-  const std::uint64_t before = rig.store->status().checkpoints;
-  for (PageId page = 0; page < 200; ++page) {
-    // Its page costs more to write than its log earns, unless the backlog is well filled.
-    const std::string bytes(3500, 'x');
-    ASSERT_EQ(rig.commit(Rig::put(object_id(page, 0), bytes)), Admission::granted);
+  StoreOptions options = StoreOptions::tiny();
+  options.memory_bytes *= 2;  // So that it is not what limits the backlog.
+  for (std::uint64_t capacity = 1'800'000; capacity <= 2'200'000; capacity += 50'000) {
+    SCOPED_TRACE(capacity);
+    Rig rig(1, options);
+    rig.disk.set_capacity(capacity);
+    // Such a page costs more to write than a commit below can earn. So a store that is in no hurry
+    // folds only when the backlog nears its target, which is two thirds of the limit.
+    const PageId pages = fill_disk(rig, 14'000);
+    rig.disk.set_capacity(1 << 30);
     rig.store->maintain();
+    rig.churn(20);
+    const std::uint64_t before = rig.store->status().checkpoints;
+    for (PageId commit = 0; commit < 200; ++commit) {
+      const std::string bytes(3500, 'x');
+      ASSERT_EQ(rig.commit(Rig::put(object_id(commit % pages, 0), bytes)), Admission::granted);
+      rig.store->maintain();
+    }
+    ASSERT_EQ(rig.store->status().backlog_limit, options.max_tail_bytes);
+    EXPECT_GT(rig.store->status().backlog_bytes, options.max_tail_bytes / 2);
+    EXPECT_GT(rig.store->status().checkpoints, before);
   }
-  EXPECT_GT(rig.store->status().backlog_bytes, rig.options.max_tail_bytes / 2);
-  EXPECT_GT(rig.store->status().checkpoints, before);
 }
 
 class StoreDamage : public testing::Test {
