@@ -50,6 +50,28 @@ def test_each_primary_carries_the_archive_on():
     assert restored("part") == "last"
 
 
+def test_a_restored_database_founds_a_cluster_though_its_log_lacks_its_pages():
+    original = Server()
+    succeed(original.cli("put", "old", input="from the backup"))
+    parts = make_objects(original.connect(), 1000, data := os.urandom(700))
+    succeed(original.cli("backup", "first-backup"))
+    cluster = Cluster()
+    first = cluster.machines[0]
+    succeed(cli("restore", "first-backup", first.folder))
+    Path("share").mkdir()
+    cluster.form("--archive", Path("share/archive").resolve())
+    first.kill()
+
+    # Only those that joined are left, to read from and to back up.
+    assert cluster.connect().view(lambda view: {view.find(part) for part in parts}) == {data}
+    succeed(cluster.cli("backup", "backup"))
+    cluster.put("part", "last")
+    cluster.await_status(lambda status: not any("archive" in one for one in status["problems"]))
+    assert restored("part") == "last"
+    url = succeed(cli("url", "restored"))
+    assert succeed(cli("get", "old", "--url", url)) == "from the backup"
+
+
 def test_a_commit_that_no_standby_got_is_not_archived():
     cluster = archived_cluster(wired=True)
 

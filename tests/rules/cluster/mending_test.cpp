@@ -88,6 +88,32 @@ TEST_F(UnnoticedRot, InPagesIsNotSpreadByCopies) {
   EXPECT_EQ(truth(p), "1");
 }
 
+TEST_F(UnnoticedRot, IsFoundByEachMembersScrubAndMendedFromTheOthers) {
+  write(p, "1");
+  for (int i = 0; i < 60; ++i) write(q, std::string(1500, 'q'));
+  pass(10s);
+  cluster.options.store.scrub_period = 30s;
+  for (Node* node : {&b, &c, &a}) {
+    SCOPED_TRACE(node->name);
+    restart(*node);  // It now has no page in memory.
+    ASSERT_TRUE(soon([&] { return cluster.whole(); }));
+    if (!serves(a)) {
+      ASSERT_EQ(cluster.primary()->switch_over("a"), std::nullopt);
+    }
+    ASSERT_TRUE(soon([&] { return serves(a) && cluster.whole(); }));
+    pass(10s);
+    std::ranges::fill(node->disk().contents("pages/images"), std::byte{1});
+    const auto verify = [&] { Store::verify(*node->disk().clone(), [](auto...) {}); };
+    EXPECT_THROW(verify(), Corrupt);
+    pass(35s);
+    EXPECT_GT(notes(*node, "pages mended"), 0);
+    EXPECT_EQ(node->store()->status().damage, "");
+    EXPECT_NO_THROW(verify());
+    EXPECT_EQ(copies(*node), 0);
+  }
+  EXPECT_EQ(truth(p), "1");
+}
+
 TEST_F(UnnoticedRot, InReceiptsIsNotSpreadByCopies) {
   cluster.options.store.receipts_per_file = 50;
   restart(b);
