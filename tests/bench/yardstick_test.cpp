@@ -1,4 +1,4 @@
-// bench/scripts/yardstick, at the smallest size.
+// bench/scripts/yardstick and full_size, at the smallest size.
 #include <filesystem>
 
 #include <gmock/gmock.h>
@@ -11,14 +11,25 @@ namespace {
 using testing::ContainsRegex;
 using testing::HasSubstr;
 
-test::Ran yardstick(const test::Command& more) {
+test::Ran run_script(const std::string& name, const test::Command& more) {
   const auto build = std::filesystem::path(STRAKE_BENCH).parent_path().parent_path();
   test::Command command = bench_command(
       "--objects 10000 --clients 5 --load 0.002 --seconds 1 --warmup 0 --memory 512MiB");
-  command.front() = STRAKE_SCRIPTS "/yardstick";
+  command.front() = STRAKE_SCRIPTS "/" + name;
   command.insert(command.end(), {"--build", build.string()});
   command.insert(command.end(), more.begin(), more.end());
   return test::run(command);
+}
+
+test::Ran yardstick(const test::Command& more) { return run_script("yardstick", more); }
+
+TEST(FullSize, TakesADatabaseThroughWorkABackupAndARestore) {
+  const test::Ran ran =
+      run_script("full_size", {"--cold", "40000", "--case", "yard --checks 0", "load", "yard",
+                               "backup", "restore", "verify", "start"});
+  EXPECT_EQ(ran.code, 0) << ran.out << ran.err;
+  EXPECT_THAT(ran.out, ContainsRegex("\nload: .*\nyard: .* 0 wrong.*\nbackup: .*\nrestore: .*"
+                                     "\nverify: .*\nstart: a commit after"));
 }
 
 TEST(Yardstick, PrintsARowForAProfileAndOneForItsFloor) {

@@ -1,4 +1,6 @@
 strake_test(operations_test COST 35 strake_api strake_backup strake_test_support)
+set(cli ${PROJECT_SOURCE_DIR}/src/tools/cli)
+target_sources(operations_test PRIVATE ${cli}/progress_bar.cpp ${cli}/streams.cpp)
 add_library(operations_faults MODULE preload/faults.cpp)
 # Its definitions must not meet the library's inline forms of the same calls, nor a sanitizer's.
 target_compile_options(operations_faults PRIVATE -U_FORTIFY_SOURCE -fno-lto -fno-sanitize=all)

@@ -1,7 +1,5 @@
 #include "cli/progress_bar.hpp"
 
-#include <iostream>
-
 #include <fmt/chrono.h>
 
 #include "cli/streams.hpp"
@@ -16,18 +14,18 @@ constexpr const char* erase_line = "\r\x1b[K";
 
 }  // namespace
 
-ProgressBar::ProgressBar(std::string title) : title_(std::move(title)) {}
+ProgressBar::ProgressBar(std::string title, std::ostream& out, bool on_terminal)
+    : title_(std::move(title)), out_(out), on_terminal_(on_terminal) {}
 
 ProgressBar::~ProgressBar() {
-  if (visible_) std::cerr << erase_line;
+  if (visible_) out_ << erase_line;
 }
 
 OnProgress ProgressBar::listener() {
-  return [this](std::uint64_t done, std::uint64_t total) { draw(done, total); };
+  return [this](std::uint64_t done, std::uint64_t total) { draw(done, total, Clock::now()); };
 }
 
-void ProgressBar::draw(std::uint64_t done, std::uint64_t total) {
-  const Clock::time_point now = Clock::now();
+void ProgressBar::draw(std::uint64_t done, std::uint64_t total, Clock::time_point now) {
   if (std::exchange(total_, total) != total) began_ = now;  // The work has entered a new stage.
   if (now - drawn_ < (on_terminal_ ? between_draws : between_lines)) return;
   drawn_ = now;
@@ -41,8 +39,8 @@ void ProgressBar::draw(std::uint64_t done, std::uint64_t total) {
                        std::string(static_cast<std::size_t>(part * width), '#'), width, 100 * part,
                        left / std::chrono::hours(1), left);
   }
-  std::cerr << (on_terminal_ ? fmt::format("{}{} {}", erase_line, title_, line)
-                             : fmt::format("{} {}\n", title_, line));
+  out_ << (on_terminal_ ? fmt::format("{}{} {}", erase_line, title_, line)
+                        : fmt::format("{} {}\n", title_, line));
 }
 
 }  // namespace strake::cli

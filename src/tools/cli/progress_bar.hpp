@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <iostream>
 #include <string>
 
 #include "store/store.hpp"
@@ -13,20 +14,22 @@ namespace strake::cli {
 // writes a line each minute.
 class ProgressBar {
  public:
-  explicit ProgressBar(std::string title);
+  using Clock = std::chrono::steady_clock;
+
+  explicit ProgressBar(std::string title, std::ostream& out = std::cerr,
+                       bool on_terminal = isatty(STDERR_FILENO) != 0);
   ProgressBar(const ProgressBar&) = delete;
   ProgressBar& operator=(const ProgressBar&) = delete;
   ~ProgressBar();
 
   // Cheap to call. A total of zero is unknown, and then `done` counts bytes.
   [[nodiscard]] OnProgress listener();
+  void draw(std::uint64_t done, std::uint64_t total, Clock::time_point now);
 
  private:
-  using Clock = std::chrono::steady_clock;
-  void draw(std::uint64_t done, std::uint64_t total);
-
   std::string title_;
-  bool on_terminal_ = isatty(STDERR_FILENO) != 0;
+  std::ostream& out_;
+  bool on_terminal_;
   std::uint64_t total_ = 0;
   Clock::time_point began_ = Clock::now();
   Clock::time_point drawn_ = began_;
