@@ -84,3 +84,16 @@ def test_dissolving_names_the_standby_that_it_could_not_stop():
         assert cli("cluster", "dissolve", standby.folder).returncode == 2
         cluster.dissolve(standby)
     assert f"{standby.name} did not answer" in cluster.said
+
+
+def test_the_machines_openssl_settings_do_not_matter():
+    Path("openssl.cnf").write_text(
+        "openssl_conf = all\n[all]\nalg_section = algorithms\nssl_conf = ssl\n"
+        "[algorithms]\ndefault_properties = fips=yes\n[ssl]\nsystem_default = system\n"
+        "[system]\nSignatureAlgorithms = ECDSA+SHA384\nCipherString = DEFAULT@SECLEVEL=4\n"
+    )
+    cluster = Cluster()
+    for machine in cluster.machines:
+        machine.launcher = ["env", f"OPENSSL_CONF={Path('openssl.cnf').resolve()}"]
+    cluster.form().put("part", "steel")
+    assert cluster.get("part") == "steel"

@@ -1,8 +1,9 @@
 """The system's OpenSSL settings do not matter."""
 
+import sys
 from pathlib import Path
 
-from harness import Server, cli, patient_cli, succeed
+from harness import Server, attempt, cli, patient_cli, succeed
 
 
 def work_under(sections):
@@ -15,6 +16,9 @@ def work_under(sections):
     assert url == server.url
     succeed(patient_cli("put", "frame", "--url", url, input="steel", launcher=launcher))
     assert succeed(patient_cli("get", "frame", "--url", url)) == "steel"
+    # Unlike the `strake` program, the library's host does load them.
+    host = "import strake, sys; strake.connect(sys.argv[1], timeout=60).status_json()"
+    succeed(attempt(*launcher, sys.executable, "-c", host, url))
 
 
 def tls_defaults(setting):

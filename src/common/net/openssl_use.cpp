@@ -53,6 +53,12 @@ OSSL_LIB_CTX* OpenSslUse::library() {
   return own;
 }
 
+void ignore_openssl_settings() {
+  if (OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT | OPENSSL_INIT_NO_LOAD_CONFIG, nullptr) != 1) {
+    throw Error("cannot set up OpenSSL");
+  }
+}
+
 void free_connection(SSL* connection) {
   OpenSslState& state = openssl_state();
   if (const std::shared_lock lock(*state.mutex); state.usable) return SSL_free(connection);

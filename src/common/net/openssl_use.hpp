@@ -24,6 +24,10 @@ class OpenSslUse {
   std::shared_lock<std::shared_mutex> lock_;
 };
 
+// Keeps the whole process from loading the system's settings. Only a program of Strake's own may
+// call this, before any other use of OpenSSL: the library leaves that choice to its host.
+void ignore_openssl_settings();
+
 // SSL_free(), unless OpenSSL has been cleaned up.
 void free_connection(SSL* connection);
 

@@ -17,6 +17,7 @@
 #include "cli/watch_commands.hpp"
 #include "folder/accounts.hpp"
 #include "heap/ready_memory.hpp"
+#include "net/openssl_use.hpp"
 #include "net/url.hpp"
 
 namespace strake::cli {
@@ -448,6 +449,7 @@ int main(int argc, char** argv) {
   using namespace strake::cli;
   try {
     strake::heap::use_own_settings(argv);
+    strake::net::ignore_openssl_settings();
     run(argc, argv);
     return 0;
   } catch (const std::exception& error) {
