@@ -5,6 +5,7 @@
 
 #include "base/codec.hpp"
 #include "folder/accounts.hpp"
+#include "folder/folder.hpp"
 #include "net/url.hpp"
 #include "operations/fixture.hpp"
 
@@ -69,6 +70,28 @@ TEST_F(InheritedAccounts, AreListedWithoutAnUpgrade) {
               prints(url("admin") + '\n'));
   EXPECT_THAT(run_strake({"verify", db}), succeeds());
   EXPECT_EQ(root(), before);
+}
+
+// A restore stands in for that server, since it too has the folder's identity and refuses commands.
+TEST_F(InheritedAccounts, AreLeftAloneWhileAnEarlierReleaseServesThem) {
+  const fs::path old = copy.path() / "old";
+  const fs::path backup = copy.path() / "backup";
+  const std::string old_root = root();
+  const std::string old_accounts = read_file(file);
+  fs::copy(db, old, fs::copy_options::recursive);
+  server.start();
+  ASSERT_THAT(run_at(url("admin"), {"backup", backup}), succeeds());
+  server.stop();
+  fs::remove_all(db);
+  ASSERT_THAT(run_strake({"restore", backup, db}), succeeds());
+  server.start();
+
+  const auto served = Folder(old).announce(net::Address::parse(server.port().address()));
+  EXPECT_THAT(run_strake({"user", "revoke", old, "veteran"}), fails(denied, "earlier release"));
+  EXPECT_THAT(run_strake({"user", "add", old, "ann"}), fails(denied, "earlier release"));
+  EXPECT_THAT(run_strake({"rekey", old}), fails(folder_in_use, "in use"));
+  EXPECT_EQ(read_file(old / "state/root"), old_root);
+  EXPECT_EQ(read_file(old / "accounts.json"), old_accounts);
 }
 
 TEST_F(InheritedAccounts, AreImportedByACommandAndTheirFileNeverCountsAgain) {
