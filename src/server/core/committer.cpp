@@ -314,7 +314,7 @@ bool Committer::is_batch_of_upload(const Transaction& transaction) const {
 Ruling Committer::admit(Transaction& transaction) {
   if (transaction.revision) {
     return revisions_.rule_on(transaction, sessions_.find(transaction.session)->peer,
-                              last_commit_ + 1);
+                              last_commit_ + 1, deferred_.partly_logged());
   }
   Admission admission = Admission::granted;
   for (const Redo& part : transaction.parts) {

@@ -54,7 +54,8 @@ Failure no_such_revision(const Revision& wanted) {
                       wanted.name, wanted.id == 0 ? "does not exist" : "has been dropped")};
 }
 
-Ruling RevisionRules::rule_on(Transaction& transaction, const Peer& peer, CommitNumber commit) {
+Ruling RevisionRules::rule_on(Transaction& transaction, const Peer& peer, CommitNumber commit,
+                              std::span<const Transaction* const> partly_logged) {
   if (store_.newest().commit() < last_order_) return Admission::page_awaited;
   const auto& [revision, drops] = *transaction.revision;
   RevisionOrder order = RevisionRecord{revision, peer.account, store_.time_of_day()};
@@ -67,7 +68,11 @@ Ruling RevisionRules::rule_on(Transaction& transaction, const Peer& peer, Commit
     return std::move(*failure);
   }
   std::vector<Redo> parts{redo_of(order)};
-  const Admission admission = store_.admit(parts);
+  std::vector<const Redo*> overtaken;
+  for (const Transaction* other : partly_logged.first(drops ? 0 : partly_logged.size())) {
+    for (const Redo& part : other->parts) overtaken.push_back(&part);
+  }
+  const Admission admission = store_.admit(parts, /*provisional=*/false, overtaken);
   if (admission != Admission::granted) return admission;
   transaction.parts = std::move(parts);
   last_order_ = commit;

@@ -13,7 +13,8 @@ class RevisionRules {
 
   // Call it anew at each try at the log. One that is granted has been given its redo, which the
   // store has admitted, and must enter the log as `commit`.
-  [[nodiscard]] Ruling rule_on(Transaction& transaction, const Peer& peer, CommitNumber commit);
+  [[nodiscard]] Ruling rule_on(Transaction& transaction, const Peer& peer, CommitNumber commit,
+                               std::span<const Transaction* const> partly_logged);
 
  private:
   Store& store_;

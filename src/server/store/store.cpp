@@ -15,6 +15,7 @@
 #include "store/ownership.hpp"
 #include "store/recovery.hpp"
 #include "store/replica/replica.hpp"
+#include "store/revision_room.hpp"
 #include "store/verify_pages.hpp"
 
 namespace strake {
@@ -32,28 +33,20 @@ constexpr Duration queueing_read = std::chrono::milliseconds(20);
   throw StorageFull(fmt::format("{} has no room. Free some space", disk.path(folder)));
 }
 
-// Adds the room for the images that the transaction will leave behind for revisions. That depends
-// on this store's pages, and not only on the redo.
-Space::Demand with_kept_images(Space::Demand demand, std::span<const Redo> parts,
-                               const PageIndex& index) {
-  if (index.revisions().empty()) return demand;
+Space::Demand demand_of(std::span<const Redo> parts, const PageIndex& index) {
+  Space::Demand demand;
+  std::optional<ExtentIndex> extent;
   for (const Redo& part : parts) {
+    if (part.size() > 0) demand.log += LogWriter::room_for(part.size_for_log());
     for (const PageRedo& redo : part.pages()) {
-      const std::uint64_t left = index.left_by_change(redo.page);
-      demand.pages += left;
-      demand.kept_images += left > 0 ? 1 : 0;
+      demand.pages += redo.growth;
+      demand.empties |= redo.empties;
+      if (std::exchange(extent, extent_of(redo.page)) != extent_of(redo.page)) {
+        demand.new_extents += index.has_rows(*extent) ? 0 : 1;
+      }
     }
   }
   return demand;
-}
-
-void promise_to_revisions(std::span<const Redo> parts, PageIndex& index) {
-  for (const Redo& part : parts) {
-    for (const PageRedo& redo : part.pages()) {
-      const std::uint64_t left = index.left_by_change(redo.page);
-      if (left > 0) index.revisions().promise(redo.page, left);
-    }
-  }
 }
 
 }  // namespace
@@ -409,23 +402,18 @@ std::optional<OpenRevision> Store::open_revision(const Revision& wanted) const {
   return state_->contents.index.revisions().open(wanted);
 }
 
-Admission Store::admit(std::span<const Redo> parts, bool provisional) {
+Admission Store::admit(std::span<const Redo> parts, bool provisional,
+                       std::span<const Redo* const> overtaken) {
   State& state = *state_;
   if (parts.empty()) {
     const Admission own = state.space.check_small_record();
     return state.replica ? state.replica->log().admit_small(own) : own;
   }
-  Space::Demand demand{.provisional = provisional};
-  std::optional<ExtentIndex> extent;
+  Space::Demand demand = demand_of(parts, state.contents.index);
+  demand.provisional = provisional;
   Admission admission = Admission::granted;
   for (const Redo& part : parts) {
-    if (part.size() > 0) demand.log += LogWriter::room_for(part.size_for_log());
     for (const PageRedo& redo : part.pages()) {
-      demand.pages += redo.growth;
-      demand.empties |= redo.empties;
-      if (std::exchange(extent, extent_of(redo.page)) != extent_of(redo.page)) {
-        demand.new_extents += state.contents.index.has_rows(*extent) ? 0 : 1;
-      }
       admission = std::max(admission, state.contents.page_limit.check(redo));
     }
   }
@@ -433,23 +421,27 @@ Admission Store::admit(std::span<const Redo> parts, bool provisional) {
     demand.empties = std::holds_alternative<RevisionDrop>(*order);  // Like the drop of a file.
     if (!demand.empties && state.space.full()) return Admission::disk_full;
   }
-  const Space::Demand own = with_kept_images(demand, parts, state.contents.index);
+  RevisionRoom kept(state.contents.index);
+  for (const Redo& part : parts) kept.add(part);
+  for (const Redo* part : overtaken) kept.add(*part);
+  const std::uint64_t growth = demand.pages;
+  demand = kept.added_to(demand);
   std::uint64_t leading = 0;
   for (const Redo& part : parts.first(parts.size() - 1)) leading += part.size_for_log();
   const std::lock_guard lock(state.space.admitting);
-  if (admission == Admission::granted) admission = state.space.check(own);
+  if (admission == Admission::granted) admission = state.space.check(demand);
   if (admission == Admission::granted) {
     admission =
-        state.throttle(is_large(leading), leading + parts.back().size_for_log(), own.effect());
+        state.throttle(is_large(leading), leading + parts.back().size_for_log(), demand.effect());
   }
-  if (state.replica) admission = state.replica->log().admit(demand, admission);
+  if (state.replica) admission = state.replica->log().admit(demand, growth, admission);
   if (admission != Admission::granted) return admission;
 
-  state.space.admit(own);
+  state.space.admit(demand);
   state.log.reserve(demand.log);
   for (const Redo& part : parts) state.contents.page_limit.admit(part);
-  state.contents.admitted_growth += demand.pages;
-  if (own.kept_images > 0) promise_to_revisions(parts, state.contents.index);
+  state.contents.admitted_growth += growth;
+  kept.promise();
   if (!is_large(leading)) state.contents.small_leading_bytes += leading;
   return Admission::granted;
 }
@@ -504,7 +496,7 @@ Admission Store::admit_accounts(const AccountRecord& record) {
   const bool fits =
       state.log.promised() + demand.log + LogWriter::room_for(0) <= state.segments.writable_end();
   Admission admission = urgent && fits ? Admission::granted : state.space.check(demand);
-  if (state.replica && !urgent) admission = state.replica->log().admit(demand, admission);
+  if (state.replica && !urgent) admission = state.replica->log().admit(demand, 0, admission);
   if (admission != Admission::granted) return admission;
   state.space.admit(demand);
   state.log.reserve(demand.log);
@@ -716,7 +708,7 @@ StoreStatus Store::status() const {
           .kept_log_bytes = state.tail.held_bytes(),
           .scrubbed_pages = state.maintenance.scrubbed_pages(),
           .disk_full = state.space.full(),
-          .damage = state.contents.index.damage().summary(),
+          .damage = state.contents.index.damage().summary(revised.all),
           .revisions = revised.all.size(),
           .revision_bytes = revised.bytes,
           .revision_limit = std::min(revised.limit, revised.bytes + state.space.room_for_pages()),

@@ -116,7 +116,7 @@ struct StoreStatus {
   std::uint64_t kept_log_bytes = 0;  // For the follower.
   std::uint64_t scrubbed_pages = 0;
   bool disk_full = false;
-  std::string damage;  // Says which pages have been found damaged, if any.
+  std::string damage;  // Says which pages and revisions have been found damaged, if any.
   std::uint64_t revisions = 0;
   std::uint64_t revision_bytes = 0;
   std::uint64_t revision_limit = 0;    // Or what the disk has room for, if that is less.
@@ -173,7 +173,10 @@ class Store {
   // number of leading parts, between other records, and a last part that commits it. Its parts
   // change different pages. Commit numbers count up by one.
   // A `provisional` one may never be of use, so it takes no room that the follower's log needs.
-  [[nodiscard]] Admission admit(std::span<const Redo> parts, bool provisional = false);
+  // One that makes a revision also needs room for what it will keep of the pages of `overtaken`:
+  // the redo that was admitted before it, and will commit after it.
+  [[nodiscard]] Admission admit(std::span<const Redo> parts, bool provisional = false,
+                                std::span<const Redo* const> overtaken = {});
   // Whether leading parts of this size make a transaction one that others are admitted past.
   [[nodiscard]] bool is_large(std::uint64_t leading_bytes) const;
   // Whether what the part writes could be read. It may have to read a page first, which it leaves

@@ -17,6 +17,7 @@ void RevisionTable::obey(const RevisionOrder& order, CommitNumber commit) {
   through_ = commit;
   if (const auto* record = std::get_if<RevisionRecord>(&order)) {
     add(commit, *record);
+    if (expected_ > 0) --expected_;  // Recovery expects none.
   } else {
     drop(std::get<RevisionDrop>(order).id);
   }
@@ -59,6 +60,18 @@ bool RevisionTable::add_share(CommitNumber from, CommitNumber until, Share share
   sum.versions += share.versions;
   encoded_bytes_ += share.versions * row_bytes;
   return true;
+}
+
+void RevisionTable::expect(unsigned count) {
+  const std::lock_guard lock(mutex_);
+  expected_ += count;
+}
+
+void RevisionTable::forget_promises() {
+  const std::lock_guard lock(mutex_);
+  promised_ = {};
+  promised_bytes_ = 0;
+  expected_ = 0;
 }
 
 void RevisionTable::promise(PageId page, std::uint64_t bytes) {

@@ -34,6 +34,10 @@ class RevisionTable {
   [[nodiscard]] bool has_drops() const { return dropped_; }
   void forget_drops() { dropped_ = false; }
 
+  // Commits that make this many have been admitted. They are expected until they are obeyed.
+  void expect(unsigned count);
+  // Ask this before empty() or sees_head(), or one that is just being obeyed may show in neither.
+  [[nodiscard]] bool expects_more() const { return expected_ > 0; }
   // A commit has been admitted that will leave about `bytes` of the page behind.
   void promise(PageId page, std::uint64_t bytes);
   // The page's version that `from` made, of about `bytes`, was replaced by commit `until`. Says
@@ -41,6 +45,8 @@ class RevisionTable {
   bool note_change(PageId page, CommitNumber from, CommitNumber until, std::uint64_t bytes);
   // What has been promised, and not yet noted.
   [[nodiscard]] std::uint64_t promised_bytes() const { return promised_bytes_; }
+  // Withdraws all that is promised or expected.
+  void forget_promises();
 
   // These two are as in Store.
   [[nodiscard]] RevisionList list() const;
@@ -77,6 +83,7 @@ class RevisionTable {
   CommitNumber through_ = 0;
   std::atomic<CommitNumber> newest_ = 0;
   std::atomic<std::uint64_t> promised_bytes_ = 0;
+  std::atomic<unsigned> expected_ = 0;
   std::atomic<bool> dropped_ = false;
 };
 

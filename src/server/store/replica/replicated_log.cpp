@@ -2,6 +2,7 @@
 
 #include "base/check.hpp"
 #include "store/log/reader.hpp"
+#include "store/revision_room.hpp"
 
 namespace strake::storage {
 namespace {
@@ -30,6 +31,8 @@ Space::Demand demand_of(const Group& group, const PageIndex& index) {
       demand.accounts += encoded_size(record);
     const Redo* redo = redo_in(record);
     if (redo == nullptr) continue;
+    const auto order = revision_order_in(*redo);
+    demand.empties |= order && std::holds_alternative<RevisionDrop>(*order);
     for (const PageRedo& page : redo->pages()) {
       demand.pages += page.growth;
       demand.empties |= page.empties;
@@ -40,6 +43,14 @@ Space::Demand demand_of(const Group& group, const PageIndex& index) {
     }
   }
   return demand;
+}
+
+RevisionRoom kept_by(const Group& group, PageIndex& index) {
+  RevisionRoom kept(index);
+  for (const LogRecord& record : group.records) {
+    if (const Redo* redo = redo_in(record)) kept.add(*redo);
+  }
+  return kept;
 }
 
 bool is_within(const Space::Demand& lesser, const Space::Demand& greater) {
@@ -74,6 +85,7 @@ ReplicatedLog::ReplicatedLog(const ReplicaParts& parts, Replayed replayed)
     parts.contents.admitted_growth += growth;
     push(std::move(group), Origin::another, growth);
   }
+  renew_promises();
   if (last().term.history == parts.identity.history) halted_ = last().term.halted;
 }
 
@@ -120,15 +132,18 @@ Acceptance ReplicatedLog::accept(Bytes bytes, bool sole) {
     refused_ = parse_group(std::move(keeper), parts_.identity);
   }
   const Space::Demand demand = demand_of(*refused_, parts_.contents.index);
+  const RevisionRoom kept = kept_by(*refused_, parts_.contents.index);
 
   const std::lock_guard admitting(parts_.space.admitting);
   const std::lock_guard lock(mutex_);
   check(!leads_, "a primary takes no other's log");
   if (const auto verdict = judge_place(*refused_)) return *verdict;
-  if (const Admission admission = reserve_for(*refused_, demand, sole);
+  if (const Admission admission = reserve_for(*refused_, kept.added_to(demand), sole);
       admission != Admission::granted) {
     return {admission == Admission::disk_full ? Result::disk_full : Result::later};
   }
+  parts_.contents.admitted_growth += demand.pages;
+  kept.promise();
   if (refused_->begin != last().end) cut(refused_->begin);
   push(*std::exchange(refused_, {}), Origin::another, demand.pages);
   halted_ = last().term.history == parts_.identity.history ? last().term.halted : "";
@@ -186,7 +201,6 @@ Admission ReplicatedLog::reserve_for(const Group& group, const Space::Demand& de
   }
   space.admit(demand);
   parts_.writer.reserve(demand.log);
-  parts_.contents.admitted_growth += demand.pages;
   return Admission::granted;
 }
 
@@ -205,6 +219,12 @@ void ReplicatedLog::cut(LogPoint point) {
   forced_ = point;
   marked_ = std::min(marked_, point.address);
   cut_ = true;
+}
+
+void ReplicatedLog::renew_promises() {
+  PageIndex& index = parts_.contents.index;
+  index.revisions().forget_promises();
+  for (const Pending& pending : pending_) kept_by(pending.group, index).promise();
 }
 
 std::vector<Space::Demand> ReplicatedLog::prepare_for(std::vector<Space::Demand> wanted) {
@@ -311,14 +331,14 @@ void ReplicatedLog::set_standby_rooms(std::vector<StandbyRoom> rooms) {
   }
 }
 
-Admission ReplicatedLog::admit(const Space::Demand& demand, Admission own) {
+Admission ReplicatedLog::admit(const Space::Demand& demand, std::uint64_t growth, Admission own) {
   if (own != Admission::granted) return unless_log_is_held(own);
   const std::lock_guard lock(mutex_);
   if (last().end.address - visible_.address >= most_groups_waiting * parts_.options.group_bytes) {
     return Admission::later;
   }
   const Admission admission = check_standbys(demand);
-  if (admission == Admission::granted) admitted_growth_ += demand.pages;
+  if (admission == Admission::granted) admitted_growth_ += growth;
   return admission;
 }
 
@@ -330,9 +350,11 @@ Admission ReplicatedLog::admit_small(Admission own) {
 
 Admission ReplicatedLog::check_standbys(const Space::Demand& demand) {
   if (!credits_) return Admission::later;
+  // What a standby has yet to take is among what has yet to be indexed here.
+  const std::uint64_t for_revisions = parts_.contents.index.revisions().promised_bytes();
   const auto fits = [&](const Credit& credit) {
     return Space::fits(demand, credit.standby.room, parts_.writer.promised(),
-                       admitted_growth_ - credit.growth);
+                       admitted_growth_ - credit.growth + for_revisions);
   };
   if (credits_->empty() || std::ranges::any_of(*credits_, fits)) return Admission::granted;
 
@@ -486,6 +508,7 @@ std::optional<Forced> ReplicatedLog::index() {
 // A transaction's growth is promised until the backlog has it, or an epoch has cut it short.
 void ReplicatedLog::apply_anothers(Group& group) {
   std::uint64_t settled = 0;
+  bool new_epoch = false;
   for (const LogRecord& record : group.records) {
     if (const auto* part = std::get_if<PartRecord>(&record)) {
       unfinished_growth_[part->id] += growth_in(part->redo);
@@ -494,10 +517,15 @@ void ReplicatedLog::apply_anothers(Group& group) {
       settled += growth_in(commit->redo) + (leading ? leading.mapped() : 0);
     } else if (std::holds_alternative<EpochRecord>(record)) {
       for (const auto& [id, growth] : std::exchange(unfinished_growth_, {})) settled += growth;
+      new_epoch = true;
     }
   }
   parts_.contents.apply(group, true, /*admitted=*/false);
   parts_.contents.admitted_growth -= settled;
+  if (new_epoch) {  // One follows every cut, too.
+    const std::lock_guard lock(mutex_);
+    renew_promises();
+  }
   parts_.contents.newest().make_current();
 }
 

@@ -102,7 +102,8 @@ class ReplicatedLog {
   [[nodiscard]] const std::string& halted() const { return halted_; }
 
   // For the store. The first two are given what this disk alone would say.
-  [[nodiscard]] Admission admit(const Space::Demand& demand, Admission own);
+  // `growth` is the demand's pages, less what it leaves behind for revisions.
+  [[nodiscard]] Admission admit(const Space::Demand& demand, std::uint64_t growth, Admission own);
   [[nodiscard]] Admission admit_small(Admission own);
   [[nodiscard]] bool has_work() const;
   bool force(const std::function<void(CommitNumber)>& await_followers);
@@ -138,6 +139,8 @@ class ReplicatedLog {
   void push(Group group, Origin origin, std::uint64_t growth);
   bool advance_durable();
   void cut(LogPoint point);
+  // Revisions then have room promised for what the pending groups leave behind, and no more.
+  void renew_promises();
   [[nodiscard]] std::optional<Acceptance> judge_place(const Group& group) const;
   [[nodiscard]] bool wants_mark() const;
   [[nodiscard]] Admission check_standbys(const Space::Demand& demand);
