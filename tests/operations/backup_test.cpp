@@ -91,6 +91,28 @@ TEST_F(InterruptedBackup, Q3CarriesOnAndEndsAsOneState) {
   EXPECT_TRUE(contents_of(db) == before);
 }
 
+TEST_F(InterruptedBackup, LacksARevisionThatWasDroppedBeforeItsLastView) {
+  const Revision dropped = db.create_revision("B");
+  db.update([&](Transaction& tx) {
+    for (const ObjectId id : bulk) tx.write(id, bytes_of("in the second B"));
+  });
+  std::optional<Revision> second;
+  std::uint64_t last = 0;
+  const auto client = api::connect(server.url(), {});
+  backup::take(*client, backup, [&](std::uint64_t done, std::uint64_t /*total*/) {
+    // The count starts again once it has the first revision.
+    if (second || done > std::exchange(last, done)) return;
+    db.drop_revision(dropped);
+    second = db.create_revision("B");
+    server.restart();
+  });
+  const Contents before = contents_of(db);
+  replace_database({"restore", backup});
+  ASSERT_THAT(db.revisions(),
+              testing::ElementsAre(testing::Field(&RevisionInfo::revision, second.value())));
+  EXPECT_TRUE(contents_of(db, Revision{"B"}) == before);
+}
+
 TEST_F(InterruptedBackup, GivesUpIfNoViewLastsAndLeavesNothing) {
   EXPECT_THROW(take(150, [&] { end_its_snapshot(); }), SnapshotExpired);
   EXPECT_FALSE(fs::exists(backup));

@@ -62,6 +62,84 @@ TEST_F(KeptRevisions, BackupsAndArchivesHaveThem) {
             (Reverted{900, 2, 0}));
 }
 
+TEST_F(KeptRevisions, ARestoreUntilACommitHasThoseThatThereWereThen) {
+  db.create_revision("A");
+  edit(1);
+  ASSERT_THAT(ask({"backup", backup}), succeeds());
+  edit(2);
+  db.create_revision("B");
+  const auto at_b = states_of(db);
+  const CommitNumber made = db.revisions().back().commit;
+  db.drop_revision({"A"});
+  db.drop_revision({"B"});
+  edit(3);
+
+  replace_database({"restore", "--archive", archive, "--until", std::to_string(made), backup});
+  Database restored = connect_anew();
+  EXPECT_TRUE(states_of(restored) == at_b);
+  replace_database({"restore", "--archive", archive, "--until", std::to_string(made - 1), backup});
+  EXPECT_EQ(connect_anew().revisions().size(), 1);
+}
+
+// The parameter says which of three states has rotted. Two revisions share each.
+class RottedRevision : public testing::TestWithParam<int> {};
+
+TEST_P(RottedRevision, IsReportedAndBackupsHaveAllElse) {
+  ServerProcess server({.memory = "16MiB"});
+  const auto ask = [&](const Command& command, const std::string& input = {}) {
+    return run_at(server.url(), command, input);
+  };
+  const auto mark = [](int state) { return "the mark of state " + std::to_string(state); };
+  for (int state = 0; state < 4; ++state) {
+    for (const std::string name : {"before", "marked", "after"}) {
+      ASSERT_THAT(ask({"put", name}, std::string(3000, '.') + name + mark(state)), succeeds());
+    }
+    if (state == 3) break;
+    for (const char* twin : {"a", "b"}) {
+      ASSERT_THAT(ask({"revision", "create", std::to_string(state) + twin}), succeeds());
+    }
+  }
+  // More than the server's memory holds, so that the rest is folded.
+  ASSERT_THAT(ask({"put", "filler"}, std::string(48 << 20, 'x')), succeeds());
+  Database db = Database::connect(server.url());
+  auto sound = KeptRevisions::states_of(db);
+  const std::string rotten = std::to_string(GetParam());
+  ASSERT_EQ(std::erase_if(sound, [&](const auto& it) { return it.first.starts_with(rotten); }), 2);
+
+  server.stop();
+  const fs::path pages = server.folder() / "pages/images";
+  for (std::size_t at = 0;
+       (at = read_file(pages).find("marked" + mark(GetParam()))) != std::string::npos;) {
+    flip_byte(pages, at);
+  }
+  server.start();
+
+  const TempFolder backup;
+  const auto names_both = testing::AllOf(HasSubstr("revision \"" + rotten + "a\""),
+                                         HasSubstr("revision \"" + rotten + "b\""));
+  const Ran taken = ask({"backup", backup.path()});
+  ASSERT_EQ(taken.code, 0) << taken.err;
+  EXPECT_THAT(taken.err, names_both);
+  EXPECT_THAT(ask({"status"}), prints(HasSubstr("PROBLEM: revision \"" + rotten + "a\"")));
+  const Ran lost = ask({"lost"});
+  EXPECT_THAT(lost, fails(corrupt, "revision drop"));
+  EXPECT_THAT(lost.out, names_both);
+  EXPECT_EQ(std::ranges::count(lost.out, '\n'), 2);
+  for (const char* twin : {"a", "b"})
+    EXPECT_THAT(ask({"revision", "drop", rotten + twin}), succeeds());
+  EXPECT_THAT(ask({"lost"}), prints("No page is damaged\n"));
+  EXPECT_THAT(ask({"status"}), prints(testing::Not(HasSubstr("is damaged"))));
+
+  EXPECT_THAT(run_strake({"verify", backup.path()}), prints(names_both));
+  server.stop();
+  fs::remove_all(server.folder());
+  EXPECT_THAT(run_strake({"restore", backup.path(), server.folder()}).err, names_both);
+  server.start();
+  db = Database::connect(server.url());
+  EXPECT_TRUE(KeptRevisions::states_of(db) == sound);
+}
+INSTANTIATE_TEST_SUITE_P(KeptRevisions, RottedRevision, testing::Range(0, 3));
+
 TEST_F(KeptRevisions, ADumpOfOneLoadsAsThatState) {
   const Contents issued = contents_of(db);
   db.create_revision("A");

@@ -144,6 +144,34 @@ TEST_F(StoreRevision, AFullDiskRefusesCommitsAndKeepsItUntilItIsDropped) {
   for (; changed < pages; ++changed) ASSERT_EQ(shrink(changed), Admission::granted);
 }
 
+// The disk has room for about a hundred more pages.
+class StoreRevisionShortOfRoom : public StoreRevision {
+ protected:
+  StoreRevisionShortOfRoom() {
+    RedoBuilder redo;
+    for (PageId page = 0; page < 400; ++page) redo.erase(object_id(first_page + page, 1));
+    touch_all.push_back(redo.finish());
+    rewrite_pages(0, 400);
+    rig.disk.set_capacity(rig.disk.used_bytes() + 700'000);
+    rig.idle();
+  }
+
+  std::vector<Redo> touch_all;  // It adds nothing to any page.
+};
+
+TEST_F(StoreRevisionShortOfRoom, OneCountsFromWhenItIsAdmitted) {
+  ASSERT_EQ(rig.append(creating_revision(1)), Admission::granted);
+  ASSERT_THAT(rig.store->revisions().all, testing::IsEmpty());
+  EXPECT_NE(rig.store->admit(touch_all), Admission::granted);
+}
+
+TEST_F(StoreRevisionShortOfRoom, OneNeedsRoomForTheCommitsThatItOvertakes) {
+  ASSERT_EQ(rig.store->admit(touch_all), Admission::granted);
+  ASSERT_FALSE(rig.store->status().disk_full);
+  const std::array overtaken{&std::as_const(touch_all).front()};
+  EXPECT_NE(rig.store->admit(creating_revision(1).parts, false, overtaken), Admission::granted);
+}
+
 // A stored page that a revision has, and of which nothing is in memory.
 class StoreRevisionRot : public StoreRevision {
  protected:
@@ -167,6 +195,7 @@ class StoreRevisionRot : public StoreRevision {
     rewrite_pages(1, 61);
   }
 
+  [[nodiscard]] std::string damage() const { return rig.store->status().damage; }
   [[nodiscard]] bool is_whole_in(std::uint32_t revision) const {
     return rig.store->read(first_page, state_of_revision(rig, revision), false).whole();
   }
@@ -187,6 +216,43 @@ TEST_F(StoreRevisionRot, DamageToAKeptImageIsReportedAndSparesThePresent) {
   drop(1);
   rig.store.reset();
   EXPECT_NO_THROW(Store::verify(rig.disk, [](auto, auto) {}));
+}
+
+TEST_F(StoreRevisionRot, VerifyReadsABaseThatOnlyUnfoldedRedoHasReplaced) {
+  RedoBuilder redo;
+  redo.clear(first_page);
+  rig.commit({{redo.finish()}});
+  set_bad(true);
+  rig.store.reset();
+  EXPECT_THROW(Store::verify(rig.disk, [](auto, auto) {}), Corrupt);
+}
+
+TEST_F(StoreRevisionRot, TheScrubFindsItAndTheStatusTellsUntilItPassesOrIsDropped) {
+  const auto scrub = [&] {
+    for (int step = 0; step < 100; ++step) {
+      rig.disk.set_now(rig.disk.now() + std::chrono::minutes(1));
+      rig.settle();
+    }
+  };
+  rig.commit(Rig::erase(object_id(first_page, 0)));
+  change_and_fold("new");
+  set_bad(true);
+  scrub();
+  EXPECT_THAT(damage(), testing::StartsWith("revision \"1\" has lost a page"));
+  rig.restart();
+  rig.idle();
+  EXPECT_THAT(damage(), testing::StartsWith("revision \"1\" has lost a page"));
+  set_bad(false);
+  rig.idle();
+  EXPECT_EQ(damage(), "");
+  rig.restart();
+  rig.verify(state_of_revision(rig, 1));
+
+  set_bad(true);
+  scrub();
+  EXPECT_NE(damage(), "");
+  drop(1);
+  EXPECT_EQ(damage(), "");
 }
 
 TEST_F(StoreRevisionRot, AVersionThatWasFoldedWhileItsPageFailedIsWholeOnceThatPasses) {

@@ -71,4 +71,19 @@ std::optional<PageScan::Step> PageScan::next() {
   return Step{reply.page, work_.with_changes(reply.page, std::move(reply.content))};
 }
 
+std::vector<PageRun> pages_changed_since(Work& view, CommitNumber since, std::uint64_t begin,
+                                         std::uint64_t end) {
+  std::vector<PageRun> runs;
+  Participant& state = view.participant();
+  for (std::uint64_t next = begin; next < end;) {
+    const auto some = state.compare(
+        state, {.what = protocol::Compare::Pages{since}, .first = static_cast<PageId>(next)});
+    for (const PageId page : some.pages) {
+      if (page < end) runs.push_back({page, 1});
+    }
+    next = some.next ? *some.next : all_pages;
+  }
+  return runs;
+}
+
 }  // namespace strake::client

@@ -37,4 +37,12 @@ class PageScan {
   std::size_t next_ = 0;
 };
 
+inline constexpr std::uint64_t all_pages = std::uint64_t{1} << 32;
+
+// The pages from `begin` up to `end` that were written after `since`, in a view that has a
+// snapshot.
+[[nodiscard]] std::vector<PageRun> pages_changed_since(Work& view, CommitNumber since,
+                                                       std::uint64_t begin = 0,
+                                                       std::uint64_t end = all_pages);
+
 }  // namespace strake::client

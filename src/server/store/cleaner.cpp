@@ -308,6 +308,31 @@ Progress Cleaner::tend_old_versions(bool folding, bool disk_short) {
 }
 
 Progress Cleaner::mend() {
+  const Progress kept = mend_kept_image();
+  const Progress newest = mend_page();
+  return newest == Progress::none ? kept : newest;
+}
+
+Progress Cleaner::mend_kept_image() {
+  Damage& damage = contents_.index.damage();
+  const auto version = damage.next_kept_after(last_kept_tried_);
+  if (!version) return Progress::none;
+  last_kept_tried_ = *version;
+  Output output = begin_output();
+  auto recipe = contents_.index.recipe(version->page, version->commit, Use::no);
+  if (!recipe || recipe->commit != version->commit) return Progress::none;
+  const auto images = contents_.builder.build({std::move(*recipe)});
+  if (images.empty()) return Progress::none;
+  if (const auto left = Remnant::of(images.front().page)) {
+    if (fails_alone(images.front())) damage.confirm_kept(*version, left->loss.cause);
+    return Progress::none;
+  }
+  // It can be read, so it may as well wait for room.
+  return write(Stream::cleaned, images, options_.batch_bytes, output) ? Progress::some
+                                                                      : Progress::none;
+}
+
+Progress Cleaner::mend_page() {
   const auto page = contents_.index.damage().next_after(last_tried_);
   if (!page) return Progress::none;
   last_tried_ = *page;
@@ -317,7 +342,7 @@ Progress Cleaner::mend() {
   const auto images = recipe ? contents_.builder.build({std::move(*recipe)}) : std::vector<Image>();
   if (images.empty()) return Progress::none;
   if (!images.front().page.whole()) {
-    confirm_damage(images.front());
+    if (!contents_.index.damage().is_confirmed(*page)) std::ignore = fails_alone(images.front());
     return Progress::none;
   }
   std::vector<Recipe> earlier;
@@ -328,12 +353,11 @@ Progress Cleaner::mend() {
   return written ? Progress::some : output.last_write;
 }
 
-void Cleaner::confirm_damage(const Image& remnant) {
-  if (contents_.index.damage().is_confirmed(remnant.id)) return;
+bool Cleaner::fails_alone(const Image& remnant) {
   try {
-    std::ignore = contents_.builder.is_damaged(remnant);
+    return contents_.builder.is_damaged(remnant);
   } catch (const DiskError&) {
-    return;  // The outage goes on. The page will have another turn.
+    return false;  // The outage goes on. The page will have another turn.
   }
 }
 

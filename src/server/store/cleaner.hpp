@@ -30,7 +30,7 @@ class Cleaner {
   // Drops the old versions that ended snapshots and dropped revisions kept, and holds
   // snapshots within their limits.
   Progress tend_old_versions(bool folding, bool disk_short);
-  // Tries the next damaged page again, and stores it anew if it is whole.
+  // Tries the next damaged page again, and stores it anew if it is whole. Likewise a revision's.
   Progress mend();
   // After a restart, reads one more slab into the cache, if the whole database fits there.
   Progress warm();
@@ -72,8 +72,10 @@ class Cleaner {
   [[nodiscard]] bool write_in_layers(Stream stream, const Image& image, Output& output);
   [[nodiscard]] bool needs_layers(const Page& page) const;
   [[nodiscard]] std::uint64_t layer_bytes() const;
-  // Has a page reported that was listed in an outage, if it still fails now that the disk works.
-  void confirm_damage(const Image& remnant);
+  // Whether it fails while the disk works. A page that was listed in an outage is then reported.
+  [[nodiscard]] bool fails_alone(const Image& remnant);
+  [[nodiscard]] Progress mend_page();
+  [[nodiscard]] Progress mend_kept_image();
   // A later version that would serve every snapshot that needs this image.
   [[nodiscard]] std::optional<Image> successor(const Image& image);
   [[nodiscard]] std::vector<Image> images_in(Slabs::Index slab, std::uint64_t bytes_per_read);
@@ -87,6 +89,7 @@ class Cleaner {
   std::uint64_t folded_out_of_turn_ = 0;  // Both are positions in the backlog.
   std::uint64_t folded_without_room_ = 0;
   PageId last_tried_ = 0;  // Of the damaged pages.
+  PageVersion last_kept_tried_;
   std::optional<Slabs::Index> next_to_warm_ = 0;
 };
 

@@ -19,6 +19,7 @@ std::size_t scrub_pages(Contents& contents, PageId first, PageId count) {
     if (index.head(id).newest != 0 && !index.damage().has(id)) pages.push_back(id);
   }
   contents.builder.check_images(pages);
+  contents.builder.check_kept_images(pages);
   return pages.size();
 }
 

@@ -7,6 +7,17 @@
 namespace strake::storage {
 namespace {
 
+std::vector<Recipe> revisions_recipes(PageIndex& index, PageId id) {
+  std::vector<Recipe> recipes = index.kept_recipes(id);
+  // One may see the base, though redo has since replaced all of it. If the oldest that rests on the
+  // base is whole, so are the later ones.
+  const auto oldest = index.revisions().oldest_from(index.base_commit(id));
+  if (oldest && *oldest < index.head(id).newest) {
+    recipes.push_back(index.recipe(id, *oldest, Use::no).value());
+  }
+  return recipes;
+}
+
 void verify_extent(Contents& contents, ExtentIndex extent) {
   const auto read = [&](std::vector<Recipe> recipes, const char* advice) {
     for (const Image& image : contents.builder.build(std::move(recipes))) {
@@ -18,7 +29,7 @@ void verify_extent(Contents& contents, ExtentIndex extent) {
   for (PageId page = 0; page < extent_pages; ++page) {
     const PageId id = extent * extent_pages + page;
     recipes.push_back(contents.index.recipe(id, contents.last_commit(), Use::no).value());
-    read(contents.index.kept_recipes(id), ". That version is kept for a revision");
+    read(revisions_recipes(contents.index, id), ". That version is kept for a revision");
   }
   read(std::move(recipes), "");
 }
@@ -26,6 +37,8 @@ void verify_extent(Contents& contents, ExtentIndex extent) {
 }  // namespace
 
 void verify_pages(Contents& contents, std::size_t threads, const OnProgress& progress) {
+  while (contents.index.sweep_kept()) {  // What only dropped revisions saw does not count.
+  }
   const auto extents = contents.index.written_extents();
   std::vector<std::exception_ptr> failures(extents.size());
   std::atomic<std::size_t> next = 0;

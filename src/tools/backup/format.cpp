@@ -1,6 +1,6 @@
 #include "backup/format.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "folder/errors.hpp"
 
@@ -17,6 +17,11 @@ Directory open_backup(const std::filesystem::path& path) {
 
 }  // namespace
 
+std::string UnsavedRevision::warning() const {
+  return fmt::format("the backup lacks revision {:?}, which the server could not read: {}",
+                     revision.name, cause);
+}
+
 BackupReader::BackupReader(const std::filesystem::path& folder) : folder_(open_backup(folder)) {
   if (!folder_.contains(manifest_name)) {
     throw Corrupt(
@@ -29,6 +34,7 @@ BackupReader::BackupReader(const std::filesystem::path& folder) : folder_(open_b
   const bool has_epoch = file.format() != first_record_format;
   if (has_epoch) epoch_ = file.next<std::uint64_t>();
   if (auto listed = file.next<std::vector<SavedRevision>>()) revisions_ = std::move(*listed);
+  if (auto listed = file.next<std::vector<UnsavedRevision>>()) left_out_ = std::move(*listed);
   if (!manifest || !manifest->inventory.credentials || has_epoch != epoch_.has_value() ||
       file.next<Manifest>() ||
       !std::ranges::is_sorted(revisions_, {}, &SavedRevision::page_files) ||

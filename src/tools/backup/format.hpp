@@ -19,8 +19,8 @@ struct PageRecord {
   Page image;
 };
 
-// Except in format 1, a second record follows: the epoch that made the commit. If there are
-// revisions, a third lists them, oldest first.
+// Except in format 1, a second record follows: the epoch that made the commit. From format 4 on, a
+// third lists the revisions that it has, oldest first, and a fourth those that it lacks.
 struct Manifest {
   protocol::Inventory inventory;
   WallTime taken;                       // Just after the state was chosen.
@@ -30,6 +30,14 @@ struct Manifest {
 struct SavedRevision {
   RevisionRecord record;
   std::uint64_t page_files = 0;  // Its state is that of this many.
+};
+
+// One that the server could not read when the backup was taken.
+struct UnsavedRevision {
+  Revision revision;
+  std::string cause;
+
+  [[nodiscard]] std::string warning() const;
 };
 
 inline constexpr FileKind manifest_kind = {'S', 'T', 'R', 'A', 'K', 'M', 'A', 'N'};
@@ -45,6 +53,7 @@ class BackupReader {
   [[nodiscard]] CommitId commit() const { return {manifest_.inventory.commit, epoch_.value_or(0)}; }
   // In format 1 the time is that of the machine that took the backup.
   [[nodiscard]] bool dated_by_server() const { return epoch_.has_value(); }
+  [[nodiscard]] const std::vector<UnsavedRevision>& left_out() const { return left_out_; }
   // Gives the pages of each revision in turn, followed by its record, and then those of the
   // backup's state. For the first of these it gives all that are not empty, and for the others
   // those that replace earlier ones.
@@ -57,6 +66,7 @@ class BackupReader {
   Manifest manifest_;
   std::optional<std::uint64_t> epoch_;
   std::vector<SavedRevision> revisions_;
+  std::vector<UnsavedRevision> left_out_;
 };
 
 }  // namespace strake::backup

@@ -204,7 +204,9 @@ Restored restore(const RestoreOptions& options, const OnProgress& progress) {
                           progress);
     restorer.look_ahead(options.archive.value(), *archive);
   }
-  return restorer.finish();
+  Restored restored = restorer.finish();
+  for (const auto& revision : backup.left_out()) restored.warnings.push_back(revision.warning());
+  return restored;
 }
 
 CommitNumber commit_at(WallTime time, const RestoreOptions& options) {

@@ -19,7 +19,7 @@ struct RestoreOptions {
 struct Restored {
   CommitNumber commit = 0;
   WallTime time;
-  std::vector<std::string> warnings;  // Of what the archive has that came later.
+  std::vector<std::string> warnings;  // Of what came later, and of revisions that it lacks.
   bool has_administrator = false;
 };
 

@@ -3,14 +3,14 @@
 #include <deque>
 #include <thread>
 
-#include <fmt/format.h>
-
 #include "backup/new_folder.hpp"
 #include "engine/page_scan.hpp"
 #include "folder/accounts.hpp"
 
 namespace strake::backup {
 namespace {
+
+using client::all_pages;
 
 constexpr std::uint64_t page_file_bytes = std::uint64_t{1} << 30;
 // It gives up if no view has lasted for a whole lap of the pages within this many laps.
@@ -99,8 +99,11 @@ class Copier {
     for (std::size_t left = stretches_.size(); left > 0; --left) {
       Stretch& from = stretches_.front();
       Stretch& to = stretches_.emplace_back(Stretch{from.begin, from.begin, state.commit});
-      copy_stretch(view, of_revision && from.commit ? changed_in(view, from) : all_in(state, from),
-                   from, to);
+      // There may be a thousand revisions, which must not each take a request for every page.
+      const auto runs = of_revision && from.commit
+                            ? client::pages_changed_since(view, *from.commit, from.begin, from.end)
+                            : all_in(state, from);
+      copy_stretch(view, runs, from, to);
       to.end = from.end;
       laps_ += from.end == all_pages ? 1 : 0;
       stretches_.pop_front();
@@ -108,22 +111,24 @@ class Copier {
   }
 
   // Passes through each revision up to `state` that it has yet to. It leaves out those that are
-  // dropped before it has them.
+  // damaged, or dropped before it has them.
   void copy_revisions(client::Client& client, CommitNumber state) {
-    for (const RevisionInfo& info : client.revisions()) {
+    const std::vector<RevisionInfo> all = client.revisions();
+    forget_all_but(all);
+    for (const RevisionInfo& info : all) {
       if (info.commit <= revised_through_ || info.commit > state) continue;
       try {
         copy_revision(client, info);
       } catch (const NotFound&) {
         continue;
       } catch (const Corrupt& error) {
-        throw Corrupt(
-            fmt::format("revision {:?} cannot be read, and no backup can be taken until it can or "
-                        "is dropped: {}",
-                        info.revision.name, error.what()));
+        left_out_.push_back({info.revision, error.what()});
       }
+      revised_through_ = info.commit;
+      laps_ = fruitless_ = 0;
     }
   }
+  [[nodiscard]] const std::vector<UnsavedRevision>& left_out() const { return left_out_; }
   [[nodiscard]] const std::vector<SavedRevision>& revisions() const { return revisions_; }
 
   // After a view was lost. Says whether another is worth trying.
@@ -136,8 +141,6 @@ class Copier {
   [[nodiscard]] std::vector<RecordPoint> finish() { return files_.finish(); }
 
  private:
-  static constexpr std::uint64_t all_pages = std::uint64_t{1} << 32;
-
   // Pages that the backup has as they were at one commit.
   struct Stretch {
     std::uint64_t begin = 0;
@@ -145,30 +148,21 @@ class Copier {
     std::optional<CommitNumber> commit;  // Nothing if it has none of them.
   };
 
+  // One that was copied for a view that has been lost may have been dropped before this view began.
+  void forget_all_but(std::span<const RevisionInfo> all) {
+    const auto gone = [&](const Revision& revision) {
+      return std::ranges::count(all, revision, &RevisionInfo::revision) == 0;
+    };
+    std::erase_if(revisions_, [&](const SavedRevision& it) { return gone(it.record.revision); });
+    std::erase_if(left_out_, [&](const UnsavedRevision& it) { return gone(it.revision); });
+  }
+
   void copy_revision(client::Client& client, const RevisionInfo& info) {
     client::Work view(client);
     view.participant().join(info.revision);
     copy(view, view.inventory(/*credentials=*/false), /*of_revision=*/true);
     revisions_.push_back(
         {{info.revision, info.account, info.created}, files_.ended() + (copied_ ? 1 : 0)});
-    revised_through_ = info.commit;
-    laps_ = fruitless_ = 0;
-  }
-
-  // There may be a thousand revisions, which must not each take a request for every page.
-  static std::vector<PageRun> changed_in(client::Work& view, const Stretch& from) {
-    std::vector<PageRun> runs;
-    client::Participant& state = view.participant();
-    for (std::uint64_t next = from.begin; next < from.end;) {
-      const auto some =
-          state.compare(state, {.what = protocol::Compare::Pages{from.commit.value_or(0)},
-                                .first = static_cast<PageId>(next)});
-      for (const PageId page : some.pages) {
-        if (page < from.end) runs.push_back({page, 1});
-      }
-      next = some.next ? *some.next : all_pages;
-    }
-    return runs;
   }
 
   static std::vector<PageRun> all_in(const protocol::Inventory& state, const Stretch& from) {
@@ -206,6 +200,7 @@ class Copier {
   std::deque<Stretch> stretches_{{0, all_pages}};  // They cover every page, the stalest first.
   std::optional<std::uint64_t> history_;
   std::vector<SavedRevision> revisions_;
+  std::vector<UnsavedRevision> left_out_;
   CommitNumber revised_through_ = 0;  // The last of those.
   bool copied_ = false;               // Into the present file.
   std::uint64_t done_ = 0;
@@ -240,7 +235,8 @@ Taken take_in(client::Client& client, Copier& copier, NewFolder& folder) {
   RecordWriter file = folder.make_file(draft_of(manifest_name), manifest_kind);
   file.add(manifest);
   file.add(date.epoch);
-  if (!copier.revisions().empty()) file.add(copier.revisions());
+  file.add(copier.revisions());
+  file.add(copier.left_out());
   file.seal();
   // The name marks a whole backup, which no later one clears away.
   folder.expect({manifest_name});
@@ -251,9 +247,9 @@ Taken take_in(client::Client& client, Copier& copier, NewFolder& folder) {
     report_finish(client, view,
                   {manifest.inventory.history, manifest.inventory.commit, date.epoch});
   } catch (const Error& error) {
-    return {std::move(manifest), error.what()};
+    return {std::move(manifest), copier.left_out(), error.what()};
   }
-  return {std::move(manifest)};
+  return {std::move(manifest), copier.left_out()};
 }
 
 }  // namespace

@@ -6,6 +6,7 @@ namespace strake::backup {
 
 struct Taken {
   Manifest manifest;
+  std::vector<UnsavedRevision> left_out;
   // Why the server could not be told that the backup had finished. It is whole all the same.
   std::optional<std::string> unreported;
 };

@@ -1,6 +1,6 @@
 #include "backup/verify.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "backup/dating.hpp"
 #include "folder/errors.hpp"
@@ -21,9 +21,13 @@ std::string verify_backup(const fs::path& path, const OnProgress& progress) {
   backup.read_pages([&](const PageRecord& /*record*/) { ++pages; },
                     [](const RevisionRecord& /*record*/) {}, progress);
   const Manifest& manifest = backup.manifest();
-  return fmt::format("ok: a backup of history {:016x} at commit {}, taken {}, with {} pages\n",
-                     manifest.inventory.history, manifest.inventory.commit,
-                     to_string(manifest.taken), pages);
+  std::string found = fmt::format(
+      "ok: a backup of history {:016x} at commit {}, taken {}, with {} pages\n",
+      manifest.inventory.history, manifest.inventory.commit, to_string(manifest.taken), pages);
+  for (const auto& [revision, cause] : backup.left_out()) {
+    found += fmt::format("It lacks revision {:?}, which was damaged\n", revision.name);
+  }
+  return found;
 }
 
 std::string verify_archive(const fs::path& path, std::uint64_t history,

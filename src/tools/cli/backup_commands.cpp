@@ -15,6 +15,7 @@
 #include "dump/load.hpp"
 #include "folder/accounts.hpp"
 #include "lost/aside.hpp"
+#include "lost/revisions.hpp"
 
 namespace strake::cli {
 namespace {
@@ -90,8 +91,11 @@ backup::Until parse_until(const std::string& text, const backup::RestoreOptions&
 
 void take_backup(const Target& target, const std::string& destination) {
   const auto client = open_client(target, "strake backup");
-  const auto [manifest, unreported] =
+  const auto [manifest, left_out, unreported] =
       backup::take(*client, destination, ProgressBar("Backing up").listener());
+  for (const auto& revision : left_out) {
+    fmt::print(stderr, "strake: {}\n", printable(revision.warning()));
+  }
   if (unreported) {
     fmt::print(stderr,
                "strake: the backup is whole, but the server was not told of it, and may go on "
@@ -139,10 +143,23 @@ void list_losses(const Target& target, bool erase) {
         any = true;
         write_output(fmt::format("{}: {}\n", erase ? "Erased" : "Lost", printable(loss)));
       });
-  if (!any) return write_output("No page is damaged\n");
-  if (erase) return write_output("It is set aside, for --put-back or --give-up\n");
-  throw Corrupt(
-      "pages are damaged. Restore a backup, or go on without what is listed with --erase");
+  if (any && erase) write_output("It is set aside, for --put-back or --give-up\n");
+  const auto revisions =
+      lost::find_damaged_revisions(*client, ProgressBar("Reading revisions").listener());
+  for (const auto& [name, pages] : revisions) {
+    write_output(
+        fmt::format("Lost: revision \"{}\": {} of its old pages\n", printable(name), pages));
+  }
+  if (any && !erase) {
+    throw Corrupt(
+        "pages are damaged. Restore a backup, or go on without what is listed with --erase");
+  }
+  if (!revisions.empty()) {
+    throw Corrupt(
+        "revisions are damaged, though the present is not. Keep an earlier backup that has them, "
+        "and then `strake revision drop` each");
+  }
+  if (!any) write_output("No page is damaged\n");
 }
 
 void put_losses_back(const Target& target) {

@@ -115,7 +115,46 @@ std::optional<PageId> Damage::next_after(PageId page) const {
   return (next == pages_.end() ? pages_.begin() : next)->first;
 }
 
-std::string Damage::summary() const {
+void Damage::add_kept(PageVersion version, CommitNumber until) {
+  const std::lock_guard lock(mutex_);
+  if (of_revisions_.emplace(version, OfRevisions{until}).second)
+    any_of_revisions_ = changed_ = true;
+}
+
+void Damage::confirm_kept(PageVersion version, const std::string& cause) {
+  const std::lock_guard lock(mutex_);
+  const auto found = of_revisions_.find(version);
+  if (found != of_revisions_.end() && found->second.cause.empty()) found->second.cause = cause;
+}
+
+void Damage::remove_kept(PageVersion version) {
+  if (!any_of_revisions_) return;
+  const std::lock_guard lock(mutex_);
+  if (of_revisions_.erase(version) == 0) return;
+  any_of_revisions_ = !of_revisions_.empty();
+  changed_ = true;
+  ++mends_;
+}
+
+std::optional<PageVersion> Damage::next_kept_after(PageVersion version) const {
+  const std::lock_guard lock(mutex_);
+  if (of_revisions_.empty()) return std::nullopt;
+  const auto next = of_revisions_.upper_bound(version);
+  return (next == of_revisions_.end() ? of_revisions_.begin() : next)->first;
+}
+
+std::string Damage::summary_of(std::span<const RevisionInfo> revisions) const {
+  for (const auto& [version, damage] : of_revisions_) {
+    const auto first =
+        std::ranges::lower_bound(revisions, version.commit, {}, &RevisionInfo::commit);
+    if (damage.cause.empty() || first == revisions.end() || first->commit >= damage.until) continue;
+    return fmt::format("revision {:?} has lost a page, so backups leave it out: {}",
+                       first->revision.name, damage.cause);
+  }
+  return {};
+}
+
+std::string Damage::summary(std::span<const RevisionInfo> revisions) const {
   const std::lock_guard lock(mutex_);
   std::string first;
   std::size_t count = 0;
@@ -123,7 +162,8 @@ std::string Damage::summary() const {
     const std::string* cause = cause_of(images);
     if (cause != nullptr && ++count == 1) first = *cause;
   }
-  return count <= 1 ? first : fmt::format("{} pages are damaged. {}", count, first);
+  if (count == 0) return summary_of(revisions);
+  return count == 1 ? first : fmt::format("{} pages are damaged. {}", count, first);
 }
 
 void Damage::begin_checkpoint() {

@@ -2,7 +2,10 @@
 #include <map>
 #include <string>
 
+#include <strake/revision.hpp>
+
 #include "store/pages/slabs.hpp"
+#include "store/replica/page_version.hpp"
 
 namespace strake::storage {
 
@@ -34,7 +37,15 @@ class Damage {
   // Once the page has no version before `oldest`.
   void drop_old_versions(PageId page, CommitNumber oldest);
 
-  [[nodiscard]] bool empty() const { return !any_; }
+  // These are for the images that only revisions see, whose places KeptImages holds on to. The
+  // revisions before `until` see this one.
+  void add_kept(PageVersion version, CommitNumber until);
+  void confirm_kept(PageVersion version, const std::string& cause);
+  // Once it has been stored whole, or let go of.
+  void remove_kept(PageVersion version);
+  [[nodiscard]] std::optional<PageVersion> next_kept_after(PageVersion version) const;
+
+  [[nodiscard]] bool empty() const { return !any_ && !any_of_revisions_; }
   [[nodiscard]] bool has(PageId page) const;
   [[nodiscard]] bool is_confirmed(PageId page) const;
   [[nodiscard]] std::vector<std::uint64_t> locations(PageId page) const;
@@ -45,7 +56,7 @@ class Damage {
   // The first damaged page after this one, going round.
   [[nodiscard]] std::optional<PageId> next_after(PageId page) const;
   // For the operator. Empty if no damage is confirmed.
-  [[nodiscard]] std::string summary() const;
+  [[nodiscard]] std::string summary(std::span<const RevisionInfo> revisions) const;
 
   // A checkpoint calls the first of these before it copies any row, and the second after the last.
   // So its list has every image that one of its rows may need.
@@ -55,14 +66,23 @@ class Damage {
   [[nodiscard]] bool changed() const { return changed_; }
 
  private:
-  void keep(PageId page, std::uint64_t location, CommitNumber until);  // Needs the mutex.
+  struct OfRevisions {
+    CommitNumber until = 0;
+    std::string cause;  // As in DamagedImage.
+  };
+
+  // These need the mutex.
+  void keep(PageId page, std::uint64_t location, CommitNumber until);
+  [[nodiscard]] std::string summary_of(std::span<const RevisionInfo> revisions) const;
 
   Slabs& slabs_;
-  mutable std::mutex mutex_;  // Guards the next three.
+  mutable std::mutex mutex_;  // Guards the next four.
   std::map<PageId, std::vector<DamagedImage>> pages_;
   std::vector<DamagedImage> mended_;  // Since the last checkpoint began.
   // For each page and location, its `until`. No restart needs these.
   std::map<std::pair<PageId, std::uint64_t>, CommitNumber> kept_;
+  std::map<PageVersion, OfRevisions> of_revisions_;
+  std::atomic<bool> any_of_revisions_ = false;
   std::atomic<bool> any_ = false;
   std::atomic<bool> any_kept_ = false;
   std::atomic<bool> changed_ = false;

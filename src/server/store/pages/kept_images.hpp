@@ -12,7 +12,9 @@ struct KeptImage {
   PageId page = 0;
   CommitNumber commit = 0;
   std::uint64_t location = 0;
-  std::vector<std::uint64_t> beneath;  // The damaged images that it may rest on, as a remnant.
+  // The damaged images that it may rest on, as a remnant. It lists itself once it has failed to
+  // read.
+  std::vector<std::uint64_t> beneath;
 };
 
 // Lists such images, in 16 bytes each. They stay where they were written, and need no log. Not

@@ -226,6 +226,22 @@ void PageBuilder::check_images(std::span<const PageId> ids) {
     const ImageAddress base = index_.base_address(id);
     if (base.location.size() > 0) addresses.push_back(base);
   }
+  check_stored(addresses);
+}
+
+void PageBuilder::check_kept_images(std::span<const PageId> ids) {
+  constexpr std::size_t images_per_read = 32;
+  std::vector<ImageAddress> addresses;
+  for (const PageId id : ids) {
+    for (const Recipe& recipe : index_.kept_recipes(id)) {
+      if (!recipe.start) addresses.push_back(recipe.source);
+      if (addresses.size() == images_per_read) check_stored(std::exchange(addresses, {}));
+    }
+  }
+  check_stored(addresses);
+}
+
+void PageBuilder::check_stored(std::span<const ImageAddress> addresses) {
   if (addresses.empty()) return;
   const auto pages = file_.read(addresses, Retry::yes);
   for (auto page = pages.begin(); const ImageAddress& base : addresses) {

@@ -30,6 +30,8 @@ class PageBuilder {
   [[nodiscard]] bool is_damaged(const Image& image);
   // Reads the pages' stored images, whatever memory has, and lists those that are damaged.
   void check_images(std::span<const PageId> ids);
+  // Likewise, those that they keep for revisions.
+  void check_kept_images(std::span<const PageId> ids);
   [[nodiscard]] AsidePages read_aside(std::optional<PageId> id);
 
   // Builds a page's newest version, so that the index learns its size and readers find it ready.
@@ -43,6 +45,7 @@ class PageBuilder {
   [[nodiscard]] Admission vouch_for(const PageRedo& redo, Vouchers& vouchers);
 
  private:
+  void check_stored(std::span<const ImageAddress> addresses);
   [[nodiscard]] Recipe recipe_in(const Snapshot& state, PageId id, Use use);
   [[nodiscard]] Page serve(Recipe recipe);
   // Makes the page whole, if it is not and can be.

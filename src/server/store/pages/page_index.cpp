@@ -122,7 +122,7 @@ class PageIndex::Access {
     if (base.commit == 0 || !index_.revisions_.sees(base.commit, commit)) return;
     probe<"image kept for a revision">();
     KeptImage image{id_, base.commit, base.location.bits(), index_.damage_.locations(id_)};
-    std::erase(image.beneath, image.location);
+    if (!image.beneath.empty()) index_.damage_.add_kept({id_, base.commit}, commit);
     for (const std::uint64_t place : image.beneath) index_.slabs_.retain(Location(place));
     base.kept = true;
     index_.kept_disk_ += base.location.size();
@@ -134,7 +134,10 @@ class PageIndex::Access {
     probe<"revision's image moved">();
     const Location from(std::exchange(image.location, to.bits()));
     index_.kept_disk_ += to.size() - from.size();
-    if (whole) unkept_ = std::exchange(image.beneath, {});
+    if (whole) {
+      unkept_ = std::exchange(image.beneath, {});
+      index_.damage_.remove_kept({id_, image.commit});
+    }
     for (const Location layer : layers) {
       index_.slabs_.retain(layer);
       image.beneath.push_back(layer.bits());
@@ -146,11 +149,18 @@ class PageIndex::Access {
 
   // The image has failed to read. So compaction may store a remnant for it, which rests on its
   // place.
-  void keep_beneath(KeptImage image) {
+  void keep_beneath(KeptImage image, const std::string& cause) {
+    for_each_span(shard_.kept.of(id_), chain().base().commit,
+                  [&](const KeptImage& other, CommitNumber until) {
+                    if (other.commit == image.commit)
+                      index_.damage_.add_kept({id_, image.commit}, until);
+                  });
+    index_.damage_.confirm_kept({id_, image.commit}, cause);
     if (std::ranges::count(image.beneath, image.location) > 0) return;
     index_.slabs_.retain(Location(image.location));
     image.beneath.push_back(image.location);
     shard_.kept.put(std::move(image));
+    shard_.changed.push_back(id_);
   }
 
   void prune_kept() {
@@ -159,6 +169,7 @@ class PageIndex::Access {
                     if (index_.revisions_.sees(image.commit, until)) return;
                     probe<"revision's image released">();
                     shard_.kept.erase(image);
+                    index_.damage_.remove_kept({id_, image.commit});
                     shard_.changed.push_back(id_);
                     index_.kept_disk_ -= Location(image.location).size();
                     unkept_.insert(unkept_.end(), image.beneath.begin(), image.beneath.end());
@@ -360,7 +371,7 @@ bool PageIndex::note_damage(const Recipe& recipe, const std::string& cause) {
   if (access.chain().exactly(source.commit) != nullptr) {
     access.keep_under_remnant(recipe.commit, source.location, cause);
   }
-  if (auto kept = access.kept(source.commit)) access.keep_beneath(std::move(*kept));
+  if (auto kept = access.kept(source.commit)) access.keep_beneath(std::move(*kept), cause);
   return true;
 }
 
@@ -552,6 +563,7 @@ void PageIndex::settle_kept(const std::function<void(Location)>& count) {
       }
       kept_disk_ += location.size();
       count(location);
+      if (!image.beneath.empty()) damage_.add_kept({image.page, image.commit}, until);
       for (const std::uint64_t place : image.beneath) count(Location(place));
     };
     for (const PageId id : shard.kept.pages())

@@ -18,6 +18,11 @@ std::vector<PageVersion> PageRescue::wanted(std::size_t most, bool only_awaited)
     last_listed_ = *page;
     versions.push_back({*page, index.head(*page).newest});
   }
+  for (std::set<PageVersion> listed; !only_awaited && versions.size() < most;) {
+    const auto kept = index.damage().next_kept_after(last_kept_listed_);
+    if (!kept || !listed.insert(*kept).second) break;
+    last_kept_listed_ = versions.emplace_back(*kept);
+  }
   return versions;
 }
 

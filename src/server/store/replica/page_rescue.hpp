@@ -26,7 +26,9 @@ class PageRescue {
  private:
   const ReplicaParts& parts_;
   Awaited<PageVersion, PageCopy> awaited_{parts_.disk};
-  PageId last_listed_ = 0;  // The member's.
+  // The member's.
+  PageId last_listed_ = 0;
+  PageVersion last_kept_listed_;
 };
 
 }  // namespace strake::storage
