@@ -38,6 +38,23 @@ class RevisionRules : public Stage {
   }
 };
 
+class V1 : public Stage {};
+class V2 : public RevisionRules {};
+class V3 : public RevisionRules {};
+
+TEST_F(V1, EachRevisionsVersionOutlastsFoldingAndARestart) {
+  for (const std::string name : {"A", "B", "C"}) {
+    a.write({p}, name);
+    a.db.create_revision(name);
+  }
+  for (int i = 0; i < 200; ++i) a.write({p}, std::string(1500, 'x'));
+  pass(1min);
+  restart_server();
+  for (const std::string name : {"A", "B", "C"}) {
+    EXPECT_EQ(b.db.view([&](View& view) { return get(view, p); }, Revision{name}), name);
+  }
+}
+
 TEST_F(RevisionRules, OneTakesARoundTripAndKeepsItsStateThroughACrash) {
   a.write({p}, "issued");
   const std::uint64_t before = a.db.counters().round_trips;
@@ -57,7 +74,7 @@ TEST_F(RevisionRules, OneTakesARoundTripAndKeepsItsStateThroughACrash) {
   EXPECT_GT(listed[0].own_bytes, 0);
 }
 
-TEST_F(RevisionRules, NobodySeesOneBeforeItIsDurableAndANameIsGivenOnce) {
+TEST_F(V2, NobodySeesOneBeforeItIsDurableAndANameIsGivenOnce) {
   stall_disk();
   auto first = a.start([&] { return a.db.create_revision("B"); });
   auto second = b.start([&] { return b.db.create_revision("B"); });
@@ -68,7 +85,7 @@ TEST_F(RevisionRules, NobodySeesOneBeforeItIsDurableAndANameIsGivenOnce) {
   EXPECT_THROW(second.get(), AlreadyExists);
 }
 
-TEST_F(RevisionRules, ADropEndsItsViewsAndItsNameMeansAnotherAfterwards) {
+TEST_F(V2, ADropEndsItsViewsAndItsNameMeansAnotherAfterwards) {
   const Revision first = a.db.create_revision("B");
   View open = b.db.begin_view(first);
   a.db.drop_revision({"B"});
@@ -215,7 +232,20 @@ TEST_F(RevisionRules, RevertInPartsGoesOnWhereItStopped) {
   EXPECT_TRUE(truth(large[2]) == drawing);
 }
 
-TEST_F(RevisionRules, RevertUndoesItsOwnTransactionsChangesToo) {
+TEST_F(RevisionRules, RevertRefusesTooLargeAFileBeforeItFetchesAny) {
+  const std::string text(2000, 'x');
+  for (int part = 0; part < 7; ++part) {
+    a.db.update([&](Transaction& tx) {
+      for (int i = 0; i < 10'000; ++i) tx.create(file, bytes_of(text));
+    });
+  }
+  const Revision issued = a.db.create_revision("B");
+  a.db.update([](Transaction& tx) { tx.drop_file("p"); });
+  EXPECT_THROW(revert(issued), LimitExceeded);
+  EXPECT_LT(b.db.counters().bytes_received, 2 * limits::mib);
+}
+
+TEST_F(V3, RevertUndoesItsOwnTransactionsChangesToo) {
   const ObjectId total = create("12345678");
   const Revision issued = a.db.create_revision("B");
   a.write({p}, "1");
@@ -233,7 +263,7 @@ TEST_F(RevisionRules, RevertUndoesItsOwnTransactionsChangesToo) {
   EXPECT_THAT(changes_since(issued), testing::ElementsAre(testing::Field(&Difference::object, q)));
 }
 
-TEST_F(RevisionRules, RevertCannotCommitOverALaterChangeToAnObjectThatItLeftAlone) {
+TEST_F(V3, RevertCannotCommitOverALaterChangeToAnObjectThatItLeftAlone) {
   const Revision issued = a.db.create_revision("B");
   a.write({p}, "1");
   Transaction reverting = b.db.begin();

@@ -1,4 +1,6 @@
 // Transaction::revert().
+#include <deque>
+
 #include <fmt/format.h>
 #include <strake/transaction.hpp>
 
@@ -15,6 +17,27 @@ constexpr std::size_t reverted_piece_bytes = 4 * limits::mib;
 // It keeps the chunks of this many bytes of large objects at once.
 constexpr std::uint64_t most_prefetched_bytes = 16 * limits::mib;
 
+std::vector<ObjectId> next_ids(api::DifferenceStream& stream) {
+  std::vector<ObjectId> ids;
+  for (const Difference& difference : stream.next_batch()) ids.push_back(difference.object);
+  return ids;
+}
+
+// So that what no transaction could hold is refused before any of it is fetched.
+std::deque<std::vector<ObjectId>> list_all(api::DifferenceStream& stream) {
+  std::deque<std::vector<ObjectId>> batches;
+  for (std::uint64_t count = 0; !batches.emplace_back(next_ids(stream)).empty();) {
+    count += batches.back().size();
+    if (stream.small_bytes() + (count * client::WriteSet::record_overhead) >
+        limits::transaction_redo) {
+      throw LimitExceeded(fmt::format(
+          "a transaction may write {} MiB, and more of this file differs: revert it in parts",
+          limits::transaction_redo / limits::mib));
+    }
+  }
+  return batches;
+}
+
 // Writes into an update what differs between a revision and the present. It reads the present
 // through a view, which begins once the update has locked the file, and so shows what that must
 // see.
@@ -28,9 +51,11 @@ class Reverter {
   Reverted run(FileId file, std::vector<ObjectId> own) {
     const ObjectId after = part_after_.value_or(ObjectId{});
     api::DifferenceStream stream(old_, now_, file, page_of(after));
-    for (bool more = true; more && !done_.stopped_after;) {
-      std::vector<ObjectId> ids;
-      for (const Difference& difference : stream.next_batch()) ids.push_back(difference.object);
+    std::deque<std::vector<ObjectId>> listed;
+    if (!part_after_) listed = list_all(stream);
+    for (bool more = true; more && !done_.stopped_after; listed.pop_front()) {
+      if (listed.empty()) listed.push_back(next_ids(stream));
+      const std::vector<ObjectId>& ids = listed.front();
       more = !ids.empty();
       const auto later = more ? std::ranges::upper_bound(own, ids.back()) : own.end();
       std::vector<ObjectId> all;
@@ -134,6 +159,11 @@ void bring_file_back(api::Attempt::Open& update, std::string_view name, tree::Va
   if (present) {
     throw AlreadyExists(fmt::format(
         "the file {} was dropped, and a new one has its name: drop that first", api::quoted(name)));
+  }
+  if (api::find_key(update, api::roots::file_ids, api::key_of(file))) {
+    throw AlreadyExists(fmt::format(
+        "file {} was {} then, and `strake lost` has since changed its name: drop it first", file,
+        api::quoted(name)));
   }
   api::assign_key(update, api::roots::files, name, file);
   api::assign_key(update, api::roots::file_ids, api::key_of(file), 0);

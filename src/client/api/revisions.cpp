@@ -129,6 +129,7 @@ std::vector<Difference> api::DifferenceStream::next_batch() {
     auto some = to_.participant().compare(
         from_.participant(), {.what = protocol::Compare::Objects{file_}, .first = *next_});
     next_ = some.next;
+    small_bytes_ += some.small_bytes;
     if (!some.objects.empty()) return std::move(some.objects);
   }
   return {};

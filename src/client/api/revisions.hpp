@@ -16,12 +16,15 @@ class DifferenceStream {
 
   // Empty at the end.
   [[nodiscard]] std::vector<Difference> next_batch();
+  // As in protocol::Differences, of all the batches so far.
+  [[nodiscard]] std::uint64_t small_bytes() const { return small_bytes_; }
 
  private:
   client::Work& from_;
   client::Work& to_;
   std::optional<FileId> file_;
   std::optional<PageId> next_;
+  std::uint64_t small_bytes_ = 0;
 };
 
 }  // namespace strake::api

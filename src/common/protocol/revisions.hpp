@@ -57,6 +57,7 @@ struct Joined {
 
 struct Differences {
   std::vector<Difference> objects;  // By ascending id.
+  std::uint64_t small_bytes = 0;    // What those that are not large have in `from`.
   // Page by page. So a key that has only moved is unbound on one page, and bound on another.
   std::vector<KeyDifference> keys;
   std::vector<PageId> pages;

@@ -110,6 +110,7 @@ class Comparer {
       using enum Difference::Kind;
       const Difference::Kind if_there_before = after ? changed : erased;
       found_.objects.push_back({object_id(page, serial), file, before ? if_there_before : created});
+      if (before && before->kind == Kind::plain) found_.small_bytes += before->bytes.size();
       told_bytes_ += sizeof(Difference);
     });
   }
