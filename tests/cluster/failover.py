@@ -77,6 +77,30 @@ def test_caches_watches_claims_and_outcomes_carry_on():
     assert read(other, claimed) == b"theirs"
 
 
+def test_revisions_are_read_compared_and_reverted_to_on_the_next_primary():
+    cluster = Cluster().form()
+    db = cluster.connect()
+
+    def issue(tx):
+        block = tx.create_file("block")
+        return {tx.create(block, data): data for data in map(os.urandom, [100_000, *[500] * 300])}
+
+    issued = db.update(issue)
+    revision = db.create_revision("B")
+    db.drop_revision(db.create_revision("C"))
+    db.update(lambda tx: tx.drop_file("block"))
+
+    def contents(view):
+        return {id: bytes(view.read(id)) for id in issued}
+
+    cluster.primary().kill()
+    assert [info.revision for info in db.revisions()] == [revision]
+    assert db.view(contents, revision=revision) == issued
+    assert db.view(lambda view: len(list(view.changes(revision)))) == len(issued)
+    db.update(lambda tx: tx.revert("block", revision))
+    assert cluster.connect().view(contents) == issued
+
+
 def test_an_upload_within_an_update_is_made_again():
     cluster = Cluster().form()
     db, half, victims = cluster.connect(), os.urandom(12 << 20), [cluster.primary()]

@@ -83,6 +83,22 @@ TEST_P(Compatibility, AKilledServersDatabaseOpensWhole) {
   expect_to_carry_on("database");
 }
 
+TEST_P(Compatibility, ARevisionKeepsThePagesThatTheOlderReleaseWrote) {
+  fs::rename(copy.path() / "database", server.folder());
+  ASSERT_THAT(run_strake({"adopt", server.folder(), "--current"}), succeeds());
+  server.start();
+  const Contents wanted = expected.at("database").at("contents");
+  const Revision upgraded = connect().create_revision("upgraded");
+  connect().update([](Transaction& tx) { tx.drop_file("old"); });
+  server.restart();
+  Database db = connect();
+  EXPECT_FALSE(contents_of(db) == wanted);
+  EXPECT_TRUE(contents_of(db, upgraded) == wanted);
+  db.update([&](Transaction& tx) { tx.revert("old", upgraded); });
+  expect_state("database");
+  expect_to_carry_on("database");
+}
+
 TEST_P(Compatibility, ABackupRestoresWhole) {
   EXPECT_THAT(run_strake({"verify", copy.path() / "backup"}), succeeds());
   ASSERT_THAT(run_strake({"restore", copy.path() / "backup", server.folder()}), succeeds());

@@ -124,12 +124,12 @@ class Saboteur {
   std::multimap<Clock::time_point, std::function<void()>> repairs_;
 };
 
-TEST(RandomFaults, BreakNoPromise) {
+void play(unsigned rounds, const test::Command& flags) {
   const unsigned seed = setting("STRAKE_FAULT_SEED", 1);
-  Site site(setting("STRAKE_FAULT_CLIENTS", 4), seed);
+  Site site(setting("STRAKE_FAULT_CLIENTS", 4), seed, flags);
   Saboteur saboteur(site, seed);
   std::size_t faults = 0;
-  for (unsigned left = setting("STRAKE_FAULT_ROUNDS", 2); left > 0; --left) {
+  for (unsigned left = setting("STRAKE_FAULT_ROUNDS", rounds); left > 0; --left) {
     faults += saboteur.play_round();
     site.await_commits();
   }
@@ -138,6 +138,10 @@ TEST(RandomFaults, BreakNoPromise) {
   fmt::print("{} faults, {} attempts, {} commits, {} reads\n", faults, report.attempts,
              report.commits, report.reads);
 }
+
+TEST(RandomFaults, BreakNoPromise) { play(2, {}); }
+
+TEST(RandomFaults, BreakNoPromiseOfRevisions) { play(1, {"--revisions", "15"}); }
 
 }  // namespace
 }  // namespace strake::faults

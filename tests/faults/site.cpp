@@ -40,7 +40,8 @@ test::Command client_command(const std::string& url, const test::Command& argume
   return command;
 }
 
-Site::Site(unsigned workstations, std::uint64_t seed) : seed_(seed), dice_(seed) {
+Site::Site(unsigned workstations, std::uint64_t seed, test::Command flags)
+    : flags_(std::move(flags)), seed_(seed), dice_(seed) {
   run_client({"populate"});
   for (unsigned i = 0; i < workstations; ++i) restart(workstations_.emplace_back(server_));
   await_commits();
@@ -52,6 +53,7 @@ test::Command Site::client(const std::string& url, const test::Command& argument
   test::Command command = client_command(url, arguments);
   command.insert(command.end(),
                  {"--process", process, "--record", record, "--seed", std::to_string(seed_)});
+  command.insert(command.end(), flags_.begin(), flags_.end());
   return command;
 }
 

@@ -26,7 +26,8 @@ struct Workstation {
 // client processes that record their histories. Calls throw if a process fails unprovoked.
 class Site {
  public:
-  explicit Site(unsigned workstations, std::uint64_t seed = 1);
+  // Every client is given the `flags`.
+  explicit Site(unsigned workstations, std::uint64_t seed = 1, test::Command flags = {});
 
   [[nodiscard]] test::ServerProcess& server() { return server_; }
   [[nodiscard]] std::deque<Workstation>& workstations() { return workstations_; }
@@ -46,6 +47,7 @@ class Site {
   [[nodiscard]] test::Command client(const std::string& url, const test::Command& arguments);
   void run_client(const test::Command& arguments);
 
+  test::Command flags_;
   std::uint64_t seed_;
   history::Dice dice_;
   test::TempFolder folder_;

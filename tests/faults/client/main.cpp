@@ -21,6 +21,8 @@ int main(int argc, char** argv) try {
   app.add_option("--cache-bytes", job.cache_bytes);
   app.add_option("--fixtures", job.shape.fixtures, "Objects that are never erased");
   app.add_option("--names", job.shape.names, "The most objects that come and go");
+  app.add_option("--revisions", job.shape.revisions,
+                 "The percentage of actions that use revisions");
 
   app.add_subcommand("populate", "Fill an empty database")->callback([&] { populate(job); });
   app.add_subcommand("work", "Run transactions until SIGTERM")->callback([&] { work(job); });
