@@ -28,10 +28,11 @@ class W5 : public Stage {
     while (status()["store"]["checkpoint"] < written) c.write({r}, std::string(1500, 'r'));
   }
 
-  // Flips a bit in every image of the page, or flips it back.
-  void flip(PageId page) {
+  // Flips a bit in every image of the page that is no older than `from`, or flips it back.
+  void flip(PageId page, CommitNumber from = 0) {
     auto& images = server.disk().contents("pages/images");
     for (std::size_t at = 0; at < images.size(); at += 64) {
+      if (load<CommitNumber>(&images[at + 16]) < from) continue;
       if (load<PageId>(&images[at + 12]) == page) images[at] ^= std::byte{1};
     }
   }
@@ -48,9 +49,9 @@ class W5 : public Stage {
     return false;
   }
 
-  void damage(PageId page) {
+  void damage(PageId page, CommitNumber from = 0) {
     server.stop(Crash::kill);
-    flip(page);
+    flip(page, from);
     start_server();
   }
 
@@ -1015,6 +1016,21 @@ TEST_F(Catalogue, O1WhatLosesItsNameIsGivenOne) {
   EXPECT_THAT(foreseen, Contains(HasSubstr(fmt::format("lost file {}", fmt::underlying(file)))));
   EXPECT_EQ(losses(true), foreseen);
   expect_all_usable(p);
+}
+
+TEST_F(Catalogue, ARevertGivesAFileThatLostItsNameNoSecondOne) {
+  const Revision issued = a.db.create_revision("B");
+  a.db.update([](Transaction& txn) { txn.create_file("later"); });
+  clean();
+  damage(api::roots::files + 1, a.db.revisions().at(0).commit);
+  std::ignore = losses(true);
+  EXPECT_THROW(a.db.update([&](Transaction& txn) { txn.revert("p", issued); }), AlreadyExists);
+  a.db.update([&](Transaction& txn) {
+    txn.drop_file(fmt::format("lost file {}", fmt::underlying(file)));
+    txn.revert("p", issued);
+  });
+  EXPECT_EQ(a.db.view([&](View& view) { return name_of(view.files(), file); }), "p");
+  EXPECT_EQ(truth(p), "0");
 }
 
 TEST_F(Catalogue, O1AFileInNoTreeIsFoundByItsObjects) {

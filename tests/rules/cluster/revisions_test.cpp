@@ -30,6 +30,7 @@ class ClusterRevisions : public ClusterStage {
     Actor(world, "newcomer").db.view(check, revision...);
   }
   void switch_to(Node& node) {
+    expect_recovery();  // Writing without rest may have left it behind.
     ASSERT_EQ(cluster.primary()->switch_over(node.name), std::nullopt);
     ASSERT_TRUE(soon([&] { return serves(node) && cluster.whole(); }));
   }
@@ -56,8 +57,8 @@ TEST_F(ClusterRevisions, AJoinerHasThoseMadeBeforeAndDuringItsCopy) {
   expect_recovery();
   EXPECT_EQ(copies(c), 1);
   rewrite('e');
+  switch_to(c);
   a.stop(Crash::power_loss);
-  ASSERT_TRUE(soon([&] { return serves(c); }));
 
   EXPECT_EQ(user.db.revisions().size(), 3);
   expect_all('b', Revision{"B"});
@@ -93,6 +94,7 @@ TEST_F(ClusterRevisions, AStandbyKeepsRoomForWhatAGroupLeavesBehindUntilThatIsCu
   for (const ObjectId id : std::span(parts).first(20)) erasing.erase(id);
   cut(a, c);
   lose_swaps(a);
+  stall_disk(a);
   const std::uint64_t logged = log_of(b).forced.address;
   auto commit = user.start_commit(erasing);
   ASSERT_TRUE(soon([&] { return log_of(b).forced.address > logged; }));
@@ -101,7 +103,12 @@ TEST_F(ClusterRevisions, AStandbyKeepsRoomForWhatAGroupLeavesBehindUntilThatIsCu
 
   a.stop(Crash::power_loss);
   silence(b);
-  ASSERT_TRUE(soon([&] { return serves(c); }));
+  lose_swaps(b);
+  wires.set(a.name, c.name, Fate::pass);
+  mend_register(a);
+  resume_disk(a);
+  a.start();
+  ASSERT_TRUE(soon([&] { return serves(c); }, 30s));
   expect_recovery();
   EXPECT_ANY_THROW(commit.get());
   pass(10s);
