@@ -5,7 +5,18 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from harness import BIN, HANG_TIME, Server, cli, cut_power, real_disk, make_objects, require, succeed, within
+from harness import (
+    BIN,
+    HANG_TIME,
+    Server,
+    cli,
+    cut_power,
+    make_objects,
+    real_disk,
+    require,
+    succeed,
+    within,
+)
 
 
 def back_up_many_pages():
